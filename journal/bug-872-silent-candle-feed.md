@@ -10,4 +10,4 @@
 
 **Cost.** A bot that follows such a candle at that node loses its socket at each trade.
 
-**Test.** `TestACandleThatSpansAGapIsNotSent`, which now also requires the close, fails without the fix.
+**Test.** `TestAFeedThatSpansAGapIsRefusedAndCostsNoOther`. Since bug 1112, such a candle is refused on subscribing, and the socket stays.

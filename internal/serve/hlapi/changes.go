@@ -10,7 +10,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -40,13 +39,13 @@ func (c *change) subscribes() bool { return c.invalid == nil && c.method == "sub
 func (k *socket) requestChange(ctx context.Context, asked *command) {
 	c := &change{method: asked.Method, subscription: asked.Subscription}
 	c.topic, c.invalid = k.parseTopic(c.subscription)
+	k.feed.mu.Lock()
+	defer k.feed.mu.Unlock()
 	if !k.waiting.charge(c.weight()) {
 		k.refuseChange(c, errTooManyAsked)
 		return
 	}
 	k.changedSinceAction = true
-	k.feed.mu.Lock()
-	defer k.feed.mu.Unlock()
 	k.changes = append(k.changes, c)
 	if len(k.changes) == 1 {
 		k.work.Go(k.contained(func() { k.answerChanges(ctx, c) }))
@@ -123,23 +122,6 @@ func (k *socket) owesEventsToLaterChange(t topic) bool {
 
 func (c *change) acknowledgement() []byte {
 	return message("subscriptionResponse", object{"method": c.method, "subscription": c.subscription})
-}
-
-// refuseChange also ends the socket soon if the refusal may pass. No stock client asks twice on one socket,
-// and all of them subscribe again on the next.
-func (k *socket) refuseChange(c *change, why error) {
-	f := k.failureOf(why)
-	complaint := "Invalid subscription: " + withoutBraces.Replace(f.Response) + ": "
-	if !f.refusal.Retryable() {
-		k.complain(complaint, c.subscription)
-		return
-	}
-	// nktkas forgets for good a subscription that it finds quoted.
-	k.complain(complaint+withoutBraces.Replace(string(c.subscription)), nil)
-	k.endSoon.Do(func() {
-		cause := refusal.Errorf(f.refusal, "a subscription was refused; connect again, here or elsewhere")
-		time.AfterFunc(k.times.reconnect, func() { k.end(cause) })
-	})
 }
 
 // overtakeChanges must be called before an action is admitted.

@@ -25,6 +25,8 @@ type channel struct {
 	// subscribers' sockets. backlog, if any, gives those before the subscription.
 	events  func(*presenter, *happenings, topic) ([]any, error)
 	backlog func(*presenter, context.Context, topic, unit.Height) (any, error)
+	// checkHistory, if any, refuses a subscription whose events would fail for a gap.
+	checkHistory func(*presenter, context.Context, present, topic) error
 
 	// tellsOfEnds says that a client may keep a list of open orders from these events.
 	tellsOfEnds bool
@@ -89,7 +91,7 @@ var channels = map[string]channel{
 	l4Book: {name: l4Book, takes: aCoin}, // its messages come from an orderRelay
 
 	"trades":       {name: "trades", takes: aCoin, events: (*presenter).tradeEvents, backlog: (*presenter).tradeBacklog},
-	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*presenter).candleEvents},
+	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*presenter).candleEvents, checkHistory: (*presenter).checkCandle},
 	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*presenter).orderEvents, tellsOfEnds: true},
 	"userFills":    {name: "userFills", takes: aUser | anAggregation, events: (*presenter).fillEvents, backlog: (*presenter).fillBacklog},
 	"userEvents":   {name: "user", takes: aUser, events: (*presenter).userEvents},
@@ -241,6 +243,16 @@ func (s *presenter) candleEvents(h *happenings, t topic) ([]any, error) {
 		return nil, err
 	}
 	return each(list.Items, func(c *history.Candle) any { return s.describeCandle(t, c) }), nil
+}
+
+// checkCandle fails if the history has a gap in the present candle. It may trail.
+func (s *presenter) checkCandle(ctx context.Context, p present, t topic) error {
+	now := p.state.Time()
+	list, err := s.History.Candles(ctx, t.market, intervals[t.interval], history.Page{From: now, To: now})
+	if err != nil {
+		return err
+	}
+	return checkCovered(list, list.Height)
 }
 
 const (

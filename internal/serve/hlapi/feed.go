@@ -151,6 +151,9 @@ func (f *feed) prepare(ctx context.Context, t topic) (state any, _ *shownState, 
 	if err = cmp.Or(err, f.checkBook()); err != nil {
 		return nil, nil, err
 	}
+	if c.checkHistory != nil {
+		return nil, nil, f.Port.Query(ctx, func(ctx context.Context) error { return c.checkHistory(f.presenter, ctx, p, t) })
+	}
 	if c.state == nil {
 		return nil, nil, nil
 	}
@@ -282,6 +285,7 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 	}
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
 	letters, budget := make([][]letter, len(audiences)), accountsBudget
+	failures := map[*audience]error{}
 	for i, a := range audiences {
 		var messages []any
 		var broken error
@@ -299,7 +303,7 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 			budget -= time.Since(began)
 		}
 		if broken != nil {
-			f.evict(height, broken, a)
+			failures[a] = broken
 		}
 		for _, data := range messages {
 			l := f.publish(message(c.name, data), height)
@@ -310,6 +314,9 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 		}
 	}
 	f.deliver(audiences, letters, height)
+	for a, why := range failures {
+		f.evict(height, why, a)
+	}
 }
 
 func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any, error) {
@@ -434,7 +441,7 @@ func (f *feed) queueAll(audiences []*audience, letters [][]letter, height unit.H
 	return served
 }
 
-// evict ends the sockets that are owed a block which they cannot have.
+// evict ends the sockets that are owed a block which they cannot have. Each is first sent what is queued for it.
 func (f *feed) evict(height unit.Height, why error, audiences ...*audience) {
 	if _, isForClients := errors.AsType[*refusal.Error](why); !isForClients {
 		why = errFeedBroken
@@ -444,7 +451,7 @@ func (f *feed) evict(height unit.Height, why error, audiences ...*audience) {
 	for _, a := range audiences {
 		for k, after := range a.members {
 			if after < height {
-				k.end(why)
+				k.dismiss(why)
 				for t := range k.topics {
 					f.part(k, t)
 				}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -13,7 +14,7 @@ import (
 
 // afterJumpingOverBlocks is a validator that has a fill and a transfer from before a state sync and after it,
 // and knows that it lacks the blocks between.
-func afterJumpingOverBlocks(t *testing.T) *validator {
+func afterJumpingOverBlocks(t *testing.T, options ...func(*Server)) *validator {
 	c := newChain(t)
 	act := func() {
 		c.rest(ana, sell(1, 1001))
@@ -29,7 +30,7 @@ func afterJumpingOverBlocks(t *testing.T) *validator {
 	c.Restart()
 	c.run(c.OpenHistory().Run)
 	act()
-	return c.serve()
+	return c.serve(options...)
 }
 
 func TestAListFromAStartTimeOfZeroIsWholeOrRefused(t *testing.T) {
@@ -70,17 +71,34 @@ func TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap(t *testing.T) {
 	}
 }
 
-func TestACandleThatSpansAGapIsNotSent(t *testing.T) {
-	v := afterJumpingOverBlocks(t)
-	socket := v.dial().subscribe(`{"type":"candle","coin":"M0","interval":"1M"}`).subscribe(`{"type":"orderUpdates","user":"%v"}`, ana.Address())
-	v.rest(ana, sell(1, 1001))
-	v.rest(ben, buy(1, 1001))
-	v.rest(ana, sell(1, 1002))
-	text, err := socket.read()
-	for ; err == nil; text, err = socket.read() {
-		reading{t: t, text: text}.has("channel", "orderUpdates")
+func TestAFeedThatSpansAGapIsRefusedAndCostsNoOther(t *testing.T) {
+	for _, subscription := range []string{`{"type":"candle","coin":"M0","interval":"1M"}`, `{"type":"trades","coin":"M0"}`} {
+		v := afterJumpingOverBlocks(t, reconnectAtOnce)
+		socket := v.follow(ana, "orderUpdates").say(`{"method":"subscribe","subscription":%s}`, subscription)
+		if r := socket.next(); r.at("channel") != "error" || !strings.Contains(r.at("data"), "not_kept") {
+			t.Fatalf("%s is answered with %s", subscription, r.text)
+		}
+		time.Sleep(50 * time.Millisecond) // for a close, if one were to come
+		for range 2 {
+			v.rest(ana, sell(1, 1001))
+			socket.next().has("channel", "orderUpdates", "data.0.status", "open")
+			v.rest(ben, buy(1, 1001))
+			socket.next().has("channel", "orderUpdates", "data.0.status", "filled")
+		}
+		socket.say(subscribeFormat, "unsubscribe", "orderUpdates", ana.Address()).closes("not_kept")
 	}
-	if websocket.CloseStatus(err) != websocket.StatusTryAgainLater || !strings.Contains(err.Error(), "not_kept") {
-		t.Errorf("the socket ended with %v, and not for the gap", err)
+}
+
+func reconnectAtOnce(s *Server) { s.times.reconnect = time.Millisecond }
+
+func TestASocketEndsOnceItsRefusedFeedCanBeServed(t *testing.T) {
+	v := afterJumpingOverBlocks(t, reconnectAtOnce)
+	whole := topic{kind: "orderUpdates", user: ana.Address()}
+	socket := v.follow(ana, "orderUpdates")
+	v.server.feed.mu.Lock()
+	for k := range v.server.feed.audiences[whole].members {
+		k.watchGap(whole) // as if it had had a gap, which is now filled
 	}
+	v.server.feed.mu.Unlock()
+	socket.closes("not_kept")
 }

@@ -30,6 +30,8 @@ type letter struct {
 	write func(io.Writer) error
 	// edition, if set, pays for the text.
 	edition *edition
+	// farewell, if set, makes this no message, but the socket's end for that reason.
+	farewell error
 }
 
 // A shownState says what a letter is the state of.

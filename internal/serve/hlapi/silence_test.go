@@ -48,6 +48,18 @@ func TestAStateThatCanNoLongerBeShownEndsTheSocket(t *testing.T) {
 	}
 }
 
+func TestASocketGetsABlocksOtherNewsBeforeItIsEnded(t *testing.T) {
+	node := &grownNode{chain: newChain(t)}
+	v := node.serve(func(s *Server) { s.Node = node })
+	v.rest(ana, sell(1, 1001))
+	socket := v.follow(ana, "orderUpdates").subscribe(`{"type":"openOrders","user":"%v"}`, ana.Address())
+	socket.next().has("channel", "openOrders")
+	node.hasGrown.Store(true)
+	v.rest(ben, buy(1, 1001))
+	socket.next().has("channel", "orderUpdates", "data.0.status", "filled")
+	socket.closes("too_large")
+}
+
 func TestASocketHearsOfAnOrderBeforeItsFills(t *testing.T) {
 	v := newChain(t).serve()
 	const takers = 20

@@ -79,6 +79,7 @@ type socket struct {
 	changes []*change                    // those that have no answer yet, oldest first
 	held    map[topic][]letter           // the events of topics that it has joined ahead of their acknowledgement
 	relays  map[topic]context.CancelFunc // see l4book.go
+	gapped  []topic                      // see refused.go
 }
 
 func (s *Server) upgrade(early earliness) http.Handler {
@@ -151,6 +152,12 @@ func (k *socket) send(text []byte) {
 	signal(k.outbox.ready)
 }
 
+// dismiss ends the socket once all that is queued has been written.
+func (k *socket) dismiss(why error) {
+	k.queue(letter{farewell: why})
+	signal(k.outbox.ready)
+}
+
 func (k *socket) write(ctx context.Context) error {
 	idle := time.NewTimer(k.times.idle)
 	defer idle.Stop()
@@ -177,6 +184,9 @@ func (k *socket) writeAll(ctx context.Context, letters []letter) error {
 	for _, l := range letters {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if l.farewell != nil {
+			return l.farewell
 		}
 		// A state is judged again at the last moment, since the node may have been paused, or the reader slow.
 		if l.state != nil && k.feed.hasGrownOld(l.state) {
