@@ -97,7 +97,7 @@ func TestASocketEndsOnceItsRefusedFeedCanBeServed(t *testing.T) {
 	socket := v.follow(ana, "orderUpdates")
 	v.server.feed.mu.Lock()
 	for k := range v.server.feed.audiences[whole].members {
-		k.watchGap(whole) // as if it had had a gap, which is now filled
+		k.watchGap(topic{kind: "userEvents", user: ana.Address()}) // as if it had had a gap, which is now filled
 	}
 	v.server.feed.mu.Unlock()
 	socket.closes("not_kept")
