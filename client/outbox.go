@@ -128,6 +128,7 @@ func (o *outbox) renumberPostdated(now time.Time) {
 		if p.envelope.Nonce <= upcoming || !p.has((*Ticket).cancels) {
 			continue
 		}
+		o.splitPostdated(p, now)
 		o.renumber(p, now)
 		for _, t := range p.remove((*Ticket).cancels) {
 			err := fmt.Errorf("%w: cancel %d was signed while the clock was ahead, and would reach later orders", ErrNoOutcome, t.ID)
@@ -180,6 +181,7 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 	for i := 0; i < len(o.parcels); i++ {
 		o.review(o.parcels[i], now)
 	}
+	o.cancelLeftovers(now)
 	o.parcels = slices.DeleteFunc(o.parcels, func(p *parcel) bool { return len(p.tickets) == 0 })
 
 	room := maxWindow - o.narrowing
@@ -350,10 +352,15 @@ func (o *outbox) cancelOldOrders(replacements []*Ticket, now time.Time) {
 	for _, t := range replacements {
 		cancels = append(cancels, Cancel(t.Action.Order.Replaces))
 	}
+	o.addOwn(cancels, now) // they fit, as they are shorter than the orders
+}
+
+// addOwn sends cancels that nobody awaits. They must fit one envelope.
+func (o *outbox) addOwn(cancels []envelope.Action, now time.Time) {
 	if len(cancels) == 0 {
 		return
 	}
-	if e, err := o.signer.SignAt(now, cancels...); err == nil { // they fit, as they are shorter than the orders
+	if e, err := o.signer.SignAt(now, cancels...); err == nil {
 		o.config.Trace.Signed(e)
 		o.add(e, now)
 	}

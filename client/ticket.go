@@ -70,6 +70,7 @@ type Ticket struct {
 	copies   []signing // of a cancel that has been signed again, the newest last
 	// owesCancel is set if a replacement has ended before any block read it, and its old order may still be open.
 	owesCancel bool
+	superseded bool   // no block has read it, and a later replacement in its chain has been placed
 	serial     uint64 // rises with each ticket, as IDs do not when the clock is put back
 }
 
@@ -210,6 +211,7 @@ type tracker struct {
 	// and the doubtful. The rest are orders that rest, of which a maker has thousands.
 	unsettled []*Ticket
 	owing     []*Ticket // those that have ended with owesCancel set
+	leftovers []unit.ID // orders for the outbox to cancel
 	issued    uint64
 	// fresh is the least ID that cannot have had an outcome in any block so far.
 	fresh     unit.ID
@@ -360,8 +362,13 @@ func (k *tracker) apply(b *Outcomes) {
 	for _, t := range k.unsettled {
 		t.parted = t.parted || (t.replaces() && ended[t.target()] == refusal.Replaced)
 	}
+	var replaced []unit.ID // by the orders that this block placed
 	for _, o := range b.Outcomes {
 		k.fresh = max(k.fresh, o.ID+1)
+		isPlaced := o.Status.IsOpen() || o.Filled > 0 || o.Reason == refusal.Replaced // the next in a chain can end it on arrival
+		if t := k.open[o.ID]; t != nil && isPlaced && o.Envelope == t.fingerprint && t.Action.Order.Replaces != 0 {
+			replaced = append(replaced, t.Action.Order.Replaces)
+		}
 		k.record(o)
 	}
 	k.giveFirstOutcomes(b.Outcomes)
@@ -405,15 +412,22 @@ func (k *tracker) apply(b *Outcomes) {
 		return t.final.given() || (t.taken && !t.doubtful)
 	})
 	for _, t := range k.owing {
+		isNew := !t.owesCancel
 		_, oldHasEnded := ended[t.Action.Order.Replaces]
 		t.owesCancel = !oldHasEnded && !b.Header.Reset && !k.isTooOld(t, &b.Block)
+		if isNew && t.owesCancel && t.final.result.Status == block.Cancelled && k.leavesStaleQuote(t) {
+			k.leftovers = append(k.leftovers, t.Action.Order.Replaces)
+		}
 	}
 	k.owing = slices.DeleteFunc(k.owing, func(t *Ticket) bool { return !t.owesCancel })
+	for _, id := range replaced {
+		k.supersede(id)
+	}
 }
 
 // noteUnread takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run.
 func (k *tracker) noteUnread(t *Ticket) {
-	if t.Action.Order.Replaces != 0 && !t.taken && !t.parted {
+	if t.isUnread() {
 		k.owing = append(k.owing, t)
 	}
 }

@@ -7,6 +7,6 @@
 **The cause.** A validator noticed that it was cut off only after seconds of silence, and said `received` until then.
 
 **The fix.** [A cancel is received only once f+1 validators hold it](assured-cancels.md), which also has the cost. No limit on silence can do that, however short.
-If over f are cut off together, they can still assure a cancel among themselves. The rest then have no quorum.
+If over f are cut off together, they can still assure a cancel among themselves. The rest then have no quorum, unless only the links for orders are cut: that is bug 1164.
 
 **Tests.** `TestACancelIsAssuredOnceMoreHoldItThanCanFail`, `TestALaneIsLateWhileACancelHasWaitedInVain`, and the storm's schedule `races`.

@@ -23,6 +23,8 @@ const MAX_WINDOW = 512;
 const PROMPT_TRIES = 3;
 const FIRST_PAUSE = 100 * MILLISECOND;
 const PAUSE_DOUBLINGS = 4;
+/** Few enough to fit any envelope. */
+const CANCELS_PER_ENVELOPE = 32;
 
 const BUSY = ["overloaded", "placements_shed", "rate_limited", "unknown_outcome"];
 
@@ -164,6 +166,7 @@ export class Outbox {
     this.#followClock(now);
     const upcoming = this.signer.upcoming(now);
     for (const p of this.#parcels.filter((p) => p.envelope.nonce > upcoming && p.entries.some(cancels))) {
+      this.#splitPostdated(p, now);
       this.#renumber(p, now);
       for (const entry of remove(p, cancels)) {
         const why = `cancel ${entry.id} was signed while the clock was ahead, and would reach later orders`;
@@ -206,6 +209,7 @@ export class Outbox {
   take(now: Time): { due: Parcel[]; next: Time } {
     this.renumberPostdated(now);
     for (const p of this.#parcels) this.#review(p, now); // the loop also visits the parcels that it adds
+    this.#cancelLeftovers(now);
     this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
 
     const due = [];
@@ -398,6 +402,29 @@ export class Outbox {
     if (givenUp.length > 0) this.#doubted.push(...p.blamers);
     const stale = givenUp.filter((entry) => !refused && this.tracker.leavesStaleQuote(entry));
     this.#cancelOldOrders(stale, now);
+  }
+
+  /**
+   * Deals with the cancels of many that would miss earlier orders under a fresh ID. Each is sent anew, and those orders
+   * are cancelled by ID. No one outcome then speaks for the whole, so its ticket ends without one.
+   */
+  #splitPostdated(p: Parcel, now: Time): void {
+    for (const entry of [...p.entries]) {
+      const upcoming = this.signer.upcoming(now);
+      const missed = this.tracker.missedBy(entry, upcoming);
+      if (missed.length === 0 || entry.first.given || !this.tracker.mayRenumber(entry, upcoming + MAX_ACTIONS)) continue;
+      remove(p, (other) => other === entry);
+      const why = `cancel ${entry.id} was signed while the clock was ahead, and is sent again in parts`;
+      this.tracker.fail(entry, new HalyardError("no_outcome", why));
+      for (const other of this.#parcels) if (other.entries.some((order) => missed.includes(order))) other.deadline = now;
+      this.tracker.addLeftovers(missed);
+      this.add(this.signer.sign([entry.action], now), now);
+    }
+  }
+
+  #cancelLeftovers(now: Time): void {
+    const actions = this.tracker.takeLeftovers().map((order): Action => ({ kind: "cancel", order }));
+    while (actions.length > 0) this.add(this.signer.sign(actions.splice(0, CANCELS_PER_ENVELOPE), now), now);
   }
 
   /** Sends a cancel of each order that those replacements name. */

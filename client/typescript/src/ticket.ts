@@ -91,6 +91,8 @@ export interface Entry {
   parted: boolean;
   /** A replacement has ended before any block read it, and its old order may still be open. */
   owesCancel: boolean;
+  /** No block has read it, and a later replacement in its chain has been placed. */
+  superseded: boolean;
   /** Rises with each entry, as IDs do not when the clock is put back. */
   serial: number;
   receipt: Verdict<void>;
@@ -114,6 +116,10 @@ export const cancels = ({ action }: { action: Action }) =>
   isCancel(action) && !["cancel_after", "cancel_quotes_after", "protect"].includes(action.kind);
 /** Whether the action is a replacement whose cancel may be carried out alone. */
 export const replaces = (entry: Entry) => places(entry) && entry.target !== undefined;
+
+const oldOrderOf = ({ action }: Entry) => (action.kind === "place" && action.replaces) || undefined;
+/** Whether the action is a replacement whose cancel has yet to run. */
+const isUnread = (entry: Entry) => oldOrderOf(entry) !== undefined && !entry.taken && !entry.parted;
 
 function targetOf(action: Action): ID | undefined {
   if (action.kind === "cancel") return action.order;
@@ -150,6 +156,8 @@ export class Tracker {
   readonly #open = new Map<ID, Entry>(); // under each ID that they have been signed with
   readonly #cancels = new Map<ID, Set<Entry>>(); // open cancels, by their order
   readonly #owing = new Map<Entry, ID>(); // those that have ended with owesCancel set, and their old orders
+  /** Orders that a replacement or a cancel of many was to remove and has missed. */
+  readonly #leftovers = new Set<ID>();
   #issued = 0;
 
   constructor(private readonly rules: Rules) {}
@@ -172,6 +180,7 @@ export class Tracker {
         shed: false,
         parted: false,
         owesCancel: false,
+        superseded: false,
         serial: this.#issued++,
         receipt: new Verdict(),
         first: new Verdict(),
@@ -235,6 +244,7 @@ export class Tracker {
     const traded = this.#totalsAfter(fills);
     const ended = new Map<ID | undefined, Outcome>();
     const newest = new Map<Entry, Result>();
+    const replaced = block.outcomes.flatMap((outcome) => this.#replacedBy(outcome) ?? []);
     for (const outcome of block.outcomes) if (!isOpen(outcome)) ended.set(outcome.id, outcome);
     for (const entry of this.#open.values()) entry.parted ||= replaces(entry) && ended.get(entry.target)?.reason === "replaced";
     for (const outcome of block.outcomes) this.#record({ ...outcome, inferred: false }, newest);
@@ -255,15 +265,59 @@ export class Tracker {
       }
     }
     for (const [entry, old] of this.#owing) {
+      const isNewlyCancelled = !entry.owesCancel && ended.get(entry.id)?.status === "cancelled";
       entry.owesCancel = !ended.has(old) && !block.header?.reset && !this.#isTooOld(entry, block);
       if (!entry.owesCancel) this.#owing.delete(entry);
+      else if (isNewlyCancelled && this.leavesStaleQuote(entry)) this.#leftovers.add(old);
     }
+    for (const id of replaced) this.#supersede(id);
+  }
+
+  /** The old order, if the outcome says that a replacement was placed. The next in a chain can end it on arrival. */
+  #replacedBy(outcome: Outcome): ID | undefined {
+    const entry = this.#open.get(outcome.id);
+    const isPlaced = isOpen(outcome) || outcome.filled > 0n || outcome.reason === "replaced";
+    return entry && isPlaced && outcome.envelope === entry.fingerprint ? oldOrderOf(entry) : undefined;
+  }
+
+  /**
+   * Takes an order whose replacement has been placed. If it is itself a replacement that no block has read, its old order
+   * is left over, and so on back. Those guard nothing now: the newest has taken their place.
+   */
+  #supersede(id: ID): void {
+    for (let entry = this.#unread(id); entry && !entry.superseded; entry = this.#unread(oldOrderOf(entry)!)) {
+      entry.superseded = true;
+      this.#leftovers.add(oldOrderOf(entry)!);
+    }
+  }
+
+  /** The replacement with that ID, if its cancel has yet to run. */
+  #unread(id: ID): Entry | undefined {
+    const open = this.#open.get(id);
+    return open && isUnread(open) ? open : [...this.#owing.keys()].find((entry) => entry.id === id);
+  }
+
+  /** The orders that a cancel of many reaches, and would not under a lower ID. */
+  missedBy(cancel: Entry, lower: ID): Entry[] {
+    if (!cancels(cancel) || cancel.action.kind === "cancel" || cancel.action.kind === "shrink") return [];
+    const between = [...this.#open.values()].filter(({ id }) => lower <= id && id < cancel.id);
+    return between.filter(({ action }) => action.kind === "place" && reaches(cancel.action, action));
+  }
+
+  addLeftovers(orders: Entry[]): void {
+    for (const { id } of orders) this.#leftovers.add(id);
+  }
+
+  /** The orders that are left over, and have no cancel on its way. */
+  takeLeftovers(): ID[] {
+    const orders = [...this.#leftovers].filter((id) => !this.#cancels.has(id));
+    this.#leftovers.clear();
+    return orders.sort((a, b) => a - b);
   }
 
   /** Takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run. */
   #noteUnread(entry: Entry): void {
-    const { action, taken, parted } = entry;
-    if (action.kind === "place" && action.replaces && !taken && !parted) this.#owing.set(entry, action.replaces);
+    if (isUnread(entry)) this.#owing.set(entry, oldOrderOf(entry)!);
   }
 
   /** What each open order among a block's fills has traded, once they are counted. One that fills in part has no outcome. */

@@ -260,3 +260,45 @@ test("a dropped move says whether it may have cancelled the old order", async ()
     assert.equal(Boolean((await ticket!.final).mayHaveCancelled), reason === "replaced");
   }
 });
+
+const sentNext = (r: Rehearsal) => r.run(0.001, receiving).flatMap(({ envelope }) => envelope.actions);
+
+/** Sends an order, and commits its first outcome after the others. */
+function placed(r: Rehearsal, action: Order, status: Outcome["status"], ...others: Partial<Outcome>[]) {
+  const envelope = r.signer.sign([action], r.now);
+  r.outbox.add(envelope, r.now);
+  const reason = status === "cancelled" ? "replaced" : "";
+  r.commit(...others, { id: envelope.nonce, envelope: fingerprintOf(envelope.bytes), status, reason, filled: 0n });
+  return envelope.nonce;
+}
+
+test("a refused replacement that is then cancelled removes the old quote", () => {
+  const r = new Rehearsal();
+  const a = placed(r, order, "resting");
+  const b = r.send({ ...order, replaces: a })[0]!.id;
+  r.run(1, () => new Refusal({ code: "insufficient_margin" }));
+  r.commit({ id: b, status: "cancelled", filled: 0n });
+  assert.deepEqual(sentNext(r), [{ kind: "cancel", order: a }]);
+});
+
+test("an old stop is cancelled only once a later one in its chain is armed", () => {
+  for (const status of ["armed", "cancelled", "dropped"] as const) {
+    const r = new Rehearsal();
+    const stop: Order = { ...order, trigger: { kind: "stop", price: 1n } };
+    const a = placed(r, stop, "armed");
+    const b = r.send({ ...stop, replaces: a })[0]!.id;
+    const c = r.send({ ...stop, replaces: b })[0]!.id;
+    r.run(10, overloaded);
+    placed(r, { ...stop, replaces: c }, status, { id: c, status: "cancelled", reason: "replaced", filled: 0n });
+    assert.deepEqual(sentNext(r), status !== "dropped" ? [a, b].map((id) => ({ kind: "cancel", order: id })) : []);
+  }
+});
+
+test("a cancel of all from a fast clock still removes earlier orders", async () => {
+  const r = new Rehearsal();
+  const [earlier] = r.send(order);
+  const [all] = r.send({ kind: "cancel_all" });
+  r.now -= 7 * SECOND;
+  assert.deepEqual(sentNext(r), [{ kind: "cancel_all" }, { kind: "cancel", order: earlier!.id }]);
+  await assert.rejects(all!.final, { code: "no_outcome" });
+});

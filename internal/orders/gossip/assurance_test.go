@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -146,4 +147,18 @@ func TestAdvertsAssureACancelWhileNoBlockCommits(t *testing.T) {
 		standing, _ := net.nodes[0].Standing(e.Fingerprint)
 		return standing == admission.Assured
 	})
+}
+
+func TestNoCancelIsAssuredWhileThoseWhoLackItGoOnCommitting(t *testing.T) {
+	if knownbug.Open(t, 1164, "the rest can witness a block without it") {
+		return
+	}
+	p := newLonePublisher(t)
+	_, before := p.cancel(1)
+	p.spread(loneAmong-1, before)
+	p.commit(before)
+	e, tip := p.cancel(1)
+	p.commit(before)
+	p.spread(loneFaulty, tip)
+	p.require(admission.Pending, e, "f+1 hold it, and the rest can witness a block without it")
 }
