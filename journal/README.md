@@ -474,6 +474,14 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1092 | [`shrink` can read a size in another market's lots](bug-1092-shrink-reads-only-the-first-page.md) | fixed |
 | 1110 | [A reset under protocol 2 splits the root when protocol 3 begins](bug-1110-reset-splits-the-root-at-protocol-3.md) | fixed |
 | 1111 | [An order fills after its cancel if protocol 3's first block is a reset](bug-1111-reset-as-protocol-3-begins.md) | fixed |
+| 1112 | [One candle feed keeps a bot from hearing of its fills](bug-1112-candle-costs-order-updates.md) | fixed |
+| 1113 | [A stock client stays deaf in a decreed market after its node has caught up](bug-1113-deaf-in-a-decreed-market.md) | fixed |
+| 1114 | [A shrink in the block of an entry's replacement ends the bracket](bug-1114-shrink-ends-a-bracket.md) | fixed |
+| 1115 | [One refused feed keeps a ccxt bot from hearing of its orders](bug-1115-refused-feed-costs-the-others.md) | fixed |
+| 1131 | [Blocks with a handover cannot be given up](bug-1131-given-up-seats-come-back.md) | fixed |
+| 1132 | [A backup made during a notice seats validators that the restored chain never decreed](bug-1132-backup-with-a-pending-decree.md) | fixed |
+| 1133 | [An upgrade after going back is taken for a snapshot](bug-1133-second-upgrade.md) | fixed |
+| 1134 | [A backup from before blocks were given up stops the validator that is restored from it](bug-1134-backup-with-given-up-seats.md) | **open** |
 | 1135 | [A restarted observer with seeds showed its commit to nobody, and the chain forked beside it](bug-1135-seeded-observer-shows-no-commit.md) | fixed |
 | 1136 | [A retiring validator's go-ahead resumes the chain for only one block](bug-1136-leavers-go-ahead.md) | **open** |
 | 1141 | [A restart just before a payment is due locks the bridge](bug-1141-restart-locks-the-bridge.md) | fixed |
@@ -483,5 +491,12 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1145 | [A command believes a revert that is not final](bug-1145-revert-believed-too-soon.md) | fixed |
 | 1146 | [The command withdraws to the trader's own trading key, across a subaccount](bug-1146-withdrawal-to-a-key-across-a-subaccount.md) | fixed |
 | 1147 | [The screen withdraws to the address of the trader's own subaccount](bug-1147-screen-pays-a-subaccount.md) | fixed |
+| 1151 | [A pruning observer that is killed, and is down for long, sets its history aside](bug-1151-killed-observer-drops-its-history.md) | **open** |
 | 1152 | [After an outage, a pruning node answers `userFills` with an empty list](bug-1152-a-gap-empties-lists.md) | fixed |
 | 1153 | [What a mounted store has set aside breaks the manual's copy and restore](bug-1153-set-aside-data-breaks-copies.md) | fixed |
+| 1154 | [A new disk cannot get candles that all its peers have](bug-1154-borrowed-candles-are-not-lent.md) | **open** |
+| 1155 | [Going back to 0.2.0 counts borrowed candles twice](bug-1155-going-back-doubles-candles.md) | **open** |
+| 1161 | [A replacement that is refused and then overtaken leaves both quotes open](bug-1161-refused-replacement-leaves-two-quotes.md) | fixed |
+| 1162 | [A cancel of all is done, and an order that was sent before it rests](bug-1162-renumbered-cancel-misses-an-order.md) | fixed |
+| 1163 | [A halt of a few seconds leaves a bot with two stops, and both fire](bug-1163-short-halt-doubles-a-stop.md) | fixed |
+| 1164 | [F+1 validators whose links for orders are cut call a cancel received, while the rest trade past it](bug-1164-a-third-assures-a-cancel.md) | **open** |
