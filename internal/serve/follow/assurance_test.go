@@ -1,31 +1,41 @@
 package follow
 
 import (
-	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
+
+// inMemory serves requests with no socket, so that a test can run on the fake clock.
+type inMemory struct{ http.Handler }
+
+func (m inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	m.ServeHTTP(recorder, r)
+	response := recorder.Result()
+	response.ContentLength = int64(recorder.Body.Len())
+	return response, nil
+}
 
 // forwardCancel has one upstream take a cancel. That upstream answers questions about it with standings.
 func forwardCancel(t *testing.T, standings http.HandlerFunc) (*Forwarder, *envelope.Envelope) {
 	mux := http.NewServeMux()
 	mux.Handle("/orders", answerWith(nil))
 	mux.Handle("/standings", standings)
-	server := httptest.NewTLSServer(mux)
-	t.Cleanup(server.Close)
-	addresses := []Address{{HostPort: server.Listener.Addr().String()}}
+	addresses := []Address{{HostPort: "upstream.invalid:1"}}
 	ups, err := NewUpstreams(testkit.Genesis(1, 1), testkit.Key("observer"), addresses, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	ups.all[0].client = server.Client()
+	ups.all[0].client = &http.Client{Transport: inMemory{mux}}
 
 	f := NewForwarder(ups)
 	go f.Run(t.Context())
@@ -35,40 +45,42 @@ func forwardCancel(t *testing.T, standings http.HandlerFunc) (*Forwarder, *envel
 }
 
 func TestAnObserverAsksUntilItsUpstreamSaysThatACancelIsAssured(t *testing.T) {
-	answers := make(chan admission.Standing, 3)
-	answers <- admission.Pending
-	answers <- admission.Pending
-	answers <- admission.Assured
-	close(answers)
-	f, cancel := forwardCancel(t, func(w http.ResponseWriter, _ *http.Request) {
-		w.Write((&cancelStandings{<-answers}).Append(nil))
-	})
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
-	for standing, changed := f.Standing(cancel.Fingerprint); standing != admission.Assured; standing, changed = f.Standing(cancel.Fingerprint) {
+	bubble.Test(t, func(t *testing.T) {
+		answers := make(chan admission.Standing, 3)
+		answers <- admission.Pending
+		answers <- admission.Pending
+		answers <- admission.Assured
+		close(answers)
+		f, cancel := forwardCancel(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Write((&cancelStandings{<-answers}).Append(nil))
+		})
+		standing, changed := f.Standing(cancel.Fingerprint)
+		require.Equal(t, admission.Pending, standing)
 		select {
 		case <-changed:
-		case <-ctx.Done():
-			t.Fatal("the cancel is never assured")
+		case <-time.After(admission.AssuranceWait):
+			t.Fatal("the cancel is not assured in time for its receipt")
 		}
-	}
-	require.Empty(t, answers, "it was assured before the upstream said so")
+		standing, _ = f.Standing(cancel.Fingerprint)
+		require.Equal(t, admission.Assured, standing)
+		require.Empty(t, answers, "it was assured before the upstream said so")
+	})
 }
 
 func TestOnlyABlockAssuresACancelIfTheUpstreamCannotSay(t *testing.T) {
-	asked := make(chan struct{}, 16)
-	f, cancel := forwardCancel(t, func(w http.ResponseWriter, r *http.Request) {
-		http.NotFound(w, r)
-		asked <- struct{}{}
+	bubble.Test(t, func(t *testing.T) {
+		asked := make(chan struct{}, 16)
+		f, cancel := forwardCancel(t, func(w http.ResponseWriter, r *http.Request) {
+			http.NotFound(w, r)
+			asked <- struct{}{}
+		})
+		synctest.Wait()
+		require.NotEmpty(t, asked)
+		standing, changed := f.Standing(cancel.Fingerprint)
+		require.Equal(t, admission.Pending, standing)
+		f.Took(1, []*envelope.Envelope{cancel})
+		<-changed
+		standing, _ = f.Standing(cancel.Fingerprint)
+		require.Equal(t, admission.Assured, standing)
 	})
-	select {
-	case <-asked:
-	case <-time.After(admission.AssuranceWait):
-	}
-	standing, changed := f.Standing(cancel.Fingerprint)
-	require.Equal(t, admission.Pending, standing)
-	f.Took(1, []*envelope.Envelope{cancel})
-	<-changed
-	standing, _ = f.Standing(cancel.Fingerprint)
-	require.Equal(t, admission.Assured, standing)
 }
