@@ -1,10 +1,12 @@
 # Bug 1011: a rollback of every validator to young snapshots reverts fills
 
-**Status: open.** It is what the fix of [bug 904](bug-904-rollback-of-all.md) left, and was found by reasoning about that fix.
+**Status: fixed.** It is what the fix of [bug 904](bug-904-rollback-of-all.md) left, and was found by reasoning about that fix.
 
-**Cause.** Validators that have all rebooted go on by themselves if they are back within half a decree's notice, since no seat can have changed by then. But blocks can have been committed after a snapshot of that age.
-Only an observer that reaches one of them in their first 3 s stops them. Snapshots that include the machines' memory are not detected at any age.
+**Cause.** Validators that had all rebooted went on by themselves if they were back within half a decree's notice, since no seat can have changed by then. But blocks can have been committed after a snapshot of that age.
+Only an observer that reached one of them in their first 3 s stopped them.
 
-**The fix to try** is to ask for a go-ahead after every reboot of all, which [the decision](who-sits.md) set aside for what it costs after a plain power cut. Nothing on a machine can detect a snapshot of its memory.
+**Fix.** That exception is gone, and no clock is read ([the decision](who-sits.md)). Snapshots that include the machines' memory are another matter, which that file also covers.
 
-**The expected failure** is `TestARollbackOfAllToAYoungSnapshotWaitsForAGoAhead`.
+**What it costs.** Every reboot of a quorum takes go-aheads, however brief it was.
+
+**Tests.** `TestARollbackOfAllToAYoungSnapshotWaitsForAGoAhead` and `TestARebootOfAllNeedsAGoAheadHoweverBriefItIs`.

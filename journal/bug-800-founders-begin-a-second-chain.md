@@ -15,5 +15,5 @@ A narrower case is open as [bug 1010](bug-1010-witness-missed-the-handover.md).
 
 ## Tests
 
-`TestAFounderThatLosesItsDiskBeginsNoSecondChain` does so with the later validator down, from a recent backup and from one of the founding day. `TestEveryPeerIsNotEnoughWithoutAWitness` has the rule.
+`TestAFounderThatLosesItsDiskBeginsNoSecondChain` does so with the later validator down, from a recent backup and from one of the founding day. `TestEveryPeerIsNotEnoughWithoutWitnesses` has the rule.
 The adversary draws it under `-extra=forgotten`: 30 seeds of 30 pass, and 3 of 4 fail with the rule undone.

@@ -10,7 +10,7 @@ Validators that were all in doubt took each other's word, and nobody else could 
 
 ## Fix
 
-- They now wait for a go-ahead, unless they have only rebooted and were away for under half a decree's notice ([the decision](who-sits.md)).
+- They now wait for go-aheads ([the decision](who-sits.md)).
 - An observer shows its newest commit to an upstream that is behind it (`follow/show.go`). A validator in doubt then signs nothing against it, and says why.
   It also tells its peers that it lacks blocks. A first version did not, and the other three would have gone on if the observer followed only one.
 - A go-ahead is refused until it names those blocks with `--give-up`.
@@ -22,8 +22,8 @@ The validator does not fetch the blocks from the observer: the operators restore
 
 ## What cannot be detected
 
-A snapshot with the machine's memory leaves every byte as it was. Snapshots of all that are younger than half a notice are a short power cut to those who restore them, so only an observer that arrives within 3 s can tell.
+A snapshot with the machine's memory leaves every byte as it was. The first version of this fix also let young snapshots pass, which was [bug 1011](bug-1011-young-snapshots-of-all.md).
 
 ## Tests
 
-`TestAnObserversCommitStopsAValidatorThatHasGoneBack`, `TestARebootOfAllNeedsAGoAheadOnlyIfSeatsCouldHaveChanged` and `TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt`.
+`TestAnObserversCommitStopsAValidatorThatHasGoneBack`, `TestARebootOfAllNeedsAGoAheadHoweverBriefItIs` and `TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt`.

@@ -61,7 +61,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
     if (!volumes) continue;
     v.memory = `${v.home}-memory`; // which no fault of the volume may touch
     await v.disk.create();
-    v.doubt = { since: Date.now(), hasOnlyRebooted: false };
+    v.mayBeInDoubt = true;
   }
   return { ...network, store };
 }

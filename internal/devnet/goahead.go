@@ -7,7 +7,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
 const goAheadEvery = 500 * time.Millisecond
@@ -17,9 +16,9 @@ const goAheadEvery = 500 * time.Millisecond
 func (d *devnet) giveGoAheads(ctx context.Context) {
 	for watch.Sleep(ctx, goAheadEvery) == nil {
 		for i, at := range d.sites.listens {
-			if r, err := health.Fetch(ctx, at.Admin); err == nil && r.Ledger.AllInDoubt {
+			if goAhead, isWanted := node.WantedGoAhead(ctx, at.Admin); isWanted {
 				home := config.Home{Dir: config.HomeOf(d.Dir, i)}
-				_ = node.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(ctx, home.DataDir()) // If it is still needed, it is given again.
+				_ = goAhead.Give(ctx, home.DataDir()) // If it is still needed, it is given again.
 			}
 		}
 	}

@@ -37,6 +37,7 @@ func TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks(t *testing.T) {
 				apis[v], _ = launch(t, configs[v])
 				time.Sleep(time.Second)
 			}
+			goAheadWhenAsked(t, configs[1])
 
 			heights := make([]uint64, validators)
 			for deadline := time.Now().Add(35 * time.Second); heights[survivor] < halted+3; time.Sleep(100 * time.Millisecond) {

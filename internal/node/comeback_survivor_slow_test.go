@@ -8,7 +8,7 @@ import (
 )
 
 // One validator keeps its disk, is up throughout, and has the newest ledger with the commit that proves its root.
-// The three that were wiped need nothing else, and an observer would take just that from one upstream.
+// The three that were wiped need no other data, and an observer would take just that from one upstream.
 func TestAWipedQuorumRecoversFromItsOnlySurvivor(t *testing.T) {
 	const survivor = 3
 	for name, prepare := range map[string]func(n *comebackNetwork){
@@ -40,6 +40,7 @@ func TestAWipedQuorumRecoversFromItsOnlySurvivor(t *testing.T) {
 				n.start(v)
 				time.Sleep(2 * time.Second)
 			}
+			n.goAhead(0)
 			if !comebackWithin(40*time.Second, func() bool { return n.status(survivor).GetHeight() > halted+3 }) {
 				t.Fatalf("all four validators have been up for 40 s, and the chain is still halted:%s", n.describe(0, 1, 2, 3))
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -43,6 +44,12 @@ type GoAhead struct {
 	Root   string      `json:"root"` // of the ledger after that block, in hex
 	// GivenUpTo, if it is not 0, says that later blocks were decided after all, up to that one, and are given up.
 	GivenUpTo unit.Height `json:"given_up_to,omitempty"`
+}
+
+// WantedGoAhead returns the go-ahead that the validator at an admin address asks for, if it has heard all its peers.
+func WantedGoAhead(ctx context.Context, admin string) (g GoAhead, isWanted bool) {
+	r, err := health.Fetch(ctx, admin)
+	return GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}, err == nil && r.Ledger.AllInDoubt
 }
 
 // Give hands the go-ahead to the validator that runs on a data folder, and returns nil once that has taken it.

@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 )
 
@@ -92,19 +92,16 @@ func TestEachGoAheadGetsItsOwnVerdict(t *testing.T) {
 	})
 }
 
-// goAhead is the operator of a validator that waits because every record of signatures is lost.
-func goAhead(t *testing.T, cfg Config) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	var r health.Report
-	for !r.Ledger.AllInDoubt {
-		if watch.Sleep(ctx, 50*time.Millisecond) != nil {
-			t.Fatal("it does not ask for a go-ahead: ", r.WhyNotVoting())
+// goAheadWhenAsked has a validator's operator give it one go-ahead, in the background, if it asks for one.
+func goAheadWhenAsked(t *testing.T, cfg Config) {
+	var operator sync.WaitGroup
+	t.Cleanup(operator.Wait)
+	operator.Go(func() {
+		for watch.Sleep(t.Context(), 100*time.Millisecond) == nil {
+			if goAhead, isWanted := WantedGoAhead(t.Context(), cfg.Settings.Listen.Admin); isWanted {
+				t.Log("the go-ahead from block", goAhead.Height, "ended with", goAhead.Give(t.Context(), cfg.Dir))
+				return
+			}
 		}
-		r, _ = health.Fetch(ctx, cfg.Settings.Listen.Admin) // It may not listen yet.
-	}
-	if err := (GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}).Give(ctx, cfg.Dir); err != nil {
-		t.Fatal(err)
-	}
+	})
 }

@@ -40,6 +40,7 @@ func (n *node) readiness() health.Report {
 	r.Ledger.Root = n.newestBlock().Root
 	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
 	r.Ledger.AwaitsPast = progress.AwaitsPast
+	r.Ledger.AwaitsGoAheads = progress.AwaitsGoAheads
 	r.Ledger.AllInDoubt, r.Ledger.Shown = progress.AllInDoubt, unit.Height(progress.Shown)
 	r.Ledger.SignerRefuses = progress.SignerRefuses
 	for _, peer := range progress.Unheard {

@@ -1,18 +1,16 @@
 package node
 
-// This file lets later validators tell a node of their seats, and says when a node can be sure that there are none.
+// This file lets later validators tell a node of their seats.
 
 import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
-	"github.com/halyard-exchange/halyard/protocol/charter"
 )
 
 // offerSeatsEvery is how often a validator offers its proof to each peer that it cannot connect to.
@@ -67,16 +65,4 @@ func (n *node) listenUnseated() (*mesh.Mesh, error) {
 	alone.HandleNews(n.newsListener())
 	alone.Start()
 	return alone, nil
-}
-
-// wasBrieflyAway reports whether this validator started too soon after its newest block to have signed a handover that
-// its ledger does not announce. A decree is pending for its notice, and blocks come an interval apart. Only half of that
-// time is counted on, since liars can hurry their own turns and clocks differ. A clock that is behind the ledger proves nothing.
-func (n *node) wasBrieflyAway() bool {
-	head, rules := n.voter.Head.Load(), &n.Genesis.Rules
-	isChangePending := head.State.Charters().SeatedFrom(math.MaxInt64) > head.Height+1
-	notice := time.Duration(charter.NoticeOf(rules)) * rules.BlockInterval.Duration()
-	// The start is dated by today's clock, which may have been put right since.
-	away := time.Since(head.State.Time().Clock()) - time.Since(n.started)
-	return head.Height > 0 && !isChangePending && 0 < away && away < notice/2
 }

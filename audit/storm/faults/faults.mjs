@@ -5,10 +5,7 @@ import { damage, filesUnder } from "./folder.mjs";
 import { Plot } from "./liars.mjs";
 
 const LONGEST_STOP_MS = 20_000;
-const REBOOTS = ["reboot", "power"];
-const DOUBTFUL_LOSSES = ["new keys", "record", "everything", "rollback", ...REBOOTS];
-// This is well within half of the usual notice of a decree, so a reboot of all that is no longer must need no operator.
-const BRIEF_REBOOT_MS = 20_000;
+const DOUBTFUL_LOSSES = ["new keys", "record", "everything", "rollback", "reboot", "power"];
 const indexes = (nodes) => nodes.map((node) => node.index);
 const forEach = (nodes, act) => Promise.all(nodes.map(act));
 
@@ -48,15 +45,7 @@ export class Faults {
     some = some.filter((v) => !v.child);
     this.end("down", some);
     this.end("pause", some);
-    for (const v of some) {
-      v.start();
-      if (v.doubt) v.doubt.backAt = Date.now();
-    }
-  }
-
-  pause(some) {
-    this.begin("pause", some);
-    for (const v of some) v.pause();
+    for (const v of some) v.start();
   }
 
   resume(some) {
@@ -66,15 +55,10 @@ export class Faults {
 
   // kill sends SIGKILL. `loss` names what else befalls each node before its next start.
   async kill(some, loss) {
-    const killedAt = Date.now();
     this.begin("down", some, loss || "kill");
     await forEach(some, (v) => v.kill());
     if (loss) await forEach(some, this.losses[loss]);
-    if (!DOUBTFUL_LOSSES.includes(loss)) return;
-    for (const v of some) {
-      v.doubt ??= { since: killedAt, hasOnlyRebooted: true };
-      v.doubt.hasOnlyRebooted &&= REBOOTS.includes(loss);
-    }
+    if (DOUBTFUL_LOSSES.includes(loss)) for (const v of some) v.mayBeInDoubt = true;
   }
 
   losses = {
@@ -274,17 +258,12 @@ export class Faults {
     this.start(this.nodes);
   }
 
-  // halted-chain.md asks for an operator only if no validator can trust its record. Any other wait for one is a failure.
+  // halted-chain.md asks for operators only if a quorum cannot trust their records. Any other wait for one is a failure.
   mayNeedGoAhead() {
-    const doubts = this.validators.map((v) => v.doubt);
-    if (!doubts.every(Boolean)) return false;
-    const began = Math.min(...doubts.map((d) => d.since));
-    const wasBriefReboot = doubts.every((d) => d.hasOnlyRebooted && d.backAt - began < BRIEF_REBOOT_MS);
-    const hasShortNotice = Boolean(this.record.genesis.rules.decree_notice_blocks);
-    return !wasBriefReboot || hasShortNotice;
+    return 3 * this.validators.filter((v) => v.mayBeInDoubt).length > 2 * this.validators.length;
   }
 
-  async goAheadIfAllAreInDoubt() {
+  async goAheadIfAQuorumIsInDoubt() {
     if (!this.mayNeedGoAhead()) return;
     for (const v of this.validators) {
       const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
@@ -298,8 +277,8 @@ export class Faults {
     for (const end = Date.now() + limitMs; ; await sleep(250)) {
       const ready = await forEach(some, (v) => v.ready());
       const late = some.filter((_, i) => !ready[i]);
-      if (late.length === 0) return some.forEach((v) => (v.doubt = null));
-      await this.goAheadIfAllAreInDoubt();
+      if (late.length === 0) return some.forEach((v) => (v.mayBeInDoubt = false));
+      await this.goAheadIfAQuorumIsInDoubt();
       if (Date.now() > end)
         throw new NotReady(`nodes ${indexes(late)} were not ready within ${limitMs / 1000} s of the last fault`);
     }

@@ -77,9 +77,7 @@ type Config struct {
 	Ancestry Ancestry
 	// LastDecided, if set, returns the newest block in the proof of the seats, or 0.
 	LastDecided func() (height unit.Height, hash []byte)
-	// WasBrieflyAway, if set, is asked for signguard.Guard.SetBrieflyAway.
-	WasBrieflyAway func() bool
-	contacts       *contacts
+	contacts    *contacts
 
 	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.
 	Record string

@@ -47,6 +47,5 @@ func (p *statusPoll) reviewSeats() {
 		p.guard.Prove(int64(height), hash)
 		p.status.Prove(int64(height))
 	}
-	p.guard.SetBrieflyAway(p.wasBrieflyAway != nil && p.wasBrieflyAway())
 	p.status.SetEveryPeerSuffices(p.guard.EveryPeerSuffices())
 }

@@ -11,8 +11,10 @@ type Progress struct {
 	AwaitsStatusPoll bool
 	// Unheard lists the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []int
-	// AllInDoubt says that it has heard every peer, and all may have forgotten a change of seats. A go-ahead ends the wait.
+	// AllInDoubt says that it has heard every peer, and all the members of some quorum may have gone back. A go-ahead ends the wait.
 	AllInDoubt bool
+	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
+	AwaitsGoAheads bool
 	// Shown is the height of a later block that an observer holds, if it waits because of that. It is otherwise 0.
 	Shown uint64
 	// SignedAt is the height of its last signature, if it lacks blocks below that. It is otherwise 0.

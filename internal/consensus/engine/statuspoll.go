@@ -46,9 +46,7 @@ type statusPoll struct {
 	wake      chan struct{}
 	lacksPast func() bool
 
-	// These are those of Config.
-	lastDecided    func() (unit.Height, []byte)
-	wasBrieflyAway func() bool
+	lastDecided func() (unit.Height, []byte) // that of Config
 
 	onRecord signrecord.Record // what was last given to learn; only review uses it
 
@@ -121,7 +119,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		status:    signguard.NewSyncStatus(powers, applied).AtPace(cfg.Pace),
 		peers:     make([]polledPeer, powers.Validators()),
 	}
-	p.lastDecided, p.wasBrieflyAway = cfg.LastDecided, cfg.WasBrieflyAway
+	p.lastDecided = cfg.LastDecided
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
 	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted}
 	p.status.SetDisk(p.guard.Disk())
@@ -540,6 +538,7 @@ func (p *statusPoll) progress() Progress {
 	defer p.mu.Unlock()
 	progress := Progress{Current: p.status.Current(time.Now()), Proven: uint64(p.status.Proven())}
 	progress.AwaitsPast = p.guard.HoldsBack()
+	progress.AwaitsGoAheads = !progress.Current && p.guard.AwaitsGoAheads()
 	voting := progress.Current && !p.guard.SittingOut()
 	if voting || !p.guard.InDoubt(p.guard.Open()) {
 		return progress

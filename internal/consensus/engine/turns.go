@@ -172,7 +172,7 @@ func (e *Engine) isOverdue(w *wait) bool {
 	if w.overdueSince.IsZero() {
 		w.overdueSince = time.Now()
 	}
-	hasSupport := e.seen.powers.AThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
+	hasSupport := e.seen.powers.ThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
 	mayStillWin := hasSupport && e.expectsBlock(w.at)
 	return !mayStillWin || time.Since(w.overdueSince) >= e.timeout(w.at)
 }
@@ -251,7 +251,7 @@ func (e *Engine) untilLost(ctx context.Context, p position) (context.Context, co
 }
 
 func (e *Engine) isDeserted(p position) bool {
-	return e.seen.powers.AThirdWithoutSelf(func(peer int) bool { return e.seen.gaveUp(peer, p) })
+	return e.seen.powers.ThirdWithoutSelf(func(peer int) bool { return e.seen.gaveUp(peer, p) })
 }
 
 // expectNextRound lets the app get ready for the round after p, while the votes of p are still being cast.

@@ -88,18 +88,14 @@
 // doubt reach past a change of seats. Each set has a guard of its own, and the next one asks again. If the doubt did end
 // before the change, the validator has been running ever since, and the next guard begins with none.
 //
-// # Rule 8: "every peer" is only every peer that it knows
+// # Rule 8: validators in doubt cannot vouch for each other
 //
-// The validators that an old or empty disk knows may have handed over since. If all of them have gone back, they agree
-// with each other, and the chain is elsewhere. So where rule 5 takes the answers of every peer, it also takes a
-// witness: a peer that sits and is intact. Failing that, the validator waits until it learns of later seats, or is
-// given a go-ahead. It does not count as current meanwhile.
+// If a quorum has gone back, it may have decided blocks that no other validator saw, and even have handed over to
+// validators that it no longer knows. Every peer then agrees, and the chain is elsewhere. So where rule 5 takes the
+// answers of every peer, it also takes witnesses: intact peers with a third of the power, one of whom is in every quorum.
 //
-// After a mere reboot it is its own witness, if it started so soon after its newest block that no decree's notice can
-// have run out. It then never signed a handover that it has forgotten, and nor did a quorum of such validators.
-//
-// A witness may itself have missed the handover, unless a third of the power is intact. With less, the validator first
-// gives later validators NewsWait to show their seats. journal/who-sits.md has the argument, and what is left.
+// Failing that, the validator waits until it learns of later seats, or until go-aheads have made a third intact. Nobody
+// counts as current meanwhile, not even one that is intact. journal/who-sits.md shows why nothing less will do.
 //
 // # Rule 9: a stranger's commit stops only a validator in doubt
 //

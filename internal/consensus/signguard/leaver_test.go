@@ -11,9 +11,9 @@ func TestALeaversGoAheadLastsBeyondTheHandover(t *testing.T) {
 	if knownbug.Open(t, 1136, "it asks for a second go-ahead") {
 		return
 	}
-	g := amongChangingSeats(4, afterReboot)
+	g := amongChangingSeats(3, afterReboot)
 	g.EndAt(10)
-	if hearAndListen(g, 1, 2, Doubted); !signsAnything(g) {
+	if hearAndListen(g, 1, 1, Doubted); !signsAnything(g) {
 		t.Fatal("it does not sign the handover")
 	}
 	next := guardWith(4, 11, g.Learnt())

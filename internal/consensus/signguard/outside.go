@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NewsWait is how long a validator that has few intact peers lets strangers show it that the chain has gone further.
+// NewsWait is how long a validator lets strangers show it that the chain has gone further, before it asks for a go-ahead.
 // Later validators and observers each try about once a second. They may reach only one peer, so the wait begins when all are up.
 const NewsWait = 3 * time.Second
 
@@ -15,7 +15,6 @@ const NewsWait = 3 * time.Second
 type outside struct {
 	allAnswered time.Time // when every peer first had, or zero
 	hasListened bool      // for NewsWait since
-	brieflyAway bool
 
 	shownHeight int64 // of the highest commit that a stranger has shown
 	shownHash   []byte
@@ -27,10 +26,6 @@ func (g *Guard) listen(now time.Time) {
 	}
 	g.hasListened = !g.allAnswered.IsZero() && now.Sub(g.allAnswered) >= NewsWait
 }
-
-// SetBrieflyAway says whether the validator started so soon after its newest block, that no decree since can have
-// changed the seats by then. Call Review afterwards.
-func (g *Guard) SetBrieflyAway(is bool) { g.brieflyAway = is }
 
 // Show notes a commit that someone other than a peer holds. The caller must have verified it.
 func (g *Guard) Show(height int64, hash []byte) {
@@ -52,19 +47,15 @@ func (g *Guard) Shown() int64 {
 
 // EveryPeerSuffices reports whether the answers of all the validators that this one knows would show where the chain is.
 func (g *Guard) EveryPeerSuffices() bool {
-	switch {
-	case g.Shown() > 0:
-		return false
-	case !g.cfg.SeatsMayChange, g.forgotTo != unknown, g.cfg.Powers.AThirdWithoutSelf(g.isIntact):
-		return true
-	}
-	return g.hasListened && g.hasWitness()
+	return g.Shown() == 0 && (!g.cfg.SeatsMayChange || g.hasWitnesses())
 }
 
-// hasWitness reports whether anybody can say that it has signed no later handover.
-func (g *Guard) hasWitness() bool {
-	isOwnWitness := g.rebooted && g.brieflyAway && g.lastHeight == unknown
-	return isOwnWitness || g.cfg.Powers.withoutSelf(g.isIntact) > 0
+// hasWitnesses reports whether so many validators are intact that the rest cannot have decided a block by themselves.
+func (g *Guard) hasWitnesses() bool {
+	if g.Disk() == Intact {
+		return g.cfg.Powers.Third(g.isIntact)
+	}
+	return g.cfg.Powers.ThirdWithoutSelf(g.isIntact)
 }
 
 func (g *Guard) isIntact(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
@@ -73,4 +64,9 @@ func (g *Guard) isIntact(peer int) bool { return g.answered[peer] && g.peerDisks
 func (g *Guard) AllInDoubt() bool {
 	isLevel := g.Disk() == Doubted && g.decidedHeight < g.open.height && g.cfg.Powers.All(g.heardAtOpenHeight)
 	return isLevel && g.hasListened && g.Shown() == 0 && !g.EveryPeerSuffices()
+}
+
+// AwaitsGoAheads reports whether the validator is intact, and its peers wait by rule 8.
+func (g *Guard) AwaitsGoAheads() bool {
+	return g.Disk() == Intact && g.hasListened && g.cfg.Powers.All(g.heard) && !g.EveryPeerSuffices()
 }

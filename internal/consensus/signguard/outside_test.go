@@ -8,7 +8,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 var afterReboot = signrecord.Record{ForgotTo: signrecord.Unknown, Rebooted: true}
@@ -25,24 +24,21 @@ func hearAndListen(g *Guard, intact, others int, disk Disk) {
 	g.Review(muchLater.Add(NewsWait))
 }
 
-func TestEveryPeerIsNotEnoughWithoutAWitness(t *testing.T) {
+func TestEveryPeerIsNotEnoughWithoutWitnesses(t *testing.T) {
 	for name, c := range map[string]struct {
-		validators, intact     int
-		record                 signrecord.Record
-		brieflyAway, isPending bool
-		signs                  bool
+		validators, intact int
+		record             signrecord.Record
+		signs              bool
 	}{
-		"a sole founder":                        {1, 0, lostRecord, false, false, false},
-		"all have lost their records":           {4, 0, lostRecord, true, false, false},
-		"one is intact":                         {4, 1, lostRecord, false, false, true},
-		"a long power cut":                      {4, 0, afterReboot, false, false, false},
-		"a short power cut":                     {4, 0, afterReboot, true, false, true},
-		"a short one while a change is pending": {4, 0, afterReboot, true, true, false},
+		"a sole founder":              {1, 0, lostRecord, false},
+		"all have lost their records": {4, 0, lostRecord, false},
+		"a power cut of all":          {4, 0, afterReboot, false},
+		"one of 4 is intact":          {4, 1, lostRecord, false},
+		"two of 4 are intact":         {4, 2, lostRecord, true},
+		"19 of 60 are intact":         {60, 19, afterReboot, false},
+		"20 of 60 are intact":         {60, 20, afterReboot, true},
 	} {
 		g := amongChangingSeats(c.validators, c.record)
-		if g.SetBrieflyAway(c.brieflyAway); c.isPending {
-			g.EndAt(20)
-		}
 		hearAndListen(g, c.intact, c.validators-1-c.intact, Doubted)
 		_, settled := g.LastInDoubt()
 		if signs := signsAnything(g); signs != c.signs || settled != c.signs || g.AllInDoubt() == c.signs {
@@ -57,8 +53,8 @@ func TestEveryPeerIsNotEnoughWithoutAWitness(t *testing.T) {
 	}
 }
 
-func TestAValidatorWithFewIntactPeersListensForNewsFirst(t *testing.T) {
-	for intact, wantsNews := range map[int]bool{1: true, 2: false} {
+func TestAValidatorListensForNewsBeforeItAsksForAGoAhead(t *testing.T) {
+	for intact, lacksWitnesses := range map[int]bool{1: true, 2: false} {
 		g := amongChangingSeats(4, lostRecord)
 		g.Review(epoch.Add(-time.Hour)) // The time before its peers are up does not count.
 		for peer := 1; peer < 4; peer++ {
@@ -68,8 +64,21 @@ func TestAValidatorWithFewIntactPeersListensForNewsFirst(t *testing.T) {
 			}
 			g.Hear(peer, answer)
 		}
-		if g.Review(epoch) == wantsNews || g.Review(epoch.Add(NewsWait-1)) || g.AllInDoubt() || g.Review(epoch.Add(NewsWait)) != wantsNews {
-			t.Errorf("with %d intact peers, it does not go on when it should", intact)
+		if g.Review(epoch) == lacksWitnesses || g.Review(epoch.Add(NewsWait-1)) || g.AllInDoubt() {
+			t.Errorf("with %d intact peers, it goes on when it should not, or asks too soon", intact)
+		}
+		if g.Review(epoch.Add(NewsWait)) || g.AllInDoubt() != lacksWitnesses {
+			t.Errorf("with %d intact peers, it asks for a go-ahead: %v", intact, g.AllInDoubt())
+		}
+	}
+}
+
+// It may have been down while the others went on.
+func TestAnIntactValidatorIsNotCurrentOnTheWordOfAQuorumInDoubt(t *testing.T) {
+	for intact, suffices := range map[int]bool{0: false, 1: true} {
+		g := amongChangingSeats(4, signrecord.Record{})
+		if hearAndListen(g, intact, 3-intact, Doubted); g.EveryPeerSuffices() != suffices || g.AwaitsGoAheads() == suffices {
+			t.Errorf("with %d intact peers, their word suffices: %v", intact, g.EveryPeerSuffices())
 		}
 	}
 }
@@ -92,9 +101,8 @@ func TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt(t *testing.T) {
 		"to an intact validator": {signrecord.Record{}, 50, 'a', false},
 	} {
 		g := amongChangingSeats(4, c.record)
-		g.SetBrieflyAway(true)
 		g.Show(c.height, bytes.Repeat([]byte{c.block}, 32))
-		if hearAndListen(g, 0, 3, Doubted); g.MayPropose(10, 5) == c.stops {
+		if hearAndListen(g, 2, 1, Doubted); g.MayPropose(10, 5) == c.stops {
 			t.Errorf("%s: it signs: %v", name, c.stops)
 		}
 	}
@@ -111,9 +119,6 @@ func TestAShownCommitDoesNotKeepAValidatorFromASoundNetwork(t *testing.T) {
 
 // Three founders handed over while the fourth was down, and then lost their disks. No later validator can be heard.
 func TestAWitnessThatMissedAHandoverDoesNotLetTheOthersSign(t *testing.T) {
-	if knownbug.Open(t, 1010, "it signs on the word of one peer") {
-		return
-	}
 	g := amongChangingSeats(4, lostRecord)
 	if hearAndListen(g, 1, 2, Doubted); signsAnything(g) {
 		t.Error("it signs on the word of one peer, without which the others were a quorum")

@@ -59,7 +59,7 @@ func (p PeerPowers) Third(in func(peer int) bool) bool {
 }
 
 // ThirdWithoutSelf reports whether the peers in the set have at least a third of the power by themselves, which is
-// more than liars may have.
+// more than liars may have, and leaves the rest no quorum.
 func (p PeerPowers) ThirdWithoutSelf(in func(peer int) bool) bool {
 	return 3*p.withoutSelf(in) >= p.total
 }
@@ -68,12 +68,6 @@ func (p PeerPowers) ThirdWithoutSelf(in func(peer int) bool) bool {
 // one of them is honest.
 func (p PeerPowers) OverAThirdWithoutSelf(in func(peer int) bool) bool {
 	return 3*p.withoutSelf(in) > p.total
-}
-
-// AThirdWithoutSelf reports whether the peers in the set have at least a third of the power by themselves, so that
-// the rest are no quorum.
-func (p PeerPowers) AThirdWithoutSelf(in func(peer int) bool) bool {
-	return 3*p.withoutSelf(in) >= p.total
 }
 
 // WitnessEveryQuorum reports whether the peers in the set are so many that every quorum has an honest one of them.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,25 +84,17 @@ func TestANewcomerThatKnowsNoLiveAddressIsToldOfItsSeat(t *testing.T) {
 	n.await("the newcomer to find its seat", func() bool { return newcomer.status().GetValidator() == 1 })
 }
 
-func TestARebootOfAllNeedsAGoAheadOnlyIfSeatsCouldHaveChanged(t *testing.T) {
-	reboot := func(m *member, away func()) {
-		m.kill()
-		m.lose(localmarks.Folder)
-		away()
-		m.start()
-	}
-	t.Run("within half of a decree's notice", func(t *testing.T) {
-		only := newNetwork(t, 1, 10_000).members[0]
-		reboot(only, func() {})
-		ready(only)
-	})
-	t.Run("later", func(t *testing.T) {
-		n := newNetwork(t, 1, 20)
-		only := n.members[0]
-		reboot(only, func() { time.Sleep(20 * n.genesis.Rules.BlockInterval.Duration()) })
-		require.NoError(t, only.goAhead(only.awaitReport("it to ask for a go-ahead", isAllInDoubt), 0))
-		ready(only)
-	})
+func TestARebootOfAllNeedsAGoAheadHoweverBriefItIs(t *testing.T) {
+	only := newNetwork(t, 1, 10_000).members[0]
+	only.rebootAndGoAhead()
+	ready(only)
+}
+
+func (m *member) rebootAndGoAhead() {
+	m.kill()
+	m.lose(localmarks.Folder)
+	m.start()
+	require.NoError(m.t, m.goAhead(m.awaitReport("it to ask for a go-ahead", isAllInDoubt), 0))
 }
 
 func TestAnObserversCommitStopsAValidatorThatHasGoneBack(t *testing.T) {
@@ -122,9 +113,7 @@ func TestAnObserversCommitStopsAValidatorThatHasGoneBack(t *testing.T) {
 	only.reach(5)
 
 	// The observer goes on showing what has been given up.
-	only.kill()
-	only.lose(localmarks.Folder)
-	only.start()
+	only.rebootAndGoAhead()
 	ready(only)
 }
 

@@ -9,15 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/localmarks"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestARollbackOfAllToAYoungSnapshotWaitsForAGoAhead(t *testing.T) {
-	if knownbug.Open(t, 1011, "votes after block") {
-		return
-	}
 	only, snapshot := newNetwork(t, 1, 10_000).members[0], t.TempDir()
 	record, sameFile := filepath.Join(only.home, signrecord.FileName), filepath.Join(t.TempDir(), "record")
 	only.reach(10)

@@ -57,8 +57,10 @@ type Ledger struct {
 	Root string `json:"root"` // of the ledger at Height
 	// Unheard names the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []string `json:"unheard,omitempty"`
-	// AllInDoubt says that it has heard every peer, and all may have forgotten a change of seats. A go-ahead ends the wait.
+	// AllInDoubt says that it has heard every peer, and all the members of some quorum may have gone back. A go-ahead ends the wait.
 	AllInDoubt bool `json:"all_in_doubt,omitempty"`
+	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
+	AwaitsGoAheads bool `json:"awaits_go_aheads,omitempty"`
 	// Shown is the height of a later block that an observer holds, if it waits because of that.
 	Shown unit.Height `json:"shown_height,omitempty"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
@@ -189,8 +191,11 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("a copy in data/ or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
 			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
 	case l.AllInDoubt:
-		return fmt.Sprintf("it and every validator that it knows may have gone back to before a change of validators. It waits to hear from a later one. "+
-			"If there is none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
+		return fmt.Sprintf("over two thirds of the validators that it knows may have gone back, and forgotten later blocks. "+
+			"If there are none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
+	case l.AwaitsGoAheads:
+		return fmt.Sprintf("over two thirds of the validators may have gone back, and it waits for their operators: "+
+			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case len(l.Unheard) > 0:
 		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
 			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)

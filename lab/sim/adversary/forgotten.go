@@ -12,7 +12,7 @@ import (
 )
 
 // runForgottenSeats has no liars. Decrees add validators, and then every founder goes back to before them, or loses its
-// disk. The later validators may be out of reach for a long time. There must be no fork, and no need for an operator.
+// disk. The later validators may be out of reach for a long time. There must be no fork.
 func (w *world) runForgottenSeats() {
 	w.settings.Addresses = map[string]config.Peer{}
 	w.begin()
