@@ -1,13 +1,32 @@
 # Bug 1012: the last copy of the book is refused if it needs a leaver's signature
 
-**Status: open.** The project's own review of changed tests found it. It breaks P92. The fix of [bug 734](bug-734-a-validators-book-on-retired-keys.md) caused it, and had deleted its test.
+**Status: fixed.** The fix is a rule of protocol 3. The project's own review of changed tests found it. It broke P92. The fix of [bug 734](bug-734-a-validators-book-on-retired-keys.md) caused it, and had deleted its test.
 
-**It takes** the loss of every book but one, whose anchor has only f+1 signatures, and the retirement of one of those signers. An anchor has so few if it was just fetched, or if 4c3007b0 wrote it. The book is then reset.
+**It took** the loss of every book but one, whose anchor had only f+1 signatures, and the retirement of one of those signers. An anchor has so few if it was just fetched, or if 4c3007b0 wrote it.
+By reading, a decree that retires most seats did the same to an anchor with every signature. The book was then reset.
 
-**Cause.** Such a copy has the same signers as a false one from f liars and a retired key.
+**Cause.** Such a copy has the same signers as a false one from f liars and a retired key, and nothing in the chain told the two apart.
 
-**Why that fix stays.** A false book can make an honest validator witness a false match. A reset loses no fill, and traders are told of it.
+| Option | Why not, or why |
+|---|---|
+| The sitting validators sign the anchor afresh | Only those that have the book can. The case is that they have none |
+| Every block holds a digest that cannot be forged | A hash of a multiset, on every order, ID and mark that changes, would slow every match for a case that comes only with a decree. Not built |
+| A later block holds the anchor's root | A fetched book's anchor is at any of the checkpoints' heights, and a match cannot know a root that is worked out in the background |
+| The decree's block holds a hash of the book | The notice is as long as the time between anchors, so most anchors would be later |
+| Only the new seats' first block does | They may have too few books to make one |
+| **The blocks of the last 8 heights before the change do, and the first after it** | Chosen. A reader matches every block since the anchor anyway, so it checks the hash by getting the header |
 
-**Fixes to try.** None has been. Sitting validators could go on signing such an anchor, or a later header could hold its root.
+**The fix.** That hash rides in the body's `closed` bits, which released clients pass over. A copy that rests on a retired key is taken if such a block follows its anchor.
+If trading stopped before those heights, there is no such block, but the holder has been offering its copy. So an offer names its certificate by hash, and one that was named while its signers sat stays good.
+No anchor is written in those 8 heights, since no hash might follow it.
 
-**The expected failure** is `TestTheLastCopyIsTakenThoughALeaverSignedIt`.
+**What neither proof covers.** The copy is refused if no block from 8 heights before the change follows its anchor, and the asker did not hear it offered before the change, or has restarted since.
+That takes a last book which was fetched at the last cut before the change, with the others lost at that moment, or a restart of every asker in that stall. The asker then knows nothing that a forger could not show.
+Under protocol 2 only the second proof exists: its blocks cannot change.
+
+**Cost.** With 3 million orders the hash takes 0.92 s on three busy cores (`BenchmarkCheckpoint`, two runs), in up to nine blocks for each change of seats. Gaps of that length can delay TWAPs' slices. It was not run on a network at the peak.
+A copy on retired keys is now downloaded and matched before it is refused, as in 4c3007b0.
+
+**The tests.** `TestTheLastCopyIsTakenThoughALeaverSignedIt` passes with its body unchanged. Its chain had never enacted the retirement that its seats claimed, and now does.
+`TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` runs on the same chain, and fails if the match leaves out the hash.
+Also `TestASignerMayRetireWhileTheLastCopyIsWritten`, `TestOnlyTheBlocksAroundAChangeOfSeatsHoldTheBooksHash`, `TestTheBooksHashDependsOnlyOnItsBlocks` and `TestNoOtherCheckpointHasTheBooksHash`.

@@ -39,3 +39,5 @@ With 41 honest signers, 22 of them would have to retire between two anchors. The
 If it is the last book and its signers have just retired, the book is reset, which traders are told. That was chosen over a book that may be false.
 
 **The tests.** `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` and `TestAnAnchorOutlivesItsFirstSigners`. The three tests of the last resort went with it.
+
+That reset was [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md), whose fix puts the digest that cannot be forged into protocol 3.

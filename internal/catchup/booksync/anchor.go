@@ -226,7 +226,9 @@ func (a *anchorer) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if head.State.Root() != lastRoot { // or else there have been only empty blocks since
+		hasTraded := head.State.Root() != lastRoot
+		// Just before a handover the last anchor is the safer: no block that holds the book's hash may follow this one.
+		if hasTraded && !head.State.NearsHandover(height) {
 			lastRoot = head.State.Root()
 			err = a.write(ctx, height)
 		}

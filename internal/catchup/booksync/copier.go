@@ -41,16 +41,22 @@ type copyOffer struct {
 	Anchor unit.Height
 	Ledger unit.Hash           // the root after the last block in the copy
 	Copy   transfer.Checkpoint // with no chunks until it has been written
+
+	Certificate unit.Hash // of the anchor; zero from a release that does not name it
 }
 
 func (m *copyOffer) Append(b []byte) []byte {
-	return m.Copy.Append(append(wire.AppendUint(b, m.Anchor), m.Ledger[:]...))
+	b = m.Copy.Append(append(wire.AppendUint(b, m.Anchor), m.Ledger[:]...))
+	return append(b, m.Certificate[:]...)
 }
 
 func (m *copyOffer) Read(r *wire.Reader) {
 	m.Anchor = wire.Uint[unit.Height](r)
 	r.Fill(m.Ledger[:])
 	m.Copy.Read(r)
+	if len(r.Rest()) > 0 {
+		r.Fill(m.Certificate[:])
+	}
 }
 
 // A copyDonor writes a copy once for each time that trading stops, and serves it.
@@ -89,6 +95,7 @@ func (d *copyDonor) offer(head voter.Head) *copyOffer {
 	if promise == d.failed {
 		return nil
 	}
+	promise.Certificate = anchor.hash()
 	return &promise
 }
 
@@ -123,7 +130,7 @@ func (d *copyDonor) prepare(head voter.Head) {
 	}
 	d.Logger.Info("wrote a copy of the book, since too few can vouch for a checkpoint", "anchor", anchor.Height, "chunks", item.Chunks.Count, "took", time.Since(began))
 	d.Restock(item)
-	d.written = copyOffer{anchor.Height, o.Ledger, item.Checkpoint}
+	d.written = copyOffer{anchor.Height, o.Ledger, item.Checkpoint, anchor.hash()}
 	d.triedBy = time.Now().Add(copyTries * (copySlack + copyPace*time.Duration(item.Chunks.Count)))
 }
 

@@ -82,7 +82,7 @@ func (c *restoredChain) passCopyTo(t *testing.T, asker Config) error {
 		t.Fatal(err)
 	}
 	defer own.file.Close()
-	taken, err := seeker.spool.take(&written, own, c.head, func(int64) {})
+	taken, err := seeker.spool.take(&written, own, c.head, sighting{}, func(int64) {})
 	if err != nil {
 		return err
 	}

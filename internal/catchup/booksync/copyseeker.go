@@ -44,6 +44,7 @@ type copySeeker struct {
 	since     time.Time // when a reset was last not due
 	allAtOnce time.Time // when the first try ended, or zero
 	tried     map[unit.Validator]int
+	seen      map[unit.Validator]sighting
 	retryBy   map[unit.Validator]time.Time // until when a donor's next try is timely, however late
 }
 
@@ -127,6 +128,7 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 		s.stop()
 		s.ledger, s.since, s.allAtOnce = head.State.Root(), time.Time{}, time.Time{}
 		s.tried, s.retryBy = map[unit.Validator]int{}, map[unit.Validator]time.Time{}
+		s.seen = map[unit.Validator]sighting{}
 	}
 	if s.since.IsZero() || !resetDue {
 		s.since = time.Now()
@@ -155,6 +157,11 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited bool) {
 	offers := s.recent(head.State.Root())
 	s.keepBlocksFor(offers)
+	for v, o := range offers {
+		if s.seen[v].certificate != o.Certificate {
+			s.seen[v] = sighting{o.Certificate, s.Sitting()}
+		}
+	}
 	for _, i := range rand.Perm(len(s.Sitting())) {
 		v := unit.Validator(i)
 		switch o := offers[v]; {
@@ -212,10 +219,11 @@ func (s *copySeeker) begin(ctx context.Context, donor unit.Validator, c transfer
 	s.mu.Lock()
 	s.running[donor] = try
 	s.mu.Unlock()
+	seen := s.seen[donor]
 	go func() {
 		try.own, try.err = newScratch(s.Dir)
 		if try.err == nil {
-			try.copy, try.err = s.spool.take(d, try.own, head, expect)
+			try.copy, try.err = s.spool.take(d, try.own, head, seen, expect)
 		}
 		s.ended <- try
 	}()

@@ -56,6 +56,9 @@ type siegeDonor struct {
 	pace   time.Duration
 	sends  uint32 // how many of the chunks
 	gets   chan transfer.Get
+
+	names  unit.Hash     // the certificate, in its offers
+	writes time.Duration // until when it only promises the copy
 }
 
 func (*siege) Handle(mesh.Kind, func(int, []byte)) {}
@@ -75,7 +78,11 @@ func (s *siege) Send(to int, kind mesh.Kind, msg []byte) bool {
 		s.seeker.OnOffer(unit.Validator(to), &transfer.Offer{})
 		if d != nil && time.Since(s.began) >= d.from {
 			root := s.cfg.Head.Load().State.Root()
-			s.seeker.copies.onCopyOffer(unit.Validator(to), &copyOffer{d.anchor, root, d.copy.Checkpoints()[0]})
+			offer := &copyOffer{Anchor: d.anchor, Ledger: root, Certificate: d.names}
+			if time.Since(s.began) >= d.writes {
+				offer.Copy = d.copy.Checkpoints()[0]
+			}
+			s.seeker.copies.onCopyOffer(unit.Validator(to), offer)
 		}
 	case kind == mesh.KindCopyGet:
 		g, _ := wire.Decode[transfer.Get](msg)
@@ -156,7 +163,7 @@ func (s *siege) copySignedBy(first, last int, book []byte, batches ...[]byte) *t
 
 // offer adds a donor that sends all of a copy, a little faster than it must.
 func (s *siege) offer(from time.Duration, of *transfer.Shelf) *siegeDonor {
-	d := &siegeDonor{from, siegeAnchor, of, copyPace * 9 / 10, of.Checkpoints()[0].Chunks.Count, make(chan transfer.Get, transfer.Window)}
+	d := &siegeDonor{from: from, anchor: siegeAnchor, copy: of, pace: copyPace * 9 / 10, sends: of.Checkpoints()[0].Chunks.Count, gets: make(chan transfer.Get, transfer.Window)}
 	s.donors[len(s.donors)+1] = d
 	return d
 }

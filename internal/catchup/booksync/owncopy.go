@@ -12,10 +12,13 @@ import (
 // tryOwn makes one try for each ledger. Meanwhile the validator promises a copy, so that no reset comes first.
 func (s *copySeeker) tryOwn(ctx context.Context, ask func()) {
 	head, anchor := s.Head.Load(), s.Anchors.anchor()
-	if anchor == nil || anchor.Height > head.Height || s.triedOwn == head.State.Root() || s.restsOnRetired(anchor) {
+	if anchor == nil || anchor.Height > head.Height || s.triedOwn == head.State.Root() {
 		return
 	}
 	s.triedOwn = head.State.Root()
+	if s.checkSigners(anchor, head, sighting{}) != nil {
+		return
+	}
 	s.isTryingOwn.Store(true)
 	defer s.isTryingOwn.Store(false)
 	from, to := io.Pipe()

@@ -1,6 +1,7 @@
 package booksync
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -24,10 +25,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -39,29 +40,43 @@ const trueAsk, falseAsk unit.Ticks = 100_100, 100_200
 // seatsWithout has one of the founders retired since the block after siegeAnchor.
 func seatsWithout(t *testing.T, founders, leaver int) *seating.Record {
 	g := testkit.WithOperators(testkit.Genesis(founders, 1))
-	state := chartered{charters: testkit.Reseated(charter.Founding(g), testkit.Replace(leaver, founders), siegeAnchor+1)}
+	return seatsOf(t, g, testkit.Reseated(charter.Founding(g), testkit.Replace(leaver, founders), siegeAnchor+1))
+}
+
+func seatsOf(t *testing.T, g *genesis.Genesis, charters charter.History) *seating.Record {
+	state := chartered{charters: charters}
 	seats, err := seating.Open(filepath.Join(t.TempDir(), "seats"), g, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	require.NoError(t, seats.Applied(siegeHead, nil, state, state))
+	require.NoError(t, seats.Applied(charters[charters.Last()].Height+2, nil, state, state))
 	return seats
 }
 
-// newSiegeAfterRetirement is a siege in which one of the f+1 who sign in copyOf has retired, and the last idle blocks were empty.
-// The false book has the true one's digest, and so gives the same headers until its order trades.
+// The first block retires one of the f+1 who sign in copyOf, from this height on.
+const siegeRetirement = 1 + charter.Notice
+
+// newSiegeAfterRetirement is a siege in which trading went on until the retirement, and the last idle blocks were empty.
 func newSiegeAfterRetirement(t *testing.T, idle int) (s *siege, trueBook, falseBook []byte) {
+	return newSiegeWithLastCut(t, siegeRetirement-1, idle)
+}
+
+// newSiegeWithLastCut has three cuts since the anchor, and then idle empty blocks. The false book has the true one's digest,
+// and so gives the same headers until its order trades or a block holds its hash.
+func newSiegeWithLastCut(t *testing.T, last unit.Height, idle int) (s *siege, trueBook, falseBook []byte) {
 	s = newSiege(t)
-	g := testkit.Genesis(siegeValidators, 1, "ana")
+	g := testkit.WithOperators(testkit.Genesis(siegeValidators, 1, "ana"))
+	retire := testkit.Enact(testkit.Amend(charter.Founding(g), testkit.Replace(siegeLiars, siegeValidators)))
 	var state *ledger.State
 	blocks := map[unit.Height][][]byte{}
 	runChain := func(ask unit.Ticks) (anchorBook []byte, digest uint64) {
 		var book bytes.Buffer
 		matcher := match.New(g)
 		state = ledger.New(g)
-		for height := unit.Height(1); height <= siegeHead; height++ {
-			in := replica.InputOf(height, state.Time()+unit.Second, state.Cut(), spanOf(charter.Founding(g), nil, nil))
+		for _, height := range []unit.Height{1, siegeAnchor, 3, 4, last} {
+			in := replica.InputOf(height, state.Time()+unit.Second, state.NextCut(), spanOf(state.Charters(), nil, nil))
 			if height == 1 {
-				order := testkit.Place(envelope.Order{Side: unit.Sell, Price: ask, Size: 1, Expiry: 20})
+				order := testkit.Place(envelope.Order{Side: unit.Sell, Price: ask, Size: 1, Expiry: 1000})
 				in.Reports, in.Envelopes = testkit.Reports(g, in.Time), []*envelope.Envelope{testkit.Sign(testkit.Key("ana"), unit.ID(in.Time), order)}
+				in.Envelopes = append(in.Envelopes, testkit.Sign(testkit.Key("clerk"), unit.ID(in.Time), retire))
 			}
 			result := matcher.Run(state, in)
 			matcher.Commit()
@@ -80,9 +95,11 @@ func newSiegeAfterRetirement(t *testing.T, idle int) (s *siege, trueBook, falseB
 	falseBook, falseDigest := runChain(falseAsk)
 	trueBook, trueDigest := runChain(trueAsk)
 
-	s.cfg.Genesis, s.cfg.Seats = g, seatsWithout(t, siegeValidators, siegeLiars)
-	s.cfg.Head.Store(voter.Head{Height: siegeHead, State: state, Idle: idle})
-	s.cfg.Replica = replica.New(replica.Config{Lanes: noLanes{}, Logger: s.cfg.Logger}, siegeHead, state)
+	head := last + unit.Height(idle)
+	require.True(t, state.Charters().TermsAt(siegeRetirement).Validators.IsRetired(siegeLiars))
+	s.cfg.Genesis, s.cfg.Seats = g, seatsOf(t, g, state.Charters())
+	s.cfg.Head.Store(voter.Head{Height: head, State: state, Idle: idle})
+	s.cfg.Replica = replica.New(replica.Config{Lanes: noLanes{}, Logger: s.cfg.Logger}, head, state)
 	s.cfg.Blocks = func(height unit.Height) ([][]byte, error) {
 		if height == 1 {
 			return nil, errors.New("not kept")
@@ -153,9 +170,6 @@ func TestTheLastCopyIsTakenThoughALeaverIsAmongItsSigners(t *testing.T) {
 
 // The anchor has only f+1 signatures, as one that was just fetched has, and one of them is the leaver's.
 func TestTheLastCopyIsTakenThoughALeaverSignedIt(t *testing.T) {
-	if knownbug.Open(t, 1012, "it consents to a reset, though the true book is on offer") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		s, trueBook, _ := newSiegeAfterRetirement(t, stalledAfter)
 		s.offer(0, s.copyOf(trueBook, nil, nil, nil))
@@ -204,12 +218,55 @@ func TestAHolderIsNotSatisfiedWithALeaversSignature(t *testing.T) {
 }
 
 func TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s, _, falseBook := newSiegeAfterRetirement(t, stalledAfter)
-		s.offer(0, s.copyOf(falseBook, nil, nil, nil))
-		s.run()
-		require.False(t, s.hasBook(), "it has taken the false book")
-	})
+	for _, lastCut := range []unit.Height{siegeHead, siegeRetirement - 9, siegeRetirement - 8, siegeRetirement - 1, siegeRetirement + 20} {
+		bubble.Test(t, func(t *testing.T) {
+			s, _, falseBook := newSiegeWithLastCut(t, lastCut, int(charter.Notice))
+			s.offerNamed(s.copyOf(falseBook, nil, nil, nil))
+			s.run()
+			require.False(t, s.hasBook(), "it has taken the false book, with the last cut at %d", lastCut)
+		})
+	}
+}
+
+// offerNamed adds a donor that names its certificate.
+func (s *siege) offerNamed(of *transfer.Shelf) *siegeDonor {
+	r := &copyReader{bufio.NewReader(of.Offered()[0].Contents()), s.cfg}
+	anchor, err := r.certificate(s.cfg.Head.Load())
+	s.check(err)
+	d := s.offer(0, of)
+	d.names = anchor.hash()
+	return d
+}
+
+func TestAnyBlockThatHoldsTheBooksHashProvesTheLastCopy(t *testing.T) {
+	for _, lastCut := range []unit.Height{siegeRetirement - 8, siegeRetirement + 20} {
+		bubble.Test(t, func(t *testing.T) {
+			s, trueBook, _ := newSiegeWithLastCut(t, lastCut, int(charter.Notice))
+			s.offer(0, s.copyOf(trueBook, nil, nil, nil))
+			s.run()
+			s.requireTrueBook()
+		})
+	}
+}
+
+// Trading stopped long before the retirement, so no block holds the book's hash.
+func TestASignerMayRetireWhileTheLastCopyIsWritten(t *testing.T) {
+	for _, isSwapped := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			s, trueBook, falseBook := newSiegeWithLastCut(t, siegeHead, stalledAfter)
+			d := s.offerNamed(s.copyOf(trueBook, nil, nil, nil))
+			d.writes = writingWait / 2
+			if isSwapped {
+				d.copy = s.copyOf(falseBook, nil, nil, nil)
+			}
+			time.AfterFunc(writingWait/4, func() { s.cfg.Head.Store(voter.Head{Height: siegeRetirement, State: s.cfg.Head.Load().State}) })
+			for height := s.cfg.Head.Load().Height + 1; height <= siegeRetirement; height++ {
+				s.cfg.Replica.Committed(height, 0, nil, s.cfg.Head.Load().State)
+			}
+			s.run()
+			require.Equal(t, !isSwapped, s.hasBook(), "with another book than it named: %t", isSwapped)
+		})
+	}
 }
 
 func TestACheckpointThatNeedsALeaversSignatureIsRefused(t *testing.T) {

@@ -90,7 +90,7 @@ func (s *spool) close() {
 
 // take receives a whole copy, and returns it for readCopy. What is not shared goes to own. Before each section it tells
 // expect about how large a true one is, by what this validator knows without the donor's word.
-func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(bytes int64)) (io.Reader, error) {
+func (s *spool) take(from io.Reader, own *scratch, head voter.Head, seen sighting, expect func(bytes int64)) (io.Reader, error) {
 	r := &copyReader{bufio.NewReader(from), s.cfg}
 	anchor, err := takeAnchor(r, own, head, expect)
 	if err != nil {
@@ -100,6 +100,9 @@ func (s *spool) take(from io.Reader, own *scratch, head voter.Head, expect func(
 		return nil, err
 	}
 	if err := s.checkAge(anchor.Height, head.Height); err != nil {
+		return nil, err
+	}
+	if err := s.cfg.checkSigners(anchor, head, seen); err != nil {
 		return nil, err
 	}
 	parts := []io.Reader{own.reader(extent{0, own.size})}
@@ -160,9 +163,6 @@ func takeAnchor(r *copyReader, own *scratch, head voter.Head, expect func(bytes 
 	anchor, err := r.certificate(head)
 	if err != nil {
 		return nil, err
-	}
-	if r.cfg.restsOnRetired(anchor) {
-		return nil, errRetiredSigners
 	}
 	encoded := anchor.Append(nil)
 	if _, err := own.add(bytes.NewReader(encoded), int64(len(encoded))); err != nil {

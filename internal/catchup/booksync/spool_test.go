@@ -44,7 +44,7 @@ func TestLiarsCannotFillTheDiskWithTheBatchesOfOldBlocks(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer own.file.Close()
-		_, err = s.take(&given, own, head, func(int64) {})
+		_, err = s.take(&given, own, head, sighting{}, func(int64) {})
 		return err
 	}
 

@@ -45,19 +45,28 @@ type capturedAccount struct {
 // The caller must release it.
 func (b *Book) Checkpoint() *Checkpoint {
 	b.Undo()
-	c := &Checkpoint{
-		head: b.clone(), released: new(atomic.Bool), sizes: map[ref]sizes{},
-		orders: b.orders.view(), evidence: b.evidence.view(),
-	}
+	c := b.view()
 	for i := range b.sections {
-		for _, a := range b.sections[i].slots {
-			if a != nil {
-				c.accounts = grow.Append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
-			}
-		}
+		c.takeAccounts(&b.sections[i])
 	}
 	b.captures = append(b.captures, c)
 	return c
+}
+
+// view is a checkpoint with no accounts yet, of which the book does not know.
+func (b *Book) view() *Checkpoint {
+	return &Checkpoint{
+		head: b.clone(), released: new(atomic.Bool), sizes: map[ref]sizes{},
+		orders: b.orders.view(), evidence: b.evidence.view(),
+	}
+}
+
+func (c *Checkpoint) takeAccounts(s *section) {
+	for _, a := range s.slots {
+		if a != nil {
+			c.accounts = grow.Append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
+		}
+	}
 }
 
 // Release lets the book reuse its storage. Any goroutine may call it, once
@@ -138,15 +147,30 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) { return c.WriteDelta(w
 func (c *Checkpoint) WriteDelta(w io.Writer, baseArrivals uint64) (int64, error) {
 	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
 	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
+	c.writeHead(out)
+	c.writeAccounts(out, baseArrivals)
+	c.writeNotes(out)
+	err := out.w.Flush()
+	return out.written - int64(out.w.Buffered()), err
+}
+
+func (c *Checkpoint) writeHead(out *frameWriter) {
 	f := wire.AppendUint(out.begin(headFrame), c.version())
 	for _, n := range []uint64{c.head.arrivals, c.head.begun, uint64(c.head.horizon), c.head.digest, c.head.history} {
 		f = wire.AppendUint(f, n)
 	}
 	out.end(f)
+}
+
+func (c *Checkpoint) writeAccounts(out *frameWriter, baseArrivals uint64) {
 	slices.SortFunc(c.accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
 	for i := 0; i < len(c.accounts) && out.err == nil; i++ {
 		c.writeAccount(out, &c.accounts[i], baseArrivals)
 	}
+}
+
+// writeNotes writes all that follows the accounts.
+func (c *Checkpoint) writeNotes(out *frameWriter) {
 	for _, marks := range c.head.marks {
 		out.notes(markFrame, marks.bySubject.Scan)
 	}
@@ -166,8 +190,6 @@ func (c *Checkpoint) WriteDelta(w io.Writer, baseArrivals uint64) (int64, error)
 		out.notes(memoFrame, memos.bySubject.Scan)
 	}
 	out.end(out.begin(endFrame))
-	err := out.w.Flush()
-	return out.written - int64(out.w.Buffered()), err
 }
 
 func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals uint64) {

@@ -87,6 +87,8 @@ type Draft struct {
 	tradersPerShard int
 	replayTickets   []*Ticket // of the first orders of the body that a voter is checking
 	hints           []*Ticket // see hintsForShadow
+
+	holdsBookHash bool // see bookhash.go
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.
@@ -117,6 +119,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		parentsQueues: new(sharedQueues), ownPlan: new(sharedPlan),
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
+	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)
 	d.enterCharter(height)
 	d.parent, d.rules = s.knowing(d.genesis), &d.genesis.Rules
 	d.body.Cut = d.cut

@@ -131,6 +131,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 		timed("next-block", func() { f.follow(in) })
 		timed("write", func() { c.WriteTo(io.Discard) })
 		c.Release()
+		timed("hash", func() { f.matcher.hashBook() })
 		blocks++
 	}
 	for step, d := range spent {

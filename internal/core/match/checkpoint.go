@@ -23,6 +23,9 @@ func (m *Matcher) Checkpoint() *Checkpoint {
 	return m.book.Checkpoint()
 }
 
+// hashBook covers all that a checkpoint would hold once the outstanding blocks had committed.
+func (m *Matcher) hashBook() unit.Hash { return m.book.Hash(m.crew(int(m.book.Summary().Orders))) }
+
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.
 func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {

@@ -37,13 +37,14 @@ type run struct {
 
 func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	rules := &m.genesis.Rules
+	draft := state.Begin(in.Height, in.Time, in.Cut)
+	draft.HashBook(m.hashBook)
 	m.book.Crew = m.crew(len(in.Envelopes))
 	m.book.EnterProtocol(state.ProtocolAt(in.Height))
 	if m.book.Horizon() == 0 { // Every block raises it, so this is the book's first.
 		armSwitches(m.book, state)
 	}
 	m.book.Forget(max(unit.ID(max(in.Time-rules.NonceBehind, 0)), state.Floor()+1))
-	draft := state.Begin(in.Height, in.Time, in.Cut)
 	m.spare.fit(len(draft.Terms().Markets))
 	return newRun(&frame{
 		genesis: draft.Terms(), book: m.book, draft: draft,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -66,4 +67,20 @@ func TestALeaverCannotConsentToAReset(t *testing.T) {
 		_, err := c.state.Check(height, testkit.Certify(c.g, reset.Header, reset.Body))
 		require.Equal(t, isValid, err == nil, "at height %d: %v", height, err)
 	}
+}
+
+func TestOnlyTheBlocksAroundAChangeOfSeatsHoldTheBooksHash(t *testing.T) {
+	inBothProtocols(t, governed(1), func(c *chain) {
+		c.expect("ana", order(0, unit.Buy, 10, start-500), refusal.None)
+		equal(c, "the bits at another decree", len(c.enact(charter.Amendment{Listings: testkit.Listing("NEW")}).Body.Closed), 0)
+		c.send(testkit.Replace(0, 4))
+		c.skipToCharter()
+		c.height -= 10
+		var holds string
+		for range 13 {
+			c.restoreBook()
+			holds += map[bool]string{false: ".", true: "#"}[len(c.commit().Body.Closed) > 0]
+		}
+		corrected(c, "the blocks that hold it", holds, ".............", "..#########..")
+	})
 }
