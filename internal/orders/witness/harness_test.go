@@ -184,14 +184,25 @@ func (n *network) prepare(next int, txs [][]byte) [][]byte {
 	if err != nil {
 		n.Fatal(err)
 	}
+	expected := voter.Head{Height: result.Header.Height, State: result.State}
+	var ready [][]byte
 	meshtest.Eventually(n, "an early round succeeds", func() bool {
+		v.proposing.Lock() // Its desk may still be preparing, on the block that it witnessed.
 		v.abandon()
-		v.Prepare(voter.Head{Height: result.Header.Height, State: result.State})
+		v.proposing.Unlock()
+		v.Prepare(expected)
+
+		v.proposing.Lock()
+		defer v.proposing.Unlock()
+		if v.early == nil || v.early.slot != slotAfter(expected) {
+			return false
+		}
 		<-v.early.done
-		return v.early.txs != nil
+		v.early.cutTime += 3600 * unit.Second // however slow the machine
+		ready = v.early.txs
+		return ready != nil
 	})
-	v.early.cutTime += 3600 * unit.Second // however slow the machine
-	return v.early.txs
+	return ready
 }
 
 func (n *network) first() slot { return slot{1, ledger.New(n.genesis).Root()} }
