@@ -15,6 +15,8 @@ COMMIT ?= $(shell git describe --always --abbrev=40 --exclude '*' --dirty=+modif
 export HALYARD_RUNTIME_DIR := runtime
 
 JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# A test that runs a network in real time needs about four cores. This many run at once.
+NETWORKS = $(shell echo $$(($(JOBS) < 8 ? 2 : $(JOBS) / 4)))
 SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
@@ -27,7 +29,9 @@ SECOND_RELEASE = out/4c3007b0
 # The tests of these packages run whole networks in real time. The slowest is first.
 NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/node/seats internal/orders/gossip
 NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
-OTHER_PACKAGES = $(filter-out $(shell $(GO) list ./internal/core/match $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
+# These keep every core busy for minutes, and would starve the tests that have deadlines.
+COMPUTING_PACKAGES = $(filter-out %/internal/core/match,$(shell $(GO) list ./lab/sim/thief ./internal/core/... ./internal/store/history ./internal/store/kv ./internal/node/recorded))
+OTHER_PACKAGES = $(filter-out $(COMPUTING_PACKAGES) $(shell $(GO) list ./internal/core/match $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
 
 # The tests in files named *_slow_test.go take long, or need cores to themselves. "make regressions" runs them, and "make test" does not.
 LIST_SLOW_TESTS = grep -ro --exclude-dir=node_modules --include='*_slow_test.go' '^func Test[A-Za-z0-9_]*' . | sed 's|/[^/]*:func | |' | sort
@@ -83,16 +87,17 @@ $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.con
 
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and short runs of the simulator and the adversary
 	@echo $(GO) test -race ...
-	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(OTHER_PACKAGES)
+	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(COMPUTING_PACKAGES)
+	@$(GO) test -race -timeout 20m -p $(NETWORKS) $(SKIP_SLOW) $(OTHER_PACKAGES)
 	@$(MAKE) --no-print-directory test-internal/consensus/engine
 	@$(MAKE) --no-print-directory test-internal/orders/gossip
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
-# Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip run dozens of networks at once, and always do.
+# Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip always get the machine.
 test-long: $(firstword $(NETWORK_TESTS)) test-node test-book-race test-bridge $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
-	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*
+	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 -parallel $(NETWORKS) $(SKIP_SLOW) ./$*
 
 test-thefts: build
 	@$(TIDILY) HALYARD=$(CURDIR)/bin/halyard $(GO) test -count 1 -run TestAuditOnFourValidators ./internal/devnet

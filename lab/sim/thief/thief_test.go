@@ -72,6 +72,7 @@ func playGames(t *testing.T, first uint64, games int) (seen map[string]int) {
 }
 
 func TestNoGangCanSteal(t *testing.T) {
+	t.Parallel()
 	games := max(*blocks/BlocksPerGame, 1)
 	seen := playGames(t, *firstSeed, games)
 	if games == 1 {
@@ -89,6 +90,7 @@ func TestNoGangCanSteal(t *testing.T) {
 
 // The search's first seeds are from before these moves.
 func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
+	t.Parallel()
 	seen := playGames(t, firstSeedWithTWAPs, 28)
 	for _, what := range []string{
 		"slice", "slice of the gang's", "fill of a wallet's subaccount", "cancel-only block", "stop that waits in a cancel-only block",
@@ -101,6 +103,7 @@ func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
 }
 
 func TestTheLatestGamesHaveAmbushes(t *testing.T) {
+	t.Parallel()
 	seen := playGames(t, firstSeedWithAmbushes, 16)
 	for _, what := range []string{"small spike", "shield", "attempt to drain a stale pool", "stop that waits for quotes"} {
 		if seen[what] == 0 {
@@ -110,6 +113,7 @@ func TestTheLatestGamesHaveAmbushes(t *testing.T) {
 }
 
 func TestGamesWithWalls(t *testing.T) {
+	t.Parallel()
 	seen := playGames(t, firstSeedWithWalls, 12)
 	if seen["wall"] == 0 {
 		t.Error("no game had a wall")
@@ -117,6 +121,7 @@ func TestGamesWithWalls(t *testing.T) {
 }
 
 func TestGamesInWhichTheGangSteersFunding(t *testing.T) {
+	t.Parallel()
 	seen := playGames(t, firstSeedWithSteering, 8)
 	if seen["arbitrage of an impact price"] == 0 {
 		t.Error("no impact price was tried by a block's first taker")
@@ -124,6 +129,7 @@ func TestGamesInWhichTheGangSteersFunding(t *testing.T) {
 }
 
 func TestGamesWithDecrees(t *testing.T) {
+	t.Parallel()
 	seen := playGames(t, firstSeedWithDecrees, 8)
 	for _, what := range []string{"decree", "forged decree", "fill of a settlement", "rebate of a tier"} {
 		if seen[what] == 0 {
@@ -133,12 +139,14 @@ func TestGamesWithDecrees(t *testing.T) {
 }
 
 func TestGamesWithDesks(t *testing.T) {
+	t.Parallel()
 	if seen := playGames(t, firstSeedWithDesks, 8); seen["action of a desk"] == 0 {
 		t.Error("no game had an action of a desk")
 	}
 }
 
 func TestGamesInWhichSettlementsTakeSeveralBlocks(t *testing.T) {
+	t.Parallel()
 	if seen := playGames(t, firstSeedWithSlowSettlements, 8); seen["trade while settling"] == 0 {
 		t.Error("no game had a trade while the exchange was settling")
 	}
@@ -163,6 +171,7 @@ func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 
 // In these games a hedged pool was once paid more than its deficit: in the first, $1.84 million more.
 func TestGamesThatOnceHeldATheft(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1306039, 1307233} {
 		report, err := Play(seed)
 		if err != nil || len(report.Breaches) > 0 {
@@ -173,6 +182,7 @@ func TestGamesThatOnceHeldATheft(t *testing.T) {
 
 // In this game one stop uses its account's small reserve of steps, and its other stop waits (bug 227).
 func TestAStopMayWaitOnceASmallShareIsUsed(t *testing.T) {
+	t.Parallel()
 	seen := playGames(t, 1799410000168, 1)
 	if seen["stop that waits after its account's share"] == 0 {
 		t.Error("no stop waited after its account's share")
