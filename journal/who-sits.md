@@ -42,7 +42,6 @@ A validator that had rebooted within half a decree's notice was its own, which w
 | Let a copied, unused record begin a chain | That is just what an image of the founding day is |
 | Require so many witnesses that every quorum has an honest one: 39 of 60 | It would close what is left, below. But a reboot of 22 machines, or of 2 in a network of 4, would then need operators |
 | Have the stranger only name an address to ask | A stranger could make a validator dial anywhere |
-| Have `join --newcomer` fetch the proof from an API | The API has no call for it. It takes the file from the published folder, and news covers the rest |
 
 ## What it costs
 

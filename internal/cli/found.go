@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -146,7 +148,8 @@ that your keys are among them. Then copy in the genesis, and list the peers in
 config.toml. Its other settings are kept; comments of your own are not.
 
 With --newcomer, join a network that is running, for a decree to seat you. The folder
-needs genesis.json, upgrade.json, and a sitting validator's config.toml or cards.json.`,
+needs genesis.json, upgrade.json, and a sitting validator's config.toml or cards.json.
+The proof of who sits is fetched from the nodes in its network.json.`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if hash == "" {
@@ -157,10 +160,14 @@ needs genesis.json, upgrade.json, and a sitting validator's config.toml or cards
 				join = config.JoinAsNewcomer
 			}
 			h, err := join(home, assembled, hash)
-			if err == nil {
-				describeHome(cmd.OutOrStdout(), h)
+			if err != nil {
+				return err
 			}
-			return err
+			describeHome(cmd.OutOrStdout(), h)
+			if !isNewcomer {
+				return nil
+			}
+			return fetchSeats(cmd, h, assembled)
 		},
 	}
 	homeFlag(cmd, &home)
@@ -168,4 +175,16 @@ needs genesis.json, upgrade.json, and a sitting validator's config.toml or cards
 	cmd.Flags().StringVar(&hash, "hash", "", "the genesis's hash, from the other operators")
 	cmd.Flags().BoolVar(&isNewcomer, "newcomer", false, "your keys are not in the genesis: a decree will seat them")
 	return cmd
+}
+
+func fetchSeats(cmd *cobra.Command, newcomer *config.Home, network string) error {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+	defer cancel()
+	answers, err := newcomer.FetchSeats(ctx, network)
+	if err == nil && answers == 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "No node in %s has said who sits. If the validators have ever changed, put a sitting one's file seats in %s, and join again.\n",
+			config.DirectoryFile, network)
+	}
+	return err
 }

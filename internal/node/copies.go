@@ -14,7 +14,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
-	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -30,24 +29,6 @@ func (d dataFolder) copies() (folders []dataFolder) {
 		folders = append(folders, dataFolder(d.path(path.Dir(name))))
 	}
 	return folders
-}
-
-// heedCopies shows the engine the newest commit of each copy. A torn copy's engine may have blocks that its ledger cannot
-// reach, and a validator that has gone back to that ledger must not revert them unasked.
-func (n *node) heedCopies(consensus *engine.Engine) {
-	for _, folder := range dataFolder(n.Dir).copies() {
-		blocks, err := storage.OpenCopy(folder.path(engineDir))
-		if err != nil {
-			continue // It has no engine, or none that can be read.
-		}
-		commit, err := blocks.NewestCommit()
-		if err == nil {
-			err = consensus.Show(commit)
-		}
-		if err := errors.Join(err, blocks.Close()); err != nil {
-			n.Logger.Info("a copy of the past shows no newest block", "folder", folder, "err", err)
-		}
-	}
 }
 
 // offerLenders tells the backfill whom to ask for what the peers lack.

@@ -101,7 +101,7 @@ func (n *node) takeGoAheads(ctx context.Context, consensus *engine.Succession) e
 			return err
 		}
 	}
-	take := func(text []byte) error { return n.takeGoAhead(text, consensus.Engine()) }
+	take := func(text []byte) error { return n.takeGoAhead(ctx, text, consensus.Engine()) }
 	for watch.Sleep(ctx, goAheadEvery) == nil {
 		if err := answerGoAheads(n.Dir, take); err != nil {
 			return err
@@ -139,7 +139,7 @@ func goAheadRequests(dir string) (paths []string) {
 	return paths
 }
 
-func (n *node) takeGoAhead(text []byte, consensus *engine.Engine) error {
+func (n *node) takeGoAhead(ctx context.Context, text []byte, consensus *engine.Engine) error {
 	var given GoAhead
 	if err := json.Unmarshal(text, &given); err != nil {
 		return err
@@ -147,18 +147,15 @@ func (n *node) takeGoAhead(text []byte, consensus *engine.Engine) error {
 	if own := n.newestBlock(); given.Height != own.Height || given.Root != own.Root {
 		return fmt.Errorf("this validator's newest block is %d, with the root %s", own.Height, own.Root)
 	}
+	if consensus.IsInDoubt() {
+		if err := n.checkSearched(ctx, given); err != nil {
+			return err
+		}
+	}
 	if err := consensus.GoAhead(uint64(given.Height), uint64(given.GivenUpTo)); err != nil {
 		return err
 	}
 	n.Logger.Warn("going on by an operator's go-ahead", "height", given.Height, "root", given.Root, "given_up_to", given.GivenUpTo)
-	return nil
-}
-
-// heed takes a commit that an observer has shown. Another observer has no use for it.
-func (n *node) heed(commit []byte) error {
-	if running := n.running.Load(); running != nil && n.observer == nil {
-		return running.engine().Show(commit)
-	}
 	return nil
 }
 

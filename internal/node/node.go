@@ -129,6 +129,10 @@ type node struct {
 
 	readIndex *readindex.Poller
 
+	// See later_blocks.go.
+	heededCopies []dataFolder
+	storeDoubt   *watch.Value[error]
+
 	// See seats.go and peers.go.
 	seats     *seating.Record
 	enquiries sync.Map   // the addresses that are being asked
@@ -169,6 +173,8 @@ func runValidator(ctx context.Context, cfg Config) error {
 		cancels = n.outstandingCancels()
 		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
+		case n.seats != nil && n.seats.IsGivenUp():
+			cfg.Logger.Warn("the file of seats was of blocks that have been given up: starting again without it", "kept_as", seatsFile+seating.GivenUpSuffix)
 		case !damaged(err):
 			return err
 		case n.seats.Sitting(0).PowerOf(n.self) >= n.seats.Sitting(0).Quorum():
@@ -270,6 +276,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer consensus.Stop()
 	n.heedCopies(consensus.Engine())
+	n.storeDoubt = watch.New(errStoreUnsearched)
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	running := &served{shared: shared{n}, consensus: consensus}
@@ -283,6 +290,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
+	group.Go(func() error { return n.searchStore(ctx, consensus) })
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })

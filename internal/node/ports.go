@@ -118,7 +118,9 @@ func (n *node) servePublic(ctx context.Context, group *errgroup.Group, handler h
 	if n.certificate != nil {
 		group.Go(func() error { return n.certificate.Follow(ctx, n.Logger) })
 	}
-	group.Go(func() error { return n.serve(ctx, n.apiPort, n.door.Handler(health.Probes(n.readiness, handler))) })
+	group.Go(func() error {
+		return n.serve(ctx, n.apiPort, n.door.Handler(health.Probes(n.readiness, n.seats.Handler(handler))))
+	})
 }
 
 // serveAdmin answers about the validator's health from before it has read its
@@ -129,9 +131,13 @@ func (n *node) serveAdmin() {
 			running.admin.ServeHTTP(w, r)
 		}
 	})
+	n.serveAdminWith(health.Handler(n.report, rest))
+}
+
+func (n *node) serveAdminWith(handler http.Handler) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- n.serve(ctx, n.adminPort, health.Handler(n.report, rest)) }()
+	go func() { done <- n.serve(ctx, n.adminPort, handler) }()
 	n.opened = append(n.opened, func() error {
 		cancel()
 		if err := <-done; err != ctx.Err() {

@@ -60,11 +60,11 @@ func (n *node) findSeat(ctx context.Context) (err error) {
 	case !n.Settings.Newcomer:
 		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
 	}
-	alone, err := n.listenUnseated()
-	if err != nil {
+	unseated := &node{Config: n.Config, seats: n.seats, running: n.running}
+	defer unseated.close()
+	if err := unseated.listenUnseated(); err != nil {
 		return err
 	}
-	defer alone.Close()
 	n.Logger.Info("asking the peers for the decree that seats this validator", "node_key", key)
 	return n.enquireUntil(ctx, isSeated)
 }
@@ -125,12 +125,16 @@ func (n *node) enquireAt(ctx context.Context, address string) error {
 		return nil
 	}
 	defer n.enquiries.Delete(address)
-	answer, err := mesh.Enquire(ctx, n.meshIdentity("control"), address, n.seats.Question())
+	question, hear := n.seats.Question(), n.seats.Learn
+	if doubt := n.seats.Doubt(); doubt != nil && rand.N(enquiriesAtOnce) == 0 { // A peer answers one question at a time.
+		question, hear = doubt, n.seats.Weigh
+	}
+	answer, err := mesh.Enquire(ctx, n.meshIdentity("control"), address, question)
 	if err != nil {
 		n.Logger.Debug("asking a peer for changes of seats", "address", address, "err", err)
 		return nil
 	}
-	if err = n.seats.Learn(answer); errors.Is(err, seating.ErrFalse) {
+	if err = hear(answer); errors.Is(err, seating.ErrFalse) {
 		n.Logger.Debug("a peer sent false changes of seats", "address", address, "err", err)
 		return nil
 	}

@@ -6,10 +6,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 )
 
@@ -50,19 +52,30 @@ func (n *node) newsListener() mesh.Listener {
 	}
 }
 
-// listenUnseated opens the control port for news alone. Every address that a newcomer knows may be dead.
-func (n *node) listenUnseated() (*mesh.Mesh, error) {
+// listenUnseated opens the admin port, and the control port for news alone. Every address that a newcomer knows may be dead.
+func (n *node) listenUnseated() (err error) {
+	if n.adminPort, err = n.bind("admin", n.Settings.Listen.Admin); err != nil {
+		return err
+	}
+	n.serveAdminWith(health.Handler(n.reportUnseated, http.NotFoundHandler()))
 	port, err := n.bind("control", n.Settings.Listen.Control)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	cfg := n.meshIdentity("control")
 	cfg.Listener, cfg.Keys, cfg.Addresses = port, []ed25519.PublicKey{n.Key.Public().(ed25519.PublicKey)}, []string{""}
 	alone, err := mesh.Listen(cfg)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	alone.HandleNews(n.newsListener())
 	alone.Start()
-	return alone, nil
+	n.opened = append(n.opened, alone.Close)
+	return nil
+}
+
+func (n *node) reportUnseated() health.Report {
+	r := n.report()
+	r.Name, r.Ledger.AwaitsDecree = "newcomer", true // Its name comes with its seat.
+	return r
 }

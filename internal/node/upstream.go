@@ -51,7 +51,7 @@ func (n *node) serveObservers(
 	admission := watch.New(n.Settings.Follow.Admission())
 	server := follow.NewServer(follow.ServerConfig{
 		Genesis: n.Genesis, Key: n.Key, Admission: admission.Load, Source: source, Previews: previews,
-		Archive: n.archive, Seats: n.seats, Head: n.voter.Head, Heed: n.heed, Logger: n.Logger,
+		Archive: n.archive, Seats: n.seats, Head: n.voter.Head, Heed: n.heed, WouldHeed: n.wouldHeed, Logger: n.Logger,
 		BookHeight: func() unit.Height { return n.replica.Position.Load().Height },
 		SoughtTo:   func() unit.Height { return n.backfill.Status().LookedTo },
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtmath "github.com/cometbft/cometbft/libs/math"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -45,24 +46,42 @@ func newSet(first unit.Height, members []Member) (*Set, error) {
 
 // CheckCommit checks that a SignedHeader has the signatures of over two thirds of s, for the header with that hash.
 func (s *Set) CheckCommit(chainID string, encoded, hash []byte) error {
-	if len(encoded) > maxSignedHeaderBytes(len(s.Members)) {
-		return errors.New("it is too large for these validators")
-	}
-	var message cmtproto.SignedHeader
-	if err := message.Unmarshal(encoded); err != nil {
-		return err
-	}
-	signed, err := cmt.SignedHeaderFromProto(&message)
+	commit, err := parseCommit(chainID, encoded, hash, len(s.Members))
 	if err != nil {
 		return err
 	}
-	if err := signed.ValidateBasic(chainID); err != nil {
+	return s.Validators.VerifyCommitLight(chainID, commit.BlockID, commit.Height, commit)
+}
+
+// CheckWitnessed is CheckCommit for a block of any set. It asks for over a third of s, so that one signer is honest.
+func (s *Set) CheckWitnessed(chainID string, encoded, hash []byte) error {
+	commit, err := parseCommit(chainID, encoded, hash, genesis.MaxValidators)
+	if err != nil {
 		return err
 	}
-	if !bytes.Equal(signed.Commit.BlockID.Hash, hash) {
-		return errors.New("its commit is for another block")
+	return s.Validators.VerifyCommitLightTrusting(chainID, commit, cmtmath.Fraction{Numerator: 1, Denominator: 3})
+}
+
+// parseCommit checks all but the signatures.
+func parseCommit(chainID string, encoded, hash []byte, validators int) (*cmt.Commit, error) {
+	if len(encoded) > maxSignedHeaderBytes(validators) {
+		return nil, errors.New("it is too large for these validators")
 	}
-	return s.Validators.VerifyCommitLight(chainID, signed.Commit.BlockID, signed.Height, signed.Commit)
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(encoded); err != nil {
+		return nil, err
+	}
+	signed, err := cmt.SignedHeaderFromProto(&message)
+	if err != nil {
+		return nil, err
+	}
+	if err := signed.ValidateBasic(chainID); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(signed.Commit.BlockID.Hash, hash) {
+		return nil, errors.New("its commit is for another block")
+	}
+	return signed.Commit, nil
 }
 
 // IsBoundBy reports whether every quorum of s includes an honest member of a later set, given that under a third of

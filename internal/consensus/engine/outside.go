@@ -3,17 +3,19 @@ package engine
 // This file tells the sign guard what is known of the chain from elsewhere than the peers' answers.
 
 import (
+	"github.com/cometbft/cometbft/types"
+
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
-	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 )
 
 // Show takes the Commit of a Decided that anyone holds. A validator that may have gone back to before that block then
-// signs nothing against it. Any other takes no notice, and does not even check it.
-func (e *Engine) Show(commit []byte) error {
-	if !e.poll.isDoubted() {
+// signs nothing against it.
+// The commit is checked by signers, which may know of later validators than the engine does.
+func (e *Engine) Show(commit []byte, signers *Commits) error {
+	if !e.HeedsCommits() {
 		return nil
 	}
-	signed, err := e.commits.checkHeader(commit)
+	signed, err := signers.checkHeader(commit)
 	if err != nil {
 		return err
 	}
@@ -21,22 +23,33 @@ func (e *Engine) Show(commit []byte) error {
 		// A block is dated after all its ancestors. So one that is not was given up, and the chain has gone on without it.
 		own := e.stores.Blocks.LoadBlockMeta(e.stores.Blocks.Height())
 		if own == nil || signed.Time.After(own.Header.Time) {
-			e.poll.show(signed.Height, signed.Commit.BlockID.Hash)
+			e.poll.show(signed.Commit, e.self)
 		}
 		return nil
 	})
 }
 
-func (p *statusPoll) isDoubted() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.guard.Disk() == signguard.Doubted
+// HeedsCommits reports false for a validator that is intact and current. Show then checks nothing.
+func (e *Engine) HeedsCommits() bool {
+	isCurrent, _ := e.poll.standing()
+	return !isCurrent || e.IsInDoubt()
 }
 
-func (p *statusPoll) show(height int64, hash []byte) {
+// IsInDoubt reports whether the validator may have forgotten what it signed at its open height, or above.
+func (e *Engine) IsInDoubt() bool {
+	e.poll.mu.Lock()
+	defer e.poll.mu.Unlock()
+	return e.poll.guard.MayHaveForgotten()
+}
+
+func (p *statusPoll) show(commit *types.Commit, self int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.guard.Show(height, hash)
+	if own := p.precommitIn(commit, self); own != nil {
+		p.guard.ShowOwn(own)
+		p.status.SetDisk(p.guard.Disk())
+	}
+	p.guard.Show(commit.Height, commit.BlockID.Hash)
 }
 
 // reviewSeats needs p.mu.

@@ -217,11 +217,19 @@ func (p *statusPoll) handBackFromCommit(validator int, a *answer) {
 	if commit == nil {
 		return
 	}
+	if vote := p.precommitIn(commit, validator); vote != nil {
+		a.Votes = append(a.Votes, vote)
+	}
+}
+
+// precommitIn returns nil if the commit has none of that validator's.
+func (p *statusPoll) precommitIn(commit *types.Commit, validator int) *cmtproto.Vote {
 	for i, signature := range commit.Signatures {
 		if bytes.Equal(signature.ValidatorAddress, p.seen.addresses[validator]) {
-			a.Votes = append(a.Votes, commit.GetVote(int32(i)).ToProto())
+			return commit.GetVote(int32(i)).ToProto()
 		}
 	}
+	return nil
 }
 
 func (p *statusPoll) ask(peer p2p.Peer) {
@@ -285,6 +293,7 @@ func (p *statusPoll) poke() {
 func (p *statusPoll) inherit(last *statusPoll, isOver bool) {
 	last.mu.Lock()
 	defer last.mu.Unlock()
+	p.guard.KeepShown(last.guard)
 	if isOver {
 		p.guard.Succeed(last.guard)
 		p.status.Succeed(last.status)

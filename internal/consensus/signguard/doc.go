@@ -100,8 +100,8 @@
 // # Rule 9: a stranger's commit stops only a validator in doubt
 //
 // An observer may hold blocks that every validator has lost. A validator in doubt that is shown the commit of one signs
-// nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it, and an intact
-// validator takes no notice.
+// nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it. An intact
+// validator takes no notice, unless the commit has a signature of its own that its record lacks.
 //
 // # An example
 //

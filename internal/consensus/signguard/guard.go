@@ -101,6 +101,7 @@ type openHeight struct {
 
 	peerLocks map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
 	unlocked  map[int]Disk           // by validator: the Disk of its last answer from this height that had no Lock
+	wentAhead map[int]bool           // by validator: it has taken a go-ahead that rule 8 called for
 }
 
 // New returns the guard of a validator that has just started, and whose open height is the one given.
@@ -130,6 +131,7 @@ func (g *Guard) Enter(height int64, now time.Time) {
 	g.open = openHeight{height: height, since: now, handedBack: make([]bool, len(g.answered))}
 	g.open.peerLocks = map[int]*cmtproto.Vote{}
 	g.open.unlocked = map[int]Disk{}
+	g.open.wentAhead = map[int]bool{}
 	g.Prove(height-1, nil)
 	g.recallRemembered()
 }
@@ -144,6 +146,7 @@ func (g *Guard) Prove(height int64, hash []byte) {
 
 // Hear takes in a peer's answer. Call Review afterwards.
 func (g *Guard) Hear(peer int, answer Answer) {
+	g.noticeGoAhead(peer, answer)
 	g.answered[peer] = true
 	g.peerSignsFrom[peer] = answer.SignsFrom
 	g.peerDisks[peer] = answer.Disk

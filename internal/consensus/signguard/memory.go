@@ -102,13 +102,22 @@ func (g *Guard) Signing(vote *cmtproto.Vote) {
 // hearVote records a vote that was handed back. One that the record should have shown, and does not, proves that the
 // record is old.
 func (g *Guard) hearVote(vote *cmtproto.Vote) {
-	unrecorded := vote.Height > g.forgotTo && signrecord.VoteStep(vote).After(g.lastSigned)
-	if unrecorded && !g.hasGoAhead && g.cfg.signedVote(vote) {
-		g.forgotTo = unknown
-		g.exposed = true
-		g.open.cleared = false
+	if !g.hasGoAhead && g.isUnrecorded(vote) {
+		g.expose()
 	}
 	g.Recall(vote)
+}
+
+func (g *Guard) isUnrecorded(vote *cmtproto.Vote) bool {
+	return vote.Height > g.forgotTo && signrecord.VoteStep(vote).After(g.lastSigned) && g.cfg.signedVote(vote)
+}
+
+// expose puts a record in doubt that has been shown to be old.
+func (g *Guard) expose() {
+	g.forgotTo = unknown
+	g.exposed = true
+	g.rebooted = false
+	g.open.cleared = false
 }
 
 // noticeRollback ends rule 6 if a vote of this validator's is one that its record lacks.
@@ -140,7 +149,7 @@ func (g *Guard) boundForgotten() {
 // neverLeftOpenHeight reports whether the answers show that the open height was still undecided when this validator
 // started, so that it has forgotten nothing of the next. journal/bug-136-second-height-in-doubt.md has the proof.
 func (g *Guard) neverLeftOpenHeight() bool {
-	if g.Disk() != Doubted || g.decidedHeight >= g.open.height || g.highestProposed > g.open.height {
+	if g.Disk() != Doubted || g.decidedHeight >= g.open.height || g.highestProposed > g.open.height || g.Shown() > 0 {
 		return false
 	}
 	if g.exposed { // Peers show their locks only to an asker in doubt, and it may have asked before it knew that.
@@ -151,6 +160,9 @@ func (g *Guard) neverLeftOpenHeight() bool {
 		return answered && disk != Outdated && g.heard(peer)
 	}
 	witness := func(peer int) bool { return unlocked(peer) && g.open.unlocked[peer] == Intact }
+	if len(g.open.wentAhead) > 0 { // Such a peer has its operator's word that the height was undecided, whatever it is locked on.
+		return g.cfg.Powers.ThirdWithoutSelf(func(peer int) bool { return g.open.wentAhead[peer] || witness(peer) })
+	}
 	return g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
 }
 
@@ -215,7 +227,7 @@ func (g *Guard) GiveUp(height, last int64) error {
 	case g.Disk() == Outdated:
 		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", g.lastSigned.Height, g.lastSigned.Height-1)
 	case g.Shown() > max(height, last):
-		return fmt.Errorf("a copy in data/ or an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
+		return fmt.Errorf("a copy in data/, the cold store or an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
 	case g.Disk() == Intact:
 		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	}

@@ -5,6 +5,8 @@ package signguard
 import (
 	"bytes"
 	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
 // NewsWait is how long a validator lets strangers show it that the chain has gone further, before it asks for a go-ahead.
@@ -29,10 +31,24 @@ func (g *Guard) listen(now time.Time) {
 
 // Show notes a commit that someone other than a peer holds. The caller must have verified it.
 func (g *Guard) Show(height int64, hash []byte) {
-	if g.Disk() == Doubted && height > g.shownHeight {
+	if g.MayHaveForgotten() && height > g.shownHeight {
 		g.shownHeight, g.shownHash = height, hash
 	}
 }
+
+// ShowOwn takes this validator's precommit in a commit, before Show. One that its record lacks exposes a rollback that left
+// no other trace. Just after a doubt it may be of a block that was given up, and the chain is too young for its date to tell.
+func (g *Guard) ShowOwn(precommit *cmtproto.Vote) {
+	if g.forgotTo < g.open.height-heightsInDoubt && g.isUnrecorded(precommit) {
+		g.expose()
+	}
+}
+
+// MayHaveForgotten reports whether the validator is Doubted, or will be once it has the blocks on which it has signed.
+func (g *Guard) MayHaveForgotten() bool { return g.forgotTo >= g.open.height }
+
+// KeepShown gives a new guard the commit that was shown to the one before it.
+func (g *Guard) KeepShown(last *Guard) { g.Show(last.shownHeight, last.shownHash) }
 
 // Shown returns the height of a shown commit against which the validator might sign, or 0 if there is none.
 // A lock on that very block keeps it from doing so.
@@ -59,6 +75,14 @@ func (g *Guard) hasWitnesses() bool {
 }
 
 func (g *Guard) isIntact(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
+
+// noticeGoAhead must come before an answer is taken in. Only a go-ahead ends a peer's doubt while its height stays open.
+func (g *Guard) noticeGoAhead(peer int, answer Answer) {
+	endsDoubt := g.peerDisks[peer] == Doubted && answer.Disk == Intact && answer.Open == g.open.height
+	if endsDoubt && g.cfg.Powers.All(g.heardAtOpenHeight) && !g.hasWitnesses() {
+		g.open.wentAhead[peer] = true
+	}
+}
 
 // AllInDoubt reports whether the validator has heard every peer, and still waits by rule 8.
 func (g *Guard) AllInDoubt() bool {

@@ -124,3 +124,22 @@ func TestAWitnessThatMissedAHandoverDoesNotLetTheOthersSign(t *testing.T) {
 		t.Error("it signs on the word of one peer, without which the others were a quorum")
 	}
 }
+
+func TestItsOwnSignatureInAShownCommitExposesAValidatorThatSeemsIntact(t *testing.T) {
+	own := voteBy(0, cmtproto.PrecommitType, 0, 'a')
+	for name, c := range map[string]struct {
+		record signrecord.Record
+		vote   *cmtproto.Vote
+		want   Disk
+	}{
+		"one that it has forgotten": {signrecord.Record{}, own, Doubted},
+		"one that it has recorded":  {signrecord.Record{Precommit: own}, own, Intact},
+		"one that was given up":     {signrecord.Record{ForgotTo: 9}, own, Intact},
+		"a forgery":                 {signrecord.Record{}, voteBy(1, cmtproto.PrecommitType, 0, 'a'), Intact},
+	} {
+		g := amongChangingSeats(4, c.record)
+		if g.ShowOwn(c.vote); g.Disk() != c.want {
+			t.Errorf("after %s, its disk is %v", name, g.Disk())
+		}
+	}
+}

@@ -2,11 +2,15 @@ package config
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
@@ -45,6 +49,30 @@ func JoinAsNewcomer(dir, network, hash string) (*Home, error) {
 		return h, err
 	}
 	return h, durable.WriteFile(filepath.Join(dir, seating.FileName), seats, 0o644)
+}
+
+// FetchSeats brings a newcomer's proof of the seats up to date, from every node that the network's folder lists.
+// It returns how many have answered.
+func (h *Home) FetchSeats(ctx context.Context, network string) (answers int, err error) {
+	var nodes Directory
+	if readJSON(filepath.Join(network, DirectoryFile), &nodes) != nil {
+		return 0, nil // The folder need not list any.
+	}
+	seats, err := seating.Open(filepath.Join(h.Dir, seating.FileName), h.Genesis, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return 0, err
+	}
+	var asking sync.WaitGroup
+	var answered atomic.Int64
+	for _, api := range nodes.Endpoints {
+		asking.Go(func() {
+			if answer, err := seating.Fetch(ctx, api); err == nil && seats.Learn(answer) == nil {
+				answered.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(answered.Load()), seats.Keep()
 }
 
 // readSeats returns the proof of the seats that a folder holds, if it has one.

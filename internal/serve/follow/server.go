@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -76,8 +77,10 @@ type ServerConfig struct {
 	BookHeight func() unit.Height
 	// SoughtTo is the height up to which the node has fetched all that it can of what it missed.
 	SoughtTo func() unit.Height
-	// Heed, if set, takes a commit that an observer has shown. Nothing has checked it.
-	Heed func(commit []byte) error
+	// Heed, if set, takes a commit that an observer has shown, and any proof of its signers. Nothing has checked either.
+	Heed func(commit, seats []byte) error
+	// WouldHeed, if set, reports whether Heed has any use for them now.
+	WouldHeed func() bool
 	// Previews is the newest preview, or nil.
 	Previews *watch.Value[*Preview]
 	Logger   *slog.Logger
@@ -86,10 +89,11 @@ type ServerConfig struct {
 // A Server is an upstream's end of the link.
 type Server struct {
 	ServerConfig
-	greeting    greeting
-	run         string // see runHeader
-	downstreams downstreams
-	heeding     sync.Mutex // so that checking shown commits takes at most one core
+	greeting       greeting
+	run            string // see runHeader
+	downstreams    downstreams
+	heeding        sync.Mutex // so that checking shown commits takes at most one core
+	seatsBeingRead atomic.Int32
 }
 
 // NewServer returns one that nobody follows.
@@ -142,7 +146,8 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /batches/{number}", s.handle(0, s.serveBatches))
 	mux.Handle("POST /ledger", s.handle(0, s.serveLedger))
 	mux.Handle("POST /seats", s.handle(maxAskBytes, s.serveSeats))
-	mux.HandleFunc("POST /commit", s.takeCommit)
+	mux.Handle("POST /commit", s.takeShown(s.heedCommit))
+	mux.Handle("POST /seated-commit", s.takeShown(s.heedSeatedCommit))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /standings", s.handle(maxStandingsBytes, s.serveStandings))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))

@@ -57,6 +57,8 @@ type Ledger struct {
 	Root string `json:"root"` // of the ledger at Height
 	// Unheard names the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []string `json:"unheard,omitempty"`
+	// AwaitsDecree says that it is a newcomer, and has yet to learn of its seat.
+	AwaitsDecree bool `json:"awaits_decree,omitempty"`
 	// AllInDoubt says that it has heard every peer, and all the members of some quorum may have gone back. A go-ahead ends the wait.
 	AllInDoubt bool `json:"all_in_doubt,omitempty"`
 	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
@@ -169,6 +171,8 @@ func (r *Report) CanBeSpared() bool {
 func (r *Report) WhyNotVoting() string {
 	l, n := r.Ledger, r.Network
 	switch {
+	case l.AwaitsDecree:
+		return "it waits for a peer to show the decree that seats it"
 	case !r.Started:
 		return "it is reading its disk"
 	case l.Voting:
@@ -188,7 +192,7 @@ func (r *Report) WhyNotVoting() string {
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case l.Shown > 0:
-		return fmt.Sprintf("a copy in data/ or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
+		return fmt.Sprintf("a copy in data/, the cold store or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
 			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
 	case l.AllInDoubt:
 		return fmt.Sprintf("over two thirds of the validators that it knows may have gone back, and forgotten later blocks. "+

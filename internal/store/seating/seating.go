@@ -7,6 +7,7 @@
 package seating
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -42,6 +44,8 @@ type Record struct {
 	charters  *watch.Value[charter.History]
 	decided   atomic.Pointer[decidedBlock]
 	archived  *Record // see Add
+	present   atomic.Pointer[present]
+	isGivenUp atomic.Bool
 
 	mu     sync.Mutex
 	proof  proof
@@ -139,8 +143,10 @@ func (r *Record) LastDecided() (height unit.Height, hash []byte) {
 }
 
 type decidedBlock struct {
-	height unit.Height
-	hash   []byte
+	height   unit.Height
+	hash     []byte
+	time     time.Time
+	charters charter.History // that a ledger had by then
 }
 
 // hold makes p the proof, and announces that. It needs the lock.
@@ -154,7 +160,7 @@ func (r *Record) hold(p *proof) error {
 		return err
 	}
 	r.proof = *p
-	r.decided.Store(&decidedBlock{unit.Height(header.Height), header.Hash()})
+	r.decided.Store(&decidedBlock{unit.Height(header.Height), header.Hash(), header.Time, p.Charters.Charters})
 	r.charters.Store(r.Charters())
 	return nil
 }
@@ -179,8 +185,11 @@ func (r *Record) Question() []byte {
 	return wire.AppendUint(nil, r.proof.progress())
 }
 
-// Answer is empty unless r has more than the asker.
+// Answer takes a peer's Question or Doubt. It is empty unless r has something to add.
 func (r *Record) Answer(question []byte) []byte {
+	if bytes.Equal(question, presentQuestion) {
+		return r.present.Load().encode()
+	}
 	r.mu.Lock()
 	p := r.proof
 	r.mu.Unlock()
@@ -189,6 +198,9 @@ func (r *Record) Answer(question []byte) []byte {
 	}
 	return p.Append(nil)
 }
+
+// Whole is the Answer to one who knows only the genesis.
+func (r *Record) Whole() []byte { return r.Answer(wire.AppendUint(nil, uint64(0))) }
 
 // Learn takes in an answer, from anyone. Any error but ErrFalse is the disk's.
 func (r *Record) Learn(answer []byte) error {
@@ -229,6 +241,15 @@ func (r *Record) learn(offered *proof) error {
 	return r.hold(offered)
 }
 
+// Supposing returns what Charters would be if r had learnt an answer. It changes nothing.
+func (r *Record) Supposing(answer []byte) func() charter.History {
+	other := newRecord(r.genesis)
+	if other.Learn(answer) != nil || len(other.Charters().Seatings()) <= len(r.Charters().Seatings()) || !agree(other.Charters(), r.Charters()) {
+		return r.Charters
+	}
+	return other.Charters
+}
+
 // agree reports whether one history begins with the other, as far as decrees go.
 func agree(a, b charter.History) bool {
 	first, end := charter.OfUpgrade+1, min(len(a), len(b))
@@ -250,6 +271,10 @@ type Ledger interface {
 
 // Applied follows each block, and gives its signed header and the ledgers before and after it.
 func (r *Record) Applied(height unit.Height, signedHeader []byte, before, after Ledger) error {
+	r.present.Store(&present{signedHeader, before})
+	if err := r.weigh(signedHeader, before.ProveCharters); err != nil {
+		return err
+	}
 	if r.archived != nil {
 		if err := r.archived.apply(height, signedHeader, before, after); err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
@@ -193,14 +192,4 @@ func TestAChangeThatWasGivenUpIsNeverMade(t *testing.T) {
 	r, _ := founded(1).restored(t, 0, 95)
 	require.NoError(t, r.Applied(89, nil, founded(0), founded(0)))
 	require.ErrorContains(t, r.Applied(91, nil, founded(0), founded(0)), r.path)
-}
-
-func TestABackupWithAChangeThatWasGivenUpStillRestores(t *testing.T) {
-	if knownbug.Open(t, 1134, "this chain never decreed") {
-		return
-	}
-	r, _ := founded(1).restored(t, 0, 150)
-	wentOn := founded(0)
-	require.NoError(t, r.Applied(150, nil, wentOn, wentOn))
-	require.Equal(t, wentOn.SeatsAt(151), r.Sitting(150))
 }

@@ -1,0 +1,132 @@
+package node
+
+// This file shows a validator in doubt the blocks that observers, copies and its cold store hold, so that it does not
+// revert them unasked.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+)
+
+const (
+	searchStoreEvery = time.Second
+	// searchWait is how long a go-ahead waits for the search of the store. Its giver waits longer.
+	searchWait = 5 * time.Second
+	// searchDir is in the data folder while the search lasts.
+	searchDir = "store-search"
+)
+
+var errStoreUnsearched = errors.New("it is still being read")
+
+// wouldHeed reports whether this is a validator that would heed a commit.
+func (n *node) wouldHeed() bool {
+	running := n.running.Load()
+	return running != nil && n.observer == nil && running.engine().HeedsCommits()
+}
+
+// heed takes a commit that an observer has shown, and any proof of its signers.
+func (n *node) heed(commit, seats []byte) error {
+	if running := n.running.Load(); running != nil && n.wouldHeed() {
+		return n.show(running.engine(), commit, seats)
+	}
+	return nil
+}
+
+// show uses a proof of seats only to check the commit. To learn it would keep its blocks from ever being given up.
+func (n *node) show(consensus *engine.Engine, commit, seats []byte) error {
+	return consensus.Show(commit, engine.CommitsUnder(n.seats.Supposing(seats)))
+}
+
+// heedCopies looks at the archive and the engine of each copy. A torn copy's engine may have blocks that its ledger cannot reach.
+func (n *node) heedCopies(consensus *engine.Engine) {
+	if n.heededCopies = dataFolder(n.Dir).copies(); !consensus.IsInDoubt() {
+		return
+	}
+	for _, folder := range n.heededCopies {
+		seats, _ := os.ReadFile(folder.path(archiveDir, seatsFile)) // There is none until the seats change.
+		for _, newest := range []func() ([]byte, error){folder.newestDecided, folder.newestArchived} {
+			commit, err := newest()
+			if err == nil {
+				err = n.show(consensus, commit, seats)
+			}
+			if err != nil {
+				n.Logger.Info("a part of a copy shows no newest block", "folder", folder, "err", err)
+			}
+		}
+	}
+}
+
+func (d dataFolder) newestDecided() (commit []byte, err error) {
+	blocks, err := storage.OpenCopy(d.path(engineDir))
+	if err != nil {
+		return nil, err
+	}
+	defer blocks.Close()
+	return blocks.NewestCommit()
+}
+
+func (d dataFolder) newestArchived() (commit []byte, err error) {
+	blocks, err := archive.OpenCopy(d.path(archiveDir), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer blocks.Close()
+	newest, err := blocks.Block(blocks.Height())
+	if err != nil {
+		return nil, err
+	}
+	return newest.Commit, nil
+}
+
+// searchStore reads the newest block of the cold store, once the validator may need a go-ahead. It puts in n.storeDoubt
+// why it cannot yet rule out later blocks there.
+func (n *node) searchStore(ctx context.Context, consensus *engine.Succession) error {
+	backend, err := n.Settings.Store.Backend()
+	store, hasStore := backend.(coldstore.Lister)
+	if !hasStore {
+		n.storeDoubt.Store(nil)
+		return err
+	}
+	for watch.Sleep(ctx, searchStoreEvery) == nil {
+		if p := consensus.Engine().Progress(); !p.AllInDoubt && p.Shown == 0 && len(p.Unheard) == 0 {
+			continue
+		}
+		newest, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store)
+		if err != nil {
+			n.storeDoubt.Store(err)
+			continue
+		}
+		if newest != nil && newest.Height > n.voter.Head.Load().Height && n.show(consensus.Engine(), newest.Commit, nil) != nil {
+			err = fmt.Errorf("it has a block %d, whose signers are not known here", newest.Height)
+		}
+		n.storeDoubt.Store(err)
+		return nil
+	}
+	return ctx.Err()
+}
+
+// checkSearched refuses a go-ahead while there are places in which this validator has not looked for later blocks.
+func (n *node) checkSearched(ctx context.Context, given GoAhead) error {
+	for _, folder := range dataFolder(n.Dir).copies() {
+		if !slices.Contains(n.heededCopies, folder) {
+			return fmt.Errorf("%s is new, and may hold later blocks: restart this validator, so that it looks there", folder)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchWait)
+	defer cancel()
+	_, _ = n.storeDoubt.Await(ctx, func(doubt error) bool { return doubt != errStoreUnsearched }) // It is read again below.
+	if doubt := n.storeDoubt.Load(); doubt != nil && given.GivenUpTo <= given.Height {
+		return fmt.Errorf("the cold store may hold later blocks: %w. Try again, or revert them with --give-up and the highest height that it may hold", doubt)
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+)
+
+func TestTheColdStoreStopsAGoAhead(t *testing.T) {
+	cfg, store := localNetwork(t, 1)[0], t.TempDir()
+	cfg.Settings.Store = config.Store{Location: store, LocalBlocks: 64}
+	_, stop := launch(t, cfg)
+	require.True(t, comebackWithin(2*time.Minute, func() bool {
+		stored, _ := filepath.Glob(filepath.Join(store, "blocks", "*.vol"))
+		return len(stored) > 1
+	}))
+	stop()
+	goAheadOnce := func(says func(health.Ledger) bool) error {
+		var r health.Report
+		require.True(t, comebackWithin(time.Minute, func() bool {
+			r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin) // It may not listen yet.
+			return says(r.Ledger)
+		}))
+		return GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(t.Context(), cfg.Dir)
+	}
+
+	cfg.Dir = t.TempDir()
+	require.NoError(t, os.Rename(store, store+"-away"))
+	launch(t, cfg)
+	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store may hold")
+	require.NoError(t, os.Rename(store+"-away", store))
+	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.Shown > 0 }), "holds block")
+}

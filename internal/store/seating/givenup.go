@@ -1,0 +1,102 @@
+package seating
+
+// This file lets a validator forget a proof whose blocks the operators have given up, as an old backup may hold.
+//
+// Retired keys can sign a chain that lacks a change too. So it takes the word of over a third of the validators that the
+// proof itself seats last, one of whom is honest. journal/bug-1134-backup-with-given-up-seats.md has the argument.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// ErrGivenUp says that the file beside the keys has been set aside. The Record is of no more use, and must be opened again.
+var ErrGivenUp = errors.New("the saved changes of validators are of blocks that were given up")
+
+// GivenUpSuffix is added to the name of that file.
+const GivenUpSuffix = ".given-up"
+
+// presentQuestion asks for a present. It claims all progress, so a release that has none to give answers nothing.
+var presentQuestion = wire.AppendUint(nil, uint64(math.MaxUint64))
+
+// A present is a node's newest block, and the ledger before it.
+type present struct {
+	signedHeader []byte
+	before       Ledger
+}
+
+// encode gives it the form of a proof with no handovers.
+func (p *present) encode() []byte {
+	if p == nil {
+		return nil
+	}
+	charters := p.before.ProveCharters()
+	if charters == nil { // The first release's ledgers have none.
+		return nil
+	}
+	return (&proof{SignedHeader: p.signedHeader, Charters: charters}).Append(nil)
+}
+
+// Doubt returns a question whose answer is for Weigh, or nil if the node's own ledger bears out all that r holds.
+func (r *Record) Doubt() []byte {
+	if r.archived == nil || bytes.Equal(r.Question(), r.archived.Question()) {
+		return nil
+	}
+	return presentQuestion
+}
+
+// Weigh takes anyone's answer to Doubt. Any error but ErrGivenUp is the disk's.
+func (r *Record) Weigh(answer []byte) error {
+	shown, err := wire.Decode[proof](answer)
+	if err != nil {
+		return nil
+	}
+	return r.weigh(shown.SignedHeader, func() *block.CharterProof { return shown.Charters })
+}
+
+func (r *Record) weigh(signedHeader []byte, proveCharters func() *block.CharterProof) error {
+	if r.Doubt() == nil || !r.isRefutedBy(signedHeader, proveCharters) {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isKept = false
+	if err := durable.Rename(r.path, r.path+GivenUpSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	r.isGivenUp.Store(true)
+	return fmt.Errorf("%w: they are now in %s", ErrGivenUp, r.path+GivenUpSuffix)
+}
+
+// IsGivenUp reports whether any call has returned ErrGivenUp.
+func (r *Record) IsGivenUp() bool { return r.isGivenUp.Load() }
+
+// isRefutedBy reports whether the newest validators have signed a block after the proof's last, which does not descend from that.
+func (r *Record) isRefutedBy(signedHeader []byte, proveCharters func() *block.CharterProof) bool {
+	last := r.decided.Load()
+	header, err := handover.ParseHeader(r.genesis.ChainID, signedHeader)
+	if err != nil || last == nil || !header.Time.After(last.time) {
+		return false
+	}
+	if header.Height > int64(last.height) {
+		shown := proveCharters()
+		if shown == nil {
+			return false
+		}
+		root := shown.Root()
+		hasOwn := len(shown.Charters) >= len(last.charters) && agree(shown.Charters, last.charters)
+		if hasOwn || !bytes.HasPrefix(header.AppHash, root[:]) {
+			return false
+		}
+	}
+	newest := handover.New(r.genesis.ChainID, handover.Sitting(r.Charters().Newest().Validators)).Newest()
+	return newest.CheckWitnessed(r.genesis.ChainID, signedHeader, header.Hash()) == nil
+}

@@ -1,0 +1,65 @@
+package volume
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+)
+
+const trailersAtOnce = 16
+
+// Highest is a store that lists, in each folder, only the volumes that may have the highest position.
+type Highest struct{ coldstore.Lister }
+
+// List gives the volume whose trailer names that position, and any younger one that a crash left with no trailer.
+func (h Highest) List(ctx context.Context, folder string) (map[string]int64, error) {
+	sizes, err := h.Lister.List(ctx, folder)
+	if err != nil || len(sizes) == 0 {
+		return nil, err
+	}
+	files := slices.Sorted(maps.Keys(sizes))
+	highs := make([]uint64, len(files))
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(trailersAtOnce)
+	for i, file := range files {
+		reading.Go(func() (err error) {
+			highs[i], err = h.highOf(ctx, folder+"/"+file, sizes[file])
+			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+	highest := slices.Index(highs, slices.Max(highs))
+	for i, file := range files {
+		if i < highest || 0 < highs[i] && highs[i] < highs[highest] {
+			delete(sizes, file)
+		}
+	}
+	return sizes, nil
+}
+
+// highOf returns 0 for a file that has no trailer.
+func (h Highest) highOf(ctx context.Context, name string, size int64) (uint64, error) {
+	if size < headerBytes+trailerBytes {
+		return 0, nil
+	}
+	file, err := h.Get(ctx, name, size-trailerBytes, trailerBytes)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	trailer := make([]byte, trailerBytes)
+	if _, err := io.ReadFull(file, trailer); err != nil {
+		return 0, err
+	}
+	if span, _, isSealed := readTrailer(trailer); isSealed {
+		return span.High, nil
+	}
+	return 0, nil
+}
