@@ -47,7 +47,18 @@ answer at H+1 as well. [The limits](../docs/internals/signing.md#what-cannot-be-
 
 The second wait remains if some peer had a lock at H before its first answer, or if at most a third are intact. With a lock, the validator may really have
 seen a commit that nobody else did, and prevoted at H+1. Honest peers at H would hand back that vote if they had it, so the wait may be needless there too.
-But the validator would then sign where it may have signed before, with fewer faults than f, and would rest on that argument alone. That was not built.
+But the validator would then sign where it may have signed before, with fewer faults than f, and would rest on that argument alone.
+
+### A second attempt, and why none can work
+
+That was tried, by counting a peer's answer whatever its lock. The expected failure then passed. But `TestTheSecondHeightStaysInDoubtWhereverItMayHaveBeenSigned` failed in 298 cases,
+the first with no liar and only one lost record. A leaver that was merely intact could also vouch past a handover ([bug 1136](bug-1136-leavers-go-ahead.md)).
+
+Take two worlds in which every peer answers from H with a lock, and peer S is then cut off. In the first, the validator crashed before it saw the commit.
+In the second it saw it, and prevoted in round 0 of H+1. That vote was slow, and reached only S, after S had answered. All that the validator can read is the same in both.
+
+Nor can it leave that one step out. If the chain needs it, the rest are no quorum, and Tendermint leaves a round only after a quorum's prevotes in it.
+So a rule that resumes the first world signs twice in the second, where waiting would have brought the vote back. That takes two faults and no liar, and with f liars it is the extra vote that a fork needs.
 
 ## Cost
 

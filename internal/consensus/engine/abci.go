@@ -140,7 +140,9 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	if next != nil {
 		e.schedule.follow(req.Height+1, next)
 	}
-	voted, _ := sm.MedianTime(e.stores.Blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
+	commit := e.stores.Blocks.LoadSeenCommit(req.Height)
+	e.keepCommit(commit)
+	voted, _ := sm.MedianTime(commit, e.validators) // zero is merely stale
 	if isInherited(voted, meta.Header.Time) {
 		voted = time.Time{} // The block is then no evidence either way, and the peers' answers decide.
 	}

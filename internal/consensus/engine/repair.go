@@ -164,14 +164,15 @@ func (r *repair) help(l *link, e p2p.Envelope, at position) {
 	l.session.Store(&session{lease: comet.Gossip(reactor, e, lease)})
 }
 
-// drawOn sends a peer the votes that let it skip to a later round. CometBFT
+// drawOn sends a peer the votes that let it skip to a later round or height. CometBFT
 // gossips only those of the peer's own, and a round that some skipped and
 // others were drawn past may never have a quorum's.
 func (r *repair) drawOn(l *link, at position) {
 	if !l.session.Load().mayDraw() {
 		return
 	}
-	for _, vote := range r.direct.engine.seen.quorumBeyond(at) {
+	e := r.direct.engine
+	for _, vote := range append(e.seen.quorumBeyond(at), e.lostPrecommits(at.height)...) {
 		l.send(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
 	}
 	r.showOwnVotes(l, at)

@@ -5,16 +5,11 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // The lost commit had the precommit of the validator that is gone, which no other peer got.
 // The third validator had skipped that round.
 func TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped(t *testing.T) {
-	if knownbug.Open(t, 166, "a quorum is running, and the chain is still halted") {
-		return
-	}
 	s := newStage(t, 1)
 	gone, wiped, skipper := s.liars[0], s.honest[0], s.honest[2]
 	block := s.draft(gone, []byte("decided"))
@@ -25,6 +20,9 @@ func TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped(t *testing.T) {
 	for _, v := range s.honest[:2] {
 		await(t, "a precommit", func() bool { return s.engines[v].signer.recorded().Lock.GetHeight() == s.height })
 	}
+	s.engines[s.honest[1]].Stop()
+	s.send(gone, []int{wiped}, s.bothVotes(gone, position{s.height, 0}, block.id())[1])
+	s.reach(int(s.height), wiped)
 	s.stopAll()
 	s.wipeAtNextHeight(wiped)
 	for _, v := range s.honest {
@@ -37,5 +35,8 @@ func TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("a quorum is running, and the chain is still halted")
 		}
+	}
+	if d := s.decided(); string(d.Txs[0]) != "decided" {
+		t.Errorf("committed %q", d.Txs[0])
 	}
 }
