@@ -44,7 +44,7 @@ func main() {
 	}
 	adversary := seeds.Simulator{
 		Simulate: simulate, Run: runSeed, Name: chosenScenario, Replay: replayCommand, IsLarge: *rowAmong > 0 || *size > 0,
-		Env: []string{signrecord.RuntimeDirVariable + "=runtime"}, // on each disk, out of reach of a process that has crashed
+		Env: []string{signrecord.RuntimeDirVariable + "=" + marksDir},
 	}
 	// A seed collects its own garbage, at moments when that reorders nothing. This is for one that gets no such moment.
 	if !adversary.IsLarge {

@@ -70,6 +70,9 @@ func newWorld(validators int, hasHalts bool) *world {
 	if *extra == "decrees" || *extra == "seats" || *extra == "forgotten" {
 		testkit.WithOperators(w.genesis).Rules.DecreeNotice = 16
 	}
+	if *extra == "forgotten" {
+		w.genesis.Upgrade.Founding = genesis.Newest - 1
+	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
 	w.settings.Gossip.Capacity = 2_000_000 // Work takes no time here, and a seed must not depend on the number of cores.
