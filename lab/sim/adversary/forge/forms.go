@@ -82,6 +82,8 @@ type (
 		Anchor unit.Height
 		Ledger unit.Hash
 		Copy   checkpoint
+
+		Certificate unit.Hash
 	}
 	certifieds struct{ All []certified }
 	certified  struct {
