@@ -13,7 +13,7 @@ The fix of [bug 800](bug-800-founders-begin-a-second-chain.md) wrote one proof t
 A validator's archive has a `seating.Record` of its own, which follows the ledger. It takes the whole proof only if the ledger has jumped over a handover, since a copy of the archive must prove its signers.
 Removing both files would lose the proof of earlier handovers. Cutting a proof back needs a header that it no longer has.
 
-It costs one more check of the file at each start. A validator that jumped over an earlier handover while it held the lost proof still has that in its archive, and must move its `data/` away. That was reasoned, and not run.
+It costs one more check of the file at each start. State sync could still bring the proof back, which was [bug 1204](bug-1204-state-sync-buries-given-up-seats.md).
 
 ## Test
 

@@ -78,7 +78,11 @@ func (r *Record) Add(path string, logger *slog.Logger) (err error) {
 }
 
 // Cover gives the first file the whole proof, if it lacks a handover that the ledger after that block has passed.
+// A proof cannot be cut back, so one that is ahead of the ledger must wait for it.
 func (r *Record) Cover(charters charter.History, height unit.Height) error {
+	if decided, _ := r.LastDecided(); decided > height {
+		return nil
+	}
 	if r.archived == nil || r.archived.Reached() >= charters.SeatedFrom(height+1) {
 		return nil
 	}

@@ -188,6 +188,16 @@ func TestTheArchivesFileFollowsItsLedger(t *testing.T) {
 	require.Equal(t, 4, c.open(t, inArchive).Handovers().Len())
 }
 
+func TestAJumpGivesTheArchiveNoProofOfLaterBlocks(t *testing.T) {
+	c := founded(2)
+	r, inArchive := c.restored(t, 0, 250)
+	require.NoError(t, r.Cover(c.ledgerAfter(150).History, 150))
+	decided, _ := c.open(t, inArchive).LastDecided()
+	require.LessOrEqual(t, decided, unit.Height(150))
+	c.feed(t, r, 150, 250)
+	require.Equal(t, 2, c.open(t, inArchive).Handovers().Len())
+}
+
 func TestAChangeThatWasGivenUpIsNeverMade(t *testing.T) {
 	r, _ := founded(1).restored(t, 0, 95)
 	require.NoError(t, r.Applied(89, nil, founded(0), founded(0)))
