@@ -26,3 +26,5 @@ The last rule leaves out a record that has signed nothing, since `init` makes se
 ## Tests
 
 `TestARecordThatAMoveLeftBehindIsDoubted` and `TestAnEarlierReleasesMarkCountsUnlessTheKeyMayHaveMoved`.
+
+The tester's script moves three of four in one stop. Since [bug 1010](bug-1010-witness-missed-the-handover.md) that takes one go-ahead, as their copies could be old ones. So it is run as a copy that gives one after the move, and none after the rollback.
