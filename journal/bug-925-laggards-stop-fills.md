@@ -1,6 +1,6 @@
 # Bug 925: with f down and over a third lagging, nothing fills
 
-**Status: fixed.** Trading goes at the laggards' pace, which is [bug 118](bug-118-laggards-are-waited-for.md).
+**Status: fixed.** Where [a detour](detours.md) does not cure the lag, trading goes at the laggards' pace, which is [bug 118](bug-118-laggards-are-waited-for.md).
 
 **How it showed.** Lab runs on 13 validators had 16 to 30 s without a fill, which the checker excused and nobody traced. The check of the promises then took one of four validators down, and had orders reach two others 3 s late. Nothing filled for 42 s of 45.
 
@@ -31,5 +31,6 @@ The lab's `trading` check no longer excuses a stall because gossip is late.
 **The two seeds that first showed it** ran once each, on four cores.
 
 - `faults-in-brief`, seed 601394, passes under that check. Its longest wait for a fill is 4.3 s, where it was 16.4 s.
-- `lying-and-lagging`, seed 679678, still has gaps of over 15 s, so that check would now fail it. While gossip was late, blocks with fills were 21 s apart, which is [bug 742](bug-742-liars-that-stop-voting.md).
+- `lying-and-lagging`, seed 679678, still had gaps of over 15 s after that fix. While gossip was late, blocks with fills were 21 s apart, which is [bug 742](bug-742-liars-that-stop-voting.md).
   It also had 34 s without a fill in its second part, where five of 13 get no orders at all and four lie. That leaves four witnesses of the five needed, and [no rule can trade on that](bug-118-laggards-are-waited-for.md).
+  [Detours](detours.md) ended both gaps, and the check no longer excuses the second.

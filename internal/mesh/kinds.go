@@ -75,6 +75,10 @@ const (
 	KindAskVouch // control: a request for an answer, or for its hash
 	KindVouch    // orders: the reply
 
+	// Package detour takes orders round a connection that is late or cut.
+	KindDetour // control: a request for an echo, which says whether the sender wants its orders through the annex
+	KindEcho   // orders: the answer to that
+
 	kindsEnd
 )
 
@@ -119,6 +123,8 @@ var kindNames = [kindsEnd]string{
 	KindAskVouch:        "ask-vouch",
 	KindVouch:           "vouch",
 	KindHashes:          "hashes",
+	KindDetour:          "detour",
+	KindEcho:            "echo",
 }
 
 // Kinds lists every kind that validators send.

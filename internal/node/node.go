@@ -36,6 +36,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/detour"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
@@ -103,8 +104,9 @@ type node struct {
 	door               *api.Door
 	certificate        *api.Certificate // nil without TLS
 	control, orders    mesh.Network
-	annex              mesh.Network // of control
-	disk               vfs.FS       // that of the archive and the saved cuts; nil is the real one
+	annex              mesh.Network   // of control
+	detours            *detour.Orders // orders, without its tap
+	disk               vfs.FS         // that of the archive and the saved cuts; nil is the real one
 
 	archive  *archive.Archive
 	saver    *archive.Saver
@@ -286,6 +288,7 @@ func (n *node) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	n.startParts(ctx, group, consensus, func() bool { return !consensus.Engine().InTouch() })
+	group.Go(func() error { return n.detours.Run(ctx, n.gossip) })
 	group.Go(func() error { return n.readIndex.Run(ctx) })
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.history.Run(ctx) })

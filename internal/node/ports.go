@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/detour"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -39,10 +40,13 @@ func (n *node) listen() (err error) {
 	control.HandleNews(n.newsListener())
 	n.teller = control
 	n.control, n.annex = control, tapped[mesh.Network](n.Taps.Annex, control.Annex())
-	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
+	orders, err := n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders })
+	if err != nil {
 		return err
 	}
-	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
+	n.control = tapped(n.Taps.Control, n.control)
+	n.detours = detour.New(orders, n.control, control.Annex(), n.Logger)
+	n.orders = tapped[mesh.Network](n.Taps.Orders, n.detours)
 	return nil
 }
 

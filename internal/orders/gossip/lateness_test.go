@@ -101,6 +101,21 @@ func TestLaggardsAndTimelyValidatorsFindEachOthersCutsLevel(t *testing.T) {
 	}
 }
 
+// Every lane goes through relays. A cut that waits for the laggards is level only if the others got its batches in time.
+func TestLaggardsAreNotKeptAsRelays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		everyone := []int{0, 1, 2, 3, 4, 5, 6}
+		net := runLate(t, nil, map[int][]int{3: everyone, 4: everyone, 5: everyone, 6: everyone}, func(cfg *Config) {
+			cfg.DirectRate = 1
+			cfg.Control.(*farMesh).drops = []mesh.Kind{mesh.KindMissed}
+		})
+		net.trade(lateBy)
+		time.Sleep(100 * time.Millisecond)
+		sealed := net.nodes[0].Choose(net.from, nil, lane.MaxBlockWork)[0]
+		require.Equal(t, sealed, net.nodes[1].Choose(net.from, nil, lane.MaxBlockWork)[0])
+	})
+}
+
 // Two of seven lie and three lag, so one of a block's three witnesses must be a laggard.
 // A liar gets its batches to the laggards at once, and dates them as if they had come as late as the others.
 func TestALiarsLaneCannotHaveLaggardsRefuseAnHonestCut(t *testing.T) {

@@ -45,6 +45,7 @@ type Publisher struct {
 	budget  budget.Budget
 	window  budget.Window
 	relayed []*lane.Batch // those that may not have committed, and have gone only through relays
+	cutCame time.Time     // when the last block with a cut did
 
 	assurance assurance
 }
@@ -52,6 +53,7 @@ type Publisher struct {
 func newPublisher(cfg *Config, now time.Time) *Publisher {
 	p := &Publisher{
 		cfg:          cfg,
+		cutCame:      now,
 		assurance:    assurance{heads: map[unit.Validator]place{}, news: watch.New(struct{}{})},
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
@@ -161,6 +163,9 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.budget = state.Budget()
 		p.window.Committed(state.Time(), work, fills, state.CancelOnly())
 		p.terms.Rate, p.terms.Total = share.Rate, state.Budget().Total
+		if state.Time() != p.terms.CutTime {
+			p.cutCame = time.Now()
+		}
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.terms.TotalBacklog = backlog
 		p.updateTerms()

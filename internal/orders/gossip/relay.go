@@ -98,7 +98,9 @@ func (g *relayer) push(d departure) {
 		return
 	}
 	g.mu.Lock()
-	routes := g.router.route(b.Tip(), g.cfg.Orders.Connected, g.now())
+	committed, _ := g.store.Branch(g.cfg.Self)
+	own := g.store.RunAfter(g.cfg.Self, committed)
+	routes := g.router.route(b.Tip(), func(peer int) bool { return g.canRelay(peer, own) }, g.now())
 	g.stats.Entrusted++
 	g.mu.Unlock()
 	for _, r := range routes {
@@ -108,6 +110,13 @@ func (g *relayer) push(d departure) {
 			g.cfg.Orders.Send(int(r.relay), mesh.KindEntrust, (&entrusted{r.recipients, b.Raw}).Append(nil))
 		}
 	}
+}
+
+// canRelay reports whether a peer is connected, and gets this lane in time. A laggard would pass its lag on to all
+// that it served, and their complaints would replace only one laggard at a time. It needs the lock.
+func (g *relayer) canRelay(peer int, own lane.Run) bool {
+	_, lackedSince := own.HeldBy(g.peers[peer].head(g.cfg.Self))
+	return lackedSince >= g.now()-lagAfter && g.cfg.Orders.Connected(peer)
 }
 
 // onEntrusted forwards a batch, and then takes it like any other push.

@@ -28,19 +28,18 @@ func (c *checker) checkProgress() {
 		return
 	}
 	blocks, cuts := c.sightings()
-	n, f := c.validators(), (c.validators()-1)/3
+	f := (c.validators() - 1) / 3
+	// Gossip that is late or cut excuses no stall, since orders can take a detour.
 	canCommit := func(s struck) bool { return s.faulty <= f }
-	// A cut needs f+1 witnesses. A validator whose gossip is late can be one, of a cut that waits for it.
-	canCut := func(s struck) bool { return s.faulty <= f && n-s.faulty-s.unserved > f }
 	trading := c.withoutCancelOnly(cuts)
 	c.checkStalls(Live, "none", blocks, maxStall, canCommit)
-	c.checkStalls(Trading, "none", cuts, maxStall, canCut)
+	c.checkStalls(Trading, "none", cuts, maxStall, canCommit)
 	// P39 counts a validator that lags among the f.
-	withinF := func(s struck) bool { return s.faulty+s.late+s.unserved <= f }
+	withinF := func(s struck) bool { return s.faulty+s.late <= f }
 	c.checkGaps(blocks, withinF)
 	c.checkShortFaults(cuts, withinF)
-	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCut)
-	c.checkFills(canCut)
+	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCommit)
+	c.checkFills(canCommit)
 	c.checkPaceAfterLies(cuts, trading)
 	c.checkPaceAfterFaults(cuts, trading)
 	c.checkRestarts()
@@ -167,21 +166,18 @@ func (c *checker) longestOwed(from, to unit.Time, owed func(struck) bool) (longe
 
 // struck counts validators by their worst fault.
 type struck struct {
-	faulty   int // down, cut off or lying
-	unserved int // they get no gossip
-	late     int // they get it late
+	faulty int // down, cut off or lying
+	late   int // they get their gossip late, or not at all
 }
 
 func (c *checker) faultsAt(t unit.Time) (s struck) {
 	n := c.validators()
 	for v := range n {
-		var isFaulty, isUnserved, isLate bool
+		var isFaulty, isLate bool
 		for _, f := range c.network.Faults {
 			switch {
 			case f.Began == 0 || t < f.Began || f.Ended != 0 && f.Ended <= t || !strikes(f, v, n):
-			case f.Kind == workload.GossipCut:
-				isUnserved = true
-			case f.Kind == workload.GossipDelay:
+			case f.Kind == workload.GossipCut, f.Kind == workload.GossipDelay:
 				isLate = true
 			default:
 				isFaulty = true
@@ -190,8 +186,6 @@ func (c *checker) faultsAt(t unit.Time) (s struck) {
 		switch {
 		case isFaulty:
 			s.faulty++
-		case isUnserved:
-			s.unserved++
 		case isLate:
 			s.late++
 		}

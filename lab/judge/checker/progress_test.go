@@ -95,7 +95,7 @@ func TestTradingTakesFillsThatClientsReallyGet(t *testing.T) {
 		"16 s without a fill":                 {"o" + repeat("n", 15) + "o", nil, false},
 		"the same with one down and one late": {"o" + repeat("n", 15) + "o", downAndLagging, false},
 		"with one down and two late":          {"o" + repeat("n", 15) + "o", downAndTwo(workload.GossipDelay), false},
-		"with one down and two unserved":      {"o" + repeat("n", 15) + "o", downAndTwo(workload.GossipCut), true},
+		"with one down and two unserved":      {"o" + repeat("n", 15) + "o", downAndTwo(workload.GossipCut), false},
 		"no fill to the end":                  {"o" + repeat("n", 16), nil, false},
 		"nobody sends a crossing order":       {"o" + repeat("q", 40) + "no", nil, true},
 		"25 s after too many were down":       {"o----" + repeat("n", 24) + "o", []record.Fault{twoDown}, true},

@@ -244,7 +244,7 @@ func (c *checker) isSpared(validator int, p period) bool {
 // hasAtMostF reports whether at most f validators were faulty or lagging all through a period.
 func (c *checker) hasAtMostF(p period) bool {
 	f := (c.validators() - 1) / 3
-	withinF := func(s struck) bool { return s.faulty+s.late+s.unserved <= f }
+	withinF := func(s struck) bool { return s.faulty+s.late <= f }
 	return c.longestOwed(p.from, p.to, withinF) == p.length()
 }
 

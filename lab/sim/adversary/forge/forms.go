@@ -16,6 +16,11 @@ import (
 // to write what the validator's own types cannot hold. Message.CheckForm holds them to the real traffic.
 type (
 	served struct{ Sent unit.Time }
+	echo   struct{ Round uint64 }
+	detour struct {
+		Round  uint64
+		Wanted bool
+	}
 	advert struct {
 		Oldest, Book, Restored unit.Height
 		Heads                  []place
