@@ -46,7 +46,7 @@ A validator that gets under a quarter of its cores sheds sooner. A fallback can 
 ## Tests
 
 `TestAValidatorThatWaitsForItsCoresKnowsThatTheyAreFull`, `TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall` and `TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching` show the three fixes.
-`TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` shows the long spell, and is an expected failure.
+`TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` shows the long spell, which [a later change](#a-halt-goes-by-the-reports) ended.
 
 ## Attempts to break the fix
 
@@ -91,3 +91,17 @@ A cure would have to let cancels pass placements before either is read, as on a 
 
 Now that [a received cancel is one on which witnesses insist](assured-cancels.md), a series of slow blocks need not begin the cancel-only time again. That would make the expected failure pass, by a new protocol.
 It was not built. The cancels of this bug wait unread in the sockets, so trading sooner would only take more of their quotes.
+
+## A halt goes by the reports
+
+A further gap counted as a slow block only if its cut had read a quorum's reports from the last 2 s. A cut that leaves a backlog, or waits for laggards, never has those, so each began the cancel-only time again.
+From protocol 3 the reports may be as old as the halt gap (`budget.SlowReportAge`). What is left of the gap after them is then too short to be a halt by itself.
+
+Such a block has what one would have had that was cut 3 s earlier and took 3 s longer to commit, and that one was always ordinary. P51 is untouched. A first gap, a gap of over 20 s and a gap that unsettled a third are still halts.
+
+| Option | Why not |
+|---|---|
+| Accept settled reports of any age | A real halt that followed a backlog would trade on the orders from before it |
+| End the cancel-only time after 20 s, whatever the reports | The same, after halts in a row |
+
+**The cost.** A slow block may fill a quote whose cancel came up to 5 s before its cut, where that was 2 s, though only for a taker that P51 allows. A validator that restarts among slow blocks waits 5 s and not 2 before it witnesses, unless the chain goes on without it.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,32 @@ func TestRoundsOfCaughtLiarsAreNotBlamedOnCuts(t *testing.T) {
 			t.Errorf("with %d proposers caught, the outlook is %+v", round, o)
 		}
 		m.Caught(conduct.Lie{Validator: unit.Validator(r.Proposer(int32(round)))})
+	}
+}
+
+func TestAProposerDoesNotCountOnACaughtLiarToSaveItsBatches(t *testing.T) {
+	m := hostedMonitor(t, 4)
+	m.Expect(engine.Turn{Rota: m.turn().Rota, Height: 1, Voters: []bool{true, true, true, false}})
+	m.Caught(conduct.Lie{Validator: 1})
+	if voters := m.outlook(1).Voters; !slices.Equal(voters, []bool{true, false, true, false}) {
+		t.Errorf("it counts on %v", voters)
+	}
+}
+
+func TestOnlyAFewCaughtLiarsAreShunnedBeforeAHalt(t *testing.T) {
+	m := hostedMonitor(t, 4)
+	rules := &m.voter.Head.Load().State.Genesis().Rules
+	rules.HaltGap = 3600 * unit.Second
+	if m.Caught(conduct.Lie{Validator: 1}); m.shuns(1) {
+		t.Error("it shuns a liar though no halt is near")
+	}
+	rules.HaltGap = unit.Millisecond
+	meshtest.Eventually(t, "the liar is shunned", func() bool { return m.shuns(1) })
+	if m.shuns(2) {
+		t.Error("it shuns an honest validator")
+	}
+	if m.Caught(conduct.Lie{Validator: 2}); m.shuns(1) || m.shuns(2) {
+		t.Error("it shuns more than there can be liars")
 	}
 }
 

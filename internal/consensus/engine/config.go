@@ -128,6 +128,8 @@ type Config struct {
 	// turn to propose is not waited for. A wrong answer costs only time. It is
 	// called from several goroutines and must not block.
 	Absent func(validator int) bool
+	// Shunned, if set, is like Absent, for a caught liar whose turn would cost more time than there is to spare.
+	Shunned func(validator int) bool
 	// Monitor, if set, hears of turns and lies, and can stop the clock of a round.
 	Monitor Monitor
 	// Recall, if set, returns the transaction with that SHA-256 hash if the app has
@@ -179,6 +181,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Premature == nil {
 		c.Premature = func([][]byte) bool { return false }
+	}
+	if c.Shunned == nil {
+		c.Shunned = func(int) bool { return false }
 	}
 	if c.Absent == nil {
 		c.Absent = func(int) bool { return false }

@@ -136,14 +136,14 @@ func (e *Engine) isNear(p position) bool {
 
 // MayPropose reports whether height is the open one and validator is its proposer in this round or the next.
 // Height H+1 is open from the moment that App.Apply is called for H. Here and in OpensNext, a mute validator has no turn.
-// Nor has one whose round this validator has given up, since a match of its cut would only hold up the next.
+// Nor has one that is shunned, or whose round this validator has given up, since a match of its cut would only hold up the next.
 //
 // Like the next two methods, it never waits for consensus.
 func (e *Engine) MayPropose(validator int, height uint64) bool {
 	at := e.schedule.position()
 	next := position{at.height, at.round + 1}
 	hasTurn := e.schedule.proposer(at) == validator && !e.seen.hasGivenUp(at) || e.schedule.proposer(next) == validator
-	return at.height == int64(height) && hasTurn && !e.isMute(validator)
+	return at.height == int64(height) && hasTurn && !e.isMute(validator) && !e.isShunned(validator)
 }
 
 // OpensNext reports whether height is the one after the open one, and validator will be its first proposer.

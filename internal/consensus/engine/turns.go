@@ -33,6 +33,7 @@ const (
 	deserted    reason = "deserted"    // a third of the power has prevoted nil, so no block can win
 	unreachable reason = "unreachable" // the proposer is silent, or its connection has closed
 	mute        reason = "mute"        // the proposer has voted for no block in the last heights
+	shunned     reason = "shunned"     // the proposer has been caught lying, and a halt is near
 	declined    reason = "declined"    // the proposer has prevoted nil, or says that it does not sign at this height
 	spoiled     reason = "spoiled"     // the proposer has signed a malformed block, or two different blocks
 )
@@ -48,8 +49,7 @@ type wait struct {
 	mu     sync.Mutex
 	clock  rota.Wait
 	ticked time.Time
-
-	overdueSince time.Time // when a quorum was first done; only awaitProposal uses it
+	extra  *rota.Wait // runs from when a quorum was first done
 }
 
 func (e *Engine) newWait(at position) *wait {
@@ -98,6 +98,9 @@ func (e *Engine) timeLeft(w *wait) time.Duration {
 	defer w.mu.Unlock()
 	now := time.Now()
 	w.clock.Pass(now.Sub(w.ticked), doing)
+	if w.extra != nil {
+		w.extra.Pass(now.Sub(w.ticked), doing)
+	}
 	w.ticked = now
 	return w.clock.Left(overAThirdIsDone)
 }
@@ -118,7 +121,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		}
 		if why := e.reasonToGiveUp(w, proposer); why != noReason {
 			e.cfg.Logger.Info("giving up on a proposer", "proposer", proposer, "reason", why, "height", w.at.height, "round", w.at.round)
-			if why == unreachable || why == mute || why == declined {
+			if why == unreachable || why == mute || why == shunned || why == declined {
 				e.excused.note(w.at)
 			}
 			e.expectNextRound(w.at)
@@ -143,6 +146,8 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 		return unreachable
 	case e.isMute(proposer):
 		return mute
+	case e.isShunned(proposer):
+		return shunned
 	case e.blocks.Spoiled(at.height, at.round):
 		return spoiled
 	case e.isOverdue(w):
@@ -157,24 +162,41 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 // each wait for the slowest honest validator. So nobody waits for its block, or spends a match on its cut.
 func (e *Engine) isMute(peer int) bool {
 	at := e.schedule.position()
-	mayGuess := e.cfg.Rota.covers(at.height) && peer != e.self && at.round <= spareRounds(len(e.addresses))
-	return mayGuess && !slices.Contains(e.cfg.Rota.Network.Pardoned, peer) && e.seen.isMute(peer, at.height)
+	return e.mayPassOver(peer, at) && !slices.Contains(e.cfg.Rota.Network.Pardoned, peer) && e.seen.isMute(peer, at.height)
+}
+
+// isShunned reports whether a peer is treated as a mute one is, for a lie that it has told.
+func (e *Engine) isShunned(peer int) bool {
+	return e.mayPassOver(peer, e.schedule.position()) && e.cfg.Shunned(peer)
+}
+
+func (e *Engine) mayPassOver(peer int, at position) bool {
+	return e.cfg.Rota.covers(at.height) && peer != e.self && at.round <= spareRounds(len(e.addresses))
 }
 
 // isOverdue reports whether a quorum is done waiting.
 //
 // A validator whose gossip lags gets the block last, and may prevote only after the slowest witness has. That very vote
-// can complete the quorum. So a block for which a third has prevoted is allowed one more timeout.
+// can complete the quorum. So a block for which a third has prevoted is allowed one more timeout. That clock stops
+// as the first does, or a laggard whose vote the block needs would fail it just before its batches came.
 func (e *Engine) isOverdue(w *wait) bool {
 	if !e.quorumIsDone(w.at) {
 		return false
 	}
-	if w.overdueSince.IsZero() {
-		w.overdueSince = time.Now()
-	}
+	hasTimeLeft := w.extraLeft() > 0
 	hasSupport := e.seen.powers.ThirdWithoutSelf(func(peer int) bool { return e.seen.prevotedForABlock(peer, w.at) })
 	mayStillWin := hasSupport && e.expectsBlock(w.at)
-	return !mayStillWin || time.Since(w.overdueSince) >= e.timeout(w.at)
+	return !mayStillWin || !hasTimeLeft
+}
+
+// extraLeft reads the clock of the one more timeout, which its first call starts.
+func (w *wait) extraLeft() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.extra == nil {
+		w.extra = &rota.Wait{Timeout: w.clock.Timeout, MaxUnable: w.clock.MaxUnable}
+	}
+	return w.extra.Left(false)
 }
 
 // expectsBlock reports whether the round's block is here, or is probably on its way. After a wasted turn only the first

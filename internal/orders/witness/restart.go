@@ -42,7 +42,9 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	chainWentOn := parent.Time() >= r.since()
 	isHalt := cutTime-parent.Time() > g.Rules.HaltGap
 	// Among slow blocks, reports from before the restart could make the gap pass for another of those.
-	mayPassForSlow := parent.NextGapMayBeSlow() && cutTime <= unit.Time(r.startedAt.Load())+budget.FreshReportAge
+	// Empty blocks may have brought a decreed protocol in since the parent.
+	reportAge := budget.SlowReportAge(g.Rules, parent.Charters().Protocol(parent.Charters().Last()))
+	mayPassForSlow := parent.NextGapMayBeSlow() && cutTime <= unit.Time(r.startedAt.Load())+reportAge
 	return !isFirstCut && !chainWentOn && (!isHalt || mayPassForSlow)
 }
 

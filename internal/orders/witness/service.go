@@ -71,7 +71,7 @@ type Outlook struct {
 	MayBeUnderAttack bool
 	// MustBeCareful says that this validator's cut must be one that liars cannot spoil.
 	MustBeCareful bool
-	// Voters says of each validator whether it has prevoted for blocks lately. It is nil if that is not known.
+	// Voters says of each validator whether it has prevoted for blocks lately, and has not been caught lying. It is nil if that is not known.
 	Voters []bool
 	// Proposers lists them by round. It is nil until the height is open.
 	Proposers []int

@@ -5,15 +5,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
-
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
-// Any change to the validator changes what a seed does, and about half of them show the stall.
+// Any change to the validator changes what a seed does, so the test takes many.
 func TestLiarsThatStopVotingAmongLaggardsDoNotStopFills(t *testing.T) {
-	if knownbug.Open(t, 742, "no order could fill for 15s") {
-		return
-	}
 	const firstSeed, seeds, atOnce = 11, 16, 4
 	run := func(name string, arguments ...string) {
 		command := exec.CommandContext(t.Context(), name, arguments...)
