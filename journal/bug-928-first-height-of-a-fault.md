@@ -4,6 +4,10 @@
 
 **How it shows, and why.** When 19 of 60 crash as 20 begin to lag, no report yet shows who they are. So the rounds of that height go by lots, and each lost one costs its timeout. On 10 cores, `make faults` has gone 11.5 s without a fill.
 
-**A fix to try.** None has been tried. [Liars and laggards on slow hosts](liars-on-slow-hosts.md#what-is-left) lists the options.
+**An attempt that failed.** With [half the timeout after a failed turn](bug-934-liars-in-a-row.md), the expected failure passes. But that is only because the model charges each lost round a timeout.
+The engine waits none for a proposer that is down or declines, and such rounds cost only their votes. So real validators would gain nothing, and it was not kept.
+
+**Why no order can do it.** A height's order is fixed before the fault, so its first 39 proposers can be those that the fault strikes. Tendermint leaves a round only after two steps of votes, which with crossings of 100 ms makes 7.8 s.
+Lots make that unlikely, and no other order does better against faults that it cannot foresee. To leave several rounds in one step would need a change to CometBFT.
 
 **The expected failure.** `TestTheFirstHeightOfAFaultCausesNoHalt` tries 60 onsets in the rota's model. The worst takes 5.5 s, which counts as a halt.

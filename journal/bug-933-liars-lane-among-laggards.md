@@ -9,6 +9,12 @@ They then hold older batches of that lane than the cut reads, and refuse it. Wit
 
 **What was tried.** [The leads of lanes](bug-925-laggards-stop-fills.md) allow for a lane that comes early, if its stamps are true. A liar only has to date its batches back.
 Reading that lane further would make the timely witnesses refuse. And a laggard cannot ignore a lane that seems as late as the rest, since an honest one looks the same.
-A cure needs signed acknowledgements of batches, so that a cut is judged by what f+1 are known to hold and not by one witness's arrivals. That is a new protocol, and was not built.
+
+**What has changed.** A laggard whose connection is at fault now takes [a detour](detours.md) once cuts stop or wait for it, and then lags no more. The bug needs laggards that are late either way.
+
+**Why a laggard cannot judge better.** Of seven validators, three lag by 3 s. Lanes A and B reach them at the same pace, and with the same stamps. Two peers say that they had A 3 s ago and B only now, and two say the reverse.
+One pair is honest, and nothing that a laggard has received says which. Signed acknowledgements would not either, since either pair can sign what it likes.
+If it accepts the honest pair's cut, which leaves 3 s of the liar's lane out, it must accept the liars' cut, which leaves out 3 s of an honest lane's cancels while it reads their takers.
+So with only f timely honest validators, accepting that cut weakens P51.
 
 **Test.** `TestALiarsLaneCannotHaveLaggardsRefuseAnHonestCut` is the expected failure.

@@ -4,6 +4,11 @@
 
 **How it shows, and why.** A liar that votes cannot be known to stall until its turn's time is up, so each in a row costs a whole turn.
 
-**A fix to try.** None has been tried. Rest a liar at once when a block convicts it. That helps only against liars that also vote twice.
+**What has changed.** [Nobody waits for a caught liar](bug-742-liars-that-stop-voting.md#the-fix) once a halt is near. A liar that only wastes its turn leaves no evidence.
+
+**An attempt that failed.** We halved the timeout after the first failed turn. In the rota's model a halt then takes 11 liars and not eight (5.7 s). An honest proposer would have 175 ms, which is less than a round trip between far regions. It was not kept.
+
+**Why no timeout or order can do it.** Until its turn a liar acts as an honest validator does, so whatever the order, the next f proposers can all be liars. Each wasted turn takes three crossings of the network besides the timeout.
+With crossings of 100 ms, 19 liars take 5.7 s even with no timeout at all. A cure needs a consensus with no single proposer in a round.
 
 **The expected failure.** `TestAFewLiarsInARowCauseNoHalt` gets 5.5 s from eight liars in the rota's model. On real processes, four have been enough.
