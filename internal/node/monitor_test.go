@@ -48,7 +48,7 @@ func TestAProposerDoesNotCountOnACaughtLiarToSaveItsBatches(t *testing.T) {
 func TestOnlyAFewCaughtLiarsAreShunnedBeforeAHalt(t *testing.T) {
 	m := hostedMonitor(t, 4)
 	rules := &m.voter.Head.Load().State.Genesis().Rules
-	rules.HaltGap = 3600 * unit.Second
+	rules.HaltGap = 100 * 365 * 86400 * unit.Second // since the genesis
 	if m.Caught(conduct.Lie{Validator: 1}); m.shuns(1) {
 		t.Error("it shuns a liar though no halt is near")
 	}
