@@ -94,6 +94,23 @@ func (s Settings) withMore(g *genesis.Genesis) *genesis.Genesis {
 	return more
 }
 
+// suitedTo is s with each decreed market left out of any source that has given its symbol to another market.
+// The settings may be older than the decree, and must not become invalid for every other market.
+func (s Settings) suitedTo(decreed []genesis.Market) Settings {
+	s.Sources = slices.Clone(s.Sources)
+	for i := range s.Sources {
+		source := &s.Sources[i]
+		given := slices.Collect(maps.Values(source.Symbols))
+		source.Symbols = maps.Clone(source.Symbols)
+		for _, m := range decreed {
+			if _, isNamed := source.Symbols[m.Name]; !isNamed && slices.Contains(given, source.usualSymbol(m.Name)) {
+				source.Symbols[m.Name] = ""
+			}
+		}
+	}
+	return s
+}
+
 // Config is what Run needs.
 type Config struct {
 	Settings Settings
@@ -203,12 +220,13 @@ func (f *feed) followTerms(ctx context.Context) *genesis.Genesis {
 }
 
 func (f *feed) applyLocked(ctx context.Context, settings Settings) (changed bool, err error) {
-	if err := settings.Validate(f.terms); err != nil {
+	suited := settings.suitedTo(f.terms.Markets[len(f.config.Genesis.Markets):])
+	if err := suited.Validate(f.terms); err != nil {
 		return false, err
 	}
 	var readers []*reader
-	for _, source := range settings.Sources {
-		format, _ := source.resolve(settings.withMore(f.terms)) // Validate has passed it
+	for place, source := range settings.Sources {
+		format, _ := suited.Sources[place].resolve(settings.withMore(f.terms)) // Validate has passed it
 		i := slices.IndexFunc(f.settings.Sources, func(old Source) bool { return reflect.DeepEqual(old, source) })
 		switch {
 		case i < 0:

@@ -205,3 +205,13 @@ func TestInvalidSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestADecreedMarketWhoseSymbolIsTakenLeavesTheOthersPriced(t *testing.T) {
+	terms := testGenesis.Amendable()
+	terms.Markets = append(terms.Markets, genesis.Market{Name: "SOL", Tick: unit.USD}, genesis.Market{Name: "XBT", Tick: unit.USD})
+	settings := Trusting(answering(t, func() string {
+		return "[" + tickersAt(time.Now(), "XBT", 100) + "," + tickersAt(time.Now(), "SOL", 7) + "]"
+	}))
+	settings.Sources[0].Symbols = map[string]string{"BTC": "XBT"}
+	follow(t, Config{Settings: settings, Terms: func() *genesis.Genesis { return terms }})(200, 0, 7, 0)
+}

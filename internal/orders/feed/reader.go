@@ -164,11 +164,11 @@ func (r *reader) poll(ctx context.Context) error {
 	return errors.New("its answer has no price for any market")
 }
 
-// stream reads until the connection fails, or has brought no price for MaxAge.
+// stream reads until the connection fails, or has brought no fresh price for MaxAge.
 func (r *reader) stream(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(MaxAge, func() { cancel(fmt.Errorf("it sent no price for %v", MaxAge)) })
+	silence := time.AfterFunc(MaxAge, func() { cancel(fmt.Errorf("it sent no fresh price for %v", MaxAge)) })
 	defer silence.Stop()
 
 	conn, _, err := websocket.Dial(ctx, r.URL, &websocket.DialOptions{HTTPClient: outside.Client})
@@ -187,10 +187,21 @@ func (r *reader) stream(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
-		if ok, _ := r.take(message); ok { // a stream may mix in text that is not JSON
+		if ok, _ := r.take(message); ok && r.hasFreshQuote() { // a stream may mix in text that is not JSON
 			silence.Reset(MaxAge)
 		}
 	}
+}
+
+func (r *reader) hasFreshQuote() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, q := range r.quotes {
+		if time.Since(q.at).Abs() <= MaxAge {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *reader) subscribe(ctx context.Context, conn *websocket.Conn) error {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,5 +99,20 @@ func TestReaderPacesItsSubscriptions(t *testing.T) {
 	})
 	if took < 2*time.Second/subscriptionsPerSecond {
 		t.Errorf("three subscriptions came in %v", took)
+	}
+}
+
+func TestAStreamThatSendsOnlyOldTimesIsDialledAgain(t *testing.T) {
+	t.Parallel()
+	frozen := []byte(tickersAt(time.Now().Add(-time.Hour), "BTC", 100))
+	var wasLeftOpen atomic.Bool
+	timeEvents(t, "halyard", 2, func(ctx context.Context, conn *websocket.Conn, dialled func()) {
+		dialled()
+		for began := time.Now(); !wasLeftOpen.Load() && conn.Write(ctx, websocket.MessageText, frozen) == nil; time.Sleep(MaxAge / 100) {
+			wasLeftOpen.Store(time.Since(began) > 4*MaxAge)
+		}
+	})
+	if wasLeftOpen.Load() {
+		t.Error("the reader kept the connection until the venue closed it")
 	}
 }

@@ -114,7 +114,6 @@ func (s Source) resolve(g *genesis.Genesis) (*format, error) {
 	s.AskField = cmp.Or(s.AskField, preset.AskField)
 	s.TimeField = cmp.Or(s.TimeField, preset.TimeField)
 	s.Currency = cmp.Or(s.Currency, preset.Currency, "USD")
-	s.Symbol = cmp.Or(s.Symbol, preset.Symbol, "{market}")
 
 	address, err := url.Parse(s.URL)
 	if err != nil || address.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, address.Scheme) {
@@ -131,6 +130,11 @@ func (s Source) resolve(g *genesis.Genesis) (*format, error) {
 		f.name = s.Preset
 	}
 	return f, f.nameCoins(g)
+}
+
+// usualSymbol is the source's name for a market that Symbols does not have.
+func (s Source) usualSymbol(market string) string {
+	return strings.ReplaceAll(cmp.Or(s.Symbol, presets[s.Preset].Symbol, "{market}"), "{market}", market)
 }
 
 func (f *format) inUSDT() bool { return f.Currency == usdt }
@@ -156,7 +160,7 @@ func (f *format) nameCoins(g *genesis.Genesis) error {
 	for _, name := range names {
 		symbol, overridden := f.Symbols[name]
 		if !overridden {
-			symbol = strings.ReplaceAll(f.Symbol, "{market}", name)
+			symbol = f.usualSymbol(name)
 		}
 		if _, taken := f.coins[symbol]; taken {
 			return fmt.Errorf("two markets have the symbol %q", symbol)
