@@ -66,6 +66,8 @@ type Client struct {
 	signer  *Signer // nil if there is no key
 	tickets *tracker
 
+	subaccounts subaccountSet // of the account's owner
+
 	outbox        *outbox
 	outboxChanged chan struct{}
 

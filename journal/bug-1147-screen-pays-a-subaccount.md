@@ -10,4 +10,4 @@ A withdrawal to a subaccount's address was paid on the EVM chain, where nobody c
 
 **Cost.** 65,536 hashes, once for each owner, when the first payee is read.
 
-**Test.** web/test/payee.spec.ts, which calls that function.
+**Test.** web/test/payee.spec.ts, in a browser. [Bug 1238](bug-1238-sdks-withdraw-to-a-trading-key.md) moved the rule into the SDK.

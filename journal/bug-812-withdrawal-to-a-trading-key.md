@@ -10,7 +10,7 @@ the returned payment said "is going back" for ever. The test of the clients saw 
 **Fix.** The rules for text are in the two SDKs, which apply them to all that they sign for sending. One table, `client/testdata/payments.json`, tests both. The screen and the command call them, and add what
 needs the account or the contract: trading keys, own addresses, the two contracts, the cap and the lock. A receipt follows a return to its credit.
 
-**Options.** The ledger cannot refuse such a destination: it is free text, and the ledger does not know whether a bridge pays it. For the same reason the SDKs do not look up an account's keys.
+**Options.** The ledger cannot refuse such a destination: it is free text, and the ledger does not know whether a bridge pays it. For the same reason the SDKs did not look up an account's keys until [bug 1238](bug-1238-sdks-withdraw-to-a-trading-key.md).
 Nothing can tell a stranger's ed25519 address from a wallet's.
 
 **Cost.** `transfer`, and a withdrawal through a bridge, make one more query. An API wallet could spend what it is paid, and is refused like any trading key.

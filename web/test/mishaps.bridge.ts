@@ -1,5 +1,6 @@
 // What wallets and their owners do in the middle of a payment.
 
+import { subaccount } from "@halyard-exchange/client";
 import { expect } from "@playwright/test";
 import { Contract, id, toBeHex, type TransactionRequest, Wallet } from "ethers";
 import { button, chainOf, field, test, USD } from "./bridged";
@@ -56,6 +57,13 @@ test("no mishap loses a payment or tells a false story of it", async ({ page, de
     await expect.poll(() => wallet.key === other).toBe(true);
     await expect(dialog).toContainText(`Switch your wallet to ${wallet.address}`);
     wallet.key = key;
+  });
+
+  await test.step("an approval that the wallet cancels ends the wait", async () => {
+    wallet.send = () => send({ to: key.address }).then(() => id("an approval that is never mined"));
+    await field(page, "Tokens").fill("900");
+    await button(page, "Deposit from wallet").click();
+    await expect(dialog).toContainText("in place of the approval");
   });
 
   await test.step("a contract whose next number the ledger has used gets no deposit", async () => {
@@ -124,7 +132,9 @@ test("no mishap loses a payment or tells a false story of it", async ({ page, de
     for (const [payee, why] of Object.entries({
       [token]: "the contract of",
       [bot]: "trading keys",
+      [subaccount(wallet.address, 1)]: "your subaccounts",
       [bridge]: "the contract of",
+      [subaccount(wallet.address, 65535)]: "your subaccounts",
     })) {
       await field(page, "Pay to").fill(payee);
       await expect(dialog).toContainText(why);

@@ -1,13 +1,33 @@
-import { type api, subaccount } from "@halyard-exchange/client";
-import { expect, test } from "@playwright/test";
-import { readBridgePayee } from "../src/wallet/payee";
+import { readFileSync } from "node:fs";
+import { expect } from "@playwright/test";
+import { button, field } from "./bridged";
+import { test } from "./devnet";
 
-test("a bridge is not asked to pay the trader's own subaccount", () => {
-  const owner = `0x${"12".repeat(20)}`;
-  const stranger = `0x${"34".repeat(20)}`;
-  for (const payer of [{ account: owner }, { account: subaccount(owner, 1), owner }]) {
-    const read = (to: string) => readBridgePayee(to, { ...payer, keys: [] } as unknown as api.GetAccountResponse, true, []);
-    for (const n of [1, 2, 65535]) expect(() => read(subaccount(owner, n))).toThrow("one of your subaccounts");
-    for (const wallet of [owner, stranger]) expect(read(wallet)).toBe(wallet);
+test.use({ bots: false });
+
+test("Withdraw refuses the owner, its subaccounts, and the trading keys of each", async ({ page, devnet }) => {
+  const address = (name: string) => devnet.halyard(`keys show ${name}`).trim();
+  const [bot, stranger] = [`0x${"12".repeat(20)}`, `0x${"34".repeat(20)}`];
+  for (const command of ["keys new ana", "faucet 1000 ana", "subaccount open 7 100", `apikey grant ${bot} --account ana/7`])
+    devnet.halyard(command);
+  await page.goto(devnet.url());
+  await page.getByRole("button", { name: "Connect wallet" }).click();
+  await page.getByText("Use a key from the command line").click();
+  await page.getByLabel("Secret key").fill(readFileSync(devnet.file("../keys/ana.key"), "utf8").trim());
+  await page.keyboard.press("Enter");
+  await page.getByRole("link", { name: "Portfolio" }).click();
+  await page.getByRole("button", { name: "Withdraw", exact: true }).click();
+  await field(page, "Amount").fill("25");
+  for (const [payee, why] of Object.entries({
+    [bot]: "your trading keys",
+    [address("ana")]: "your own Halyard address",
+    [address("ana/7")]: "your subaccounts",
+    [address("ana/65535")]: "your subaccounts",
+  })) {
+    await field(page, "Pay to").fill(stranger);
+    await expect(button(page, "Withdraw")).toBeEnabled();
+    await field(page, "Pay to").fill(payee);
+    await expect(page.getByRole("dialog")).toContainText(why);
+    await expect(button(page, "Withdraw")).toBeDisabled();
   }
 });

@@ -12,8 +12,9 @@ import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import { type HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
 import { Outlived } from "./lineage.js";
 import { type BookUpdate, readBookOrders } from "./orderbook.js";
+import { checkOwnPayee, type WithdrawalOptions } from "./ownpayee.js";
 import { FillList } from "./pastfills.js";
-import { checkPayeeOf } from "./payee.js";
+import { checkDestination, checkPayeeOf } from "./payee.js";
 import { type Failover, Pool } from "./pool.js";
 import { type Queries, queriesOf } from "./query.js";
 import { outcomeSource, Sender } from "./sender.js";
@@ -203,6 +204,7 @@ export class Client {
    * If this rejects, nothing was sent.
    */
   async send<Actions extends Action[]>(...actions: Actions): Promise<{ [I in keyof Actions]: Ticket }> {
+    for (const action of actions) if (action.kind === "withdraw") await this.checkWithdrawal(action.destination);
     return (await this.#acting().send(actions)) as { [I in keyof Actions]: Ticket };
   }
 
@@ -213,8 +215,18 @@ export class Client {
   async sendWithWallet(wallet: Wallet, action: WalletAction): Promise<Ticket> {
     const sender = this.#acting();
     checkPayeeOf(action);
+    if (action.kind === "withdraw") await this.checkWithdrawal(action.destination, { ownerIsWallet: true });
     const nonce = sender.reserveMillisecond();
     return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, nonce));
+  }
+
+  /**
+   * Is `checkDestination`, and also refuses an address that belongs to the account's owner inside the exchange: the owner's
+   * own, a subaccount's, or that of a trading key of either. Each withdrawal is checked so before it is signed.
+   */
+  async checkWithdrawal(destination: string, options: WithdrawalOptions = {}): Promise<void> {
+    checkDestination(destination);
+    if (this.account) await checkOwnPayee(this.query, this.account, destination, options);
   }
 
   /**

@@ -209,6 +209,13 @@ describe("on a devnet of four validators", { concurrency: 4, timeout: 180_000 },
     assert.equal((await owner.do({ kind: "open_subaccount", number: 1, amount: parseMicros("500") })).status, "done");
     const sub = connect(t, { key, account: subaccount(key.address, 1) });
     await assert.rejects(sub.send({ kind: "withdraw", amount: 1n, destination: "0x123" }), { code: "malformed" });
+    const [ownersBot, subsBot] = [`0x${"12".repeat(20)}`, `0x${"34".repeat(20)}`];
+    await owner.do({ kind: "grant_key", key: ownersBot, until: Number.MAX_SAFE_INTEGER });
+    await sub.do({ kind: "grant_key", key: subsBot, until: Number.MAX_SAFE_INTEGER });
+    await owner.do({ kind: "transfer", to: sub.account!, amount: 1n }); // so that it has seen a block after both grants
+    for (const client of [owner, sub])
+      for (const destination of [ownersBot, subsBot, key.address, subaccount(key.address, 65535)])
+        await assert.rejects(client.send({ kind: "withdraw", amount: 1n, destination }), { code: "malformed" }, destination);
     const { id, status } = await sub.do({ kind: "withdraw", amount: parseMicros("12.5"), destination: "Zürich" });
     assert.equal(status, "done");
     const { receipt } = await sub.withdrawalReceipt(sub.account!, id);

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,7 +35,7 @@ func CheckAddress(text string) error {
 func checkDestination(text string) error { return asSlip(client.CheckDestination(text)) }
 
 func asSlip(err error) error {
-	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Code == refusal.Malformed {
 		return fmt.Errorf("%w: %s", usage.Err, refused.Detail)
 	}
 	return err
@@ -44,11 +43,7 @@ func asSlip(err error) error {
 
 // isTradingKey reports whether an address is that of a key which the session's account has granted.
 func (s *session) isTradingKey(ctx context.Context, address unit.Address) (bool, error) {
-	return s.hasGranted(ctx, s.client.Account(), address)
-}
-
-func (s *session) hasGranted(ctx context.Context, account, address unit.Address) (bool, error) {
-	holdings, err := s.client.Holdings(ctx, account)
+	holdings, err := s.client.Holdings(ctx, s.client.Account())
 	if refusal.CodeOf(err) == refusal.UnknownAccount {
 		return false, nil
 	}
@@ -69,26 +64,11 @@ func (s *session) checkBridgePayee(ctx context.Context, to unit.Address) error {
 	if to == s.directory.Bridge.Address {
 		return fmt.Errorf("%w: %v is the bridge's own contract: give the address of a wallet", usage.Err, to)
 	}
-	owner, err := s.account("")
-	if err != nil {
-		return err
-	}
-	isOwn := to == owner || to == s.client.Account()
-	for n := 0; n <= math.MaxUint16 && !isOwn; n++ {
-		isOwn = to == owner.Subaccount(uint16(n))
-	}
-	if isOwn {
-		return fmt.Errorf("%w: %v is your own Halyard address: no Ethereum key could spend the tokens", usage.Err, to)
-	}
-	isKey, err := s.isTradingKey(ctx, to)
-	if err == nil && !isKey && owner != s.client.Account() {
-		isKey, err = s.hasGranted(ctx, owner, to)
-	}
-	if isKey {
-		return fmt.Errorf("%w: %v is one of this account's trading keys: give the address of a wallet", usage.Err, to)
+	if err := s.client.CheckWithdrawal(ctx, to); err != nil {
+		return asSlip(err)
 	}
 	if isInKeyFolder(to) {
 		return fmt.Errorf("%w: %v is one of your Halyard keys: give the address of a wallet", usage.Err, to)
 	}
-	return err
+	return nil
 }

@@ -123,13 +123,17 @@ export class Contract {
   }
 
   async #allow(token: string, from: Address, amount: bigint) {
+    const next = await this.sentBy(from, "pending");
     const hash = await this.#send(from, token, calldata("approve", this.site.contract, amount));
-    // A wallet that speeds a transaction up changes its hash, so the allowance is what counts.
+    const nonce = (await this.nonceOf(hash)) ?? next;
+    // A wallet that speeds a transaction up or cancels it changes its hash, so the nonce and the allowance are what count.
     for (;;) {
+      const isNonceUsed = (await this.sentBy(from, "latest")) > nonce;
       const isMined = await this.#receipt(hash);
       const allowance = await this.#allowance(token, from);
       if (amount === 0n ? allowance === 0n : allowance >= amount) return;
       if (isMined) throw new Error("The token has not let the bridge take that much.");
+      if (isNonceUsed) throw new Error("Your wallet sent another transaction in place of the approval. Nothing was deposited.");
       await new Promise((resolve) => setTimeout(resolve, MINING_POLL_MS));
     }
   }

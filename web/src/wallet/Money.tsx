@@ -12,7 +12,7 @@ import { Check, Field, Shares } from "../parts/Field";
 import { available, cents, money, shortHex } from "../parts/format";
 import { attempt, figure } from "../parts/typed";
 import { DepositDialog } from "./Deposit";
-import { readBridgePayee, readDestination, readPayee } from "./payee";
+import { readBridgePayee, readDestination, readPayee, useClearance } from "./payee";
 import { ReceiptDialog } from "./Receipt";
 import { useOwner, useStanding, whyMoneyWaits } from "./standing";
 
@@ -68,12 +68,13 @@ function WithdrawDialog() {
   const { value: payee, mistake: badPayee } = attempt(() => {
     const typed = destination.trim();
     if (!bridge) return readDestination(typed);
-    if (!typed || !account || !terms) return undefined;
+    if (!typed || !terms) return undefined;
     if (terms.obstacle) throw new Error(terms.obstacle);
     if (amount && amount !== ALL_WITHDRAWABLE && terms.cap && amount > terms.cap)
       throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
-    return readBridgePayee(typed, account, Boolean(login?.wallet), [bridge.contract, terms.token]);
+    return readBridgePayee(typed, [bridge.contract, terms.token]);
   });
+  const clearance = useClearance(payee, Boolean(login?.wallet));
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const withdraw = () =>
@@ -88,9 +89,9 @@ function WithdrawDialog() {
         label="Withdraw"
         busyLabel={busyLabel}
         sending={sendingOf(client, "withdraw")}
-        send={amount && payee ? withdraw : undefined}
+        send={amount && clearance && !clearance.mistake ? withdraw : undefined}
         onDone={([entry]) => openDialog(<ReceiptDialog account={client.account!} id={entry!.id!} />)}
-        warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee)}
+        warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee ?? clearance?.mistake)}
       >
         <Amount most={most} value={text} onChange={setText} />
         <Field

@@ -1,6 +1,8 @@
 // Reading whom to pay. A payment cannot be taken back, so whatever is surely a slip is refused.
 
-import { type Address, type api, checkDestination, parsePayee, subaccount } from "@halyard-exchange/client";
+import { type Abortable, type Address, checkDestination, type Client, parsePayee } from "@halyard-exchange/client";
+import { SLOW, usePoll } from "../data/poll";
+import { problemOf } from "../data/problem";
 
 /** Reads the receiver of a transfer from an account with those trading keys. */
 export function readPayee(text: string, account: Address | undefined, keys: readonly { address: Address }[]): Address {
@@ -22,35 +24,24 @@ export function readDestination(text: string): string {
   return text;
 }
 
-const SUBACCOUNTS = 0x10000;
-let family: { owner: Address; subaccounts: Set<Address> } | undefined;
-
-/** Deriving them all takes a moment, so the last owner's are kept. */
-function subaccountsOf(owner: Address): Set<Address> {
-  if (family?.owner !== owner)
-    family = { owner, subaccounts: new Set(Array.from({ length: SUBACCOUNTS }, (_, n) => subaccount(owner, n))) };
-  return family.subaccounts;
-}
-
-/**
- * A bridge pays only addresses on its chain, where no wallet has the key of an address that was made for Halyard.
- * `contracts` are the bridge's own and its token's, as far as they are known.
- */
-export function readBridgePayee(
-  text: string,
-  own: api.GetAccountResponse,
-  isWallets: boolean,
-  contracts: (string | undefined)[],
-): Address {
+/** A bridge pays only addresses on its chain. `contracts` are the bridge's own and its token's, as far as they are known. */
+export function readBridgePayee(text: string, contracts: (string | undefined)[]): Address {
   const payee = parsePayee(text);
-  if (!isWallets && [own.account, own.owner].includes(payee))
-    throw new Error("That is this account's Halyard address. No wallet could spend from it.");
-  const owner = own.owner || own.account;
-  if (payee !== owner && subaccountsOf(owner).has(payee))
-    throw new Error("That is one of your subaccounts. No wallet could spend from it. Use Transfer to move money there.");
-  if (own.keys.some(({ address }) => address === payee))
-    throw new Error("That is one of this account's trading keys. Give the address of a wallet.");
   if (contracts.includes(payee))
     throw new Error("That is the contract of the bridge or of its token. Give the address of a wallet.");
   return payee;
+}
+
+/** What the client will say of a withdrawal's destination. It is undefined until the validators have been asked. */
+export function useClearance(destination: string | undefined, ownerIsWallet: boolean): { mistake?: string } | undefined {
+  const check = async (client: Client, options: Abortable) => {
+    try {
+      if (destination) await client.checkWithdrawal(destination, { ...options, ownerIsWallet });
+      return { destination };
+    } catch (error) {
+      return { destination, mistake: problemOf(error).text };
+    }
+  };
+  const verdict = usePoll(SLOW, check, [destination, ownerIsWallet]).data;
+  return destination && verdict?.destination === destination ? verdict : undefined;
 }
