@@ -7,7 +7,7 @@ A program with 60 distant validators, restarted 18 s before an honest withdrawal
 **Cause.** The guard gives a proof half of the time that is left. The loop that got proofs first asked every validator in turn for the next withdrawal, which does not exist.
 
 **Fix.** Queued withdrawals are proved in a loop of their own, and so are queued refunds. A least time for a proof was rejected: it would let a forged payment fall due.
-So a program that starts seconds before a payment is due, and whose first validators hang, still locks. That is the guard failing closed.
+A program whose first validators hang still locked: that is [bug 1232](bug-1232-hanging-validators-cause-a-lock.md).
 
 **Cost.** Two loops may ask for the same proof.
 

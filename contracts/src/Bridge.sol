@@ -198,6 +198,8 @@ contract Bridge is Committee, ReentrancyGuard {
     /// @return closed Whether this call paid or returned each.
     function claim(uint64[] calldata numbers) external nonReentrant whenOpen returns (bool[] memory closed) {
         closed = new bool[](numbers.length);
+        // A token that will not even pay this contract refuses everyone, so its refusals say nothing of any payee.
+        bool paused = _tokenRefuses(address(this), 1);
         for (uint256 i = 0; i < numbers.length; ++i) {
             uint64 number = numbers[i];
             Payment memory p = _payment(number);
@@ -205,10 +207,10 @@ contract Bridge is Committee, ReentrancyGuard {
             if (p.to == address(0) || p.to == address(this) || p.to == address(TOKEN) || p.amount > cap) {
                 closed[i] = _giveBack(number, p);
             } else if (p.amount > _room()) {
-                if (!_tokenRefuses(p)) break;
+                if (paused || !_tokenRefuses(p.to, p.amount)) break;
                 closed[i] = _giveBackRefused(number, p);
             } else if (p.amount <= _balance()) {
-                closed[i] = _pay(number, p) || _giveBackRefused(number, p);
+                closed[i] = _pay(number, p) || (!paused && _giveBackRefused(number, p));
             }
         }
     }
@@ -302,18 +304,18 @@ contract Bridge is Committee, ReentrancyGuard {
         }
     }
 
-    /// @dev Whether the token refuses a payment that the contract could cover. No tokens move.
-    function _tokenRefuses(Payment memory p) private returns (bool refused) {
-        if (p.amount > _balance()) return false;
+    /// @dev Whether the token refuses a transfer that the contract could cover. No tokens move.
+    function _tokenRefuses(address to, uint64 amount) private returns (bool refused) {
+        if (amount > _balance()) return false;
         require(gasleft() >= TRANSFER_GAS + REHEARSAL_GAS, TooLittleGas());
-        try this.rehearse(p.to, p.amount) {
+        try this.rehearse(to, amount) {
             assert(false);
         } catch (bytes memory reason) {
             refused = keccak256(reason) == keccak256(abi.encodeWithSelector(Rehearsed.selector, true));
         }
     }
 
-    /// @dev A token may refuse for a while, as when it is paused, so a second period passes before a return.
+    /// @dev A token may refuse a payee only for a while, so a second period passes before a return.
     function _giveBackRefused(uint64 number, Payment memory p) private returns (bool returned) {
         return block.timestamp >= p.due + DISPUTE_PERIOD && _giveBack(number, p);
     }

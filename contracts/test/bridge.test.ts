@@ -173,6 +173,23 @@ test("a blocked recipient holds up nobody, and its money returns to its account 
   ]);
 });
 
+test("a pause of the token returns none of the payments that have long waited for the cap", async () => {
+  const b = await Bridge.deploy(node);
+  await b.call("deposit", [someone(), CAP]);
+  await b.call("deposit", [someone(), CAP]);
+  await b.post(paying([someone(), 900_000n], [someone(), 600_000n], [someone(), 5n]));
+  await b.wait(3 * DISPUTE);
+  await b.claim(1n, 2n, 3n);
+  await b.callToken("setBlocked", [b.address, true]);
+  await b.claim(2n, 3n);
+  await b.claim(3n);
+  assert.deepEqual(await b.states(1n, 2n, 3n), [PAID, QUEUED, QUEUED]);
+  await b.callToken("setBlocked", [b.address, false]);
+  await b.wait(86_400);
+  await b.claim(2n, 3n);
+  assert.deepEqual(await b.states(2n, 3n), [PAID, PAID]);
+});
+
 test("what can never be paid is returned, and a caller who is short of gas cannot force a return", async () => {
   const b = await Bridge.deploy(node);
   await b.post(paying([zeroAddress, 1n], [b.address, 1n], [b.token, 1n], [someone(), CAP / USD + 1n], [someone(), 1n]));

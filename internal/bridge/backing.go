@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -57,9 +56,19 @@ func (s *shortage) noteBlock(blockTime time.Time, isShort bool) {
 	}
 }
 
+// noteFailure counts a reading that failed as short if the last one was, since a thief can silence the validators.
+func (s *shortage) noteFailure() {
+	if s.wasShort {
+		s.readings++
+	}
+}
+
+// wasCoveredSince reports whether the contract has been seen to hold enough at or after a time of the EVM chain.
+func (s *shortage) wasCoveredSince(blockTime time.Time) bool { return !s.coveredAt.Before(blockTime) }
+
 // hasLastedSince reports whether the contract is short, and has not been seen to hold enough since a time of the EVM chain.
 func (s *shortage) hasLastedSince(blockTime time.Time) bool {
-	return s.readings >= shortReadings && s.coveredAt.Before(blockTime)
+	return s.readings >= shortReadings && !s.wasCoveredSince(blockTime)
 }
 
 // watchBacking finds out whether the contract has long held less than is owed.
@@ -71,6 +80,8 @@ func (p *program) watchBacking(ctx context.Context) error {
 	}
 	shortfall, err := p.shortfall(ctx, s)
 	if err != nil {
+		p.shortage.noteFailure()
+		p.backing.Store(new(p.shortage))
 		return err
 	}
 	r := reading{shortfall, s.latest, time.Now()}
@@ -187,7 +198,7 @@ func (p *program) incoming(ctx context.Context, s *chainState) ([]deposit, error
 // ownedOnLedger is all the ledger's money but the refund account's, which nobody can spend.
 // It comes with no proof, so this is the median of several validators' words.
 func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
-	totals, err := poll(p.validators, func(validator *client.Client) (unit.Micros, error) { return ownedAt(ctx, validator) })
+	totals, err := poll(p.validators, pollSize, func(validator *Ledger) (unit.Micros, error) { return ownedAt(ctx, validator) })
 	if err != nil {
 		return 0, err
 	}
@@ -195,7 +206,7 @@ func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
 	return totals[len(totals)/2], nil
 }
 
-func ownedAt(ctx context.Context, validator *client.Client) (unit.Micros, error) {
+func ownedAt(ctx context.Context, validator *Ledger) (unit.Micros, error) {
 	markets, err := validator.Markets(ctx)
 	if err != nil {
 		return 0, err

@@ -59,7 +59,7 @@ func TestNoOneValidatorDecidesTheLedgersTotal(t *testing.T) {
 	for _, lie := range []string{"1", "9000"} {
 		p := new(program)
 		for _, custody := range []string{lie, "500", "500", "500"} {
-			c, err := client.New(client.Config{Genesis: testkit.Genesis(4, 1), Endpoints: []string{serve(t, totalNode{custody: custody})}, Patience: time.Minute})
+			c, err := NewLedger(client.Config{Genesis: testkit.Genesis(4, 1), Endpoints: []string{serve(t, totalNode{custody: custody})}, Patience: time.Minute})
 			require.NoError(t, err)
 			t.Cleanup(c.Close)
 			p.validators = append(p.validators, c)
@@ -67,5 +67,18 @@ func TestNoOneValidatorDecidesTheLedgersTotal(t *testing.T) {
 		total, err := p.ownedOnLedger(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, 500*unit.USD, total)
+	}
+}
+
+func TestSilenceAfterAShortReadingDoesNotClearIt(t *testing.T) {
+	queuedAt := time.Unix(100, 0)
+	for _, isShort := range []bool{false, true} {
+		var s shortage
+		s.noteBlock(queuedAt, isShort)
+		s.note(queuedAt, isShort, time.Hour)
+		for range shortReadings {
+			s.noteFailure()
+		}
+		require.Equal(t, isShort, s.hasLastedSince(queuedAt))
 	}
 }

@@ -47,8 +47,8 @@ type program struct {
 	Custodian
 	terms      contract.Terms // as at the start: only those that never change are read
 	ledger     *Ledger
-	viaPeers   *Ledger          // the same, by way of the other custodians' programs; nil if there are none
-	validators []*client.Client // each asks one validator only
+	viaPeers   *Ledger   // the same, by way of the other custodians' programs; nil if there are none
+	validators []*Ledger // each asks one validator only
 	sender     *evm.Sender
 	metrics    *metrics
 	deposits   deposits
@@ -61,6 +61,7 @@ type program struct {
 	backing    atomic.Pointer[shortage]        // a copy of shortage, for the guard
 	isBlind    atomic.Bool                     // the last reading of the backing ended in errBlind. No batch is signed then.
 	lacksProof atomic.Bool                     // something in a batch has gone unproved for a turn
+	quickest   atomic.Int64                    // the place among validators of the last to prove a payment first
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool
 
@@ -70,6 +71,9 @@ type program struct {
 	suspects      map[uint64]suspect
 	scan          scan
 	hasOwnNumbers bool
+	finalQueue    contract.Bookmark
+	unfinalQueue  contract.Bookmark
+	audit         audit
 }
 
 // Run runs the program until ctx ends. It fails only for wrong settings, and waits out everything else.
@@ -90,7 +94,7 @@ func Run(ctx context.Context, c Custodian) error {
 	}
 	defer p.ledger.Close()
 	for _, endpoint := range c.Validators {
-		validator, err := client.New(client.Config{Genesis: c.Genesis, Endpoints: []string{endpoint}, Verifier: verifier})
+		validator, err := NewLedger(client.Config{Genesis: c.Genesis, Endpoints: []string{endpoint}, Verifier: verifier})
 		if err != nil {
 			return err
 		}
@@ -129,6 +133,7 @@ func Run(ctx context.Context, c Custodian) error {
 		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,
 		"backing": p.watchBacking, "signers": p.watchSigners, "numbers": p.checkNumbers, "scan": p.findOldCredits,
 		"queued": p.proveOrDeny, "refunds": p.proveRefunds, "deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
+		"audit": p.auditSettled,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
 	}

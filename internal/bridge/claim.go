@@ -40,7 +40,7 @@ func (p *program) claim(ctx context.Context, s *chainState) error {
 }
 
 // lineUp takes due payments in the order in which they fell due. The first that waits only for the cap keeps all later ones from
-// spending the room that it needs. refused are those that have no room and that the token refuses. They hold up nobody, and are
+// spending the room that it needs. refused are those that have no room and whose payees the token refuses. They hold up nobody, and are
 // claimed apart from the rest, since contracts that have no rehearse stop at them.
 func lineUp(ctx context.Context, v *contract.View, due []contract.Payment) (inTurn, refused []uint64, _ error) {
 	slices.SortStableFunc(due, func(a, b contract.Payment) int { return a.Due.Compare(b.Due) })
@@ -50,7 +50,7 @@ func lineUp(ctx context.Context, v *contract.View, due []contract.Payment) (inTu
 		case v.IsUnpayable(payment), !isRoomTaken && payment.Amount <= v.Room:
 			inTurn = append(inTurn, payment.Number)
 		case !isRoomTaken:
-			isRefused, err := v.TokenRefuses(ctx, payment)
+			isRefused, err := v.TokenRefusesPayee(ctx, payment)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -81,7 +81,11 @@ func firstClaimable(ctx context.Context, v *contract.View, numbers []uint64, siz
 	return nil, failure
 }
 
+// mayClaim reports whether this program has seen both that the ledger has a payment, and that tokens back it.
 func (p *program) mayClaim(ctx context.Context, payment contract.Payment, s *chainState) bool {
+	if !p.backing.Load().wasCoveredSince(p.terms.QueuedAt(payment)) {
+		return false
+	}
 	if !p.terms.IsRefund(payment.Number) {
 		return p.judge(payment) == borneOut
 	}

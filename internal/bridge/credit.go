@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -99,7 +100,16 @@ func (p *program) proveRefunds(ctx context.Context) error {
 	if len(wanted) == 0 {
 		return nil
 	}
-	return p.ledger.Credits(ctx, RefundAccount, 1, func(number uint64) bool { return wanted[number] }, p.deposits.credited)
+	_, err := hedge(ctx, p.validators, &p.quickest, func(ctx context.Context, validator *Ledger) (none struct{}, err error) {
+		err = validator.Credits(ctx, RefundAccount, 1, func(number uint64) bool { return wanted[number] && p.deposits.awaits(number) }, p.deposits.credited)
+		for number := range wanted {
+			if !p.deposits.awaits(number) {
+				return none, err
+			}
+		}
+		return none, cmp.Or(err, errors.New("no validator's history has the credit of a queued refund"))
+	})
+	return err
 }
 
 // findLateCredits reads all the history of the deposits that have been passed over longest, at a validator chosen at random.

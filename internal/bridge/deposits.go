@@ -51,7 +51,7 @@ type deposits struct {
 // follow reads the new deposits of a final view.
 func (ds *deposits) follow(ctx context.Context, final *contract.View) error {
 	if ds.read == 0 || final.Era != ds.era { // an order may have voided what batches had settled
-		ds.read, ds.era = final.LastSettled, final.Era
+		ds.read, ds.era = min(cmp.Or(ds.read, final.LastSettled), final.LastSettled), final.Era
 	}
 	room := uint64(max(0, maxDeposits-len(ds.where(func(d *deposit) bool { return d.isFinal }))))
 	list, err := final.Deposits(ctx, ds.read, min(final.LastDeposit, ds.read+room))

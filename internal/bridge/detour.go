@@ -89,7 +89,7 @@ func (p *program) proveViaPeers(ctx context.Context) error {
 	if p.viaPeers == nil || !p.lacksProof.Load() {
 		return nil
 	}
-	_, err := p.proveUnpaid(ctx, p.viaPeers, p.chain.Load())
+	_, err := p.proveUnpaid(ctx, p.viaPeers.Withdrawal, p.chain.Load())
 	if waiting := p.deposits.where(p.mayBeCredited); len(waiting) > 0 {
 		err = errors.Join(err, p.seekThoroughly(ctx, p.viaPeers, waiting))
 	}

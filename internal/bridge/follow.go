@@ -24,7 +24,7 @@ type chainState struct {
 // Nothing else is kept from one reading to the next, so a reorganisation needs no handling.
 type finalState struct {
 	*contract.View
-	open []uint64 // the payments in its queue that are not closed
+	queue contract.Bookmark
 }
 
 var errFallenBehind = errors.New("the EVM node has fallen behind what it served before")
@@ -34,42 +34,37 @@ func (p *program) followFinal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last, known, from := p.final.Load().queue()
-	if final.IsBefore(last) {
+	if last := p.final.Load(); last != nil && final.IsBefore(last.View) {
 		return errFallenBehind
 	}
-	open, err := final.Open(ctx, known, from)
-	if err != nil {
+	if p.finalQueue, err = final.DropClosed(ctx, p.finalQueue); err != nil {
+		return err
+	}
+	if p.finalQueue, err = final.Skim(ctx, p.finalQueue); err != nil {
 		return err
 	}
 	if err := p.deposits.follow(ctx, final); err != nil {
 		return err
 	}
-	p.final.Store(&finalState{final, numbersOf(open)})
+	p.final.Store(&finalState{final, p.finalQueue})
 	return nil
 }
 
-// queue says how far the contract's queue has been read for good, and what was open in it. f may be nil.
-func (f *finalState) queue() (asOf *contract.View, open []uint64, length uint64) {
-	if f == nil {
-		return nil, nil, 0
-	}
-	return f.View, f.open, f.QueueLength
-}
-
 func (p *program) followLatest(ctx context.Context) (err error) {
-	final, known, from := p.final.Load().queue()
-	s := &chainState{final: final}
+	s, final := new(chainState), p.final.Load()
+	if final != nil {
+		s.final = final.View
+	}
 	if s.latest, err = p.EVM.View(ctx, evm.Latest); err != nil {
 		return err
 	}
-	if last := p.chain.Load(); s.latest.IsBefore(final) || last != nil && s.latest.IsBefore(last.latest) {
+	if last := p.chain.Load(); s.latest.IsBefore(s.final) || last != nil && s.latest.IsBefore(last.latest) {
 		return errFallenBehind
 	}
 	if s.committee, err = s.latest.Committee(ctx); err != nil {
 		return err
 	}
-	if s.unpaid, err = s.latest.Unpaid(ctx, known, from); err != nil {
+	if s.unpaid, err = p.readUnpaid(ctx, s.latest, final); err != nil {
 		return err
 	}
 	s.readAt = time.Now()
@@ -77,14 +72,22 @@ func (p *program) followLatest(ctx context.Context) (err error) {
 	return errors.Join(p.deposits.preview(ctx, s), p.measure(ctx, s))
 }
 
+// readUnpaid reads on from the final state. If that is nil it reads the whole queue, and keeps its place through failures.
+// It starts afresh once it has come to the end, since a reorganisation may have undone what it passed over.
+func (p *program) readUnpaid(ctx context.Context, latest *contract.View, final *finalState) (unpaid []contract.Payment, err error) {
+	if final != nil {
+		return latest.Unpaid(ctx, final.queue)
+	}
+	if p.unfinalQueue, err = latest.Skim(ctx, p.unfinalQueue); err != nil {
+		return nil, err
+	}
+	if unpaid, err = latest.Unpaid(ctx, p.unfinalQueue); err == nil {
+		p.unfinalQueue = contract.Bookmark{}
+	}
+	return unpaid, err
+}
+
 // isSettledForGood reports whether a final batch has settled a deposit, and no order is known to have voided that.
 func (s *chainState) isSettledForGood(number uint64) bool {
 	return s.final != nil && number <= s.final.LastSettled && s.final.Era == s.latest.Era
-}
-
-func numbersOf(payments []contract.Payment) (numbers []uint64) {
-	for _, payment := range payments {
-		numbers = append(numbers, payment.Number)
-	}
-	return numbers
 }

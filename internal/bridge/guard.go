@@ -165,7 +165,7 @@ func (p *program) review(ctx context.Context, s *chainState) (map[uint64]finding
 		v := p.judge(payment)
 		if v == unproved && denial.covers(payment, s) {
 			v = denied
-		} else if v == borneOut && backing.hasLastedSince(payment.Due.Add(-p.terms.DisputePeriod)) {
+		} else if v == borneOut && backing.hasLastedSince(p.terms.QueuedAt(payment)) {
 			v = unbacked
 		}
 		findings[payment.Number] = finding{v, payment.Due}

@@ -36,6 +36,21 @@ func CheckNextDeposit(ctx context.Context, ledger *Ledger, c contract.Contract, 
 	}
 }
 
+// ErrNumbersSkipped means that a contract will not pay the ledger's next withdrawal, since it takes each number once.
+var ErrNumbersSkipped = errors.New("the ledger has not reached that number, and the contract would never pay its next withdrawals")
+
+// CheckLastWithdrawal proves the withdrawal after which a contract goes on. It fails with ErrNumbersSkipped if the validators have none.
+func CheckLastWithdrawal(ctx context.Context, ledger *client.Client, number uint64) error {
+	if number == 0 {
+		return nil
+	}
+	_, err := ledger.Withdrawal(ctx, number)
+	if refusal.CodeOf(err) == refusal.NotKept {
+		return fmt.Errorf("withdrawal %d counts as dealt with, but %w", number, ErrNumbersSkipped)
+	}
+	return err
+}
+
 // numbersPerQuestion is how many numbers HasCredited should be given at once.
 const numbersPerQuestion = 32
 
@@ -52,7 +67,7 @@ func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint
 			return nil, err
 		}
 	}
-	answers, err := poll(l.config.Endpoints, func(endpoint string) ([]error, error) { return l.offer(ctx, endpoint, offers) })
+	answers, err := poll(l.config.Endpoints, pollSize, func(endpoint string) ([]error, error) { return l.offer(ctx, endpoint, offers) })
 	if err != nil {
 		return nil, fmt.Errorf("no validator says whether deposit %d has been credited: %w", numbers[0], err)
 	}
@@ -93,7 +108,7 @@ func (p *program) checkNumbers(ctx context.Context) error {
 	if s == nil || p.hasOwnNumbers {
 		return nil
 	}
-	err := CheckNextDeposit(ctx, p.ledger, p.EVM, s.latest)
+	err := errors.Join(CheckNextDeposit(ctx, p.ledger, p.EVM, s.latest), CheckLastWithdrawal(ctx, p.ledger.Client, s.latest.LastWithdrawal))
 	p.hasOwnNumbers = err == nil
 	return err
 }

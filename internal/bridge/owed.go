@@ -33,7 +33,7 @@ func Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error)
 	if err := held.search(ctx, ledger, v); err != nil {
 		return nil, err
 	}
-	unpaid, err := v.Unpaid(ctx, nil, 0)
+	unpaid, err := v.Unpaid(ctx, contract.Bookmark{})
 	if err != nil {
 		return nil, err
 	}

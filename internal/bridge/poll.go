@@ -1,23 +1,28 @@
 package bridge
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
 // pollSize is how many validators are asked for what comes with no proof.
 const pollSize = 7
 
-// poll asks the first validator and others by lot, all at once. It fails only if none answers.
-func poll[Validator, Answer any](validators []Validator, ask func(Validator) (Answer, error)) (answers []Answer, _ error) {
+// poll asks so many validators at once: the first, and others by lot. It fails only if none answers.
+func poll[Validator, Answer any](validators []Validator, size int, ask func(Validator) (Answer, error)) (answers []Answer, _ error) {
 	asked := slices.Clone(validators)
 	rand.Shuffle(len(asked)-1, func(i, j int) { asked[i+1], asked[j+1] = asked[j+1], asked[i+1] })
 	var mu sync.Mutex
 	var failures error
 	var calls sync.WaitGroup
-	for _, validator := range asked[:min(len(asked), pollSize)] {
+	for _, validator := range asked[:min(len(asked), size)] {
 		calls.Go(func() {
 			answer, err := ask(validator)
 			mu.Lock()
@@ -31,4 +36,50 @@ func poll[Validator, Answer any](validators []Validator, ask func(Validator) (An
 		return nil, failures
 	}
 	return answers, nil
+}
+
+// hedgeAfter is how long hedge waits before it asks twice as many validators.
+const hedgeAfter = 250 * time.Millisecond
+
+// hedge returns the first good answer of any validator, so that those which hang cost little time. It begins at the place that
+// first holds, and leaves there that of the one which answered. If all fail, a refusal that it is not kept outranks other errors.
+func hedge[Validator, Answer any](
+	ctx context.Context, validators []Validator, first *atomic.Int64, ask func(context.Context, Validator) (Answer, error),
+) (none Answer, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		place  int
+		answer Answer
+		err    error
+	}
+	replies, start, asked := make(chan reply, len(validators)), int(first.Load()), 0
+	askMore := func(count int) {
+		for end := min(asked+count, len(validators)); asked < end; asked++ {
+			place := (start + asked) % len(validators)
+			go func() {
+				answer, err := ask(ctx, validators[place])
+				replies <- reply{place, answer, err}
+			}()
+		}
+	}
+	ticker := time.NewTicker(hedgeAfter)
+	defer ticker.Stop()
+	askMore(1)
+	for failed := 0; failed < len(validators); {
+		select {
+		case <-ticker.C:
+			askMore(asked)
+		case r := <-replies:
+			if r.err == nil {
+				first.Store(int64(r.place))
+				return r.answer, nil
+			}
+			if failed++; refusal.CodeOf(failure) != refusal.NotKept {
+				failure = r.err
+			}
+			askMore(1)
+		}
+	}
+	return none, failure
 }

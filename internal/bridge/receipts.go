@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -111,14 +112,14 @@ func (p *program) proveOrDeny(ctx context.Context) error {
 	}
 	var denied *denial
 	defer func() { p.denial.Store(denied) }()
-	missing, err := p.proveUnpaid(ctx, p.ledger, s)
+	missing, err := p.proveUnpaid(ctx, p.proveInHaste, s)
 	if missing == 0 || !sleep(ctx, p.Turn.Duration/pollsPerTurn) {
 		return err
 	}
 	if head, err := p.ledger.Head(ctx); err != nil || s.readAt.Sub(head.Time.Clock()) > freshHead {
 		return err
 	}
-	if missing, err = p.proveUnpaid(ctx, p.ledger, s); missing != 0 {
+	if missing, err = p.proveUnpaid(ctx, p.proveInHaste, s); missing != 0 {
 		denied = &denial{missing, s}
 	}
 	return err
@@ -128,12 +129,12 @@ func (p *program) proveOrDeny(ctx context.Context) error {
 const freshHead = 2 * time.Second
 
 // proveUnpaid proves the queued withdrawals in order, up to the first that no validator has. It returns that one's number, or 0.
-func (p *program) proveUnpaid(ctx context.Context, ledger *Ledger, s *chainState) (missing uint64, _ error) {
+func (p *program) proveUnpaid(ctx context.Context, prove func(context.Context, uint64) (client.Withdrawal, error), s *chainState) (missing uint64, _ error) {
 	for _, payment := range s.unpaid {
 		if _, ok := p.receipts.get(payment.Number); ok || p.terms.IsRefund(payment.Number) {
 			continue
 		}
-		w, err := ledger.Withdrawal(ctx, payment.Number)
+		w, err := prove(ctx, payment.Number)
 		if refusal.CodeOf(err) == refusal.NotKept {
 			return payment.Number, nil
 		} else if err != nil {
@@ -142,4 +143,10 @@ func (p *program) proveUnpaid(ctx context.Context, ledger *Ledger, s *chainState
 		p.receipts.put(w.Number, inBatch(w))
 	}
 	return 0, nil
+}
+
+func (p *program) proveInHaste(ctx context.Context, number uint64) (client.Withdrawal, error) {
+	return hedge(ctx, p.validators, &p.quickest, func(ctx context.Context, validator *Ledger) (client.Withdrawal, error) {
+		return validator.Withdrawal(ctx, number)
+	})
 }

@@ -258,6 +258,9 @@ func TestCommandsReportOnlyWhatIsFinal(t *testing.T) {
 		must(t, err)
 		return v
 	}
+	if r.deploy(1000, ""); final().Cap != 1000*unit.USD {
+		t.Error("the contract is not final")
+	}
 	r.fund(500)
 	if r.halyard(0, "Paid 100", "bridge withdraw 100 --wallet wallet.key"); final().Balance != 400*unit.USD {
 		t.Error("the payment is not final")

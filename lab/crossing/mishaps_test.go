@@ -6,33 +6,41 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
-	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestARestartJustBeforeAPaymentIsDueCausesNoLock(t *testing.T) {
+	t.Parallel()
+	t.Run("later validators hang", func(t *testing.T) { restartJustBeforeDue(t, 1) })
+	t.Run("the first validators hang", func(t *testing.T) { restartJustBeforeDue(t, 0) })
+}
+
+// restartJustBeforeDue puts validators that hang at a place in the program's list.
+func restartJustBeforeDue(t *testing.T, place int) {
 	r := newLoneRig(t)
 	r.fund(500)
 	r.setBlockClock(0)
 	r.halyard(0, "Withdrawal number 1", "withdraw 100 %v", testkit.Address("payee"))
-	r.await("a final batch", func() bool {
-		final, err := r.contract.View(t.Context(), evm.Finalized)
-		return err == nil && final.LastWithdrawal == 1
-	})
+	r.awaitFinal("the batch", func(v *contract.View) bool { return v.LastWithdrawal == 1 })
 	r.programs[0].kill()
 	for range 20 { // validators that hang
 		silent, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
 		defer silent.Close()
-		r.settings[0].Validators = append(r.settings[0].Validators, "http://"+silent.Addr().String())
+		r.settings[0].Validators = slices.Insert(r.settings[0].Validators, place, "http://"+silent.Addr().String())
 	}
 	r.skip(r.dispute - 12*time.Second)
 	r.install(0)
@@ -102,23 +110,56 @@ func TestNoWithdrawalGoesToATradingKeyAcrossASubaccount(t *testing.T) {
 	r := newLoneRig(t)
 	r.fund(500)
 	r.halyard(0, "", "subaccount open 1 200")
-	for i, c := range []struct{ granter, payer, why string }{{"alice", "alice/1", "trading keys"}, {"alice/1", "alice", "your Halyard keys"}} {
-		r.halyard(0, "", "keys new bot%d", i)
-		r.halyard(0, "", "apikey grant bot%d --account %s", i, c.granter)
-		r.halyard(1, c.why, "bridge withdraw 50 %s --account %s", r.halyard(0, "", "keys show bot%d", i), c.payer)
+	r.halyard(0, "", "subaccount open 700 100")
+	for i, c := range []struct{ granter, payer string }{{"alice", "alice/1"}, {"alice/1", "alice"}, {"alice/700", "alice/1"}} {
+		bot := testkit.Address(fmt.Sprint("bot", i)) // its key is not in the folder
+		r.halyard(0, "", "apikey grant %v --account %s", bot, c.granter)
+		r.halyard(1, "your trading keys", "bridge withdraw 50 %v --account %s", bot, c.payer)
+	}
+	r.halyard(0, "", "keys new idle")
+	r.halyard(1, "your Halyard keys", "bridge withdraw 50 %s", r.halyard(0, "", "keys show idle"))
+}
+
+func TestTheGoClientWithdrawsToNoAddressOfItsOwner(t *testing.T) {
+	r, bot := newLoneRig(t), testkit.Address("bot")
+	r.install(0)
+	c := r.trader(testkit.Key("bob"), 0)
+	r.halyard(0, "Credited", "bridge deposit 500 %v --wallet wallet.key", c.Account())
+	r.succeeds(c.Do(t.Context(), client.GrantKey(bot, time.Now().Add(time.Hour))))
+	for _, to := range []unit.Address{bot, c.Account(), c.Account().Subaccount(65535)} {
+		if tickets, err := c.Send(t.Context(), client.Withdraw(unit.USD, to.String())); tickets != nil || refusal.CodeOf(err) != refusal.Malformed {
+			t.Errorf("a withdrawal to %v has %d tickets, and the error %v", to, len(tickets), err)
+		}
 	}
 }
 
-func TestAWithdrawalWhoseNumberTheContractCountsAsPaidIsStillOwed(t *testing.T) {
-	if os.Getenv("HALYARD_CONTRACTS") != "" && knownbug.Open(t, 1144, "debited, and is owed to nobody") {
-		return
-	}
+func TestNoContractIsDeployedThatCountsAFutureWithdrawalAsPaid(t *testing.T) {
 	r := newLoneRig(t)
-	r.deploy(1000, "--paid 1")
-	r.fund(500)
-	r.programs[0].kill()
-	r.halyard(0, "Withdrawal number 1", "withdraw 100 %v", testkit.Address("payee"))
-	if strings.Contains(r.halyard(0, "", "bridge owed"), "Nothing is on its way") {
-		t.Error("the withdrawal was debited, and is owed to nobody")
+	r.deploy(1000, "")
+	must(t, os.CopyFS(r.path("apart"), fstest.MapFS{"genesis.json": {Data: r.read("genesis.json")}}))
+	for network, want := range map[string]string{
+		"": "has not reached", "--genesis genesis.json": "has not reached", "--genesis apart/genesis.json": "--via",
+		"--genesis apart/genesis.json --via " + r.endpoints[0]: "has not reached",
+	} {
+		r.halyard(1, want, "bridge deploy %s %v 1000 committee.json --wallet wallet.key --evm %s --paid 1 %s", bridgeCode(), r.token, r.chain.Node, network)
 	}
+}
+
+func (r *rig) read(name string) []byte {
+	text, err := os.ReadFile(r.path(name))
+	must(r.T, err)
+	return text
+}
+
+func TestAnOrderThatALockHasEndedIsNotTakenForDone(t *testing.T) {
+	r := newLoneRig(t)
+	r.halyard(0, "", "decree draft decree.json --threshold 1 --custodians %v", signature.KeyOf(testkit.CustodianKey(1)))
+	r.halyard(0, "", "decree sign decree.json --key %s", config.OperatorKeyOf(r.dir, 0))
+	r.await("a vote", func() bool { return strings.Contains(r.halyard(0, "", "decree show decree.json"), "Sendable: yes") })
+	same := r.committee("founder").Signers[0]
+	order := r.halyard(0, "", "bridge order draft --decree decree.json --signers %v:%v", same.Hot, same.Cold)
+	must(t, os.WriteFile(r.path("order.json"), []byte(order), 0o600))
+	signed := r.halyard(0, "", "bridge order sign order.json %s.key", coldName("founder", 0))
+	r.send(r.sender(hotName("founder", 0)), r.contract.Lock())
+	r.halyard(4, "NOT known to be in force", "bridge order send order.json %s --decree decree.json --wallet wallet.key", signed)
 }

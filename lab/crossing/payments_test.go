@@ -48,6 +48,14 @@ func (r *rig) deploy(cap int, flags string) {
 	r.announce()
 }
 
+// deployUnchecked moves the network to a contract that the command would not deploy.
+func (r *rig) deployUnchecked(codeFile string, terms contract.Terms) {
+	var err error
+	r.contract, err = contract.Deploy(r.Context(), r.wallet, codeFile, terms, r.committee("founder"))
+	must(r.T, err)
+	r.announce()
+}
+
 func bridgeCode() string { return os.Getenv("HALYARD_CONTRACTS") + "/out/Bridge.bin" }
 
 // announce names the rig's contract to the commands, and to programs that are installed from now on.
@@ -88,10 +96,7 @@ func TestASecondContractHasNumbersOfItsOwn(t *testing.T) {
 	r.halyard(0, "Paid 500", "bridge withdraw 500 --wallet wallet.key")
 	r.halyard(4, "paid before it was deployed", "bridge follow 1")
 
-	var err error
-	r.contract, err = contract.Deploy(t.Context(), r.wallet, bridgeCode(), terms, r.committee("founder"))
-	must(t, err)
-	r.announce()
+	r.deployUnchecked(bridgeCode(), terms)
 	r.halyard(1, "already credited the number", "bridge deposit 500 --wallet wallet.key")
 	if v := r.view(); v.Balance != 0 {
 		t.Errorf("a contract with the first one's numbers has taken %v", v.Balance)
@@ -107,9 +112,15 @@ func TestNoAcceptedTermLetsWithdrawalsGoUnpaid(t *testing.T) {
 			t.Fatalf("a contract with room for two withdrawals: %v", err)
 		}
 	}
-	r.deploy(1000, "--paid 5")
+	terms := r.view().Terms
+	terms.LastWithdrawal = 5
+	r.deployUnchecked(bridgeCode(), terms)
 	r.fund(500)
 	r.halyard(1, "nothing was withdrawn", "bridge withdraw 500 --wallet wallet.key")
+	r.await("the program to say so", func() bool { return strings.Contains(string(r.read("custodian-0.log")), "has not reached") })
+	r.halyard(0, "Withdrawal number 1", "withdraw 100 %v", testkit.Address("payee"))
+	r.govern(func(o *contract.Order) { o.KeepWithdrawals = 0 })
+	r.halyard(0, "Paid 100", "bridge follow 1")
 }
 
 func TestPaidIsNotSaidOfAnotherPaymentWithTheNumber(t *testing.T) {

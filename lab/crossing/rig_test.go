@@ -323,6 +323,14 @@ func (r *rig) await(what string, done func() bool) {
 	}
 }
 
+func (r *rig) awaitFinal(what string, done func(*contract.View) bool) {
+	r.Helper()
+	r.await(what+" to be final", func() bool {
+		final, err := r.contract.View(r.Context(), evm.Finalized)
+		return err == nil && done(final)
+	})
+}
+
 // halyard runs a command in the rig's folder, and requires an exit status and some text in what it says.
 // It returns the standard output.
 func (r *rig) halyard(status int, want, format string, args ...any) string {

@@ -26,6 +26,7 @@ const (
 	traders = 50
 	// Each fault has its own share of the deposits and of the withdrawals, however slow the machine is.
 	perFault, perBlock = 500, 50
+	lagBlocks          = 12
 	faultTime          = 2 * time.Second
 )
 
@@ -57,7 +58,7 @@ func (s *storm) faults() []func() (end func()) {
 		s.providers[i].fails.Store(true)
 		return func() { s.providers[i].fails.Store(false) }
 	}
-	lag := func(i int) func() { s.providers[i].lag.Store(12); return func() { s.providers[i].lag.Store(0) } }
+	lag := func(i int) func() { s.providers[i].lag.Store(lagBlocks); return func() { s.providers[i].lag.Store(0) } }
 	all := func(ends ...func()) func() {
 		return func() {
 			for _, end := range ends {

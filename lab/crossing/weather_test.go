@@ -83,12 +83,17 @@ func (w *weather) age(q *rpcRequest) {
 	}
 }
 
-func TestBehindEndpointsThatFailAtRandomAllArrivesAndOnlyForgeriesAreLocked(t *testing.T) {
-	s := newStorm(t)
+func (s *storm) addWeather() *weather {
 	w := &weather{rig: s.rig, dice: rand.New(rand.NewPCG(*seed, 2)), drawn: map[string]int{}, stalledUntil: map[*provider]time.Time{}}
 	for _, p := range s.providers {
 		p.meddle(w.over(p))
 	}
+	return w
+}
+
+func TestBehindEndpointsThatFailAtRandomAllArrivesAndOnlyForgeriesAreLocked(t *testing.T) {
+	s := newStorm(t)
+	w := s.addWeather()
 	s.run()
 
 	s.setBlockClock(0)
@@ -107,4 +112,49 @@ func TestBehindEndpointsThatFailAtRandomAllArrivesAndOnlyForgeriesAreLocked(t *t
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t.Log("requests by fault:", w.drawn)
+}
+
+func TestInEachFaultOfTheStormAForgeryIsLocked(t *testing.T) {
+	s := newStorm(t)
+	s.addWeather()
+	s.setBlockClock(0)
+	mine := func() { must(t, s.chain.Node.Do(t.Context(), nil, "evm_mine")) }
+	for _, fault := range s.faults() {
+		for i := range s.programs {
+			s.install(i)
+		}
+		end := sync.OnceFunc(fault())
+		s.forgeOne(testkit.Address("thief"))
+		s.skip(s.dispute - 4*time.Second)
+		if !s.canAnyProgramLock() {
+			end()
+		}
+		s.whileNothingIsMined(func() {
+			s.await("the first lock", func() bool { mine(); return s.view().Locked })
+			must(t, s.chain.Node.Do(t.Context(), nil, "anvil_reorg", 1, []any{}))
+		})
+		s.awaitLock()
+		end()
+
+		for _, m := range s.programs {
+			m.kill()
+		}
+		s.awaitFinal("the lock", func(v *contract.View) bool { return v.Locked })
+		s.govern(func(o *contract.Order) { o.KeepWithdrawals = 0 })
+		s.whileNothingIsMined(func() {
+			for range lagBlocks + 2*anvil.FinalityDepth { // so that no endpoint shows this forgery to the next programs
+				mine()
+			}
+		})
+		s.await("every validator to be back", s.allValidatorsAreCurrent)
+	}
+}
+
+func (s *storm) canAnyProgramLock() bool {
+	for i, m := range s.programs {
+		if m.cmd != nil && !m.isCut && !s.providers[i].fails.Load() {
+			return true
+		}
+	}
+	return false
 }

@@ -117,6 +117,13 @@ type Order struct {
 // KeepAll, in an Order, voids nothing.
 const KeepAll = 1<<64 - 1
 
+// IsInForce reports whether a view of a later era has o's lock and cap, and none of the batches that o voids.
+func (o *Order) IsInForce(v *View) bool {
+	hasNothingToVoid := v.LastWithdrawal <= o.KeepWithdrawals && v.LastSettled <= o.KeepSettled
+	isEraOfOrder := v.Era == o.Era+1 && !v.Locked // so later batches may have been posted
+	return v.Cap == o.Cap && v.Locked == o.Locked && (hasNothingToVoid || isEraOfOrder)
+}
+
 func (o *Order) value() evm.Value {
 	return evm.Tuple(evm.Uint(o.KeepWithdrawals), evm.Uint(o.KeepSettled), evm.Uint(o.Cap), evm.Bool(o.Locked),
 		evm.Uint(o.Deadline.Unix()), evm.Uint(o.Committee.Threshold), o.Committee.signers())
@@ -145,25 +152,42 @@ func hashOf[T string | []byte](content T) evm.Value {
 	return evm.Word(hash[:])
 }
 
-// Deploy creates a contract from the file of its compiled code.
-func Deploy(ctx context.Context, s *evm.Sender, codeFile string, t Terms, committee Committee) (Contract, error) {
-	terms := evm.Tuple(evm.Address(t.Token), evm.Word(t.Network[:]), evm.Uint(t.MinDeposit), evm.Uint(t.DisputePeriod/time.Second),
-		evm.Uint(t.Cap), evm.Uint(t.LastWithdrawal), evm.Uint(t.DepositBase))
-	address, err := Create(ctx, s, codeFile, terms, evm.Uint(committee.Threshold), committee.signers())
-	return Contract{Node: s.Node, ChainID: s.ChainID, Address: address}, err
+// Deployment creates a bridge from the file of its compiled code.
+func Deployment(codeFile string, t Terms, committee Committee) (evm.Call, error) {
+	return creation(codeFile, constructorArguments(t, committee))
 }
 
-// Create deploys any compiled code.
-func Create(ctx context.Context, s *evm.Sender, codeFile string, arguments ...evm.Value) (unit.Address, error) {
+func constructorArguments(t Terms, committee Committee) []evm.Value {
+	terms := evm.Tuple(evm.Address(t.Token), evm.Word(t.Network[:]), evm.Uint(t.MinDeposit), evm.Uint(t.DisputePeriod/time.Second),
+		evm.Uint(t.Cap), evm.Uint(t.LastWithdrawal), evm.Uint(t.DepositBase))
+	return []evm.Value{terms, evm.Uint(committee.Threshold), committee.signers()}
+}
+
+func creation(codeFile string, arguments []evm.Value) (evm.Call, error) {
 	text, err := os.ReadFile(codeFile)
 	if err != nil {
-		return unit.Address{}, fmt.Errorf("%w (make contracts compiles it)", err)
+		return evm.Call{}, fmt.Errorf("%w (make contracts compiles it)", err)
 	}
 	var code evm.Data
 	if err := code.UnmarshalText(bytes.TrimSpace(text)); err != nil || len(code) == 0 {
-		return unit.Address{}, fmt.Errorf("%s is not compiled code in hex", codeFile)
+		return evm.Call{}, fmt.Errorf("%s is not compiled code in hex", codeFile)
 	}
-	receipt, err := s.Send(ctx, evm.Call{Data: slices.Concat(code, evm.Encode(arguments...))})
+	return evm.Call{Data: slices.Concat(code, evm.Encode(arguments...))}, nil
+}
+
+// Deploy is Create for a bridge.
+func Deploy(ctx context.Context, s *evm.Sender, codeFile string, t Terms, committee Committee) (Contract, error) {
+	address, err := Create(ctx, s, codeFile, constructorArguments(t, committee)...)
+	return Contract{Node: s.Node, ChainID: s.ChainID, Address: address}, err
+}
+
+// Create deploys any compiled code on a local chain. It does not wait for finality.
+func Create(ctx context.Context, s *evm.Sender, codeFile string, arguments ...evm.Value) (unit.Address, error) {
+	call, err := creation(codeFile, arguments)
+	if err != nil {
+		return unit.Address{}, err
+	}
+	receipt, err := s.Send(ctx, call)
 	if err != nil {
 		return unit.Address{}, Explain(err)
 	}

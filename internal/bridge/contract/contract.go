@@ -98,6 +98,9 @@ func (v *View) IsBefore(other *View) bool {
 // IsRefund reports whether a payment's number is that of a deposit.
 func (t *Terms) IsRefund(number uint64) bool { return number > t.DepositBase }
 
+// QueuedAt is when a payment's batch was posted.
+func (t *Terms) QueuedAt(p Payment) time.Time { return p.Due.Add(-t.DisputePeriod) }
+
 // A Deposit is tokens that the contract took for an Account. With no Sender, it is a payment that was returned.
 type Deposit struct {
 	Number  uint64
@@ -158,44 +161,30 @@ func (v *View) Payments(ctx context.Context, numbers []uint64) (list []Payment, 
 	return list, nil
 }
 
-// Open lists the payments that are neither Paid nor Returned, among known and those from a place in the queue on, by number.
-// Voided ones are among them, so that a reader who keeps the list loses none to one wrong answer.
-func (v *View) Open(ctx context.Context, known []uint64, from uint64) ([]Payment, error) {
-	numbers, err := readRange(ctx, v, "queue(uint256,uint256)", from, v.QueueLength, (*evm.Reader).Uint)
-	if err != nil {
-		return nil, err
-	}
-	numbers = append(numbers, known...)
-	slices.Sort(numbers)
-	list, err := v.Payments(ctx, slices.Compact(numbers))
-	return slices.DeleteFunc(list, Payment.IsClosed), err
-}
-
 // Withdrawal is what p's batch said of it.
 func (p Payment) Withdrawal() Withdrawal { return Withdrawal{p.Account, p.To, p.Amount} }
 
 // IsClosed reports whether p is Paid or Returned, which no order can undo.
 func (p Payment) IsClosed() bool { return p.State > Queued }
 
-// Unpaid is Open without the voided payments.
-func (v *View) Unpaid(ctx context.Context, known []uint64, from uint64) ([]Payment, error) {
-	list, err := v.Open(ctx, known, from)
-	if slices.ContainsFunc(list, func(p Payment) bool { return p.State == None && p.Number <= v.LastWithdrawal }) {
-		return nil, evm.ErrTwoStates
-	}
-	return slices.DeleteFunc(list, func(p Payment) bool { return p.State != Queued }), err
-}
-
 // IsUnpayable reports whether a claim would return p without asking the token, and so needs no room under the cap.
 func (v *View) IsUnpayable(p Payment) bool {
 	return p.To == unit.Address{} || p.To == v.contract.Address || p.To == v.Token || p.Amount > v.Cap
 }
 
-// TokenRefuses tries the transfer that would pay p.
-func (v *View) TokenRefuses(ctx context.Context, p Payment) (bool, error) {
+// TokenRefusesPayee reports whether the token refuses the transfer that would pay p, and does not refuse everyone, as in a pause.
+func (v *View) TokenRefusesPayee(ctx context.Context, p Payment) (bool, error) {
+	if isRefused, err := v.tokenRefuses(ctx, p.To, p.Amount); !isRefused {
+		return false, err
+	}
+	isPaused, err := v.tokenRefuses(ctx, v.contract.Address, 1)
+	return !isPaused, err
+}
+
+func (v *View) tokenRefuses(ctx context.Context, to unit.Address, amount unit.Micros) (bool, error) {
 	r := v.read(ctx, evm.Call{
 		From: &v.contract.Address, To: &v.Token, Gas: fmt.Sprintf("%#x", transferGas),
-		Data: evm.Calldata("transfer(address,uint256)", evm.Address(p.To), evm.Uint(p.Amount)),
+		Data: evm.Calldata("transfer(address,uint256)", evm.Address(to), evm.Uint(amount)),
 	})
 	if evm.IsRevert(r.Err()) {
 		return true, nil

@@ -14,6 +14,9 @@ const (
 	urgentMarkup = 2 * maxMarkup
 	// feeCapWei is just under the one ether that geth lets a transaction offer in all, unless it is set otherwise.
 	feeCapWei = 0.99e18
+	// spareWei is the least that a call with SpareGas leaves its key, since a reserve that is counted in gas is next to nothing
+	// while gas is cheap. It buys 200,000 gas at 250 gwei. A key that has not had twice as much keeps half of what it has had.
+	spareWei = 0.05e18
 )
 
 // fees are what a transaction offers for each unit of gas, in wei.
@@ -21,8 +24,9 @@ type fees struct{ tip, maxFee uint64 }
 
 // A market is the going fees, and what a key has to pay them with.
 type market struct {
-	going fees
-	wei   float64
+	going   fees
+	wei     float64
+	mostWei float64 // the most that the key has been seen to hold
 }
 
 func (n Node) market(ctx context.Context, payer unit.Address) (m market, _ error) {
@@ -51,7 +55,8 @@ func (m market) offer(tx *transaction, rival *fees) (fees, error) {
 		offer = fees{min(offer.tip, least), uint64(min(most, float64(max(offer.maxFee, least))))}
 	} else {
 		offer.maxFee = min(offer.maxFee, maxMarkup*m.going.maxFee)
-		if reserve := float64(tx.call.SpareGas) * float64(m.going.maxFee); reserve > 0 && m.wei < gas*float64(offer.maxFee)+reserve {
+		reserve := max(float64(tx.call.SpareGas)*float64(m.going.maxFee), min(spareWei, m.mostWei/2))
+		if tx.call.SpareGas > 0 && m.wei < gas*float64(offer.maxFee)+reserve {
 			return offer, ErrLowOnEther
 		}
 	}

@@ -50,8 +50,9 @@ type Sender struct {
 	// Without it, only a node that opens its pool lets that run replace one.
 	Memo string
 
-	turn   sync.Mutex
-	hashes memo
+	turn    sync.Mutex
+	mostWei float64 // turn guards it
+	hashes  memo
 }
 
 // A Sent is a signed transaction that a node may have.
@@ -87,6 +88,10 @@ func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 	m, err := s.Node.market(ctx, *call.From)
 	if err != nil {
 		return nil, err
+	}
+	if !call.Urgent {
+		s.mostWei = max(s.mostWei, m.wei)
+		m.mostWei = s.mostWei
 	}
 	var rival *fees
 	if tx.nonce, rival, err = s.place(ctx, call); err != nil {

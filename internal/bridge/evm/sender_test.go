@@ -1,7 +1,9 @@
 package evm
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -97,4 +99,30 @@ func TestCommandsThatMakeTheSameCallSignDifferentTransactions(t *testing.T) {
 		hashes[sent.Hash.String()] = true
 	}
 	require.GreaterOrEqual(t, len(hashes), 4, "two may draw the same lot")
+}
+
+func TestCheapGasDoesNotShrinkTheReserveToNothing(t *testing.T) {
+	var wei atomic.Uint64
+	node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch body, _ := io.ReadAll(r.Body); {
+		case bytes.Contains(body, []byte("eth_getBlockByNumber")):
+			io.WriteString(w, `{"result":{"baseFeePerGas":"0x2faf080"}}`) // 0.05 gwei
+		case bytes.Contains(body, []byte("eth_getBalance")):
+			fmt.Fprintf(w, `{"result":"%#x"}`, wei.Load())
+		default:
+			io.WriteString(w, `{"result":"0x10000"}`)
+		}
+	})
+	for _, c := range []struct {
+		had, has uint64
+		isLow    bool
+	}{{1e18, 0.06e18, false}, {1e18, 0.05e18, true}, {0.02e18, 0.011e18, false}, {0.02e18, 0.01e18, true}} {
+		s := &Sender{Node: node, Key: &signature.WalletKey{1}}
+		var err error
+		for _, balance := range []uint64{c.had, c.has} {
+			wei.Store(balance)
+			_, err = s.Submit(t.Context(), Call{SpareGas: 10_000_000})
+		}
+		require.Equal(t, c.isLow, errors.Is(err, ErrLowOnEther), "%+v: %v", c, err)
+	}
 }

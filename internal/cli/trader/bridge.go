@@ -15,7 +15,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -213,10 +212,8 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 	if err := c.checkBridgePayee(ctx, to); err != nil {
 		return err
 	}
-	if last := c.view.LastWithdrawal; last > 0 {
-		if _, err := c.ledger.Withdrawal(ctx, last); refusal.CodeOf(err) == refusal.NotKept {
-			return fmt.Errorf("%w: it has used the numbers up to %d, which the ledger has not reached, and might never pay. So nothing was withdrawn", errBridge, last)
-		}
+	if err := bridge.CheckLastWithdrawal(ctx, c.ledger.Client, c.view.LastWithdrawal); errors.Is(err, bridge.ErrNumbersSkipped) {
+		return fmt.Errorf("%w: %w. So nothing was withdrawn", errBridge, err)
 	}
 	result, err := c.perform(ctx, client.Withdraw(amount, to.String()))
 	if err != nil {

@@ -19,11 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-// miningPatience is how long a command waits for its transaction to be mined.
-const miningPatience = 10 * time.Minute
 
 // relockAfter is how long a lock may wait to be mined before another is sent, at a higher fee.
 const relockAfter = 20 * time.Second
@@ -71,59 +67,6 @@ func bridgeKeyCommand() *cobra.Command {
 		}
 		return s.report(map[string]any{"address": key.Address()}, "%s", client.WithChecksum(key.Address()))
 	})
-}
-
-func bridgeDeployCommand() *cobra.Command {
-	var node, walletFile string
-	terms := contract.Terms{}
-	cmd := define(&cobra.Command{
-		Use: "deploy CODE TOKEN CAP COMMITTEE", Short: "Deploy a network's contract",
-		Long: `Deploy the compiled CODE for a TOKEN's address. At most CAP dollars can leave at once, and
-as many more each day. COMMITTEE is a file like
-{"threshold": 1, "signers": [{"hot": "0x...", "may_lock": true, "cold": "0x..."}]}.`,
-		Example: "  halyard bridge deploy contracts/out/Bridge.bin $USDC 5000000 committee.json \\\n    --genesis genesis.json --evm $RPC --wallet deployer.key",
-		Args:    usage.Arguments(4, 4),
-	}, needsGenesis, func(ctx context.Context, s *session, args []string) (err error) {
-		terms.Network, terms.MinDeposit = s.genesis.Hash(), s.genesis.Rules.MinDeposit
-		if terms.Token, err = unit.ParseAddress(args[1]); err != nil {
-			return fmt.Errorf("%w: %w", usage.Err, err)
-		}
-		if terms.Cap, err = parseUSD(args[2]); err != nil {
-			return err
-		}
-		var committee contract.Committee
-		if err := readStrictly(args[3], &committee); err != nil {
-			return err
-		}
-		chain := contract.Contract{Node: evm.Node(node)}
-		if chain.ChainID, err = chain.Node.Number(ctx, "eth_chainId"); err != nil {
-			return fmt.Errorf("%w: --evm: %w", usage.Err, err)
-		}
-		wallet, err := walletOn(chain, walletFile)
-		if err != nil {
-			return err
-		}
-		head, err := chain.Node.Block(ctx, evm.Latest)
-		if err != nil {
-			return err
-		}
-		terms.DepositBase = contract.NewDepositBase(head)
-		ctx, cancel := context.WithTimeout(ctx, miningPatience)
-		defer cancel()
-		c, err := contract.Deploy(ctx, wallet, args[0], terms, committee)
-		if err != nil {
-			return unknownIfInDoubt(err)
-		}
-		c.Node = ""
-		return s.report(c, "The bridge is %v on chain %d.", c.Address, c.ChainID)
-	})
-	flags := cmd.Flags()
-	flags.StringVar(&node, "evm", os.Getenv("HALYARD_EVM"), "the `URL` of a node of the chain")
-	flags.Lookup("evm").DefValue = "" // the URL may hold a secret
-	flags.StringVar(&walletFile, "wallet", "", "the `FILE` of the Ethereum key that pays for gas; it gains no power")
-	flags.DurationVar(&terms.DisputePeriod, "dispute", time.Hour, "how long each payment waits, during which a custodian can lock")
-	flags.Uint64Var(&terms.LastWithdrawal, "paid", 0, "the last withdrawal that was paid before this contract")
-	return cmd
 }
 
 func readStrictly(path string, into any) error {

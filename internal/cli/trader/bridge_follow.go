@@ -51,6 +51,17 @@ func (c *crossing) waitFor(format string, args ...any) error {
 	return errWaiting
 }
 
+// sendForGood sends a call, and returns once a final block has it.
+func (c *crossing) sendForGood(ctx context.Context, wallet *evm.Sender, call evm.Call) (*evm.Receipt, error) {
+	ctx, cancel := c.longer(ctx, crossingPatience)
+	defer cancel()
+	sent, err := wallet.Submit(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	return c.awaitFinal(ctx, sent)
+}
+
 func (c *crossing) awaitFinal(ctx context.Context, sent *evm.Sent) (*evm.Receipt, error) {
 	receipt, err := until(ctx, c, func() (*evm.Receipt, error) { return c.finalReceipt(ctx, sent) })
 	return receipt, sent.Doubt(err)

@@ -114,11 +114,6 @@ func (c *crossing) carryOut(ctx context.Context, file *orderFile, signatures []s
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.longer(ctx, crossingPatience)
-	defer cancel()
-	sent, err := wallet.Submit(ctx, c.contract.Govern(&file.Order, quorum))
-	if err == nil {
-		_, err = c.awaitFinal(ctx, sent)
-	}
+	_, err = c.sendForGood(ctx, wallet, c.contract.Govern(&file.Order, quorum))
 	return err
 }

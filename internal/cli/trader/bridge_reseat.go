@@ -115,10 +115,14 @@ func (change *custodianChange) sendBoth(ctx context.Context, c *crossing, file *
 	if err := c.sendDecree(ctx, d, view); err != nil {
 		return doneInPart(fmt.Errorf("%w\nThe order WAS carried out. Run this command again to send the decree", err))
 	}
+	if wasNotSentNow := c.view.Era != file.Order.Era; wasNotSentNow && !file.Order.IsInForce(c.view) {
+		return doneInPart(fmt.Errorf("%w: the decree is sent, and the contract has the order's signers. But a lock or another order has come, "+
+			"and the order's lock, cap or void is NOT known to be in force: draft a plain order for those", errBridge))
+	}
 	return nil
 }
 
-// seat carries out an order, unless an earlier run has, and returns once a final block has its committee.
+// seat carries out an order, unless a later era has its committee already, and returns once a final block has that.
 func (c *crossing) seat(ctx context.Context, file *orderFile, signatures []string) error {
 	isSeatedAt := func(ctx context.Context, v *contract.View) (bool, error) {
 		sitting, err := v.Committee(ctx)

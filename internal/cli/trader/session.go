@@ -111,9 +111,13 @@ func (s *session) online(ctx context.Context, signs bool, run func(context.Conte
 		return err
 	}
 	defer s.client.Close()
-	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("%w: gave up after %v", errTimeout, s.timeout))
+	ctx, cancel := s.withTimeout(ctx)
 	defer cancel()
 	return s.advise(run(ctx))
+}
+
+func (s *session) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("%w: gave up after %v", errTimeout, s.timeout))
 }
 
 // longer is ctx with more time to wait, unless the user has chosen the --timeout.

@@ -1,0 +1,96 @@
+package trader
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/bridge"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func bridgeDeployCommand() *cobra.Command {
+	var node, walletFile string
+	terms := contract.Terms{}
+	cmd := define(&cobra.Command{
+		Use: "deploy CODE TOKEN CAP COMMITTEE", Short: "Deploy a network's contract",
+		Long: `Deploy the compiled CODE for a TOKEN's address. At most CAP dollars can leave at once, and
+as many more each day. COMMITTEE is a file like
+{"threshold": 1, "signers": [{"hot": "0x...", "may_lock": true, "cold": "0x..."}]}.`,
+		Example: "  halyard bridge deploy contracts/out/Bridge.bin $USDC 5000000 committee.json \\\n    --genesis genesis.json --evm $RPC --wallet deployer.key",
+		Args:    usage.Arguments(4, 4),
+	}, mayNeedNetwork, func(ctx context.Context, s *session, args []string) (err error) {
+		terms.Network, terms.MinDeposit = s.genesis.Hash(), s.genesis.Rules.MinDeposit
+		if terms.Token, err = unit.ParseAddress(args[1]); err != nil {
+			return fmt.Errorf("%w: %w", usage.Err, err)
+		}
+		if terms.Cap, err = parseUSD(args[2]); err != nil {
+			return err
+		}
+		var committee contract.Committee
+		if err := readStrictly(args[3], &committee); err != nil {
+			return err
+		}
+		if err := s.provePaid(ctx, terms.LastWithdrawal); err != nil {
+			return err
+		}
+		ctx, cancel := s.withTimeout(ctx)
+		defer cancel()
+		chain := contract.Contract{Node: evm.Node(node)}
+		if chain.ChainID, err = chain.Node.Number(ctx, "eth_chainId"); err != nil {
+			return fmt.Errorf("%w: --evm: %w", usage.Err, err)
+		}
+		wallet, err := walletOn(chain, walletFile)
+		if err != nil {
+			return err
+		}
+		head, err := chain.Node.Block(ctx, evm.Latest)
+		if err != nil {
+			return err
+		}
+		terms.DepositBase = contract.NewDepositBase(head)
+		deployment, err := contract.Deployment(args[0], terms, committee)
+		if err != nil {
+			return err
+		}
+		receipt, err := (&crossing{session: s, contract: chain}).sendForGood(ctx, wallet, deployment)
+		if err != nil {
+			return unknownIfInDoubt(contract.Explain(err))
+		}
+		deployed := contract.Contract{ChainID: chain.ChainID, Address: receipt.Contract}
+		return s.report(deployed, "The bridge is %v on chain %d.", deployed.Address, deployed.ChainID)
+	})
+	flags := cmd.Flags()
+	flags.StringVar(&node, "evm", os.Getenv("HALYARD_EVM"), "the `URL` of a node of the chain")
+	flags.Lookup("evm").DefValue = "" // the URL may hold a secret
+	flags.StringVar(&walletFile, "wallet", "", "the `FILE` of the Ethereum key that pays for gas; it gains no power")
+	flags.DurationVar(&terms.DisputePeriod, "dispute", time.Hour, "how long each payment waits, during which a custodian can lock")
+	flags.Uint64Var(&terms.LastWithdrawal, "paid", 0, "the last withdrawal that was paid before this contract; a validator must prove that it exists")
+	return cmd
+}
+
+// provePaid makes sure that the ledger has the withdrawal that --paid names. Only then does a deployment need validators.
+func (s *session) provePaid(ctx context.Context, paid uint64) error {
+	if paid == 0 {
+		return nil
+	}
+	if s.genesisFlag != "" && s.viaFlag == "" {
+		beside := session{networkFlag: s.genesisDir}
+		if err := beside.loadNetwork(); err != nil {
+			return fmt.Errorf("%w: --paid is checked against the ledger: give --network in place of --genesis, or a validator's URL as --via", usage.Err)
+		}
+		s.directory = beside.directory
+	}
+	return s.online(ctx, false, func(ctx context.Context) error {
+		if err := bridge.CheckLastWithdrawal(ctx, s.client, paid); err != nil {
+			return fmt.Errorf("%w: --paid: %w. So nothing was deployed", errBridge, err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,74 @@
+package crossing
+
+// These tests start a program after a thief has acted.
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// awaitSteps waits until the first program's loops have had time for some twenty steps.
+func (r *rig) awaitSteps() {
+	var looks atomic.Int64
+	r.providers[0].meddle(func(_ http.ResponseWriter, q *rpcRequest) bool {
+		if q.asksFor(evm.Finalized) {
+			looks.Add(1)
+		}
+		return false
+	})
+	r.await("many steps", func() bool { return looks.Load() > 20 })
+}
+
+func TestAProgramThatStartsLateClaimsNothingThatIsUnbacked(t *testing.T) {
+	r, fence := newLoneRig(t), testkit.Address("fence")
+	r.fund(500)
+	r.setBlockClock(0)
+	r.succeeds(r.makeMoney(300*unit.USD).Do(t.Context(), client.Withdraw(300*unit.USD, fence.String())))
+	r.await("the batch", func() bool { return r.view().LastWithdrawal == 1 })
+	r.programs[0].kill()
+	r.skip(r.dispute)
+	r.install(0)
+	r.awaitMetric(0, "shortfall_usd 300")
+	r.awaitSteps()
+	if got := r.tokens(fence); got != 0 {
+		t.Errorf("the program has paid the thief %v", got)
+	}
+}
+
+func TestADepositThatAFinalBatchPassedOverIsCredited(t *testing.T) {
+	r, bob := newLoneRig(t), testkit.Address("bob")
+	r.send(r.wallet, r.view().Approve(plenty))
+	r.send(r.wallet, r.contract.Deposit(bob, 70*unit.USD))
+	must(t, r.forge("founder", nil, []bool{false}))
+	r.awaitFinal("the batch", func(v *contract.View) bool { return v.LastSettled > v.DepositBase })
+	r.install(0)
+	r.await("the credit", func() bool { return r.equity(bob) == 70*unit.USD })
+}
+
+func TestARefundThatAFinalBatchLeftOutIsMade(t *testing.T) {
+	r := newLoneRig(t)
+	r.setBlockClock(0)
+	r.install(0)
+	r.send(r.wallet, r.view().Approve(plenty))
+	r.send(r.wallet, r.contract.Deposit(testkit.Address("nobody"), 5*unit.USD))
+	r.await("the refund's batch", func() bool { return r.view().QueueLength == 1 })
+	r.programs[0].kill()
+	void := func(o *contract.Order) { o.KeepSettled = contract.MinDepositBase }
+	r.govern(void)
+	must(t, r.forge("founder", nil, []bool{false}))
+	r.awaitFinal("the forged batch", func(v *contract.View) bool { return v.Era == 1 && v.LastSettled > v.DepositBase })
+	r.install(0)
+	r.awaitLock()
+	r.programs[0].kill() // no cold keys are so quick that a program's second try at the lock could follow their order
+	r.govern(void)
+	r.setBlockClock(r.blockClock)
+	r.install(0)
+	r.halyard(4, "its 5 USD went back", "bridge follow %d", contract.MinDepositBase+1)
+}
