@@ -1,6 +1,6 @@
 # Bug 127: On starved hosts an overload stops blocks, and then trading, for too long
 
-**Status: partly fixed.**
+**Status: open.** It is fixed in part.
 
 The first fix below has since been replaced by [the window](stated-capacity.md), which does about as well on such hosts. What is left is unchanged: cancels are never refused, so no window bounds them.
 
@@ -105,3 +105,7 @@ Such a block has what one would have had that was cut 3 s earlier and took 3 s l
 | End the cancel-only time after 20 s, whatever the reports | The same, after halts in a row |
 
 **The cost.** A slow block may fill a quote whose cancel came up to 5 s before its cut, where that was 2 s, though only for a taker that P51 allows. A validator that restarts among slow blocks waits 5 s and not 2 before it witnesses, unless the chain goes on without it.
+
+**It did not cure the first case.** In one run with it, no block took over 7.0 s, and yet no client got a fill for 39.8 s. Of the fills after that 19 were stale, which was 21 to 33%, against 8 to 10% before. None of their cancels had a receipt, and one run cannot tell whether the rule added to them.
+Refusals of the overload's orders still came 30 s after its end. So what is left is the backlog in the sockets, whose cure is still a connection of their own for cancels.
+`TestSlowBlocksThatLeaveOverAHaltGapUnreadAreNotCancelOnlyForLong` is the expected failure. It shows the spell that a longer backlog in the lanes causes, and not the sockets.

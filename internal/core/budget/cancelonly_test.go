@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -290,9 +291,20 @@ func TestBackedUpCancelsHoldSlowBlocksNoLongerThanPromptOnes(t *testing.T) {
 
 // The lanes hold more than blocks can carry, so no cut reaches a fresh report.
 func TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong(t *testing.T) {
+	expectAnEndToTheSpell(t, 4*unit.Second)
+}
+
+func TestSlowBlocksThatLeaveOverAHaltGapUnreadAreNotCancelOnlyForLong(t *testing.T) {
+	if knownbug.Open(t, 127, "cancel-only for") {
+		return
+	}
+	expectAnEndToTheSpell(t, 6*unit.Second)
+}
+
+func expectAnEndToTheSpell(t *testing.T, reportAge unit.Time) {
 	const pace = 6 * unit.Second
 	c := newModeChain()
-	c.reportAge = 4 * unit.Second
+	c.reportAge = reportAge
 	var spell unit.Time
 	for c.block(pace, validators, 0) {
 		spell += pace
