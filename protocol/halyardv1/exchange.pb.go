@@ -5744,7 +5744,9 @@ type ListHandoversResponse struct {
 	// At most 64, oldest first.
 	Handovers []*Handover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// The from_height of the next page, or 0 if this is the last.
-	NextHeight    uint64 `protobuf:"varint,2,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	NextHeight uint64 `protobuf:"varint,2,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	// Set on the last page if the node cannot confirm that it has the newest block. There may then be later handovers.
+	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5791,6 +5793,13 @@ func (x *ListHandoversResponse) GetNextHeight() uint64 {
 		return x.NextHeight
 	}
 	return 0
+}
+
+func (x *ListHandoversResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type GetAncestryRequest struct {
@@ -8655,11 +8664,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x03(\tR\achanges\"7\n" +
 	"\x14ListHandoversRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
-	"fromHeight\"l\n" +
+	"fromHeight\"\x8c\x01\n" +
 	"\x15ListHandoversResponse\x122\n" +
 	"\thandovers\x18\x01 \x03(\v2\x14.halyard.v1.HandoverR\thandovers\x12\x1f\n" +
 	"\vnext_height\x18\x02 \x01(\x04R\n" +
-	"nextHeight\"M\n" +
+	"nextHeight\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x03 \x01(\bR\n" +
+	"incomplete\"M\n" +
 	"\x12GetAncestryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +

@@ -13,8 +13,9 @@ import (
 // maxHandovers bounds a page. With 60 validators a handover has about 9 KB.
 const maxHandovers = 64
 
-// ListHandovers answers even while the node is catching up, since a handover proves itself and is never out of date.
+// ListHandovers answers even while the node is catching up, since a handover proves itself. Only the list's end can be out of date.
 func (x *exchange) ListHandovers(ctx context.Context, request *connect.Request[pb.ListHandoversRequest]) (*connect.Response[pb.ListHandoversResponse], error) {
+	isCurrent := x.isCurrent(ctx)
 	return query(ctx, x, func(ctx context.Context) (*pb.ListHandoversResponse, error) {
 		history, next := x.node.Handovers(), unit.Height(request.Msg.FromHeight)
 		response := new(pb.ListHandoversResponse)
@@ -26,6 +27,7 @@ func (x *exchange) ListHandovers(ctx context.Context, request *connect.Request[p
 			response.Handovers = append(response.Handovers, h.Proto())
 			next = history.At(next).Last + 1
 		}
+		response.Incomplete = response.NextHeight == 0 && !isCurrent
 		return response, nil
 	})
 }

@@ -26,6 +26,15 @@ func TestHandoversComeInPages(t *testing.T) {
 	equal(t, "its first key", unit.Key(last.Handovers[0].Next[0].Key), handovertest.Of(maxHandovers + 1).Members()[0].Key)
 }
 
+func TestANodeThatIsBehindDoesNotCallItsHandoversWhole(t *testing.T) {
+	v := start(t, nil)
+	v.handovers = handover.New("test", handovertest.Of(0).Members())
+	for _, isBehind := range []bool{false, true} {
+		v.Behind.Store(isBehind)
+		equal(t, "incomplete", call(t, v.client().ListHandovers, &pb.ListHandoversRequest{}).Incomplete, isBehind)
+	}
+}
+
 func TestAncestryLeadsFromTheNewestHeaderToAnOldOne(t *testing.T) {
 	v := start(t, nil)
 	for range 4 {
