@@ -91,6 +91,15 @@ func (ups *Upstreams) judgeTier(u *upstream, tier uint8) error {
 	return nil
 }
 
+func (u *upstream) hasSunk() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.trouble == errSunk
+}
+
+// hasLeft reports whether the observer does without a parent that has sunk. It must not call it, or it would keep its place there.
+func (ups *Upstreams) hasLeft(u *upstream) bool { return u.hasSunk() && ups.leansOnOtherThan(u) }
+
 // settleTier leaves the tier as it is while no upstream is up.
 func (ups *Upstreams) settleTier() {
 	ups.adopting.Lock()
@@ -244,8 +253,8 @@ func (ups *Upstreams) adopt(u *upstream, l lead) bool {
 	defer ups.adopting.Unlock()
 	isKnown := func(other *upstream) bool {
 		known := other.address.Load()
-		if other == u && !u.leansOn() { // A parent that is down may have come back with a new key, or at a new address.
-			return *known == l.address
+		if other == u && !u.leansOn() { // A parent may have risen again, or have come back with a new key or at a new address.
+			return *known == l.address && !u.hasSunk()
 		}
 		return known.Key == l.address.Key || known.HostPort == l.address.HostPort
 	}

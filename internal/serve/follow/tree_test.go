@@ -24,14 +24,16 @@ type member struct {
 	Source
 	ups     *Upstreams // nil in a validator
 	address Address
+	server  *Server
 	kill    func()
 
-	isLeaving atomic.Bool
+	isLeaving   atomic.Bool
+	claimedTier atomic.Uint32 // if it has no upstreams
 }
 
 func (m *member) Status() Status {
 	if m.ups == nil {
-		return Status{Current: true, TakesNoOrders: m.isLeaving.Load()}
+		return Status{Current: true, Tier: uint8(m.claimedTier.Load()), TakesNoOrders: m.isLeaving.Load()}
 	}
 	return Status{Current: m.ups.LevelWith(0), Tier: m.ups.Tier(), TakesNoOrders: m.ups.TakeNoOrders()}
 }
@@ -44,6 +46,7 @@ func startMember(t *testing.T, name string, places int, seeds ...Address) *membe
 	}
 	m := &member{address: Address{HostPort: port.Addr().String()}}
 	server := NewServer(ServerConfig{Genesis: g, Key: key, Source: m, Logger: logger, Admission: func() Admission { return Admission{Strangers: places} }})
+	m.server = server
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	if len(seeds) > 0 {
@@ -213,4 +216,24 @@ func TestAParentThatReturnsWithANewKeyIsFollowedAgain(t *testing.T) {
 		return *u.address.Load() == shown
 	}, 40*time.Second, 20*time.Millisecond)
 	awaitParents(t, ups, first, second)
+}
+
+func TestAnObserverGivesUpItsPlaceAtAParentThatHasSunk(t *testing.T) {
+	t.Parallel()
+	for name, needItAgain := range map[string]func(kept, sunk *member){
+		"that rises again": func(_, sunk *member) { sunk.claimedTier.Store(0) },
+		"the other dies":   func(kept, _ *member) { kept.kill() },
+	} {
+		t.Run("until "+name, func(t *testing.T) {
+			t.Parallel()
+			kept, sunk := startMember(t, "kept", 1), startMember(t, "sunk", 1)
+			hub := startMember(t, "hub", 1, kept.address, sunk.address)
+			awaitParents(t, hub.ups, kept, sunk)
+			awaitParents(t, startMember(t, "edge", 0, hub.address).ups, hub)
+			sunk.claimedTier.Store(1)
+			require.Eventually(t, func() bool { return sunk.server.Downstreams() == 0 }, time.Minute, 20*time.Millisecond)
+			needItAgain(kept, sunk)
+			awaitParents(t, hub.ups, sunk)
+		})
+	}
 }

@@ -362,8 +362,10 @@ func (ups *Upstreams) Watch(ctx context.Context, hear func(*Status)) error {
 			defer u.client.CloseIdleConnections()
 			replacer := replacer{rejected: map[unit.Key]time.Time{}}
 			for ctx.Err() == nil {
-				if status := ups.poll(ctx, u); status != nil && u == ups.source.Load() {
-					hear(status)
+				if !ups.hasLeft(u) {
+					if status := ups.poll(ctx, u); status != nil && u == ups.source.Load() {
+						hear(status)
+					}
 				}
 				if u.isFound {
 					replacer.tend(ctx, ups, u)
