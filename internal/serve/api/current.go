@@ -49,20 +49,25 @@ func (x *exchange) confirmBook(ctx context.Context) (unit.Height, error) {
 	if err != nil {
 		return 0, err
 	}
+	return height, x.awaitBookAt(ctx, height)
+}
+
+// awaitBookAt waits until the book has followed a block that the ledger has, unless it is too far behind.
+func (x *exchange) awaitBookAt(ctx context.Context, height unit.Height) error {
 	lag := x.node.BookLag()
 	if lag >= maxBookLag {
-		return height, errBookBehind
+		return errBookBehind
 	}
 	if x.archive.BookHeight() >= height {
-		return height, nil
+		return nil
 	}
 	patience, cancel := context.WithTimeout(ctx, maxBookLag-lag)
 	defer cancel()
-	err = x.archive.AwaitBookHeight(patience, height)
+	err := x.archive.AwaitBookHeight(patience, height)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return height, errBookBehind
+		return errBookBehind
 	}
-	return height, err
+	return err
 }
 
 // queryNow is a query about the present, which a validator that is behind cannot

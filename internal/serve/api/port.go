@@ -45,6 +45,11 @@ func (p *Port) ConfirmBook(ctx context.Context) (unit.Height, error) {
 	return p.exchange.confirmBook(ctx)
 }
 
+// AwaitBook is what ConfirmBook adds to ConfirmCurrent, for the height that this gave.
+func (p *Port) AwaitBook(ctx context.Context, confirmed unit.Height) error {
+	return p.exchange.awaitBookAt(ctx, confirmed)
+}
+
 // FollowOrders subscribes to a market's orders, from the present until ctx ends. It must end, even after an error.
 func (p *Port) FollowOrders(ctx context.Context, market unit.Market) (*mirror.Snapshot, *mirror.Subscription, error) {
 	return p.exchange.followOrders(ctx, market)

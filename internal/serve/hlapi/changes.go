@@ -10,8 +10,10 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // changeBytes is charged for each change that waits, beside its length.
@@ -25,6 +27,7 @@ type change struct {
 	subscription json.RawMessage // as the client wrote it
 	topic        topic
 	invalid      error // why it has no topic
+	arrived      time.Time
 
 	// These belong to the feed's lock.
 	overtaken bool  // by an action
@@ -37,7 +40,7 @@ func (c *change) subscribes() bool { return c.invalid == nil && c.method == "sub
 
 // requestChange puts a change in line, and starts a goroutine to answer the line if there is none.
 func (k *socket) requestChange(ctx context.Context, asked *command) {
-	c := &change{method: asked.Method, subscription: asked.Subscription}
+	c := &change{method: asked.Method, subscription: asked.Subscription, arrived: time.Now()}
 	c.topic, c.invalid = k.parseTopic(c.subscription)
 	k.feed.mu.Lock()
 	defer k.feed.mu.Unlock()
@@ -64,12 +67,32 @@ func (k *socket) answerChanges(ctx context.Context, first *change) {
 	}
 }
 
+// A confirmation is a height that takes in every block committed before it began.
+type confirmation struct {
+	began  time.Time
+	height unit.Height
+}
+
+// confirmSince returns a height that takes in every block committed before a change arrived. All changes that wait
+// share one round trip for that, since a stock client sends all of its own at once and forgets those that take 10 s.
+func (k *socket) confirmSince(ctx context.Context, arrived time.Time) (unit.Height, error) {
+	if !k.confirmed.began.After(arrived) {
+		began := time.Now()
+		height, err := k.Port.ConfirmCurrent(ctx)
+		if err != nil {
+			return 0, err
+		}
+		k.confirmed = confirmation{began, height}
+	}
+	return k.confirmed.height, nil
+}
+
 var errJustListed = refusal.Errorf(refusal.CatchingUp, "this node has only now heard of that coin; subscribe again")
 
 // confirmUnknownCoin returns the refusal of a subscription whose coin was unknown when it came. A node that is behind
 // may lack the decree that lists the coin. It is too late to join then, as an action may have overtaken the subscription.
 func (k *socket) confirmUnknownCoin(ctx context.Context, c *change) error {
-	if _, err := k.Port.ConfirmCurrent(ctx); err != nil {
+	if _, err := k.confirmSince(ctx, c.arrived); err != nil {
 		return err
 	}
 	if _, err := k.parseTopic(c.subscription); err != nil {
@@ -100,6 +123,9 @@ func (k *socket) finishChange(c *change, refused error) (next *change) {
 	if refused != nil {
 		k.refuseChange(c, refused)
 	} else if unsubscribes {
+		k.forgetGap(c.topic)
+	}
+	if unsubscribes || isGap(refused) {
 		k.send(c.acknowledgement())
 	}
 	if len(k.changes) == 0 {

@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,4 +114,42 @@ func TestPricesDoNotWaitBehindASnapshot(t *testing.T) {
 	socket.next().has("channel", "subscriptionResponse")
 	socket.next().has("data.isSnapshot", true, "data.fills", "[]")
 	socket.next().has("channel", "userFills", "data.fills.0.oid", taker.ID(0))
+}
+
+// A distantNode counts the round trips that it takes to confirm its height.
+type distantNode struct {
+	*chain
+	roundTrips atomic.Int64
+}
+
+func (n *distantNode) Confirm(ctx context.Context) (unit.Height, error) {
+	n.roundTrips.Add(1)
+	return n.chain.Confirm(ctx)
+}
+
+func TestSubscriptionsThatWaitTogetherShareOneRoundTrip(t *testing.T) {
+	node := &distantNode{chain: newChain(t)}
+	v := node.serveAs(node)
+	regainQuorum := v.loseQuorum()
+	socket := v.dial()
+	kinds := []string{"orderUpdates", "userFills", "openOrders", "userFundings", "notification", "userEvents"}
+	for _, kind := range kinds {
+		socket.say(subscribeFormat, "subscribe", kind, ana.Address())
+	}
+	socket.say(`{"method":"ping"}`).next().has("channel", "pong") // So all have arrived.
+	regainQuorum()
+	for range kinds {
+		for socket.next().at("channel") != "subscriptionResponse" {
+		}
+	}
+	if n := node.roundTrips.Swap(0); n > 2 { // The first may have begun before the others came.
+		t.Errorf("%d subscriptions took %d round trips", len(kinds), n)
+	}
+
+	socket.say(`{"method":"subscribe","subscription":{"type":"bbo","coin":"M0"}}`)
+	for socket.next().at("channel") != "subscriptionResponse" {
+	}
+	if node.roundTrips.Load() == 0 {
+		t.Error("a subscription was answered on a confirmation from before it came")
+	}
 }

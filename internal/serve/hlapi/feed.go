@@ -79,7 +79,11 @@ func newFeed(s *Server) *feed {
 func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	t := asked.topic
 	c := channels[t.kind]
-	state, shown, err := f.prepare(ctx, t)
+	confirmed, err := k.confirmSince(ctx, asked.arrived)
+	if err != nil {
+		return err
+	}
+	state, shown, err := f.prepare(ctx, t, confirmed)
 	if err != nil {
 		return err
 	}
@@ -91,9 +95,12 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 		k.send(asked.acknowledgement())
 		return nil
 	}
+	var gap error // It costs the subscriber its snapshot, and not what follows.
 	if c.backlog != nil {
 		state, err = f.backlog(ctx, t, upTo)
-		if err != nil {
+		if isGap(err) {
+			state, gap = nil, err
+		} else if err != nil {
 			return err
 		}
 	}
@@ -111,6 +118,11 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if gap != nil {
+		k.refuseChange(asked, gap)
+	} else {
+		k.forgetGap(t)
+	}
 	for _, l := range append(first, k.takeHeld(t)...) {
 		k.queue(l)
 	}
@@ -137,15 +149,15 @@ func (f *feed) joinAndHold(k *socket, asked *change) (after unit.Height, isRepea
 	return f.audiences[t].members[k], !isHeld, nil
 }
 
-// prepare refuses a subscription if this validator is behind. It returns the topic's state, if it has one.
-func (f *feed) prepare(ctx context.Context, t topic) (state any, _ *shownState, _ error) {
-	c, confirm := channels[t.kind], f.Port.ConfirmCurrent
+// prepare refuses a subscription if this validator's book is behind.
+// It returns the topic's state, if it has one, as of the confirmed height or later.
+func (f *feed) prepare(ctx context.Context, t topic, height unit.Height) (state any, _ *shownState, _ error) {
+	c := channels[t.kind]
 	if c.state != nil {
-		confirm = f.Port.ConfirmBook
-	}
-	height, err := confirm(ctx)
-	if err != nil {
-		return nil, nil, err
+		if err := f.Port.AwaitBook(ctx, height); err != nil {
+			return nil, nil, err
+		}
+		height = max(height, min(f.Archive.Height(), f.Archive.BookHeight()))
 	}
 	p, err := f.now()
 	if err = cmp.Or(err, f.checkBook()); err != nil {

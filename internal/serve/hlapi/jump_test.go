@@ -72,18 +72,27 @@ func TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap(t *testing.T) {
 }
 
 func TestAFeedThatSpansAGapIsRefusedAndCostsNoOther(t *testing.T) {
-	for _, subscription := range []string{`{"type":"candle","coin":"M0","interval":"1M"}`, `{"type":"trades","coin":"M0"}`} {
+	for subscription, liveMessages := range map[string]int{`{"type":"candle","coin":"M0","interval":"1M"}`: 0, `{"type":"trades","coin":"M0"}`: 1} {
 		v := afterJumpingOverBlocks(t, reconnectAtOnce)
 		socket := v.follow(ana, "orderUpdates").say(`{"method":"subscribe","subscription":%s}`, subscription)
 		if r := socket.next(); r.at("channel") != "error" || !strings.Contains(r.at("data"), "not_kept") {
 			t.Fatalf("%s is answered with %s", subscription, r.text)
 		}
-		time.Sleep(50 * time.Millisecond) // for a close, if one were to come
+		socket.next().has("channel", "subscriptionResponse") // Otherwise a stock client forgets it after 10 s.
+		time.Sleep(50 * time.Millisecond)                    // for a close, if one were to come
 		for range 2 {
 			v.rest(ana, sell(1, 1001))
 			socket.next().has("channel", "orderUpdates", "data.0.status", "open")
 			v.rest(ben, buy(1, 1001))
-			socket.next().has("channel", "orderUpdates", "data.0.status", "filled")
+			heard := map[string]reading{}
+			for range 1 + liveMessages {
+				r := socket.next()
+				heard[r.at("channel")] = r
+			}
+			heard["orderUpdates"].has("data.0.status", "filled")
+			if liveMessages > 0 {
+				heard["trades"].has("data.#", "1", "data.0.px", "1001")
+			}
 		}
 		socket.say(subscribeFormat, "unsubscribe", "orderUpdates", ana.Address()).closes("not_kept")
 	}

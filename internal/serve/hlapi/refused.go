@@ -4,7 +4,8 @@ package hlapi
 //
 // No stock client asks twice on one socket, and all of them subscribe again on the next. So a refusal that may pass ends
 // the socket. But a gap in history may last for good, and each end costs the client some news of its other topics.
-// So a socket that has other topics is ended only once the gap is gone.
+// So a socket that has other topics is ended only once the gap is gone. Its subscription is acknowledged after the
+// complaint, or a stock client would have forgotten it by then.
 
 import (
 	"context"
@@ -24,7 +25,7 @@ func (k *socket) refuseChange(c *change, why error) {
 	}
 	// nktkas forgets for good a subscription that it finds quoted.
 	k.complain(complaint+withoutBraces.Replace(string(c.subscription)), nil)
-	if f.refusal == refusal.NotKept {
+	if isGap(why) {
 		k.watchGap(c.topic)
 		return
 	}
@@ -37,15 +38,20 @@ func (k *socket) endForRefusal(code refusal.Code) {
 	k.dismiss(refusal.Errorf(code, "a subscription was refused; connect again, here or elsewhere"))
 }
 
+func isGap(err error) bool { return refusal.CodeOf(err) == refusal.NotKept }
+
 // watchGap notes a topic that was refused for a gap. The caller holds the feed's lock.
 func (k *socket) watchGap(t topic) {
 	if len(k.gapped) == maxSocketTopics || slices.Contains(k.gapped, t) {
 		return
 	}
 	k.gapped = append(k.gapped, t)
-	if len(k.gapped) == 1 {
-		k.work.Go(k.contained(k.retryGaps))
-	}
+	k.retrying.Do(func() { k.work.Go(k.contained(k.retryGaps)) })
+}
+
+// forgetGap undoes watchGap. The caller holds the feed's lock.
+func (k *socket) forgetGap(t topic) {
+	k.gapped = slices.DeleteFunc(k.gapped, func(gapped topic) bool { return gapped == t })
 }
 
 // retryGaps ends the socket once a refused topic has no gap, or the socket has no topic to lose.
@@ -57,24 +63,33 @@ func (k *socket) retryGaps() {
 		case <-k.life.Done():
 			return
 		}
-		k.feed.mu.Lock()
-		t := k.gapped[turn%len(k.gapped)]
-		_, hasAskedAgain := k.topics[t]
-		hasNothingToLose := len(k.topics) == 0 && len(k.changes) == 0
-		k.feed.mu.Unlock()
-		if hasAskedAgain {
-			continue
-		}
-		if hasNothingToLose || k.feed.canServe(k.life, t) {
+		gapped, hasOthers := k.gaps()
+		if len(gapped) > 0 && (!hasOthers || k.feed.canServe(k.life, gapped[turn%len(gapped)])) {
 			k.endForRefusal(refusal.NotKept)
 			return
 		}
 	}
 }
 
+// gaps returns the socket's topics that have a gap, and whether it has or awaits any other.
+func (k *socket) gaps() (gapped []topic, hasOthers bool) {
+	k.feed.mu.Lock()
+	defer k.feed.mu.Unlock()
+	others := len(k.topics) + len(k.changes)
+	for _, t := range k.gapped {
+		if _, joined := k.topics[t]; joined {
+			others--
+		}
+	}
+	return slices.Clone(k.gapped), others > 0
+}
+
 // canServe reports whether a subscription would now get its snapshot.
 func (f *feed) canServe(ctx context.Context, t topic) bool {
-	_, _, err := f.prepare(ctx, t)
+	confirmed, err := f.Port.ConfirmCurrent(ctx)
+	if err == nil {
+		_, _, err = f.prepare(ctx, t, confirmed)
+	}
 	if err == nil && channels[t.kind].backlog != nil {
 		_, err = f.backlog(ctx, t, min(f.Archive.Height(), f.Archive.BookHeight()))
 	}

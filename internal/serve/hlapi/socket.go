@@ -62,6 +62,8 @@ type socket struct {
 	work   sync.WaitGroup
 	// endSoon starts the one timer that a refused subscription sets.
 	endSoon sync.Once
+	// retrying starts retryGaps.
+	retrying sync.Once
 	// relaying counts the orderRelays, which end only when the socket leaves their topics.
 	relaying sync.WaitGroup
 
@@ -70,6 +72,7 @@ type socket struct {
 	waiting *outbox
 	// changedSinceAction says that a subscription has come since the last action. It belongs to the reader.
 	changedSinceAction bool
+	confirmed          confirmation // belongs to answerChanges
 
 	subscriptions, newTopics api.Share // of its address
 
