@@ -47,18 +47,16 @@ type Orders struct {
 type peer struct {
 	leasedAt atomic.Pointer[time.Time] // when it last asked for a detour; nil if it wants none
 	heardAt  atomic.Pointer[time.Time] // when a message of its last came by one
-	echoed   atomic.Uint64             // the round of its last echo
+	awaited  atomic.Uint64             // the round whose echo has yet to come, or 0
 
-	// Only Run uses these.
-	asked  uint64 // the round of the last request to it
-	wanted bool   // that request was for a detour
+	wanted bool // the last request to it was for a detour; only Run uses this
 }
 
 // New registers its messages with the meshes, which must not have started.
 func New(orders, control, annex mesh.Network, logger *slog.Logger) *Orders {
 	o := &Orders{Network: orders, control: control, annex: annex, logger: logger}
 	control.Handle(mesh.KindDetour, mesh.Decoded(o.onRequest))
-	orders.Handle(mesh.KindEcho, mesh.Decoded(func(from unit.Validator, e *echo) { o.peers[from].echoed.Store(e.round) }))
+	orders.Handle(mesh.KindEcho, mesh.Decoded(func(from unit.Validator, e *echo) { o.peers[from].awaited.CompareAndSwap(e.round, 0) }))
 	return o
 }
 
@@ -105,8 +103,8 @@ func (o *Orders) ask(round uint64, lags, isUrgent bool) (detours int) {
 			p.wanted = false
 			continue
 		}
-		isLate := p.asked != 0 && p.asked == round-1 && p.echoed.Load() != p.asked
-		p.asked, p.wanted = round, isLate && (isUrgent || p.wanted)
+		isLate := p.awaited.Swap(round) == round-1 && round > 1
+		p.wanted = isLate && (isUrgent || p.wanted)
 		o.control.Send(id, mesh.KindDetour, (&request{round, p.wanted}).Append(nil))
 		if p.wanted {
 			detours++
