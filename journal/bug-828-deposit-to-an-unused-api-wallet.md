@@ -7,7 +7,9 @@
 **Fixed in part.** The bridge knows the payer. If the address is a wallet of the payer's own account, the programs now refund it. That costs a call for each payer who deposits for another address.
 `TestADepositToThePayersOwnUnusedAPIWalletGoesBack` shows it.
 
-**Why it is open** for any other payer. The fix is one condition in `checkDeposit`, and it was rejected on reading. The ledger cannot tell an owner's unused wallet from a stranger's claim on a newcomer's address.
+**Why it is open** for any other payer. The fix is one condition in `checkDeposit`, and it was tried. This bug's test then passed, and `TestTheOrdersOfAFundedAccountDoNotGoToAStranger` failed: the newcomer's order filled in the stranger's account.
+No rule of the ledger can pass both. In each, an account approves an address that has signed nothing, and a deposit for that address follows. They differ only in who holds the key, which no block records.
+The bridge knows the payer too, but a newcomer with an ed25519 key always pays from another address.
 A deposit is public for a quarter of an hour before it is final, so a stranger could have every newcomer's first deposit refunded. Only a key that signs EIP-712 can free itself. That is worse than the bug.
 A sound fix needs the wallet's consent to its approval, which Hyperliquid's clients do not send. The guide now says what happens.
 

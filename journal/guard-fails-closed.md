@@ -24,3 +24,6 @@ Deposits that are not final are read at each look. They are guarded and counted,
 
 `TestBehindEndpointsThatFailAtRandomAllArrivesAndOnlyForgeriesAreLocked` runs the 10,000 payments, with their kills and reorganisations, while 9% of all requests are refused, reset, left unanswered
 or answered from another block, and finality stalls. Then each program in turn must lock a forgery alone.
+
+`TestInEachFaultOfTheStormAForgeryIsLocked` forges a withdrawal during each of those ten faults, behind the same endpoints, and undoes a block after the first lock.
+lab/crossing/upgrade_test.go runs the program against the contract that release 0.2.0 compiled, and follows the guide from that contract to a new one with money on its way.
