@@ -10,9 +10,17 @@ func (e *Envelope) Cancels(i int) bool {
 	if a.Kind != Place {
 		return a.Kind.IsCancel()
 	}
-	_, byName := e.ReplacedName(i)
 	isQuote := a.Order.Trigger == NoTrigger && !a.Order.ReduceOnly
-	return (a.Order.Replaces != 0 || byName) && isQuote
+	return isQuote && e.Replaces(i)
+}
+
+// Replaces reports whether action i is a replacement of any kind.
+func (e *Envelope) Replaces(i int) bool {
+	if e.Actions[i].Kind != Place {
+		return false
+	}
+	_, byName := e.ReplacedName(i)
+	return e.Actions[i].Order.Replaces != 0 || byName
 }
 
 // ReplacedName is the client ID of the order that action i replaces, if it names it so. Only a Request can.
@@ -24,9 +32,18 @@ func (e *Envelope) ReplacedName(i int) (unit.ClientID, bool) {
 }
 
 // HasCancel reports whether any action Cancels.
-func (e *Envelope) HasCancel() bool {
+func (e *Envelope) HasCancel() bool { return e.hasAction(e.Cancels) }
+
+// HasReplacement reports whether any action Replaces.
+func (e *Envelope) HasReplacement() bool { return e.hasAction(e.Replaces) }
+
+// EndsOrders reports whether e has a cancel or a replacement, even one that cannot be split.
+// Its sender relies on its receipt to be rid of an order.
+func (e *Envelope) EndsOrders() bool { return e.HasCancel() || e.HasReplacement() }
+
+func (e *Envelope) hasAction(is func(i int) bool) bool {
 	for i := range e.Actions {
-		if e.Cancels(i) {
+		if is(i) {
 			return true
 		}
 	}

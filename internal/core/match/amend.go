@@ -24,7 +24,7 @@ func (r *canceller) shrink(t *trader, target unit.ID, size unit.Lots, c claim) r
 	case r.sweeper.isDead(h):
 		r.sweeper.endDead(t, h)
 		return refusal.OrderClosed
-	case tagged(o.Tag).isGuard():
+	case tagged(o.Tag).IsGuard():
 		return refusal.BadRequest
 	case size >= r.heldSize(t, target, o.Size):
 	case left <= 0 || r.isBelowMinimum(o.Market, o.Price, left):
@@ -63,7 +63,7 @@ func (r *canceller) shrinkAhead(t *trader, target unit.ID, size unit.Lots, c cla
 
 // hasFixedSize reports whether no shrink may lower an order's size. A voter holds a fill-or-kill to its signed size.
 func hasFixedSize(o *envelope.Order) bool {
-	return TermsOf(o).isGuard() || o.TimeInForce == envelope.FOK
+	return TermsOf(o).IsGuard() || o.TimeInForce == envelope.FOK
 }
 
 // arrivesWithFixedSize reports whether this block is about to place such an order under that ID.
@@ -180,7 +180,7 @@ func (r *canceller) replaceWithWhatIsLeft(p placement, c claim) {
 func (r *canceller) leftOf(t *trader, id unit.ID) (left unit.Lots, isKnown bool) {
 	if h := t.Find(id); h != 0 {
 		o, _ := r.book.Order(h)
-		if tagged(o.Tag).isGuard() {
+		if tagged(o.Tag).IsGuard() {
 			return o.Left, true
 		}
 		return r.heldSize(t, id, o.Size) - o.Filled(), true

@@ -257,7 +257,7 @@ func (r *canceller) awaitLate(t *trader, target unit.ID) {
 // meetsLateCancel reports whether such a cancel ends p. A guard stays, as it would have if it had been open.
 func (r *canceller) meetsLateCancel(p *placement) bool {
 	t, o := p.trader, &p.order
-	if p.id >= t.marked || TermsOf(o).isGuard() {
+	if p.id >= t.marked || TermsOf(o).IsGuard() {
 		return false
 	}
 	return p.id < r.book.Marked(t.Account, book.AwaitedLate(p.id)) ||
@@ -276,7 +276,7 @@ func (r *canceller) expireReplacement(p *placement, c claim) {
 func (r *canceller) replacesGuard(t *trader, e *envelope.Envelope, i int) bool {
 	isGuard := func(h book.Handle) bool {
 		o, _ := r.book.Order(h)
-		return tagged(o.Tag).isGuard()
+		return tagged(o.Tag).IsGuard()
 	}
 	name, byName := e.ReplacedName(i)
 	if !byName {
@@ -296,9 +296,9 @@ func (r *canceller) replacesGuard(t *trader, e *envelope.Envelope, i int) bool {
 	return false
 }
 
-// isGuard reports whether an order has a trigger, is reduce-only or is in a bracket.
+// IsGuard reports whether an order has a trigger, is reduce-only or is in a bracket.
 // A maker would rather lose a quote than leave it, but nobody would a guard.
-func (t Terms) isGuard() bool {
+func (t Terms) IsGuard() bool {
 	return t.Trigger != envelope.NoTrigger || t.ReduceOnly || t.Link != envelope.Unlinked
 }
 

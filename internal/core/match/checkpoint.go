@@ -29,11 +29,12 @@ func (m *Matcher) hashBook() unit.Hash { return m.book.Hash(m.crew(int(m.book.Su
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.
 func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
-	return RestoreListing(g, nil, r, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+	return RestoreListing(g, nil, r, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
 }
 
-// RestoreListing is Restore, and also tells list of each open order as it is read. base is nil unless r is a delta.
-func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market)) (*Matcher, error) {
+// RestoreListing is Restore, and also tells list of each open order as it is read, and whether it is a guard.
+// base is nil unless r is a delta.
+func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) (*Matcher, error) {
 	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
 	b, err := book.RestoreDelta(base, r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
@@ -45,7 +46,7 @@ func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Addres
 		case x.Account != account || !describes(x, o):
 			return book.Ends{}, errors.New("it is not the order that was signed")
 		}
-		list(account, o.ID, o.ClientID, o.Market)
+		list(account, o.ID, o.ClientID, o.Market, tagged(o.Tag).IsGuard())
 		return commonEnds(x, o.Evidence), nil
 	})
 	if err != nil {

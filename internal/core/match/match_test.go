@@ -292,7 +292,7 @@ func (c *comparison) checkDelta(saved []byte) {
 		var delta bytes.Buffer
 		_, err := checkpoint.WriteDelta(&delta, c.baseArrivals)
 		c.equal("writing a delta", err, nil)
-		restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(c.base), &delta, func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+		restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(c.base), &delta, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
 		c.equal("restoring a delta", err, nil)
 		c.equal("the delta gives the book", bytes.Equal(encode(c, restored), saved), true)
 	}
@@ -308,7 +308,7 @@ func (c *comparison) restore() {
 	}
 	listed := map[unit.Address]map[unit.ID]envelope.Order{}
 	count := uint64(0)
-	list := func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
+	list := func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market, _ bool) {
 		if listed[account] == nil {
 			listed[account] = map[unit.ID]envelope.Order{}
 		}

@@ -75,7 +75,7 @@ func (r *canceller) isOnItsWay(t *trader, id unit.ID) bool {
 // Nobody could tell then what p would be. If it is a guard it stays, as it would have if it had been open.
 func (r *canceller) meetsAwaitingCancel(p *placement) bool {
 	t, o := p.trader, &p.order
-	if p.id >= t.marked || TermsOf(o).isGuard() {
+	if p.id >= t.marked || TermsOf(o).IsGuard() {
 		return false
 	}
 	return r.catchesByID(t, p.id) || r.catches(t, book.AwaitedName(o.ClientID), p.id)

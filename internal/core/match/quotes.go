@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func (t Terms) isQuote() bool { return t.TimeInForce == envelope.PostOnly && !t.isGuard() }
+func (t Terms) isQuote() bool { return t.TimeInForce == envelope.PostOnly && !t.IsGuard() }
 
 // quoteEnd says whether a quote with that ID has been ended, and why, given the limit in each scope.
 func quoteEnd(id unit.ID, market unit.Market, limitIn func(book.Scope) unit.ID) (reason refusal.Code, isEnded bool) {

@@ -29,7 +29,9 @@ const (
 	keptEarly marks = 1 << 9 // its cancels are kept until their orders appear
 
 	queued  marks = 1 << 10 // its cancels have been let in, and wait for their turn unless they are carried
-	assured marks = 1 << 11 // its cancels are in a batch of this lane that is Assured
+	assured marks = 1 << 11 // its cancels are Assured
+	// fallsShort says that it has gone without its placements, and that one of its replacements may do nothing then.
+	fallsShort marks = 1 << 12
 
 	heldMarks = onStandby | onStandby<<1 | onTrial
 

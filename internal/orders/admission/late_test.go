@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -19,7 +20,7 @@ func TestAClientIDIsForgottenWithItsLastOrder(t *testing.T) {
 	}
 	q := New(0, 0, nonceBehind)
 	book := NewBook()
-	book.Add(unit.Address{}, 1, unit.ClientID{1, 0}, 0)
+	book.Add(unit.Address{}, 1, unit.ClientID{1, 0}, 0, false)
 	q.Adopt(book, unit.Second, unit.Second)
 
 	random := rand.New(rand.NewPCG(1, 2))
@@ -56,7 +57,7 @@ func TestAnOldWideCancelIsUsefulExactlyIfItWouldEndAnOrder(t *testing.T) {
 	}
 	report := func(o order, status block.Status) {
 		outcome := block.Outcome{ID: o.id, ClientID: o.ClientID, Status: status}
-		r.Followed([]block.Statement{{Account: account(1), First: 1, Outcomes: []block.Outcome{outcome}}}, []unit.Market{9, o.Market})
+		r.Followed([]block.Statement{{Account: account(1), First: 1, Outcomes: []block.Outcome{outcome}}}, []match.Terms{{Market: 9}, {Market: o.Market}})
 	}
 	const steps, mostOpen = 20_000, 12
 	var open []order

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -44,6 +45,8 @@ type openOrders struct {
 	// keys holds the book's orders for good. It holds for a while the orders that have been
 	// heard of, and the claims of urgent cancels.
 	keys *keySet
+	// guards holds likewise those of the orders that may be guards.
+	guards *keySet
 	// replaced holds the keys of the summary that this one replaced at replacedAt, or is nil.
 	// A book that has just been fetched is some seconds old, and the newer orders are only there.
 	replaced   *keySet
@@ -98,7 +101,7 @@ type target struct {
 
 func newOpenOrders(nonceBehind unit.Time) *openOrders {
 	return &openOrders{
-		keys: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
+		keys: newKeySet(), guards: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
 		byMarket: map[key]*accountOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
 		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
 	}
@@ -276,17 +279,17 @@ func (o *openOrders) hearFrom(origin unit.Validator, stamp unit.Time, envelopes 
 
 // hear notes the orders of envelopes that some lane carries.
 func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
+	until := leaseUntil(now + inFlightTime)
 	o.pending = o.pending[:0]
 	for _, e := range envelopes {
 		if !e.CancelsOnly {
-			o.pending = o.appendKeys(o.pending, e)
+			o.pending = o.appendKeys(o.pending, e, until)
 		}
 	}
 	if len(o.pending) > 0 {
 		o.news++
 	}
 	o.fetchPending()
-	until := leaseUntil(now + inFlightTime)
 	for _, k := range o.pending {
 		o.keys.put(k, until)
 	}
@@ -301,8 +304,8 @@ func (o *openOrders) fetchPending() {
 	o.fetched = sum
 }
 
-// appendKeys appends every key under which a cancel could name the orders of e.
-func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
+// appendKeys appends every key under which a cancel could name the orders of e. It notes the guards among them.
+func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope, until lease) []key {
 	account := o.accountKey(e.Account)
 	before := len(keys)
 	for i := range e.Actions {
@@ -311,10 +314,12 @@ func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 		if a.Kind != envelope.Place || !mayStayOpen {
 			continue
 		}
+		first := len(keys)
 		keys = append(keys, orderKey(account, e.ID(i)))
 		if a.Order.ClientID != (unit.ClientID{}) {
 			keys = append(keys, o.nameKey(account, a.Order.ClientID))
 		}
+		o.hearGuard(account, e, i, keys[first:], until)
 	}
 	if len(keys) > before {
 		keys = append(keys, account)
@@ -330,6 +335,7 @@ func (o *openOrders) expire(ledgerTime unit.Time) {
 	}
 	knownUntil := o.knownUntil(ledgerTime)
 	o.keys.expire(knownUntil)
+	o.guards.expire(knownUntil)
 	if knownUntil > max(o.bookTime, o.fetchedTime) {
 		// No outcomes have come for maxBookLag, so what was heard of orders is being lost.
 		o.forgottenUntil = max(o.forgottenUntil, ledgerTime)
@@ -363,6 +369,7 @@ func (o *openOrders) open(account, order key, id unit.ID, name unit.ClientID) in
 
 // end notes that an order has ended. It returns 1 if the order was in the book, and otherwise 0.
 func (o *openOrders) end(account, order key, name unit.ClientID) int32 {
+	o.guards.remove(order)
 	wasOpen := o.keys.remove(order)
 	if !wasOpen {
 		return 0
@@ -401,9 +408,9 @@ func (q *Queue) Fetched(cutTime unit.Time, statements []block.Statement, now uni
 	q.Followed(statements, nil)
 }
 
-// Followed tells the Queue of outcomes in a block that the book has followed. Markets has the
-// market of each of the block's outcomes, by its sequence, or is nil if they are not known.
-func (q *Queue) Followed(statements []block.Statement, markets []unit.Market) {
+// Followed tells the Queue of outcomes in a block that the book has followed. Terms has
+// those of each of the block's outcomes, by its sequence, or is nil if they are not known.
+func (q *Queue) Followed(statements []block.Statement, terms []match.Terms) {
 	o := q.orders
 	o.news++
 	o.pending = o.pending[:0]
@@ -424,10 +431,14 @@ func (q *Queue) Followed(statements []block.Statement, markets []unit.Market) {
 				change -= o.end(account, orders[i], outcome.ClientID)
 				ended++
 			case outcome.Status != block.Done && outcome.Status != block.Refused:
-				change += o.open(account, orders[i], outcome.ID, outcome.ClientID)
-				if markets != nil {
-					o.noteMarket(account, outcome.ID, markets[int(statement.First)+i])
+				if terms != nil {
+					t := &terms[int(statement.First)+i]
+					o.noteMarket(account, outcome.ID, t.Market)
+					o.noteGuard(orders[i], t.IsGuard())
+				} else {
+					o.noteGuard(orders[i], o.guards.has(orders[i]) || !o.keys.has(orders[i]))
 				}
+				change += o.open(account, orders[i], outcome.ID, outcome.ClientID)
 			}
 		}
 		orders = orders[len(statement.Outcomes):]
@@ -451,10 +462,11 @@ func NewBook() *Book {
 }
 
 // Add notes one open order.
-func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
+func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market unit.Market, isGuard bool) {
 	account := b.orders.accountKey(address)
 	b.orders.count(account, b.orders.open(account, orderKey(account, id), id, name))
 	b.orders.noteMarket(account, id, market)
+	b.orders.noteGuard(orderKey(account, id), isGuard)
 }
 
 // Adopt gives the Queue the summary of a new book, which has followed a block with that time.

@@ -186,7 +186,11 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	}
 	if w.HasCancel() {
 		q.demand.cancels += costOf(w.Envelope)
-		q.copies.mark(w.Envelope, queued)
+	}
+	if w.EndsOrders() {
+		if before := q.copies.mark(w.Envelope, queued); before.any(fallsShort) && !w.CancelsOnly {
+			q.copies.unmark(w.Envelope, fallsShort)
+		}
 	}
 	q.orders.hear(now, w.Envelope)
 	if !way.isUrgent() {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -21,8 +22,8 @@ const (
 	nonceBehind = 30 * unit.Second
 )
 
-// oneMarket is the markets of a block with one outcome.
-var oneMarket = []unit.Market{0}
+// oneMarket is the terms of a block with one outcome, of a plain order.
+var oneMarket = []match.Terms{{}}
 
 // A rig is a Queue with an empty book, a clock, and a lane whose blocks keep up unless it is halted.
 type rig struct {
@@ -490,7 +491,7 @@ func TestAnEarlyCancelOutlastsAChangeOfBook(t *testing.T) {
 	e := r.envelope(1, cancel(7))
 	_ = r.offer(e)
 	book := NewBook()
-	book.Add(account(1), 7, unit.ClientID{}, 0)
+	book.Add(account(1), 7, unit.ClientID{}, 0, false)
 	r.Adopt(book, r.now, r.now)
 	r.wait(lookInterval + tick)
 	if !r.hasCarried(e) {

@@ -167,7 +167,7 @@ func (q *Queue) beginTrial(w waiting) {
 	q.hold(w)
 }
 
-func (q *Queue) mayHold(w waiting) bool { return !w.HasCancel() && q.standby.hasRoom(w) }
+func (q *Queue) mayHold(w waiting) bool { return !w.EndsOrders() && q.standby.hasRoom(w) }
 
 func (q *Queue) hold(w waiting) {
 	s := &q.standby
@@ -223,6 +223,9 @@ func (q *Queue) Committed(envelopes []*envelope.Envelope) {
 	q.copies.fetch(envelopes)
 	for _, e := range envelopes {
 		q.copies.advance(e, committed)
+		if e.CancelsOnly {
+			q.assure(e)
+		}
 	}
 }
 

@@ -15,7 +15,7 @@ const AssuranceWait = 1250 * time.Millisecond
 type Standing uint8
 
 const (
-	// Doubtful cancels are not known to be on their way to a block.
+	// Doubtful cancels are not known to be on their way to a block that would carry them all out.
 	Doubtful Standing = iota
 	// Pending cancels are on their way, but a fault of one node could lose them, or let a taker pass them.
 	Pending
@@ -26,17 +26,28 @@ const (
 // Standing is that of the envelope with a fingerprint.
 func (q *Queue) Standing(f unit.Fingerprint) Standing {
 	switch known := q.copies.marksUnder(f); {
-	case known.any(assured | committed):
+	case known.any(assured | committed.ofWhole()):
 		return Assured
+	case known.any(fallsShort) && !known.any(carried.ofWhole()):
+		return Doubtful
 	case known.any(queued | carried):
 		return Pending
 	}
 	return Doubtful
 }
 
-// Assure tells the Queue of envelopes in its lane whose cancels have become Assured.
+// Assure tells the Queue of envelopes in its lane whose batch has committed, or is sure to.
 func (q *Queue) Assure(envelopes []*envelope.Envelope) {
 	for _, e := range envelopes {
+		q.assure(e)
+	}
+}
+
+// assure notes that a block takes e as it is. Its cancels are Assured only if that block will carry out all of them.
+func (q *Queue) assure(e *envelope.Envelope) {
+	if !e.CancelsOnly || q.orders.survivesSplit(e) {
 		q.copies.mark(e, assured)
+	} else {
+		q.copies.mark(e, fallsShort)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 var errNotAssured = refusal.Errorf(refusal.UnknownOutcome,
-	"this node has taken the cancels, but cannot tell that enough validators hold them for a block to take them in time, so send them to another too")
+	"this node has taken the cancels, but cannot tell that a block will carry them all out in time, so send the same bytes to another too")
 
 // An Assurer is a Node that finds out what becomes of the cancels that it has taken.
 type Assurer interface {
@@ -59,7 +59,7 @@ func awaitStanding(ctx context.Context, from Assurer, envelope unit.Fingerprint,
 
 // assuranceOf returns what a candidate's verdict must wait for. If that would be in vain, it changes the verdict instead.
 func (g *Gate) assuranceOf(c candidate, v view) Assurance {
-	if g.assurer == nil || v.closed || !c.HasCancel() || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
+	if g.assurer == nil || v.closed || !c.EndsOrders() || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
 		return Assurance{}
 	}
 	if v.laneIsLate {

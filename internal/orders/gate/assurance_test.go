@@ -89,3 +89,12 @@ func TestARecoveredCancelIsAssuredLikeAnyOther(t *testing.T) {
 		equal(t, "it is assured", ruling.IsAssured(t.Context()), standing == admission.Assured)
 	}
 }
+
+func TestAReplacementThatCannotBeSplitIsAssuredLikeACancel(t *testing.T) {
+	replacement := buy
+	replacement.Order.Replaces, replacement.Order.ReduceOnly = 7, true
+	for standing, want := range map[admission.Standing]string{admission.Doubtful: "unknown_outcome", admission.Assured: "received"} {
+		v := newAssuringValidator(standing)
+		equal(t, "its receipt", receipts(t, New(v), v.sign("ana", replacement).Raw), want)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
@@ -52,7 +53,7 @@ func (r *lateRig) burstOf(owner string) int {
 }
 
 func (r *lateRig) report(owner string, outcome block.Outcome) {
-	r.Followed([]block.Statement{{Account: testkit.Address(owner), Outcomes: []block.Outcome{outcome}}}, []unit.Market{0})
+	r.Followed([]block.Statement{{Account: testkit.Address(owner), Outcomes: []block.Outcome{outcome}}}, []match.Terms{{}})
 }
 
 func (r *lateRig) rest(owner string, name unit.ClientID) unit.ID {
@@ -146,7 +147,7 @@ func TestLateCancelsOfMarketsPassExactlyIfTheyReachAnOrder(t *testing.T) {
 		const markets = 20
 		book := admission.NewBook()
 		for market := range unit.Market(markets) {
-			book.Add(testkit.Address("ana"), 1+unit.ID(market), unit.ClientID{}, market)
+			book.Add(testkit.Address("ana"), 1+unit.ID(market), unit.ClientID{}, market, false)
 		}
 		r.Adopt(book, unit.TimeOf(time.Now()), unit.TimeOf(time.Now()))
 		ofMarket := func(market unit.Market) envelope.Action {

@@ -47,8 +47,11 @@ func (p *lonePublisher) commit(tip block.Tip) {
 
 // cancel seals an envelope of so many cancels into a batch of its own.
 func (p *lonePublisher) cancel(count int) (*envelope.Envelope, block.Tip) {
-	e := lanetest.Cancels(p.nonce, count)
-	p.nonce += unit.ID(count)
+	return p.seal(lanetest.Cancels(p.nonce, count))
+}
+
+func (p *lonePublisher) seal(e *envelope.Envelope) (*envelope.Envelope, block.Tip) {
+	p.nonce += unit.ID(len(e.Actions))
 	require.NoError(p.t, p.Publish(e))
 	batches, _ := p.sealWaiting(true)
 	require.Len(p.t, batches, 1)
@@ -92,6 +95,14 @@ func TestACancelIsAssuredOnceMoreHoldItThanCanFail(t *testing.T) {
 	p.require(admission.Assured, first, "f+1 hold it")
 	p.require(admission.Pending, second, "they hold only the batch before")
 	<-changed
+}
+
+func TestAReplacementThatCannotBeSplitIsAssuredBeforeItCommits(t *testing.T) {
+	p := newLonePublisher(t).pastItsStart()
+	e, tip := p.seal(lanetest.ReplacementOfAGuard(p.nonce))
+	p.require(admission.Pending, e, "no peer holds it")
+	p.spread(loneFaulty, tip)
+	p.require(admission.Assured, e, "f+1 hold it")
 }
 
 func TestACancelBeyondTheQuotaIsAssuredOnlyOnceBlocksHaveMadeRoom(t *testing.T) {

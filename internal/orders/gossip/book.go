@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -32,6 +33,7 @@ type listedOrder struct {
 	id      unit.ID
 	name    unit.ClientID
 	market  unit.Market
+	isGuard bool
 }
 
 // followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
@@ -55,14 +57,14 @@ func (p *Publisher) postBookNews(tell func()) {
 }
 
 // Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
-// Markets has the market of each outcome, by its sequence in the block.
-func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market) {
+// Terms has those of each outcome, by its sequence in the block.
+func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms) {
 	p.postBookNews(func() {
 		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
 			p.write(func(unit.Time) { p.queue.Committed(part) })
 		}
 		for part := range slices.Chunk(statements, statementsAtOnce) {
-			p.write(func(unit.Time) { p.queue.Followed(part, markets) })
+			p.write(func(unit.Time) { p.queue.Followed(part, terms) })
 			// Go would otherwise preempt this goroutine, most likely with the lock held. Traders, verification
 			// and the next commit would all wait until it had a core again.
 			if keepsUp := len(p.bookNews) == 0; keepsUp {
@@ -86,20 +88,20 @@ func (p *Publisher) Fetched(cutTime unit.Time, statements []block.Statement) {
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
 //
 // The orders are counted on another goroutine, beside the restoring of the book that lists them.
-func (p *Publisher) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time)) {
+func (p *Publisher) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(cutTime unit.Time)) {
 	summary := admission.NewBook()
 	parts := make(chan []listedOrder, partsAhead)
 	var counting sync.WaitGroup
 	counting.Go(func() {
 		for part := range parts {
 			for _, o := range part {
-				summary.Add(o.account, o.id, o.name, o.market)
+				summary.Add(o.account, o.id, o.name, o.market, o.isGuard)
 			}
 		}
 	})
 	var part []listedOrder
-	list(func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market) {
-		part = append(part, listedOrder{account, id, name, market})
+	list(func(account unit.Address, id unit.ID, name unit.ClientID, market unit.Market, isGuard bool) {
+		part = append(part, listedOrder{account, id, name, market, isGuard})
 		if len(part) == ordersAtOnce {
 			parts <- part
 			part = make([]listedOrder, 0, ordersAtOnce)

@@ -78,7 +78,7 @@ func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
 }
 
 func hasCancel(b lane.Checked) bool {
-	return b.Contents != nil && slices.ContainsFunc(b.Contents.Envelopes, (*envelope.Envelope).HasCancel)
+	return b.Contents != nil && slices.ContainsFunc(b.Contents.Envelopes, (*envelope.Envelope).EndsOrders)
 }
 
 // A relayer sends this validator's batches on their way, and forwards those that others entrust to it.

@@ -184,7 +184,7 @@ func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load(
 
 // readBook makes a matcher from a checkpoint. If that becomes the book, the caller calls adopted, for the sake of admission.
 func (r *Replica) readBook(g *genesis.Genesis, base, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
-	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {
+	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {
 		matcher, err = match.RestoreListing(g, base, checkpoint, add)
 	})
 	return matcher, adopted, err

@@ -239,7 +239,7 @@ func (r *Replica) commit(s step) {
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
 	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
-	r.cfg.Lanes.Took(s.header.Time, trial.envelopes, trial.Statements, marketsOf(trial.Terms))
+	r.cfg.Lanes.Took(s.header.Time, trial.envelopes, trial.Statements, trial.Terms)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {
 		state = trial.State

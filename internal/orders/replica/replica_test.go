@@ -24,10 +24,10 @@ type noLanes struct{ Lanes }
 
 func (noLanes) Followed(unit.Height, block.Cut) {}
 
-func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement, []unit.Market) {}
+func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement, []match.Terms) {}
 
-func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, unit.Market))) func(unit.Time) {
-	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) func(unit.Time) {
+	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
 	return func(unit.Time) {}
 }
 

@@ -16,16 +16,8 @@ import (
 
 // A Watcher hears what the book does, for the sake of admission; see package gossip.
 type Watcher interface {
-	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, markets []unit.Market)
-	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(cutTime unit.Time))
-}
-
-func marketsOf(terms []match.Terms) []unit.Market {
-	markets := make([]unit.Market, len(terms))
-	for i := range terms {
-		markets[i] = terms[i].Market
-	}
-	return markets
+	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms)
+	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(cutTime unit.Time))
 }
 
 // InputOf is the input of a block whose cut reads span.
@@ -68,7 +60,7 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	r.Mirrors.Interrupt()
 	r.matcher = matcher
 	r.trials = nil
-	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market)) {})
+	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {})
 	adopted(state.Time())
 	r.beginPeriod()
 	r.arrive(height, state)

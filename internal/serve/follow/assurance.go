@@ -75,7 +75,7 @@ func (a *assurances) sent(u *upstream, lot []*parcel, all verdicts) {
 	defer a.mu.Unlock()
 	q := &a.inquiries[u.index]
 	for i, p := range lot {
-		if !p.HasCancel() || !hasIt(all[i]) {
+		if !p.EndsOrders() || !hasIt(all[i]) {
 			continue
 		}
 		if !a.standings.Contains(p.Fingerprint) {
@@ -93,7 +93,9 @@ func (a *assurances) sent(u *upstream, lot []*parcel, all verdicts) {
 func (a *assurances) took(envelopes []*envelope.Envelope) {
 	var cancels fingerprints
 	for _, e := range envelopes {
-		if e.HasCancel() {
+		// Only an upstream can tell whether a block carries out a replacement that has been split.
+		isSplit := e.CancelsOnly && e.HasReplacement()
+		if e.EndsOrders() && !isSplit {
 			cancels = append(cancels, e.Fingerprint)
 		}
 	}

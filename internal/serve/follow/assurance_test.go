@@ -29,6 +29,10 @@ func (m inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // forwardCancel has one upstream take a cancel. That upstream answers questions about it with standings.
 func forwardCancel(t *testing.T, standings http.HandlerFunc) (*Forwarder, *envelope.Envelope) {
+	return forwardAction(t, envelope.Action{Kind: envelope.CancelAll}, standings)
+}
+
+func forwardAction(t *testing.T, action envelope.Action, standings http.HandlerFunc) (*Forwarder, *envelope.Envelope) {
 	mux := http.NewServeMux()
 	mux.Handle("/orders", answerWith(nil))
 	mux.Handle("/standings", standings)
@@ -39,7 +43,7 @@ func forwardCancel(t *testing.T, standings http.HandlerFunc) (*Forwarder, *envel
 
 	f := NewForwarder(ups)
 	go f.Run(t.Context())
-	cancel := parcelOf(1, envelope.Action{Kind: envelope.CancelAll}).Envelope
+	cancel := parcelOf(1, action).Envelope
 	require.NoError(t, f.Forward([]*envelope.Envelope{cancel})()[0])
 	return f, cancel
 }
@@ -83,4 +87,18 @@ func TestOnlyABlockAssuresACancelIfTheUpstreamCannotSay(t *testing.T) {
 		standing, _ = f.Standing(cancel.Fingerprint)
 		require.Equal(t, admission.Assured, standing)
 	})
+}
+
+func TestABlockAssuresAReplacementOnlyIfItTakesItWhole(t *testing.T) {
+	for _, reduceOnly := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			f, e := forwardAction(t, testkit.Place(envelope.Order{Replaces: 7, ReduceOnly: reduceOnly}), http.NotFound)
+			f.Took(1, []*envelope.Envelope{e.WithoutPlacements()})
+			standing, _ := f.Standing(e.Fingerprint)
+			require.Equal(t, admission.Pending, standing)
+			f.Took(2, []*envelope.Envelope{e})
+			standing, _ = f.Standing(e.Fingerprint)
+			require.Equal(t, admission.Assured, standing)
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -352,13 +353,13 @@ func (l *Lanes) Forgotten(height unit.Height, _ bool) bool {
 }
 
 // Took passes on what a block took.
-func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement, _ []unit.Market) {
+func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement, _ []match.Terms) {
 	l.cfg.Took(cutTime, envelopes)
 }
 
 // Summarise has a new book read. An observer keeps no summary of it.
-func (l *Lanes) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market))) (adopted func(unit.Time)) {
-	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market) {})
+func (l *Lanes) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(unit.Time)) {
+	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
 	return func(unit.Time) { l.cfg.Skipped() }
 }
 

@@ -52,6 +52,12 @@ func Cancels(nonce unit.ID, count int) *envelope.Envelope {
 	return sign(nonce, count, envelope.Action{Kind: envelope.Cancel, Target: nonce})
 }
 
+// ReplacementOfAGuard is an envelope with one replacement, which cannot be split.
+func ReplacementOfAGuard(nonce unit.ID) *envelope.Envelope {
+	order := envelope.Order{Price: 1, Size: 1, Expiry: 1, ReduceOnly: true, Replaces: nonce - 1}
+	return sign(nonce, 1, envelope.Action{Kind: envelope.Place, Order: order})
+}
+
 func sign(nonce unit.ID, count int, action envelope.Action) *envelope.Envelope {
 	actions := slices.Repeat([]envelope.Action{action}, count)
 	e, err := envelope.Sign(ChainID, trader, signature.KeyOf(trader).Address(), nonce, actions...)
