@@ -1,12 +1,27 @@
 # Bug 808: a restore from a copy of a running validator drops every resting order
 
-**Status: open.** It is fixed in part. The test of restores saw it in 8 tries of 9, with a copy whose parts were 45 or 90 blocks apart, as the only disk left.
+**Status: open.** The cases that were seen are fixed, and a copy that lacks the batches altogether is left. The test of restores saw it in 8 tries of 9, with a copy whose parts were 45 or 90 blocks apart, as the only disk left.
 
-**The cause.** If the book was copied after the ledger, its checkpoint was ahead and was thrown away, though its anchor and batches led to that ledger. If it was copied before, the batches of the last blocks are in no file.
+**The cause.** A book can follow a block only with its batches, and those lay in another folder than the blocks.
 
-**What was done.** When too few books are left, a validator with none makes a copy of its own anchor, and checks it like a peer's (`booksync/owncopy.go`). It promises a copy meanwhile, so that no reset comes first. That also saves a book whose checkpoint alone is damaged.
+| The book was copied | What was missing | The fix |
+|---|---|---|
+| Before the blocks, in 6 of the 8 | The batches of the last blocks | Each folder that has blocks also has the newest batches, written before the vote (`cutlog/twins.go`). A start takes from there what the book lacks |
+| After them | Nothing, but its checkpoint was ahead and was thrown away | A validator with no book makes a copy of its own anchor, and checks it like a peer's (`booksync/owncopy.go`) |
+| After them, and after a new anchor | Any book as old as the ledger | The anchor before is kept until the next is due. A book that is rebuilt replaces an anchor from the blocks that were given up |
 
-**What is left** is a book that is older than its ledger, which was 6 of the 8, and one whose anchor is newer. Blocks do not hold the cancels of the missing batches, so any order that was kept might fill after its committed cancel. To go back to the book's height would revert fills.
-The archive's outcomes do name what those blocks ended. A reset that keeps the orders which they did not touch would be a change of protocol, and was not tried. The manual has operators stop the node or take an atomic snapshot.
+Hard links would have cost no writes. But `tar` and `cp -a` read a linked file once, under its first name, which is the oldest moment.
 
-**The tests.** `TestTheLastBookIsRebuiltFromItsOwnAnchor`, and the expected failure `TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders`.
+**Cost.** Each batch is written three times where it was written once, though synced only once. By arithmetic that is about 25 MB/s more at the design peak, 1 GiB for the twins, and up to 2.6 GB for the older anchor. Latency was not measured.
+
+## What is left
+
+The book is still reset if the folders are further apart than the twins reach, or if the last folder's `cuts` were read some blocks before its other files.
+
+**No layout of files closes that.** A plain copy reads files one after another, at any distance in time. Unless a block and its batches are in one file, it can read every file of batches before a block is made, and the block afterwards.
+And if they are in one file, it can read the book at any earlier time, so all batches would have to be kept with the blocks. The brief keeps orders out of the ledger.
+
+**Nor can the book go on without them.** To go back to its height would revert fills. Keeping the orders of the accounts that those blocks did not touch was [tried, and failed](bug-117-liars-and-two-lost-disks.md#dropping-only-the-accounts-that-were-touched).
+
+**The tests.** `TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder`, `TestAnOlderLogTakesTheCutsAfterItsCheckpointFromItsTwin`, `TestTheLastBookIsRebuiltFromItsOwnAnchor` and `TestTheLastBookIsRebuiltThoughItsAnchorIsNewerThanItsLedger`.
+The expected failure is `TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders`, in which no file has the last block's batches.

@@ -21,6 +21,7 @@ const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
 	anchorDir     = "anchor" // within bookDir
+	cutsDir       = "cuts"   // within each of the first two
 	bookDir       = "book"
 	historyDir    = "history"
 	damagedPrefix = "damaged-"  // and a time; it holds the first two as they were

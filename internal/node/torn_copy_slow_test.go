@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // The copy's archive is so much older than its engine, that this has pruned the blocks between.
@@ -47,4 +50,37 @@ func TestATornCopysNewestBlocksAreNotGivenUpUnasked(t *testing.T) {
 	})
 	require.True(t, isTold, "it says only: %s", r.WhyNotVoting())
 	require.ErrorContains(t, GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(t.Context(), cfg.Dir), "--give-up")
+}
+
+// The folders of the only disk that is left were copied at different times.
+func TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder(t *testing.T) {
+	for name, early := range map[string][]string{"the book": {bookDir}, "the archive and the book": {archiveDir, bookDir}} {
+		t.Run(name, func(t *testing.T) {
+			n := newComebackNetwork(t)
+			n.start(0, 1, 2, 3)
+			n.ready(0, 1, 2, 3)
+			n.do(0, "ana", comebackQuote(), "resting")
+			cancelled := n.do(0, "ana", comebackQuote(), "resting")
+			n.stop(0)
+			backup, dir := n.backUp(0), n.configs[0].Dir
+			n.start(0)
+			n.ready(0)
+			n.do(0, "ana", envelope.Action{Kind: envelope.Cancel, Target: unit.ID(cancelled.Id)}, "cancelled")
+			n.do(0, "ana", comebackQuote(), "resting")
+			n.pass(0, 10)
+			n.stop(1, 2, 3)
+			n.setUp("the book to be current", func() bool { s := n.status(0); return s != nil && s.BookHeight == s.Height })
+			n.stop(0)
+
+			for _, store := range early {
+				to := filepath.Join(dir, store)
+				require.NoError(t, errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(filepath.Join(backup, store)))))
+			}
+			n.wipe(1, 2, 3)
+			n.start(0, 1, 2, 3)
+			n.ready(0, 1, 2, 3)
+			take := testkit.Place(envelope.Order{Side: unit.Buy, Price: 100_000, Size: 500, Expiry: 100_000})
+			require.EqualValues(t, 200, n.do(1, "bo", take, "resting").FilledLots, "the lots of the two quotes that were not cancelled")
+		})
+	}
 }

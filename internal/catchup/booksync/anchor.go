@@ -50,6 +50,7 @@ const (
 	repeatSignatureEvery = 5 * time.Second
 
 	certificateName = "certificate"
+	previousName    = certificateName + ".previous"
 	ledgerSuffix    = ".ledger"
 	bookSuffix      = ".book"
 )
@@ -79,6 +80,8 @@ type AnchorFolder struct {
 
 	// current is nil if there is no anchor. That of an empty book has no chunks and no signers.
 	current atomic.Pointer[certified]
+	// previous is kept until the next is expected. A copy of a running validator may have blocks that do not reach the current one.
+	previous atomic.Pointer[certified]
 
 	mu       sync.Mutex  // held while the folder changes, which waits for the disk
 	next     unit.Height // of the anchor that is awaited or is being signed, or 0
@@ -92,13 +95,20 @@ func OpenAnchors(dir string, cuts Cuts) (*AnchorFolder, error) {
 		return nil, err
 	}
 	f := &AnchorFolder{dir: dir, cuts: cuts}
-	if encoded, err := os.ReadFile(filepath.Join(dir, certificateName)); err == nil {
-		if c, err := wire.Decode[certified](encoded); err == nil { // A damaged anchor is as good as none.
-			f.current.Store(c)
-		}
-	}
+	f.current.Store(f.readCertificate(certificateName))
+	f.previous.Store(f.readCertificate(previousName))
 	f.tidy()
 	return f, nil
+}
+
+// readCertificate takes a damaged one for none.
+func (f *AnchorFolder) readCertificate(name string) *certified {
+	encoded, readErr := os.ReadFile(filepath.Join(f.dir, name))
+	c, err := wire.Decode[certified](encoded)
+	if readErr != nil || err != nil {
+		return nil
+	}
+	return c
 }
 
 func (f *AnchorFolder) path(height unit.Height, suffix string) string {
@@ -115,6 +125,10 @@ func (f *AnchorFolder) expect(height unit.Height) error {
 	defer f.tidy()
 	f.next = height
 	f.misses++
+	f.previous.Store(nil)
+	if err := os.RemoveAll(filepath.Join(f.dir, previousName)); err != nil {
+		return err
+	}
 	if f.misses <= maxMisses {
 		return nil
 	}
@@ -147,6 +161,17 @@ func (f *AnchorFolder) adopt(c *certified) error {
 	if current := f.anchor(); current != nil && current.Height > c.Height {
 		return nil
 	}
+	return f.replace(c)
+}
+
+// replace needs the lock.
+func (f *AnchorFolder) replace(c *certified) error {
+	if old := f.anchor(); old != nil && old.Height < c.Height {
+		if err := durable.WriteFile(filepath.Join(f.dir, previousName), old.Append(nil), 0o600); err != nil {
+			return err
+		}
+		f.previous.Store(old)
+	}
 	if err := durable.WriteFile(filepath.Join(f.dir, certificateName), c.Append(nil), 0o600); err != nil {
 		return err
 	}
@@ -160,7 +185,7 @@ func (f *AnchorFolder) adopt(c *certified) error {
 func (f *AnchorFolder) tidy() {
 	kept := map[string]bool{certificateName: true}
 	oldest := unit.Height(math.MaxUint64)
-	for _, anchor := range []*certified{f.anchor(), f.incoming} {
+	for _, anchor := range []*certified{f.anchor(), f.previous.Load(), f.incoming} {
 		if anchor != nil {
 			kept[fmt.Sprint(anchor.Height)] = true
 			oldest = min(oldest, anchor.Height)

@@ -60,7 +60,7 @@ func New(cfg Config) *Service {
 	s.anchorer = newAnchorer(cfg)
 	s.copies = newCopyDonor(cfg)
 	s.seeker.copies = newCopySeeker(cfg)
-	s.copies.isRebuilding = s.seeker.copies.isTryingOwn.Load
+	s.copies.rebuilding = s.seeker.copies.tryingOwn.Load
 	cfg.Control.Handle(mesh.KindAnchor, mesh.Decoded(s.anchorer.onAnchor))
 	cfg.Control.Handle(mesh.KindCopyOffer, mesh.Decoded(s.seeker.copies.onCopyOffer))
 	cfg.Control.Handle(mesh.KindCopyGet, mesh.Decoded(s.copies.OnGet))

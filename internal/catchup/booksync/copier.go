@@ -63,7 +63,7 @@ func (m *copyOffer) Read(r *wire.Reader) {
 type copyDonor struct {
 	Config
 	*transfer.Shelf
-	isRebuilding func() bool // This validator is making a book of its own anchor.
+	rebuilding func() *certified // the anchor of which this validator is making a book, if any
 
 	mu      sync.Mutex
 	written copyOffer
@@ -76,19 +76,22 @@ type copyDonor struct {
 }
 
 func newCopyDonor(cfg Config) *copyDonor {
-	return &copyDonor{Config: cfg, Shelf: transfer.NewShelfOf(cfg.Node, mesh.KindCopyChunk, 1, copyChunkBurst), isRebuilding: func() bool { return false }}
+	return &copyDonor{Config: cfg, Shelf: transfer.NewShelfOf(cfg.Node, mesh.KindCopyChunk, 1, copyChunkBurst), rebuilding: func() *certified { return nil }}
 }
 
 // offer is nil if this validator has no copy to give for that head.
 func (d *copyDonor) offer(head voter.Head) *copyOffer {
-	anchor, root, book := d.Anchors.anchor(), head.State.Root(), d.Replica.Position.Load()
+	anchor, root := d.rebuilding(), head.State.Root()
+	if book := d.Replica.Position.Load(); book.HasBook || book.Restoring {
+		anchor = d.Anchors.anchor()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.written.Ledger == root && d.Has(d.written.Copy.Height):
 		written := d.written
 		return &written
-	case anchor == nil || (!book.HasBook && !book.Restoring && !d.isRebuilding()):
+	case anchor == nil:
 		return nil
 	}
 	promise := copyOffer{Anchor: anchor.Height, Ledger: root}

@@ -32,12 +32,12 @@ type copySeeker struct {
 	heard   map[unit.Validator]heardCopy
 	running map[unit.Validator]*copyTry // Only the seeker's goroutine changes it.
 
-	isTryingOwn atomic.Bool // see owncopy.go
+	tryingOwn atomic.Pointer[certified] // see owncopy.go
 
 	// The rest belongs to the seeker's goroutine.
 	ended    chan *copyTry // It has room for a try of every donor.
 	spool    *spool
-	triedOwn unit.Hash // the root of the last ledger for which tryOwn has tried
+	triedOwn map[unit.Height]unit.Hash // by anchor: the root of the last ledger for which tryOwn has tried
 
 	// These begin afresh whenever a block changes the ledger.
 	ledger    unit.Hash
@@ -70,11 +70,12 @@ type copyTry struct {
 
 func newCopySeeker(cfg Config) *copySeeker {
 	return &copySeeker{
-		Config:  cfg,
-		heard:   map[unit.Validator]heardCopy{},
-		running: map[unit.Validator]*copyTry{},
-		ended:   make(chan *copyTry, cfg.Room()),
-		spool:   newSpool(cfg),
+		Config:   cfg,
+		heard:    map[unit.Validator]heardCopy{},
+		running:  map[unit.Validator]*copyTry{},
+		ended:    make(chan *copyTry, cfg.Room()),
+		spool:    newSpool(cfg),
+		triedOwn: map[unit.Height]unit.Hash{},
 	}
 }
 

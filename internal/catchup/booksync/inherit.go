@@ -47,7 +47,10 @@ func (in *inheritance) commit(state *ledger.State) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.adopt(in.anchor)
+	if current := f.anchor(); current != nil && current.Chunks.Count > 0 {
+		return f.replace(in.anchor) // A later one did not give this book, and may be of blocks that were given up.
+	}
+	return f.adopt(in.anchor) // A reset may have come meanwhile.
 }
 
 func (in *inheritance) close() {

@@ -39,7 +39,25 @@ func TestTheLastBookIsRebuiltFromItsOwnAnchor(t *testing.T) {
 	})
 }
 
-// earlyCuts were copied before the last block was made.
+// The book's folder was copied after the blocks, and the anchor had been replaced meanwhile.
+func TestTheLastBookIsRebuiltThoughItsAnchorIsNewerThanItsLedger(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t)
+		s.keepOwnAnchor()
+		folder, later := s.cfg.Anchors, *s.cfg.Anchors.anchor()
+		later.Height = siegeHead + 3
+		s.check(errors.Join(folder.expect(later.Height), folder.adoptSigned(&later)))
+		var err error
+		s.cfg.Anchors, err = OpenAnchors(folder.dir, folder.cuts)
+		s.check(err)
+		s.Service = New(s.cfg)
+		s.run()
+		require.True(t, s.hasBook() && !s.consented.Load())
+		require.EqualValues(t, siegeAnchor, s.copies.offer(s.cfg.Head.Load()).Anchor, "nobody could take its copy")
+	})
+}
+
+// earlyCuts were copied before the last block was made, and so were those beside the blocks.
 type earlyCuts struct{ Cuts }
 
 func (c earlyCuts) LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error) {

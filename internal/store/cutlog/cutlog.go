@@ -49,6 +49,9 @@ type Log struct {
 	dir   string
 	limit int // maxBytes, except in tests
 
+	twins  []*Log // see twins.go
+	isTwin bool
+
 	writing  sync.Mutex // held while a file is written
 	buffer   *bufio.Writer
 	lastName int
@@ -92,7 +95,9 @@ type place struct {
 }
 
 // Open reads the lists of batches that an earlier run saved in dir. It passes over what is damaged.
-func Open(disk vfs.FS, dir string) (*Log, error) {
+func Open(disk vfs.FS, dir string) (*Log, error) { return open(disk, dir, false) }
+
+func open(disk vfs.FS, dir string, isTwin bool) (*Log, error) {
 	if err := makeDir(disk, dir); err != nil {
 		return nil, err
 	}
@@ -102,7 +107,7 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 	}
 	slices.Sort(names)
 	l := &Log{
-		disk: disk, dir: dir, limit: maxBytes, buffer: bufio.NewWriterSize(nil, bufferBytes),
+		disk: disk, dir: dir, limit: maxBytes, isTwin: isTwin, buffer: bufio.NewWriterSize(nil, bufferBytes),
 		places: map[unit.Hash][]place{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
 	}
 	for _, name := range names {
@@ -144,6 +149,12 @@ func (l *Log) KeepAfterAnchor(anchor unit.Height) {
 // There may be some, because what a cut reads depends on the block before it too, and that may since have lost to another.
 func (l *Log) Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error {
 	label := labelOf(height, cut)
+	wait := l.saveInTwins(label, batches)
+	defer wait()
+	return l.save(label, batches)
+}
+
+func (l *Log) save(label label, batches []*lane.Batch) error {
 	if len(l.lacking(label, batches)) == 0 {
 		return nil // without waiting for another cut's write
 	}
@@ -255,6 +266,9 @@ func sizeOf(files []*cutFile) (bytes int) {
 // Committed says which cut has won a height, and the height that a quorum's books have reached.
 // It frees the cuts that lost, and those that neither the quorum nor this validator's checkpoint needs.
 func (l *Log) Committed(height unit.Height, cut block.Cut, quorumPast unit.Height) {
+	for _, twin := range l.twins {
+		twin.Committed(height, cut, height-min(height, twinHeights))
+	}
 	winner := labelOf(height, cut)
 	l.mu.Lock()
 	defer l.mu.Unlock()

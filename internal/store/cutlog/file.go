@@ -87,8 +87,8 @@ func (l *Log) write(f *cutFile, head []byte, batches []*lane.Batch) error {
 	for _, b := range batches {
 		_, _ = l.buffer.Write(b.Raw)
 	}
-	err = errors.Join(l.buffer.Flush(), out.Sync(), out.Close())
-	if err == nil && !f.listed {
+	err = errors.Join(l.buffer.Flush(), l.sync(out), out.Close())
+	if err == nil && !f.listed && !l.isTwin {
 		err = durable.SyncDirOn(l.disk, l.dir)
 		f.listed = err == nil
 	}
@@ -121,7 +121,14 @@ func (l *Log) restore(name string) (*cutFile, error) {
 	}
 	f.setOffsets(len(table))
 	f.restored = r.Close() == nil && len(f.entries) > 0
-	return f, in.Sync()
+	return f, l.sync(in)
+}
+
+func (l *Log) sync(f vfs.File) error {
+	if l.isTwin {
+		return nil
+	}
+	return f.Sync()
 }
 
 // readTable returns nil if the head of a file of that size is unreadable or damaged.
