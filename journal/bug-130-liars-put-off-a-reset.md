@@ -1,6 +1,6 @@
 # Bug 130: liars put off a needed reset one after another, each for as long as a copy takes
 
-**Status: open.** [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
+**Status: open.** [The second fix](#the-second-fix) leaves 2 minutes and one download. [A review](stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -45,3 +45,22 @@ The age is now checked first, which reads those blocks once more if the anchor i
 The code was also read for a way to spoil the shared batches, or to have a reset not wait for an honest donor's timely tries, and none was found.
 
 **Opened again.** A stated limit is no fix. `TestALiarWithATrueCopyDoesNotPutOffAReset` shows the bug as an expected failure, beside the test of its bound.
+
+## The second fix
+
+Two of the three downloads and 20 of the 22 minutes were choices.
+
+| It waited for | Now |
+|---|---|
+| The first donor's download, before any other began | All donors are tried once the reset has been due for 2 minutes |
+| Each donor's second download | Only if that begins within those 2 minutes, or the first failed by the asker's own disk or ledger. A later download outlasts one more stall of 5 s instead, and goes on from where it was if its donor restarts |
+| Offers for 10 minutes, and 10 more after the first failure | Offers for 2 minutes, which is all that a holder got when there were no liars |
+| 10 minutes for the blocks since an anchor | Only if the asker would fetch them. One that has pruned them does not wait |
+
+**The proof for what is left.** Take a run in which the last honest holder needs 2 minutes to write its copy, and sends it at 1 MB/s. P92 forbids a reset before the last chunk. A liar that has kept the book sends the same bytes at the same times,
+but for that chunk. So any bound on the liar is also a limit on the honest holder, beyond which every order is dropped. The same goes for an asker that is still fetching blocks.
+Liars can add the time to read their false copies, and one more download at an asker whose disk they can fill.
+
+**Cost.** An honest download that lasts over 2 minutes now shares the asker's link and disk with the other holders' copies, as it did only after a failure. A holder that first offers later is tried, and not waited for.
+
+**Tests.** `TestLiarsPutOffAResetByOnlyTheTimeForOffersAndOneDownload` fails without it. `TestALateDownloadOutlastsAStallOrARestartOfItsDonor` holds what the second download was for. The expected failure stays.

@@ -19,9 +19,9 @@ import (
 const (
 	// These two begin when the reset would otherwise be due.
 	// writingWait is how long a peer may take to write its copy, and before that to read its own book back from disk.
+	// It is also the time in which a copy must be offered, if a reset is to wait for its download.
 	writingWait = 2 * time.Minute
 	// blocksWait is how long this validator may take to fetch the blocks since a copy's anchor, if it jumped over them.
-	// It is also the time in which a download must begin, if a reset is to wait for it.
 	blocksWait = 10 * time.Minute
 	// copyTries is how often each peer's copy is tried.
 	copyTries = 2

@@ -2,12 +2,14 @@ package booksync
 
 // This file fetches a copy. Until its last byte, a liar's copy can be the same as that of an honest holder on a slow
 // link, so a reset must wait for either. The first try is of one donor, which spares the others. Once a try has failed,
-// all donors are tried at once, so that many liars can put the reset off for no longer than two can.
+// or the time for offers is over, all donors are tried at once. A reset waits for no try that begins later. So however
+// many liars there are, they can put it off only by that time and one download.
 
 import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -40,12 +42,14 @@ type copySeeker struct {
 	triedOwn map[unit.Height]unit.Hash // by anchor: the root of the last ledger for which tryOwn has tried
 
 	// These begin afresh whenever a block changes the ledger.
-	ledger    unit.Hash
-	since     time.Time // when a reset was last not due
-	allAtOnce time.Time // when the first try ended, or zero
-	tried     map[unit.Validator]int
-	seen      map[unit.Validator]sighting
-	retryBy   map[unit.Validator]time.Time // until when a donor's next try is timely, however late
+	ledger       unit.Hash
+	since        time.Time     // when a reset was last not due
+	overdueBy    time.Duration // how long it had been due when the offers were last looked at
+	allAtOnce    bool
+	awaitsBlocks map[unit.Validator]bool // the donors whose timely copies could not be checked yet
+	tried        map[unit.Validator]int
+	seen         map[unit.Validator]sighting
+	retryBy      map[unit.Validator]time.Time // until when a donor's next try is timely, however late
 }
 
 type heardCopy struct {
@@ -127,14 +131,17 @@ func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope 
 	head := s.Head.Load()
 	if s.ledger != head.State.Root() || s.tried == nil {
 		s.stop()
-		s.ledger, s.since, s.allAtOnce = head.State.Root(), time.Time{}, time.Time{}
+		s.ledger, s.since, s.allAtOnce = head.State.Root(), time.Time{}, false
 		s.tried, s.retryBy = map[unit.Validator]int{}, map[unit.Validator]time.Time{}
-		s.seen = map[unit.Validator]sighting{}
+		s.seen, s.awaitsBlocks = map[unit.Validator]sighting{}, map[unit.Validator]bool{}
 	}
 	if s.since.IsZero() || !resetDue {
-		s.since = time.Now()
+		s.since, s.overdueBy = time.Now(), 0
 	}
+	overdueBy := time.Since(s.since)
+	s.allAtOnce = s.allAtOnce || overdueBy >= writingWait
 	hope = s.beginTries(ctx, head)
+	s.overdueBy = overdueBy
 	for _, try := range s.running {
 		hope = hope || try.timely
 	}
@@ -166,16 +173,35 @@ func (s *copySeeker) beginTries(ctx context.Context, head voter.Head) (awaited b
 	for _, i := range rand.Perm(len(s.Sitting())) {
 		v := unit.Validator(i)
 		switch o := offers[v]; {
-		case o == nil || s.running[v] != nil || s.tried[v] >= copyTries || o.Anchor > head.Height:
+		case s.running[v] != nil:
+			s.keepUp(s.running[v], o)
+		case o == nil || s.tried[v] >= copyTries || o.Anchor > head.Height:
 		case o.Copy.Chunks.Count == 0:
 			awaited = awaited || time.Since(s.since) < writingWait
 		case !s.hasBlocksAfter(o.Anchor, head):
-			awaited = awaited || time.Since(s.since) < blocksWait
-		case !s.isFetching() || !s.allAtOnce.IsZero():
+			s.awaitsBlocks[v] = s.isTimely(v) && s.mayGetBlocksAfter(o.Anchor)
+			awaited = awaited || s.awaitsBlocks[v]
+		case !s.isFetching() || s.allAtOnce:
 			s.begin(ctx, v, o.Copy, head)
 		}
 	}
 	return awaited
+}
+
+// keepUp lets a download outlast what would otherwise take a second one: a stall, or a restart of its donor.
+func (s *copySeeker) keepUp(try *copyTry, o *copyOffer) {
+	if time.Since(s.since) >= writingWait-copySlack {
+		try.download.SetGrace(copySlack)
+	}
+	if o != nil && o.Copy.Chunks == try.download.Checkpoint.Chunks {
+		try.download.Relabel(o.Copy.Height)
+	}
+}
+
+// mayGetBlocksAfter reports whether this validator fetches the blocks since an anchor, if it lacks them.
+func (s *copySeeker) mayGetBlocksAfter(anchor unit.Height) bool {
+	kept := max(unit.Height(s.KeepBlocks), s.Genesis.Rules.Blocks(archive.KeptSteps))
+	return s.KeepBlocks == 0 || anchor+kept >= s.Head.Load().Height
 }
 
 // keepBlocksFor has the blocks since those offers' anchors fetched, though this validator is set to keep fewer.
@@ -207,8 +233,10 @@ func (s *copySeeker) hasBlocksAfter(anchor unit.Height, head voter.Head) bool {
 
 // isTimely reports whether a reset is to wait for a try that begins now. If it waited for every one, each liar could
 // keep its offer back until the last liar's try was ending. A late try is still made, and may still give the book.
+// It goes by the last look at the offers, so no donor is late because a false copy took long to read.
 func (s *copySeeker) isTimely(donor unit.Validator) bool {
-	return time.Since(s.since) < blocksWait || time.Since(s.allAtOnce) < blocksWait || time.Now().Before(s.retryBy[donor])
+	hadToWait := s.awaitsBlocks[donor] && s.overdueBy < blocksWait
+	return s.overdueBy < writingWait || hadToWait || time.Now().Before(s.retryBy[donor])
 }
 
 func (s *copySeeker) begin(ctx context.Context, donor unit.Validator, c transfer.Checkpoint, head voter.Head) {
@@ -242,12 +270,18 @@ func (s *copySeeker) finish(ctx context.Context, try *copyTry, ask func()) {
 		return
 	}
 	s.Logger.Warn("could not use a copy of the book", "donor", try.donor, "err", err)
-	if s.allAtOnce.IsZero() {
-		s.allAtOnce = time.Now()
-	}
-	if try.timely {
+	s.allAtOnce = true
+	if try.timely && isOwnFault(err) {
 		s.retryBy[try.donor] = time.Now().Add(writingWait)
 	}
+}
+
+var errMovedOn = errors.New("the chain has moved on")
+
+// isOwnFault reports whether a try has failed for this validator's disk or ledger, so that the same copy may yet do.
+func isOwnFault(err error) bool {
+	var ofDisk *fs.PathError
+	return errors.As(err, &ofDisk) || errors.Is(err, errMovedOn)
 }
 
 // release frees what a try that has ended holds.
@@ -297,7 +331,7 @@ func (s *copySeeker) adopt(ctx context.Context, try *copyTry, ask func()) error 
 	height := max(head.Height, s.Replica.AdoptsFrom())
 	state := s.Replica.LedgerAt(height)
 	if state == nil || state.Root() != head.State.Root() {
-		return errors.New("the chain has moved on")
+		return errMovedOn
 	}
 	return s.Replica.Adopt(height, book.Contents())
 }

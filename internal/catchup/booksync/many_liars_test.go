@@ -57,8 +57,9 @@ type siegeDonor struct {
 	sends  uint32 // how many of the chunks
 	gets   chan transfer.Get
 
-	names  unit.Hash     // the certificate, in its offers
-	writes time.Duration // until when it only promises the copy
+	names    unit.Hash     // the certificate, in its offers
+	writes   time.Duration // until when it only promises the copy
+	restarts time.Duration // until when it offers the copy under a height that it does not serve
 }
 
 func (*siege) Handle(mesh.Kind, func(int, []byte)) {}
@@ -81,6 +82,9 @@ func (s *siege) Send(to int, kind mesh.Kind, msg []byte) bool {
 			offer := &copyOffer{Anchor: d.anchor, Ledger: root, Certificate: d.names}
 			if time.Since(s.began) >= d.writes {
 				offer.Copy = d.copy.Checkpoints()[0]
+			}
+			if time.Since(s.began) < d.restarts {
+				offer.Copy.Height++
 			}
 			s.seeker.copies.onCopyOffer(unit.Validator(to), offer)
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
@@ -45,6 +46,8 @@ type Download struct {
 	waited     time.Duration // by the reader, less what the chunks read have earned
 	silent     time.Duration // how long the reader has waited since a chunk last came
 	unread     []byte        // of the chunk before next
+	height     atomic.Uint64 // under which the donors hold the checkpoint
+	grace      atomic.Int64  // a time.Duration that the reader may wait beyond its due
 
 	mu      sync.Mutex
 	donors  *peering.Ranking // Each chunk goes to the one that should deliver it soonest, so the near and idle do most of the work.
@@ -69,6 +72,7 @@ func (p *pendingChunk) release() {
 func newDownload(ctx context.Context, c Checkpoint, donors []unit.Validator, ask func(unit.Validator, Get)) *Download {
 	d := &Download{ctx: ctx, Checkpoint: c, ask: ask, pace: leastPace, window: Window, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
 	d.earning = math.MaxInt64
+	d.Relabel(c.Height)
 	d.donors = peering.NewRanking(peering.Terms{Slack: 3, LeastPatience: chunkWait, MostPatience: GiveUpAfter / 4})
 	for _, donor := range donors {
 		d.Enlist(donor)
@@ -94,6 +98,14 @@ func (d *Download) Meter(slack time.Duration) (expect func(bytes int64)) {
 	return func(bytes int64) { d.earning += bytes }
 }
 
+// Relabel goes on with the same chunks, which their donor now holds under another height.
+func (d *Download) Relabel(height unit.Height) { d.height.Store(uint64(height)) }
+
+func (d *Download) label() unit.Height { return unit.Height(d.height.Load()) }
+
+// SetGrace lets the reader wait so much longer in all. Any goroutine may call it.
+func (d *Download) SetGrace(grace time.Duration) { d.grace.Store(int64(grace)) }
+
 // Enlist adds a donor, unless it is known.
 func (d *Download) Enlist(donor unit.Validator) {
 	d.mu.Lock()
@@ -103,7 +115,7 @@ func (d *Download) Enlist(donor unit.Validator) {
 
 // Receive takes a chunk, if it belongs to the checkpoint.
 func (d *Download) Receive(from unit.Validator, c *Chunk) {
-	if c.Height != d.Checkpoint.Height || !d.Checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path) {
+	if c.Height != d.label() || !d.Checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path) {
 		return
 	}
 	d.mu.Lock()
@@ -162,7 +174,7 @@ func (d *Download) earned() time.Duration {
 
 // wait returns when a chunk has come, or one may be late.
 func (d *Download) wait() error {
-	if d.waited > GiveUpAfter || d.silent > silentPaces*d.pace {
+	if d.waited > GiveUpAfter+time.Duration(d.grace.Load()) || d.silent > silentPaces*d.pace {
 		return errors.New("its donors are too slow, or have stopped answering")
 	}
 	began := time.Now()
@@ -218,7 +230,7 @@ func (d *Download) request() {
 		}
 		s.Ask()
 		d.pending[i], p.source, p.asked = p, s, time.Now()
-		d.ask(s.Number, Get{d.Checkpoint.Height, i})
+		d.ask(s.Number, Get{d.label(), i})
 	}
 }
 
@@ -230,7 +242,7 @@ func (d *Download) late(index uint32, p *pendingChunk, waited time.Duration) {
 	p.release()
 	if index == d.next && p.missed && waited == chunkWait {
 		for _, s := range d.donors.All() {
-			d.ask(s.Number, Get{d.Checkpoint.Height, index})
+			d.ask(s.Number, Get{d.label(), index})
 		}
 	} else if index == d.next {
 		d.askUntried(waited)
@@ -244,7 +256,7 @@ func (d *Download) askUntried(waited time.Duration) {
 	for _, s := range d.donors.All() {
 		if !s.IsTried() && s.HasRoom() {
 			s.WasLate(waited)
-			d.ask(s.Number, Get{d.Checkpoint.Height, d.next})
+			d.ask(s.Number, Get{d.label(), d.next})
 		}
 	}
 }
