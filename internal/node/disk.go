@@ -20,8 +20,8 @@ import (
 const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
-	anchorDir     = "anchor" // within bookDir
-	cutsDir       = "cuts"   // within each of the first two
+	anchorDir     = "anchor"    // within bookDir
+	cutsDir       = "witnessed" // within each of the first two; last by name, so that a sorted copy reads it after their blocks
 	bookDir       = "book"
 	historyDir    = "history"
 	damagedPrefix = "damaged-"  // and a time; it holds the first two as they were

@@ -78,6 +78,9 @@ func TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder(t *testing.T) {
 			}
 			n.wipe(1, 2, 3)
 			n.start(0, 1, 2, 3)
+			for _, cfg := range n.configs {
+				goAheadWhenAsked(t, cfg)
+			}
 			n.ready(0, 1, 2, 3)
 			take := testkit.Place(envelope.Order{Side: unit.Buy, Price: 100_000, Size: 500, Expiry: 100_000})
 			require.EqualValues(t, 200, n.do(1, "bo", take, "resting").FilledLots, "the lots of the two quotes that were not cancelled")
