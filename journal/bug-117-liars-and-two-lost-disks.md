@@ -43,3 +43,22 @@ In its control one holder has lost its disk and the other is down, and the books
 `TestABlockThatTwoHonestValidatorsHoldSoonReachesAThird` holds the time until a third copy under 10 s.
 
 **Opened again.** A stated limit is no fix. `TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` shows the bug as an expected failure, beside the test of its bound.
+
+## Dropping only the accounts that were touched
+
+This was tried in the matcher, and is kept as `BenchmarkPartialReset`. A book skips one block, and drops every order of each account that has a statement or a fill in it. One run, on a second of `peak.toml`:
+
+| Accounts touched, of 20,000 | Orders kept | Orders that the lost block called open, and that no book knows |
+|---|---|---|
+| 10,363 | 11% | 46,502 |
+
+It fails in three ways, of which only the first can be mended.
+
+1. **Nobody knows whom the block touched.** The statements are lost with the batches. A new protocol could have every block carry a filter of those accounts.
+2. **Traders cannot be told.** A header's layout is frozen, and a released client learns of a loss only from its mark of a reset.
+   With that mark, a client ends every older order as `book_reset`, so each order that was kept could fill after its owner was told that it had gone. Without the mark, the orders of the last column stay open at their owners,
+   who may hold a proof of that. No outcome can end them, since nobody has their IDs, so a stop among them would silently never fire. A maker's protection that the block set would be gone as silently.
+   Either way a loss that traders are told of becomes a wrong answer. A new kind of header would stop every released client at that block instead.
+3. **P30 would still be broken.** At the peak nine orders in ten are dropped all the same.
+
+So it was not built into the node. It would be sound only with the filter, a new kind of header and new clients.
