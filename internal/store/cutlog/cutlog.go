@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"math"
 	"slices"
@@ -95,14 +96,16 @@ type place struct {
 }
 
 // Open reads the lists of batches that an earlier run saved in dir. It passes over what is damaged.
-func Open(disk vfs.FS, dir string) (*Log, error) { return open(disk, dir, false) }
-
-func open(disk vfs.FS, dir string, isTwin bool) (*Log, error) {
+func Open(disk vfs.FS, dir string) (*Log, error) {
 	if err := makeDir(disk, dir); err != nil {
 		return nil, err
 	}
+	return open(disk, dir, false)
+}
+
+func open(disk vfs.FS, dir string, isTwin bool) (*Log, error) {
 	names, err := disk.List(dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	slices.Sort(names)

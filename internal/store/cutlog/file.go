@@ -78,6 +78,11 @@ func (f *cutFile) bytes() int {
 
 // write puts the head and the batches at the start of f, and syncs it.
 func (l *Log) write(f *cutFile, head []byte, batches []*lane.Batch) error {
+	if l.isTwin { // Its folder is made after the stores beside it, since cp tends to read folders in that order.
+		if err := l.disk.MkdirAll(l.dir, 0o700); err != nil {
+			return err
+		}
+	}
 	out, err := l.disk.OpenReadWrite(l.disk.PathJoin(l.dir, f.name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
