@@ -1,9 +1,14 @@
 # Bug 924: a stranger can get in a trader's way for $10
 
-**Status: open.** The reading of the project's own record found it, where it stood as a limit.
+**Status: open.** The allowance is fixed in protocol 3, and API wallets are left. The reading of the project's own record found it, where it stood as a limit.
 
-**How it shows, and why.** One account can keep the shared allowance of free actions spent, so an account that a transfer has opened can do nothing for 10 s. Anyone can also approve an address that has no account as an API wallet, or spoil a new API wallet by paying it $10, since in Hyperliquid's protocol a wallet does not sign its approval.
+**The allowance.** One account could keep the shared allowance of free actions spent, so an account that a transfer had opened could do nothing for 10 s. A payment empties such an account's allowance, or one deposit could be passed along for ever.
+Now the payer passes on half of its own actions, and at most 4. That makes none, so passing money along still gains nothing. Sixteen, as after a deposit, would have let a payer open only about 19 accounts in a flood.
 
-**A fix to try.** None has been tried. Let a transfer that opens an account pass on some of the payer's own allowance.
+**The cost.** In a flood a full allowance opens about 52 accounts at once, where it opened 256. A payer that has spent its own passes on nothing.
 
-**The expected failure.** `TestAStrangerCannotKeepANewAccountFromActing` shows the allowance, with a control. It does not show the approvals.
+**What is left.** Anyone can approve an address that has no account as an API wallet, or spoil a new API wallet by paying it $10, since in Hyperliquid's protocol a wallet does not sign its approval.
+To let an address with an account be approved would let a stranger take over its orders, which name no account. No fix was tried.
+
+**The tests.** `TestAStrangerCannotKeepANewAccountFromActing` was the expected failure, and passes. `TestATransferPassesOnAllowanceAndMakesNone` plays both protocols, and the ledger's model and the lab's checker have the rule.
+The expected failure is now `TestAStrangerCannotSpoilANewAPIWallet`.

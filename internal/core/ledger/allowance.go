@@ -45,6 +45,35 @@ func (t *Trader) topUpAllowance() {
 	a.spent = min(a.spent, t.draft.time-actionsPerDeposit*ownAllowance.every)
 }
 
+// actionsPerTransfer is the most that a payer passes on to an account whose allowance its payment has emptied.
+const actionsPerTransfer = 4
+
+// newPayee reports whether an action of t pays an account that does not exist, or is nearly empty.
+func (d *Draft) newPayee(t *Trader, a *envelope.Action) (payee unit.Address, isNew bool) {
+	switch a.Kind {
+	case envelope.Transfer:
+		payee = a.Account.Address
+	case envelope.OpenSubaccount:
+		payee = t.address.Subaccount(uint16(a.Account.Number))
+	default:
+		return payee, false
+	}
+	if d.protocol < genesis.Protocol3 || d.isFund(payee) {
+		return payee, false
+	}
+	account := d.Trader(payee)
+	return payee, account == nil || account.nearlyEmpty()
+}
+
+// passAllowanceTo lets a new account act while someone keeps the shared allowance spent. It makes no actions,
+// so passing money along gains none.
+func (t *Trader) passAllowanceTo(payee *Trader) {
+	held := (t.draft.time - t.account.spent) / ownAllowance.every
+	passed := min(held/2, actionsPerTransfer) * ownAllowance.every
+	t.edit().spent += passed
+	payee.edit().spent -= passed
+}
+
 // resetAllowances empties the allowance of each account that began the block nearly
 // empty and had a fill, which can bring money in as well as a payment can.
 func (d *Draft) resetAllowances(parties []*Trader) {
@@ -67,11 +96,15 @@ func (d *Draft) performWithinAllowance(t *Trader, x *envelope.Excerpt) refusal.C
 	if hasOwn = hasOwn && !t.nearlyEmpty(); !hasOwn && !hasShared {
 		return refusal.RateLimited
 	}
+	payee, isNew := d.newPayee(t, &x.Action)
 	code := d.perform(x)
 	switch {
 	case code != refusal.None:
 	case hasOwn:
 		t.edit().spent = own
+		if isNew {
+			t.passAllowanceTo(d.Trader(payee))
+		}
 	default:
 		d.spent = shared
 	}

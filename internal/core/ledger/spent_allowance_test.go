@@ -3,9 +3,13 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -34,10 +38,44 @@ func TestAStrangerCannotKeepANewAccountFromActing(t *testing.T) {
 		}
 	}
 	t.Run("control: nobody floods", func(t *testing.T) { act(t, false) })
-	t.Run("the shared allowance is kept spent", func(t *testing.T) {
-		if knownbug.Open(t, 924, "the new account can do nothing") {
-			return
+	t.Run("the shared allowance is kept spent", func(t *testing.T) { act(t, true) })
+}
+
+func TestATransferPassesOnAllowanceAndMakesNone(t *testing.T) {
+	for protocol, want := range map[genesis.Protocol][3]int{genesis.Protocol2: {253, 0, 0}, genesis.Protocol3: {245, 4, 4}} {
+		g := testkit.Genesis(1, 1, "mal", "ana")
+		g.Upgrade.Founding = protocol
+		c, ana := newChain(t, g), testkit.Address("ana")
+		for range 5 {
+			c.open(0, nil)
+			c.flood(testkit.Address("mal"))
+			c.keep()
 		}
-		act(t, true)
+		c.open(0, nil)
+		c.flood(testkit.Address("mal"))
+		payment := envelope.AccountAction{Address: numbered(0), Number: 1, Amount: 1000 * unit.USD}
+		for _, kind := range []envelope.Kind{envelope.Transfer, envelope.Transfer, envelope.OpenSubaccount} {
+			require.Equal(t, refusal.None, c.do(ana, kind, payment))
+		}
+		require.Equal(t, want, [3]int{c.flood(ana), c.flood(numbered(0)), c.flood(ana.Subaccount(1))}, "protocol %d", protocol)
+	}
+}
+
+// The stranger has seen the approval in gossip, and its payment comes first.
+func TestAStrangerCannotSpoilANewAPIWallet(t *testing.T) {
+	approve := func(t *testing.T, paid unit.Address) {
+		c, ana := newChain(t, testkit.Genesis(1, 1, "mal", "ana")), testkit.Address("ana")
+		c.open(unit.Second, nil)
+		require.Equal(t, refusal.None, c.do(testkit.Address("mal"), envelope.Transfer, envelope.AccountAction{Address: paid, Amount: 10 * unit.USD}))
+		request := &envelope.Request{Message: eip712.Message{Type: eip712.ApproveAgent}}
+		seal := envelope.Seal{Signer: ana, Account: ana, Nonce: c.nonce + 1, Count: 1, Request: request}
+		approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: numbered(0), Until: unit.MaxID.Time()}}
+		require.Equal(t, refusal.None, c.draft.Act(&envelope.Excerpt{Seal: seal, Action: approval}), "the wallet cannot be approved")
+	}
+	t.Run("control: it pays another address", func(t *testing.T) { approve(t, numbered(1)) })
+	t.Run("it pays the wallet", func(t *testing.T) {
+		if !knownbug.Open(t, 924, "the wallet cannot be approved") {
+			approve(t, numbered(0))
+		}
 	})
 }

@@ -136,6 +136,11 @@ func holderOf(address unit.Address, wallets bindings) (holder unit.Address, held
 	return w.account, bound && w.used && w.retired == 0
 }
 
+// HolderOf is the one account that can pay an address, if that is an API wallet which has been used. Its approval may have expired.
+func (s *State) HolderOf(address unit.Address) (holder unit.Address, held bool) {
+	return holderOf(address, &s.wallets)
+}
+
 // useFilledWallets makes the binding of each wallet that has had a fill stand. Honest witnesses have done that
 // already. Without it, a payment would hand the filled order to the wallet's own account, to be filled again.
 func (d *Draft) useFilledWallets() {

@@ -5,13 +5,18 @@ package checker
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // An allowance is kept as the time at which it was empty, or would have been had it had no ceiling.
 // So the zero value is full.
-type allowance struct{ emptyAt unit.Time }
+type allowance struct {
+	emptyAt  unit.Time
+	coming   unit.Time // what the payment at hand passes on to it
+	liftedAt unit.Time // when its account was last paid while it was poor
+}
 
 // allowanceRule says how an allowance fills.
 type allowanceRule struct {
@@ -57,15 +62,28 @@ func (l *accounts) spendAllowance(h unit.Height, a *account, x *envelope.Excerpt
 			"action %d of %v took effect, though its allowance and the shared one were spent", x.ID(), a.address)
 	} else if hasOwn {
 		a.allowance.spend(ownAllowance, l.time)
+		l.passOnAllowance(h, a, x)
 	} else {
 		l.shared.spend(sharedAllowance, l.time)
+	}
+}
+
+// passOnAllowance has a transfer to a poor account bring it half of the payer's actions, and at most 4.
+func (l *accounts) passOnAllowance(h unit.Height, payer *account, x *envelope.Excerpt) {
+	to := x.Action.Account.Address
+	paysAccount := x.Action.Kind == envelope.Transfer && to != genesis.InsuranceAddress && to != genesis.TreasuryAddress
+	if paysAccount && l.charters.ProtocolAt(h) >= genesis.Protocol3 && l.isPoor(l.account(to)) {
+		each := ownAllowance.gainsOneEvery
+		passed := min((l.time-payer.allowance.emptyAt)/each/2, 4) * each
+		payer.allowance.emptyAt += passed
+		l.account(to).allowance.coming = passed
 	}
 }
 
 // pay credits an account. A payment to a poor one empties its allowance.
 func (l *accounts) pay(a *account, amount unit.Micros) {
 	if l.isPoor(a) {
-		a.allowance.emptyAt = l.time
+		a.allowance = allowance{emptyAt: l.time - a.allowance.coming, liftedAt: l.time}
 	}
 	a.balance += amount
 }
@@ -98,8 +116,8 @@ func (l *accounts) checkRationing(b *contents) {
 				continue
 			}
 			l.Effects[AllowanceRefused]++
-			// A payment later in the block may have lifted it out of poverty, but that empties its allowance.
-			hadOne := l.hasOwnAllowance(a) || l.shared.hasOne(sharedAllowance, l.time)
+			// A payment later in the block may have lifted it out of poverty, and brought it actions.
+			hadOne := l.hasOwnAllowance(a) && a.allowance.liftedAt != l.time || l.shared.hasOne(sharedAllowance, l.time)
 			if l.fails(Allowance, !hadOne) {
 				l.broke(Allowance, b.height,
 					"action %d of %v was refused, though there was an allowance for it", outcome.ID, a.address)

@@ -48,9 +48,18 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 	if x.time-*from < every {
 		return "no allowance"
 	}
+	to, pays := map[envelope.Kind]unit.Address{envelope.Transfer: args.Address, envelope.OpenSubaccount: a.address.Subaccount(uint16(args.Number))}[kind]
+	passesOn := pays && from == &a.allowance && x.fundAt(to) == nil && (x.accounts[to] == nil || x.nearlyEmpty(x.accounts[to]))
 	v := x.perform(a, e, receipts)
-	if v == allowed {
-		*from = max(*from, x.time-most*every) + every
+	if v != allowed {
+		return v
+	}
+	*from = max(*from, x.time-most*every) + every
+	if passesOn {
+		for range min((x.time-a.allowance)/every/2, 4) {
+			a.allowance += every
+			x.accounts[to].allowance -= every
+		}
 	}
 	return v
 }
