@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -72,5 +74,33 @@ func TestABookMatchesNoBlockOfAProtocolThatItLacks(t *testing.T) {
 		if _, err := r.Try(last.State.Root(), inputWithDecree(last.State, begins)); !errors.Is(err, genesis.ErrUpgradeNeeded) {
 			t.Errorf("with the parent %s: %v", name, err)
 		}
+	}
+}
+
+func TestAMarketThatIsSettledInAnEmptyBlockShowsNoOrders(t *testing.T) {
+	g := testkit.WithOperators(testkit.Genesis(1, 2, "ana", "ben"))
+	start, matcher := ledger.New(g), match.New(g)
+	now := start.Time() + unit.Second
+	bid := func(name string, m unit.Market) *envelope.Envelope {
+		return testkit.Sign(testkit.Key(name), unit.ID(now), testkit.Place(envelope.Order{Market: m, Side: unit.Buy, Price: 99_000, Size: 10, Expiry: 1000}))
+	}
+	decree := testkit.Amend(start.Charters(), charter.Amendment{Settlements: charter.Settlements{{Name: "M0", Price: 1000 * unit.USD}}})
+	envelopes := []*envelope.Envelope{bid("ana", 0), bid("ben", 1), testkit.Sign(testkit.Key("clerk"), unit.ID(now), testkit.Enact(decree))}
+	state := matcher.Run(start, match.Input{Height: 1, Time: now, Cut: start.Cut(), Reports: testkit.Reports(g, now), Envelopes: envelopes}).State
+	matcher.Commit()
+
+	for height, want := range map[unit.Height]error{charter.Notice: nil, 1 + charter.Notice: errLapsed} {
+		r := emptyBookAt(height, state)
+		r.matcher = matcher
+		_, _, _, err := r.Depth(0, 1)
+		require.ErrorIs(t, err, want)
+		_, _, err = r.OpenOrders(testkit.Address("ana"))
+		require.ErrorIs(t, err, want)
+		unfinished, _, _ := r.UnfinishedOrders(testkit.Address("ana"))
+		require.Equal(t, want != nil, unfinished[0].Dead)
+
+		bids, _, _, _ := r.Depth(1, 1)
+		orders, _, _ := r.OpenOrders(testkit.Address("ben"))
+		require.True(t, len(bids) == 1 && len(orders) == 1, "another market's order is withheld")
 	}
 }

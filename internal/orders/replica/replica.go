@@ -171,7 +171,7 @@ var errNoBook = refusal.Errorf(refusal.CatchingUp, "this validator is recovering
 
 // errLapsed refuses an answer that would show an order which has expired in an empty block. To leave the order out
 // would not do: the streams tell of its end only with the next match, and a copy that began from that answer would be wrong.
-var errLapsed = refusal.Errorf(refusal.CatchingUp, "an order has expired in an empty block, and the next block that is not empty will end it; ask again")
+var errLapsed = refusal.Errorf(refusal.CatchingUp, "an order has expired or its market has been settled in an empty block, and the next block that is not empty will end it; ask again")
 
 // Depth is the best levels of a market's committed book, and its height.
 func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
@@ -184,7 +184,16 @@ func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 		return nil, nil, 0, errLapsed
 	}
 	bids, asks = r.matcher.Depth(market, levels)
+	if len(bids)+len(asks) > 0 && r.settledInEmptyBlocks()(market) {
+		return nil, nil, 0, errLapsed
+	}
 	return bids, asks, r.Position.Load().Height, nil
+}
+
+// settledInEmptyBlocks tells the markets whose orders can never fill, though no match has ended them yet. Its caller holds the lock.
+func (r *Replica) settledInEmptyBlocks() func(unit.Market) bool {
+	matched, now := r.state.Terms().Markets, r.state.AsOf(r.Position.Load().Height).Terms().Markets
+	return func(m unit.Market) bool { return int(m) < len(matched) && now[m].IsSettled() && !matched[m].IsSettled() }
 }
 
 // readCommitted is a mirror.Reader.
@@ -213,7 +222,8 @@ func (r *Replica) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Heig
 		return nil, 0, errNoBook
 	}
 	orders := r.matcher.OpenOrders(account)
-	if slices.ContainsFunc(orders, r.matcher.HasLapsed) {
+	isSettled := r.settledInEmptyBlocks()
+	if slices.ContainsFunc(orders, func(o match.OpenOrder) bool { return r.matcher.HasLapsed(o) || isSettled(o.Order.Market) }) {
 		return nil, 0, errLapsed
 	}
 	return orders, r.Position.Load().Height, nil
@@ -227,8 +237,9 @@ func (r *Replica) UnfinishedOrders(account unit.Address) ([]match.OpenOrder, uni
 		return nil, 0, errNoBook
 	}
 	orders := r.matcher.UnfinishedOrders(account)
+	isSettled := r.settledInEmptyBlocks()
 	for i := range orders {
-		orders[i].Dead = orders[i].Dead || r.matcher.HasLapsed(orders[i])
+		orders[i].Dead = orders[i].Dead || r.matcher.HasLapsed(orders[i]) || isSettled(orders[i].Order.Market)
 	}
 	return orders, r.Position.Load().Height, nil
 }
