@@ -9,6 +9,6 @@
 **The fix.** The tests of the band and the treasury are now shared with the ledger, and the command asks a node whether a payee is an API wallet. `draft` and `show` say what stands in the way, and `send` sends nothing.
 A draft is still written, since the index and the treasury change.
 
-**The cost.** By reading, no API tells of a wallet that is still bound after its removal or expiry. A payout to one is still refused only when it is sent.
+**What that left.** No API told of a wallet that is still bound after its expiry, so a payout to one was refused only when it was sent. `userRole` now adds `heldBy` for such a wallet, and the command heeds it.
 
-**The tests.** `TestADecreeIsHeldToTheIndexAndTheTreasury` and `TestADecreeMayPayNoAPIWallet`.
+**The tests.** `TestADecreeIsHeldToTheIndexAndTheTreasury`, `TestADecreeMayPayNoAPIWallet` and `TestAnExpiredWalletThatStillRefusesPaymentsNamesItsHolder`.

@@ -54,12 +54,12 @@ func findWallet(ctx context.Context, endpoint string, payouts charter.Payouts) (
 		if err != nil {
 			return nil, err
 		}
-		var answer struct{ Role string }
+		var answer struct{ Role, HeldBy string }
 		err = errors.Join(json.NewDecoder(io.LimitReader(response.Body, 4096)).Decode(&answer), response.Body.Close())
 		switch {
 		case err != nil || answer.Role == "":
 			return nil, fmt.Errorf("%s does not say whether %v is an API wallet: %s", endpoint, p.To, response.Status)
-		case answer.Role == "agent":
+		case answer.Role == "agent" || answer.HeldBy != "":
 			return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet, which cannot spend a payout", p.To), nil
 		}
 	}

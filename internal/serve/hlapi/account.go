@@ -168,6 +168,14 @@ func extraAgents(p present, user unit.Address) []object {
 }
 
 func userRole(p present, user unit.Address) object {
+	answer := roleOf(p, user)
+	if holder, isHeld := p.state.HolderOf(user); isHeld && answer["role"] != "agent" {
+		answer["heldBy"] = holder // No role says that payments to it are refused.
+	}
+	return answer
+}
+
+func roleOf(p present, user unit.Address) object {
 	if view, ok := p.state.View(user); ok && view.Owner != (unit.Address{}) {
 		return object{"role": "subAccount", "data": object{"master": view.Owner}}
 	} else if ok {
