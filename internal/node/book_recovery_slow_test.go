@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -306,8 +307,8 @@ func TestOneHonestBookIsEnough(t *testing.T) {
 
 			anchors := filepath.Join(n.configs[holder].Dir, bookDir, anchorDir)
 			n.setUp("a signed anchor", func() bool {
-				_, err := os.Stat(filepath.Join(anchors, "0.ledger"))
-				return os.IsNotExist(err)
+				certificate, _ := os.ReadFile(filepath.Join(anchors, "certificate")) // That of genesis has no signature.
+				return len(certificate) > 2*ed25519.SignatureSize
 			})
 			since := n.do(holder, "ana", comebackQuote(), "resting")
 			n.do(holder, "ana", envelope.Action{Kind: envelope.Cancel, Target: unit.ID(cancelled.Id)}, "cancelled")
