@@ -193,7 +193,9 @@ func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 // settledInEmptyBlocks tells the markets whose orders can never fill, though no match has ended them yet. Its caller holds the lock.
 func (r *Replica) settledInEmptyBlocks() func(unit.Market) bool {
 	matched, now := r.state.Terms().Markets, r.state.AsOf(r.Position.Load().Height).Terms().Markets
-	return func(m unit.Market) bool { return int(m) < len(matched) && now[m].IsSettled() && !matched[m].IsSettled() }
+	return func(m unit.Market) bool {
+		return int(m) < len(matched) && now[m].IsSettled() && !matched[m].IsSettled()
+	}
 }
 
 // readCommitted is a mirror.Reader.
