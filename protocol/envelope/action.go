@@ -45,6 +45,9 @@ const (
 // IsCancel reports whether k can only remove orders or make them smaller, or keep them from being placed.
 func (k Kind) IsCancel() bool { return k >= Cancel && k <= Protect }
 
+// SetsSafeguard reports whether k sets a switch or a maker's protection. It counts as a cancel, but ends no order at once.
+func (k Kind) SetsSafeguard() bool { return k == CancelAfter || k == CancelQuotesAfter || k == Protect }
+
 // needsProtocol2 reports whether k is one of the actions on the book that protocol 1 could not read.
 func (k Kind) needsProtocol2() bool { return k > Noop && k <= WithOptions }
 

@@ -13,7 +13,8 @@
 //     If they repeat an urgent one, they are carried while the lane has room to spare.
 //
 // Urgent envelopes cannot grow without bound, because each needs an open order,
-// and orders are opened only as fast as placements are admitted.
+// and orders are opened only as fast as placements are admitted. Those that set
+// a switch or a protection are urgent too, at a bounded rate (safeguards.go).
 //
 // Bots often send each envelope to several validators. One without a cancel that another
 // lane carries, or is expected to carry, is held back: this validator stands by,

@@ -95,11 +95,14 @@ func (q *Queue) reviewEarly(now unit.Time) {
 	c := &q.early
 	var appeared []waiting
 	for _, cancel := range c.toLookAt(look{now, q.orders.news}, q.terms.CancelOnly) {
-		if q.orders.isUrgent(cancel.target) && cancel.in.Envelope != nil {
+		if cancel.in.Envelope == nil {
+			continue
+		}
+		if q.orders.isUrgent(cancel.target) || cancel.isSafeguard() && q.coversSafeguard(cancel.in.Envelope, now) {
 			appeared = append(appeared, q.release(cancel.in))
 		}
 	}
-	for _, w := range appeared {
+	for _, w := range q.newestSettingsFirst(appeared) {
 		q.takeUp(w, now)
 	}
 

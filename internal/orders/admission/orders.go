@@ -253,15 +253,13 @@ func (o *openOrders) forgive(now unit.Time) {
 	}
 }
 
-func (o *openOrders) claim(e *envelope.Envelope, now unit.Time) {
-	for t := range o.targetsOf(e) {
-		o.keys.put(t.claim, leaseUntil(now+inFlightTime))
-		if t.isWide() {
-			o.onTrust[t.account]++
-		}
-		if t.isWide() && o.hasOlderOrder(t) {
-			o.keys.put(t.scope, leaseUntil(now+inFlightTime))
-		}
+func (o *openOrders) claim(t target, now unit.Time) {
+	o.keys.put(t.claim, leaseUntil(now+inFlightTime))
+	if t.isWide() {
+		o.onTrust[t.account]++
+	}
+	if t.isWide() && o.hasOlderOrder(t) {
+		o.keys.put(t.scope, leaseUntil(now+inFlightTime))
 	}
 }
 

@@ -86,13 +86,14 @@ type Queue struct {
 	trouble  trouble
 	lastTick unit.Time
 
-	pace      pace
-	allowance allowance
-	window    window
-	cancels   cancelBucket
-	demand    demand
-	orders    *openOrders
-	copies    *copies
+	pace       pace
+	allowance  allowance
+	safeguards allowance
+	window     window
+	cancels    cancelBucket
+	demand     demand
+	orders     *openOrders
+	copies     *copies
 
 	urgent   turns
 	ordinary fifo[waiting]
@@ -115,15 +116,16 @@ type waiting struct {
 // HaltGap and nonceBehind are those of the genesis.
 func New(self unit.Validator, haltGap, nonceBehind unit.Time) *Queue {
 	return &Queue{
-		self:      self,
-		haltGap:   haltGap,
-		trouble:   trouble{cameLate: map[unit.Address]bool{}},
-		allowance: newAllowance(),
-		window:    window{newAllowance()},
-		orders:    newOpenOrders(nonceBehind),
-		copies:    newCopies(),
-		urgent:    newTurns(),
-		standby:   newStandby(),
+		self:       self,
+		haltGap:    haltGap,
+		trouble:    trouble{cameLate: map[unit.Address]bool{}},
+		allowance:  newAllowance(),
+		safeguards: newAllowance(),
+		window:     window{newAllowance()},
+		orders:     newOpenOrders(nonceBehind),
+		copies:     newCopies(),
+		urgent:     newTurns(),
+		standby:    newStandby(),
 	}
 }
 
@@ -159,6 +161,7 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 func (q *Queue) earn(now unit.Time) {
 	q.allowance.earn(q.pace.rate(q.terms), now)
 	q.window.earn(q.terms.windowRate(), now)
+	q.safeguards.earn(q.terms.safeguardsRate(), now)
 	q.cancels.earn(q.terms.Rate, now)
 }
 
@@ -184,6 +187,9 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	case urgentCancelsOnly, ordinaryCancelsOnly:
 		w.Envelope = w.WithoutPlacements()
 	}
+	if way.isUrgent() {
+		q.chargePriority(w.Envelope, now)
+	}
 	if w.HasCancel() {
 		q.demand.cancels += costOf(w.Envelope)
 	}
@@ -201,7 +207,6 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	}
 	q.allowance.takeUrgent(w.Envelope)
 	q.window.takeUrgent(w.Envelope)
-	q.orders.claim(w.Envelope, now)
 	q.urgent.push(w, now)
 }
 

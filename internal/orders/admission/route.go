@@ -65,7 +65,8 @@ func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 	q.earn(now)
 	q.noteTrouble(now)
 	isUrgent := q.needsPriority(w, now)
-	whyNotWhole := q.whyNotWhole(w, isUrgent, now)
+	endsAnOrder := isUrgent && !q.goesAsSafeguard(w.Envelope, now) // A renewal buys the orders beside it no room.
+	whyNotWhole := q.whyNotWhole(w, endsAnOrder, now)
 	switch {
 	case whyNotWhole == nil && isUrgent:
 		return urgent, nil
@@ -77,7 +78,7 @@ func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 	return q.routeShed(w, whyNotWhole)
 }
 
-// needsPriority reports whether w ends an open order, and might be held up or refused if it did not go first.
+// needsPriority reports whether w ends an open order or sets a safeguard, and might be held up or refused if it did not go first.
 func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
 	owesNothing := q.allowance.debt() <= 0 && q.window.debt() <= 0
 	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && owesNothing && !q.Overloaded()
@@ -86,7 +87,7 @@ func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
 	}
 	// An earlier cancel's claim does not count against one that is owed: it is too late to tell the sender to try elsewhere.
 	isStillOwed := w.isOwed && q.isUseful(w.Envelope)
-	return (isStillOwed || q.isUrgent(w.Envelope)) && q.urgent.bytes < maxUrgentBytes
+	return (isStillOwed || q.isUrgent(w.Envelope) || q.coversSafeguard(w.Envelope, now)) && q.urgent.bytes < maxUrgentBytes
 }
 
 // whyNotWhole says why the lane cannot take all of w, or returns nil if it can.
@@ -162,9 +163,11 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 // hasSpareRoomFor reports whether the lane can carry cancels of w that have no priority, and keep its reserve for those that do.
 // An earlier cancel may have claimed their order and yet fail to end it, so they are better carried than kept.
 func (q *Queue) hasSpareRoomFor(w waiting) bool {
-	hasReserve := q.terms.Room >= q.terms.Rate.During(reserveTime)
-	return hasReserve && !q.Overloaded() && q.admits(w.Account, idleCancelDebt)
+	return q.hasReserve() && !q.Overloaded() && q.admits(w.Account, idleCancelDebt)
 }
+
+// hasReserve reports whether the lane still has all the credit that it keeps for cancels of open orders.
+func (q *Queue) hasReserve() bool { return q.terms.Room >= q.terms.Rate.During(reserveTime) }
 
 // shedVerdict is the answer for an envelope of which only the cancels were taken.
 func shedVerdict(w waiting) error {
@@ -214,12 +217,12 @@ func (q *Queue) isUrgent(e *envelope.Envelope) bool {
 	return false
 }
 
-// isUseful reports whether e cancels an open order.
+// isUseful reports whether e cancels an open order, or sets a safeguard.
 func (q *Queue) isUseful(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
 		if q.orders.mayBeOpen(t) {
 			return true
 		}
 	}
-	return false
+	return q.setsSafeguard(e)
 }
