@@ -25,3 +25,4 @@ The validators cannot tell this case from that of one surviving disk with every 
 ## Tests
 
 `TestAWitnessThatMissedAHandoverDoesNotLetTheOthersSign`, `TestEveryPeerIsNotEnoughWithoutWitnesses` and `TestAnIntactValidatorIsNotCurrentOnTheWordOfAQuorumInDoubt`.
+Seed 3 of the adversary found it too, under `-extra=forgotten` with `UNDO=extra/one-witness`.

@@ -14,7 +14,8 @@ Agreeing also vouched for the record, if it had no mark and was younger than the
 Only `upgrade agree --vouch` vouches. The guide gives that flag in the stop, and leaves it out for a late or restored node. A devnet that upgrades itself never vouches.
 No better guess is possible, since a new container has no memory of the key.
 
-A script that agrees without the flag now leaves its validator as after a reboot.
+A script that agrees without the flag now leaves its validator as after a reboot. If a quorum does so, the chain [waits for go-aheads](who-sits.md).
+So the tester's script is run as a copy that vouches in the upgrade's stop, and not after the restore.
 
 ## Test
 

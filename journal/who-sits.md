@@ -45,7 +45,7 @@ A validator that had rebooted within half a decree's notice was its own, which w
 
 ## What it costs
 
-- Go-aheads whenever over two thirds are in doubt at once, until a third are not: at most 20 of 60, or 2 of 4. That covers a power cut of all, a lone surviving disk, giving up blocks, and a founding in which the homes were copied, as `halyard init` has it.
+- Go-aheads whenever over two thirds are in doubt at once, until a third are not: at most 20 of 60, or 2 of 4. That covers a power cut of all, a lone surviving disk, giving up blocks, moving a quorum to other disks in one stop, and a founding in which the homes were copied, as `halyard init` has it.
 - No operator is needed after any number of kills, after the loss of `data/` alone, or while a third have kept their records and marks. Containers keep their marks in a folder of the host's. A devnet gives its own go-aheads.
 - A node with no recent proof now hears strangers. So a quorum of retired keys need no longer hold its old addresses to mislead it. The proof in the backup is the defence.
 
