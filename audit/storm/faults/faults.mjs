@@ -48,6 +48,11 @@ export class Faults {
     for (const v of some) v.start();
   }
 
+  pause(some) {
+    this.begin("pause", some);
+    for (const v of some) v.pause();
+  }
+
   resume(some) {
     this.end("pause", some);
     for (const v of some) v.resume();
