@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
@@ -73,4 +74,22 @@ func TestALaneDrainsAtOnceHoweverOftenItRestarted(t *testing.T) {
 	if blocks > 2 {
 		t.Errorf("%d restarts take %d blocks to read", restarts, blocks)
 	}
+}
+
+// Its connections come back one by one, so it gets one lane's backlog seconds after the others.
+func TestALaggardThatIsCatchingUpAcceptsACutThatWaitsForIt(t *testing.T) {
+	if knownbug.Open(t, 1251, "the cut is not level") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		net := runLate(t, nil, map[int][]int{2: {1}}, func(cfg *Config) {
+			cfg.Control.(*farMesh).drops = []mesh.Kind{mesh.KindPull} // or that lane would come in time from others
+		})
+		net.trade(lateBy)
+		cut := net.cutOf(0)
+		net.trade(lateBy)
+		if err := net.judge(2, 0, cut); err != nil {
+			t.Error(err)
+		}
+	})
 }
