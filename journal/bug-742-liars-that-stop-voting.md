@@ -1,6 +1,6 @@
 # Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s
 
-**Status: fixed.** It cost time, and gave no wrong answer.
+**Status: open.** It is fixed in part: about one seed in 40 fails, where half did. It costs time, and gave no wrong answer.
 
 **How it showed.** To size the cost of [another fix](bug-741-a-lagging-cut-prolongs-a-halt.md), we edited `row.withholds` so that the liars of `starved` send honest validators no vote after round 0, once the lag has begun.
 With `-extra=starved -validators=10`, 6 of seeds 11 to 22 then fail with "no order could fill for 15s", with that fix or without it. A run ends there, so we do not know how long the wait would last. The edit is now the scenario `deserted`.
@@ -46,9 +46,11 @@ Evidence counts only while at most f have been caught, since many honest validat
 **Not built.** To drop the rule that a first gap is always a halt would remove these halts altogether, but it would weaken P52. To date a cut back to what it reads would hide real halts.
 
 **What is left.** A liar that has not been caught is still counted on, and can so cost an honest turn 3 s. The longest waits came from that.
+On a later commit, whose seeds have other histories, seed 26 of 11 to 26 failed. It was not traced. A fix left to try is to count only on those who prevoted in the round that decided the last height.
 
 **The cost.** If caught liars do vote while only f+1 honest validators keep up, cuts now wait for a laggard all the same. A round whose block has a third's prevotes can last 3 s longer at a validator that cannot witness.
 A validator that was once caught loses the turns that fall in a slow height.
 
-**Tests.** `TestLiarsThatStopVotingAmongLaggardsDoNotStopFills` was the expected failure. `TestAProposerDoesNotCountOnACaughtLiarToSaveItsBatches`, `TestOnlyAFewCaughtLiarsAreShunnedBeforeAHalt`,
+**Tests.** `TestLiarsThatStopVotingAmongLaggardsDoNotStopFills` was the expected failure. It now fails too seldom to be marked so, and yet on some commits.
+`TestAPeerThatVotesOnlyInFirstRoundsIsNotCountedOn` is the steady expected failure. `TestAProposerDoesNotCountOnACaughtLiarToSaveItsBatches`, `TestOnlyAFewCaughtLiarsAreShunnedBeforeAHalt`,
 `TestProposerThatIsShunnedIsNotWaitedFor` and `TestTheLastTimeoutOfARoundStopsAsTheFirstDoes` show the parts.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // busyLater is a validator that begins to match once isBusy is set.
@@ -57,4 +58,17 @@ func TestProposerThatIsShunnedIsNotWaitedFor(t *testing.T) {
 	w.apps[liar].onPropose = func(int32) { <-stalled }
 	w.start(w.all()...)
 	w.reach(4, others...)
+}
+
+// It has left no evidence, and a proposer that counts on it takes a cut that too few can save.
+func TestAPeerThatVotesOnlyInFirstRoundsIsNotCountedOn(t *testing.T) {
+	if knownbug.Open(t, 742, "still counts as a voter") {
+		return
+	}
+	const self, deserter = 0, 1
+	seen := &seenVotes{highest: make([]highestSigned, 2)}
+	seen.sent.lastAye, seen.highest[deserter].lastAye = position{height: 9, round: 3}, position{height: 8}
+	if seen.voters(self, 10)[deserter] {
+		t.Error("it deserted the last height, and still counts as a voter")
+	}
 }
