@@ -18,7 +18,7 @@ things stood when it was written; [docs/](../docs/internals/architecture.md) say
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [a crowd of them](crowd-benchmark.md) |
 | Traders and operators | [a client that trusts no validator](client-trust.md), [resending cancels](resending.md), [the TypeScript client](typescript-client.md), [the trading screen](web-screen.md), [the bridge](bridge.md), [a wallet on the screen](web-wallet.md), [operators](operators.md), [decrees and rolling upgrades](decrees.md), [a new user's trial](new-user.md), [changing markets](changing-markets.md), [changing seats](changing-seats.md), [handovers](handovers.md), [old blocks and retired keys](old-blocks.md) |
 | The lab | [its load](lab-load.md), [its relays](lab-relays.md), [across machines](lab-across-machines.md), [long runs](lab-long-runs.md), [judging an overload](lab-overload.md), [drawn workloads](drawn-workloads.md), [what the tests cost](test-cost.md), [the engine's tests under load](engine-tests-under-load.md), [steadying the tests of the bridge and the screen](steady-bridge-and-browser-tests.md), [its checker](history-checker.md), [recovery and untold lies](lab-recovers.md), [every order type under faults](lab-variety.md) |
-| Correctness | [who sits](who-sits.md), [protocol 3](protocol-3.md), [a guard that fails closed](guard-fails-closed.md), [assured cancels](assured-cancels.md), [bugs that became limits](stated-limits.md), [what the fixes cost](cost-of-the-fixes.md), [leads](open-leads.md) |
+| Correctness | [who sits](who-sits.md), [protocol 3](protocol-3.md), [a guard that fails closed](guard-fails-closed.md), [assured cancels](assured-cancels.md), [detours](detours.md), [bugs that became limits](stated-limits.md), [what the fixes cost](cost-of-the-fixes.md), [leads](open-leads.md) |
 | Finding bugs | [the earlier checks of the promises](earlier-checks-of-promises.md), [a market maker's actions through faults](checking-desks.md), [fewer test rigs, and a stricter storm](test-rigs.md), [flaky Go tests](flaky-go-tests.md), [the simulator](simulator.md), [the adversary](adversary.md), [the thief](thief.md), [a surplus from haircuts](haircut-surplus.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [a second review of the protocol](second-protocol-review.md), [a third](third-protocol-review.md), [a review of the fault tests](fault-test-review.md), [tests that were changed](changed-tests.md), [a review of our own cryptography](signature-review.md), [the outside audit](audit.md), [attacks](attacks.md), [a second review of lanes and the budget](second-lanes-review.md), [every bug found](bugs.md), [what each lie gained](lies-as-measured.md) |
 
 ## The numbered bugs
@@ -191,7 +191,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 163 | [`halyard check` passed a home whose data was of another network](bug-163-check-passes-another-networks-data.md) | fixed |
 | 164 | [`halyard reindex` as root left a validator that could not start](bug-164-reindex-as-root.md) | fixed |
 | 165 | [A quorum stayed halted because a skipped round's vote was lost](bug-165-lost-vote-of-a-skipped-round.md) | fixed |
-| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | **open** |
+| 166 | [A wiped validator kept back the precommit that would decide its lost block again](bug-166-recorded-precommit-kept-back.md) | fixed |
 | 167 | [The command called a stop armed that its block had dropped](bug-167-stop-called-armed.md) | fixed |
 | 168 | [The screen signed by an old index after its tab was hidden](bug-168-old-index-after-a-hidden-tab.md) | fixed |
 | 169 | [The screen showed no stop behind a hundred older orders](bug-169-stop-behind-a-hundred-orders.md) | fixed |
@@ -328,7 +328,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 741 | [A cut that waits for laggards makes a slow block count as a halt](bug-741-a-lagging-cut-prolongs-a-halt.md) | fixed |
-| 742 | [Among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](bug-742-liars-that-stop-voting.md) | **open** |
+| 742 | [Among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](bug-742-liars-that-stop-voting.md) | fixed |
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | fixed |
 | 751 | [When one disk of four survives, the first block can take over 10 s](bug-751-slow-start-after-one-survives.md) | fixed |
 | 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |
@@ -440,9 +440,9 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1007 | [At Ctrl-C the example desk keeps its quotes alive for 10 s, and exits without cancelling them](bug-1007-desk-leaves-its-quotes.md) | fixed |
 | 1008 | [A replacement that is lost and then overtaken leaves the old order open](bug-1008-lost-replacement-leaves-old-order.md) | fixed |
 | 1009 | [An observer keeps parents that have retired, and passes on no order or cancel](bug-1009-an-observer-keeps-retired-parents.md) | fixed |
-| 1010 | [One intact validator that missed a handover lets the rest of its set sign a second chain](bug-1010-witness-missed-the-handover.md) | **open** |
-| 1011 | [A rollback of every validator to young snapshots reverts fills](bug-1011-young-snapshots-of-all.md) | **open** |
-| 1012 | [The last copy of the book is refused if it needs a leaver's signature](bug-1012-last-copy-that-a-leaver-signed.md) | **open** |
+| 1010 | [One intact validator that missed a handover lets the rest of its set sign a second chain](bug-1010-witness-missed-the-handover.md) | fixed |
+| 1011 | [A rollback of every validator to young snapshots reverts fills](bug-1011-young-snapshots-of-all.md) | fixed |
+| 1012 | [The last copy of the book is refused if it needs a leaver's signature](bug-1012-last-copy-that-a-leaver-signed.md) | fixed |
 | 1020 | [The chain took over 10 s to resume from one surviving disk](bug-1020-a-slow-return-from-one-survivor.md) | fixed |
 | 1030 | [The bridge's commands believe a block that is not final](bug-1030-commands-believe-blocks-that-are-not-final.md) | fixed |
 | 1040 | [A stop that is replaced every few seconds never gets past its hold](bug-1040-hold-begins-again.md) | fixed |
@@ -481,13 +481,13 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1131 | [Blocks with a handover cannot be given up](bug-1131-given-up-seats-come-back.md) | fixed |
 | 1132 | [A backup made during a notice seats validators that the restored chain never decreed](bug-1132-backup-with-a-pending-decree.md) | fixed |
 | 1133 | [An upgrade after going back is taken for a snapshot](bug-1133-second-upgrade.md) | fixed |
-| 1134 | [A backup from before blocks were given up stops the validator that is restored from it](bug-1134-backup-with-given-up-seats.md) | **open** |
+| 1134 | [A backup from before blocks were given up stops the validator that is restored from it](bug-1134-backup-with-given-up-seats.md) | fixed |
 | 1135 | [A restarted observer with seeds showed its commit to nobody, and the chain forked beside it](bug-1135-seeded-observer-shows-no-commit.md) | fixed |
-| 1136 | [A retiring validator's go-ahead resumes the chain for only one block](bug-1136-leavers-go-ahead.md) | **open** |
+| 1136 | [A retiring validator's go-ahead resumes the chain for only one block](bug-1136-leavers-go-ahead.md) | fixed |
 | 1141 | [A restart just before a payment is due locks the bridge](bug-1141-restart-locks-the-bridge.md) | fixed |
 | 1142 | [Two commands both report one deposit as theirs](bug-1142-two-commands-one-deposit.md) | fixed |
 | 1143 | [An EVM node that is a minute behind locks the bridge](bug-1143-trailing-node-locks-the-bridge.md) | fixed |
-| 1144 | [A contract deployed with too high a --paid never pays some withdrawals](bug-1144-paid-too-high.md) | **open** |
+| 1144 | [A contract deployed with too high a --paid never pays some withdrawals](bug-1144-paid-too-high.md) | fixed |
 | 1145 | [A command believes a revert that is not final](bug-1145-revert-believed-too-soon.md) | fixed |
 | 1146 | [The command withdraws to the trader's own trading key, across a subaccount](bug-1146-withdrawal-to-a-key-across-a-subaccount.md) | fixed |
 | 1147 | [The screen withdraws to the address of the trader's own subaccount](bug-1147-screen-pays-a-subaccount.md) | fixed |
@@ -500,3 +500,28 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1162 | [A cancel of all is done, and an order that was sent before it rests](bug-1162-renumbered-cancel-misses-an-order.md) | fixed |
 | 1163 | [A halt of a few seconds leaves a bot with two stops, and both fire](bug-1163-short-halt-doubles-a-stop.md) | fixed |
 | 1164 | [F+1 validators whose links for orders are cut call a cancel received, while the rest trade past it](bug-1164-a-third-assures-a-cancel.md) | **open** |
+| 1200 | [An observer beyond a handover did not stop founders that had gone back](bug-1200-observer-beyond-a-handover.md) | fixed |
+| 1201 | [A go-ahead reverted blocks that an archive's copy or the cold store held](bug-1201-go-ahead-beside-later-blocks.md) | fixed |
+| 1202 | [A validator from a snapshot with memory ignored an observer that held its own later signature](bug-1202-snapshot-with-memory-ignores-observers.md) | fixed |
+| 1203 | [A newcomer fetched no proof of the seats, and gave no status while it waited](bug-1203-newcomer-has-no-proof-and-no-status.md) | fixed |
+| 1204 | [After state sync, blocks with a change of seats could not be given up](bug-1204-state-sync-buries-given-up-seats.md) | fixed |
+| 1230 | [A program that starts late pays a thief before it locks](bug-1230-program-claims-unbacked-money.md) | fixed |
+| 1231 | [A brief pause of the token returns withdrawals that wait for the cap](bug-1231-pause-returns-waiting-withdrawals.md) | fixed |
+| 1232 | [A program locks if it starts just before a payment is due and its first validators hang](bug-1232-hanging-validators-cause-a-lock.md) | fixed |
+| 1233 | [`order send --decree` takes an order for done after a lock](bug-1233-order-taken-for-done-after-a-lock.md) | fixed |
+| 1234 | [`bridge deploy` names a contract that is not final](bug-1234-deploy-is-not-final.md) | fixed |
+| 1235 | [A deposit that a forged batch passes over is lost if no program sees that](bug-1235-deposit-passed-over-unseen.md) | fixed |
+| 1236 | [A restarted program never gets through a long queue if calls fail](bug-1236-long-queue-is-never-read.md) | fixed |
+| 1237 | [The screen waits for ever if the wallet cancels the approval](bug-1237-screen-waits-for-a-cancelled-approval.md) | fixed |
+| 1238 | [The SDKs withdraw to the owner's own keys, and every client to another subaccount's](bug-1238-sdks-withdraw-to-a-trading-key.md) | fixed |
+| 1239 | [A streamed price source that sends only old times is never dialled again](bug-1239-frozen-stream-is-kept.md) | fixed |
+| 1240 | [A decreed market whose symbol is taken leaves other decreed markets unpriced](bug-1240-decreed-market-takes-a-symbol.md) | fixed |
+| 1250 | [A laggard that relays a lane has timely witnesses refuse honest cuts](bug-1250-laggards-as-relays.md) | fixed |
+| 1265 | [In a settlement's first empty blocks, the market still shows orders](bug-1265-depth-in-a-settlements-empty-blocks.md) | fixed |
+| 1280 | [A stock client forgets a feed that was refused for a gap](bug-1280-stock-client-forgets-a-refused-feed.md) | fixed |
+| 1281 | [After a reconnection, a bot with many feeds loses the last of them](bug-1281-a-round-trip-for-each-subscription.md) | fixed |
+| 1282 | [An observer keeps its place at a parent that it has left](bug-1282-left-link-keeps-its-place.md) | fixed |
+| 1283 | [A node that is behind says that the validators have never changed](bug-1283-stale-list-of-handovers.md) | fixed |
+| 1305 | [A reduce-only or triggered replacement was called received on one process's word](bug-1305-replacement-of-a-guard-not-assured.md) | fixed |
+| 1306 | [`placements_shed` called a cancel received that no block would carry out](bug-1306-shed-replacement-of-a-guard.md) | fixed |
+| 1307 | [An overload fired the dead-man switch of a bot that kept renewing it](bug-1307-overload-fires-a-renewed-switch.md) | fixed |

@@ -45,3 +45,16 @@ The last of these failed once in over twenty runs. One run of the engine's tests
 - `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn` allows two lost turns of six, and lost just two in 18 runs of 18, since a lane is held back for long only the second time. It is steady, and has no slack.
 - `none-variety` needs its scripts to run on time. It passed 4 of 4, and fails if blocks take several seconds.
 - The node's slow tests that wipe three disks of four could meet the same rightful halt as the engine's. None did.
+
+## A host that gives less than its cores
+
+CI refused 0e38b63b for `TestAnObserverAsksUntilItsUpstreamSaysThatACancelIsAssured`. Every package in that run took about three times its usual time, as they do here when the host takes 40% of the processors' time away.
+Thirty-two packages ran at once, several of which keep every core busy. A run here on such a host also failed twelve of the engine's tests, which ran 32 networks at once.
+
+| What | Cause | Fix |
+|---|---|---|
+| That test | An observer asks for 1.25 s, and the test needed three round trips over TLS in that time. Paused at random, the old test failed 2 runs of 4, though at an earlier deadline | It runs on the fake clock. It passed 4 of 4 so paused, and 300 of 300 otherwise |
+| `TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady` | A data race in the rig, which read the early block while a late desk prepared one | The rig takes the proposer's lock |
+| All tests with deadlines | They were given one core each, or much less | The packages that only compute run first. Then a package, or a network, has four cores |
+
+The race was found by pausing the tests of about 40 packages at random, for four fifths of the time. That also ran eight tests of `backfill` out of their two minutes, which were left as they are.
