@@ -328,7 +328,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 741 | [A cut that waits for laggards makes a slow block count as a halt](bug-741-a-lagging-cut-prolongs-a-halt.md) | fixed |
-| 742 | [Among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](bug-742-liars-that-stop-voting.md) | fixed |
+| 742 | [Among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](bug-742-liars-that-stop-voting.md) | **open** |
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | fixed |
 | 751 | [When one disk of four survives, the first block can take over 10 s](bug-751-slow-start-after-one-survives.md) | fixed |
 | 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |
@@ -517,6 +517,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1239 | [A streamed price source that sends only old times is never dialled again](bug-1239-frozen-stream-is-kept.md) | fixed |
 | 1240 | [A decreed market whose symbol is taken leaves other decreed markets unpriced](bug-1240-decreed-market-takes-a-symbol.md) | fixed |
 | 1250 | [A laggard that relays a lane has timely witnesses refuse honest cuts](bug-1250-laggards-as-relays.md) | fixed |
+| 1251 | [Fills stop for 18 s if f crash just as a third get their orders again](bug-1251-crash-as-a-cut-off-ends.md) | **open** |
 | 1265 | [In a settlement's first empty blocks, the market still shows orders](bug-1265-depth-in-a-settlements-empty-blocks.md) | fixed |
 | 1280 | [A stock client forgets a feed that was refused for a gap](bug-1280-stock-client-forgets-a-refused-feed.md) | fixed |
 | 1281 | [After a reconnection, a bot with many feeds loses the last of them](bug-1281-a-round-trip-for-each-subscription.md) | fixed |

@@ -57,4 +57,4 @@ Thirty-two packages ran at once, several of which keep every core busy. A run he
 | `TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady` | A data race in the rig, which read the early block while a late desk prepared one | The rig takes the proposer's lock |
 | All tests with deadlines | They were given one core each, or much less | The packages that only compute run first. Then a package, or a network, has four cores |
 
-The race was found by pausing the tests of about 40 packages at random, for four fifths of the time. That also ran eight tests of `backfill` out of their two minutes, which were left as they are.
+The race was found by pausing the tests of about 50 packages at random, for four fifths of the time. That also ran eight tests of `backfill` out of their two minutes, and `history` out of its half hour. Those were left as they are.
