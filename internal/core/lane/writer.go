@@ -131,6 +131,9 @@ func (w *Writer) Uncommitted(b *Batch) bool {
 	return len(w.uncommitted) > 0 && !b.Tip().Before(w.uncommitted[0].Tip())
 }
 
+// Quota is the most uncommitted work of one lane on which witnesses insist.
+func (w *Writer) Quota() Work { return w.limits.quota }
+
 // WithinQuota reports whether the batches that have not committed are so few that witnesses insist on them all.
 func (w *Writer) WithinQuota() bool { return w.sealedWork <= w.limits.quota }
 

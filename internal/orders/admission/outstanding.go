@@ -1,6 +1,6 @@
 package admission
 
-// This file passes cancels from one Queue to the next, when a running validator starts its parts again after a state sync.
+// This file passes cancels from one Queue to the next, when a validator restarts, or starts its parts again after a state sync.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -43,3 +43,31 @@ func (q *Queue) Outstanding() (cancels []Outstanding) {
 func (q *Queue) Inherit(c Outstanding, now unit.Time) {
 	q.takeUp(waiting{Envelope: c.Envelope, since: now, unchecked: c.unchecked, isOwed: true}, now)
 }
+
+// CancelsOf returns as little of a batch's envelopes as is sure to end the same orders.
+func (q *Queue) CancelsOf(envelopes []*envelope.Envelope) (cancels []*envelope.Envelope) {
+	for _, e := range envelopes {
+		if !e.EndsOrders() {
+			continue
+		}
+		if q.orders.survivesSplit(e) {
+			e = e.WithoutPlacements()
+		}
+		cancels = append(cancels, e)
+	}
+	return cancels
+}
+
+// CarryAgain makes urgent what CancelsOf gave before a restart. It asks for no open order, since there may be no book yet.
+func (q *Queue) CarryAgain(cancels []*envelope.Envelope, now unit.Time) {
+	for _, e := range cancels {
+		if !q.copies.marksOf(e).any((committed | carried).of(e)) {
+			q.copies.mark(e, queued)
+			q.orders.hear(now, e)
+			q.urgent.push(waiting{Envelope: e, isFinal: true}, now)
+		}
+	}
+}
+
+// UrgentWork is that of the urgent envelopes that wait.
+func (q *Queue) UrgentWork() unit.Work { return q.urgent.cost.work() }

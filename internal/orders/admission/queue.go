@@ -110,6 +110,7 @@ type waiting struct {
 	isTrial   bool      // It was held to learn whether another lane gets the account's envelopes.
 	letDown   bool      // It was held, and the other lane failed, so it is not held again.
 	isOwed    bool      // An earlier Queue took it, and may have had it called received.
+	isFinal   bool      // A lane has carried it before, and nothing more of it may be shed.
 }
 
 // New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
@@ -239,7 +240,7 @@ func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
 // It returns nil if that is nothing.
 func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	isStale := now-w.since > maxPlacementWait || q.closed(now) != nil
-	if isStale && !protectsAccount(w.Envelope) {
+	if isStale && !w.isFinal && !protectsAccount(w.Envelope) {
 		w.Envelope = w.WithoutPlacements()
 		if !q.isUseful(w.Envelope) {
 			q.copies.unmark(w.Envelope, queued)

@@ -106,6 +106,11 @@ func (q *Queue) quorumIsSilent(now unit.Time) bool {
 	return now-max(q.trouble.quorumHeard, q.terms.CutTime) > maxSilence
 }
 
+// Halted reports whether blocks have stopped, as far as this validator can tell.
+func (q *Queue) Halted(now unit.Time) bool {
+	return q.quorumIsSilent(now) || q.isLongAgo(q.terms.CutTime, now)
+}
+
 // awaitsSilentValidators reports whether makers' cancels may be stuck in the sockets of validators that fell silent.
 // That lasts until a cut has committed that came after they had had time to read them.
 //
@@ -122,7 +127,7 @@ func (q *Queue) noteTrouble(now unit.Time) {
 	if silent || q.trouble.quorumHeard == 0 {
 		q.trouble.outOfTouchUntil = now
 	}
-	halted := silent || q.isLongAgo(q.terms.CutTime, now)
+	halted := q.Halted(now)
 	if halted {
 		q.trouble.haltedUntil = now
 	}

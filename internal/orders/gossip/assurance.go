@@ -4,6 +4,7 @@ package gossip
 //
 // That takes f+1 validators that hold their batch, so that it outlives any f faults. The adverts say who does, at no
 // further cost. And witnesses must insist on the batch, or a proposer could leave it out while it read later takers.
+// The cancels must also be on this validator's disk, in case all the holders restart.
 
 import (
 	"math"
@@ -66,7 +67,7 @@ func (p *Publisher) reviewAwaited() {
 	count := 0
 	for _, b := range a.awaited {
 		isInsistedOn := beyondQuota == nil || b.Number < beyondQuota.Number
-		isSafe := b.Number <= heldTo && isInsistedOn
+		isSafe := b.Number <= heldTo && isInsistedOn && p.isSaved(b.Batch)
 		if !isSafe && p.writer.Uncommitted(b.Batch) {
 			break
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/store/cancellog"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -76,6 +77,8 @@ type Config struct {
 	Caught func(conduct.Lie)
 	Known  *signature.Memory // optional; it learns of the signatures that are verified
 	Seal   lane.Sealer       // optional
+	// Cancels, if set, is where the cancels of uncommitted batches are saved; see saved_cancels.go.
+	Cancels *cancellog.Log
 	// Wary, if set, reports whether liars may be spoiling turns just now; see branches.go.
 	Wary func() bool
 	// Unready, if set, reports whether this validator should be given no turns to propose. Its reports say so.
@@ -182,6 +185,9 @@ func (g *Gossip) Run(ctx context.Context) {
 	running.Go(func() { g.followBook(ctx) })
 	running.Go(func() { g.checkDueLoop(ctx) })
 	running.Go(func() { g.reloadLoop(ctx) })
+	if g.cfg.Cancels != nil {
+		running.Go(func() { g.saveCancelsLoop(ctx) })
+	}
 	if g.cfg.CPU != nil {
 		running.Go(func() { g.watchCores(ctx) })
 	}

@@ -52,6 +52,14 @@ func (fakeLedger) Charters() charter.History { return charter.Founding(new(genes
 // admission would take a long wait since a real time for a halt.
 func (l fakeLedger) Time() unit.Time { return 0 }
 
+// A datedLedger is a committed state whose last cut has a time.
+type datedLedger struct {
+	fakeLedger
+	time unit.Time
+}
+
+func (l datedLedger) Time() unit.Time { return l.time }
+
 type node struct {
 	*Gossip
 	book unit.Height

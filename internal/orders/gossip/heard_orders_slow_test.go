@@ -14,14 +14,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A datedLedger is a committed state whose last cut has a time.
-type datedLedger struct {
-	fakeLedger
-	time unit.Time
-}
-
-func (l datedLedger) Time() unit.Time { return l.time }
-
 // One liar sends batches of orders from an account that does not exist, for a place in its lane that blocks have passed.
 // The store keeps none of them. But admission notes every order in them, and forgets only as the time of cuts advances.
 func TestALiarsOrdersDoNotFillMemoryWhileNoCutCommits(t *testing.T) {

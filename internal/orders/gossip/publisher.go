@@ -31,6 +31,7 @@ type Publisher struct {
 
 	sealWake signal
 	dueWake  signal        // admission has signatures to be checked
+	saveWake signal        // there may be cancels to save
 	bookNews chan func()   // for followBook to carry out, in order
 	stopped  chan struct{} // closed when followBook has ended
 
@@ -48,6 +49,8 @@ type Publisher struct {
 	cutCame time.Time     // when the last block with a cut did
 
 	assurance assurance
+	unsettled unsettled
+	recalled  recalled
 }
 
 func newPublisher(cfg *Config, now time.Time) *Publisher {
@@ -57,6 +60,8 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 		assurance:    assurance{heads: map[unit.Validator]place{}, news: watch.New(struct{}{})},
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
+		saveWake:     newSignal(),
+		unsettled:    unsettled{work: map[unit.Validator]lane.Work{}},
 		bookNews:     make(chan func(), maxBookNews),
 		stopped:      make(chan struct{}),
 		shortLog:     rate.NewLimiter(1, 1),
@@ -67,6 +72,9 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 	p.writer.Sealer = cfg.Seal
 	p.seating.Store(cfg.Genesis)
 	p.charters.Store(&knownCharters{History: charter.Founding(cfg.Genesis)})
+	if cfg.Cancels != nil {
+		p.recallCancels(unit.TimeOf(now))
+	}
 	return p
 }
 
@@ -155,7 +163,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 	for _, used := range usage {
 		work += used.Work
 	}
-	p.write(func(unit.Time) {
+	p.write(func(now unit.Time) {
 		p.followCharter(state.Charters(), height+1)
 		p.writer.Committed(tip, share.Credit)
 		p.reviewRestarts(tip)
@@ -169,13 +177,13 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.terms.TotalBacklog = backlog
 		p.updateTerms()
+		p.unsettled.settle(state.Cut())
+		p.reviewRecalled(state.Cut())
+		p.carryRecalled(now)
 	})
 }
 
-// ownTip is this lane's place in a cut, which may be from before the validator had its seat.
-func (p *Publisher) ownTip(cut block.Cut) block.Tip {
-	return cut.Resized(int(p.cfg.Self) + 1)[p.cfg.Self]
-}
+func (p *Publisher) ownTip(cut block.Cut) block.Tip { return tipOf(cut, p.cfg.Self) }
 
 // tick gives the backlog of all lanes, and the time since which a quorum has been heard from.
 func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
@@ -184,6 +192,10 @@ func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
 		p.updateTerms()
 		p.queue.HeardQuorum(quorumHeard, now)
 		p.queue.Tick(now)
+		p.carryRecalled(now)
+		if p.queue.Halted(now) || p.unsettled.hasLeftovers {
+			p.saveWake.raise()
+		}
 		p.assurance.news.Store(struct{}{}) // A cancel may have been shelved, or have committed in another lane.
 	})
 }
@@ -214,6 +226,7 @@ func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures 
 	for some, full := p.writer.Waiting(); full || (some && flush); some, full = p.writer.Waiting() {
 		batch := p.writer.Seal(unit.TimeOf(time.Now()))
 		p.queue.Sealed(batch)
+		p.noteUnsettled(batch, true)
 		if hasCancel(batch) {
 			p.assurance.awaited = append(p.assurance.awaited, awaitedBatch{batch, time.Now()})
 			p.reviewAwaited()

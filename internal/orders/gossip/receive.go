@@ -212,14 +212,18 @@ func (g *intake) markDuplicates(deliveries []*delivery) {
 // tellQueue lets admission know what other lanes carry. A batch that the store has refused will reach no block, and
 // costs its sender no credit, so admission must keep nothing of it either.
 func (g *intake) tellQueue(deliveries []*delivery, carried lane.Work) {
-	var news []*lane.Checked
+	var sound, news []*lane.Checked
 	for _, d := range deliveries {
-		isNews := d.kept && !d.overheard
-		if isNews && d.checked.Verdict == lane.Sound && d.checked.Contents != nil {
+		if !d.kept || d.checked.Verdict != lane.Sound || d.checked.Contents == nil {
+			continue
+		}
+		sound = append(sound, &d.checked)
+		if !d.overheard {
 			news = append(news, &d.checked)
 		}
 	}
 	g.heard(news, carried)
+	g.holds(sound)
 }
 
 // A pool is batches whose signatures are verified together.

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/store/cancellog"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -68,6 +69,11 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 	}
 	s.setCurrent(label)
 	return s, nil
+}
+
+// Cancels returns the log of the cancels that have yet to reach the book of that chain.
+func (s *Store) Cancels(chainID string) *cancellog.Log {
+	return cancellog.New(s.disk, s.path("cancels"), chainID)
 }
 
 func (s *Store) path(name string) string { return s.disk.PathJoin(s.dir, name) }
