@@ -1,11 +1,16 @@
-# Bug 1154: a new disk cannot get candles that all its peers have
+# Bug 1154: a new disk could not get candles that all its peers had
 
-**Status: open.** The test of the fixes to the past found it. It is what the fix of bug 908 left.
+**Status: fixed.** The test of the fixes to the past found it. It is what the fix of bug 908 left.
 
 **How it showed.** Validators had different `keep_blocks`, and got new disks in turn. The last got no candle for its hole, and warned that no peer had them.
 
-**Cause.** Its hole ends within a minute that its peers hold only as a borrowed whole. They cannot split that, and refuse the whole loan. By reading, a real network meets this with no earlier loan, where pruning peers have only hours.
+**The cause.** Its hole ended within a minute that its peers held only as a borrowed whole. They could not split that, and refused the whole loan. An hour whose minutes the peers have pruned did the same.
 
-**A fix to try.** None has been tried. Ask for the whole minute or hour at the edge, and put it in place of the node's own part.
+**The fix.** If the exact span is refused, the node asks for the whole minutes or hours at its ends, as far as its own newest block. It takes off the sums that it has of those already, and adds the rest.
+It does not widen over damage, or over minutes that it has pruned or has only as hours, since it could not tell its own part there.
 
-**The expected failure** is `TestBorrowedCandlesAreLentToAPeerWithAnotherHole`.
+**Found on the way.** If only hours had been borrowed and the blocks came after all, their minutes stayed empty and no gap was named. Such blocks now add to the minutes alone.
+
+**The cost.** One more question for a span that is refused.
+
+**The tests.** `TestBorrowedCandlesAreLentToAPeerWithAnotherHole`, `TestAHoleMayEndInAnHourWhoseMinutesThePeersHavePruned`.

@@ -8,6 +8,6 @@
 
 Whole minutes would have been simpler, but a node would have had to wait for the minute to end, which in a halt it never does. So a lender splits a candle by its finer ones, and checks by the count of trades that it has them all. A borrower keeps the parts of minutes that it got, so that it can lend in turn.
 
-**The cost.** Candles that under a third of the power holds cannot be had, and validators of the last release lend none. Observers do not borrow, and name the gap as before.
+**The cost.** Candles that under a third of the power holds cannot be had, and validators of the last release lend none. Observers [came later](bug-1215-observers-get-no-old-candles.md).
 
 **The tests.** `TestCandlesOutliveOneNewDiskAfterAnother`, `TestAnIndexWithAHoleLendsNothingOfIt`, `TestOnlyWhatOverAThirdVouchForIsBelieved`.

@@ -26,8 +26,11 @@ func (n *node) openHistory() (err error) {
 	options.OpenOrders = n.replica.UnfinishedOrders
 	options.AwaitLedger = n.awaitLedger
 	options.IsFetching = func() bool { return n.backfill.Status().IsGaining(0) }
-	if n.candles != nil {
-		options.AskPeers = n.candles.Ask
+	if n.observer == nil {
+		options.AskPeers = n.vouching.Ask
+	} else {
+		options.AskPeers = n.observer.askValidators
+		options.SaveArchive = n.saver.SaveThrough // It has no engine to replay the rest.
 	}
 	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
 		n.opened = append(n.opened, n.history.Close)
@@ -35,11 +38,11 @@ func (n *node) openHistory() (err error) {
 	return err
 }
 
-func (n *node) lendCandles(ctx context.Context, question []byte) []byte {
+func (n *node) answerOfHistory(ctx context.Context, question []byte) []byte {
 	if n.running.Load() == nil {
 		return nil
 	}
-	return n.history.LendCandles(ctx, question)
+	return n.history.Answer(ctx, question)
 }
 
 func (n *node) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error) {

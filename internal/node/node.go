@@ -120,7 +120,7 @@ type node struct {
 	ledgers  *statesync.Service
 	backfill *backfill.Backfill
 	outcomes *outcomes.Service
-	candles  *vouch.Service      // nil in an observer
+	vouching *vouch.Service      // nil in an observer
 	jump     *statesync.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 

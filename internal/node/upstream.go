@@ -97,6 +97,8 @@ func (s validatorSource) AnswerBook(ctx context.Context, kind mesh.Kind, request
 	switch kind {
 	case mesh.KindWant:
 		return s.recovery.AnswerWant(request)
+	case mesh.KindAskVouch:
+		return s.vouching.Relay(ctx, request)
 	case mesh.KindGetHashes:
 		return s.backfill.AnswerGetHashes(ctx, request)
 	}

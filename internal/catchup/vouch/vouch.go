@@ -1,15 +1,18 @@
 // Package vouch gets an answer that no block proves. It is believed once validators with over a third of the power have
 // given the same hash, since one of those is honest. Any of them may then send it.
+// Each signs its hash, so that a validator can pass all that on to an observer (relay.go).
 package vouch
 
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -21,12 +24,14 @@ const (
 	patience = 2 * time.Second
 )
 
-// A Service is a validator's side of both asking and answering. One goroutine may ask.
+// A Service is a validator's side of both asking and answering.
 type Service struct {
 	peering.Node
 	answer    func(ctx context.Context, question []byte) []byte
 	answering []atomic.Bool // by peer
 	awaited   atomic.Pointer[poll]
+	asking    sync.Mutex    // held while a question is out
+	relaying  chan struct{} // holds a token during an observer's turn
 }
 
 // A poll gathers the replies to one request. It takes one from each peer, so that none can crowd out another.
@@ -38,13 +43,13 @@ type poll struct {
 
 type heard struct {
 	from unit.Validator
-	body []byte
+	*reply
 }
 
 // New registers its messages with the meshes, which must not have started.
 // answer gives the same bytes at every honest node that can tell, and otherwise none.
 func New(node peering.Node, answer func(ctx context.Context, question []byte) []byte) *Service {
-	s := &Service{Node: node, answer: answer, answering: make([]atomic.Bool, node.Room())}
+	s := &Service{Node: node, answer: answer, answering: make([]atomic.Bool, node.Room()), relaying: make(chan struct{}, 1)}
 	node.Control.Handle(mesh.KindAskVouch, mesh.Decoded(s.onRequest))
 	node.Orders.Handle(mesh.KindVouch, mesh.Decoded(s.onReply))
 	return s
@@ -64,7 +69,7 @@ func (s *Service) onRequest(from unit.Validator, r *request) {
 			m.Body = nil
 		} else if r.HashOnly && len(m.Body) > 0 {
 			hash := unit.Sum(m.Body)
-			m.Body = hash[:]
+			m.Body, m.Signer = hash[:], s.endorse([]byte(r.Question), hash)
 		}
 		time.Sleep(time.Since(began))
 		s.answering[from].Store(false)
@@ -76,12 +81,20 @@ func (s *Service) onRequest(from unit.Validator, r *request) {
 
 func (s *Service) onReply(from unit.Validator, m *reply) {
 	if p := s.awaited.Load(); p != nil && p.request == m.request && p.hasReplied[from].CompareAndSwap(false, true) {
-		p.replies <- heard{from, m.Body}
+		p.replies <- heard{from, m}
 	}
 }
 
 // Ask returns no answer if too few vouch for one. It also reports whether any peer replied.
 func (s *Service) Ask(ctx context.Context, question []byte) (answer []byte, wasHeard bool) {
+	c, wasHeard := s.certify(ctx, question, nil)
+	return c.Answer, wasHeard
+}
+
+// certify is Ask with the signatures. This validator's own answer counts too, if one is given.
+func (s *Service) certify(ctx context.Context, question, own []byte) (c certificate, wasHeard bool) {
+	s.asking.Lock()
+	defer s.asking.Unlock()
 	seats := s.Sitting()
 	var peers []unit.Validator
 	for v := range unit.Validator(len(seats)) {
@@ -89,28 +102,42 @@ func (s *Service) Ask(ctx context.Context, question []byte) (answer []byte, wasH
 			peers = append(peers, v)
 		}
 	}
-	vouchers, power, agreed := map[string][]unit.Validator{}, map[string]int64{}, ""
-	s.poll(ctx, request{Question: string(question), HashOnly: true}, peers, func(h heard) bool {
-		hash := string(h.body)
-		if wasHeard = true; len(hash) == len(unit.Hash{}) {
-			vouchers[hash] = append(vouchers[hash], h.from)
-			if power[hash] += seats[h.from].Power; power[hash] >= seats.OneHonest() {
-				agreed = hash
-			}
+	var agreed unit.Hash
+	vouchers, power := map[unit.Hash][]block.Endorsement{}, map[unit.Hash]int64{}
+	count := func(hash unit.Hash, e block.Endorsement) {
+		vouchers[hash] = append(vouchers[hash], e)
+		if power[hash] += seats.PowerOf(e.Validator); power[hash] >= seats.OneHonest() {
+			agreed, c.Signers = hash, vouchers[hash]
 		}
-		return agreed == ""
-	})
-	givers := vouchers[agreed]
-	rand.Shuffle(len(givers), func(i, j int) { givers[i], givers[j] = givers[j], givers[i] }) // or quick liars would always come first
-	for i := 0; i < len(givers) && answer == nil; i++ {
-		s.poll(ctx, request{Question: string(question)}, givers[i:i+1], func(h heard) bool {
-			if hash := unit.Sum(h.body); string(hash[:]) == agreed {
-				answer = h.body
+	}
+	if len(own) > 0 {
+		count(unit.Sum(own), s.endorse(question, unit.Sum(own)))
+	}
+	if c.Signers == nil {
+		s.poll(ctx, request{Question: string(question), HashOnly: true}, peers, func(h heard) bool {
+			wasHeard = true
+			isOwnHash := len(h.Body) == len(agreed) && h.Signer.Validator == h.from
+			if isOwnHash && endorses(s.Node, h.Signer, question, unit.Hash(h.Body)) {
+				count(unit.Hash(h.Body), h.Signer)
+			}
+			return c.Signers == nil
+		})
+	}
+	if unit.Sum(own) == agreed {
+		c.Answer = own
+	}
+	for _, i := range rand.Perm(len(c.Signers)) { // or quick liars would always come first
+		if c.Answer != nil {
+			break
+		}
+		s.poll(ctx, request{Question: string(question)}, []unit.Validator{c.Signers[i].Validator}, func(h heard) bool {
+			if unit.Sum(h.Body) == agreed {
+				c.Answer = h.Body
 			}
 			return false
 		})
 	}
-	return answer, wasHeard
+	return c, wasHeard
 }
 
 // poll puts a request to some peers, and gives hear their replies until that returns false.
@@ -155,12 +182,16 @@ func (m *request) Read(r *wire.Reader) {
 // A reply has no body if its sender cannot tell.
 type reply struct {
 	request
-	Body []byte
+	Body   []byte
+	Signer block.Endorsement // of a hash
 }
 
-func (m *reply) Append(b []byte) []byte { return wire.AppendBytes(m.request.Append(b), m.Body) }
+func (m *reply) Append(b []byte) []byte {
+	return m.Signer.Append(wire.AppendBytes(m.request.Append(b), m.Body))
+}
 
 func (m *reply) Read(r *wire.Reader) {
 	m.request.Read(r)
 	m.Body = r.Bytes(maxAnswerBytes)
+	m.Signer.Read(r)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
@@ -18,7 +20,7 @@ func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
 	var asker *Service
 	for v := range 4 {
 		m := net.Listen(v)
-		node := peering.Node{Genesis: testkit.Genesis(4, 1), Self: 3, Control: m, Orders: m}
+		node := peering.Node{Genesis: testkit.Genesis(4, 1), Self: unit.Validator(v), Key: testkit.ValidatorKey(v), Control: m, Orders: m}
 		asker = New(node, func(_ context.Context, question []byte) []byte { // The question has each peer's answer.
 			if question[v] == ' ' {
 				return nil
@@ -35,5 +37,18 @@ func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
 		answer, wasHeard := asker.Ask(t.Context(), []byte(answers))
 		require.True(t, wasHeard)
 		require.Equal(t, want, string(answer), "of %q", answers)
+	}
+
+	observer := peering.Node{Genesis: asker.Genesis}
+	for answers, want := range map[string]string{"xaay": "a", "a  a": "a", "xa  ": "", "   a": ""} {
+		relayed := asker.Relay(t.Context(), []byte(answers))
+		require.Equal(t, want, string(Believe(observer, []byte(answers), relayed)), "of %q", answers)
+		require.Empty(t, Believe(observer, []byte("another question"), relayed))
+	}
+	question, lie := []byte("q"), []byte("x")
+	own := asker.endorse(question, unit.Sum(lie))
+	for _, second := range []block.Endorsement{own, {Validator: 0, Signature: own.Signature}, {Validator: 9}} {
+		forged := certificate{lie, []block.Endorsement{own, second}}
+		require.Empty(t, Believe(observer, question, forged.Append(nil)))
 	}
 }

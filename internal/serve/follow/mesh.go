@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ var exchanges = map[mesh.Kind]exchange{
 	mesh.KindGet:           {answer: mesh.KindChunk, limit: 1 << 20},
 	mesh.KindGetPage:       {answer: mesh.KindPage, limit: mesh.MaxMessage},
 	mesh.KindGetHashes:     {answer: mesh.KindHashes, limit: mesh.MaxMessage},
+	mesh.KindAskVouch:      {answer: mesh.KindVouch, limit: mesh.MaxMessage},
 	mesh.KindAskStatements: {answer: mesh.KindStatements, refusal: mesh.KindNoStatements, limit: mesh.MaxMessage},
 }
 
@@ -40,6 +42,20 @@ func (ups *Upstreams) Relay(ctx context.Context, kind mesh.Kind, request []byte)
 		return nil
 	}
 	return answer
+}
+
+// AskEach yields the answers of the upstreams to a request, which it puts to one after another.
+func (ups *Upstreams) AskEach(ctx context.Context, kind mesh.Kind, request []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, u := range ups.all {
+			if u.standing() == down {
+				continue
+			}
+			if answer, err := u.ask(ctx, kind, request); err == nil && !yield(answer) {
+				return
+			}
+		}
+	}
 }
 
 // Mesh presents the upstreams as the peers of a mesh, so that packages recovery and outcomes serve an observer as

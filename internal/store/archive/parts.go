@@ -284,6 +284,9 @@ func (a *Archive) holds(s *store, key []byte) (bool, error) {
 // KeptFrom is the lowest height whose block is to be kept now.
 func (a *Archive) KeptFrom() unit.Height { return a.keptFrom(a.Height()) }
 
+// KeepBlocks is that of Options.
+func (a *Archive) KeepBlocks() unit.Height { return a.keepBlocks }
+
 // Prunes reports whether old blocks are dropped in time.
 func (a *Archive) Prunes() bool { return a.keepBlocks > 0 }
 

@@ -26,7 +26,7 @@ const (
 // No block depends on it for safety. The consensus engine syncs each block to its own store before
 // the block is applied, and after a crash it replays those that the archive lacks.
 //
-// A Saver belongs to one goroutine, beside which only Run may run. Nobody may call Save while it is in use.
+// A Saver belongs to one goroutine, beside which only Run and SaveThrough may run. Nobody may call Save while it is in use.
 type Saver struct {
 	archive *Archive
 	every   unit.Height
@@ -99,8 +99,7 @@ func (s *Saver) saveIfStillAt(seen unit.Height) (unit.Height, error) {
 	}
 	defer s.mu.Unlock()
 	height := s.applied.height
-	isWriting := s.written != nil && len(s.written) == 0
-	if height != seen || isWriting {
+	if height != seen || s.isWriting() {
 		return height, nil
 	}
 	if err := s.finish(); err != nil || s.saved == s.applied {
@@ -122,6 +121,33 @@ func (s *Saver) Flush() error {
 	defer s.mu.Unlock()
 	return s.flush()
 }
+
+// SaveThrough returns once the block of a height is on disk. Any goroutine may call it, for a block that has been applied
+// or is being applied. Unlike Flush, it does not make the next block wait for the disk.
+func (s *Saver) SaveThrough(height unit.Height) error {
+	for {
+		isSaved, err := s.hurry(height)
+		if isSaved || err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// hurry starts a write if one is needed for that height, and none is in hand.
+func (s *Saver) hurry(height unit.Height) (isSaved bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.saved.height >= height || s.isWriting() {
+		return s.saved.height >= height, nil
+	}
+	if err := s.finish(); err != nil || s.saved.height >= height || s.applied.height < height {
+		return s.saved.height >= height, err
+	}
+	return false, s.begin()
+}
+
+func (s *Saver) isWriting() bool { return s.written != nil && len(s.written) == 0 }
 
 func (s *Saver) flush() error {
 	if err := s.finish(); err != nil || s.saved == s.applied {

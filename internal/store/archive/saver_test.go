@@ -155,3 +155,20 @@ func TestAStalledWriteInAHaltDoesNotDelayTheNextBlock(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockOutlastsAPowerCutOnceItHasBeenAskedFor(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	c := newChain(t, Options{FS: disk})
+	saver := c.NewSaver(c.height, c.state, 5)
+	for range saveEvery {
+		saved, next := make(chan error), c.height+1
+		go func() { saved <- saver.SaveThrough(next) }()
+		c.apply(saver)
+		err := <-saved
+		restarted := *c
+		restarted.open(Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})
+		if err != nil || restarted.height != next {
+			t.Fatalf("after block %d it came back at %d: %v", next, restarted.height, err)
+		}
+	}
+}

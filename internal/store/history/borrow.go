@@ -5,13 +5,14 @@ package history
 //
 // A hole has no fill in the index, so the peers' candles of just that time are added to the stored ones.
 // The hole stays, for all else. If its blocks come after all, they add nothing to the candles.
+//
+// The peers may have the minute or hour in which a hole ends only as a whole. The loan is then widened to all of that,
+// and what the index has of it already is taken off.
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -28,90 +29,6 @@ const (
 	borrowTries      = 4
 	borrowAgainAfter = 30 * time.Second
 )
-
-var borrowedKey = metaKey("borrowed")
-
-// A loan is a span of block time, both ends included, whose candles come from the peers.
-type loan struct {
-	from, to   unit.Time
-	hasMinutes bool // and not only hours and days
-}
-
-func (l loan) grain() grain {
-	if l.hasMinutes {
-		return grain{minuteCandles, minute}
-	}
-	return grain{hourCandles, hour}
-}
-
-// Append encodes l.
-func (l *loan) Append(b []byte) []byte {
-	return wire.AppendBool(wire.AppendInt(wire.AppendInt(b, l.from), l.to), l.hasMinutes)
-}
-
-// Read decodes l.
-func (l *loan) Read(r *wire.Reader) {
-	l.from, l.to, l.hasMinutes = wire.Int[unit.Time](r), wire.Int[unit.Time](r), r.Bool()
-}
-
-// loans are oldest first, and do not overlap. Queries share the list, so it is replaced and never changed.
-type loans []loan
-
-func (all loans) cover(at unit.Time) bool {
-	return slices.ContainsFunc(all, func(l loan) bool { return l.from <= at && at <= l.to })
-}
-
-func (all loans) with(more loan) (joined loans) {
-	sorted := append(slices.Clone(all), more)
-	slices.SortFunc(sorted, func(a, b loan) int { return cmp.Compare(a.from, b.from) })
-	for _, l := range sorted {
-		if last := len(joined) - 1; last >= 0 && joined[last].to+1 == l.from && joined[last].hasMinutes == l.hasMinutes {
-			joined[last].to = l.to
-		} else {
-			joined = append(joined, l)
-		}
-	}
-	return joined
-}
-
-// before has what a rewind to that minute leaves of them. It makes that hour's candles anew from its minutes.
-func (all loans) before(cut unit.Time) (left loans) {
-	for _, l := range all {
-		if l.to = min(l.to, truncate(cut, l.grain().span)-1); l.from <= l.to {
-			left = append(left, l)
-		}
-	}
-	return left
-}
-
-// leave returns the parts of a gap whose candles of one kind have not been borrowed.
-func (all loans) leave(gap Gap, k kind) (parts []Gap) {
-	for _, l := range all {
-		if l.to < gap.From || l.from > gap.To || k == minuteCandles && !l.hasMinutes {
-			continue
-		}
-		if l.from > gap.From {
-			parts = append(parts, Gap{gap.From, l.from - 1, gap.Cause})
-		}
-		gap.From = l.to + 1
-	}
-	if gap.From <= gap.To {
-		parts = append(parts, gap)
-	}
-	return parts
-}
-
-func (s *stream) loadBorrowed() error {
-	value, err := s.index.get(borrowedKey)
-	if value == nil || s != s.index.fills {
-		return err
-	}
-	r := wire.NewReader(value)
-	if s.borrowed = wire.List[loan](r, math.MaxInt32); r.Close() != nil {
-		return fmt.Errorf("%w: its list of borrowed candles is %w", errUnfit, r.Err())
-	}
-	return nil
-}
 
 // LackingCandles is the newest block whose candles are to be borrowed, or 0. It also reports whether they have been asked for in vain.
 func (x *Index) LackingCandles() (upTo unit.Height, areGone bool) {
@@ -180,46 +97,91 @@ func (x *Index) borrowAll(ctx context.Context, wanted []Gap) error {
 		for l := (loan{from: gap.From}); l.from <= gap.To; l.from = l.to + 1 {
 			l.hasMinutes = x.endOfLoan(l.from, false) >= minutesFrom
 			l.to = min(gap.To, x.endOfLoan(l.from, l.hasMinutes))
-			answer, wasHeard := x.options.AskPeers(ctx, l.Append(nil))
-			if answer == nil && wasHeard && l.hasMinutes && x.borrowsInVain.Load() >= borrowTries/2 { // The peers may keep fewer days.
-				l.hasMinutes = false
-				answer, wasHeard = x.options.AskPeers(ctx, l.Append(nil))
-			}
-			if !wasHeard {
-				return ctx.Err()
-			}
-			if answer != nil {
-				if err := x.takeLoan(l, answer); err != nil {
-					return err
-				}
+			if wasHeard, err := x.borrowOne(ctx, l); err != nil || !wasHeard {
+				return cmp.Or(err, ctx.Err())
 			}
 		}
 	}
 	return nil
 }
 
-// takeLoan does nothing if some of that time has been mended meanwhile.
-func (x *Index) takeLoan(l loan, answer []byte) error {
+// borrowOne takes the finest loan that the peers will give for the time of the wanted one.
+func (x *Index) borrowOne(ctx context.Context, wanted loan) (wasHeard bool, err error) {
+	choices := []loan{wanted}
+	if wanted.hasMinutes && x.borrowsInVain.Load() >= borrowTries/2 { // The peers may keep fewer days.
+		choices = append(choices, loan{from: wanted.from, to: wanted.to})
+	}
+	for _, exact := range choices {
+		for _, l := range slices.Compact([]loan{exact, exact.widened(x.fills.newest())}) {
+			if l != exact && !x.knowsOwnPartOf(l) {
+				continue
+			}
+			answer, wasHeard := x.options.AskPeers(ctx, l.Append([]byte{aboutCandles}))
+			if !wasHeard {
+				return false, nil
+			} else if answer != nil {
+				return true, x.takeLoan(ctx, exact, l, answer)
+			}
+		}
+	}
+	return true, nil
+}
+
+// knowsOwnPartOf reports whether the index's candles of a loan's grain have all that its longer ones have of that time.
+func (x *Index) knowsOwnPartOf(l loan) bool {
+	s := x.fills
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	isDamage := func(h hole) bool { return h.high == 0 && l.overlaps(h.From, h.To) }
+	lacksMinutes := func(earlier loan) bool { return !earlier.hasMinutes && earlier.overlaps(l.from, l.to) }
+	if l.hasMinutes && (l.from < x.floors.Load().lasting && s.first < x.floors.Load().lasting || slices.ContainsFunc(s.borrowed, lacksMinutes)) {
+		return false
+	}
+	return !slices.ContainsFunc(s.holes, isDamage)
+}
+
+// takeOff lessens the sums of some candles by those of parts of them. Their prices can be merged twice without harm.
+func takeOff(candles, parts []marketCandle) {
+	for _, part := range parts {
+		if i := slices.IndexFunc(candles, func(c marketCandle) bool { return c.market == part.market && c.Start == part.Start }); i >= 0 {
+			c := &candles[i]
+			c.Trades, c.Volume, c.Value = c.Trades-part.Trades, c.Volume-part.Volume, c.Value-part.Value
+		}
+	}
+}
+
+// takeLoan takes l, which is the wanted loan or that one widened. It does nothing if some of the wanted time has been mended meanwhile.
+func (x *Index) takeLoan(ctx context.Context, exact, l loan, answer []byte) error {
 	s := x.fills
 	s.working.Lock()
 	defer s.working.Unlock()
 	r := wire.NewReader(answer)
 	candles := wire.List[marketCandle](r, len(answer))
 	wanted, _ := x.wantedLoans()
-	if r.Close() != nil || !slices.ContainsFunc(wanted, func(g Gap) bool { return g.From <= l.from && l.to <= g.To }) {
+	if r.Close() != nil || !slices.ContainsFunc(wanted, func(g Gap) bool { return g.From <= exact.from && exact.to <= g.To }) {
 		return nil
+	}
+	p := s.progress
+	b := x.db.NewBatch()
+	defer b.Close()
+	if err := putEdges(b, l, candles); err != nil {
+		return err
+	}
+	if l != exact {
+		own, _, err := x.candlesWithin(ctx, l)
+		if err != nil {
+			return nil // It is asked for again. A query reports any damage.
+		}
+		takeOff(candles, own)
 	}
 	if err := s.seal(); err != nil {
 		return err
 	}
-	p := s.progress
 	p.borrowed = p.borrowed.with(l)
 	for _, c := range candles {
 		p.first = min(p.first, c.opened)
 	}
-	b := x.db.NewBatch()
-	defer b.Close()
-	err := errors.Join(x.putLoan(b, l, candles), b.Set(metaKey(s.name), p.Append(nil), nil), b.Set(borrowedKey, wire.AppendList(nil, p.borrowed), nil))
+	err := errors.Join(x.putLoan(b, l, candles), s.putProgress(b, p))
 	if err != nil {
 		return err
 	}
@@ -244,12 +206,21 @@ func (x *Index) putLoan(b *kv.Batch, l loan, candles []marketCandle) (err error)
 			sums[at] = cmp.Or(sums[at], &Candle{Start: at.start})
 			sums[at].merge(&c.Candle)
 		}
-		if isPartOfAMinute := l.hasMinutes && (c.Start < l.from || c.Start+minute-1 > l.to); isPartOfAMinute {
-			err = errors.Join(err, b.Set(inMarket(borrowedEdges, c.market).appendKey(nil, c.opened), c.encode(), nil))
-		}
 	}
 	for at, sum := range sums {
 		err = errors.Join(err, x.addToStored(b, at.series, at.start, sum))
+	}
+	return err
+}
+
+// putEdges keeps the candles that are of parts of minutes, in place of any earlier ones that they take in.
+func putEdges(b *kv.Batch, l loan, candles []marketCandle) (err error) {
+	for _, c := range candles {
+		if isPartOfAMinute := l.hasMinutes && (c.Start < l.from || c.Start+minute-1 > l.to); isPartOfAMinute {
+			edges := inMarket(borrowedEdges, c.market)
+			key := edges.appendKey(nil, c.opened)
+			err = errors.Join(err, b.DeleteRange(key, append(edges.appendKey(nil, c.closed), 0), nil), b.Set(key, c.encode(), nil))
+		}
 	}
 	return err
 }

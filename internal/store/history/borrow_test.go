@@ -3,27 +3,39 @@ package history
 import (
 	"context"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // borrowerOf is a validator with a new disk, which gets none of the blocks so far.
 func borrowerOf(lender *validator) *validator {
-	c, options := lender.chain, forever
-	index := lender.Index
-	options.AskPeers = func(ctx context.Context, question []byte) ([]byte, bool) {
-		return index.LendCandles(ctx, question), true
-	}
+	return borrowerUpTo(lender, lender.chain.state, lender.chain.height())
+}
+
+// askedBy gives a node's options v for its peers.
+func (v *validator) askedBy(options Options) Options {
+	index := v.Index
+	options.AskPeers = func(ctx context.Context, question []byte) ([]byte, bool) { return index.Answer(ctx, question), true }
+	return options
+}
+
+// borrowerUpTo is borrowerOf for one that does get the blocks after a height.
+func borrowerUpTo(lender *validator, state *ledger.State, height unit.Height) *validator {
+	c, options := lender.chain, lender.askedBy(forever)
 	v := c.validator(options)
-	v.check(v.archive.Jump(c.state, c.height()))
+	v.check(v.archive.Jump(state, height))
 	v.boot(options)
 	for at := c.state.Time(); c.state.Time() == at; {
 		c.grow(1)
 	}
 	lender.follow()
+	v.apply(c.height(), true)
 	v.run().follow().awaitMended()
 	eventually(c.t, "the candles are borrowed", func() bool {
 		lacking, areGone := v.LackingCandles()
@@ -82,6 +94,62 @@ func TestAnIndexWithAHoleLendsNothingOfIt(t *testing.T) {
 	v.check(v.archive.Jump(c.state, c.height()))
 	v.boot(forever)
 	c.grow(10)
-	require.Nil(t, v.run().follow().LendCandles(t.Context(), asked.Append(nil)))
-	require.NotNil(t, c.validator(forever).run().follow().LendCandles(t.Context(), asked.Append(nil)))
+	require.Nil(t, v.run().follow().lendCandles(t.Context(), asked))
+	require.NotNil(t, c.validator(forever).run().follow().lendCandles(t.Context(), asked))
+}
+
+// The second hole ends within a minute that the only lender has as a borrowed whole.
+func TestBorrowedCandlesAreLentToAPeerWithAnotherHole(t *testing.T) {
+	c := newChain(t, 9, unit.Second)
+	first := c.validator(forever).run()
+	height := c.grow(10)
+	state := c.state
+	c.grow(10)
+	second := borrowerUpTo(borrowerOf(first), state, height)
+	c.grow(6)
+	second.hasCandlesOf(first)
+	borrowerOf(second).hasCandlesOf(first)
+}
+
+func TestAHoleMayEndInAnHourWhoseMinutesThePeersHavePruned(t *testing.T) {
+	c := newChain(t, 9, 5*minute)
+	first, pruning := c.validator(forever).run(), c.validator(Options{Keep: time.Hour}).run()
+	height := c.grow(10)
+	state := c.state
+	c.grow(10)
+	c.notBefore = c.state.Time() + day
+	c.grow(5)
+	pruning.follow().stopRun()
+	pruning.check(pruning.prune(c.state.Time()))
+	v := borrowerUpTo(pruning.run(), state, height)
+	got, gaps := all(t, v.candlesOf(hour), 0, Page{})
+	want, _ := all(t, first.follow().candlesOf(hour), 0, Page{})
+	require.Equal(t, want, got)
+	require.Empty(t, gaps)
+
+	v.backfill(first, archive.Terms)
+	v.awaitMended()
+	v.hasCandlesOf(first) // The blocks have brought the minutes, and nothing more for the hours.
+}
+
+// Release 0.2.0 does not read the list of what was borrowed, so to remove that stands in for going back to it.
+func TestBorrowedCandlesAreNotCountedTwiceByTheLastRelease(t *testing.T) {
+	c := newChain(t, 9, unit.Second)
+	first := c.validator(forever).run()
+	c.grow(20)
+	v := borrowerOf(first)
+	v.stopRun()
+	v.check(v.db.Delete(borrowedKey, pebble.Sync))
+	v.check(v.closeStore()) // Close would store the list again.
+	v.boot(forever)
+	v.run().backfill(first, archive.Terms)
+	v.awaitMended()
+	tradesOf := func(v *validator) (trades uint64) {
+		candles, _ := all(t, v.follow().candlesOf(minute), 0, Page{})
+		for _, candle := range candles {
+			trades += candle.Trades
+		}
+		return trades
+	}
+	require.Equal(t, tradesOf(first), tradesOf(v), "the candles count other trades")
 }

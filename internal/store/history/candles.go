@@ -193,11 +193,11 @@ func (c *Candle) merge(d *Candle) {
 	c.Volume, c.Value = unit.Lots(wide.Of(c.Volume).Add(wide.Of(d.Volume)).Int64()), wide.Of(c.Value).Add(wide.Of(d.Value)).Micros()
 }
 
-func (g *segment) addToCandle(t *Trade, m *genesis.Market) {
-	c := g.candles[t.Market]
+func addToCandle(candles map[unit.Market]*Candle, t *Trade, m *genesis.Market) {
+	c := candles[t.Market]
 	if c == nil {
 		c = &Candle{Start: truncate(t.Time, minute)}
-		g.candles[t.Market] = c
+		candles[t.Market] = c
 	}
 	c.merge(new(candleOf(t.Time, &t.Deal, m)))
 }
@@ -208,16 +208,6 @@ func candleOf(at unit.Time, d *Deal, m *genesis.Market) Candle {
 		Start: at, Open: d.Price, High: d.Price, Low: d.Price, Close: d.Price, opened: at, closed: at,
 		Volume: d.Size, Value: wide.Product(d.Size, margin.LotValue(m, d.Price)).Micros(), Trades: 1,
 	}
-}
-
-// putCandle merges a segment's candle into the stored one of each grain.
-func (x *Index) putCandle(b *kv.Batch, market unit.Market, part *Candle) error {
-	for _, g := range grains {
-		if err := x.addToStored(b, inMarket(g.kind, market), truncate(part.Start, g.span), part); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // addToStored does not see what the batch already has for that candle.

@@ -82,8 +82,10 @@ func (x *Index) readFills(r *archive.Record) (func(*segment), error) {
 			g.addTrade(&t)
 			g.addFill(&maker)
 			g.addFill(&taker)
-			if !x.fills.borrowed.cover(t.Time) {
-				g.addToCandle(&t, &x.markets()[t.Market])
+			if borrowed := x.fills.borrowed; !borrowed.cover(t.Time, hourCandles) {
+				addToCandle(g.candles, &t, &x.markets()[t.Market])
+			} else if !borrowed.cover(t.Time, minuteCandles) {
+				addToCandle(g.minutesOnly, &t, &x.markets()[t.Market])
 			}
 		}
 	}, err

@@ -58,7 +58,10 @@ type Options struct {
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
 	// IsFetching reports whether the archive may yet get blocks that it lacks. It may be nil.
 	IsFetching func() bool
-	// AskPeers, if set, returns what LendCandles gives at an honest peer, or else nil. It reports whether any peer replied.
+	// SaveArchive, if set, returns once the archive has a block on disk. The index then stores nothing of later ones.
+	// A node needs it unless it is sure to apply again, after a crash, the blocks that its archive had yet to save.
+	SaveArchive func(through unit.Height) error
+	// AskPeers, if set, returns what Answer gives at an honest peer, or else nil. It reports whether any peer replied.
 	AskPeers func(ctx context.Context, question []byte) (answer []byte, wasHeard bool)
 	// Store, if it is set, gets the entries that are older than Local, or up to twice that.
 	Store  *coldstore.Store
@@ -149,6 +152,13 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 func (x *Index) markets() []genesis.Market { return cmp.Or(x.archive.Terms(), x.genesis).Markets }
 
 func (x *Index) isFetching() bool { return x.options.IsFetching != nil && x.options.IsFetching() }
+
+func (x *Index) saveArchive(through unit.Height) error {
+	if x.options.SaveArchive == nil {
+		return nil
+	}
+	return x.options.SaveArchive(min(through, x.archive.Height())) // An index may have opened ahead of it.
+}
 
 func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
 

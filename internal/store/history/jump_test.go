@@ -7,12 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // jumpWhileFetching has v jump to the end of its chain. It says that it is fetching until the result is set.
-func (v *validator) jumpWhileFetching() (hasEnded *atomic.Bool) {
+func (v *validator) jumpWhileFetching() (hasEnded *atomic.Bool) { return v.jumpWith(forever) }
+
+func (v *validator) jumpWith(options Options) (hasEnded *atomic.Bool) {
 	hasEnded = new(atomic.Bool)
-	options := forever
 	options.IsFetching = func() bool { return !hasEnded.Load() }
 	v.stopRun()
 	for v.chain.blocks[v.chain.height()].book == nil {
@@ -111,4 +113,55 @@ func TestAGapAmidTheHistoryIsNeverForgone(t *testing.T) {
 	}
 	v.awaitMended()
 	require.Equal(t, Missed, must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause)
+}
+
+// A kill has left the index ahead of the archive, and the node is away for longer than it keeps blocks.
+func TestOnlyASoundIndexOutlastsAKillAndALongAbsence(t *testing.T) {
+	for _, wereGivenUp := range []bool{false, true} {
+		c, read := newChain(t, 15, minute), newChain(t, 15, minute)
+		c.grow(20)
+		read.grow(25)
+		v := restoredAhead(c, read)
+		if wereGivenUp {
+			c.notBefore = read.state.Time() + minute
+		}
+		v.keepBlocks = 10
+		c.grow(45)
+		v.jumpWith(c.validator(forever).run().follow().askedBy(forever))
+		eventually(t, "the index answers", func() bool { return !v.refusesQueries() })
+		require.Equal(t, wereGivenUp, v.exists("history"+AsideSuffix+"1"), "whether the index is set aside")
+	}
+}
+
+func TestAnIndexStoresNothingThatTheArchiveHasNotSaved(t *testing.T) {
+	c, options := newChain(t, 15, minute), forever
+	var isOnDisk [41]atomic.Bool
+	options.SaveArchive = func(through unit.Height) error { isOnDisk[through].Store(true); return nil }
+	v := c.validator(options).run()
+	c.grow(40)
+	v.follow().check(v.AwaitValuations(t.Context(), c.height()))
+	v.stopRun()
+	v.check(v.closeStore()) // as a kill does, without what is in memory
+	v.boot(forever)
+	for _, mark := range v.bookmarks() {
+		require.True(t, mark.height > 0 && isOnDisk[mark.height].Load(), "block %d", mark.height)
+	}
+}
+
+func TestAKillLeavesNoGapThoughFewBlocksAreKept(t *testing.T) {
+	c := newChain(t, 9, unit.Second)
+	v := c.validator(forever)
+	v.keepBlocks = 10
+	v.boot(forever)
+	v.run()
+	for range 40 {
+		c.grow(1)
+		v.follow()
+	}
+	v.stopRun()
+	v.check(v.closeStore())
+	v.boot(forever)
+	trades, gaps := all(t, v.run().follow().Trades, 0, Page{})
+	require.Empty(t, gaps)
+	same(t, "trades", trades, c.trades(0))
 }

@@ -13,43 +13,44 @@ import (
 
 var errCannotTell = errors.New("the index lacks some fills of that time")
 
-// LendCandles answers what a peer has given to Options.AskPeers. It returns nil if the index cannot tell.
-// Every index that can gives the same bytes.
-func (x *Index) LendCandles(ctx context.Context, question []byte) []byte {
-	l, err := wire.Decode[loan](question)
-	if err != nil || l.from < 1 || l.to < l.from || l.to > x.fills.newest() || l.to > x.endOfLoan(l.from, l.hasMinutes) {
+// lendCandles returns nil if the index cannot tell.
+func (x *Index) lendCandles(ctx context.Context, l loan) []byte {
+	if l.from < 1 || l.to < l.from || l.from > x.fills.newest() || l.to > x.endOfLoan(l.from, l.hasMinutes) {
 		return nil
 	}
+	lent, isWhole, err := x.candlesWithin(ctx, l)
+	if err != nil || !isWhole {
+		return nil
+	}
+	return wire.AppendList(nil, lent)
+}
+
+// candlesWithin sums up what the index has of a loan's time, and reports whether that is all.
+func (x *Index) candlesWithin(ctx context.Context, l loan) (all []marketCandle, isWhole bool, err error) {
 	var wanted []series
 	for m := range unit.Market(len(x.markets())) {
 		wanted = append(wanted, inMarket(l.grain().kind, m), inMarket(marketTrades, m))
 	}
-	var lent []marketCandle
 	err = x.fills.read(ctx, l.to, wanted, func(v *view) error {
-		if len(v.gaps(window{from: l.from, to: l.to, end: l.to}, wanted[:1])) > 0 {
-			return errCannotTell
-		}
+		isWhole = len(v.gaps(window{from: l.from, to: l.to, end: l.to}, wanted[:1])) == 0
 		for m := range unit.Market(len(wanted) / 2) {
 			stored, err := v.candlesOf(m, l.grain(), l.from, l.to)
 			if err != nil {
 				return err
 			}
 			for _, whole := range stored {
-				part, err := v.partWithin(m, l.grain(), whole, *l)
+				part, err := v.partWithin(m, l.grain(), whole, l)
 				if err != nil {
 					return err
 				}
 				if part.Trades > 0 {
-					lent = append(lent, marketCandle{m, part})
+					all = append(all, marketCandle{m, part})
 				}
 			}
 		}
 		return nil
 	})
-	if err != nil {
-		return nil
-	}
-	return wire.AppendList(nil, lent)
+	return all, isWhole, err
 }
 
 // candlesOf lists a market's candles of one grain that overlap a span of time. Below a minute, it has one for each block, and the borrowedEdges.
@@ -73,7 +74,7 @@ func (v *view) finestCandles(m unit.Market, w window) (all []Candle, err error) 
 	var malformed error
 	err = errors.Join(
 		v.index.tradesAsCandles(v)(inMarket(marketTrades, m), w, func(c Candle) bool {
-			if !v.borrowed.cover(c.Start) {
+			if !v.borrowed.cover(c.Start, minuteCandles) {
 				all = append(all, c)
 			}
 			return true

@@ -13,7 +13,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // rewind deletes a stream's entries from about that time on, but none that the archive could not give again.
@@ -40,12 +39,13 @@ func (s *stream) rewind(since unit.Time) error {
 		}
 	}
 	if s == s.index.fills {
-		if err := errors.Join(s.index.restartCandles(b, cut), b.Set(borrowedKey, wire.AppendList(nil, s.borrowed.before(cut)), nil)); err != nil {
+		p.borrowed = s.borrowed.before(cut)
+		if err := s.index.restartCandles(b, cut); err != nil {
 			return err
 		}
 	}
 	owed := binary.AppendUvarint(nil, max(s.owed.Load(), uint64(s.height)))
-	if err := errors.Join(b.Set(metaKey(s.name), p.Append(nil), nil), b.Set(s.owedKey(), owed, nil)); err != nil {
+	if err := errors.Join(s.putProgress(b, p), b.Set(s.owedKey(), owed, nil)); err != nil {
 		return err
 	}
 	if err := b.Commit(pebble.Sync); err != nil {

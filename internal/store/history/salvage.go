@@ -141,7 +141,12 @@ func (s *stream) copyTo(ctx context.Context, to *kv.DB) (lost []hole, err error)
 	for _, h := range holes {
 		p.note(h)
 	}
-	return lost, to.Set(metaKey(s.name), p.Append(nil), pebble.NoSync)
+	b := to.NewBatch()
+	defer b.Close()
+	if err := s.putProgress(b, p); err != nil {
+		return nil, err
+	}
+	return lost, b.Commit(pebble.NoSync)
 }
 
 // copyKind copies the entries of one kind, and returns a gap for each epoch that could not be read to its end.

@@ -41,11 +41,14 @@ type segment struct {
 	candles map[unit.Market]*Candle
 	scratch []byte // for whoever encodes an entry
 
+	// minutesOnly has the fills of a hole whose hours and days have been borrowed. A tail has none.
+	minutesOnly map[unit.Market]*Candle
+
 	lacksUnfilled bool // some block has been added without its orders that ended with nothing filled
 }
 
 func newSegment() *segment {
-	return &segment{chunks: map[series]*chunk{}, candles: map[unit.Market]*Candle{}}
+	return &segment{chunks: map[series]*chunk{}, candles: map[unit.Market]*Candle{}, minutesOnly: map[unit.Market]*Candle{}}
 }
 
 // takes reports whether a block of that time may join.
@@ -112,9 +115,22 @@ func (x *Index) put(b *kv.Batch, g *segment) error {
 			return err
 		}
 	}
-	for market, c := range g.candles {
-		if err := x.putCandle(b, market, c); err != nil {
-			return err
+	minutes := map[unit.Market]*Candle{}
+	for _, parts := range []map[unit.Market]*Candle{g.candles, g.minutesOnly} {
+		for market, part := range parts {
+			minutes[market] = cmp.Or(minutes[market], &Candle{Start: part.Start})
+			minutes[market].merge(part)
+		}
+	}
+	for _, grain := range grains {
+		parts := g.candles
+		if grain.kind == minuteCandles {
+			parts = minutes
+		}
+		for market, part := range parts {
+			if err := x.addToStored(b, inMarket(grain.kind, market), truncate(part.Start, grain.span), part); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -54,7 +55,8 @@ type stream struct {
 	progress
 	tail *segment // not yet stored
 
-	filteredFrom unit.Time // see filteredFromKey
+	storedAt     unit.Height // that of the progress on disk
+	filteredFrom unit.Time   // see filteredFromKey
 }
 
 func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source, kinds ...kind) *stream {
@@ -73,6 +75,7 @@ func (s *stream) load() error {
 			return fmt.Errorf("%w: the progress of its %s is %w", errUnfit, s.name, r.Err())
 		}
 	}
+	s.storedAt = s.height
 	s.reached.Store(s.height)
 	return cmp.Or(err, s.loadOwed(), s.loadFilteredFrom(), s.loadBorrowed())
 }
@@ -156,7 +159,7 @@ func (s *stream) advance() error {
 		err = s.take(record, add)
 	}
 	if err == nil {
-		err = s.settleOwed()
+		err = cmp.Or(s.settleOwed(), s.sealBeforePruning())
 	}
 	if err != nil {
 		return err
@@ -218,16 +221,36 @@ func (s *stream) take(r *archive.Record, add func(*segment)) error {
 	return nil
 }
 
+func (s *stream) putProgress(b *kv.Batch, p progress) error {
+	if s == s.index.fills {
+		if err := b.Set(borrowedKey, p.detachLoans(), nil); err != nil {
+			return err
+		}
+	}
+	return b.Set(metaKey(s.name), p.Append(nil), nil)
+}
+
+// sealBeforePruning stores the tail well before the archive drops the blocks from which it would be made again after a crash.
+func (s *stream) sealBeforePruning() error {
+	if keep := s.index.archive.KeepBlocks(); keep == 0 || s.height <= s.storedAt+keep/2 {
+		return nil
+	}
+	return s.seal()
+}
+
 // seal stores the tail.
 func (s *stream) seal() error { return s.store(s.progress, s.tail) }
 
 // store writes a segment, which is the tail unless that is empty, and moves on to p.
 func (s *stream) store(p progress, g *segment) error {
 	const keyBytes = 48
+	if err := s.index.saveArchive(p.height); err != nil {
+		return err
+	}
 	db := s.index.db
 	b := db.NewBatchWithSize(g.bytes + keyBytes*len(g.chunks))
 	defer b.Close()
-	if err := cmp.Or(s.index.put(b, g), b.Set(metaKey(s.name), p.Append(nil), nil)); err != nil {
+	if err := cmp.Or(s.index.put(b, g), s.putProgress(b, p)); err != nil {
 		return err
 	}
 	if s == s.index.orders {
@@ -247,7 +270,7 @@ func (s *stream) store(p progress, g *segment) error {
 	s.mu.Lock()
 	err := commit()
 	if err == nil {
-		s.progress, s.tail = p, newSegment()
+		s.progress, s.tail, s.storedAt = p, newSegment(), p.height
 	}
 	s.mu.Unlock()
 	if err != nil {

@@ -239,6 +239,9 @@ func (v *Valuation) revalue(equity unit.Micros) {
 func (s *sampler) store(
 	state *ledger.State, height unit.Height, next lastSample, flows map[unit.Address]flow, value func(unit.Address) (Valuation, error),
 ) error {
+	if err := s.index.saveArchive(height); err != nil {
+		return err
+	}
 	accounts := accountsOf(state, flows)
 	next.sampled, next.time = height, state.Time()
 	next.missedFunding = next.missedFunding || state.IsCallingRoll() // The rest of it may lie in a gap that begins here.

@@ -1,0 +1,34 @@
+package history
+
+import (
+	"context"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// The first byte of a question to the peers says what it is about.
+const (
+	aboutCandles  = iota // + a loan
+	aboutBookmark        // + a height
+)
+
+// Answer answers what a peer has given to Options.AskPeers. It returns nil if this node cannot tell.
+// Every node that can gives the same bytes.
+func (x *Index) Answer(ctx context.Context, question []byte) []byte {
+	r := wire.NewReader(question)
+	switch wire.Uint[uint8](r) {
+	case aboutCandles:
+		var l loan
+		if l.Read(r); r.Close() == nil {
+			return x.lendCandles(ctx, l)
+		}
+	case aboutBookmark:
+		if height := wire.Uint[unit.Height](r); r.Close() == nil {
+			if mark, lacking, err := x.archivedBookmark(height); lacking == 0 && err == nil {
+				return mark.Append(nil)
+			}
+		}
+	}
+	return nil
+}
