@@ -6,6 +6,6 @@
 
 **The fix.** A volume is *lost* if the store does not give it while it gives another (`volume/lost.go`). Its items are then lacking like any others, and are passed over when a peer asks where the rest resume. `status` counts such files. The error itself could not decide: an unmounted folder has no files, and S3 says "access denied" of a missing one to a key that may not list. A mark for "not now" inside a page was dropped, since the last release would take it for a lie.
 
-**The cost.** A failed read makes up to four more. A peer passes over lost items for 2 s at most, so a hole of several hundred thousand blocks (by estimate) can still hide what that peer has below it.
+**The cost.** A failed read makes up to four more. A peer passes over lost items for 2 s at most. At first a larger hole hid what lay below it for good. Now the peer remembers for ten minutes how far it came, and goes on from there when the next round asks (`archive/lost.go`). The asker warns of missing blocks meanwhile.
 
-**The tests.** `TestAFileThatAPeersStoreHasLostHidesNoOlderBlock`, `TestWhatIsInAStoreThatIsDownIsNotCalledGone`.
+**The tests.** `TestAFileThatAPeersStoreHasLostHidesNoOlderBlock`, `TestWhatIsInAStoreThatIsDownIsNotCalledGone`, `TestAHoleTooLargeForOneAnswerIsPassedOverInSeveral`.

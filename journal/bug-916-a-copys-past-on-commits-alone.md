@@ -1,14 +1,21 @@
 # Bug 916: a copy's old blocks could be believed on their commits alone
 
-**Status: open.** It is fixed for retired keys, and open for blocks that were given up. It was known from [the work on rescues](rescuing-the-past.md), and stated as a limit.
+**Status: fixed.** For blocks that were given up, the fix takes protocol 3. It was known from [the work on rescues](rescuing-the-past.md), and stated as a limit.
 
-**The cause.** A restored archive checked each record against its commit, which retired keys can forge. And a rescue takes a copy's block on its commit as a last resort.
+**The cause.** A restored archive checked each record against its commit, which retired keys can forge. And blocks that a network has given up have true commits. A rescue took them from a copy as a last resort, and any search took them from a lying peer.
 
-**What was done.** A restored block or receipt whose signers have retired is served only once it is tied by hashes to the newest handover (`archive/outlived.go`). A false one is set aside. One that cannot be traced is kept, not served, and sought from peers. An observer now distrusts a restored archive as a validator does.
+**The fix for retired keys.** A restored block or receipt whose signers have retired is served only once it is tied by hashes to the newest handover (`archive/outlived.go`). A false one is set aside. One that cannot be traced is kept, not served, and sought from peers. An observer distrusts a restored archive as a validator does.
 
-**What is left.** If a network has given blocks up, and has then lost the true blocks of those heights and the next, a rescue can take the given-up ones from an old copy. Nothing that is left tells them apart. Without the last resort, true blocks below any loss would be lost for good, which takes one disaster and not two. A record of each go-ahead's height and time, kept beside the keys, might tell them apart, and was not built.
-A whole copy, with its engine, is still trusted as the validator's own disk is.
+**The fix for blocks that were given up.** They were made while the chain that went on stood still. From protocol 3 the ledger lists its 128 longest pauses of over a second (`ledger/pauses.go`), and a node takes no block from within one, whoever offers it. The true blocks below them in the same copy are still rescued.
 
-**The cost.** The first read of such a block takes some tens of headers. Under protocol 1 it takes one for each block, and is refused with `catching_up` until that is done.
+| Option | Why not |
+|---|---|
+| No last resort | The usual backup is from before a loss, and can be tied to nothing. One disaster would then lose true blocks for good |
+| A record of each go-ahead beside the keys | A newcomer, an observer and a validator from an older backup have none, and would hand on what they took |
+| A link in the headers to the last pause | The headers that lead to earlier pauses are among what is lost. The ledger is all that is sure to be left |
 
-**The tests.** `TestRetiredKeysCannotForgeARestoredCopysPast`, and the expected failure `TestGivenUpBlocksAreNotRescuedAsALastResort`.
+**What it does not cover.** Blocks that were given up under protocol 2, or before 128 longer halts. A given-up *empty* block from a lying peer: its time is CometBFT's, which is not sure enough to refuse a peer's block on. A whole copy, with its engine, is trusted as the validator's own disk is.
+
+**The cost.** Up to 2 KB more of the ledger's head is hashed for each block. The first read of an outlived block of a restored archive takes some tens of headers. Under protocol 1 it takes one for each block, and is refused with `catching_up` until that is done.
+
+**The tests.** `TestRetiredKeysCannotForgeARestoredCopysPast`, `TestGivenUpBlocksAreNotTakenOnTheirCommits`, `TestALongPauseOutlastsManyShortOnesAndALoad`.

@@ -108,21 +108,23 @@ type node struct {
 	detours            *detour.Orders // orders, without its tap
 	disk               vfs.FS         // that of the archive and the saved cuts; nil is the real one
 
-	archive  *archive.Archive
-	saver    *archive.Saver
-	history  *history.Index
-	voter    *voter.Voter
-	gossip   *gossip.Gossip
-	replica  *replica.Replica
-	witness  *witness.Service
-	hosted   bool // it has no engine to keep its blocks; see Host
-	recovery *booksync.Service
-	ledgers  *statesync.Service
-	backfill *backfill.Backfill
-	outcomes *outcomes.Service
-	vouching *vouch.Service      // nil in an observer
-	jump     *statesync.Snapshot // where to start again, once the engine has stopped
-	evidence *conduct.Evidence
+	archive   *archive.Archive
+	saver     *archive.Saver
+	history   *history.Index
+	voter     *voter.Voter
+	gossip    *gossip.Gossip
+	replica   *replica.Replica
+	witness   *witness.Service
+	hosted    bool // it has no engine to keep its blocks; see Host
+	recovery  *booksync.Service
+	ledgers   *statesync.Service
+	backfill  *backfill.Backfill
+	outcomes  *outcomes.Service
+	hasJumped bool                // The last life of this process ended so.
+	survey    atomic.Int32        // a surveyResult
+	vouching  *vouch.Service      // nil in an observer
+	jump      *statesync.Snapshot // where to start again, once the engine has stopped
+	evidence  *conduct.Evidence
 
 	inherited []admission.Outstanding // the last life's cancels, until gossip has them
 
@@ -169,9 +171,11 @@ func runValidator(ctx context.Context, cfg Config) error {
 		return err
 	}
 	var cancels []admission.Outstanding
+	hasJumped := false
 	for ctx.Err() == nil {
-		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), inherited: cancels}
+		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), inherited: cancels, hasJumped: hasJumped}
 		err := n.live(ctx)
+		hasJumped = errors.Is(err, errJump)
 		cancels = n.outstandingCancels()
 		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
@@ -297,6 +301,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })
+	group.Go(func() error { return n.surveyStore(ctx) })
 	group.Go(func() error { return n.offload(ctx, consensus.Engine()) })
 	group.Go(func() error {
 		prices := feed.Config{

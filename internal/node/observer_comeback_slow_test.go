@@ -95,3 +95,18 @@ func TestNewObserversGetTheFinishedOrdersOfThePast(t *testing.T) {
 	n.awaitFinishedOrder(hub)
 	n.awaitFinishedOrder(edge)
 }
+
+func TestAPruningObserverGetsOldCandles(t *testing.T) {
+	n := newComebackNetwork(t)
+	observer := n.observerOf(0)
+	observer.Settings.StateSyncAfter, observer.Settings.KeepBlocks = 16, 64
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.fill(0)
+	n.pass(0, 100)
+	api, _ := launch(t, observer)
+	question := &pb.ListCandlesRequest{Market: observer.Genesis.Markets[0].Name, IntervalSeconds: 3600}
+	await(t, "the candle of the fill", api.ListCandles, question, func(l *pb.ListCandlesResponse) bool {
+		return len(l.Candles) == 1 && l.Candles[0].Trades == 1 && len(l.Coverage.Gaps) == 0
+	})
+}

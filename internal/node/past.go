@@ -11,7 +11,9 @@ import (
 
 // isGainingPast is the engine's LacksPast. It leaves out what the history can compute from the archive.
 func (n *node) isGainingPast() bool {
-	if n.backfill.Status().IsGaining(n.replica.AdoptedAt()) {
+	// What a jump has left out is known only once there is a book, and once the index has seen where its hole ends.
+	awaitsBook := n.hasJumped && !n.replica.Position.Load().HasBook
+	if awaitsBook || n.backfill.Status().IsGaining(n.replica.AdoptedAt()) || n.hasJumped && n.history.IsInHole() {
 		return true
 	}
 	lacking, areGone := n.history.LackingCandles()
@@ -28,10 +30,10 @@ func (n *node) describeBackfill() health.Backfill {
 	status := n.backfill.Status()
 	b := health.Backfill{
 		Fetching: describe(status.Fetching), Gone: describe(slices.Concat(status.Gone, status.Forgone)), Unvouched: uint64(status.Unvouched),
-		Stuck: status.IsStuck, AwaitsStore: status.AwaitsStore,
+		Stuck: status.IsStuck, AwaitsStore: status.AwaitsStore || n.coldStore != nil && n.survey.Load() == notSurveyed,
 		Indexing: n.history.IsMending(), // It is asked last, since it takes in what the backfill has fetched.
 	}
-	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing
+	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing || b.AwaitsStore
 	if lacking, areGone := n.history.LackingCandles(); lacking != 0 {
 		if lack := (health.Lack{Part: "candles", Number: uint64(lacking)}); areGone {
 			b.Gone = append(b.Gone, lack)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -55,6 +56,38 @@ func (n *node) offload(ctx context.Context, consensus *engine.Engine) error {
 	})
 }
 
+// A survey of the cold store is repeated daily, and sooner while the store is down or lacks files.
+const (
+	surveyEvery      = 24 * time.Hour
+	surveyAgainAfter = 5 * time.Second
+)
+
+// A surveyResult says how far the node knows what its cold store holds.
+type surveyResult = int32
+
+const (
+	notSurveyed surveyResult = iota
+	storeWasDown
+	surveyed
+)
+
+// surveyStore looks for files that the cold store has lost. It returns nil at once if there is no store.
+func (n *node) surveyStore(ctx context.Context) error {
+	for n.coldStore != nil {
+		began, result, rest := time.Now(), surveyed, surveyEvery
+		if n.archive.SurveyStore(ctx) != nil || n.history.SurveyStore(ctx) != nil {
+			result, rest = storeWasDown, max(surveyAgainAfter, time.Since(began))
+		} else if n.archive.Usage().Plus(n.history.Usage()).Lost > 0 {
+			rest = max(surveyAgainAfter, 20*time.Since(began))
+		}
+		n.survey.Store(result)
+		if err := watch.Sleep(ctx, rest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // fillPast runs the backfill, which waits for the store if it needs a block from there.
 func (n *node) fillPast(ctx context.Context, verify backfill.Verify) error {
 	return coldstore.Persist(ctx, func() error { return n.backfill.Fill(ctx, verify) })
@@ -66,7 +99,7 @@ func (n *node) describeStorage() health.Storage {
 	all := blocks.Plus(index)
 	s := health.Storage{
 		HasStore: n.coldStore != nil, LocalBytes: all.Local, StoredBytes: all.Stored, ArchiveWritten: blocks.Written, HistoryWritten: index.Written,
-		LostFiles: all.Lost,
+		LostFiles: all.Lost, Unchecked: n.survey.Load() == storeWasDown,
 	}
 	if self, err := procfs.Self(); err == nil {
 		counts, _ := self.IO() // They are zero where the kernel keeps none.

@@ -57,7 +57,7 @@ func (b *Backfill) traceAhead(ctx context.Context) (asked bool) {
 	return asked
 }
 
-// An ancestryCheck refuses a record with a good commit if retired keys have forged it, or may have.
+// An ancestryCheck refuses a record with a good commit if it was given up, or if retired keys may have forged it.
 // It returns handover.ErrUntraced if it has run out of time, which is nobody's fault.
 type ancestryCheck func(*archive.Record) error
 
@@ -65,6 +65,9 @@ type ancestryCheck func(*archive.Record) error
 func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryCheck {
 	t := &tracer{archive: b.archive, source: source}
 	return func(record *archive.Record) error {
+		if err := b.checkNotGivenUp(record); err != nil && !record.Empty() {
+			return err
+		}
 		if b.retired == nil || !b.retired.IsOutlived(record.Height) {
 			return nil
 		}

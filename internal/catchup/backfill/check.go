@@ -125,6 +125,13 @@ func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []by
 	return nil
 }
 
+func (b *Backfill) checkNotGivenUp(record *archive.Record) error {
+	if b.Head.Load().State.RulesOut(record.Height, record.Time, record.Empty()) {
+		return errors.New("it was made while this chain stood still, so it has been given up")
+	}
+	return nil
+}
+
 func (b *Backfill) storeFromBooks(s *search, top uint64, items page) (lie error) {
 	endings := map[unit.Height][]byte{}
 	for i, item := range items {

@@ -3,6 +3,7 @@ package backfill
 // This file is about those whom a rescue asks: the node's peers, the observers that follow it, and copies on its own disk.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -91,7 +92,8 @@ func (l *lender) isOutOfTime() bool { return l.kind != aCopy && l.inVain > maxIn
 // checkOf is the ancestryCheck for one page of a lender's.
 //
 // An observer or a copy may have outlived blocks that the network has given up, whose commits are as good as any. So its
-// blocks must be ancestors of this node's own. Only as a last resort does a commit suffice, as a peer's always does.
+// blocks must be ancestors of this node's own. Only as a last resort does a commit suffice, as a peer's always does,
+// unless the ledger's pauses rule the block out.
 func (b *Backfill) checkOf(ctx context.Context, r *round, l *lender) ancestryCheck {
 	asOfAPeer := b.tracedBy(ctx, l.fetch)
 	if l.kind == aPeer {
@@ -106,7 +108,7 @@ func (b *Backfill) checkOf(ctx context.Context, r *round, l *lender) ancestryChe
 		}
 		l.isForked = l.isForked || errors.Is(err, handover.ErrNoAncestor)
 		if errors.Is(err, errLacksAncestry) && r.isLastResort && !l.isForked {
-			return asOfAPeer(record)
+			return cmp.Or(b.checkNotGivenUp(record), asOfAPeer(record))
 		}
 		return err
 	}

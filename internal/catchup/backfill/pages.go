@@ -5,7 +5,6 @@ package backfill
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -172,17 +171,7 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 
 // locate finds the highest item that is held. It passes over those that the cold store has lost, for as long as the asker waits.
 func locate(a *archive.Archive, txs archive.TxsSource, g *getPage) uint64 {
-	hasLostSome := a.HasStore() && a.Usage().Lost > 0
-	for top, began := g.To, time.Now(); ; {
-		held, _ := a.LastExported(g.Part, top) // What cannot be read is not here.
-		if held == 0 || !hasLostSome || time.Since(began) > pieceWait/2 {
-			return held
-		}
-		if _, err := a.Export(g.Part, held, txs); !errors.Is(err, coldstore.ErrLost) {
-			return held
-		}
-		top = held - 1
-	}
+	return a.LastGiven(g.Part, g.To, txs, pieceWait/2)
 }
 
 // vouchedHash is the hash that the archive has noted of a block's endings, if that is what is asked for.

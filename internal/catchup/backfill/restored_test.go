@@ -55,18 +55,29 @@ func TestRetiredKeysCannotForgeARestoredCopysPast(t *testing.T) {
 	require.Error(t, err, "it serves the forged receipt")
 }
 
-// No header ties the copy's blocks to the chain, or shows that they are not of it.
-func TestGivenUpBlocksAreNotRescuedAsALastResort(t *testing.T) {
-	if knownbug.Open(t, 916, "it has a false one") {
-		return
-	}
+// The chain went on from its first block after the others had been given up. No header shows which are of it.
+func TestGivenUpBlocksAreNotTakenOnTheirCommits(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
-		other := otherChain(t)
+		givenUp := l.past
+		l.past = &past{Chain: solo.New(t, givenUp.Genesis), t: t}
+		l.Pass(unit.Second)
+		l.Commit()
+		require.Equal(t, givenUp.record(1).Commit, l.record(1).Commit)
+		l.Pass(60 * unit.Second)
+		for range pastBlocks {
+			l.Commit()
+		}
+		l.newcomer = l.jumped(archive.Options{})
+		old := givenUp.without(7, 8, 9, 10, 11, 12, 13)
 		l.peersHold(l.blocksFrom(10))
-		l.keepCopy(other.without(7, 8, 9, 10, 11, 12, 13), other.Txs)
+		l.held[0].Store(old) // a peer that lies
+		l.keepCopy(old, givenUp.Txs)
 		l.start()
-		l.awaitWhole()
-		require.False(t, l.has(archive.Records, 3))
+		time.Sleep(2 * askAgainAfter)
+		for h := uint64(2); h < 7; h++ {
+			require.False(t, l.has(archive.Records, h))
+		}
+		require.True(t, l.has(archive.Blocks, 1), "the true block below them is not rescued")
 	})
 }
 

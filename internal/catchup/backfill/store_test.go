@@ -159,3 +159,21 @@ func TestOldBlocksThatFewHoldDoNotWaitForThoseThatAllHold(t *testing.T) {
 		require.False(t, l.has(archive.Blocks, 10), "it came with the others, and not before them")
 	})
 }
+
+// No call has the time to pass over more than one lost block, as none has for all of a huge hole.
+func TestAHoleTooLargeForOneAnswerIsPassedOverInSeveral(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		backend := new(coldtest.Memory)
+		options := archive.Options{FS: vfs.NewMem(), Store: backend.Store()}
+		a := l.moveToStore(l.jumped(options), options, 5, pastBlocks+1)
+		backend.Lose(backend.Names()[0])
+		a = l.moveToStore(a, options, 1, 4)
+		require.NoError(t, a.SurveyStore(t.Context()))
+		var answers []uint64
+		for range pastBlocks {
+			answers = append(answers, a.LastGiven(archive.Blocks, pastBlocks+1, l.Txs, 0))
+		}
+		require.Greater(t, answers[0], uint64(4))
+		require.EqualValues(t, 4, answers[pastBlocks-1])
+	})
+}

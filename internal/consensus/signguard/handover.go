@@ -12,7 +12,7 @@ func (g *Guard) Succeed(last *Guard) {
 	if settled && max(doubted, last.highestSigned, g.highestSigned) < g.open.height {
 		g.lastInDoubt, g.settled = g.open.height-1, true
 	}
-	g.hold.isOver = last.hold.isOver
+	g.hold, g.hold.isNeeded = last.hold, false
 	g.Prove(last.decidedHeight, last.decidedHash)
 }
 

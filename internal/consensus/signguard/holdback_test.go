@@ -70,3 +70,21 @@ func TestBeingBehindOrCutOffIsNoStall(t *testing.T) {
 		require.True(t, g.AwaitsPast())
 	}
 }
+
+func TestOneStallDoesNotEndTheHoldForGood(t *testing.T) {
+	g := heldGuard(t)
+	now, height := epoch, int64(heldHeight)
+	for _, lift := range []time.Duration{firstLift, liftGrowth * firstLift} {
+		now = now.Add(StallWait)
+		g.ReviewHold(true, now)
+		now, height = now.Add(lift), height+1
+		g.Enter(height, now)
+		for peer := 1; peer < 4; peer++ {
+			g.Hear(peer, Answer{Open: height})
+		}
+		g.ReviewHold(true, now.Add(-1))
+		require.True(t, g.MayVote(height))
+		g.ReviewHold(true, now)
+		require.False(t, g.MayVote(height), "it still votes without its past")
+	}
+}

@@ -76,6 +76,8 @@ type head struct {
 	farTarget unit.ID   // no cancel has named a higher ID, but for those within NonceAhead
 	resetAt   unit.Time // the time of the last reset, which is that of the cut before it
 
+	pauses []pause // likewise; oldest first, and never changed in place
+
 	// unsettled is set while some fills of a settlement are yet to be planned or made.
 	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.
 	unsettled bool

@@ -222,6 +222,7 @@ func (h *head) append(b []byte) []byte {
 	}
 	if h.protocol >= genesis.Protocol3 {
 		b = wire.AppendInt(wire.AppendUint(b, h.farTarget), h.resetAt)
+		b = wire.AppendList(b, h.pauses)
 	}
 	b = h.mode.Append(h.budget.Append(b))
 	for i := range h.markets {
@@ -257,6 +258,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	}
 	if h.protocol >= genesis.Protocol3 {
 		h.farTarget, h.resetAt = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
+		h.pauses = wire.List[pause](r, maxPauses)
 	}
 	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r)

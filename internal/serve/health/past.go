@@ -50,7 +50,7 @@ func (r *Report) WhyNotWhole() string {
 		return r.WhyStillFetching()
 	case len(b.Gone) > 0 || b.Unvouched > 0:
 		return "it has all that can be had, and the warnings say what is missing"
-	case r.Storage.LostFiles > 0 || r.Storage.isCutOff():
+	case r.Storage.LostFiles > 0 || r.Storage.Unchecked || r.Storage.isCutOff():
 		return "its cold store does not give all that has moved there"
 	}
 	return ""

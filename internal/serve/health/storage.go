@@ -10,6 +10,8 @@ import (
 type Storage struct {
 	// DaysLeft is when the disk will be full at the pace of the last hours. It is 0 if the disk is not known to be filling.
 	DaysLeft float64 `json:"days_left,omitempty"`
+	// Unchecked says that the cold store gave nothing when the node last looked for its files there.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// These are the bytes of volumes on the node's own disk, and of those that have moved to a cold store.
 	LocalBytes  uint64 `json:"local_bytes"`
 	StoredBytes uint64 `json:"stored_bytes"`

@@ -141,7 +141,7 @@ func (s *Server) search(ctx context.Context, e *envelope.Envelope) (used usage, 
 	if !isInHistory(e) {
 		return usage{}, false
 	}
-	err := s.askHistory(ctx, func(upTo unit.Height) error {
+	err := s.askHistory(ctx, func(ctx context.Context, upTo unit.Height) error {
 		if e.Actions[0].Kind == envelope.Place {
 			orders, err := s.History.OrdersWithIDs(ctx, e.Account, e.Nonce, len(e.Actions))
 			used = s.usageOf(orders, len(e.Actions))
@@ -179,7 +179,7 @@ func (s *Server) usageOf(orders []history.Order, count int) usage {
 // findClosedAccount looks for an account that an address had when a request was signed. It gives the ID of a payment with
 // that nonce, or else reports whether it is sure that there was no account: none closes without a payment or a fill.
 func (s *Server) findClosedAccount(ctx context.Context, address unit.Address, signedAt unit.Time) (paid unit.ID, wasIdle bool) {
-	err := s.askHistory(ctx, func(upTo unit.Height) error {
+	err := s.askHistory(ctx, func(ctx context.Context, upTo unit.Height) error {
 		transfers, err := s.History.Transfers(ctx, address, s.since(signedAt))
 		if err != nil {
 			return err
@@ -214,11 +214,11 @@ func checkAll[T any](list history.List[T], upTo unit.Height) error {
 }
 
 // askHistory runs read in a query's turn, and again while the history trails. upTo is the height that it must take in.
-func (s *Server) askHistory(ctx context.Context, read func(upTo unit.Height) error) error {
+func (s *Server) askHistory(ctx context.Context, read func(ctx context.Context, upTo unit.Height) error) error {
 	const attempts, pause = 5, 100 * time.Millisecond
 	_, upTo := s.Node.Ledger()
 	for attempt := 1; ; attempt++ {
-		err := s.Port.Query(ctx, func(ctx context.Context) error { return read(upTo) })
+		err := s.Port.Query(ctx, func(ctx context.Context) error { return read(ctx, upTo) })
 		if refusal.CodeOf(err) != refusal.CatchingUp || attempt == attempts || watch.Sleep(ctx, pause) != nil {
 			return err
 		}

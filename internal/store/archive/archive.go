@@ -110,6 +110,7 @@ type Archive struct {
 	fetched                *shelf[*Outcomes]
 	sought                 *watch.Value[func(unit.Height) bool]
 	witnessed              witnessed
+	lostRuns               lostRuns
 	pruningPaused          atomic.Pointer[func() bool]
 
 	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.

@@ -36,6 +36,14 @@ func (x *Index) LackingCandles() (upTo unit.Height, areGone bool) {
 	return upTo, x.borrowsInVain.Load() >= borrowTries
 }
 
+// IsInHole reports whether the index has yet to read a block after those that the archive jumped over before it was opened.
+// Until then LackingCandles cannot tell.
+func (x *Index) IsInHole() bool {
+	x.fills.mu.RLock()
+	defer x.fills.mu.RUnlock()
+	return x.fills.height < x.openedAt || x.fills.inHole()
+}
+
 // wantedLoans lists the spans, of the holes that the archive will not mend, whose candles have yet to be borrowed.
 func (x *Index) wantedLoans() (wanted []Gap, upTo unit.Height) {
 	if x.options.AskPeers == nil {

@@ -327,3 +327,6 @@ func (x *Index) Usage() volume.Usage {
 	}
 	return usage
 }
+
+// SurveyStore is volume.Set.Survey for the index's volumes.
+func (x *Index) SurveyStore(ctx context.Context) error { return x.volumes.Survey(ctx) }

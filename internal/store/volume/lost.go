@@ -5,8 +5,11 @@ package volume
 // while it gives something else.
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 )
@@ -52,6 +55,38 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 		s.setLoss(v.id, loss{})
 	}
 	return compressed, nil
+}
+
+// surveyReads is how many files a survey asks for at once. It leaves most of the store's turns to clients.
+const surveyReads = 4
+
+// Survey asks the store for the beginning of every volume that has moved there, so that Usage counts those that are lost
+// though nobody reads them. It fails with coldstore.ErrUnavailable if the store is down.
+func (s *Set) Survey(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(surveyReads)
+	for _, v := range s.sorted(func(v *volume) bool { return v.isStored && s.Store != nil }) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return s.survey(v)
+		})
+	}
+	return group.Wait()
+}
+
+func (s *Set) survey(v volume) error {
+	isThere := s.storeHas(v)
+	if !isThere && !slices.ContainsFunc(s.othersStored(v.id), s.storeHas) {
+		return coldstore.ErrUnavailable
+	}
+	if !isThere && !s.storeHas(v) { // The store may have come back just now.
+		s.setLoss(v.id, loss{foundAt: time.Now()})
+	} else if !v.loss.foundAt.IsZero() && v.loss.offset == 0 {
+		s.setLoss(v.id, loss{})
+	}
+	return nil
 }
 
 // storeHas reports whether the store gives the beginning of a volume.

@@ -181,3 +181,21 @@ func TestAWholeVolumeOfAnotherVersionIsRefused(t *testing.T) {
 		t.Errorf("Open gives %v", err)
 	}
 }
+
+func TestASurveyFindsALostFileThatNobodyReads(t *testing.T) {
+	backend, disk, stored := new(coldtest.Memory), vfs.NewMem(), refs{}
+	s := must(Open("v", Options{FS: disk, Store: backend.Store()}))
+	if err := errors.Join(stored.add(s, 1, 3), stored.add(s, 4, 6), s.MoveBelow(t.Context(), 7)); err != nil {
+		t.Fatal(err)
+	}
+	backend.Lose(backend.Names()[0])
+	s = must(Open("v", Options{FS: disk, Store: backend.Store()}))
+	backend.Set(coldtest.Forgetful)
+	if err := s.Survey(t.Context()); !coldstore.IsDown(err) || s.Usage().Lost != 0 {
+		t.Errorf("a store that gives nothing: %v, and %+v", err, s.Usage())
+	}
+	backend.Set(coldtest.None)
+	if err := s.Survey(t.Context()); err != nil || s.Usage().Lost != 1 {
+		t.Errorf("a store that has lost one file: %v, and %+v", err, s.Usage())
+	}
+}
