@@ -10,10 +10,12 @@ import (
 	"connectrpc.com/connect"
 	cmt "github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // ErrOutlived is wrapped by the refusal of a block that retired keys could have signed, and that no node has tied to a
@@ -79,7 +81,7 @@ func (v *Verifier) Trace(ctx context.Context, node halyardv1connect.ExchangeClie
 				return nil
 			}
 		}
-		request := &halyardv1.GetAncestryRequest{Height: uint64(height), FromHeight: uint64(from)}
+		request := &halyardv1.GetAncestryRequest{Height: uint64(height), FromHeight: uint64(from), TakesVouched: true}
 		response, err := node.GetAncestry(ctx, connect.NewRequest(request))
 		switch {
 		case connect.CodeOf(err) == connect.CodeDeadlineExceeded && progress >= handover.MaxAncestry:
@@ -87,6 +89,8 @@ func (v *Verifier) Trace(ctx context.Context, node halyardv1connect.ExchangeClie
 		case err != nil:
 			// A refusal is not passed on as one: not_kept would be taken to mean that there is no such block or withdrawal.
 			return fmt.Errorf("%w: block %d: %v: %v", ErrOutlived, height, handover.ErrUntraced, refusalIn(err))
+		case l != nil && len(response.Msg.Vouched) > 0:
+			return v.affirm(ctx, node, l, height, response.Msg.Vouched)
 		case len(response.Msg.Headers) == 0:
 			return badProof("no header came for the ancestry of block %d", height)
 		}
@@ -109,6 +113,42 @@ func (v *Verifier) Trace(ctx context.Context, node halyardv1connect.ExchangeClie
 		}
 		progress += min(from-reached, unit.Height(len(headers)))
 	}
+}
+
+// affirm takes a height's hash on the word of a quorum of validators that are not outlived. The charters prove their node keys.
+func (v *Verifier) affirm(ctx context.Context, node halyardv1connect.ExchangeClient, l *handover.Lineage, height unit.Height, encoded []byte) error {
+	vouched, err := wire.Decode[block.Vouched](encoded)
+	if err != nil || len(vouched.Answer) != len(unit.Hash{}) {
+		return badProof("the validators' word on block %d is malformed", height)
+	}
+	response, err := node.GetCharters(ctx, connect.NewRequest(&halyardv1.GetChartersRequest{}))
+	if err != nil {
+		return fmt.Errorf("%w: block %d: %v: %v", ErrOutlived, height, handover.ErrUntraced, refusalIn(err))
+	}
+	asOf, err := v.Block(response.Msg.GetBlock().GetProof())
+	if isOfOtherValidators(err) {
+		if failure := v.Fetch(ctx, node); failure != nil {
+			return unexplained(err, failure)
+		}
+		asOf, err = v.Block(response.Msg.GetBlock().GetProof())
+	}
+	if errors.Is(err, ErrOutlived) || err == nil && v.IsOutlived(asOf.Height) {
+		return fmt.Errorf("%w: block %d: this node proves no charters of the present validators", ErrOutlived, height)
+	} else if err != nil {
+		return err
+	}
+	charters, err := asOf.Charters(response.Msg.Proof)
+	if err == nil {
+		charters, err = charters.Bind(v.genesis)
+	}
+	if err != nil {
+		return err
+	}
+	if seats := charters.TermsAt(asOf.Height).Validators; vouched.Power(v.chainID, seats, block.HashQuestion(height)) < seats.Quorum() {
+		return badProof("too few validators vouch for block %d", height)
+	}
+	l.Affirm(height, unit.Hash(vouched.Answer))
+	return nil
 }
 
 // anchor gives v a lineage over a height, from a node's newest SignedHeader.

@@ -37,6 +37,7 @@ const rememberedHeights = 1024
 // Verifier checks proofs against a genesis, and the handovers that follow from it. It does no I/O,
 // and is safe for concurrent use. Share one, and each commit is checked once.
 type Verifier struct {
+	genesis *genesis.Genesis
 	chainID string
 	history *handover.History
 	founded unit.Time                        // the time of the genesis
@@ -56,7 +57,7 @@ type checkedCommit struct {
 
 // NewVerifier trusts g, which must be valid.
 func NewVerifier(g *genesis.Genesis) *Verifier {
-	return &Verifier{chainID: g.ChainID, history: handover.Founding(g), founded: unit.TimeOf(g.Time)}
+	return &Verifier{genesis: g, chainID: g.ChainID, history: handover.Founding(g), founded: unit.TimeOf(g.Time)}
 }
 
 // Block is a block that over two thirds of the validators have committed.

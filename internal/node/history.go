@@ -26,10 +26,8 @@ func (n *node) openHistory() (err error) {
 	options.OpenOrders = n.replica.UnfinishedOrders
 	options.AwaitLedger = n.awaitLedger
 	options.IsFetching = func() bool { return n.backfill.Status().IsGaining(0) }
-	if n.observer == nil {
-		options.AskPeers = n.vouching.Ask
-	} else {
-		options.AskPeers = n.observer.askValidators
+	options.AskPeers = n.askValidators
+	if n.observer != nil {
 		options.SaveArchive = n.saver.SaveThrough // It has no engine to replay the rest.
 	}
 	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {

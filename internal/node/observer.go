@@ -22,7 +22,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
 	"github.com/halyard-exchange/halyard/internal/catchup/outcomes"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
-	"github.com/halyard-exchange/halyard/internal/catchup/vouch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -288,17 +287,6 @@ func (o *observer) Txs(height unit.Height) ([][]byte, error) { return o.archived
 // lend answers an upstream's question about the past.
 func (o *observer) lend(request []byte) []byte {
 	return backfill.AnswerGetPage(o.archive, o.Txs, o.backfill.Status().LookedTo, request)
-}
-
-// askValidators is vouch.Service.Ask for an observer.
-func (o *observer) askValidators(ctx context.Context, question []byte) (answer []byte, wasHeard bool) {
-	self := peering.Node{Genesis: o.Genesis, Seats: o.seats, Head: o.voter.Head}
-	for relayed := range o.upstreams.AskEach(ctx, mesh.KindAskVouch, question) {
-		if answer, wasHeard = vouch.Believe(self, question, relayed), true; answer != nil {
-			break
-		}
-	}
-	return answer, wasHeard
 }
 
 // observerNumber stands for an observer where a status has a validator's number.

@@ -5807,7 +5807,9 @@ type GetAncestryRequest struct {
 	// That of the old block.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// That of a later block whose hash the client knows, or 0 if it knows none.
-	FromHeight    uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	FromHeight uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	// Set if the client can check the answer's vouched.
+	TakesVouched  bool `protobuf:"varint,3,opt,name=takes_vouched,json=takesVouched,proto3" json:"takes_vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5856,12 +5858,22 @@ func (x *GetAncestryRequest) GetFromHeight() uint64 {
 	return 0
 }
 
+func (x *GetAncestryRequest) GetTakesVouched() bool {
+	if x != nil {
+		return x.TakesVouched
+	}
+	return false
+}
+
 type GetAncestryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256, each as a BlockProof's signed_header with no commit. The first
 	// is that of from_height, and each names the next. They may stop early.
 	// For a from_height of 0 there is one: the node's newest, with its commit.
-	Headers       [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	Headers [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	// In place of headers that are gone: the old block's hash, signed by over two
+	// thirds of the sitting validators. See docs/api/old-blocks.md.
+	Vouched       []byte `protobuf:"bytes,2,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5899,6 +5911,13 @@ func (*GetAncestryResponse) Descriptor() ([]byte, []int) {
 func (x *GetAncestryResponse) GetHeaders() [][]byte {
 	if x != nil {
 		return x.Headers
+	}
+	return nil
+}
+
+func (x *GetAncestryResponse) GetVouched() []byte {
+	if x != nil {
+		return x.Vouched
 	}
 	return nil
 }
@@ -8671,13 +8690,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"nextHeight\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"M\n" +
+	"incomplete\"r\n" +
 	"\x12GetAncestryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
-	"fromHeight\"/\n" +
+	"fromHeight\x12#\n" +
+	"\rtakes_vouched\x18\x03 \x01(\bR\ftakesVouched\"I\n" +
 	"\x13GetAncestryResponse\x12\x18\n" +
-	"\aheaders\x18\x01 \x03(\fR\aheaders\"W\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\x12\x18\n" +
+	"\avouched\x18\x02 \x01(\fR\avouched\"W\n" +
 	"\bHandover\x12#\n" +
 	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\x12&\n" +
 	"\x04next\x18\x02 \x03(\v2\x12.halyard.v1.MemberR\x04next\"0\n" +

@@ -104,6 +104,20 @@ func (l *Lineage) Extend(headers ...[]byte) error {
 	return nil
 }
 
+// Affirm takes the hash of a block to which no headers lead. The caller must have it on the word of the sitting validators.
+// One that headers have proved stands.
+func (l *Lineage) Affirm(height unit.Height, hash unit.Hash) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, isTraced := l.hashes[height]; isTraced {
+		return
+	}
+	if len(l.hashes) >= maxHashes {
+		l.thin()
+	}
+	l.hashes[height] = hash
+}
+
 // thin forgets the hashes that take the fewest headers to prove again.
 func (l *Lineage) thin() {
 	for span := unit.Height(Stride); len(l.hashes) > maxHashes/2; span *= Stride {

@@ -4,7 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Block, Fill } from "./block.js";
 import { badProof } from "./errors.js";
-import { type Genesis, type Margins, Market, type MarketTerms, type Validator } from "./genesis.js";
+import { type Genesis, type Margins, Market, type MarketTerms, type Validator, keysOf } from "./genesis.js";
 import type { Address, Micros, Time } from "./unit.js";
 import { provedIndex } from "./verifier.js";
 import { Reader } from "./wire.js";
@@ -103,11 +103,11 @@ const readMargins = (r: Reader): Margins => ({
   tiers: r.list(() => readAll(r, "above", "initialMargin", "maintenanceMargin")),
 });
 
-/** It leaves out what only other validators need: their addresses, the node key and the operator key. */
+/** It leaves out what only other validators need: their addresses and the operator key. */
 function readSeat(r: Reader): Validator {
   const [name, region] = Array.from({ length: 6 }, () => readName(r));
-  const seat = { name: name!, region: region!, power: r.int64(), key: r.hex(HASH_BYTES) };
-  r.raw(2 * HASH_BYTES);
+  const seat = { name: name!, region: region!, power: r.int64(), ...keysOf(r.hex(HASH_BYTES), r.hex(HASH_BYTES)) };
+  r.raw(HASH_BYTES); // its operator's key
   return seat;
 }
 
@@ -139,7 +139,7 @@ export interface Seat extends Validator {
 }
 
 /** Every seat that there has been, or that a pending charter adds, by number. */
-export function seatsOf({ validators }: Genesis, { all }: Pick<Charters, "all">): Seat[] {
+export function seatsOf({ validators }: Pick<Genesis, "validators">, { all }: Pick<Charters, "all">): Seat[] {
   const seats: Seat[] = validators.map((founder) => ({ ...founder, from: 1 }));
   for (const { height, changes } of all) {
     const { add = [], retire = [] } = changes.seats ?? {};

@@ -126,11 +126,17 @@ export class Conn {
       const lineage = this.#verifier.lineageOver(height);
       const from = lineage?.nearest(height) ?? 0;
       if (from === height) return;
-      const request = { height: BigInt(height), fromHeight: BigInt(from) };
-      const { headers } = await this.api.getAncestry(request, { signal: deadline }).catch((error) => {
+      const request = { height: BigInt(height), fromHeight: BigInt(from), takesVouched: true };
+      const { headers, vouched } = await this.api.getAncestry(request, { signal: deadline }).catch((error) => {
         // A refusal is not passed on as one: not_kept would be taken to mean that there is no such block or withdrawal.
         throw new Outlived(height, messageOf(reasonFor(error, deadline)));
       });
+      if (lineage && vouched.length > 0) {
+        const charters = await this.charters(AbortSignal.timeout(PAGE_TIMEOUT_MS), false).catch((error) => {
+          throw error instanceof ConnectError || error instanceof Outlived ? new Outlived(height, messageOf(error)) : error;
+        });
+        return this.#verifier.affirm(height, vouched, charters);
+      }
       if (headers.length === 0) throw badProof(`no header came for the ancestry of block ${height}`);
       if (!lineage) {
         await this.#withHandovers(() => this.#verifier.anchor(headers[0]!, height));
@@ -195,9 +201,9 @@ export class Conn {
   }
 
   /** Fetches and checks the charters. The height is the validator's word on its ledger's. */
-  async charters(signal: AbortSignal): Promise<Charters & { height: number }> {
+  async charters(signal: AbortSignal, mayTrace = true): Promise<Charters & { height: number }> {
     const { block, proof, height } = await this.api.getCharters({}, { signal });
-    const asOf = await this.verify(block, 0);
+    const asOf = await (mayTrace ? this.verify(block, 0) : this.#withHandovers(() => this.#verifier.block(block?.proof)));
     return { all: provedCharters(asOf, proof), asOf, height: Number(height) };
   }
 

@@ -25,6 +25,8 @@ export interface Validator {
   name: string;
   /** Its ed25519 public key, in hex. */
   key: string;
+  /** The key that signs all but its votes, if that is another. */
+  nodeKey?: string;
   power: bigint;
   region: string;
 }
@@ -145,7 +147,7 @@ type MarketFile = Record<
 interface GenesisFile {
   chain_id: string;
   time?: string;
-  validators: { name: string; key: string; power: number; region?: string }[];
+  validators: { name: string; key: string; node_key?: string; power: number; region?: string }[];
   markets: MarketFile[];
   custodians?: { founding?: string };
   eip712?: { chains?: string[] };
@@ -181,12 +183,17 @@ export function parseGenesis(json: string): Genesis {
   }
 }
 
+/** A node key of zeros stands for none. */
+export function keysOf(key: string, nodeKey = key): Pick<Validator, "key" | "nodeKey"> {
+  return nodeKey === key || /^0+$/.test(nodeKey) ? { key } : { key, nodeKey };
+}
+
 function readValidators(file: GenesisFile["validators"]): Validator[] {
   const keys = file.map((v) => v.key.toLowerCase()).filter((key) => /^[0-9a-f]{64}$/.test(key));
   if (file.length === 0 || new Set(keys).size !== file.length) throw new Error("it needs validators, each with a key of its own");
-  return file.map(({ name, power, region = "" }, i) => ({
+  return file.map(({ name, node_key, power, region = "" }, i) => ({
     name,
-    key: keys[i]!,
+    ...keysOf(keys[i]!, node_key?.toLowerCase()),
     power: BigInt(positive("power", power)),
     region,
   }));

@@ -60,6 +60,13 @@ export class Lineage {
     }
   }
 
+  /** Takes the hash of a block to which no headers lead, on the word of the sitting validators. */
+  affirm(height: number, hash: string): void {
+    if (this.#hashes.has(height)) return;
+    if (this.#hashes.size >= MAX_HASHES) this.#thin();
+    this.#hashes.set(height, hash);
+  }
+
   #note({ height, hash, parent, appHash }: SignedHeader): void {
     this.#hashes.set(height, hash).set(height - 1, parent);
     if (appHash.length < HASH_BYTES * (1 + SPANS.length)) return; // Protocol 1 has no links.

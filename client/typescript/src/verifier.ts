@@ -15,12 +15,14 @@ import {
   type Statement,
   type Withdrawal,
 } from "./block.js";
+import type { Charters } from "./charter.js";
 import { parseHeader, type SignedHeader } from "./commit.js";
 import { badProof, HalyardError, isFork, messageOf } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { type Handover, HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
 import { Lineage, Outlived } from "./lineage.js";
 import { climb, merkleRoot } from "./merkle.js";
+import { vouchedHash } from "./vouched.js";
 import { Reader } from "./wire.js";
 
 /** Bounds a Verifier's memory of the commits that it has checked. */
@@ -59,6 +61,7 @@ export interface WithdrawalReceipt {
  */
 export class Verifier {
   readonly handovers: HandoverHistory;
+  readonly #genesis: Pick<Genesis, "chainId" | "validators">;
   readonly #chainId: string;
   readonly #founded: number;
   readonly #recent: { height: number; hash: string }[] = []; // by height, modulo their number
@@ -66,6 +69,7 @@ export class Verifier {
   #lineage?: Lineage;
 
   constructor(genesis: Pick<Genesis, "chainId" | "validators"> & Partial<Pick<Genesis, "time">>, store?: HandoverStore) {
+    this.#genesis = genesis;
     this.#founded = genesis.time ?? 0;
     this.#chainId = genesis.chainId;
     this.handovers = new HandoverHistory(genesis.chainId, genesis.validators, store);
@@ -147,6 +151,16 @@ export class Verifier {
       throw new Outlived(height, "this node has no block of the present validators");
     this.#lineage = this.lineageOver(height) ?? new Lineage(this.#chainId, newest); // Another call may be using one.
     this.handovers.noteServed(newest.height);
+  }
+
+  /** Takes a past height's hash on the word of a quorum of validators that are not outlived. The charters must be proved. */
+  async affirm(height: number, vouched: Uint8Array, charters: Charters): Promise<void> {
+    if (this.handovers.isOutlived(charters.asOf.height))
+      throw new Outlived(height, "this node proves no charters of the present validators");
+    const hash = await vouchedHash(this.#genesis, charters, height, vouched).catch((error) => {
+      throw asBadProof(error);
+    });
+    this.lineageOver(height)?.affirm(height, hash);
   }
 
   /** Judges a past block that retired keys could have signed, or with which the handovers disagree. It must be the one traced. */

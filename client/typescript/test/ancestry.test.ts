@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createRouterTransport } from "@connectrpc/connect";
+import { createRouterTransport, type ServiceImpl } from "@connectrpc/connect";
 import { isBoundBy } from "../src/handover.js";
 import { api, Client, type HalyardError, parseGenesis } from "../src/index.js";
 import { vectors } from "./support.js";
@@ -22,6 +22,14 @@ async function verdictOn(c: any, call: (client: Client) => Promise<unknown>): Pr
       return { headers: headers.map(bytes) };
     },
   };
+  return verdictThrough(node, { genesis, saved }, call);
+}
+
+function verdictThrough(
+  node: Partial<ServiceImpl<typeof api.Exchange>>,
+  { genesis, saved }: any,
+  call: (client: Client) => Promise<unknown>,
+): Promise<string> {
   const client = new Client({
     genesis: parseGenesis(genesis),
     endpoints: ["http://node"],
@@ -48,6 +56,22 @@ for (const c of cases) {
     const receipt = receipts[c.receipt];
     assert.equal(await verdictOn(c, (client) => client.verifyReceipt(receipt)), c.verdict);
     if (!receipt.handovers) assert.equal(await verdictOn(c, (client) => client.block(heightOf(receipt))), c.verdict);
+  });
+}
+
+const pruned = vectors("vouched");
+
+for (const c of pruned.cases) {
+  test(`with its headers gone: a receipt that is ${c.receipt}, with ${c.name}`, async () => {
+    const { signed_header, header, certificate_hash } = pruned.newest;
+    const proof = { signedHeader: bytes(signed_header), header: bytes(header), certificateHash: bytes(certificate_hash) };
+    const node = {
+      listHandovers: () => ({}),
+      getCharters: () => ({ block: { proof }, proof: bytes(pruned.charters) }),
+      getAncestry: ({ fromHeight, takesVouched }: api.GetAncestryRequest) =>
+        fromHeight > 0n && takesVouched ? { vouched: bytes(c.vouched) } : { headers: [proof.signedHeader] },
+    };
+    assert.equal(await verdictThrough(node, pruned, (client) => client.verifyReceipt(pruned.receipts[c.receipt])), c.verdict);
   });
 }
 

@@ -26,9 +26,10 @@ test("the published charters decode to their decrees", () => {
 });
 
 test("a seat keeps its number, from the charter that adds it to the one that retires it", () => {
+  const { key, node_key: nodeKey } = decrees[4].file.changes.change_seats.add[0];
   assert.deepEqual(seatsOf(genesis, { all }), [
     { ...genesis.validators[0], from: 1, until: 6256 },
-    { name: "v1", region: "tokyo", power: 1n, key: decrees[4].file.changes.change_seats.add[0].key, from: 5256 },
+    { name: "v1", region: "tokyo", power: 1n, key, nodeKey, from: 5256 },
   ]);
 });
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -62,8 +63,9 @@ func (b *Backfill) traceAhead(ctx context.Context) (asked bool) {
 type ancestryCheck func(*archive.Record) error
 
 // tracedBy is the check for one page of a peer's, which must give the headers for its own records.
+// If those are gone, as they may be of protocol 1, a third of the sitting validators must vouch for the record.
 func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryCheck {
-	t := &tracer{archive: b.archive, source: source}
+	t, hasAsked := &tracer{archive: b.archive, source: source}, false
 	return func(record *archive.Record) error {
 		if err := b.checkNotGivenUp(record); err != nil && !record.Empty() {
 			return err
@@ -72,6 +74,19 @@ func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryChec
 			return nil
 		}
 		t.lineage = b.retired.Lineage()
+		err := t.tie(ctx, record)
+		if !errors.Is(err, errLacksAncestry) || b.AskValidators == nil {
+			return err
+		}
+		if hasAsked && t.spent > slowPage {
+			return handover.ErrUntraced
+		}
+		began := time.Now()
+		if hash, _ := b.AskValidators(ctx, block.HashQuestion(record.Height)); len(hash) == len(unit.Hash{}) {
+			t.lineage.Affirm(record.Height, unit.Hash(hash))
+			t.spent += time.Since(began)
+			hasAsked = true
+		}
 		return t.tie(ctx, record)
 	}
 }

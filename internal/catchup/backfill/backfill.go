@@ -54,6 +54,8 @@ type Backfill struct {
 	HasCopies  func() bool
 	OpenCopies func() []Copy
 	Followers  func() []Follower
+	// AskValidators, if set, is vouch.Service.Ask. It gives the hashes of blocks to which no headers lead.
+	AskValidators func(ctx context.Context, question []byte) (answer []byte, wasHeard bool)
 	// IsVacant, if set, reports whether an observer has found no parent for one of its places.
 	IsVacant func(unit.Validator) bool
 	// ScarceUpTo, if set, is the height up to which few peers say that they have the blocks, or 0. It only changes the order of fetching.

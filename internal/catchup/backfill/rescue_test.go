@@ -36,6 +36,7 @@ type loss struct {
 	silentAbove uint64            // If it is set, peers do not answer about greater numbers.
 	engineTxs   archive.TxsSource // the newcomer's, if it has an engine
 	isVacant    func(unit.Validator) bool
+	prepare     func(*Backfill)
 	backfill    *Backfill
 	stop        func()
 }
@@ -115,6 +116,9 @@ func (l *loss) start() {
 	}
 	b.HasCopies = func() bool { return l.copies != nil }
 	b.OpenCopies = func() []Copy { return l.copies }
+	if l.prepare != nil {
+		l.prepare(b)
+	}
 	ctx, cancel := context.WithCancel(l.t.Context())
 	var filling sync.WaitGroup
 	filling.Go(func() {

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -81,21 +81,28 @@ func TestGivenUpBlocksAreNotTakenOnTheirCommits(t *testing.T) {
 	})
 }
 
-func TestAReceiptOfProtocol1CanBeProvedThoughAHeaderIsGone(t *testing.T) {
-	if knownbug.Open(t, 907, "no headers lead to the receipt") {
-		return
+// The signers of every block have retired, and the peers have pruned all but the receipts.
+func TestAReceiptIsFetchedThoughTheHeadersThatLeadToItAreGone(t *testing.T) {
+	for _, isForged := range []bool{false, true} {
+		inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+			source := l.past
+			if isForged {
+				source = otherChain(t)
+			}
+			pruned := l.jumped(archive.Options{})
+			require.NoError(t, pruned.FillReceipts([]*archive.Record{source.record(3)}))
+			l.peersHold(pruned)
+			l.prepare = func(b *Backfill) {
+				b.retired = allRetired{l.lineageOfLast()}
+				b.AskValidators = func(ctx context.Context, _ []byte) ([]byte, bool) {
+					return l.Archive.HashOf(ctx, testkit.ChainID, 3), true
+				}
+			}
+			l.start()
+			time.Sleep(askAgainAfter)
+			require.Equal(t, !isForged, l.has(archive.Receipts, 2))
+		})
 	}
-	p := newChain(t, 8)
-	a := p.jumped(archive.Options{})
-	for h := unit.Height(1); h <= pastBlocks+1; h++ {
-		if h != 5 {
-			require.NoError(t, a.FillRecords([]*archive.Record{p.record(h)}))
-		}
-	}
-	headers, err := a.Ancestry(pastBlocks+1, 2)
-	lineage := p.lineageOfLast()
-	require.NoError(t, errors.Join(err, lineage.Extend(headers...)))
-	require.EqualValues(t, 2, lineage.Nearest(2), "no headers lead to the receipt")
 }
 
 func TestABlockWhoseRecordAndTransactionsAreHereApartIsOfferedToPeers(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -18,35 +17,11 @@ import (
 // leastRelayGap is the shortest time between two questions that a validator puts for observers.
 const leastRelayGap = 20 * time.Millisecond
 
-// A certificate is an answer with the validators that vouch for it.
-type certificate struct {
-	Answer  []byte
-	Signers []block.Endorsement
-}
-
-func (c *certificate) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendBytes(b, c.Answer), c.Signers)
-}
-
-func (c *certificate) Read(r *wire.Reader) {
-	c.Answer, c.Signers = r.Bytes(maxAnswerBytes), wire.List[block.Endorsement](r, genesis.MaxValidators)
-}
-
-func signedBytes(chainID string, question []byte, answer unit.Hash) []byte {
-	return signature.Message("halyard/vouch", chainID, append(answer[:], question...))
-}
-
 func (s *Service) endorse(question []byte, answer unit.Hash) block.Endorsement {
-	return block.Endorsement{Validator: s.Self, Signature: signature.Sign(s.Key, signedBytes(s.Genesis.ChainID, question, answer))}
+	return block.Endorsement{Validator: s.Self, Signature: signature.Sign(s.Key, block.VouchMessage(s.Genesis.ChainID, question, answer))}
 }
 
-func endorses(node peering.Node, e block.Endorsement, question []byte, answer unit.Hash) bool {
-	seats := node.Sitting()
-	return int(e.Validator) < len(seats) &&
-		signature.Verify(seats[e.Validator].Node(), signedBytes(node.Genesis.ChainID, question, answer), e.Signature)
-}
-
-// Relay answers an observer's message of mesh.KindAskVouch, which is a bare question, with what Believe takes.
+// Relay answers an observer's message of mesh.KindAskVouch, which is a bare question, with an encoded block.Vouched.
 // Observers may ask through every validator at once, so each rests for as long as all would then work.
 func (s *Service) Relay(ctx context.Context, question []byte) []byte {
 	if len(question) > maxQuestionBytes {
@@ -63,29 +38,20 @@ func (s *Service) Relay(ctx context.Context, question []byte) []byte {
 	began := time.Now()
 	own := s.answer(ctx, question)
 	rest := min(max(2*time.Duration(s.Sitting().Sitting())*time.Since(began), leastRelayGap), patience)
-	c, _ := s.certify(ctx, question, own)
+	enough := s.Sitting().OneHonest()
+	if len(question) > 0 && question[0] == block.AboutHash { // A client may not have heard of the last retirement.
+		enough = s.Sitting().Quorum()
+	}
+	c, _ := s.certify(ctx, question, own, enough)
 	time.AfterFunc(rest, func() { <-s.relaying })
 	return c.Append(nil)
 }
 
 // Believe returns the answer in what some node's Relay gave, or nil unless over a third of the power has signed it.
 func Believe(node peering.Node, question, relayed []byte) []byte {
-	c, err := wire.DecodeMessage[certificate](relayed)
-	if err != nil {
+	v, err := wire.DecodeMessage[block.Vouched](relayed)
+	if seats := node.Sitting(); err != nil || v.Power(node.Genesis.ChainID, seats, question) < seats.OneHonest() {
 		return nil
 	}
-	seats, hash := node.Sitting(), unit.Sum(c.Answer)
-	hasSigned := map[unit.Validator]bool{}
-	var power int64
-	for _, e := range c.Signers {
-		if hasSigned[e.Validator] || !endorses(node, e, question, hash) {
-			return nil
-		}
-		hasSigned[e.Validator] = true
-		power += seats.PowerOf(e.Validator)
-	}
-	if power < seats.OneHonest() {
-		return nil
-	}
-	return c.Answer
+	return v.Answer
 }

@@ -13,13 +13,14 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 const (
 	maxQuestionBytes = 64
-	maxAnswerBytes   = 2 << 20
+	maxAnswerBytes   = block.MaxVouchedBytes
 	// patience is how long the peers have for their hashes, and how long one of them has for the answer.
 	patience = 2 * time.Second
 )
@@ -87,12 +88,13 @@ func (s *Service) onReply(from unit.Validator, m *reply) {
 
 // Ask returns no answer if too few vouch for one. It also reports whether any peer replied.
 func (s *Service) Ask(ctx context.Context, question []byte) (answer []byte, wasHeard bool) {
-	c, wasHeard := s.certify(ctx, question, nil)
+	c, wasHeard := s.certify(ctx, question, nil, s.Sitting().OneHonest())
 	return c.Answer, wasHeard
 }
 
-// certify is Ask with the signatures. This validator's own answer counts too, if one is given.
-func (s *Service) certify(ctx context.Context, question, own []byte) (c certificate, wasHeard bool) {
+// certify is Ask with the signatures, which it gathers until they have enough power.
+// This validator's own answer counts too, if one is given.
+func (s *Service) certify(ctx context.Context, question, own []byte, enough int64) (c block.Vouched, wasHeard bool) {
 	s.asking.Lock()
 	defer s.asking.Unlock()
 	seats := s.Sitting()
@@ -113,14 +115,14 @@ func (s *Service) certify(ctx context.Context, question, own []byte) (c certific
 	if len(own) > 0 {
 		count(unit.Sum(own), s.endorse(question, unit.Sum(own)))
 	}
-	if c.Signers == nil {
+	if power[agreed] < enough {
 		s.poll(ctx, request{Question: string(question), HashOnly: true}, peers, func(h heard) bool {
 			wasHeard = true
 			isOwnHash := len(h.Body) == len(agreed) && h.Signer.Validator == h.from
-			if isOwnHash && endorses(s.Node, h.Signer, question, unit.Hash(h.Body)) {
+			if isOwnHash && signature.Verify(seats[h.from].Node(), block.VouchMessage(s.Genesis.ChainID, question, unit.Hash(h.Body)), h.Signer.Signature) {
 				count(unit.Hash(h.Body), h.Signer)
 			}
-			return c.Signers == nil
+			return power[agreed] < enough
 		})
 	}
 	if unit.Sum(own) == agreed {

@@ -48,7 +48,7 @@ func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
 	question, lie := []byte("q"), []byte("x")
 	own := asker.endorse(question, unit.Sum(lie))
 	for _, second := range []block.Endorsement{own, {Validator: 0, Signature: own.Signature}, {Validator: 9}} {
-		forged := certificate{lie, []block.Endorsement{own, second}}
+		forged := block.Vouched{Answer: lie, Signers: []block.Endorsement{own, second}}
 		require.Empty(t, Believe(observer, question, forged.Append(nil)))
 	}
 }

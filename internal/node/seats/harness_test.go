@@ -64,6 +64,9 @@ func runNode(dir string) error {
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey, Settings: home.Settings(), Dir: home.DataDir(),
 		Record: home.Record(), ReloadPeers: home.Reload, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
+	if _, err := os.Stat(filepath.Join(dir, prunesEarlyFile)); err == nil {
+		prune(&cfg.Settings)
+	}
 	var lives int
 	var stopReporting context.CancelFunc = func() {}
 	cfg.Taps.App = func(app engine.App, parts node.Parts) engine.App {
@@ -124,7 +127,7 @@ type member struct {
 	exited     chan struct{}
 }
 
-func newNetwork(t *testing.T, founders int, notice unit.Height) *network {
+func newNetwork(t *testing.T, founders int, notice unit.Height, prepare ...func(*member)) *network {
 	t.Parallel()
 	n := &network{t: t, dir: t.TempDir(), genesis: testkit.Genesis(0, 1, "ana", "bo", "cy")}
 	t.Cleanup(n.pool.Release)
@@ -140,6 +143,9 @@ func newNetwork(t *testing.T, founders int, notice unit.Height) *network {
 	for _, m := range n.members {
 		_, err := config.Join(m.home, n.founding(), n.genesis.Hash().String())
 		require.NoError(t, err)
+		for _, step := range prepare {
+			step(m)
+		}
 		m.start()
 	}
 	ready(n.members...)

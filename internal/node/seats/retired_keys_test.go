@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,7 +69,6 @@ func (n *network) observerWithSeats(name string, of *member, edit func(*config.C
 func TestRetiredKeysFoolNobodyWhoHasSeenThemRetire(t *testing.T) {
 	n := newNetwork(t, 1, 20)
 	founder, heir := n.members[0], n.newcomer()
-	prune := func(c *config.Config) { c.KeepBlocks, c.KeepOutcomes.Duration = 64, time.Second }
 	pruner := n.newObserver("pruner", founder)
 	pruner.configure(prune)
 	pruner.configure(func(c *config.Config) { c.Follow.Upstreams = append(c.Follow.Upstreams, heir.settings.Listen.Follow) })

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -38,7 +40,7 @@ func (x *exchange) GetAncestry(ctx context.Context, request *connect.Request[pb.
 	if height == 0 || from != 0 && from <= height {
 		return nil, refusal.Errorf(refusal.BadRequest, "height must be at least 1, and from_height above it or 0")
 	}
-	return query(ctx, x, func(ctx context.Context) (*pb.GetAncestryResponse, error) {
+	response, err := query(ctx, x, func(ctx context.Context) (*pb.GetAncestryResponse, error) {
 		if from == 0 {
 			newest, err := x.committed(ctx, max(x.archive.Height(), 1))
 			if err != nil {
@@ -54,4 +56,17 @@ func (x *exchange) GetAncestry(ctx context.Context, request *connect.Request[pb.
 		headers, err := x.archive.AncestryWithin(ctx, from, height)
 		return &pb.GetAncestryResponse{Headers: headers}, err
 	})
+	voucher, canAsk := x.node.(Voucher)
+	if _, isGone := errors.AsType[*archive.NotKeptError](err); isGone && canAsk && request.Msg.TakesVouched {
+		if vouched := voucher.VouchedHash(ctx, height); vouched != nil { // It waits for peers, and so holds no turn.
+			return connect.NewResponse(&pb.GetAncestryResponse{Vouched: vouched}), nil
+		}
+	}
+	return response, err
+}
+
+// A Voucher is a Node that can ask the validators for their word.
+type Voucher interface {
+	// VouchedHash is an encoded block.Vouched in which a quorum gives the hash of a block, or nil.
+	VouchedHash(context.Context, unit.Height) []byte
 }

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func forgoneKey(part Part, height uint64) []byte {
@@ -33,6 +35,13 @@ func (a *Archive) LastForgone(part Part, top uint64) (height uint64, err error) 
 		}
 	})
 	return height, err
+}
+
+// HasForgoneBook reports whether a block's Statements or Terms are in the list.
+func (a *Archive) HasForgoneBook(h unit.Height) bool {
+	statements, _ := a.LastForgone(Statements, uint64(h)) // The store reports its own damage.
+	terms, _ := a.LastForgone(Terms, uint64(h))
+	return max(statements, terms) == uint64(h)
 }
 
 // ClearForgone takes a part's items off the list, from the height first to last.

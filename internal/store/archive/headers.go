@@ -63,6 +63,19 @@ func (a *Archive) header(ctx context.Context, h unit.Height) ([]byte, error) {
 	return nil, err
 }
 
+// HashOf is that of a block whose record or receipt is here, or else nil.
+func (a *Archive) HashOf(ctx context.Context, chainID string, h unit.Height) []byte {
+	record, err := a.blockOrReceipt(ctx, h)
+	if err != nil {
+		return nil
+	}
+	header, err := handover.ParseHeader(chainID, record.Commit)
+	if err != nil {
+		return nil
+	}
+	return header.Hash()
+}
+
 // KeepAncestry keeps for ever what some node's Ancestry gave for those heights. The caller must have verified the headers.
 // It stops at any that is off the way, and returns the height of the next that is needed.
 func (a *Archive) KeepAncestry(from, to unit.Height, headers [][]byte) (reached unit.Height, err error) {

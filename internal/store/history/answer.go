@@ -3,14 +3,9 @@ package history
 import (
 	"context"
 
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
-)
-
-// The first byte of a question to the peers says what it is about.
-const (
-	aboutCandles  = iota // + a loan
-	aboutBookmark        // + a height
 )
 
 // Answer answers what a peer has given to Options.AskPeers. It returns nil if this node cannot tell.
@@ -18,12 +13,16 @@ const (
 func (x *Index) Answer(ctx context.Context, question []byte) []byte {
 	r := wire.NewReader(question)
 	switch wire.Uint[uint8](r) {
-	case aboutCandles:
+	case block.AboutCandles:
 		var l loan
 		if l.Read(r); r.Close() == nil {
 			return x.lendCandles(ctx, l)
 		}
-	case aboutBookmark:
+	case block.AboutHash:
+		if height := wire.Uint[unit.Height](r); r.Close() == nil {
+			return x.archive.HashOf(ctx, x.genesis.ChainID, height)
+		}
+	case block.AboutBookmark:
 		if height := wire.Uint[unit.Height](r); r.Close() == nil {
 			if mark, lacking, err := x.archivedBookmark(height); lacking == 0 && err == nil {
 				return mark.Append(nil)

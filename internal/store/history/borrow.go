@@ -20,6 +20,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -124,7 +125,7 @@ func (x *Index) borrowOne(ctx context.Context, wanted loan) (wasHeard bool, err 
 			if l != exact && !x.knowsOwnPartOf(l) {
 				continue
 			}
-			answer, wasHeard := x.options.AskPeers(ctx, l.Append([]byte{aboutCandles}))
+			answer, wasHeard := x.options.AskPeers(ctx, l.Append([]byte{block.AboutCandles}))
 			if !wasHeard {
 				return false, nil
 			} else if answer != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -131,7 +132,7 @@ func (x *Index) confirmByPeers(ctx context.Context, doubt error) error {
 	marks := x.bookmarks()
 	last := marks[len(marks)-1]
 	for range confirmTries {
-		answer, _ := x.options.AskPeers(ctx, wire.AppendUint([]byte{aboutBookmark}, last.height))
+		answer, _ := x.options.AskPeers(ctx, wire.AppendUint([]byte{block.AboutBookmark}, last.height))
 		if chain, err := wire.Decode[bookmark](answer); err == nil {
 			leaptTo, err := x.archive.LeaptTo()
 			if err = cmp.Or(err, last.check(*chain)); err != nil {

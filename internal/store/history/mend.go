@@ -152,12 +152,15 @@ func (s *stream) reenterHole() error {
 	return s.take(record, add)
 }
 
-// fetchMissed is fetch for a block in a hole. Outcomes are fetched from peers only for as long as
-// the archive keeps them. So the stream of orders does not wait for older ones, and takes the block's endings alone.
+// fetchMissed is fetch for a block in a hole. If its outcomes will not come, the stream of orders takes its endings alone.
 func (s *stream) fetchMissed(h unit.Height) (record *archive.Record, add func(*segment), err error) {
+	isFetching := s.index.isFetching() // first, since they may come at any moment
 	record, add, err = s.fetch(h)
-	lacksOutcomes := s == s.index.orders && record != nil && notKept(err)
-	if lacksOutcomes && (s.time-record.Time).Duration() > s.index.archive.KeepOutcomes() {
+	if lacksOutcomes := s == s.index.orders && record != nil && notKept(err); !lacksOutcomes {
+		return record, add, err
+	}
+	areTooOld := (s.time - record.Time).Duration() > s.index.archive.KeepOutcomes()
+	if areTooOld || !isFetching && s.index.archive.HasForgoneBook(h) {
 		add, err = s.index.readEndings(record)
 	}
 	return record, add, err

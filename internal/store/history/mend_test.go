@@ -268,3 +268,24 @@ func TestGapsInUnfilledOrdersAreBoundedAndCoverAllThatIsKept(t *testing.T) {
 		}
 	}
 }
+
+// A cold store has endings, and no outcomes.
+func TestRecentOrdersComeFromTheirEndingsIfNobodyHasTheOutcomes(t *testing.T) {
+	c := newChain(t, 9, unit.Second)
+	donor, v := c.validator(forever).run(), c.validator(forever)
+	top := c.grow(40)
+	v.check(v.archive.Jump(c.state, top))
+	v.boot(forever)
+	for h := range uint64(top) {
+		v.check(v.archive.Forgo(archive.Statements, []uint64{h + 1}))
+	}
+	c.grow(10)
+	v.run().follow().backfill(donor.follow(), archive.Endings)
+	v.awaitMended()
+
+	orders, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	truth := c.orders(ana, block.Status.Ends)
+	honest(t, "orders", orders, gaps, truth)
+	unfilled := func(o Order) bool { return o.Filled == 0 }
+	same(t, "orders that filled", slices.DeleteFunc(orders, unfilled), slices.DeleteFunc(truth, unfilled))
+}
