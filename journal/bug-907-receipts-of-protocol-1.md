@@ -17,4 +17,4 @@ If under a third of the power has a receipt, and its headers are gone, nothing t
 
 **The cost.** Such a proof needs a quorum to be running, and rests on node keys, which no remote signer guards. It takes a round among the validators, one receipt at a time. Older clients are refused as before.
 
-**The tests.** `TestAReceiptOfProtocol1CanBeProvedThoughAHeaderIsGone`, whose cases the TypeScript client shares; `TestAReceiptIsFetchedThoughTheHeadersThatLeadToItAreGone`; and on real processes `TestAReceiptOfProtocol1OutlastsItsHeadersAndItsSigners`.
+**The tests.** `TestAReceiptOfProtocol1CanBeProvedThoughAHeaderIsGone`, whose cases the TypeScript client shares; `TestAReceiptIsFetchedThoughTheHeadersThatLeadToItAreGone`; and on real processes `TestAReceiptOutlastsItsHeadersAndItsSigners`. That one deletes headers of a later protocol. No chain that the first release itself made was run.

@@ -1,18 +1,21 @@
 package seats
 
 import (
+	"encoding/binary"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/internal/node/upgrade"
-	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,24 +28,25 @@ func (m *member) pruneEarly() {
 	require.NoError(m.t, os.WriteFile(filepath.Join(m.home, prunesEarlyFile), nil, 0o600))
 }
 
-// beginWithProtocol1 has a sole founder, which has yet to start, run protocol 1 up to a height.
-func (m *member) beginWithProtocol1(upTo unit.Height) {
-	key, err := config.ReadKey(filepath.Join(m.home, config.KeyFile))
+// loseHeaders leaves a stopped node's archive as the first release's pruning did. This release can make no withdrawal of protocol 1.
+func (m *member) loseHeaders(below unit.Height) {
+	db, err := kv.Open(filepath.Join(m.data(), "archive", "ledger"), kv.Options{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(m.t, err)
-	f, err := upgrade.Draft(m.genesis, upTo, []*upgrade.File{upgrade.Enter(testkit.ChainID, key, m.card.OperatorKey)})
-	require.NoError(m.t, errors.Join(err, f.Sign(m.genesis, key)))
-	for _, dir := range []string{m.home, m.founding()} {
-		require.NoError(m.t, config.WriteUpgrade(filepath.Join(dir, config.UpgradeFile), f))
-	}
+	b := db.NewBatch()
+	err = b.DeleteRange([]byte{'h'}, binary.BigEndian.AppendUint64([]byte{'h'}, uint64(below)), nil)
+	require.NoError(m.t, errors.Join(err, b.Commit(pebble.Sync), b.Close(), db.Close()))
 }
 
-func TestAReceiptOfProtocol1OutlastsItsHeadersAndItsSigners(t *testing.T) {
-	const upgradeAt = 140
-	n := newNetwork(t, 1, 20, func(m *member) { m.beginWithProtocol1(upgradeAt) }, (*member).pruneEarly)
+func TestAReceiptOutlastsItsHeadersAndItsSigners(t *testing.T) {
+	n := newNetwork(t, 1, 20, (*member).pruneEarly)
 	founder := n.members[0]
 	receipt, paidAt := founder.withdraw(25 * unit.USD)
-	require.Less(t, paidAt, unit.Height(upgradeAt-64), "the test needs a header between the two that no node keeps")
-	founder.reach(upgradeAt + 2)
+	lostBelow := paidAt + 2*handover.Stride
+	founder.reach(lostBelow + 4*handover.Stride)
+	founder.kill()
+	founder.loseHeaders(lostBelow)
+	founder.start()
+	ready(founder)
 
 	heir := n.newcomer()
 	heir.pruneEarly()
@@ -55,8 +59,8 @@ func TestAReceiptOfProtocol1OutlastsItsHeadersAndItsSigners(t *testing.T) {
 	ready(heir)
 	heir.reach(n.change(founder, nil) + 2)
 	founder.kill()
-	lacking := &pb.GetAncestryRequest{Height: uint64(paidAt), FromHeight: upgradeAt - 40}
-	n.await("the pruning", func() bool { return ask(heir.api.GetAncestry, lacking) == nil })
+	lacking := &pb.GetAncestryRequest{Height: uint64(paidAt), FromHeight: uint64(paidAt/handover.Stride+1) * handover.Stride}
+	require.Nil(t, ask(heir.api.GetAncestry, lacking), "the header is not gone")
 
 	late := n.observerWithSeats("late", heir, prune)
 	n.await("a new node to have the receipt", hasReceipt(late))
