@@ -190,7 +190,7 @@ func (x *Index) noteStored(start unit.Time) {
 	}
 }
 
-func (x *Index) retireVolumes(ctx context.Context) error {
+func (x *Index) deletePrunedVolumes() error {
 	for _, v := range x.volumes.Sealed() {
 		if v.High >= uint64(x.floors.Load().lasting) {
 			continue
@@ -198,6 +198,13 @@ func (x *Index) retireVolumes(ctx context.Context) error {
 		if err := cmp.Or(x.db.Sync(), x.volumes.Delete(v)); err != nil { // The floor is stored with no sync.
 			return err
 		}
+	}
+	return nil
+}
+
+func (x *Index) retireVolumes(ctx context.Context) error {
+	if err := x.deletePrunedVolumes(); err != nil {
+		return err
 	}
 	err := x.volumes.MoveBelow(ctx, math.MaxUint64)
 	if errors.Is(err, volume.ErrDamaged) {

@@ -45,6 +45,11 @@ func (x *Index) bookmarks() []bookmark {
 	return marks
 }
 
+func (x *Index) lastBookmark() bookmark {
+	marks := x.bookmarks()
+	return marks[len(marks)-1]
+}
+
 // check holds m against the chain's own bookmark of that height or a lower one. Blocks that replace
 // given-up ones are made later than those, so the first of them already shows the difference.
 func (m bookmark) check(chain bookmark) error {
@@ -129,8 +134,7 @@ func (x *Index) isConfirmedAt(head unit.Height) (bool, error) {
 
 // confirmByPeers returns nil if the peers' archives agree with the index. If they cannot tell, the doubt stands.
 func (x *Index) confirmByPeers(ctx context.Context, doubt error) error {
-	marks := x.bookmarks()
-	last := marks[len(marks)-1]
+	last := x.lastBookmark()
 	for range confirmTries {
 		answer, _ := x.options.AskPeers(ctx, wire.AppendUint([]byte{block.AboutBookmark}, last.height))
 		if chain, err := wire.Decode[bookmark](answer); err == nil {

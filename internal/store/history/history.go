@@ -86,9 +86,10 @@ type Index struct {
 	pruningClock         pruningClock                 // only the stream of fills uses it
 	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
-	replacing            atomic.Bool  // No block is indexed meanwhile.
-	unconfirmed          atomic.Bool  // It has read blocks that the archive has yet to get: see confirm.go.
-	borrowsInVain        atomic.Int64 // rounds in a row: see borrow.go
+	replacing            atomic.Bool   // No block is indexed meanwhile.
+	unconfirmed          atomic.Bool   // It has read blocks that the archive has yet to get: see confirm.go.
+	readTo               atomic.Uint64 // the last block that it had read when it opened
+	borrowsInVain        atomic.Int64  // rounds in a row: see borrow.go
 
 	volumes  *volume.Set  // see bundle.go
 	lateFrom atomic.Int64 // the start of the oldest segment that has been stored since the last bundling
@@ -199,6 +200,7 @@ func (x *Index) open() (err error) {
 	}
 	confirmed, _ := x.isConfirmedAt(x.archive.Height()) // Run looks again, and deals with any error.
 	x.unconfirmed.Store(!confirmed)
+	x.readTo.Store(uint64(x.lastBookmark().height))
 	return nil
 }
 

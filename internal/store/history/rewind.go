@@ -83,7 +83,9 @@ func (s *stream) settleOwed() error {
 // needsOldBlocks reports whether the archive has the only copy of something that the index should hold, or is to be judged by.
 func (x *Index) needsOldBlocks() bool {
 	owes := func(s *stream) bool { return s.owed.Load() != 0 }
-	return x.replacing.Load() || x.unconfirmed.Load() || slices.ContainsFunc(x.streams(), owes)
+	// An index that is ahead is judged by blocks that are still to come. So a node that has no room to get those may prune.
+	isStillAhead := x.readTo.Load() > uint64(x.openedAt) && x.archive.Height() == x.openedAt
+	return x.replacing.Load() || x.unconfirmed.Load() && !isStillAhead || slices.ContainsFunc(x.streams(), owes)
 }
 
 // readableFrom is the height from which the archive can give again all that the stream has read.

@@ -198,5 +198,5 @@ func (x *Index) Prune(ctx context.Context, isEnough func() bool) error {
 	if x.db == nil || x.fills.time == 0 {
 		return nil
 	}
-	return errors.Join(x.pruneAfter(x.fills.time), x.db.Reclaim(ctx, isEnough))
+	return errors.Join(x.pruneAfter(x.fills.time), x.deletePrunedVolumes(), x.db.Reclaim(ctx, isEnough))
 }
