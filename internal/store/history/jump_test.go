@@ -3,6 +3,7 @@ package history
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,12 +90,7 @@ func TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched(t *testing.T) {
 		v.keepBlocks = keepBlocks
 		c.grow(30)
 		v.jumpWhileFetching().Store(true)
-		for range 15 {
-			c.grow(1)
-			v.follow()
-		}
-		v.awaitMended()
-		require.Equal(t, want, must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause)
+		require.Equal(t, want, v.causeOfGapOnceItIsTooOld())
 	}
 }
 
@@ -107,12 +103,7 @@ func TestAGapAmidTheHistoryIsNeverForgone(t *testing.T) {
 	v.run().follow()
 	c.grow(30)
 	v.jumpWhileFetching().Store(true)
-	for range 15 {
-		c.grow(1)
-		v.follow()
-	}
-	v.awaitMended()
-	require.Equal(t, Missed, must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause)
+	require.Equal(t, Missed, v.causeOfGapOnceItIsTooOld())
 }
 
 // A kill has left the index ahead of the archive, and the node is away for longer than it keeps blocks.
@@ -164,4 +155,26 @@ func TestAKillLeavesNoGapThoughFewBlocksAreKept(t *testing.T) {
 	trades, gaps := all(t, v.run().follow().Trades, 0, Page{})
 	require.Empty(t, gaps)
 	same(t, "trades", trades, c.trades(0))
+}
+
+func TestOldBlocksThatANewNodeAppliesBeforeItJumpsDoNotBeginItsHistory(t *testing.T) {
+	c, options := newChain(t, 9, minute), forever
+	c.grow(30)
+	joinedAt := time.UnixMicro(int64(c.state.Time()))
+	options.Clock = func() time.Time { return joinedAt }
+	v := c.validator(options).run()
+	v.keepBlocks = 10
+	v.apply(3, true)
+	v.check(v.Await(t.Context(), 3))
+	v.jumpWhileFetching().Store(true)
+	require.Equal(t, Forgone, v.causeOfGapOnceItIsTooOld())
+}
+
+func (v *validator) causeOfGapOnceItIsTooOld() Cause {
+	for range 15 {
+		v.chain.grow(1)
+		v.follow()
+	}
+	v.awaitMended()
+	return must(v.Fills(v.chain.t.Context(), ana, Page{Limit: MaxLimit})).Gaps[0].Cause
 }

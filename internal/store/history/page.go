@@ -197,7 +197,7 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 		case h.To < v.oldestKept(wanted): // No node would keep what it missed.
 		case h.high != 0 && len(wanted) == 1 && wanted[0].kind.isCandles():
 			gaps = append(gaps, v.borrowed.leave(h.Gap, wanted[0].kind)...)
-		case h.Cause == Missed && h.high != 0 && h.high < v.index.archive.KeptFrom() && h.To < v.first:
+		case h.Cause == Missed && h.high != 0 && h.high < v.index.archive.KeptFrom() && v.precedesHistory(h):
 			gaps = append(gaps, Gap{h.From, h.To, Forgone})
 		default:
 			gaps = append(gaps, h.Gap)

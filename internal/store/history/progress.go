@@ -27,7 +27,7 @@ const (
 	UnfilledPruned              // only the orders that ended with nothing filled are that old
 	Trailing                    // the index has not come so far yet
 	// Forgone is Missed for blocks that are older than this node keeps, so that it will never fetch them,
-	// and older than all that it has read. Its history begins after them.
+	// and from before it first caught up. Its history begins after them.
 	// Clients are told "missed", since another node may have them.
 	Forgone
 )
