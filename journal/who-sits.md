@@ -51,5 +51,5 @@ A validator that had rebooted within half a decree's notice was its own, which w
 
 ## What is left
 
-Witnesses may lie. If over f validators go back, and made a quorum with liars, and every other validator missed those blocks, then liars and laggards are a third and the chain goes on without the blocks.
+[Bug 1205](bug-1205-liars-pass-for-witnesses.md): witnesses may lie. If over f validators go back, and made a quorum with liars, and every other validator missed those blocks, then liars and laggards are a third and the chain goes on without the blocks.
 That takes over two thirds to be faulty at once, some of them on purpose.
