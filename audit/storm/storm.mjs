@@ -91,6 +91,7 @@ function newRecord(flags, genesis, nodes, accounts) {
     stops: [],
     outdated: [],
     bytesLost: [],
+    goAheads: [],
     statuses: [],
     listsOfLies: 0,
     accusations: [],

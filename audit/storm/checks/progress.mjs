@@ -8,15 +8,18 @@ export function progress(j) {
 
 // phases divides the load's time. A phase is `well` if at most f validators are faulty, and `halted` if no quorum can vote.
 function phases(j) {
-  const { loadFrom, loadTo } = j.record;
+  const { loadFrom, loadTo, goAheads = [] } = j.record;
   const count = j.validators.length;
-  const edges = [...j.spells, ...j.doubts].flatMap((s) => [s.from, s.to]).filter((t) => t > loadFrom && t < loadTo);
+  // The storm gives a go-ahead only if a quorum is in doubt. Their faults last until then.
+  const awaitingOperators = j.doubts.flatMap((d) => goAheads.filter((at) => d.from < at && at < d.to).map((to) => ({ ...d, to })));
+  const faults = [...j.spells, ...awaitingOperators];
+  const edges = [...faults, ...j.doubts].flatMap((s) => [s.from, s.to]).filter((t) => t > loadFrom && t < loadTo);
   const times = [...new Set([loadFrom, ...edges, loadTo])].sort((a, b) => a - b);
   const struck = (spans, at) => j.validators.filter((v) => spans.some((s) => s.node === v && s.from <= at && s.to > at)).length;
   const list = [];
   for (const [i, from] of times.slice(0, -1).entries()) {
     // A validator in doubt may wait for one that is faulty. Once none is, doubt excuses nothing.
-    const faulty = struck(j.spells, from) && struck([...j.spells, ...j.doubts], from);
+    const faulty = struck(faults, from) && struck([...j.spells, ...j.doubts], from);
     const well = 3 * faulty < count;
     const halted = 3 * struck(j.spells.filter(silences), from) >= count;
     const last = list.at(-1);

@@ -273,8 +273,11 @@ export class Faults {
     for (const v of this.validators) {
       const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
       if (!ledger?.all_in_doubt) continue;
+      const givenAt = Date.now();
       const { error } = await v.command("go-ahead", "--height", ledger.height, "--root", ledger.root);
-      if (!error) return this.say(`go-ahead from block ${ledger.height}: ${v.index}`);
+      if (error) continue;
+      this.record.goAheads.push(givenAt);
+      return this.say(`go-ahead from block ${ledger.height}: ${v.index}`);
     }
   }
 
