@@ -19,6 +19,8 @@ The node must not forget a handover on the word of the validators that it retire
 
 Every block that the node applies is tried. It also asks its peers for their newest, since they may have pruned the rest. A node whose own ledger has the change never forgets it.
 
+The first version looped in one run of eleven: a peer had learnt the proof from the restored node, and gave it back after each start. So a node now also refuses a proof that its newest block refutes.
+
 A first idea was to compare the hash of the block's validators. That proves nothing, since a later handover may have changed them.
 
 ## What it costs

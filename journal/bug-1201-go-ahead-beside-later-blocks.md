@@ -14,6 +14,8 @@ The test of the fixes to signing saw it by reading. A validator with an empty di
 
 The chain's resuming by itself needs no such check: since [bug 1010](bug-1010-witness-missed-the-handover.md) it takes witnesses that would know of any later block.
 
+One run of twelve of the test lost its go-ahead. A starting validator dropped old requests only after it had begun to give its status. It now drops them first.
+
 **What it costs.** One ranged read for each stored volume, and a few whole volumes, once for each such wait.
 
 **Tests.** `TestACopyOfAnArchiveStopsAGoAhead` and `TestTheColdStoreStopsAGoAhead`.

@@ -93,14 +93,18 @@ func awaitVerdict(ctx context.Context, verdict string) error {
 	return ErrNoVerdict
 }
 
-// takeGoAheads passes the operator's go-aheads to the engine. One that was there before the start is dropped, since
-// it may have come from a backup.
-func (n *node) takeGoAheads(ctx context.Context, consensus *engine.Succession) error {
-	for _, request := range goAheadRequests(n.Dir) {
+// dropGoAheads removes those from before the start, which may have come from a backup. It must come before the validator asks for one.
+func dropGoAheads(dir string) error {
+	for _, request := range goAheadRequests(dir) {
 		if err := removeIfThere(request); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// takeGoAheads passes the operator's go-aheads to the engine.
+func (n *node) takeGoAheads(ctx context.Context, consensus *engine.Succession) error {
 	take := func(text []byte) error { return n.takeGoAhead(ctx, text, consensus.Engine()) }
 	for watch.Sleep(ctx, goAheadEvery) == nil {
 		if err := answerGoAheads(n.Dir, take); err != nil {

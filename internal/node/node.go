@@ -139,8 +139,9 @@ type node struct {
 
 	// See seats.go and peers.go.
 	seats     *seating.Record
-	enquiries sync.Map   // the addresses that are being asked
-	teller    *mesh.Mesh // control, without its taps
+	lastSeats *seating.Record // that of the last life, if any
+	enquiries sync.Map        // the addresses that are being asked
+	teller    *mesh.Mesh      // control, without its taps
 	peerPorts []peerPort
 	reloaded  atomic.Pointer[config.Config]
 
@@ -171,11 +172,13 @@ func runValidator(ctx context.Context, cfg Config) error {
 		return err
 	}
 	var cancels []admission.Outstanding
+	var seats *seating.Record
 	hasJumped := false
 	for ctx.Err() == nil {
 		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), inherited: cancels, hasJumped: hasJumped}
+		n.lastSeats = seats
 		err := n.live(ctx)
-		hasJumped = errors.Is(err, errJump)
+		seats, hasJumped = n.seats, errors.Is(err, errJump)
 		cancels = n.outstandingCancels()
 		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
@@ -281,6 +284,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer consensus.Stop()
+	if err := dropGoAheads(n.Dir); err != nil {
+		return err
+	}
 	n.heedCopies(consensus.Engine())
 	n.storeDoubt = watch.New(errStoreUnsearched)
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())

@@ -49,6 +49,7 @@ func (n *node) findSeat(ctx context.Context) (err error) {
 	if n.seats, err = n.openSeats(); err != nil {
 		return err
 	}
+	n.seats.Succeed(n.lastSeats)
 	key := signature.KeyOf(n.Key)
 	isSeated := func() (found bool) {
 		n.self, found = n.seats.Charters().Newest().Validators.Find(key)

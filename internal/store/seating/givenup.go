@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -27,10 +28,10 @@ const GivenUpSuffix = ".given-up"
 // presentQuestion asks for a present. It claims all progress, so a release that has none to give answers nothing.
 var presentQuestion = wire.AppendUint(nil, uint64(math.MaxUint64))
 
-// A present is a node's newest block, and the ledger before it.
+// A present is a node's newest block, and the charters of the ledger before it.
 type present struct {
-	signedHeader []byte
-	before       Ledger
+	signedHeader  []byte
+	proveCharters func() *block.CharterProof
 }
 
 // encode gives it the form of a proof with no handovers.
@@ -38,7 +39,7 @@ func (p *present) encode() []byte {
 	if p == nil {
 		return nil
 	}
-	charters := p.before.ProveCharters()
+	charters := p.proveCharters()
 	if charters == nil { // The first release's ledgers have none.
 		return nil
 	}
@@ -59,11 +60,11 @@ func (r *Record) Weigh(answer []byte) error {
 	if err != nil {
 		return nil
 	}
-	return r.weigh(shown.SignedHeader, func() *block.CharterProof { return shown.Charters })
+	return r.weigh(&present{shown.SignedHeader, func() *block.CharterProof { return shown.Charters }})
 }
 
-func (r *Record) weigh(signedHeader []byte, proveCharters func() *block.CharterProof) error {
-	if r.Doubt() == nil || !r.isRefutedBy(signedHeader, proveCharters) {
+func (r *Record) weigh(shown *present) error {
+	if r.Doubt() == nil || !shown.refutes(r.decided.Load(), r.Charters()) {
 		return nil
 	}
 	r.mu.Lock()
@@ -72,22 +73,32 @@ func (r *Record) weigh(signedHeader []byte, proveCharters func() *block.CharterP
 	if err := durable.Rename(r.path, r.path+GivenUpSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	r.isGivenUp.Store(true)
+	r.refutation.Store(shown)
 	return fmt.Errorf("%w: they are now in %s", ErrGivenUp, r.path+GivenUpSuffix)
 }
 
 // IsGivenUp reports whether any call has returned ErrGivenUp.
-func (r *Record) IsGivenUp() bool { return r.isGivenUp.Load() }
+func (r *Record) IsGivenUp() bool { return r.refutation.Load() != nil }
 
-// isRefutedBy reports whether the newest validators have signed a block after the proof's last, which does not descend from that.
-func (r *Record) isRefutedBy(signedHeader []byte, proveCharters func() *block.CharterProof) bool {
-	last := r.decided.Load()
-	header, err := handover.ParseHeader(r.genesis.ChainID, signedHeader)
+// Succeed keeps a new Record from learning again what the last one, which may be nil, has given up. Peers may have had it from that one.
+func (r *Record) Succeed(last *Record) {
+	if last != nil {
+		r.present.Store(last.refutation.Load())
+	}
+}
+
+// refutes reports whether a proof's newest validators have signed p after that proof's last block, from which p does not descend.
+func (p *present) refutes(last *decidedBlock, charters charter.History) bool {
+	if p == nil {
+		return false
+	}
+	chainID := charters.Newest().ChainID
+	header, err := handover.ParseHeader(chainID, p.signedHeader)
 	if err != nil || last == nil || !header.Time.After(last.time) {
 		return false
 	}
 	if header.Height > int64(last.height) {
-		shown := proveCharters()
+		shown := p.proveCharters()
 		if shown == nil {
 			return false
 		}
@@ -97,6 +108,6 @@ func (r *Record) isRefutedBy(signedHeader []byte, proveCharters func() *block.Ch
 			return false
 		}
 	}
-	newest := handover.New(r.genesis.ChainID, handover.Sitting(r.Charters().Newest().Validators)).Newest()
-	return newest.CheckWitnessed(r.genesis.ChainID, signedHeader, header.Hash()) == nil
+	newest := handover.New(chainID, handover.Sitting(charters.Newest().Validators)).Newest()
+	return newest.CheckWitnessed(chainID, p.signedHeader, header.Hash()) == nil
 }

@@ -39,5 +39,11 @@ func TestAProofIsGivenUpOnlyOnTheLaterWordOfItsOwnValidators(t *testing.T) {
 		err := r.Weigh(peer.Answer(r.Doubt()))
 		require.Equal(t, c.isGivenUp, r.IsGivenUp(), "%s: %v", name, err)
 		require.Equal(t, c.isGivenUp, len(without.open(t, r.path).Charters().Seatings()) == 0, name)
+		if c.isGivenUp {
+			next := without.follow(t, 0)
+			next.Succeed(r)
+			require.ErrorIs(t, peer.Learn(r.Whole()), ErrFalse, name)
+			require.ErrorIs(t, next.Learn(r.Whole()), ErrFalse, name)
+		}
 	}
 }

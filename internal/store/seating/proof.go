@@ -37,6 +37,15 @@ func (p *proof) seatings() int {
 // progress rises by one when a change is decreed, and again when it is made.
 func (p *proof) progress() uint64 { return uint64(p.seatings() + len(p.Handovers)) }
 
+func (p *proof) lastDecided(chainID string) (*decidedBlock, error) {
+	newest := p.SignedHeader
+	if len(p.Handovers) >= p.seatings() {
+		newest = p.Handovers[len(p.Handovers)-1].SignedHeader
+	}
+	header, err := handover.ParseHeader(chainID, newest)
+	return &decidedBlock{unit.Height(header.Height), header.Hash(), header.Time, p.Charters.Charters}, err
+}
+
 // verify returns the charters, with their terms. It is safe on a hostile proof.
 func (p *proof) verify(g *genesis.Genesis) (charter.History, error) {
 	sets := handover.Founding(g)

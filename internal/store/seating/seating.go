@@ -38,14 +38,14 @@ var ErrFalse = errors.New("the validators are not proved")
 
 // A Record only grows. It is safe for concurrent use.
 type Record struct {
-	genesis   *genesis.Genesis
-	path      string
-	handovers *handover.History
-	charters  *watch.Value[charter.History]
-	decided   atomic.Pointer[decidedBlock]
-	archived  *Record // see Add
-	present   atomic.Pointer[present]
-	isGivenUp atomic.Bool
+	genesis    *genesis.Genesis
+	path       string
+	handovers  *handover.History
+	charters   *watch.Value[charter.History]
+	decided    atomic.Pointer[decidedBlock]
+	archived   *Record // see Add
+	present    atomic.Pointer[present]
+	refutation atomic.Pointer[present] // see IsGivenUp
 
 	mu     sync.Mutex
 	proof  proof
@@ -155,16 +155,12 @@ type decidedBlock struct {
 
 // hold makes p the proof, and announces that. It needs the lock.
 func (r *Record) hold(p *proof) error {
-	newest := p.SignedHeader
-	if len(p.Handovers) >= p.seatings() {
-		newest = p.Handovers[len(p.Handovers)-1].SignedHeader
-	}
-	header, err := handover.ParseHeader(r.genesis.ChainID, newest)
+	last, err := p.lastDecided(r.genesis.ChainID)
 	if err != nil {
 		return err
 	}
 	r.proof = *p
-	r.decided.Store(&decidedBlock{unit.Height(header.Height), header.Hash(), header.Time, p.Charters.Charters})
+	r.decided.Store(last)
 	r.charters.Store(r.Charters())
 	return nil
 }
@@ -223,6 +219,9 @@ func (r *Record) learn(offered *proof) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalse, err)
 	}
+	if last, err := offered.lastDecided(r.genesis.ChainID); err != nil || r.present.Load().refutes(last, charters) {
+		return fmt.Errorf("%w: their blocks were given up", ErrFalse)
+	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -275,8 +274,9 @@ type Ledger interface {
 
 // Applied follows each block, and gives its signed header and the ledgers before and after it.
 func (r *Record) Applied(height unit.Height, signedHeader []byte, before, after Ledger) error {
-	r.present.Store(&present{signedHeader, before})
-	if err := r.weigh(signedHeader, before.ProveCharters); err != nil {
+	now := &present{signedHeader, before.ProveCharters}
+	r.present.Store(now)
+	if err := r.weigh(now); err != nil {
 		return err
 	}
 	if r.archived != nil {
