@@ -452,4 +452,5 @@ export const REASONS =
   block_full order_closed replaced dead_man reserved stale_prices insufficient_funds bad_amount
   bad_leverage bad_deposit too_many_keys book_reset overloaded catching_up not_kept bad_request
   not_triggered match_limit position_closed sibling_filled entry_unfilled exit_refused open_interest_cap
-  withdrawals_paused withdrawal_limit settling cancel_only placements_shed unknown_outcome protection`.split(/\s+/);
+  withdrawals_paused withdrawal_limit settling cancel_only placements_shed unknown_outcome protection
+  order_unseen`.split(/\s+/);

@@ -192,6 +192,7 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.SelfTrade:         "a newer order of the same account would have traded with it; keep your bids below your asks",
 	refusal.BlockFull:         "the block was full; sign it again",
 	refusal.OrderClosed:       "that order has ended, or is too old ever to arrive; list the open orders",
+	refusal.OrderUnseen:       "the book has had no such order of this account to replace; check the ID and the account, and list the open orders, as an earlier one may still be open",
 	refusal.Replaced:          "another order replaced it",
 	refusal.DeadMan:           "the dead-man switch went off; renew it sooner, or disarm it",
 	refusal.Protection:        "the account's quotes filled its own limit, so they were all pulled; quote again after its pause",

@@ -68,6 +68,7 @@ const (
 	PlacementsShed
 	UnknownOutcome // not a no: the node cannot say whether the envelope will reach a block
 	Protection
+	OrderUnseen
 )
 
 var names = [...]string{
@@ -89,7 +90,7 @@ var names = [...]string{
 	OpenInterestCap: "open_interest_cap", WithdrawalsPaused: "withdrawals_paused",
 	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
 	CancelOnly: "cancel_only", PlacementsShed: "placements_shed", UnknownOutcome: "unknown_outcome",
-	Protection: "protection",
+	Protection: "protection", OrderUnseen: "order_unseen",
 }
 
 func (c Code) String() string {

@@ -54,6 +54,7 @@ export const REASONS: readonly string[] = [
   "placements_shed",
   "unknown_outcome",
   "protection",
+  "order_unseen",
 ];
 
 const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "unknown_outcome"];

@@ -13,6 +13,8 @@ type arrivals struct {
 	byID map[subject]inboxOrder
 	// byName has the highest ID under each client ID, of the orders that replace none and are in no bracket.
 	byName map[naming]inboxOrder
+	// waiting has the replacements that wait for each of those orders: see replaceInTurn.
+	waiting map[subject][]placement
 }
 
 // An inboxOrder is one order of an envelope.
@@ -23,10 +25,16 @@ type inboxOrder struct {
 	index int // among the envelope's actions
 }
 
+// standsAlone reports whether the order replaces none and is in no bracket.
+func (a inboxOrder) standsAlone() bool {
+	modifies := a.in.Request != nil && a.in.Request.Type.Modifies()
+	return !modifies && a.order.Replaces == 0 && a.order.Link == envelope.Unlinked
+}
+
 // arrivalsAt returns a desk's index. Few blocks need it, so it is built at the first question.
 func (r *canceller) arrivalsAt(d *desk) *arrivals {
 	if d.arrivals == nil {
-		d.arrivals = &arrivals{byID: map[subject]inboxOrder{}, byName: map[naming]inboxOrder{}}
+		d.arrivals = &arrivals{byID: map[subject]inboxOrder{}, byName: map[naming]inboxOrder{}, waiting: map[subject][]placement{}}
 		for _, e := range d.inbox {
 			if sender := r.sender(e.Envelope); sender != nil && !e.CancelsOnly {
 				d.arrivals.add(sender, e.Envelope)
@@ -37,17 +45,16 @@ func (r *canceller) arrivalsAt(d *desk) *arrivals {
 }
 
 func (a *arrivals) add(sender *trader, e *envelope.Envelope) {
-	modifies := e.Request != nil && e.Request.Type.Modifies()
 	for i := range e.Actions {
 		if e.Actions[i].Kind != envelope.Place {
 			continue
 		}
 		id, o := e.ID(i), &e.Actions[i].Order
-		a.byID[subject{sender, id}] = inboxOrder{e, id, o, i}
-		standsAlone := !modifies && o.Replaces == 0 && o.Link == envelope.Unlinked
+		arrival := inboxOrder{e, id, o, i}
+		a.byID[subject{sender, id}] = arrival
 		name := naming{sender, o.ClientID}
-		if standsAlone && o.ClientID != (unit.ClientID{}) && id > a.byName[name].id {
-			a.byName[name] = inboxOrder{e, id, o, i}
+		if arrival.standsAlone() && o.ClientID != (unit.ClientID{}) && id > a.byName[name].id {
+			a.byName[name] = arrival
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (r *canceller) listBracket(t *trader, e posting, first int) int {
 			p.bracket = e.ID(first)
 			p.dormant = link == envelope.EntryExit
 			if p.order.Replaces != 0 {
-				r.replace(p)
+				r.replaceInTurn(p)
 			} else {
 				t.desk.placements = grow.Append(t.desk.placements, p)
 			}

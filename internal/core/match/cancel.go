@@ -66,7 +66,7 @@ func (r *canceller) cancelFrom(t *trader, e posting) {
 		case a.Order.Link != envelope.Unlinked:
 			i += r.listBracket(t, e, i) - 1
 		case a.Kind == envelope.Place && a.Order.Replaces != 0:
-			r.replace(e.placement(t, i))
+			r.replaceInTurn(e.placement(t, i))
 		case a.Kind == envelope.Place:
 			t.desk.placements = grow.Append(t.desk.placements, e.placement(t, i))
 		}
@@ -171,7 +171,7 @@ func (r *canceller) cancelOrder(t *trader, target unit.ID, reason refusal.Code) 
 		return refusal.None
 	}
 	switch c := r.ids.claimTarget(t, target); {
-	case c.fresh() && r.catchesByID(t, target): // a replacement's cancel was here first
+	case c.fresh() && r.catchesAhead(t, target): // a replacement's cancel was here first
 		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: refusal.Replaced}, Terms{})
 		return refusal.OrderClosed
 	case c.fresh(): // when the order comes, it will be a repeat
@@ -187,7 +187,7 @@ func (r *canceller) cancelOrder(t *trader, target unit.ID, reason refusal.Code) 
 //
 // The cancel runs even if the new order's ID is used or stale. A later cancel or
 // replacement may have overtaken this one, and the trader wants the old order gone.
-// The exceptions are in endsGuardForNothing and overtakesForNothing.
+// The exceptions are in endsGuardForNothing, overtakesForNothing and dropAsUnseen.
 func (r *canceller) replace(p placement) {
 	t := p.trader
 	if r.targetIsEarly(p.order.Replaces) {
@@ -204,6 +204,10 @@ func (r *canceller) replace(p placement) {
 	if r.overtakesForNothing(&p, c) {
 		r.awaitOldOrder(&p)
 		r.expireReplacement(&p, c)
+		return
+	}
+	if r.isUnseen(t, p.order.Replaces) {
+		r.dropAsUnseen(&p, c)
 		return
 	}
 	r.inherit(&p, p.order.Replaces)
@@ -223,7 +227,7 @@ func (r *canceller) endsGuardForNothing(p *placement, c claim) bool {
 
 // isTooLate reports whether a replacement's order can no longer be placed.
 func (r *canceller) isTooLate(p *placement, c claim) bool {
-	return c == stale || envelope.Expired(p.order.Expiry, r.height, r.time)
+	return c == stale || envelope.Expired(p.order.Expiry, r.height, r.time) || r.wasDroppedAsUnseen(p, c)
 }
 
 // overtakesForNothing reports whether a replacement is too late for its order to be placed, and its

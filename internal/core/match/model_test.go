@@ -46,6 +46,7 @@ type model struct {
 
 	replacements []*modelOrder // all that have joined the queue
 	incoming     []*modelOrder // all of the block's actions
+	overtakers   []*modelOrder // replacements that wait for an earlier link in the block
 	quoteFills   []quoteFill   // of the present taker
 	isTrial      bool
 	beyondRate   []*modelOrder // that have passed all the same
@@ -175,7 +176,7 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	}
 	m.expire()
 	for i := range actions {
-		m.cancel(actions[i])
+		m.cancelInTurn(actions[i])
 	}
 	for _, a := range slices.SortedFunc(maps.Keys(m.people), compareAddresses) {
 		if p := m.people[a]; p.renewed {
@@ -437,15 +438,17 @@ func (m *model) cancel(o *modelOrder) {
 	c := m.claim(x.Account, x.ID())
 	switch {
 	case c == early:
-	case a.Kind == envelope.Place && (c == stale || m.expired(o)) && m.replacesGuard(x):
+	case a.Kind == envelope.Place && m.isTooLate(o, c) && m.replacesGuard(x):
 		if c.fresh() {
 			m.settle(o, block.Expired, refusal.None)
 		}
-	case a.Kind == envelope.Place && (c == stale || m.expired(o)) && m.mayOvertake(x, c):
+	case a.Kind == envelope.Place && m.isTooLate(o, c) && m.mayOvertake(x, c):
 		m.awaitOldOrder(x)
 		if c.fresh() {
 			m.settle(o, block.Expired, refusal.None)
 		}
+	case a.Kind == envelope.Place && m.namesUnseenOrder(o):
+		m.dropAsUnseen(o, c)
 	case a.Kind == envelope.Place:
 		m.inherit(o)
 		left, isKnown := m.leftOf(x.Account, o.Replaces)

@@ -52,7 +52,8 @@ func (r *canceller) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 		}
 	case r.cancelUnknown(t, e, target):
 	default:
-		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None
+		isSeen := !r.isUnseen(t, target)
+		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None && isSeen
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
 	if ended && len(t.overflow) == 0 {
@@ -84,6 +85,12 @@ func (r *canceller) meetsAwaitingCancel(p *placement) bool {
 // catchesByID is catches for a cancel that names the order by its ID. Such a cancel may have the lower ID of the two.
 func (r *canceller) catchesByID(t *trader, order unit.ID) bool {
 	return r.catches(t, book.Awaited(order), 0)
+}
+
+// catchesAhead is catchesByID for an order that another cancel ends before it has used its ID.
+func (r *canceller) catchesAhead(t *trader, order unit.ID) bool {
+	isAwaited := r.book.Marked(t.Account, book.Awaited(order)) != 0
+	return isAwaited && r.canBeReplacedAhead(t, order) && r.catchesByID(t, order)
 }
 
 // catches reports whether a cancel waits in that scope for the order with that ID. If so it notes that

@@ -1,6 +1,7 @@
 package match_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -106,12 +108,14 @@ type family struct {
 	members []*envelope.Envelope
 	whole   map[unit.ID]bool // the members that a block has carried whole
 	split   map[unit.ID]bool // those whose cancel a block has carried alone
+	unseen  map[unit.ID]bool // those that were dropped, as they came a block before their old order
 	ended   map[unit.ID]bool
 }
 
 // newFamily makes a chain, unless it may have rivals: replacements of the same order.
 func newFamily(t *testing.T, dice *rand.Rand, hasRivals bool) *family {
 	f := &family{venue: newVenue(t, testkit.Genesis(1, 1, "maker")), whole: map[unit.ID]bool{}, split: map[unit.ID]bool{}, ended: map[unit.ID]bool{}}
+	f.unseen = map[unit.ID]bool{}
 	for i := range 4 {
 		o := bidAt(99_000)
 		if dice.IntN(3) == 0 {
@@ -134,12 +138,19 @@ func (f *family) carry(envelopes ...*envelope.Envelope) {
 		f.whole[e.Nonce] = f.whole[e.Nonce] || !e.CancelsOnly
 		f.split[e.Nonce] = f.split[e.Nonce] || e.CancelsOnly
 	}
+	endedBefore := maps.Clone(f.ended)
 	for _, s := range f.commitPastTheGate(envelopes...).Statements {
 		for _, o := range s.Outcomes {
 			if f.ended[o.ID] {
 				f.t.Fatalf("an order has the outcome %+v after its end", o)
 			}
 			f.ended[o.ID] = o.Status.Ends()
+			f.unseen[o.ID] = o.Reason == refusal.OrderUnseen
+		}
+	}
+	for _, e := range envelopes {
+		if isNew := !endedBefore[e.Nonce]; isNew && f.unseen[e.Nonce] && f.whole[e.Actions[0].Order.Replaces] {
+			f.t.Fatal("a replacement was dropped as unseen, though its old order had come")
 		}
 	}
 }
@@ -147,6 +158,9 @@ func (f *family) carry(envelopes ...*envelope.Envelope) {
 // check requires that a cancel has ended its quote however it came, and that a stop has been ended only by a whole replacement.
 func (f *family) check() {
 	open := f.openOrders("maker")
+	if len(open) > 1 {
+		f.t.Fatalf("the orders %v are open together", open)
+	}
 	for i, old := range f.members {
 		var cameWhole, cameSplit bool
 		openSuccessors := 0
@@ -154,8 +168,8 @@ func (f *family) check() {
 			if e.Actions[0].Order.Replaces != old.Nonce {
 				continue
 			}
-			cameWhole = cameWhole || f.whole[e.Nonce]
-			cameSplit = cameSplit || f.split[e.Nonce]
+			cameWhole = cameWhole || f.whole[e.Nonce] && !f.unseen[e.Nonce]
+			cameSplit = cameSplit || f.split[e.Nonce] || f.unseen[e.Nonce]
 			if slices.Contains(open, e.Nonce) {
 				openSuccessors++
 			}
@@ -192,7 +206,8 @@ func TestReplacementsInAnyOrderWholeOrSplit(t *testing.T) {
 		}
 		f.carry(f.members...)
 		f.check()
-		if open := f.openOrders("maker"); !hasRivals && !slices.Equal(open, []unit.ID{f.members[3].Nonce}) {
+		isBroken := slices.Contains(slices.Collect(maps.Values(f.unseen)), true)
+		if open := f.openOrders("maker"); !hasRivals && !isBroken && !slices.Equal(open, []unit.ID{f.members[3].Nonce}) {
 			t.Fatalf("seed %d: the whole chain has come, and the open orders are %v", seed, open)
 		}
 	}

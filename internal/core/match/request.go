@@ -67,6 +67,9 @@ func (r *canceller) modify(p placement) {
 		code = r.replaceNamed(&p, name, c)
 	} else if r.cancelUnknown(t, p.Envelope, p.order.Replaces) {
 		code = refusal.OrderClosed
+	} else if !request.Always && r.isUnseen(t, p.order.Replaces) {
+		r.dropAsUnseen(&p, c)
+		return
 	} else {
 		r.inherit(&p, p.order.Replaces)
 		code = r.cancelOrder(t, p.order.Replaces, refusal.Replaced)

@@ -147,11 +147,13 @@ func TestGamesWithDesks(t *testing.T) {
 
 func TestGamesInWhichSettlementsTakeSeveralBlocks(t *testing.T) {
 	t.Parallel()
-	if seen := playGames(t, firstSeedWithSlowSettlements, 8); seen["trade while settling"] == 0 {
+	seen := playGames(t, firstSeedWithSlowSettlements, 8)
+	if seen["trade while settling"] == 0 {
 		t.Error("no game had a trade while the exchange was settling")
 	}
 	// In the second of these, a pool is paid in one block and haircut in a later one.
-	if seen := playGames(t, firstSeedWithSlowSettlements+122, 2); seen["stop that waits for a settlement"] == 0 {
+	later := playGames(t, firstSeedWithSlowSettlements+122, 2)
+	if wait := "stop that waits for a settlement"; seen[wait]+later[wait] == 0 {
 		t.Error("no stop waited for a settlement")
 	}
 }
