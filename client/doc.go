@@ -22,6 +22,8 @@
 //     another, that one is then cancelled. It stays if either has a trigger or is reduce-only,
 //     or the old one is in a bracket. The Client knows that only of orders that it sent,
 //     so any other stays too, as does one that has taken the place of such an order.
+//   - A replacement goes to a validator with the earlier links of its chain that have no outcome yet.
+//     If it is dropped with order_unseen, a link was lost, and the last one that was placed is cancelled or stays by the same rule.
 //
 // # What is proved
 //

@@ -8,63 +8,61 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // cancelsPerEnvelope is few enough to fit any envelope.
 const cancelsPerEnvelope = 32
 
-// supersede takes an order whose replacement has been placed. If it is itself a replacement that no block
-// has read, its old order is left over, and so on back. Those guard nothing now: the newest has taken their place.
-func (k *tracker) supersede(id unit.ID) {
-	for t := k.unread(id); t != nil && !t.superseded; t = k.unread(t.Action.Order.Replaces) {
-		t.superseded = true
+// cancelOldOrders has the orders that those replacements name cancelled.
+func (k *tracker) cancelOldOrders(replacements ...*Ticket) {
+	for _, t := range replacements {
 		k.leftovers = append(k.leftovers, t.Action.Order.Replaces)
 	}
 }
 
-// unread is the replacement with that ID, if its cancel has yet to run.
-func (k *tracker) unread(id unit.ID) *Ticket {
-	if t := k.open[id]; t != nil && t.isUnread() {
-		return t
+// reachPostdated takes tickets that have just been signed under fresh IDs. If the clock has been put back, a cancel
+// of many among them has a lower ID than some orders that were sent before it. Those are cancelled by ID.
+func (o *outbox) reachPostdated(signed []*Ticket, now time.Time) {
+	lowest, hasAny := o.signer.postdatedFrom()
+	if !hasAny {
+		return
 	}
-	if i := slices.IndexFunc(k.owing, func(t *Ticket) bool { return t.ID == id }); i >= 0 {
-		return k.owing[i]
+	for _, t := range signed {
+		missed := o.tickets.missedBy(t, lowest)
+		t.missed = append(t.missed, missed...)
+		o.withdraw(missed, now)
+		for _, order := range missed {
+			o.tickets.leftovers = append(o.tickets.leftovers, order.ID)
+		}
 	}
-	return nil
 }
 
-func (t *Ticket) isUnread() bool { return t.Action.Order.Replaces != 0 && !t.taken && !t.parted }
-
-// missedBy returns the orders that a cancel of many reaches, and would not under a lower ID.
-func (k *tracker) missedBy(cancel *Ticket, lower unit.ID) (missed []*Ticket) {
-	if kind := cancel.Action.Kind; !cancel.cancels() || kind == envelope.Cancel || kind == envelope.Shrink {
+// missedBy returns the orders from that ID on that a cancel of many is meant to reach.
+func (k *tracker) missedBy(cancel *Ticket, lowest unit.ID) (missed []*Ticket) {
+	kind := cancel.Action.Kind
+	if !cancel.cancels() || kind == envelope.Cancel || kind == envelope.Shrink {
 		return nil
 	}
 	for _, t := range k.open {
-		if t.places() && lower <= t.ID && t.ID < cancel.ID && reaches(&cancel.Action, &t.Action.Order) {
+		isPostdated := t.places() && t.serial < cancel.serial && t.ID >= lowest
+		isQuote := t.Action.Order.TimeInForce == envelope.PostOnly && !t.mayBeGuard()
+		if isPostdated && reaches(&cancel.Action, &t.Action.Order) && (kind != envelope.Quote || isQuote) {
 			missed = append(missed, t)
 		}
 	}
 	return missed
 }
 
-// splitPostdated deals with the cancels of many that would miss earlier orders under a fresh ID. Each is sent anew,
-// and those orders are cancelled by ID. No one outcome then speaks for the whole, so its ticket ends without one.
-func (o *outbox) splitPostdated(p *parcel, now time.Time) {
-	for _, t := range slices.Clone(p.tickets) {
-		upcoming := o.signer.upcoming(now)
-		missed := o.tickets.missedBy(t, upcoming)
-		if len(missed) == 0 || t.first.given() || !o.tickets.mayRenumber(t, upcoming+envelope.MaxActions) {
-			continue
+// checkMissed takes a ticket that a block has an outcome for. A cancel of many is not done while an order that it missed is open.
+func (k *tracker) checkMissed(t *Ticket, ended map[unit.ID]refusal.Code) {
+	for _, order := range t.missed {
+		if _, endsNow := ended[order.ID]; !endsNow && !order.final.given() {
+			const text = "%w: the clock was put back, so cancel %d missed order %d, which is being cancelled by its ID"
+			k.finish(t, Result{}, fmt.Errorf(text, ErrNoOutcome, t.ID, order.ID))
+			return
 		}
-		p.remove(func(u *Ticket) bool { return u == t })
-		o.tickets.finish(t, Result{}, fmt.Errorf("%w: cancel %d was signed while the clock was ahead, and is sent again in parts", ErrNoOutcome, t.ID))
-		o.withdraw(missed, now)
-		for _, order := range missed {
-			o.tickets.leftovers = append(o.tickets.leftovers, order.ID)
-		}
-		o.addOwn([]envelope.Action{t.Action}, now)
 	}
 }
 
@@ -79,6 +77,9 @@ func (o *outbox) cancelLeftovers(now time.Time) {
 	}
 	o.tickets.leftovers = nil
 	for some := range slices.Chunk(cancels, cancelsPerEnvelope) {
-		o.addOwn(some, now)
+		if e, err := o.signer.SignAt(now, some...); err == nil {
+			o.config.Trace.Signed(e)
+			o.add(e, now)
+		}
 	}
 }

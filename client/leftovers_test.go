@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func (r *rehearsal) expectSent(t *testing.T, want ...envelope.Action) {
@@ -38,24 +39,41 @@ func TestARefusedReplacementThatIsThenCancelledRemovesTheOldQuote(t *testing.T) 
 	r.expectSent(t, Cancel(a.ID))
 }
 
-func TestAnOldStopIsCancelledOnlyOnceALaterOneInItsChainIsArmed(t *testing.T) {
-	for status, reason := range map[block.Status]refusal.Code{
-		block.Armed: refusal.None, block.Cancelled: refusal.Replaced, block.Dropped: refusal.InsufficientMargin,
-	} {
+func TestABrokenChainLosesItsOldQuoteAndKeepsItsOldStop(t *testing.T) {
+	stop := distantBid
+	stop.Trigger, stop.TriggerPrice = envelope.Stop, 63_000
+	for _, order := range []envelope.Order{distantBid, stop} {
 		r := newRehearsal()
-		stop := distantBid
-		stop.Trigger, stop.TriggerPrice = envelope.Stop, 63_000
-		a := r.send(Place(stop))[0]
-		r.commit(a.opening(block.Outcome{Status: block.Armed}))
+		a := r.send(Place(order))[0]
+		r.commit(a.opening(block.Outcome{Status: block.Resting}))
 		b := r.replace(a)
+		r.run(time.Second, func(*envelope.Envelope) error { return refusal.Errorf(refusal.InsufficientMargin, "no") })
 		c := r.replace(b)
-		r.run(2*DefaultStaleAfter, overloaded)
-		d := r.replace(c)
-		r.commit(block.Outcome{ID: c.ID, Status: block.Cancelled, Reason: refusal.Replaced}, d.opening(block.Outcome{Status: status, Reason: reason}))
-		if status != block.Dropped {
-			r.expectSent(t, Cancel(a.ID), Cancel(b.ID))
-		} else {
+		r.commit(c.opening(block.Outcome{Status: block.Dropped, Reason: refusal.OrderUnseen}))
+		if order == stop {
 			r.expectSent(t)
+			continue
+		}
+		r.expectSent(t, Cancel(b.ID))
+		r.commit(block.Outcome{ID: b.ID, Status: block.Cancelled})
+		r.expectSent(t, Cancel(a.ID))
+	}
+}
+
+func TestAReplacementTakesTheUnreadLinksBeforeItToAnotherValidator(t *testing.T) {
+	for validator := range 2 {
+		r := newRehearsal()
+		a := r.send(Place(distantBid))[0]
+		b := r.replace(a)
+		r.run(time.Millisecond, receiving)
+		c := r.replace(b)
+		due, _ := r.take(r.now)
+		var got []unit.ID
+		for _, p := range r.withEarlierLinks(due, r.choose(due[0], validator), r.now) {
+			got = append(got, p.envelope.Nonce)
+		}
+		if want := [][]unit.ID{{c.ID}, {a.ID, b.ID, c.ID}}[validator]; !slices.Equal(got, want) {
+			t.Errorf("validator %d is offered %v, want %v", validator, got, want)
 		}
 	}
 }
@@ -66,7 +84,32 @@ func TestACancelOfAllFromAFastClockStillRemovesEarlierOrders(t *testing.T) {
 	order := r.add(must(r.signer.SignAt(fast, Place(distantBid))), r.now)[0]
 	cancel := r.add(must(r.signer.SignAt(fast, CancelAll())), r.now)[0]
 	r.expectSent(t, CancelAll(), Cancel(order.ID))
+	r.commit(block.Outcome{ID: cancel.newestID(), Envelope: cancel.copies[0].envelope, Status: block.Done})
 	if !errors.Is(cancel.final.err, ErrNoOutcome) {
 		t.Errorf("the cancel's ticket has the error %v", cancel.final.err)
+	}
+}
+
+func TestACancelOfManyAfterTheClockIsPutBackRemovesEarlierOrders(t *testing.T) {
+	quote := distantBid
+	quote.TimeInForce = envelope.PostOnly
+	for _, action := range []envelope.Action{CancelAll(), Quote(0)[0]} {
+		r := newRehearsal()
+		c := &Client{outbox: r.outbox, tickets: r.tickets}
+		orders := r.add(must(r.signer.SignAt(r.now.Add(8*time.Second), Place(quote), Place(distantBid))), r.now)
+		r.commit(orders[0].opening(block.Outcome{Status: block.Resting}), orders[1].opening(block.Outcome{Status: block.Resting}))
+		cancel := must(c.post([]*envelope.Envelope{must(r.signer.SignAt(r.now, action))}, signedNow))[0]
+		r.now = r.parcels[1].due
+		if action.Kind == envelope.Quote {
+			orders = orders[:1]
+		}
+		want, outcomes := []envelope.Action{action}, []block.Outcome{cancel.opening(block.Outcome{Status: block.Done})}
+		for _, order := range orders {
+			want = append(want, Cancel(order.ID))
+			outcomes = append(outcomes, block.Outcome{ID: order.ID, Status: block.Cancelled})
+		}
+		r.expectSent(t, want...)
+		r.commit(outcomes...)
+		expect(t, cancel.Wait, ending{height: 2, status: block.Done})
 	}
 }

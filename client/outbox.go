@@ -49,6 +49,7 @@ type parcel struct {
 	// turnedAway is set once an offer was refused with any other word. A liar may have passed it on all
 	// the same, so "replayed" is good news after that too.
 	turnedAway bool
+	copied     bool // it has gone ahead of a later link of its chain, which is a third cause of that
 }
 
 func (p *parcel) has(is func(*Ticket) bool) bool { return slices.ContainsFunc(p.tickets, is) }
@@ -128,7 +129,6 @@ func (o *outbox) renumberPostdated(now time.Time) {
 		if p.envelope.Nonce <= upcoming || !p.has((*Ticket).cancels) {
 			continue
 		}
-		o.splitPostdated(p, now)
 		o.renumber(p, now)
 		for _, t := range p.remove((*Ticket).cancels) {
 			err := fmt.Errorf("%w: cancel %d was signed while the clock was ahead, and would reach later orders", ErrNoOutcome, t.ID)
@@ -232,7 +232,7 @@ func (o *outbox) review(p *parcel, now time.Time) {
 	p.tickets = slices.DeleteFunc(p.tickets, func(t *Ticket) bool { return t.first.given() && !t.owesCancel })
 	// Any other old order may be a guard. Only the book can tell, so the replacement itself goes on being sent.
 	if isOwed := func(t *Ticket) bool { return t.owesCancel && o.tickets.leavesStaleQuote(t) }; p.has(isOwed) {
-		o.cancelOldOrders(p.remove(isOwed), now)
+		o.tickets.cancelOldOrders(p.remove(isOwed)...)
 	}
 	if p.inFlight || len(p.tickets) == 0 {
 		return
@@ -258,7 +258,7 @@ func (o *outbox) review(p *parcel, now time.Time) {
 	}
 
 	if refused || expired {
-		o.giveUp(p, refused, now)
+		o.giveUp(p, refused)
 	}
 }
 
@@ -293,6 +293,7 @@ func (o *outbox) resign(p *parcel, chosen func(*Ticket) bool, now time.Time) {
 	}
 	e, err := o.signer.SignAt(now, actions...)
 	o.carry(p, moved, e, err, now)
+	o.reachPostdated(moved, now)
 }
 
 // carry makes a parcel of cancels that have been signed again. It goes on where the old parcel had got to.
@@ -331,7 +332,7 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 
 // giveUp stops sending all of a parcel but its cancels. If a replacement has grown
 // stale, so has the quote that it was to replace, and that is cancelled unless it may be a guard.
-func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
+func (o *outbox) giveUp(p *parcel, refused bool) {
 	var stale []*Ticket
 	givenUp := p.remove(func(t *Ticket) bool { return !t.cancels() })
 	for _, t := range givenUp {
@@ -343,27 +344,7 @@ func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
 	if len(givenUp) > 0 {
 		o.doubted = append(o.doubted, p.blamers...)
 	}
-	o.cancelOldOrders(stale, now)
-}
-
-// cancelOldOrders sends a cancel of each order that those replacements name.
-func (o *outbox) cancelOldOrders(replacements []*Ticket, now time.Time) {
-	var cancels []envelope.Action
-	for _, t := range replacements {
-		cancels = append(cancels, Cancel(t.Action.Order.Replaces))
-	}
-	o.addOwn(cancels, now) // they fit, as they are shorter than the orders
-}
-
-// addOwn sends cancels that nobody awaits. They must fit one envelope.
-func (o *outbox) addOwn(cancels []envelope.Action, now time.Time) {
-	if len(cancels) == 0 {
-		return
-	}
-	if e, err := o.signer.SignAt(now, cancels...); err == nil {
-		o.config.Trace.Signed(e)
-		o.add(e, now)
-	}
+	o.tickets.cancelOldOrders(stale...)
 }
 
 // remove takes the chosen tickets out of the parcel.
@@ -426,7 +407,7 @@ func (o *outbox) choose(p *parcel, preferred int) int {
 func (o *outbox) answered(p *parcel, err error, now time.Time) {
 	p.inFlight = false
 	code := refusal.CodeOf(err)
-	arrivedEarlier := code == refusal.Replayed && (p.mayHaveArrived || p.turnedAway)
+	arrivedEarlier := code == refusal.Replayed && (p.mayHaveArrived || p.turnedAway || p.copied)
 	if err == nil || arrivedEarlier {
 		o.received(p, now)
 		return

@@ -86,6 +86,13 @@ func (s *Signer) upcoming(now time.Time) unit.ID {
 	return s.startAt(unit.TimeOf(now))
 }
 
+// postdatedFrom reports whether it has given IDs above its latest, which date from a clock that was ahead, and where those begin.
+func (s *Signer) postdatedFrom() (lowest unit.ID, hasAny bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.next, s.highest > s.next
+}
+
 func (s *Signer) startAt(clock unit.Time) unit.ID {
 	if s.next.Time() > clock+s.tolerance {
 		return unit.ID(clock)

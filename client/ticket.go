@@ -70,8 +70,8 @@ type Ticket struct {
 	copies   []signing // of a cancel that has been signed again, the newest last
 	// owesCancel is set if a replacement has ended before any block read it, and its old order may still be open.
 	owesCancel bool
-	superseded bool   // no block has read it, and a later replacement in its chain has been placed
-	serial     uint64 // rises with each ticket, as IDs do not when the clock is put back
+	missed     []*Ticket // the earlier orders that a cancel of many has too low an ID for
+	serial     uint64    // rises with each ticket, as IDs do not when the clock is put back
 }
 
 // A signing is an ID, and the envelope that claims it.
@@ -362,12 +362,10 @@ func (k *tracker) apply(b *Outcomes) {
 	for _, t := range k.unsettled {
 		t.parted = t.parted || (t.replaces() && ended[t.target()] == refusal.Replaced)
 	}
-	var replaced []unit.ID // by the orders that this block placed
 	for _, o := range b.Outcomes {
 		k.fresh = max(k.fresh, o.ID+1)
-		isPlaced := o.Status.IsOpen() || o.Filled > 0 || o.Reason == refusal.Replaced // the next in a chain can end it on arrival
-		if t := k.open[o.ID]; t != nil && isPlaced && o.Envelope == t.fingerprint && t.Action.Order.Replaces != 0 {
-			replaced = append(replaced, t.Action.Order.Replaces)
+		if t := k.open[o.ID]; t != nil {
+			k.checkMissed(t, ended)
 		}
 		k.record(o)
 	}
@@ -420,14 +418,11 @@ func (k *tracker) apply(b *Outcomes) {
 		}
 	}
 	k.owing = slices.DeleteFunc(k.owing, func(t *Ticket) bool { return !t.owesCancel })
-	for _, id := range replaced {
-		k.supersede(id)
-	}
 }
 
 // noteUnread takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run.
 func (k *tracker) noteUnread(t *Ticket) {
-	if t.isUnread() {
+	if t.Action.Order.Replaces != 0 && !t.taken && !t.parted {
 		k.owing = append(k.owing, t)
 	}
 }
@@ -514,6 +509,9 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	if t.Action.Kind == envelope.Deposit && mayYetBeCredited(o.Outcome) {
 		doubt := t.depositInDoubt(fmt.Sprintf("block %d refused action %d (%v)", o.Height, t.ID, o.Reason))
 		k.finish(t, Result{}, &RefusedDeposit{o.Reason, doubt})
+	}
+	if o.Reason == refusal.OrderUnseen && k.leavesStaleQuote(t) {
+		k.cancelOldOrders(t) // If that order is a lost replacement, it then owes its own cancel, and so on back.
 	}
 	t.taken = true
 	t.filled = o.Filled

@@ -1,6 +1,6 @@
 # Bug 1163: a halt of a few seconds leaves a bot with two stops, and both fire
 
-**Status: fixed.**
+**Status: fixed.** The fix below caused bug 1291 and left bug 1292. It was deleted, with its tests, when [a rule of protocol 3](bug-1290-replacement-of-an-unseen-order.md) took its place.
 
 The test of the fixes to cancels and clients found it. A bot moved its stop every 0.5 s through a halt of 3 s. B replaced A and was refused as held up. C replaced B, and was armed beside A.
 

@@ -7,8 +7,8 @@ import type { Rules } from "./genesis.js";
 import { SLOW_PAUSE_MS } from "./pool.js";
 import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
 import type { Outcomes } from "./stream.js";
-import { cancels, type Entry, places, replaces, type Ticket, ticketOf, type Tracker } from "./ticket.js";
-import type { Time } from "./unit.js";
+import { cancels, type Entry, oldOrderOf, places, replaces, type Ticket, ticketOf, type Tracker } from "./ticket.js";
+import type { ID, Time } from "./unit.js";
 
 const MILLISECOND = 1000;
 /** After a validator has said that it is busy, placements wait for about this long. It doubles until one is received again. */
@@ -23,6 +23,12 @@ const MAX_WINDOW = 512;
 const PROMPT_TRIES = 3;
 const FIRST_PAUSE = 100 * MILLISECOND;
 const PAUSE_DOUBLINGS = 4;
+/**
+ * Parcels are offered again, and the client's own cancels signed, at this many moments in a row and then at one in each
+ * RETRY_GAP. All that are due by such a moment share its calls, so the calls do not grow with the parcels.
+ */
+const RETRY_BURST = 8;
+const RETRY_GAP = 100 * MILLISECOND;
 /** Few enough to fit any envelope. */
 const CANCELS_PER_ENVELOPE = 32;
 
@@ -55,6 +61,8 @@ export interface Parcel {
   mayHaveActed: boolean;
   /** An offer was refused with any other word. A liar may have passed it on, so "replayed" is good news after that too. */
   turnedAway: boolean;
+  /** It has gone ahead of a later link of its chain, which is a third cause of that. */
+  copied?: boolean;
 }
 
 export interface OutboxOptions {
@@ -68,6 +76,8 @@ export interface OutboxOptions {
 const isUrgent = (p: Parcel) => p.entries.some((entry) => cancels(entry) || replaces(entry));
 const backsOff = (p: Parcel) => p.entries.some(places) && !isUrgent(p);
 const onlyCancels = (p: Parcel) => p.envelope.actions.every((action) => cancels({ action }));
+/** Whether that validator has received the parcel, or has yet to answer its offer. */
+const isWith = (p: Parcel, validator: number) => (p.inFlight || p.awaitedBy !== undefined) && p.tried.at(-1) === validator;
 const codeOf = (error: unknown) => (error instanceof Refusal ? error.code : "");
 
 /** From half of a time to one and a half times it, so that clients that were refused together come back apart. */
@@ -78,6 +88,7 @@ const cancelPause = (failures: number) => (failures < PROMPT_TRIES ? 0 : pause(f
 
 /** Takes the chosen tickets out of a parcel. */
 function remove(p: Parcel, chosen: (entry: Entry) => boolean): Entry[] {
+  if (!p.entries.some(chosen)) return [];
   const removed = p.entries.filter(chosen);
   p.entries = p.entries.filter((entry) => !removed.includes(entry));
   return removed;
@@ -101,6 +112,10 @@ export class Outbox {
   #parcels: Parcel[] = [];
   /** Placements wait until then. */
   #quietUntil: Time = 0;
+  /** Retries wait until then. */
+  #retryAt: Time = -Infinity;
+  /** Offers in a row that got no answer. */
+  #unanswered = 0;
   #lastCut: Time = 0;
   #backoffs = 0; // in a row
   /**
@@ -141,6 +156,7 @@ export class Outbox {
     };
     if (backsOff(p) && now < this.#quietUntil) holdBack(p);
     this.#parcels.push(p);
+    this.#reachPostdated(entries, now);
     return entries.map(ticketOf);
   }
 
@@ -166,7 +182,6 @@ export class Outbox {
     this.#followClock(now);
     const upcoming = this.signer.upcoming(now);
     for (const p of this.#parcels.filter((p) => p.envelope.nonce > upcoming && p.entries.some(cancels))) {
-      this.#splitPostdated(p, now);
       this.#renumber(p, now);
       for (const entry of remove(p, cancels)) {
         const why = `cancel ${entry.id} was signed while the clock was ahead, and would reach later orders`;
@@ -209,14 +224,15 @@ export class Outbox {
   take(now: Time): { due: Parcel[]; next: Time } {
     this.renumberPostdated(now);
     for (const p of this.#parcels) this.#review(p, now); // the loop also visits the parcels that it adds
-    this.#cancelLeftovers(now);
+    const cancelsLeftovers = this.tracker.hasLeftovers && this.#retryAt <= now;
+    if (cancelsLeftovers) this.#cancelLeftovers(now);
     this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
 
     const due = [];
-    let next = Infinity;
+    let next = this.tracker.hasLeftovers ? this.#retryAt : Infinity;
     let room = this.#window - this.#parcels.filter((p) => p.inFlight && backsOff(p)).length;
     for (const p of this.#parcels.filter((p) => !p.inFlight)) {
-      const at = backsOff(p) ? Math.max(p.due, this.#quietUntil) : p.due;
+      const at = Math.max(p.due, backsOff(p) ? this.#quietUntil : 0, this.#isPaced(p) ? this.#retryAt : 0);
       if (at <= now && backsOff(p) && room <= 0) {
         holdBack(p);
         next = Math.min(next, p.deadline); // or sooner, when an answer makes room
@@ -228,6 +244,8 @@ export class Outbox {
         next = Math.min(next, at, onlyCancels(p) ? Infinity : p.deadline);
       }
     }
+    if (cancelsLeftovers || due.some((p) => this.#isPaced(p)))
+      this.#retryAt = Math.max(this.#retryAt, now - (RETRY_BURST - 1) * RETRY_GAP) + RETRY_GAP;
     return { due, next };
   }
 
@@ -244,11 +262,33 @@ export class Outbox {
     return choice;
   }
 
+  /**
+   * Takes the parcels that are due at one validator. The book drops a replacement that comes a block before the order that
+   * it names. So ahead of each go the earlier links of its chain that are still being sent, unless that validator has them.
+   * Those are copies, on which no ticket depends.
+   */
+  withEarlierLinks(due: Parcel[], validator: number, now: Time): Parcel[] {
+    if (!due.some((p) => p.entries.some(oldOrderOf))) return due;
+    const elsewhere = new Map<ID | undefined, Parcel>();
+    for (const p of this.#parcels)
+      if (now < p.deadline && !isWith(p, validator)) for (const { id } of p.entries) elsewhere.set(id, p);
+    const linksOf = (p: Parcel): Parcel[] =>
+      p.entries.flatMap((entry) => {
+        const link = elsewhere.get(oldOrderOf(entry));
+        if (!link) return [];
+        for (const { id } of link.entries) elsewhere.delete(id);
+        link.copied = true;
+        return [...linksOf(link), { ...link, entries: [], tried: [validator], blamers: new Set(), failures: p.failures }];
+      });
+    return due.flatMap((p) => [...linksOf(p), p]);
+  }
+
   /** Takes what a validator said to an offer: nothing if it was received, or a Refusal, or any other error. */
   answered(p: Parcel, error: unknown, now: Time): void {
     this.#followClock(now);
     p.inFlight = false;
-    const arrivedEarlier = codeOf(error) === "replayed" && (p.mayHaveArrived || p.turnedAway);
+    this.#unanswered = error === undefined || error instanceof Refusal ? 0 : this.#unanswered + 1;
+    const arrivedEarlier = codeOf(error) === "replayed" && (p.mayHaveArrived || p.turnedAway || p.copied);
     if (error === undefined || arrivedEarlier) return this.#received(p, now);
     p.turnedAway ||= error instanceof Refusal && error.code !== "replayed";
     if (blamesRequest(error)) p.blamers.add(p.tried.at(-1)!);
@@ -278,6 +318,7 @@ export class Outbox {
     this.#lastReading = now;
     if (step >= 0) return;
     this.#quietUntil += step;
+    this.#retryAt += step;
     this.#doubtedAt += step;
     for (const p of this.#parcels) {
       p.deadline += step;
@@ -330,7 +371,7 @@ export class Outbox {
     p.entries = p.entries.filter((entry) => !entry.first.given || entry.owesCancel);
     // Any other old order may be a guard. Only the book can tell, so the replacement itself goes on being sent.
     const owing = remove(p, (entry) => entry.owesCancel && this.tracker.leavesStaleQuote(entry));
-    this.#cancelOldOrders(owing, now);
+    this.tracker.cancelOldOrders(owing);
     if (p.inFlight || p.entries.length === 0) return;
     const refused = this.#isRefused(p);
     const expired = now >= p.deadline;
@@ -343,7 +384,12 @@ export class Outbox {
     const aging = now - p.envelope.nonce > this.options.rules.nonceBehind / 2;
     if (onlyCancels(p) && aging && !refused) this.#renumber(p, now);
 
-    if (refused || expired) this.#giveUp(p, refused, now);
+    if (refused || expired) this.#giveUp(p, refused);
+  }
+
+  /** Whether a parcel's next offer counts as a retry. While no validator answers, all do but a cancel's first. */
+  #isPaced(p: Parcel): boolean {
+    return p.tried.length > 0 || (this.#unanswered >= this.options.validators && !p.entries.some(cancels));
   }
 
   #isRefused(p: Parcel): boolean {
@@ -372,6 +418,7 @@ export class Outbox {
     if (moved.length === 0) return;
     const actions = moved.map((entry) => entry.action);
     this.#carry(p, moved, this.signer.sign(actions, now), now);
+    this.#reachPostdated(moved, now);
   }
 
   /** Makes a parcel of cancels that have been signed again. It goes on where the old parcel had got to. */
@@ -396,40 +443,27 @@ export class Outbox {
    * Stops sending all of a parcel but its cancels. If a replacement has grown stale, so has the quote that it was to
    * replace, and that is cancelled unless it may be a guard.
    */
-  #giveUp(p: Parcel, refused: boolean, now: Time): void {
+  #giveUp(p: Parcel, refused: boolean): void {
     const givenUp = remove(p, (entry) => !cancels(entry));
     for (const entry of givenUp) entry.receipt.fail(verdictOn(p));
     if (givenUp.length > 0) this.#doubted.push(...p.blamers);
     const stale = givenUp.filter((entry) => !refused && this.tracker.leavesStaleQuote(entry));
-    this.#cancelOldOrders(stale, now);
+    this.tracker.cancelOldOrders(stale);
   }
 
   /**
-   * Deals with the cancels of many that would miss earlier orders under a fresh ID. Each is sent anew, and those orders
-   * are cancelled by ID. No one outcome then speaks for the whole, so its ticket ends without one.
+   * Takes actions that have just been signed under fresh IDs. If the clock has been put back, a cancel of many among them
+   * has a lower ID than some orders that were sent before it. Those are cancelled by ID, and are sent no more.
    */
-  #splitPostdated(p: Parcel, now: Time): void {
-    for (const entry of [...p.entries]) {
-      const upcoming = this.signer.upcoming(now);
-      const missed = this.tracker.missedBy(entry, upcoming);
-      if (missed.length === 0 || entry.first.given || !this.tracker.mayRenumber(entry, upcoming + MAX_ACTIONS)) continue;
-      remove(p, (other) => other === entry);
-      const why = `cancel ${entry.id} was signed while the clock was ahead, and is sent again in parts`;
-      this.tracker.fail(entry, new HalyardError("no_outcome", why));
-      for (const other of this.#parcels) if (other.entries.some((order) => missed.includes(order))) other.deadline = now;
-      this.tracker.addLeftovers(missed);
-      this.add(this.signer.sign([entry.action], now), now);
-    }
+  #reachPostdated(signed: Entry[], now: Time): void {
+    const lowest = this.signer.postdatedFrom;
+    if (lowest === undefined) return;
+    const missed = new Set(signed.flatMap((entry) => this.tracker.cancelMissed(entry, lowest)));
+    for (const p of this.#parcels) if (p.entries.some((order) => missed.has(order))) p.deadline = now;
   }
 
   #cancelLeftovers(now: Time): void {
     const actions = this.tracker.takeLeftovers().map((order): Action => ({ kind: "cancel", order }));
     while (actions.length > 0) this.add(this.signer.sign(actions.splice(0, CANCELS_PER_ENVELOPE), now), now);
-  }
-
-  /** Sends a cancel of each order that those replacements name. */
-  #cancelOldOrders(replacements: Entry[], now: Time): void {
-    const actions = replacements.map(({ target }): Action => ({ kind: "cancel", order: target! }));
-    if (actions.length > 0) this.add(this.signer.sign(actions, now), now);
   }
 }

@@ -34,6 +34,8 @@ export const SLOW_PAUSE_MS = 10_000;
 
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {
+  /** How long callers have waited for each validator and given up, since a call to it last ran to its end. */
+  readonly #waitedInVain = new Map<Conn, Time>();
   /** The session is bringing a large block, behind which receipts would wait. */
   sessionIsBusy = false;
   #preferred: Conn;
@@ -136,6 +138,7 @@ export class Pool {
     let refused: Refusal | undefined, failed: HalyardError | undefined;
     for (const rota = new Rota(this, first); rota.rounds === 0;) {
       const { conn } = rota;
+      const began = this.now();
       try {
         return await this.attempt((signal) => call(conn, signal), time ? undefined : rota.patienceMs, signal);
       } catch (error) {
@@ -150,9 +153,20 @@ export class Pool {
             cause: error,
           });
         rota.next(error);
+      } finally {
+        if (signal?.aborted) this.#noteAbandoned(conn, this.now() - began);
+        else this.#waitedInVain.delete(conn);
       }
     }
     throw refused ?? failed;
+  }
+
+  /** Counts a call that its caller gave up. Callers less patient than the pool would otherwise never leave a silent validator. */
+  #noteAbandoned(conn: Conn, waited: Time): void {
+    const total = (this.#waitedInVain.get(conn) ?? 0) + Math.max(waited, 0);
+    const isSilent = total >= 1000 * this.options.patienceMs;
+    this.#waitedInVain.set(conn, isSilent ? 0 : total);
+    if (isSilent) this.demote(conn);
   }
 
   /**

@@ -3,7 +3,7 @@
 import { type Action, isCancel, mayWait, type Order } from "./action.js";
 import type { Block } from "./block.js";
 import type { Conn } from "./conn.js";
-import { blamesRequest, HalyardError } from "./errors.js";
+import { blamesRequest, HalyardError, malformed } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
 import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
@@ -16,6 +16,7 @@ import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
 import type { OpenSocket } from "./socket.js";
 import { type Fills, type Filter, type Outcomes, readOutcomes } from "./stream.js";
 import { type Ticket, Tracker } from "./ticket.js";
+import type { Time } from "./unit.js";
 import { sleep, unlessAborted, Verdict } from "./wait.js";
 
 const MAX_ENVELOPES = 128; // in one request
@@ -60,6 +61,13 @@ class News<B extends Block> {
     this.since = 0;
     return [...this.#waiting.splice(0), block];
   }
+}
+
+/** A block takes a deadline in the wrong unit for one in 1970. The switch then fires at once, reaches no order, and is off. */
+function checkDeadlineOf(action: Action, now: Time): void {
+  if (action.kind !== "cancel_after" && action.kind !== "cancel_quotes_after") return;
+  if (action.deadline > 0 && action.deadline < now / 100)
+    throw malformed(`a deadline is in microseconds since 1970, and ${action.deadline} is long past; use timeOf(Date.now() + ms)`);
 }
 
 export interface SenderOptions {
@@ -107,6 +115,7 @@ export class Sender {
     if (actions.length > MAX_SEND)
       throw new HalyardError("too_large", `${actions.length} actions; send at most ${MAX_SEND} at a time`);
     actions.forEach(checkPayeeOf);
+    for (const action of actions) checkDeadlineOf(action, this.pool.now());
     const tracking = this.track();
     if (actions.some(isCancel)) this.#cancelWaits.give();
     await tracking;
@@ -206,8 +215,10 @@ export class Sender {
       if (!byValidator.has(conn)) byValidator.set(conn, []);
       byValidator.get(conn)!.push(parcel);
     }
-    for (const [conn, parcels] of byValidator)
+    for (const [conn, due] of byValidator) {
+      const parcels = this.#outbox.withEarlierLinks(due, pool.conns.indexOf(conn), now);
       for (let i = 0; i < parcels.length; i += MAX_ENVELOPES) void this.#offer(conn, parcels.slice(i, i + MAX_ENVELOPES));
+    }
   }
 
   /** Hands parcels to one validator, and tells the outbox what it said. */

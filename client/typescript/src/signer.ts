@@ -90,6 +90,8 @@ export class Signer {
   readonly #chainId: string;
   readonly #key: Key;
   #next: ID = 0;
+  /** No ID from this on has been used. */
+  #highest: ID = 0;
   /** The latest runs of IDs, oldest first. */
   readonly #used: { first: ID; end: ID }[] = [];
 
@@ -142,7 +144,13 @@ export class Signer {
     return this.#next > now + this.tolerance ? now : Math.max(this.#next, now);
   }
 
+  /** If it has used IDs above its latest, which date from a clock that was ahead, this is where those begin. */
+  get postdatedFrom(): ID | undefined {
+    return this.#highest > this.#next ? this.#next : undefined;
+  }
+
   #markUsed(first: ID, end: ID): void {
+    this.#highest = Math.max(this.#highest, end);
     this.#next = end;
     this.#used.push({ first, end });
     if (this.#used.length > REMEMBERED_RUNS) this.#used.shift();

@@ -91,8 +91,8 @@ export interface Entry {
   parted: boolean;
   /** A replacement has ended before any block read it, and its old order may still be open. */
   owesCancel: boolean;
-  /** No block has read it, and a later replacement in its chain has been placed. */
-  superseded: boolean;
+  /** The earlier orders that a cancel of many has too low an ID for. */
+  missed: Entry[];
   /** Rises with each entry, as IDs do not when the clock is put back. */
   serial: number;
   receipt: Verdict<void>;
@@ -117,7 +117,9 @@ export const cancels = ({ action }: { action: Action }) =>
 /** Whether the action is a replacement whose cancel may be carried out alone. */
 export const replaces = (entry: Entry) => places(entry) && entry.target !== undefined;
 
-const oldOrderOf = ({ action }: Entry) => (action.kind === "place" && action.replaces) || undefined;
+const mayBeGuard = ({ action, mayBeInBracket }: Entry) =>
+  action.kind === "place" && Boolean(action.trigger || action.reduceOnly || mayBeInBracket);
+export const oldOrderOf = ({ action }: Entry) => (action.kind === "place" && action.replaces) || undefined;
 /** Whether the action is a replacement whose cancel has yet to run. */
 const isUnread = (entry: Entry) => oldOrderOf(entry) !== undefined && !entry.taken && !entry.parted;
 
@@ -180,7 +182,7 @@ export class Tracker {
         shed: false,
         parted: false,
         owesCancel: false,
-        superseded: false,
+        missed: [],
         serial: this.#issued++,
         receipt: new Verdict(),
         first: new Verdict(),
@@ -227,7 +229,7 @@ export class Tracker {
     if (action.kind !== "place" || !replaces(entry) || entry.parted || action.reduceOnly) return false;
     const old = this.#open.get(entry.target!);
     if (old?.action.kind !== "place") return false; // An order that the client did not send may be a guard.
-    return !(old.action.trigger || old.action.reduceOnly || old.mayBeInBracket);
+    return !mayBeGuard(old);
   }
 
   /** Whether an order has a link, or may inherit one from the order that it replaces. */
@@ -244,9 +246,9 @@ export class Tracker {
     const traded = this.#totalsAfter(fills);
     const ended = new Map<ID | undefined, Outcome>();
     const newest = new Map<Entry, Result>();
-    const replaced = block.outcomes.flatMap((outcome) => this.#replacedBy(outcome) ?? []);
     for (const outcome of block.outcomes) if (!isOpen(outcome)) ended.set(outcome.id, outcome);
     for (const entry of this.#open.values()) entry.parted ||= replaces(entry) && ended.get(entry.target)?.reason === "replaced";
+    for (const { id } of block.outcomes) this.#checkMissed(id, ended);
     for (const outcome of block.outcomes) this.#record({ ...outcome, inferred: false }, newest);
     // This waits for the block's end, because one block can arm a stop, fire it and drop it.
     for (const [entry, result] of newest) entry.first.give(result);
@@ -270,42 +272,39 @@ export class Tracker {
       if (!entry.owesCancel) this.#owing.delete(entry);
       else if (isNewlyCancelled && this.leavesStaleQuote(entry)) this.#leftovers.add(old);
     }
-    for (const id of replaced) this.#supersede(id);
   }
 
-  /** The old order, if the outcome says that a replacement was placed. The next in a chain can end it on arrival. */
-  #replacedBy(outcome: Outcome): ID | undefined {
-    const entry = this.#open.get(outcome.id);
-    const isPlaced = isOpen(outcome) || outcome.filled > 0n || outcome.reason === "replaced";
-    return entry && isPlaced && outcome.envelope === entry.fingerprint ? oldOrderOf(entry) : undefined;
+  /** Has the orders from that ID on that a cancel of many is meant to reach cancelled by ID, and returns them. */
+  cancelMissed(cancel: Entry, lowest: ID): Entry[] {
+    const { kind } = cancel.action;
+    if (!cancels(cancel) || kind === "cancel" || kind === "shrink") return [];
+    const missed = [...this.#open.values()].filter((entry) => {
+      const { id, serial, action } = entry;
+      if (action.kind !== "place" || serial > cancel.serial || id < lowest) return false;
+      const isQuote = action.timeInForce === "post_only" && !mayBeGuard(entry);
+      return reaches(cancel.action, action) && (kind !== "quote" || isQuote);
+    });
+    cancel.missed = cancel.missed.concat(missed);
+    for (const { id } of missed) this.#leftovers.add(id);
+    return missed;
   }
 
-  /**
-   * Takes an order whose replacement has been placed. If it is itself a replacement that no block has read, its old order
-   * is left over, and so on back. Those guard nothing now: the newest has taken their place.
-   */
-  #supersede(id: ID): void {
-    for (let entry = this.#unread(id); entry && !entry.superseded; entry = this.#unread(oldOrderOf(entry)!)) {
-      entry.superseded = true;
-      this.#leftovers.add(oldOrderOf(entry)!);
-    }
+  /** Takes an ID that a block has an outcome for. A cancel of many is not done while an order that it missed is open. */
+  #checkMissed(id: ID, ended: Map<ID | undefined, Outcome>): void {
+    const cancel = this.#open.get(id);
+    const order = cancel?.missed.find((order) => !order.final.given && !ended.has(order.id));
+    if (!cancel || !order) return;
+    const why = `the clock was put back, so cancel ${cancel.id} missed order ${order.id}, which is being cancelled by its ID`;
+    this.fail(cancel, new HalyardError("no_outcome", why));
   }
 
-  /** The replacement with that ID, if its cancel has yet to run. */
-  #unread(id: ID): Entry | undefined {
-    const open = this.#open.get(id);
-    return open && isUnread(open) ? open : [...this.#owing.keys()].find((entry) => entry.id === id);
+  /** Has the orders that those replacements name cancelled. */
+  cancelOldOrders(replacements: Entry[]): void {
+    for (const { target } of replacements) this.#leftovers.add(target!);
   }
 
-  /** The orders that a cancel of many reaches, and would not under a lower ID. */
-  missedBy(cancel: Entry, lower: ID): Entry[] {
-    if (!cancels(cancel) || cancel.action.kind === "cancel" || cancel.action.kind === "shrink") return [];
-    const between = [...this.#open.values()].filter(({ id }) => lower <= id && id < cancel.id);
-    return between.filter(({ action }) => action.kind === "place" && reaches(cancel.action, action));
-  }
-
-  addLeftovers(orders: Entry[]): void {
-    for (const { id } of orders) this.#leftovers.add(id);
+  get hasLeftovers(): boolean {
+    return this.#leftovers.size > 0;
   }
 
   /** The orders that are left over, and have no cancel on its way. */
@@ -350,6 +349,8 @@ export class Tracker {
         this.fail(entry, depositInDoubt(entry.action.number, why));
       }
       if (result.envelope === "") this.#noteUnread(entry);
+      // If its old order is a lost replacement, that then owes its own cancel, and so on back.
+      if (result.reason === "order_unseen" && this.leavesStaleQuote(entry)) this.cancelOldOrders([entry]);
       entry.taken = true;
       entry.filled = result.filled;
       entry.receipt.give();

@@ -263,14 +263,15 @@ test("a dropped move says whether it may have cancelled the old order", async ()
 
 const sentNext = (r: Rehearsal) => r.run(0.001, receiving).flatMap(({ envelope }) => envelope.actions);
 
-/** Sends an order, and commits its first outcome after the others. */
-function placed(r: Rehearsal, action: Order, status: Outcome["status"], ...others: Partial<Outcome>[]) {
+/** Sends an order, and commits its first outcome. */
+function placed(r: Rehearsal, action: Order, status: Outcome["status"], reason = "") {
   const envelope = r.signer.sign([action], r.now);
   r.outbox.add(envelope, r.now);
-  const reason = status === "cancelled" ? "replaced" : "";
-  r.commit(...others, { id: envelope.nonce, envelope: fingerprintOf(envelope.bytes), status, reason, filled: 0n });
+  r.commit({ ...under(envelope), status, reason, filled: 0n });
   return envelope.nonce;
 }
+
+const under = ({ nonce, bytes }: Envelope) => ({ id: nonce, envelope: fingerprintOf(bytes) });
 
 test("a refused replacement that is then cancelled removes the old quote", () => {
   const r = new Rehearsal();
@@ -281,16 +282,31 @@ test("a refused replacement that is then cancelled removes the old quote", () =>
   assert.deepEqual(sentNext(r), [{ kind: "cancel", order: a }]);
 });
 
-test("an old stop is cancelled only once a later one in its chain is armed", () => {
-  for (const status of ["armed", "cancelled", "dropped"] as const) {
+test("a broken chain loses its old quote and keeps its old stop", () => {
+  const stop: Order = { ...order, trigger: { kind: "stop", price: 1n } };
+  for (const terms of [order, stop]) {
     const r = new Rehearsal();
-    const stop: Order = { ...order, trigger: { kind: "stop", price: 1n } };
-    const a = placed(r, stop, "armed");
-    const b = r.send({ ...stop, replaces: a })[0]!.id;
-    const c = r.send({ ...stop, replaces: b })[0]!.id;
-    r.run(10, overloaded);
-    placed(r, { ...stop, replaces: c }, status, { id: c, status: "cancelled", reason: "replaced", filled: 0n });
-    assert.deepEqual(sentNext(r), status !== "dropped" ? [a, b].map((id) => ({ kind: "cancel", order: id })) : []);
+    const a = placed(r, terms, "resting");
+    const b = r.send({ ...terms, replaces: a })[0]!.id;
+    r.run(1, () => new Refusal({ code: "insufficient_margin" }));
+    placed(r, { ...terms, replaces: b }, "dropped", "order_unseen");
+    assert.deepEqual(sentNext(r), terms === stop ? [] : [{ kind: "cancel", order: b }]);
+    if (terms === stop) continue;
+    r.commit({ id: b, status: "cancelled", filled: 0n });
+    assert.deepEqual(sentNext(r), [{ kind: "cancel", order: a }]);
+  }
+});
+
+test("a replacement takes the unread links before it to another validator", () => {
+  for (const validator of [0, 1]) {
+    const r = new Rehearsal();
+    const a = r.send(order)[0]!.id;
+    const b = r.send({ ...order, replaces: a })[0]!.id;
+    r.run(0.001, receiving);
+    const c = r.send({ ...order, replaces: b })[0]!.id;
+    const { due } = r.outbox.take(r.now);
+    const offered = r.outbox.withEarlierLinks(due, r.outbox.choose(due[0]!, validator), r.now).map((p) => p.envelope.nonce);
+    assert.deepEqual(offered, validator === 0 ? [c] : [a, b, c]);
   }
 });
 
@@ -299,6 +315,41 @@ test("a cancel of all from a fast clock still removes earlier orders", async () 
   const [earlier] = r.send(order);
   const [all] = r.send({ kind: "cancel_all" });
   r.now -= 7 * SECOND;
-  assert.deepEqual(sentNext(r), [{ kind: "cancel_all" }, { kind: "cancel", order: earlier!.id }]);
+  const sent = r.run(0.001, receiving).map(({ envelope }) => envelope);
+  const actions = sent.flatMap(({ actions }) => actions);
+  assert.deepEqual(actions, [{ kind: "cancel_all" }, { kind: "cancel", order: earlier!.id }]);
+  r.commit({ ...under(sent[0]!), status: "done" });
   await assert.rejects(all!.final, { code: "no_outcome" });
+});
+
+test("a cancel of many after the clock is put back removes earlier orders", async () => {
+  for (const action of [{ kind: "cancel_all" }, { kind: "quote", market: 0 }] as const) {
+    const r = new Rehearsal();
+    const orders = [placed(r, { ...order, timeInForce: "post_only" }, "resting"), placed(r, order, "resting")];
+    if (action.kind === "quote") orders.pop();
+    r.now -= 8 * SECOND;
+    const [many] = r.send(action);
+    const [first, byId] = r.run(0.001, receiving).map(({ envelope }) => envelope);
+    const expected = orders.map((order) => ({ kind: "cancel", order }));
+    assert.deepEqual(byId?.actions, expected);
+    r.commit({ ...under(first!), status: "done" }, ...orders.map((id) => ({ id, status: "cancelled" as const })));
+    assert.equal((await many!.final).status, "done");
+  }
+});
+
+test("the retries of a busy maker share a bounded number of calls, and its own cancels a bounded number of envelopes", () => {
+  const r = new Rehearsal();
+  const quotes = Array.from({ length: 300 }, () => placed(r, order, "resting"));
+  const calls = new Set<string>();
+  const offered = new Set<Envelope>();
+  for (let step = 0; step < 1000; step++) {
+    if (step < quotes.length) r.send({ ...order, replaces: quotes[step] });
+    for (const { envelope, to, at } of r.run(0.01, () => new Error("cut off"))) {
+      calls.add(`${step} ${at} ${to}`);
+      offered.add(envelope);
+    }
+  }
+  const own = [...offered].filter((envelope) => !places(envelope));
+  assert.equal(own.flatMap(({ actions }) => actions).length, quotes.length);
+  assert.ok(calls.size <= 4 * 110 && own.length <= 40, `${calls.size} calls in 10 s, and ${own.length} envelopes`);
 });

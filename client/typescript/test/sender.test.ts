@@ -78,3 +78,12 @@ test("a client leaves a validator whose refusal another contradicts", async (t) 
   )[0]!.receipt;
   assert.equal(preferred(), 1);
 });
+
+test("a switch's deadline in milliseconds is refused, and nothing is sent", async (t) => {
+  for (const kind of ["cancel_after", "cancel_quotes_after"] as const) {
+    const { sender, clock, offered } = senderTo(t, "");
+    for (const deadline of [clock.ms + 5000, 5000]) await assert.rejects(sender.send([{ kind, deadline }]), /microseconds/);
+    for (const deadline of [(clock.ms + 5000) * 1000, 0]) await sender.send([{ kind, deadline }]);
+    assert.equal(offered.length, 2);
+  }
+});
