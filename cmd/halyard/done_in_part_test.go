@@ -37,6 +37,20 @@ func TestACommandThatHasChangedSomethingDoesNotExitWithOne(t *testing.T) {
 	}
 }
 
+func TestACommandDoesNotSucceedOnAnOrderOfAnotherAccount(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	for _, line := range []string{"cancel %s", "shrink %s 0.005 BTC", "order buy 0.01 BTC --price 64001 --replace %s"} {
+		line = fmt.Sprintf(line, u.says("order buy 0.01 BTC --price 64000 --json", `"id": "(\d+)"`))
+		out, err := u.command(line + " --key bob").CombinedOutput()
+		// The second reason is that of an ID which has left the nonce window, as on a very slow machine.
+		if err == nil || !regexp.MustCompile("order_unseen|order_closed").Match(out) {
+			t.Errorf("halyard %s, with another key, gave %v: %s", line, err, out)
+		}
+		u.run("%s", line)
+	}
+}
+
 // An order that meets only its own account's quote fills nothing, but the quote is dropped.
 func TestAnOrderThatRemovedTheTradersOwnQuoteDoesNotExitWithOne(t *testing.T) {
 	u, _ := newTraders(t)

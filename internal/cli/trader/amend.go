@@ -39,7 +39,16 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 		if err := s.checkMarketOf(ctx, id, m.Name); err != nil {
 			return err
 		}
-		return s.announce(ctx, client.Shrink(id, size), "Order %d may fill at most %s %s in all", id, m.FormatSize(size), m.Name)
+		result, err := s.perform(ctx, client.Shrink(id, size))
+		if err != nil {
+			return err
+		}
+		doubt, err := s.checkOrderWasFound(ctx, id, result.ID, result)
+		if err != nil {
+			return err
+		}
+		const text = "Order %d may fill at most %s %s in all (height %d).%s"
+		return doneInPart(s.report(viewOutcome(result), text, id, m.FormatSize(size), m.Name, result.Height, doubt))
 	})
 }
 

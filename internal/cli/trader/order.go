@@ -548,9 +548,13 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 		if err == nil && result.Status != block.Cancelled {
 			err = s.failure(&t.Action, result, fmt.Sprint("the cancel of order ", t.Action.Target))
 		}
+		var doubt string
+		if err == nil {
+			doubt, err = s.checkOrderWasFound(ctx, t.Action.Target, t.ID, result)
+		}
 		if failures = append(failures, err); err == nil {
 			views = append(views, viewOutcome(result))
-			lines = append(lines, fmt.Sprintf("Order %d is cancelled%s (height %d).", result.ID, when(result.Filled > 0, ", after it had partly filled"), result.Height))
+			lines = append(lines, fmt.Sprintf("Order %d is cancelled%s (height %d).", result.ID, when(result.Filled > 0, ", after it had partly filled"), result.Height)+doubt)
 		}
 	}
 	if len(views) == 0 {

@@ -50,9 +50,9 @@ func TestAnOrderThatIsCancelledOnArrivalFails(t *testing.T) {
 	}
 }
 
-// A move that overtakes its order cancels that, and is dropped with the same reason as one that comes too late.
+// A move that overtakes its order is dropped, and cancels that on its arrival. One that comes too late does nothing.
 func TestADroppedMoveIsDoneInPartIfItCancelledTheOldOrder(t *testing.T) {
-	for _, hadEnded := range []bool{false, true} {
+	for hadEnded, reason := range map[bool]refusal.Code{false: refusal.OrderUnseen, true: refusal.OrderClosed} {
 		m := newMaker(t)
 		old := m.sign(bid(1, 0))
 		m.chain.Commit()
@@ -61,7 +61,7 @@ func TestADroppedMoveIsDoneInPartIfItCancelledTheOldOrder(t *testing.T) {
 			m.chain.Commit(m.sign(client.Cancel(old.Nonce)))
 		}
 		err := m.place(orderFlags{options: optionFlags{parsed: envelope.OnlyWhatIsLeft}}, bid(1, old.Nonce))
-		if refusal.CodeOf(err) != refusal.OrderClosed || errors.Is(err, ErrDoneInPart) == hadEnded {
+		if refusal.CodeOf(err) != reason || errors.Is(err, ErrDoneInPart) == hadEnded {
 			t.Errorf("the old order had ended: %v. The command gave: %v", hadEnded, err)
 		}
 	}
