@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,15 +94,18 @@ func TestEachGoAheadGetsItsOwnVerdict(t *testing.T) {
 }
 
 // goAheadWhenAsked has a validator's operator give it one go-ahead, in the background, if it asks for one.
-func goAheadWhenAsked(t *testing.T, cfg Config) {
+func goAheadWhenAsked(t *testing.T, cfg Config) (hasAsked *atomic.Bool) {
+	hasAsked = new(atomic.Bool)
 	var operator sync.WaitGroup
 	t.Cleanup(operator.Wait)
 	operator.Go(func() {
 		for watch.Sleep(t.Context(), 100*time.Millisecond) == nil {
 			if goAhead, isWanted := WantedGoAhead(t.Context(), cfg.Settings.Listen.Admin); isWanted {
+				hasAsked.Store(true)
 				t.Log("the go-ahead from block", goAhead.Height, "ended with", goAhead.Give(t.Context(), cfg.Dir))
 				return
 			}
 		}
 	})
+	return hasAsked
 }
