@@ -1142,7 +1142,7 @@ Run again, the validator consents to a reset after 4 s, while an honest peer off
 
 The test cannot pass beside `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes`, since the true copy and the false one have the same f+1 signers.
 So a wrong answer was traded for a rarer loss, of which traders are told. It takes a last book whose anchor has too few signers that still sit: one that was just fetched, or that 4c3007b0 wrote.
-Having sitting validators go on signing such an anchor, or putting its root in a header, has not been tried.
+That became [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md). The test is back, and [passes on another chain](#expected-failures-that-now-pass).
 
 ### Made strict again
 
@@ -1150,7 +1150,7 @@ Having sitting validators go on signing such an anchor, or putting its root in a
 |---|---|---|
 | The last copy | No test had a validator take a copy that a leaver helped to sign. `TestAnAnchorOutlivesItsFirstSigners` only counts signatures | `TestTheLastCopyIsTakenThoughALeaverIsAmongItsSigners` has the old limits and the old liar, and passes. Its anchor has one more signature, so it restores only part |
 | `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn` | Any consent to a reset was allowed before the true copy came | The false copy may not bring consent before the usual wait. It passes |
-| The storm's `ready` | It gave a go-ahead on request after any reboot of all, though a brief one is promised to need none | It gives none after a mere reboot of under 20 s with the usual notice. `reboot` and `records`, seed 5, strike all four and pass. `power` and `flicker` were not run |
+| The storm's `ready` | It gave a go-ahead on request after any reboot of all, though a brief one is promised to need none | It gives none after a mere reboot of under 20 s with the usual notice. `reboot` and `records`, seed 5, strike all four and pass. `power` and `flicker` were not run. That promise has [since gone](#go-aheads), and this rule with it |
 
 ### Weaker, and left so
 
@@ -1158,7 +1158,7 @@ Having sitting validators go on signing such an anchor, or putting its root in a
 |---|---|---|
 | The last copy, with only f+1 signers | That it is taken | Above |
 | `TestRetiredKeysGiveAValidatorNoBookWhileTradingGoesOn` | No consent in the 80 s before the true copy | Only the false copy held that consent back |
-| Four tests of restores in `internal/node` | Resuming with no operator when every record is lost | Bugs 800 and 904. Each must ask, gets one go-ahead, and gets none at a restart. P41, P97 and P118 were narrowed alike |
+| Four tests of restores in `internal/node` | Resuming with no operator when every record is lost | Bugs 800 and 904. Each must ask, gets one go-ahead, and gets none at a restart. P41, P97 and P118 were narrowed alike, and [later again](#go-aheads) |
 | The storm | The same when every record is lost or copied, after a long reboot of all, and after any reboot of all in a run with decrees | The same. Those runs have a notice of 4 s |
 | Tests that resume a devnet | They cannot see a needless go-ahead | A devnet now gives its own |
 | `TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs`, `TestAStandbyCarriesOnlyWhatTheOtherLaneFails`, and the deleted `TestAStandbyThatHearsNoGossipGoesByFetchedOutcomes` | That copies of a cancel are carried once | Bug 836: no cancel is held. The last was tried with an order and fails, since that rule was only ever for cancels |
@@ -1192,9 +1192,82 @@ Having sitting validators go on signing such an anchor, or putting its root in a
 
 | Known as | Verdict |
 |---|---|
-| K45: eleven expected failures became tests of a bound | **Mostly undone.** Bugs 67, 116, 117, 130, 131, 135, 136 and 166 are open, with expected failures. Bug 134 is fixed, by withholding the receipt. Bugs 118 and 119 stay stated limits, with none. Of the four deleted tests of order, one case passes again and one is bug 253's expected failure. A liar's echo and a second failover have no test of order |
+| K45: eleven expected failures became tests of a bound | **Mostly undone.** Bugs 67, 116, 117, 130, 131, 135 and 136 are open, with expected failures. Bug 166 is [fixed](#expected-failures-that-now-pass). Bug 134 is fixed, by withholding the receipt. Bugs 118 and 119 stay stated limits, with none. Of the four deleted tests of order, one case passes again and one is bug 253's expected failure. A liar's echo and a second failover have no test of order |
 | K60: tests that skip themselves | **Settled for CI,** which installs the three programs, and fails those tests without them. Elsewhere they still skip |
-| K47: holes in `trading` | **The first is closed:** late gossip excuses no stall, and only a cut of gossip does. Thirty seconds are still allowed after too many faults |
+| K47: holes in `trading` | **The first is closed:** gossip that is late or cut excuses no stall. Thirty seconds are still allowed after too many faults |
 | K42, K43, K48, and the storm's part of K55 | Those checks have not changed, and **stay weaker** |
 | K49 to K52 | Those tests have not changed, and **stay weaker** |
 | K44, K46, K53, K54, K56 | Not judged |
+
+## The fixes since 31c1fac3
+
+This is the project's own review, by one who wrote none of these changes. It read the difference in every test, checker, model, rig, patch and target that lost or changed a line,
+and in the expected failures that were both added and replaced in that time. No file in `workloads/` changed, no seed was changed, and no time limit was made longer.
+Verdicts come from reading, unless a run is named. No defect was planted.
+
+### Slow blocks with older reports
+
+From protocol 3 a further long gap is no halt if a quorum's reports are at most `halt_gap_us` old, which is 5 s. It was 2 s. The three checkers followed [the ledger](bug-127-starved-hosts.md#a-halt-goes-by-the-reports).
+**They are weaker on P52, and exactly as strict as the new rule.** An ordinary block after such a gap, with reports 2 to 5 s old, failed each of them and now passes.
+A cancel that was received after those reports had P52, and now has only P51. So the promise is narrower, which is a cost of the work on bugs 127 and 742. No test can restore it.
+
+| Check | Verdict |
+|---|---|
+| P51, in the lab and the storm | Unchanged, and it holds in slow blocks too |
+| A first gap, one of over 20 s, or one with a third unsettled | Unchanged: each is a halt |
+| The lab | As strict for protocol 2. Its table now pins 5 s to the microsecond. It looks for a halt's stale fills only after a halt, so these gaps have left that check too |
+| The simulator and the adversary | As strict for protocol 2. The adversary still requires a cancel to win if it came before the quorum's reports, and 2 s before the cut |
+| The storm | It has one bound for all protocols. It founds its networks on the newest, so it is **weaker for protocol 2** only if it is given the last release's binary |
+| The table in `budget`; `TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore` | Both bounds are exact, under both protocols. The second is stricter for protocol 2 |
+
+### Expected failures that now pass
+
+| Bug | How its test changed | Is the bug as first shown fixed? |
+|---|---|---|
+| 1012 | The body is the same. The chain now enacts the retirement, and its last cut holds the book's hash. **Weaker** | **In part.** We ran the old five cuts, with empty blocks up to the change. The validator still consents to a reset after 4 s, with the true book on offer. Under protocol 2 no block holds the hash |
+| 916 | The given-up blocks are now the older, as real ones are. A peer offers them too, five heights are checked, and the true block must be rescued. Stricter, for protocol 3 | **In part.** Not for blocks that were given up under protocol 2 or before 128 longer pauses, nor for a lying peer's empty block |
+| 907 | It asked for headers that are gone, which no fix could give. Now the receipt must verify in both clients, and seven bad cases must not. As strict | Yes, while a quorum is running. The test on real processes deletes headers of a later protocol, and no chain of the first release was tried |
+| 1134 | It asked a node to drop a proof with no signed block, which would be unsafe. It now runs real processes. Stricter | Yes. We ran the tester's script, with two go-aheads for one. It stays if the given-up changes replaced two thirds |
+| 1136 | Its one witness was merely intact, which must not count. Two now take go-aheads, and intact ones are the control. As strict | Yes. We ran the tester's script, with go-aheads by the leaver and one other, and no more were asked for |
+| 1144 | It asked that the withdrawal be owed. Now the deployment must be refused. The older test deploys directly, keeps its assertion, and adds the mending | Yes, through the command. A contract that has such a number already still leaves a withdrawal unpaid, until the cold keys answer the alert |
+| 1151 | The node now has a peer, and given-up blocks are the control. Another test keeps a kill from leaving the index ahead. As strict | Yes. We ran the tester's script unchanged, and no fill was lost |
+| 1154 | It asked for any answer to a loan that splits a minute. Now the borrower's candles, and its own borrower's, must be the true ones. Stricter | Yes. We ran the tester's script unchanged, and no gap was left |
+| 1155 | It closes the store after deleting the key. The assertion is the same. It only imitates the last release | Yes. We ran the tester's script unchanged, with the real release, and the candle stayed right |
+| 166 | The wiped validator now really commits first, and the block is checked. Stricter | Yes, by that test. The file that cures it is not synced, so a power cut with the wipe can still leave the wait |
+| 1010, 1011 | Only the marks went, and a helper moved | Yes. Snapshots that include memory are [not covered](who-sits.md) |
+| 924 | Only the mark went | The allowance is, in protocol 3. The bug stays open for API wallets, with a new expected failure |
+| 127 | Only the mark went. Its reports are 4 s old, which the new rule accepts | **No, and it is open.** The real case still went 39.8 s without a fill. The new expected failure has 6 s, and does not show the sockets |
+| 742 | Only the mark went. It passes partly by the new rule for slow blocks | **In part, and it is open.** About one seed in 40 fails. The new expected failure shows a likely cause, and not the stall |
+
+### Go-aheads
+
+The fixes of bugs 1010 and 1011 have a third of the power vouch for the chain, where one validator did. P41, P97 and P118 were narrowed to match. It is a recorded cost of ending a fork.
+
+| Test | Verdict |
+|---|---|
+| Four tests of restores in `internal/node` | **Weaker:** two go-aheads for one, and one more after three wipes. Their operator had also moved to the background, so a chain that resumed without asking passed. **That is restored:** each must ask. They pass three times of three. Nobody else has checked this change |
+| `TestAWipedQuorumRecoversFromItsOnlySurvivor`, `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks` | **Weaker:** one go-ahead for none. It is the fewest that the rule allows, and its time counts within the old limits |
+| The brief reboot of all, and the end of `TestAnObserversCommitStopsAValidatorThatHasGoneBack` | **Weaker** on resuming, and stricter on safety: each must ask, and may give up no block |
+| Three tests in `signguard/outside_test.go` | The same trade, with exact bounds: 1 and 2 of 4, and 19 and 20 of 60 |
+| The storm | **Weaker:** it gives go-aheads if over two thirds may be in doubt, where it took all, and after a brief reboot too. It gives up no block, and any other wait still fails |
+| The storm's waits for a block and a fill | **Weaker:** they are timed from the last go-ahead, and not from the restart. So the time that validators take to ask, or to accept one, is held only to the limits on recovery |
+| The adversary's `disaster` and `forgotten` | **Weaker** alike. Its operators vouch only for the chain's true height, so they never test a go-ahead that is wrong |
+| The faults of `forgotten` | Wider, but **its workload changed.** It draws moves, laggards and spared founders, and half of its runs stay on protocol 2. About one seed in seven now has the old faults, and `make test` runs two |
+
+### The other changes
+
+| Change | Verdict |
+|---|---|
+| The Makefile runs a quarter as many packages or networks at once, and the computing packages apart | As strict: the same packages, flags and limits. It was made after tests had failed on a starved host. They now meet less contention, which none of them asked for |
+| `TestAFeedThatSpansAGapIsRefusedAndCostsNoOther`, for `TestACandleThatSpansAGapIsNotSent` | As strict on candles, and stricter on the other feeds. **Weaker on the close,** which it requires only once no other feed is left. It requires an `error` instead, so a client that ignores those has a silent candle feed |
+| The observer's two tests of assurances, on the fake clock | Stricter: the receipt's own wait in place of a minute, and the upstream must be asked. They no longer use a socket |
+| The witnesses' rig takes the proposer's lock | The rig had a race. It now also requires the right slot |
+| The lab's `trading` | Stricter: a cut of gossip excuses nothing |
+| The allowance, in the lab and the ledger's model | As strict for the new rule. The lab does not judge a refusal in the block that lifts an account from poverty, as it did not before |
+| `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` | Stricter: five chains, and the liar names its certificate |
+| The bridge's tests of restarts, trading keys and finality | Stricter: more cases |
+| `payee.spec.ts` | Stricter: a real browser. A subaccount as the payer moved to the client's tests |
+| The storm's `pause` | It was deleted by mistake, so schedules that pause threw. It is back unchanged |
+| `lost-disks.patch`, and the plant `cuts-are-not-synced` | They plant the same bugs in moved lines. They were not run here |
+| The simulator leaves out a validator's own collections | Those ran in real time, so seeds did not repeat. No rule changed |
+| The set-up of `TestOneHonestBookIsEnough`; the history's fixed clock; the thief's games in parallel; new messages, fields and signatures; moved helpers | No assertion was lost |
