@@ -28,11 +28,11 @@ const (
 // A Service is a validator's side of both asking and answering.
 type Service struct {
 	peering.Node
-	answer    func(ctx context.Context, question []byte) []byte
-	answering []atomic.Bool // by peer
-	awaited   atomic.Pointer[poll]
-	asking    sync.Mutex    // held while a question is out
-	relaying  chan struct{} // holds a token during an observer's turn
+	answer   func(ctx context.Context, question []byte) []byte
+	desks    []desk // by peer
+	awaited  atomic.Pointer[poll]
+	asking   sync.Mutex    // held while a question is out
+	relaying chan struct{} // holds a token during an observer's turn
 }
 
 // A poll gathers the replies to one request. It takes one from each peer, so that none can crowd out another.
@@ -50,34 +50,50 @@ type heard struct {
 // New registers its messages with the meshes, which must not have started.
 // answer gives the same bytes at every honest node that can tell, and otherwise none.
 func New(node peering.Node, answer func(ctx context.Context, question []byte) []byte) *Service {
-	s := &Service{Node: node, answer: answer, answering: make([]atomic.Bool, node.Room()), relaying: make(chan struct{}, 1)}
+	s := &Service{Node: node, answer: answer, desks: make([]desk, node.Room()), relaying: make(chan struct{}, 1)}
 	node.Control.Handle(mesh.KindAskVouch, mesh.Decoded(s.onRequest))
 	node.Orders.Handle(mesh.KindVouch, mesh.Decoded(s.onReply))
 	return s
 }
 
-// onRequest spends at most half of its time on any one peer.
-func (s *Service) onRequest(from unit.Validator, r *request) {
-	if !s.answering[from].CompareAndSwap(false, true) {
+// A desk takes one peer's requests in turn. An asker goes on once enough others have replied, so its next request may
+// come while its last is in hand. Only the newest waits.
+type desk struct {
+	waiting atomic.Pointer[request]
+	working sync.Mutex
+}
+
+func (d *desk) take(r *request, serve func(*request)) {
+	if d.waiting.Swap(r) != nil {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		began := time.Now()
-		m := reply{request: *r, Body: s.answer(ctx, []byte(r.Question))}
-		if len(m.Body) > maxAnswerBytes {
-			m.Body = nil
-		} else if r.HashOnly && len(m.Body) > 0 {
-			hash := unit.Sum(m.Body)
-			m.Body, m.Signer = hash[:], s.endorse([]byte(r.Question), hash)
-		}
-		time.Sleep(time.Since(began))
-		s.answering[from].Store(false)
-		if s.Orders.Queued(int(from)) < maxAnswerBytes {
-			s.Orders.Send(int(from), mesh.KindVouch, m.Append(nil))
-		}
+		d.working.Lock()
+		defer d.working.Unlock()
+		serve(d.waiting.Swap(nil))
 	}()
+}
+
+func (s *Service) onRequest(from unit.Validator, r *request) {
+	s.desks[from].take(r, func(r *request) { s.serve(from, r) })
+}
+
+// serve spends at most half of its time on any one peer.
+func (s *Service) serve(to unit.Validator, r *request) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	began := time.Now()
+	m := reply{request: *r, Body: s.answer(ctx, []byte(r.Question))}
+	if len(m.Body) > maxAnswerBytes {
+		m.Body = nil
+	} else if r.HashOnly && len(m.Body) > 0 {
+		hash := unit.Sum(m.Body)
+		m.Body, m.Signer = hash[:], s.endorse([]byte(r.Question), hash)
+	}
+	time.Sleep(time.Since(began))
+	if s.Orders.Queued(int(to)) < maxAnswerBytes {
+		s.Orders.Send(int(to), mesh.KindVouch, m.Append(nil))
+	}
 }
 
 func (s *Service) onReply(from unit.Validator, m *reply) {

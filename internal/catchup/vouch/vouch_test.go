@@ -52,3 +52,18 @@ func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
 		require.Empty(t, Believe(observer, question, forged.Append(nil)))
 	}
 }
+
+func TestARequestThatComesWhileTheLastIsInHandIsAnswered(t *testing.T) {
+	var d desk
+	served, resume := make(chan string), make(chan struct{})
+	serve := func(r *request) {
+		served <- r.Question
+		<-resume
+	}
+	d.take(&request{Question: "first"}, serve)
+	require.Equal(t, "first", <-served)
+	d.take(&request{Question: "stale"}, serve)
+	d.take(&request{Question: "newest"}, serve)
+	close(resume)
+	require.Equal(t, "newest", <-served)
+}
