@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -36,4 +38,16 @@ func (k *Keyring) NextExpiry() unit.Time {
 		return 0
 	}
 	return k.account.nextKeyExpiry(k.now)
+}
+
+// Heeded is Trader.Heeds as of the last block. Any goroutine may call it.
+func (d *Draft) Heeded(seal *envelope.Seal) bool {
+	account, _ := d.parent.Account(seal.Account)
+	return authorize(account, &d.parent.wallets, seal, envelope.Cancel, d.parent.Time()) == refusal.None
+}
+
+// MayTrade reports whether signer may trade for an account at that time, unless a later block changes its keys.
+func (s *State) MayTrade(address, signer unit.Address, at unit.Time) bool {
+	account, exists := s.Account(address)
+	return exists && account.mayTrade(address, signer, at)
 }

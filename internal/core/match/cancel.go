@@ -23,6 +23,7 @@ type canceller struct {
 
 // cancelAt carries out the cancels in a desk's inbox, and lists its placements.
 func (r *canceller) cancelAt(d *desk) {
+	var unheeded []posting
 	for first := 0; first < len(d.inbox); first += envelopesAhead {
 		postings := d.inbox[first:min(first+envelopesAhead, len(d.inbox))]
 		var senders [envelopesAhead]*trader
@@ -32,7 +33,9 @@ func (r *canceller) cancelAt(d *desk) {
 		}
 		r.prefetchCancels(d, postings, senders[:])
 		for i, e := range postings {
-			if senders[i] != nil && !e.CancelsOnly {
+			if senders[i] == nil {
+				unheeded = append(unheeded, e)
+			} else if !e.CancelsOnly {
 				r.noting(senders[i], e, r.cancelFrom)
 			}
 		}
@@ -45,6 +48,12 @@ func (r *canceller) cancelAt(d *desk) {
 		}
 		if t := r.sender(e.Envelope); t != nil {
 			r.noting(t, e, r.cancelAlone)
+		}
+	}
+	for _, e := range unheeded {
+		if t := r.formerSender(e.Envelope); t != nil {
+			r.switches.fireIfLapsed(t)
+			r.noting(t, e, r.cancelByLostKey)
 		}
 	}
 }

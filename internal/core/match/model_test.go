@@ -109,6 +109,7 @@ type person struct {
 	pastExcess []unit.ID // the highest that earlier blocks had beyond the rate
 	cancels    []wideCancel
 	late       []wideCancel // of replacements that came too late, and ahead of their orders
+	split      []*signed    // those of them whose cancels alone were heeded
 	renewal    unit.ID
 	renewed    bool // in this block
 	deadline   unit.Time
@@ -177,6 +178,11 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	m.expire()
 	for i := range actions {
 		m.cancelInTurn(actions[i])
+	}
+	for _, o := range actions {
+		if state.ProtocolAt(in.Height) >= genesis.Protocol3 && !m.authorised(&o.x) && m.draft.Heeded(&o.x.Seal) {
+			m.cancelByLostKey(o)
+		}
 	}
 	for _, a := range slices.SortedFunc(maps.Keys(m.people), compareAddresses) {
 		if p := m.people[a]; p.renewed {
@@ -419,13 +425,48 @@ func (m *model) isLastBlock(o *modelOrder) bool {
 	return o.Expiry <= m.Height
 }
 
-func (m *model) cancel(o *modelOrder) {
-	x := &o.x
-	a := &x.Action
-	if m.authorised(x) && max(a.Target, a.Order.Replaces).Time() > m.Time+m.genesis.Rules.NonceAhead {
+func (m *model) noteFarTarget(a *envelope.Action) {
+	if max(a.Target, a.Order.Replaces).Time() > m.Time+m.genesis.Rules.NonceAhead {
 		m.draft.NoteFarTarget()
 	}
-	if a.Kind.IsAccount() || !m.authorised(x) || m.lapse(x, o) {
+}
+
+// cancelByLostKey lets a key end orders, and do nothing else, in the block that ends it.
+func (m *model) cancelByLostKey(o *modelOrder) {
+	x, a, rules := &o.x, &o.x.Action, &m.genesis.Rules
+	m.noteFarTarget(a)
+	replaces := a.Kind == envelope.Place && (o.Replaces != 0 || x.Request != nil && x.Request.Type.Modifies())
+	isEarly := x.ID().Time() > m.Time+rules.NonceAhead || o.Replaces.Time() > m.Time+3*rules.NonceAhead
+	switch {
+	case x.Lapsed(m.Time), a.Kind.SetsSafeguard(), a.Kind == envelope.Noop:
+	case a.Kind.IsCancel():
+		m.cancelHeeded(o)
+	case !replaces, isEarly, o.ReduceOnly, o.Trigger != envelope.NoTrigger, m.voided(x), m.replacesGuard(x):
+	case m.isAwaitedBySplit(x.Account, o.Replaces):
+	case m.mayOvertake(x, granted):
+		m.person(x.Account).split = append(m.person(x.Account).split, x)
+		m.awaitOldOrder(x)
+	case !m.cancelUnknown(x, o.Replaces):
+		m.cancelOrder(x.Account, o.Replaces, refusal.Replaced)
+	}
+}
+
+func (m *model) isAwaitedBySplit(a unit.Address, id unit.ID) bool {
+	awaits := func(x *signed) bool { return x.Action.Order.Replaces == id && x.ID() >= m.horizon }
+	return id != 0 && slices.ContainsFunc(m.person(a).split, awaits)
+}
+
+func (m *model) cancel(o *modelOrder) {
+	if m.authorised(&o.x) {
+		m.noteFarTarget(&o.x.Action)
+		m.cancelHeeded(o)
+	}
+}
+
+func (m *model) cancelHeeded(o *modelOrder) {
+	x := &o.x
+	a := &x.Action
+	if a.Kind.IsAccount() || m.lapse(x, o) {
 		return
 	}
 	if a.Kind == envelope.Place && o.Replaces == 0 && (x.Request == nil || !x.Request.Type.Modifies()) {
@@ -552,6 +593,10 @@ func (m *model) cancelOrder(a unit.Address, id unit.ID, reason refusal.Code) ref
 	}
 	switch m.claimTarget(a, id) {
 	case granted, throttled:
+		if m.isAwaitedBySplit(a, id) && m.incomingOrder(a, id).standsAlone() {
+			m.tell(a, block.Outcome{ID: id, Status: block.Cancelled, Reason: refusal.Replaced})
+			return refusal.OrderClosed
+		}
 		m.tell(a, block.Outcome{ID: id, Status: block.Cancelled, Reason: reason})
 		return refusal.None
 	}

@@ -49,7 +49,12 @@ func (m *model) namesUnseenOrder(o *modelOrder) bool {
 	if old == nil {
 		return request == nil // see cancelUnknown
 	}
-	return old.Replaces != 0 || old.Link != envelope.Unlinked || old.x.Request != nil && old.x.Request.Type.Modifies()
+	return !old.standsAlone()
+}
+
+// standsAlone reports whether there is such an order, and it replaces none and is in no bracket.
+func (o *modelOrder) standsAlone() bool {
+	return o != nil && o.Replaces == 0 && o.Link == envelope.Unlinked && (o.x.Request == nil || !o.x.Request.Type.Modifies())
 }
 
 func (m *model) dropAsUnseen(o *modelOrder, c claim) {

@@ -11,12 +11,15 @@ import (
 
 // cancelAlone carries out the cancels of an envelope whose origin had no room for the rest.
 // The other actions use up no ID and get no outcome, so the envelope can still be carried whole.
-func (r *canceller) cancelAlone(t *trader, e posting) {
+func (r *canceller) cancelAlone(t *trader, e posting) { r.cancelChosen(t, e, e.Cancels) }
+
+// cancelChosen is cancelAlone for some of the cancels.
+func (r *canceller) cancelChosen(t *trader, e posting, isChosen func(i int) bool) {
 	if e.Lapsed(r.time) {
 		return
 	}
 	for i := range e.Actions {
-		if !e.Cancels(i) || e.ID(i) > r.newest {
+		if !isChosen(i) || e.ID(i) > r.newest {
 			continue
 		}
 		if e.Actions[i].Kind != envelope.Place {

@@ -14,6 +14,9 @@ import (
 var errNotAssured = refusal.Errorf(refusal.UnknownOutcome,
 	"this node has taken the cancels, but cannot tell that a block will carry them all out in time, so send the same bytes to another too")
 
+var errKeyIsEnding = refusal.Errorf(refusal.UnknownOutcome,
+	"this node has taken the cancels, but their key has been revoked or is about to expire, so a block may not heed them; cancel with another key too")
+
 // An Assurer is a Node that finds out what becomes of the cancels that it has taken.
 type Assurer interface {
 	// Standing is that of the cancels in an envelope. The channel is closed when it may have changed.
@@ -24,9 +27,11 @@ type Assurer interface {
 
 // An Assurance is what a verdict must wait for before a trader is given it. The zero Assurance waits for nothing.
 type Assurance struct {
-	from     Assurer
+	from     *Gate
 	envelope unit.Fingerprint
 	until    time.Time
+
+	account, signer unit.Address
 }
 
 // IsNeeded reports whether the verdict says that cancels were taken.
@@ -35,10 +40,23 @@ func (a Assurance) IsNeeded() bool { return a.from != nil }
 // Qualify returns the verdict to give the trader: the gate's own once its cancels are assured, and otherwise a doubt.
 // It waits until admission.AssuranceWait after they were taken, or until ctx ends. They are carried in either case.
 func (a Assurance) Qualify(ctx context.Context, verdict error) error {
-	if !a.IsNeeded() || awaitStanding(ctx, a.from, a.envelope, a.until) == admission.Assured {
-		return verdict
+	switch {
+	case !a.IsNeeded():
+	case awaitStanding(ctx, a.from.assurer, a.envelope, a.until) != admission.Assured:
+		return errNotAssured
+	case a.keyIsEnding():
+		return errKeyIsEnding
 	}
-	return errNotAssured
+	return verdict
+}
+
+// keyIsEnding reports whether the signer has lost its key since the envelope came, or will before a block is sure to take it.
+func (a Assurance) keyIsEnding() bool {
+	if a.signer == a.account {
+		return false
+	}
+	state, _ := a.from.node.Ledger()
+	return !state.MayTrade(a.account, a.signer, unit.TimeOf(time.Now().Add(admission.AssuranceWait)))
 }
 
 // awaitStanding returns an envelope's standing once that is not Pending, or the time is up.
@@ -62,13 +80,13 @@ func (g *Gate) assuranceOf(c candidate, v view) Assurance {
 	if g.assurer == nil || v.closed || !c.EndsOrders() || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
 		return Assurance{}
 	}
+	a := Assurance{from: g, envelope: c.Fingerprint, account: c.Account, signer: c.Signer}
 	if v.laneIsLate {
-		if standing, _ := g.assurer.Standing(c.Fingerprint); standing != admission.Assured {
-			*c.verdict = errNotAssured
-		}
+		*c.verdict = a.Qualify(context.Background(), *c.verdict) // Its time is up, so it does not wait.
 		return Assurance{}
 	}
-	return Assurance{from: g.assurer, envelope: c.Fingerprint, until: time.Now().Add(admission.AssuranceWait)}
+	a.until = time.Now().Add(admission.AssuranceWait)
+	return a
 }
 
 // Standings tells an observer of the cancels that it has forwarded. It waits up to that long while the first is Pending.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -97,4 +98,28 @@ func TestAReplacementThatCannotBeSplitIsAssuredLikeACancel(t *testing.T) {
 		v := newAssuringValidator(standing)
 		equal(t, "its receipt", receipts(t, New(v), v.sign("ana", replacement).Raw), want)
 	}
+}
+
+func TestACancelIsNotCalledReceivedIfItsKeyIsEnding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newAssuringValidator(admission.Assured)
+		g := New(v)
+		setKey := func(kind envelope.Kind, lifetime time.Duration) {
+			key := &envelope.AccountAction{Address: testkit.Address("bot"), Until: unit.TimeOf(time.Now().Add(lifetime))}
+			v.lane = []*envelope.Envelope{v.sign("ana", envelope.Action{Kind: kind, Account: key})}
+			v.commit()
+		}
+		cancel := func() []byte {
+			v.nonce++
+			return testkit.SignFor(testkit.Key("bot"), testkit.Address("ana"), v.nonce, cancelAll).Raw
+		}
+		setKey(envelope.GrantKey, time.Second)
+		equal(t, "just before it expires", receipts(t, g, cancel()), "unknown_outcome")
+		setKey(envelope.GrantKey, time.Hour)
+		equal(t, "long before", receipts(t, g, cancel()), "received")
+
+		verdicts, assurances, _ := g.Admit(trusted(t), [][]byte{cancel()})
+		setKey(envelope.RevokeKey, 0)
+		equal(t, "revoked while its receipt waited", assurances[0].Qualify(t.Context(), verdicts[0]), error(errKeyIsEnding))
+	})
 }
