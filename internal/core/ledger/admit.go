@@ -16,7 +16,7 @@ import (
 // and tells the trader what would work; passing it promises nothing.
 //
 // An envelope with a cancel in it is refused only for its account, its key, its own
-// expiry, or a nonce or a target from the future.
+// expiry, or a nonce or a target from the future. If its cancels only set safeguards, it is also refused for an old nonce.
 // Its other actions get their answers from a block.
 func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
 	s = s.AsOf(height + 1)
@@ -41,13 +41,18 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		return err
 	}
 	account, _ := s.Account(e.Account)
+	var hasCancel, actsAtAnyAge bool
 	for i := range e.Actions {
 		if kind := e.Actions[i].Kind; kind.IsCancel() {
-			return explainSigner(authorize(account, &s.wallets, &e.Seal, kind, now), e)
+			hasCancel = true
+			actsAtAnyAge = actsAtAnyAge || !kind.SetsSafeguard()
 		}
 	}
-	if code := s.checkID(e.Nonce, now, true); code != refusal.None {
+	if code := s.checkID(e.Nonce, now, true); code != refusal.None && !actsAtAnyAge {
 		return s.explainID(code, e.Nonce, now)
+	}
+	if hasCancel {
+		return explainSigner(authorize(account, &s.wallets, &e.Seal, envelope.Cancel, now), e)
 	}
 	hasViableAction := func() bool {
 		return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return !s.failsAlone(e, &a, height+1, now) })

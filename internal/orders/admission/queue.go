@@ -100,6 +100,8 @@ type Queue struct {
 	early    earlyCancels
 	standby  standby
 	due      []Due
+
+	premature prematureCancels
 }
 
 // waiting is an envelope in the Queue.
@@ -270,6 +272,7 @@ func (q *Queue) Tick(now unit.Time) {
 	q.standby.sweep(now)
 	q.reviewHeld(now)
 	q.reviewEarly(now)
+	q.reviewPremature(now)
 }
 
 // SetTerms follows every committed block, and every batch that the lane seals.

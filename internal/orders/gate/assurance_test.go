@@ -123,3 +123,10 @@ func TestACancelIsNotCalledReceivedIfItsKeyIsEnding(t *testing.T) {
 		equal(t, "revoked while its receipt waited", assurances[0].Qualify(t.Context(), verdicts[0]), error(errKeyIsEnding))
 	})
 }
+
+func TestASettingThatNoBlockWouldHeedIsRefused(t *testing.T) {
+	v := newAssuringValidator(admission.Assured)
+	v.nonce -= unit.ID(2 * v.state.Genesis().Rules.NonceBehind)
+	setting, cancel := v.sign("ana", envelope.Action{Kind: envelope.CancelAfter}), v.sign("ana", cancelAll)
+	equal(t, "an old setting, and a cancel as old", receipts(t, New(v), setting.Raw, cancel.Raw), "nonce_too_old received")
+}

@@ -173,3 +173,22 @@ func TestNoCancelIsAssuredWhileThoseWhoLackItGoOnCommitting(t *testing.T) {
 	p.spread(loneFaulty, tip)
 	p.require(admission.Pending, e, "f+1 hold it, and the rest can witness a block without it")
 }
+
+func TestACancelThatABlockTookTooSoonIsDoubtedAndCarriedAgain(t *testing.T) {
+	p := newLonePublisher(t).pastItsStart()
+	e, tip := p.cancel(1)
+	ledger := datedLedger{ampleLedger(loneAmong), e.Nonce.Time() - p.cfg.Genesis.Rules.NonceAhead - 1}
+	ledger.cut[0] = tip
+	p.committed(2, ledger, nil, 0, 0)
+	p.Took(ledger.time, []*envelope.Envelope{e}, nil, nil)
+	(<-p.bookNews)()
+	p.tick(0, 0)
+	p.require(admission.Doubtful, e, "no block can heed it yet")
+
+	ledger.time++
+	p.committed(3, ledger, nil, 0, 0)
+	p.tick(0, 0)
+	batches, _ := p.sealWaiting(true)
+	require.Len(t, batches, 1)
+	require.Equal(t, e.Fingerprint, batches[0].Contents.Envelopes[0].Fingerprint)
+}

@@ -61,7 +61,7 @@ func (p *Publisher) postBookNews(tell func()) {
 func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms) {
 	p.postBookNews(func() {
 		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
-			p.write(func(unit.Time) { p.queue.Committed(part) })
+			p.tookEnvelopes(cutTime, part)
 		}
 		for part := range slices.Chunk(statements, statementsAtOnce) {
 			p.write(func(unit.Time) { p.queue.Followed(part, terms) })
@@ -72,6 +72,22 @@ func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stat
 			}
 		}
 		p.write(func(unit.Time) { p.queue.Reached(cutTime) })
+	})
+}
+
+func (p *Publisher) tookEnvelopes(cutTime unit.Time, envelopes []*envelope.Envelope) {
+	rules := &p.cfg.Genesis.Rules
+	var premature []*envelope.Envelope
+	for _, e := range envelopes {
+		if admission.HeededFrom(e, rules) > cutTime {
+			premature = append(premature, e)
+		}
+	}
+	p.write(func(unit.Time) {
+		p.queue.Committed(envelopes)
+		for _, e := range premature {
+			p.queue.CommittedTooSoon(e, admission.HeededFrom(e, rules))
+		}
 	})
 }
 
