@@ -413,11 +413,11 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 903 | [A cold store alone gave nothing back](bug-903-a-cold-store-alone.md) | fixed |
 | 904 | [A rollback of every validator reverted fills that an observer held](bug-904-rollback-of-all.md) | fixed |
 | 906 | [With a small `keep_blocks`, the book was dropped though one disk had it](bug-906-small-keep-blocks-drops-the-book.md) | fixed |
-| 907 | [A receipt of protocol 1 can become impossible to prove](bug-907-receipts-of-protocol-1.md) | **open** |
+| 907 | [A receipt of protocol 1 could become impossible to prove](bug-907-receipts-of-protocol-1.md) | fixed |
 | 908 | [Candles vanished when pruning validators got new disks in turn](bug-908-replaced-disks-lose-candles.md) | fixed |
 | 909 | [After a short split, a taker passes a cancel that a cut-off validator received](bug-909-short-split.md) | fixed |
 | 912 | [A lying proposer can leave out a received cancel on which no witness insists](bug-912-cancels-that-no-witness-insists-on.md) | fixed |
-| 916 | [A copy's old blocks could be believed on their commits alone](bug-916-a-copys-past-on-commits-alone.md) | **open** |
+| 916 | [A copy's old blocks could be believed on their commits alone](bug-916-a-copys-past-on-commits-alone.md) | fixed |
 | 917 | [The bridge's guard can fail to lock](bug-917-guard-fails-to-lock.md) | fixed |
 | 918 | [Honest custodians lock the bridge for no cause](bug-918-locks-without-cause.md) | fixed |
 | 919 | [A stranger can hold up the bridge](bug-919-stranger-holds-up-the-bridge.md) | **open** |
@@ -442,7 +442,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1009 | [An observer keeps parents that have retired, and passes on no order or cancel](bug-1009-an-observer-keeps-retired-parents.md) | fixed |
 | 1010 | [One intact validator that missed a handover lets the rest of its set sign a second chain](bug-1010-witness-missed-the-handover.md) | fixed |
 | 1011 | [A rollback of every validator to young snapshots reverts fills](bug-1011-young-snapshots-of-all.md) | fixed |
-| 1012 | [The last copy of the book is refused if it needs a leaver's signature](bug-1012-last-copy-that-a-leaver-signed.md) | fixed |
+| 1012 | [The last copy of the book is refused if it needs a leaver's signature](bug-1012-last-copy-that-a-leaver-signed.md) | **open** |
 | 1020 | [The chain took over 10 s to resume from one surviving disk](bug-1020-a-slow-return-from-one-survivor.md) | fixed |
 | 1030 | [The bridge's commands believe a block that is not final](bug-1030-commands-believe-blocks-that-are-not-final.md) | fixed |
 | 1040 | [A stop that is replaced every few seconds never gets past its hold](bug-1040-hold-begins-again.md) | fixed |
@@ -491,11 +491,11 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1145 | [A command believes a revert that is not final](bug-1145-revert-believed-too-soon.md) | fixed |
 | 1146 | [The command withdraws to the trader's own trading key, across a subaccount](bug-1146-withdrawal-to-a-key-across-a-subaccount.md) | fixed |
 | 1147 | [The screen withdraws to the address of the trader's own subaccount](bug-1147-screen-pays-a-subaccount.md) | fixed |
-| 1151 | [A pruning observer that is killed, and is down for long, sets its history aside](bug-1151-killed-observer-drops-its-history.md) | **open** |
+| 1151 | [A pruning observer that was killed, and was down for long, set its history aside](bug-1151-killed-observer-drops-its-history.md) | fixed |
 | 1152 | [After an outage, a pruning node answers `userFills` with an empty list](bug-1152-a-gap-empties-lists.md) | fixed |
 | 1153 | [What a mounted store has set aside breaks the manual's copy and restore](bug-1153-set-aside-data-breaks-copies.md) | fixed |
-| 1154 | [A new disk cannot get candles that all its peers have](bug-1154-borrowed-candles-are-not-lent.md) | **open** |
-| 1155 | [Going back to 0.2.0 counts borrowed candles twice](bug-1155-going-back-doubles-candles.md) | **open** |
+| 1154 | [A new disk could not get candles that all its peers had](bug-1154-borrowed-candles-are-not-lent.md) | fixed |
+| 1155 | [Going back to 0.2.0 counted borrowed candles twice](bug-1155-going-back-doubles-candles.md) | fixed |
 | 1161 | [A replacement that is refused and then overtaken leaves both quotes open](bug-1161-refused-replacement-leaves-two-quotes.md) | fixed |
 | 1162 | [A cancel of all is done, and an order that was sent before it rests](bug-1162-renumbered-cancel-misses-an-order.md) | fixed |
 | 1163 | [A halt of a few seconds leaves a bot with two stops, and both fire](bug-1163-short-halt-doubles-a-stop.md) | fixed |
@@ -505,6 +505,16 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1202 | [A validator from a snapshot with memory ignored an observer that held its own later signature](bug-1202-snapshot-with-memory-ignores-observers.md) | fixed |
 | 1203 | [A newcomer fetched no proof of the seats, and gave no status while it waited](bug-1203-newcomer-has-no-proof-and-no-status.md) | fixed |
 | 1204 | [After state sync, blocks with a change of seats could not be given up](bug-1204-state-sync-buries-given-up-seats.md) | fixed |
+| 1205 | [Liars and laggards pass for witnesses, and the chain forks](bug-1205-liars-pass-for-witnesses.md) | **open** |
+| 1215 | [An observer that prunes got no old candles](bug-1215-observers-get-no-old-candles.md) | fixed |
+| 1216 | [A kill left a gap in the history of a node that keeps few blocks](bug-1216-a-gap-after-a-kill.md) | fixed |
+| 1217 | [A node said `Whole past: yes` though its cold store had lost a file](bug-1217-whole-past-with-a-lost-file.md) | fixed |
+| 1218 | [A check for a replay could wait for a slow cold store in an ordinary turn](bug-1218-a-replay-check-waits-for-the-store.md) | fixed |
+| 1219 | [Finished orders that a node had got back stayed `missed`](bug-1219-finished-orders-stay-missed.md) | fixed |
+| 1220 | [After the archive's disk filled, lowering `keep_blocks` pruned nothing](bug-1220-a-full-archive-is-not-pruned.md) | fixed |
+| 1221 | [On a full disk, lowering `history.keep` freed none of the history's volumes](bug-1221-history-volumes-on-a-full-disk.md) | fixed |
+| 1222 | [After a rescue, candles under an hour left out trades and named no gap](bug-1222-minutes-after-a-loan-of-hours.md) | fixed |
+| 1223 | [A new observer that prunes refused `userFills` to new accounts again](bug-1223-a-new-observer-refuses-fills-again.md) | fixed |
 | 1230 | [A program that starts late pays a thief before it locks](bug-1230-program-claims-unbacked-money.md) | fixed |
 | 1231 | [A brief pause of the token returns withdrawals that wait for the cap](bug-1231-pause-returns-waiting-withdrawals.md) | fixed |
 | 1232 | [A program locks if it starts just before a payment is due and its first validators hang](bug-1232-hanging-validators-cause-a-lock.md) | fixed |
@@ -523,6 +533,14 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1281 | [After a reconnection, a bot with many feeds loses the last of them](bug-1281-a-round-trip-for-each-subscription.md) | fixed |
 | 1282 | [An observer keeps its place at a parent that it has left](bug-1282-left-link-keeps-its-place.md) | fixed |
 | 1283 | [A node that is behind says that the validators have never changed](bug-1283-stale-list-of-handovers.md) | fixed |
+| 1290 | [An order that filled in full is replaced, and the trader buys twice](bug-1290-replacement-of-an-unseen-order.md) | fixed |
+| 1291 | [A moved entry loses its stop, and opens an unguarded position](bug-1291-moved-entry-loses-its-stop.md) | fixed |
+| 1292 | [An outage of over 30 s leaves a trailing stop doubled](bug-1292-long-outage-doubles-a-stop.md) | fixed |
+| 1293 | [The command reports success for an order of another account](bug-1293-cancel-in-the-wrong-account.md) | fixed |
+| 1294 | [A cancel of all that is signed after the clock was put back misses the client's own orders](bug-1294-cancel-of-all-after-a-clock-step.md) | fixed |
+| 1296 | [The TypeScript client sends a switch's deadline in milliseconds, which guards nothing](bug-1296-deadline-in-milliseconds.md) | fixed |
+| 1297 | [Calls with a deadline under 2 s never leave a silent validator](bug-1297-short-deadlines-keep-a-silent-validator.md) | fixed |
 | 1305 | [A reduce-only or triggered replacement was called received on one process's word](bug-1305-replacement-of-a-guard-not-assured.md) | fixed |
 | 1306 | [`placements_shed` called a cancel received that no block would carry out](bug-1306-shed-replacement-of-a-guard.md) | fixed |
 | 1307 | [An overload fired the dead-man switch of a bot that kept renewing it](bug-1307-overload-fires-a-renewed-switch.md) | fixed |
+| 1308 | [A restart of all validators kept a quote and lost its received cancel](bug-1308-restart-of-all-loses-a-cancel.md) | fixed |

@@ -7,18 +7,13 @@ The project's own testers left these. None has been shown twice on real processe
 | The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
 | | A protection or a switch that an account with no open order sends in cancel-only blocks is called `received` and shelved. It may grow too old to act | By reading |
-| The test of clients | An observer with under a minute of `keep_blocks` kept a gap in its history after a kill | Once |
-| | A decreed lot of 10, or a tick of 0.25, is not conveyed to ccxt, whose rounded orders are refused | Once |
-| The test of the operator's tools | Finished orders below missing blocks stay `missed` after a restore from a pruned archive | Twice, before bug 1064 was fixed |
+| The test of clients | A decreed lot of 10, or a tick of 0.25, is not conveyed to ccxt, whose rounded orders are refused | Once |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | | A shrink that overtakes a stop's replacement by a whole block ends both stops | Once |
-| The test of the fixes to the past | After `reclaim`, `ListOrders` gave 4 of 73 orders and named a gap | Once |
-| | `askHistory` in Hyperliquid's API can still wait for a slow store in an ordinary turn | By reading |
 | The test of the fixes to cancels | A cancel that names an order signed over 10 s ahead may get the others in its envelope refused | By reading |
 | The fix of the clients | `halyard cancel ID` without its `--account` says "cancelled" while the order rests. A Go call with a deadline under 2 s never leaves a silent node | Once; by reading |
 | The test of a desk's work | `candleSnapshot` gives the latest 5,000 even with a `startTime` | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
-| The fix of the past | `Whole past` learns of a lost file in the store only when it is read, and forgets that at a restart | By reading |
 | The fix of the screen | `ListTrades` has no fees, so it calls a bankruptcy in a settled market a settlement | By reading |
 | The second test of clients | A Hyperliquid socket whose snapshots take over 10 s in all, as from a slow store, may lose feeds at a stock client as in bug 1281 | By reading |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
@@ -27,6 +22,13 @@ The project's own testers left these. None has been shown twice on real processe
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
 | | In an overload 28 received envelopes had no outcome. One may have been a move | Not traced |
 | The fixes to signing | A retired validator's go-ahead exits with 0, though it counts for nothing | Once |
+| The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |
+| | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
+| | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
+| The second test of the bridge's fixes | A program that starts in a halt claims nothing until the chain resumes, and `bridge owed` gives the wrong reason | Once |
+| | A program that proves a withdrawal but never reads the ledger's total neither claims nor locks. With two `validators`, one liar could cause a lock. `auditRefunds` believes one validator's history | By reading |
+| | A TypeScript client's first withdrawal takes 0.6 s of its event loop. In both SDKs a cancel in the same `send` as a withdrawal waits for the check of the payee | Once; by reading |
+| The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history. A polled price source that gives old times keeps its connection | By reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. An uncaught liar is still counted on to save a cut: seed 35 of `deserted` went 14.1 s of the 15 allowed | Seen |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |

@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -177,6 +178,19 @@ func TestTheLastCopyIsTakenThoughALeaverSignedIt(t *testing.T) {
 		require.True(t, s.hasBook(), "it consents to a reset, though the true book is on offer")
 		require.Less(t, took, noBooksWait+longestTry(1))
 		s.requireTrueBook()
+	})
+}
+
+// Trading stopped before any block held the book's hash, and the copy is first offered after the change.
+func TestTheLastCopyIsTakenThoughItsSignerRetiredDuringTheStall(t *testing.T) {
+	if knownbug.Open(t, 1012, "it consents to a reset") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s, trueBook, _ := newSiegeWithLastCut(t, siegeHead, int(charter.Notice))
+		s.offerNamed(s.copyOf(trueBook, nil, nil, nil))
+		s.run()
+		require.True(t, s.hasBook(), "it consents to a reset, though the true book is on offer")
 	})
 }
 
