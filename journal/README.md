@@ -515,6 +515,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1221 | [On a full disk, lowering `history.keep` freed none of the history's volumes](bug-1221-history-volumes-on-a-full-disk.md) | fixed |
 | 1222 | [After a rescue, candles under an hour left out trades and named no gap](bug-1222-minutes-after-a-loan-of-hours.md) | fixed |
 | 1223 | [A new observer that prunes refused `userFills` to new accounts again](bug-1223-a-new-observer-refuses-fills-again.md) | fixed |
+| 1224 | [A validator that was slow to vouch dropped the next question](bug-1224-a-slow-voucher-drops-a-question.md) | fixed |
 | 1230 | [A program that starts late pays a thief before it locks](bug-1230-program-claims-unbacked-money.md) | fixed |
 | 1231 | [A brief pause of the token returns withdrawals that wait for the cap](bug-1231-pause-returns-waiting-withdrawals.md) | fixed |
 | 1232 | [A program locks if it starts just before a payment is due and its first validators hang](bug-1232-hanging-validators-cause-a-lock.md) | fixed |
@@ -538,9 +539,14 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1292 | [An outage of over 30 s leaves a trailing stop doubled](bug-1292-long-outage-doubles-a-stop.md) | fixed |
 | 1293 | [The command reports success for an order of another account](bug-1293-cancel-in-the-wrong-account.md) | fixed |
 | 1294 | [A cancel of all that is signed after the clock was put back misses the client's own orders](bug-1294-cancel-of-all-after-a-clock-step.md) | fixed |
+| 1295 | [After an outage of 8 s, a busy TypeScript client drowns in its own retries](bug-1295-client-drowns-in-its-retries.md) | fixed |
 | 1296 | [The TypeScript client sends a switch's deadline in milliseconds, which guards nothing](bug-1296-deadline-in-milliseconds.md) | fixed |
 | 1297 | [Calls with a deadline under 2 s never leave a silent validator](bug-1297-short-deadlines-keep-a-silent-validator.md) | fixed |
 | 1305 | [A reduce-only or triggered replacement was called received on one process's word](bug-1305-replacement-of-a-guard-not-assured.md) | fixed |
 | 1306 | [`placements_shed` called a cancel received that no block would carry out](bug-1306-shed-replacement-of-a-guard.md) | fixed |
 | 1307 | [An overload fired the dead-man switch of a bot that kept renewing it](bug-1307-overload-fires-a-renewed-switch.md) | fixed |
 | 1308 | [A restart of all validators kept a quote and lost its received cancel](bug-1308-restart-of-all-loses-a-cancel.md) | fixed |
+| 1309 | [A received cancel was passed over in the block that ended its key](bug-1309-cancel-of-a-key-that-ends.md) | fixed |
+| 1310 | [A received cancel is passed over if its key's revocation commits a block ahead of it](bug-1310-revocation-overtakes-a-cancel.md) | **open** |
+| 1311 | [The setting of a switch or a protection was called received when no block would heed it](bug-1311-void-setting-called-received.md) | fixed |
+| 1312 | [A cancel that a block took too soon to act counted as committed](bug-1312-cancel-committed-too-soon.md) | fixed |

@@ -6,12 +6,12 @@ The project's own testers left these. None has been shown twice on real processe
 |---|---|---|
 | The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
-| | A protection or a switch that an account with no open order sends in cancel-only blocks is called `received` and shelved. It may grow too old to act | By reading |
 | The test of clients | A decreed lot of 10, or a tick of 0.25, is not conveyed to ccxt, whose rounded orders are refused | Once |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | | A shrink that overtakes a stop's replacement by a whole block ends both stops | Once |
 | The test of the fixes to cancels | A cancel that names an order signed over 10 s ahead may get the others in its envelope refused | By reading |
-| The fix of the clients | `halyard cancel ID` without its `--account` says "cancelled" while the order rests. A Go call with a deadline under 2 s never leaves a silent node | Once; by reading |
+| The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
+| The fixes to cancels | A split replacement that got `unknown_outcome` may end as `nonce_too_old` in the native clients. An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
 | The test of a desk's work | `candleSnapshot` gives the latest 5,000 even with a `startTime` | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The fix of the screen | `ListTrades` has no fees, so it calls a bankruptcy in a settled market a settlement | By reading |
@@ -33,5 +33,5 @@ The project's own testers left these. None has been shown twice on real processe
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. An uncaught liar is still counted on to save a cut: seed 35 of `deserted` went 14.1 s of the 15 allowed | Seen |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
 
-The latest check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and five in cancels and switches.
+The latest check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
