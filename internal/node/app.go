@@ -82,6 +82,12 @@ func (a *app) Check(height uint64, txs [][]byte) error {
 	return err
 }
 
+// checkForm is the part of Check that needs no ledger.
+func checkForm(txs [][]byte) error {
+	_, err := block.Decode(txs)
+	return err
+}
+
 // premature reports whether a block's cut is dated too far ahead of this validator's clock for it to get a prevote.
 func premature(txs [][]byte) bool {
 	header := headerOf(txs)

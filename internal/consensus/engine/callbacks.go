@@ -96,6 +96,7 @@ func (e *Engine) beginRound(timeout comet.Timeout) {
 	comet.SetProposer(e.state, e.addresses[e.schedule.proposer(at)])
 	e.seen.open(at.height, comet.RoundState(e.state).Votes)
 	e.locks.beginRound(at)
+	e.blocks.BeginRound(at.height, at.round)
 	e.exit.Store(newExit(timeout))
 	e.announceTurn(at)
 	w := e.newWait(at)

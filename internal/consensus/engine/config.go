@@ -147,6 +147,9 @@ type Config struct {
 	// Premature, if set, reports that a block is dated too far ahead of this validator's clock. It is called from
 	// several goroutines and must not block. See backing.go.
 	Premature func(txs [][]byte) bool
+	// CheckForm, if set, returns an error for txs that no honest validator would propose in any state. It is given
+	// the blocks of failed rounds, and may be called while the App is.
+	CheckForm func(txs [][]byte) error
 	// Tap, if set, stands between consensus and the peers.
 	Tap Tap
 }
@@ -181,6 +184,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Premature == nil {
 		c.Premature = func([][]byte) bool { return false }
+	}
+	if c.CheckForm == nil {
+		c.CheckForm = func([][]byte) error { return nil }
 	}
 	if c.Shunned == nil {
 		c.Shunned = func(int) bool { return false }

@@ -44,6 +44,13 @@ func (e *Engine) newBlockIntake() *intake.Blocks {
 			e.cfg.Logger.Warn("refusing a proposed block", "height", proposal.Height, "round", proposal.Round, "err", why)
 			e.blame(proposal.ToProto(), encoded, why)
 		},
+		// CometBFT has no block checked that comes after its nil prevote. A liar could so stay uncaught by sending
+		// its block late, or behind its own nil prevote.
+		Failed: func(proposal *types.Proposal, txs [][]byte, parts *types.PartSet) {
+			if why := e.cfg.CheckForm(txs); why != nil {
+				e.blame(proposal.ToProto(), intake.Join(parts), why)
+			}
+		},
 	})
 }
 

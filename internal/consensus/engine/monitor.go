@@ -61,6 +61,7 @@ func (e *Engine) reportInvalid(why error) {
 	}
 	encoded, _ := block.Marshal() // It cannot fail, as the block was decoded from this form.
 	e.blame(proposal, encoded, why)
+	e.blocks.Rejected(proposal.Height, proposal.Round)
 	e.expectNextRound(roundOf(proposal)) // This comes last, so that the next proposer knows why.
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -39,5 +40,30 @@ func TestRejectedBlockLeavesSignedEvidence(t *testing.T) {
 	}
 	if block, err := types.BlockFromProto(&encoded); err != nil || !block.HashesTo(proposal.BlockID.Hash) {
 		t.Errorf("the block is not the one proposed: %v", err)
+	}
+}
+
+// Nobody backs another's block, so each is kept from CometBFT until its round is over.
+func TestAMalformedBlockLeavesEvidenceThoughItsRoundWasGivenUp(t *testing.T) {
+	w, monitor := newNetwork(t, 4), new(grudging)
+	for v := range w.configs {
+		w.apps[v].onCheck = func(uint64) error { return errors.New("malformed") }
+		w.configs[v].CheckForm = func([][]byte) error { return errors.New("malformed") }
+		w.configs[v].Backs = func(ctx context.Context, _ [][]byte) bool {
+			<-ctx.Done()
+			return false
+		}
+	}
+	w.configs[0].Monitor = blamingPeers{monitor}
+	w.start(w.all()...)
+	await(t, "evidence against a peer", func() bool { return monitor.lie.Load() != nil })
+}
+
+// blamingPeers is a grudging validator 0 that overlooks its own lies.
+type blamingPeers struct{ *grudging }
+
+func (b blamingPeers) Caught(lie conduct.Lie) {
+	if lie.Validator != 0 {
+		b.grudging.Caught(lie)
 	}
 }

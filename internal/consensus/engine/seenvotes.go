@@ -194,13 +194,16 @@ func (s *seenVotes) prevotedForABlock(validator int, p position) bool {
 }
 
 // voters says of each validator whether it has prevoted for a block at one of the two heights before that one. Once
-// this validator has done so at that height itself, only those count who have done as much.
+// this validator has done so at that height itself, only those count who have done as much. The same goes after a
+// height that took several rounds, since liars may vote only while their votes are not needed.
 func (s *seenVotes) voters(self int, height int64) []bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	since := position{height: height - 2}
-	if s.sent.lastAye.height == height {
-		since = s.sent.lastAye
+	own := s.sent.lastAye
+	followsFailedRound := own.round > 0 && own.after(since)
+	if own.height == height || followsFailedRound {
+		since = own
 	}
 	voters := make([]bool, len(s.highest))
 	for v, highest := range s.highest {

@@ -108,6 +108,16 @@ func (d *direct) onSketch(from int, e p2p.Envelope) {
 	}()
 }
 
+// hasSketch reports whether the proposer at p has sent the sketch of a new block for that round.
+func (d *direct) hasSketch(p position) bool {
+	proposer := d.engine.schedule.proposer(p)
+	if proposer < 0 {
+		return false
+	}
+	sketched := d.links[proposer].sketched.Load()
+	return sketched != nil && *sketched == p
+}
+
 // hasNoUseFor reports whether a block has come whole meanwhile, or its height is over. Having voted is no such reason:
 // a validator that is slower than a quorum precommits nil at their prevotes, and then needs the block to commit it.
 func (d *direct) hasNoUseFor(at position, set *types.PartSet) bool {

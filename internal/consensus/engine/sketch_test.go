@@ -120,6 +120,25 @@ func TestASketchThatIsCompletedAfterTheVotesStillCommits(t *testing.T) {
 	w.reach(1, slow)
 }
 
+// A laggard cannot complete the sketch, and the others' prevotes may reach it before the parts that it asks for.
+func TestASketchedBlockIsExpectedAfterAWastedTurn(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	laggard, at := w.rotation()[0], position{height: 1, round: 1}
+	w.configs[laggard].Recall = func(context.Context, [32]byte) []byte { return nil }
+	w.start(laggard)
+	e := w.engines[laggard]
+	await(t, "the round's proposer to be known", func() bool { return e.schedule.proposer(at) >= 0 })
+	if e.expectsBlock(at) {
+		t.Error("it expects a block of which it has seen nothing")
+	}
+	proposal := &cmtproto.Proposal{Height: at.height, Round: at.round, PolRound: -1}
+	e.direct.onSketch(e.schedule.proposer(at), pack(SketchChannel, &sketch{Proposal: proposal}))
+	if !e.expectsBlock(at) {
+		t.Error("it does not expect the block whose sketch it has")
+	}
+}
+
 func TestAWrongRecollectionIsHarmless(t *testing.T) {
 	tx := make([]byte, 500_000)
 	w := sketchedNetwork(t, tx)

@@ -201,8 +201,13 @@ func (w *wait) extraLeft() time.Duration {
 
 // expectsBlock reports whether the round's block is here, or is probably on its way. After a wasted turn only the first
 // counts, or each of a row of liars could gain time by showing its block to a few.
+//
+// A sketch stands for its block. It is all that an honest proposer sends to a validator that has just begun to lag.
 func (e *Engine) expectsBlock(p position) bool {
 	if offered := e.offered.Load(); offered != nil && *offered == p {
+		return true
+	}
+	if e.direct.hasSketch(p) {
 		return true
 	}
 	r := e.schedule.rotaOf(p.height)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // busyLater is a validator that begins to match once isBusy is set.
@@ -62,9 +61,6 @@ func TestProposerThatIsShunnedIsNotWaitedFor(t *testing.T) {
 
 // It has left no evidence, and a proposer that counts on it takes a cut that too few can save.
 func TestAPeerThatVotesOnlyInFirstRoundsIsNotCountedOn(t *testing.T) {
-	if knownbug.Open(t, 742, "still counts as a voter") {
-		return
-	}
 	const self, deserter = 0, 1
 	seen := &seenVotes{highest: make([]highestSigned, 2)}
 	seen.sent.lastAye, seen.highest[deserter].lastAye = position{height: 9, round: 3}, position{height: 8}

@@ -26,6 +26,8 @@ type Outlets struct {
 	Part func(height int64, part *types.Part)
 	// Refused takes a signed proposal, the bytes that it names, and what is wrong with them.
 	Refused func(proposal *types.Proposal, encoded []byte, why error)
+	// Failed takes once more a proposal that was passed on, when its round is over and the height is still open.
+	Failed func(proposal *types.Proposal, txs [][]byte, parts *types.PartSet)
 }
 
 // Blocks puts blocks together from their parts, and is the only way by which a
@@ -44,6 +46,7 @@ type Blocks struct {
 
 	mu     sync.Mutex
 	height int64
+	round  int32    // the open one
 	offers []*offer // in the order of their rounds
 	demand *demand  // nil unless CometBFT lacks parts
 }
@@ -54,6 +57,7 @@ type offer struct {
 	block       *assembly
 	settled     bool // It has been passed on or refused.
 	refused     bool
+	examined    bool // It has been given to Outlets.Failed, or the app has rejected it.
 	equivocated bool // The proposer has signed another block for this round.
 }
 
@@ -169,6 +173,26 @@ func (b *Blocks) Collecting(height int64, set *types.PartSet) {
 	}
 }
 
+// BeginRound says that the height's earlier rounds are over.
+func (b *Blocks) BeginRound(height int64, round int32) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.reach(height)
+	if height == b.height && round > b.round {
+		b.round = round
+		b.poke()
+	}
+}
+
+// Rejected says that the app has rejected a round's block, so that Outlets.Failed need not look at it.
+func (b *Blocks) Rejected(height int64, round int32) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if o := b.offerAt(height, round); o != nil {
+		o.examined = true
+	}
+}
+
 // Spoiled reports whether a round's proposer has signed a block that the rules
 // refuse, or two different blocks. There is then no point in waiting for it.
 func (b *Blocks) Spoiled(height int64, round int32) bool {
@@ -224,6 +248,13 @@ func (b *Blocks) passOn() {
 	for _, o := range b.takeWholeOffers() {
 		b.settle(o)
 	}
+	b.meetDemand()
+	for _, o := range b.takeFailedOffers() {
+		b.out.Failed(o.proposal, o.block.txs, o.block.parts)
+	}
+}
+
+func (b *Blocks) meetDemand() {
 	height, block := b.takeWholeDemand()
 	if block == nil || b.check(height, block) != nil {
 		return
@@ -244,6 +275,20 @@ func (b *Blocks) takeWholeOffers() (whole []*offer) {
 		}
 	}
 	return whole
+}
+
+// takeFailedOffers returns each offer that was passed on once, when its round is over.
+func (b *Blocks) takeFailedOffers() (failed []*offer) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, o := range b.offers {
+		wasPassedOn := o.settled && !o.refused
+		if wasPassedOn && !o.examined && o.proposal.Round < b.round {
+			o.examined = true
+			failed = append(failed, o)
+		}
+	}
+	return failed
 }
 
 // takeWholeDemand returns a demand's block once, when it has become whole.
@@ -310,6 +355,7 @@ func (b *Blocks) poke() {
 func (b *Blocks) reach(height int64) {
 	if height > b.height {
 		b.height = height
+		b.round = 0
 		b.offers = nil
 		b.demand = nil
 	}

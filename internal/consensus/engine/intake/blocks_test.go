@@ -13,6 +13,7 @@ type rig struct {
 	*chain
 	*Blocks
 	proposals, parts, refusals int
+	failedRounds               []int32
 }
 
 func newRig(c *chain) *rig {
@@ -21,6 +22,9 @@ func newRig(c *chain) *rig {
 		Proposal: func(*types.Proposal, [][]byte) { r.proposals++ },
 		Part:     func(int64, *types.Part) { r.parts++ },
 		Refused:  func(*types.Proposal, []byte, error) { r.refusals++ },
+		Failed: func(p *types.Proposal, _ [][]byte, _ *types.PartSet) {
+			r.failedRounds = append(r.failedRounds, p.Round)
+		},
 	})
 	return r
 }
@@ -115,6 +119,30 @@ func TestABadProposalSpoilsItsRound(t *testing.T) {
 	for round := range int32(4) {
 		expect(t, fmt.Sprint("round ", round, " spoiled"), r.Spoiled(testHeight, round), round < 3)
 	}
+}
+
+func TestAFailedRoundsBlockIsExaminedOnce(t *testing.T) {
+	r := newRig(newChain(4))
+	propose := func(round int32) {
+		hash, parts := r.threeParts(round)
+		r.offer(round, hash, parts)
+		r.send(parts, 0, 1, 2)
+	}
+	expectExamined := func(when, rounds string) {
+		t.Helper()
+		r.passOn()
+		expect(t, when, fmt.Sprint(r.failedRounds), rounds)
+	}
+	propose(0)
+	expectExamined("while the round is open", "[]")
+	r.BeginRound(testHeight, 2)
+	expectExamined("when it is over", "[0]")
+	propose(1)
+	expectExamined("when a block comes after its round", "[0 1]")
+	propose(2)
+	r.Rejected(testHeight, 2)
+	r.BeginRound(testHeight, 3)
+	expectExamined("when the app has rejected one already", "[0 1]")
 }
 
 func TestAQuorumsBlockNeedsNoProposal(t *testing.T) {
