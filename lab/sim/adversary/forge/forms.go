@@ -126,8 +126,9 @@ type (
 		HashOnly bool
 	}
 	vouch struct {
-		Asked askVouch
-		Body  []byte
+		Asked  askVouch
+		Body   []byte
+		Signer block.Endorsement
 	}
 	statements struct {
 		Height  unit.Height
