@@ -1,6 +1,6 @@
 # Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s
 
-**Status: open.** It is fixed in part: about one seed in 40 fails, where half did. It costs time, and gave no wrong answer.
+**Status: fixed.** No seed that we ran fails now, where half did, but the longest wait is still 12.8 s. It cost time, and gave no wrong answer.
 
 **How it showed.** To size the cost of [another fix](bug-741-a-lagging-cut-prolongs-a-halt.md), we edited `row.withholds` so that the liars of `starved` send honest validators no vote after round 0, once the lag has begun.
 With `-extra=starved -validators=10`, 6 of seeds 11 to 22 then fail with "no order could fill for 15s", with that fix or without it. A run ends there, so we do not know how long the wait would last. The edit is now the scenario `deserted`.
@@ -45,12 +45,37 @@ Evidence counts only while at most f have been caught, since many honest validat
 
 **Not built.** To drop the rule that a first gap is always a halt would remove these halts altogether, but it would weaken P52. To date a cut back to what it reads would hide real halts.
 
-**What is left.** A liar that has not been caught is still counted on, and can so cost an honest turn 3 s. The longest waits came from that.
-On a later commit, whose seeds have other histories, seed 26 of 11 to 26 failed. It was not traced. A fix left to try is to count only on those who prevoted in the round that decided the last height.
-
 **The cost.** If caught liars do vote while only f+1 honest validators keep up, cuts now wait for a laggard all the same. A round whose block has a third's prevotes can last 3 s longer at a validator that cannot witness.
 A validator that was once caught loses the turns that fall in a slow height.
 
-**Tests.** `TestLiarsThatStopVotingAmongLaggardsDoNotStopFills` was the expected failure. It now fails too seldom to be marked so, and yet on some commits.
-`TestAPeerThatVotesOnlyInFirstRoundsIsNotCountedOn` is the steady expected failure. `TestAProposerDoesNotCountOnACaughtLiarToSaveItsBatches`, `TestOnlyAFewCaughtLiarsAreShunnedBeforeAHalt`,
+**Tests.** `TestLiarsThatStopVotingAmongLaggardsDoNotStopFills` was the expected failure.
+`TestAProposerDoesNotCountOnACaughtLiarToSaveItsBatches`, `TestOnlyAFewCaughtLiarsAreShunnedBeforeAHalt`,
 `TestProposerThatIsShunnedIsNotWaitedFor` and `TestTheLastTimeoutOfARoundStopsAsTheFirstDoes` show the parts.
+
+## The last seed in 44
+
+Seed 26 still failed on cc29bd76. Its trace showed three causes, of which we had guessed only the third.
+
+1. **A laggard failed an honest turn.** It had only the block's sketch, which it could not complete, and the four prevotes for the block came before the parts that it had asked for.
+   After a wasted turn only a whole block earned one more timeout, so it prevoted nil. Every honest vote was needed, and the round took 4 s to fail. A sketch now counts as its block.
+2. **Each liar had been caught by only some.** CometBFT has no block checked that comes after its own nil prevote. A false block often came late, or behind its maker's nil prevote.
+   So three validators shunned a liar while four waited for it, and counted on its vote. Now the blocks of a height's failed rounds are decoded, and a malformed one is evidence.
+3. **A proposer counted on liars that had just deserted.** After a height of several rounds it now counts only those who prevoted for a block as late as it did.
+
+| Build | Seeds | Failed | Longest wait for a block that can trade: median, and worst | Over 10 s |
+|---|---|---|---|---|
+| cc29bd76 | 26 to 44 | 1 | 5.1 s, over 15 s | 5 of 19 |
+| cc29bd76 with 1 alone | 26 and 30 | 0 | Seed 26's turn commits. Cause 2 then makes a wait of 13.5 s | 2 of 2 |
+| With 2 and 3 | 11 to 66 | 0 | 4.4 s, 12.8 s | 6 of 56 |
+| With all three | 49 from 11 on | 0 | 4.3 s, 12.8 s | 4 of 49 |
+
+So few seeds cannot show by themselves that a rate of 1 in 44 has fallen. The trace is the better evidence.
+
+**What is left.** The longest waits come when the lots put five liars and laggards first. Their rounds take 0.7 s or more each on these links, which makes a halt, and the reports that end it come at a laggard's pace.
+A worse draw than any that we saw might still pass 15 s. A liar that leaves no evidence is still counted on after a height of one round, and a well-formed false block that comes late leaves none.
+
+**The cost.** Each block of a failed round is decoded once more. A liar can gain the one more timeout with a sketch, as it could with a whole block, if a third has prevoted for its block.
+After a height of several rounds, a cut may wait for a laggard because a timely validator's vote was late.
+
+**Tests.** `TestASketchedBlockIsExpectedAfterAWastedTurn`, `TestAMalformedBlockLeavesEvidenceThoughItsRoundWasGivenUp` and `TestAPeerThatVotesOnlyInFirstRoundsIsNotCountedOn` each fail without their fix.
+The last was an expected failure. `TestAFailedRoundsBlockIsExaminedOnce` shows that no lie is counted twice.
