@@ -1,6 +1,6 @@
 # Bug 916: a copy's old blocks could be believed on their commits alone
 
-**Status: fixed.** For blocks that were given up, the fix takes protocol 3. It was known from [the work on rescues](rescuing-the-past.md), and stated as a limit.
+**Status: open.** It is fixed for retired keys, and in protocol 3 for most blocks that were given up. It was known from [the work on rescues](rescuing-the-past.md), and stated as a limit.
 
 **The cause.** A restored archive checked each record against its commit, which retired keys can forge. And blocks that a network has given up have true commits. A rescue took them from a copy as a last resort, and any search took them from a lying peer.
 
@@ -19,3 +19,4 @@
 **The cost.** Up to 2 KB more of the ledger's head is hashed for each block. The first read of an outlived block of a restored archive takes some tens of headers. Under protocol 1 it takes one for each block, and is refused with `catching_up` until that is done.
 
 **The tests.** `TestRetiredKeysCannotForgeARestoredCopysPast`, `TestGivenUpBlocksAreNotTakenOnTheirCommits`, `TestALongPauseOutlastsManyShortOnesAndALoad`.
+`TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` is an expected failure, for one of the cases that are left.

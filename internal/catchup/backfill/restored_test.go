@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -56,7 +57,16 @@ func TestRetiredKeysCannotForgeARestoredCopysPast(t *testing.T) {
 }
 
 // The chain went on from its first block after the others had been given up. No header shows which are of it.
-func TestGivenUpBlocksAreNotTakenOnTheirCommits(t *testing.T) {
+func TestGivenUpBlocksAreNotTakenOnTheirCommits(t *testing.T) { refuseGivenUpBlocks(t, 0) }
+
+func TestGivenUpBlocksAreNotTakenAfterManyLongerHalts(t *testing.T) {
+	if knownbug.Open(t, 916, "it has a false one") {
+		return
+	}
+	refuseGivenUpBlocks(t, 128)
+}
+
+func refuseGivenUpBlocks(t *testing.T, longerHalts int) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		givenUp := l.past
 		l.past = &past{Chain: solo.New(t, givenUp.Genesis), t: t}
@@ -65,6 +75,10 @@ func TestGivenUpBlocksAreNotTakenOnTheirCommits(t *testing.T) {
 		require.Equal(t, givenUp.record(1).Commit, l.record(1).Commit)
 		l.Pass(60 * unit.Second)
 		for range pastBlocks {
+			l.Commit()
+		}
+		for range longerHalts {
+			l.Pass(120 * unit.Second)
 			l.Commit()
 		}
 		l.newcomer = l.jumped(archive.Options{})
