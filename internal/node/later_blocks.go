@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
@@ -27,6 +28,13 @@ const (
 )
 
 var errStoreUnsearched = errors.New("it is still being read")
+
+// An uncheckedBlockError names the store's newest block, which was above the validator's own and could not be checked.
+type uncheckedBlockError struct{ height unit.Height }
+
+func (e uncheckedBlockError) Error() string {
+	return fmt.Sprintf("it has a block %d, whose signers are not known here", e.height)
+}
 
 // wouldHeed reports whether this is a validator that would heed a commit.
 func (n *node) wouldHeed() bool {
@@ -107,7 +115,7 @@ func (n *node) searchStore(ctx context.Context, consensus *engine.Succession) er
 			continue
 		}
 		if newest != nil && newest.Height > n.voter.Head.Load().Height && n.show(consensus.Engine(), newest.Commit, nil) != nil {
-			err = fmt.Errorf("it has a block %d, whose signers are not known here", newest.Height)
+			err = uncheckedBlockError{newest.Height}
 		}
 		n.storeDoubt.Store(err)
 		return nil
@@ -125,8 +133,17 @@ func (n *node) checkSearched(ctx context.Context, given GoAhead) error {
 	ctx, cancel := context.WithTimeout(ctx, searchWait)
 	defer cancel()
 	_, _ = n.storeDoubt.Await(ctx, func(doubt error) bool { return doubt != errStoreUnsearched }) // It is read again below.
-	if doubt := n.storeDoubt.Load(); doubt != nil && given.GivenUpTo <= given.Height {
-		return fmt.Errorf("the cold store may hold later blocks: %w. Try again, or revert them with --give-up and the highest height that it may hold", doubt)
+	doubt := n.storeDoubt.Load()
+	if doubt == nil || given.GivenUpTo > given.Height {
+		return nil
 	}
-	return nil
+	if stored, ok := errors.AsType[uncheckedBlockError](doubt); ok && stored.height <= given.Height {
+		return nil // It has caught up since the search.
+	}
+	// A key need not have the right to list, and no wait would give it that. But an empty disk would revert the whole chain.
+	if errors.Is(doubt, coldstore.ErrMayNotList) && given.Height > 0 {
+		n.Logger.Warn("the cold store was not searched for later blocks", "err", doubt)
+		return nil
+	}
+	return fmt.Errorf("the cold store may hold later blocks: %w. Try again, or revert them with --give-up and the highest height that it may hold", doubt)
 }

@@ -1,16 +1,20 @@
 package coldstore
 
-// This file finds a store's files without a node's references to them. A running node never does that.
+// This file finds a store's files without a node's references to them. A running node does that only before a go-ahead.
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
 
 	"github.com/minio/minio-go/v7"
 )
+
+// ErrMayNotList says that a bucket is up, and denies its key a list of the files.
+var ErrMayNotList = errors.New("the bucket's key lacks s3:ListBucket")
 
 // A Lister is a Backend that can say which files it has.
 type Lister interface {
@@ -38,6 +42,9 @@ func (f Folder) List(_ context.Context, folder string) (map[string]int64, error)
 func (b *Bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, folder) + "/"}) {
+		if minio.ToErrorResponse(object.Err).Code == minio.AccessDenied {
+			return nil, fmt.Errorf("%w: %w", ErrMayNotList, object.Err)
+		}
 		if object.Err != nil {
 			return nil, object.Err
 		}
