@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -14,6 +16,9 @@ import (
 
 // recentTransfers is how many of an owner's transfers are read to learn which subaccounts it uses.
 const recentTransfers = 1000
+
+// accountsAtOnce is how many of them are asked for together.
+const accountsAtOnce = 32
 
 // CheckWithdrawal refuses an address that belongs to the account's owner inside the exchange: the owner's own, a subaccount's,
 // or that of a trading key of either. Tokens that are paid there on another chain are lost. Send calls it for each withdrawal.
@@ -29,15 +34,18 @@ func (c *Client) CheckWithdrawal(ctx context.Context, to unit.Address) error {
 	if to == owner || c.subaccounts.has(owner, to) {
 		return refusal.Errorf(refusal.Malformed, "%v is your own Halyard address, from which no wallet could spend", to)
 	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(accountsAtOnce)
 	for _, account := range c.accountsInUse(ctx, owner) {
 		if account == c.Account() {
 			continue
 		}
-		if _, err := c.checkKeysOf(ctx, account, to); err != nil {
+		checks.Go(func() error {
+			_, err := c.checkKeysOf(ctx, account, to)
 			return err
-		}
+		})
 	}
-	return nil
+	return checks.Wait()
 }
 
 func (c *Client) checkWithdrawals(ctx context.Context, actions []envelope.Action) error {

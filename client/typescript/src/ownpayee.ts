@@ -8,6 +8,8 @@ import { type Address, subaccount } from "./unit.js";
 const SUBACCOUNTS = 0x10000;
 /** How many of an owner's transfers are read to learn which subaccounts it uses. The ledger keeps no list of them. */
 const RECENT_TRANSFERS = 1000;
+/** How many of them are asked for together. */
+const ACCOUNTS_AT_ONCE = 32;
 
 let family: { owner: Address; subaccounts: Set<Address> } | undefined;
 
@@ -45,5 +47,6 @@ export async function checkOwnPayee(query: Queries, payer: Address, destination:
   // Money must be able to leave without history.
   const page = await query.listTransfers({ account: owner, range: { limit: RECENT_TRANSFERS } }, options).catch(() => undefined);
   const inUse = page?.transfers.flatMap(({ from, to }) => [from, to]).filter((address) => subaccounts.has(address)) ?? [];
-  for (const account of new Set([owner, ...inUse])) if (account !== payer) await checkKeysOf(account);
+  const unchecked = [...new Set([owner, ...inUse])].filter((account) => account !== payer);
+  while (unchecked.length > 0) await Promise.all(unchecked.splice(0, ACCOUNTS_AT_ONCE).map(checkKeysOf));
 }
