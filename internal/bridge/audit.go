@@ -9,7 +9,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 )
@@ -51,19 +50,12 @@ func (p *program) auditCredits(ctx context.Context, final *contract.View) error 
 	return nil
 }
 
-// neverCredited lists the numbers that one validator, and then most of all validators, call uncredited. A poll of a few would not do:
-// an old credit may have no proof left, so liars who won it could make the guard lock.
+// neverCredited lists the numbers that most of all validators call uncredited. A poll of a few would not do: liars who won it
+// could hide a deposit for the whole run, or make the guard lock over an old credit that has no proof left.
 func (p *program) neverCredited(ctx context.Context, numbers []uint64) (uncredited []uint64, _ error) {
-	isCredited, err := hedge(ctx, p.validators, new(atomic.Int64), func(ctx context.Context, validator *Ledger) (map[uint64]bool, error) {
-		return validator.HasCredited(ctx, numbers...)
-	})
-	doubted := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool { return isCredited[number] })
-	if err != nil || len(doubted) == 0 {
-		return nil, err
-	}
 	all := len(p.validators)
-	answers, err := poll(p.validators, all, func(validator *Ledger) (map[uint64]bool, error) { return validator.HasCredited(ctx, doubted...) })
-	for _, number := range doubted {
+	answers, err := poll(p.validators, all, func(validator *Ledger) (map[uint64]bool, error) { return validator.HasCredited(ctx, numbers...) })
+	for _, number := range numbers {
 		ayes := 0
 		for _, isCredited := range answers {
 			if isCredited[number] {

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 var errBlind = errors.New("the ledger has credited deposits that the EVM node's old block lacks, so the contract's backing is unknown")
@@ -62,6 +60,9 @@ func (s *shortage) noteFailure() {
 		s.readings++
 	}
 }
+
+// isInDoubt reports whether the contract has yet to be seen to hold enough, in this run or since it was last found short.
+func (s *shortage) isInDoubt() bool { return s.coveredAt.IsZero() || s.readings > 0 }
 
 // wasCoveredSince reports whether the contract has been seen to hold enough at or after a time of the EVM chain.
 func (s *shortage) wasCoveredSince(blockTime time.Time) bool { return !s.coveredAt.Before(blockTime) }
@@ -193,34 +194,4 @@ func (p *program) incoming(ctx context.Context, s *chainState) ([]deposit, error
 		incoming = append(incoming, slices.DeleteFunc(some, func(d deposit) bool { return isCredited[d.Number] })...)
 	}
 	return incoming, nil
-}
-
-// ownedOnLedger is all the ledger's money but the refund account's, which nobody can spend.
-// It comes with no proof, so this is the median of several validators' words.
-func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
-	totals, err := poll(p.validators, pollSize, func(validator *Ledger) (unit.Micros, error) { return ownedAt(ctx, validator) })
-	if err != nil {
-		return 0, err
-	}
-	slices.Sort(totals)
-	return totals[len(totals)/2], nil
-}
-
-func ownedAt(ctx context.Context, validator *Ledger) (unit.Micros, error) {
-	markets, err := validator.Markets(ctx)
-	if err != nil {
-		return 0, err
-	}
-	custody, err := unit.ParseMicros(markets.Custody)
-	if err != nil {
-		return 0, err
-	}
-	refunds, err := validator.Holdings(ctx, RefundAccount)
-	if refusal.CodeOf(err) == refusal.UnknownAccount {
-		return custody, nil
-	} else if err != nil {
-		return 0, err
-	}
-	equity, err := unit.ParseMicros(refunds.Equity)
-	return custody - equity, err
 }

@@ -103,26 +103,40 @@ func (l *Ledger) creditsAt(ctx context.Context, height unit.Height, found func(C
 
 // Withdrawals proves those after a number, in order, until there are no more or it has a step's worth.
 // It returns what it has proved even with an error.
-func (l *Ledger) Withdrawals(ctx context.Context, after uint64) (proved []client.Withdrawal, err error) {
-	// Mostly there is none, so it asks for one first, and for more at once as they turn up.
-	for width := 1; len(proved) < receiptsPerStep; width = min(2*width, receiptsAtOnce) {
+func (l *Ledger) Withdrawals(ctx context.Context, after uint64) ([]client.Withdrawal, error) {
+	numbers := make([]uint64, receiptsPerStep)
+	for i := range numbers {
+		numbers[i] = after + uint64(i) + 1
+	}
+	var proved []client.Withdrawal
+	_, err := proveInOrder(ctx, l.Withdrawal, numbers, func(w client.Withdrawal) { proved = append(proved, w) })
+	return proved, err
+}
+
+// A prover fetches and checks the receipt of a withdrawal.
+type prover func(ctx context.Context, number uint64) (client.Withdrawal, error)
+
+// proveInOrder hands over withdrawals as it proves them, up to the first that is not kept. It returns that one's number, or 0.
+func proveInOrder(ctx context.Context, prove prover, numbers []uint64, found func(client.Withdrawal)) (missing uint64, _ error) {
+	// Often there is none, so it asks for one first, and for more at once as they turn up.
+	for width := 1; len(numbers) > 0; width = min(2*width, receiptsAtOnce, len(numbers)) {
 		list, failures := make([]client.Withdrawal, width), make([]error, width)
 		var calls sync.WaitGroup
-		for i := range width {
-			number := after + uint64(len(proved)+i) + 1
-			calls.Go(func() { list[i], failures[i] = l.Withdrawal(ctx, number) })
+		for i, number := range numbers[:width] {
+			calls.Go(func() { list[i], failures[i] = prove(ctx, number) })
 		}
 		calls.Wait()
 		for i, err := range failures {
 			if refusal.CodeOf(err) == refusal.NotKept {
-				return proved, nil
+				return numbers[i], nil
 			} else if err != nil {
-				return proved, err
+				return 0, err
 			}
-			proved = append(proved, list[i])
+			found(list[i])
 		}
+		numbers = numbers[width:]
 	}
-	return proved, nil
+	return 0, nil
 }
 
 // Payee is the address that a withdrawal's destination names, or zero. The contract returns a payment to zero.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
 // receipts are the proved withdrawals that are not yet paid for good, by number.
@@ -129,20 +128,14 @@ func (p *program) proveOrDeny(ctx context.Context) error {
 const freshHead = 2 * time.Second
 
 // proveUnpaid proves the queued withdrawals in order, up to the first that no validator has. It returns that one's number, or 0.
-func (p *program) proveUnpaid(ctx context.Context, prove func(context.Context, uint64) (client.Withdrawal, error), s *chainState) (missing uint64, _ error) {
+func (p *program) proveUnpaid(ctx context.Context, prove prover, s *chainState) (missing uint64, _ error) {
+	var numbers []uint64
 	for _, payment := range s.unpaid {
-		if _, ok := p.receipts.get(payment.Number); ok || p.terms.IsRefund(payment.Number) {
-			continue
+		if _, ok := p.receipts.get(payment.Number); !ok && !p.terms.IsRefund(payment.Number) {
+			numbers = append(numbers, payment.Number)
 		}
-		w, err := prove(ctx, payment.Number)
-		if refusal.CodeOf(err) == refusal.NotKept {
-			return payment.Number, nil
-		} else if err != nil {
-			return 0, err
-		}
-		p.receipts.put(w.Number, inBatch(w))
 	}
-	return 0, nil
+	return proveInOrder(ctx, prove, numbers, func(w client.Withdrawal) { p.receipts.put(w.Number, inBatch(w)) })
 }
 
 func (p *program) proveInHaste(ctx context.Context, number uint64) (client.Withdrawal, error) {
