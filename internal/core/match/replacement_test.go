@@ -207,8 +207,8 @@ func TestReplacementsInAnyOrderWholeOrSplit(t *testing.T) {
 		f.carry(f.members...)
 		f.check()
 		isBroken := slices.Contains(slices.Collect(maps.Values(f.unseen)), true)
-		if open := f.openOrders("maker"); !hasRivals && !isBroken && !slices.Equal(open, []unit.ID{f.members[3].Nonce}) {
-			t.Fatalf("seed %d: the whole chain has come, and the open orders are %v", seed, open)
+		if open := f.openOrders("maker"); !hasRivals && slices.Equal(open, []unit.ID{f.members[3].Nonce}) == isBroken {
+			t.Fatalf("seed %d: the whole chain has come (broken: %t), and the open orders are %v", seed, isBroken, open)
 		}
 	}
 }
