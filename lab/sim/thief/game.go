@@ -56,8 +56,10 @@ type game struct {
 
 // Play plays the game of one seed. An error means that the exchange broke down:
 // a voter refused the matcher's block, or the ledger failed its audit.
-func Play(seed uint64) (Report, error) {
-	g, err := newGame(seed)
+func Play(seed uint64) (Report, error) { return playUnder(genesis.Newest, seed) }
+
+func playUnder(protocol genesis.Protocol, seed uint64) (Report, error) {
+	g, err := newGame(protocol, seed)
 	if err != nil {
 		return Report{}, err
 	}
@@ -69,7 +71,7 @@ func Play(seed uint64) (Report, error) {
 	return g.report, nil
 }
 
-func newGame(seed uint64) (*game, error) {
+func newGame(protocol genesis.Protocol, seed uint64) (*game, error) {
 	g := &game{
 		dice:   dice{rand.New(rand.NewPCG(seed, 0))},
 		report: Report{Breaches: map[Promise]string{}, Seen: map[string]int{}},
@@ -79,6 +81,7 @@ func newGame(seed uint64) (*game, error) {
 		hasWalls:    seed >= firstSeedWithWalls,
 	}
 	g.genesis = testkit.Genesis(4, 1+g.IntN(3))
+	g.genesis.Upgrade.Founding = protocol
 	g.genesis.Insurance = pick(g.dice, 0, 10_000*unit.USD, 1_000_000*unit.USD)
 	for i := range g.genesis.Markets {
 		if g.oneIn(2) {

@@ -174,12 +174,7 @@ func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 // In these games a hedged pool was once paid more than its deficit: in the first, $1.84 million more.
 func TestGamesThatOnceHeldATheft(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1306039, 1307233} {
-		report, err := Play(seed)
-		if err != nil || len(report.Breaches) > 0 {
-			t.Errorf("seed %d: %v, %v", seed, err, report.Breaches)
-		}
-	}
+	replayRecorded(t, 1306039, 1307233)
 }
 
 // In this game one stop uses its account's small reserve of steps, and its other stop waits (bug 227).
