@@ -1237,7 +1237,7 @@ A cancel that was received after those reports had P52, and now has only P51. So
 | 1010, 1011 | Only the marks went, and a helper moved | Yes. Snapshots that include memory are [not covered](who-sits.md) |
 | 924 | Only the mark went | The allowance is, in protocol 3. The bug stays open for API wallets, with a new expected failure |
 | 127 | Only the mark went. Its reports are 4 s old, which the new rule accepts | **No, and it is open.** The real case still went 39.8 s without a fill. The new expected failure has 6 s, and does not show the sockets |
-| 742 | Only the mark went. It passes partly by the new rule for slow blocks | **In part, and it is open.** About one seed in 40 fails. The new expected failure shows a likely cause, and not the stall |
+| 742 | Only the mark went. It passes partly by the new rule for slow blocks | **Not when the mark went:** one seed in 44 still failed. [Its journal](bug-742-liars-that-stop-voting.md) has what followed. Sixteen seeds cannot show that so rare a stall has gone |
 
 ### Go-aheads
 
@@ -1271,3 +1271,17 @@ The fixes of bugs 1010 and 1011 have a third of the power vouch for the chain, w
 | `lost-disks.patch`, and the plant `cuts-are-not-synced` | They plant the same bugs in moved lines. They were not run here |
 | The simulator leaves out a validator's own collections | Those ran in real time, so seeds did not repeat. No rule changed |
 | The set-up of `TestOneHonestBookIsEnough`; the history's fixed clock; the thief's games in parallel; new messages, fields and signatures; moved helpers | No assertion was lost |
+
+### Replacements of unseen orders, and a key's last cancels
+
+From protocol 3 a replacement is dropped if the book has not seen its old order ([bug 1290](bug-1290-replacement-of-an-unseen-order.md)). Nobody else has checked the two restorations here.
+
+| Test | Verdict |
+|---|---|
+| `TestReplacementsInAnyOrderWholeOrSplit` | Stricter on safety: no two links are ever open. **Weaker at its end:** we counted 165 of its 200 chains that break, and those skipped the last assertion. The last link must now rest exactly if the chain is whole, which passes. Only 35 chains show that it does rest |
+| The thief's two tests of recorded games | Unchanged, but **weaker:** in a run, each of the six seeds had such a drop by block 65 of 250, and so may no longer reach its defect. They now run under protocol 2 as well, and pass. Their fixes were not undone to see them fail |
+| `TestGamesInWhichSettlementsTakeSeveralBlocks` | The same seeds and referee. A stop must wait in one of ten games, and not of two, which still shows that the search reaches it. The recorded game of the pair has no such drop |
+| The clients' tests that an old stop is cancelled once a later one is armed | Deleted with that code. The book's tests ask more under protocol 3. **Weaker for protocol 2,** where nothing now removes a doubled stop, as in the last release |
+| The clients' tests of a cancel of all from a fast clock | The same actions and error. The error is now due with the block, and not at once |
+| `TestADroppedMoveIsDoneInPartIfItCancelledTheOldOrder`; the script `replace` | As strict: a new reason, and two outcomes in another order |
+| The matcher's model: unseen orders, and cancels in the block that ends their key | As strict for the new rules, with the same traffic and seeds |
