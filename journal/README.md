@@ -506,6 +506,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1203 | [A newcomer fetched no proof of the seats, and gave no status while it waited](bug-1203-newcomer-has-no-proof-and-no-status.md) | fixed |
 | 1204 | [After state sync, blocks with a change of seats could not be given up](bug-1204-state-sync-buries-given-up-seats.md) | fixed |
 | 1205 | [Liars and laggards pass for witnesses, and the chain forks](bug-1205-liars-pass-for-witnesses.md) | **open** |
+| 1206 | [With the documented key for a bucket, every go-ahead was refused](bug-1206-bucket-key-refuses-go-aheads.md) | fixed |
+| 1207 | [A validator at block 218 refused a go-ahead because its store had block 144](bug-1207-store-doubt-outlasts-catching-up.md) | fixed |
 | 1215 | [An observer that prunes got no old candles](bug-1215-observers-get-no-old-candles.md) | fixed |
 | 1216 | [A kill left a gap in the history of a node that keeps few blocks](bug-1216-a-gap-after-a-kill.md) | fixed |
 | 1217 | [A node said `Whole past: yes` though its cold store had lost a file](bug-1217-whole-past-with-a-lost-file.md) | fixed |
@@ -527,6 +529,12 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1238 | [The SDKs withdraw to the owner's own keys, and every client to another subaccount's](bug-1238-sdks-withdraw-to-a-trading-key.md) | fixed |
 | 1239 | [A streamed price source that sends only old times is never dialled again](bug-1239-frozen-stream-is-kept.md) | fixed |
 | 1240 | [A decreed market whose symbol is taken leaves other decreed markets unpriced](bug-1240-decreed-market-takes-a-symbol.md) | fixed |
+| 1241 | [Free credits to the refund account hide a theft](bug-1241-refund-credits-hide-a-theft.md) | fixed |
+| 1242 | [Liars win two polls in a row, and a program that started late pays an unbacked withdrawal](bug-1242-liars-win-two-polls.md) | fixed |
+| 1243 | [A restart shortly before a large batch is due locks the bridge](bug-1243-restart-before-a-full-batch-locks.md) | fixed |
+| 1244 | [With a fee on withdrawals, the steps to a new contract left it short](bug-1244-move-leaves-out-the-fee.md) | fixed |
+| 1245 | [An owner of many subaccounts timed out on a withdrawal](bug-1245-many-subaccounts-cannot-withdraw.md) | fixed |
+| 1246 | [One liar hides a passed-over deposit from the check of settled deposits](bug-1246-one-liar-hides-a-passed-over-deposit.md) | fixed |
 | 1250 | [A laggard that relays a lane has timely witnesses refuse honest cuts](bug-1250-laggards-as-relays.md) | fixed |
 | 1251 | [Fills stop for 18 s if f crash just as a third get their orders again](bug-1251-crash-as-a-cut-off-ends.md) | **open** |
 | 1265 | [In a settlement's first empty blocks, the market still shows orders](bug-1265-depth-in-a-settlements-empty-blocks.md) | fixed |
