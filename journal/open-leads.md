@@ -30,6 +30,7 @@ The project's own testers left these. None has been shown twice on real processe
 | | A TypeScript client's first withdrawal takes 0.6 s of its event loop. In both SDKs a cancel in the same `send` as a withdrawal waits for the check of the payee | Once; by reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history. A polled price source that gives old times keeps its connection | By reading |
+| | A restart in the last 3 s before 100 payments fall due may still lock. `HasCredited` polls only seven validators | By calculation; by reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
