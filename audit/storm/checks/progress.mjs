@@ -11,7 +11,9 @@ function phases(j) {
   const { loadFrom, loadTo, goAheads = [] } = j.record;
   const count = j.validators.length;
   // The storm gives a go-ahead only if a quorum is in doubt. Their faults last until then.
-  const awaitingOperators = j.doubts.flatMap((d) => goAheads.filter((at) => d.from < at && at < d.to).map((to) => ({ ...d, to })));
+  const awaitingOperators = j.doubts.flatMap((d) =>
+    goAheads.filter((at) => d.from < at && at < d.to).map((to) => ({ ...d, to })),
+  );
   const faults = [...j.spells, ...awaitingOperators];
   const edges = [...faults, ...j.doubts].flatMap((s) => [s.from, s.to]).filter((t) => t > loadFrom && t < loadTo);
   const times = [...new Set([loadFrom, ...edges, loadTo])].sort((a, b) => a - b);
