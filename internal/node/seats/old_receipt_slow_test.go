@@ -47,6 +47,7 @@ func TestAReceiptOutlastsItsHeadersAndItsSigners(t *testing.T) {
 	founder.loseHeaders(lostBelow)
 	founder.start()
 	ready(founder)
+	founder.reach(unit.Height(founder.status().GetHeight()) + 3) // It seems ready on its last block from before the kill.
 
 	heir := n.newcomer()
 	heir.pruneEarly()
