@@ -29,6 +29,7 @@ The project's own testers left these. None has been shown twice on real processe
 | | A program that proves a withdrawal but never reads the ledger's total neither claims nor locks. With two `validators`, one liar could cause a lock. `auditRefunds` believes one validator's history | By reading |
 | | A TypeScript client's first withdrawal takes 0.6 s of its event loop. In both SDKs a cancel in the same `send` as a withdrawal waits for the check of the payee | Once; by reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
+| | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, a change that nobody else has reviewed. The last release was not tried | Ten runs of ten |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history. A polled price source that gives old times keeps its connection | By reading |
 | | A restart in the last 3 s before 100 payments fall due may still lock. `HasCredited` polls only seven validators | By calculation; by reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
