@@ -55,6 +55,7 @@ Thirty-two packages ran at once, several of which keep every core busy. A run he
 |---|---|---|
 | That test | An observer asks for 1.25 s, and the test needed three round trips over TLS in that time. Paused at random, the old test failed 2 runs of 4, though at an earlier deadline | It runs on the fake clock. It passed 4 of 4 so paused, and 300 of 300 otherwise |
 | `TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady` | A data race in the rig, which read the early block while a late desk prepared one | The rig takes the proposer's lock |
+| `TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped` | Two races in its set-up failed 10 runs of 40 on two busy cores. The wiped validator had really prevoted at the next height, or its peer was stopped before its precommit left | The rig keeps a vote that was signed, and waits for that precommit. 64 of 64 pass. Nobody else has reviewed this |
 | All tests with deadlines | They were given one core each, or much less | The packages that only compute run first. Then a package, or a network, has four cores |
 
 The race was found by pausing the tests of about 50 packages at random, for four fifths of the time. That also ran eight tests of `backfill` out of their two minutes, and `history` out of its half hour. Those were left as they are.

@@ -53,3 +53,15 @@ A validator that had rebooted within half a decree's notice was its own, which w
 
 [Bug 1205](bug-1205-liars-pass-for-witnesses.md): witnesses may lie. If over f validators go back, and made a quorum with liars, and every other validator missed those blocks, then liars and laggards are a third and the chain goes on without the blocks.
 That takes over two thirds to be faulty at once, some of them on purpose.
+
+## What the rule of a third does to the cases that first showed these bugs
+
+Of the 74 scripts of the bugs that were found on 4c3007b0, 68 pass unchanged with their controls. Six do not:
+
+| The script of | How it ends |
+|---|---|
+| Restored founders that go on as the old set | **It fails, and so does its control.** No block is replaced, but it expects the chain to go on by itself when all five run and the later validator has every block. One of five is no third, so the chain waits for a go-ahead |
+| A snapshot from before a move; a restored volume at `upgrade agree`; given-up fills that outlive a jump | They cannot be set up, since the chain does not resume on the go-aheads that they give |
+| Bugs 806 and 807 | They were stopped before they ended. The first needs go-aheads for its set-up, and the second takes 11 minutes |
+
+Whether a later validator's proof can soundly stand in for that go-ahead is still to be tried.

@@ -29,6 +29,7 @@ func (s *stage) stopAll() {
 }
 
 // recordNilVotes writes into a stopped validator's record that it has voted nil in every step up to last.
+// A vote of that height which it has really signed stands.
 func (w *network) recordNilVotes(v int, last votingStep) {
 	record, err := signrecord.Open(filepath.Join(w.configs[v].Dir, lastSignatureFile), "test")
 	w.check(err)
@@ -36,10 +37,13 @@ func (w *network) recordNilVotes(v int, last votingStep) {
 	for round := range last.at.round + 1 {
 		for _, e := range w.bothVotes(v, position{last.at.height, round}, cmtproto.BlockID{}) {
 			vote := e.Message.(*cmtcons.Vote).Vote
-			if !signrecord.VoteStep(vote).After(last.inOrder()) {
+			if step := signrecord.VoteStep(vote); step.After(record.Record().Last()) && !step.After(last.inOrder()) {
 				w.check(record.SignVote(vote, func() error { return nil }))
 			}
 		}
+	}
+	if got := record.Record().Last(); got != last.inOrder() {
+		w.t.Fatalf("validator %d has signed up to %v, and not %v", v, got, last.inOrder())
 	}
 }
 

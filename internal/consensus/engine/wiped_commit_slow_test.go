@@ -20,6 +20,10 @@ func TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped(t *testing.T) {
 	for _, v := range s.honest[:2] {
 		await(t, "a precommit", func() bool { return s.engines[v].signer.recorded().Lock.GetHeight() == s.height })
 	}
+	await(t, "the other's precommit to arrive", func() bool {
+		e := s.engines[wiped]
+		return e.state.GetRoundState().Votes.Precommits(0).GetByAddress(e.addresses[s.honest[1]]) != nil
+	})
 	s.engines[s.honest[1]].Stop()
 	s.send(gone, []int{wiped}, s.bothVotes(gone, position{s.height, 0}, block.id())[1])
 	s.reach(int(s.height), wiped)
