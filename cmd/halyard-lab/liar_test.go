@@ -21,6 +21,13 @@ func TestShippedClientsLeaveALiarAndOutliveACrash(t *testing.T) {
 	expectLiesToFail(t, "testdata/shipped.toml")
 }
 
+// The run fails unless each lie is told (bug 1400).
+func TestALieIsToldThoughItsTimeHasNoTurnAndNoBlockHasATrade(t *testing.T) {
+	if err := lab(t, "run", "testdata/hurried-liar.toml", "--out", t.TempDir(), "--halyard", must(os.Executable())); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // expectLiesToFail runs a file, and requires that each of its lies is told and that none commits.
 func expectLiesToFail(t *testing.T, file string) {
 	dir := t.TempDir()

@@ -113,6 +113,24 @@ func (t *turn) isResting(x *envelope.Excerpt) bool {
 	return err != nil
 }
 
+// jumpQueue has the liars' accounts trade with each other at the second best ask of some market, though older and better
+// orders rest there. The ledger knows nothing of the book, so only the certificate stands in the way.
+func (t *turn) jumpQueue() ([][]byte, bool) {
+	for market := range unit.Market(len(t.genesis.Markets)) {
+		_, asks, _, err := t.Replica.Depth(market, 2)
+		if err != nil || len(asks) < 2 {
+			continue
+		}
+		ask := t.order(unit.Sell, 10)
+		ask.Market, ask.Price = market, asks[1].Price
+		maker := t.sign(makerAccount, ask)
+		if b, passed := t.addFill(maker, t.take(&maker, ask.Size), ask.Size); passed {
+			return t.certify(b), true
+		}
+	}
+	return nil, false
+}
+
 // overdraw has the liars' accounts trade far more than either can back.
 func (t *turn) overdraw() ([][]byte, bool) {
 	const leverage = 1000

@@ -64,18 +64,18 @@ func shuffledDeck(seed int64, s Spell) []move {
 	return append(firstVariants, laterVariants...)
 }
 
-// choices lists the places of the cards to try in one turn, in order. The first card comes last if it only
-// repeats a lie, while there are others that no liar has told.
+// choices lists the places of the cards to try in one turn, in order: every lie that no liar has told, and then
+// the first card, if that only repeats one.
 func (h *hand) choices(wasTold func(workload.Behaviour) bool) (places []int) {
-	if !wasTold(h.cards[0].behaviour) {
-		return []int{0}
-	}
 	for place, c := range h.cards {
 		if !wasTold(c.behaviour) {
 			places = append(places, place)
 		}
 	}
-	return append(places, 0)
+	if !slices.Contains(places, 0) {
+		places = append(places, 0)
+	}
+	return places
 }
 
 // played notes that the lie of the card in that place was told.

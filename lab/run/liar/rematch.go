@@ -12,9 +12,17 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// breakPriority passes over the first resting order that the true block fills, by
-// pretending that its owner cancelled it. Whoever takes gets the next best.
+// breakPriority passes over a resting order. Under a light load most blocks have no trade, and the liar then makes its own.
 func (t *turn) breakPriority() ([][]byte, bool) {
+	if txs, ok := t.skipFirstMaker(); ok {
+		return txs, true
+	}
+	return t.jumpQueue()
+}
+
+// skipFirstMaker passes over the first resting order that the true block fills, by
+// pretending that its owner cancelled it. Whoever takes gets the next best.
+func (t *turn) skipFirstMaker() ([][]byte, bool) {
 	body := &t.block.Body
 	for _, m := range body.Matches {
 		if m.Kind != block.Trade {

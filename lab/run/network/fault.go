@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
@@ -142,9 +143,20 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 	for _, f := range w.Faults {
 		n.log.Faults = append(n.log.Faults, record.Fault{Kind: f.Kind, Validators: f.Slice(order)})
 	}
-	if err := n.brief(ctx, order, zero); err != nil {
+	plan := &conspiracy{workload: w, order: order, zero: zero, overtime: map[int]time.Time{}}
+	if err := n.brief(ctx, plan); err != nil {
 		return err
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	endLie := func(fault int) { group.Go(func() error { return n.finishLie(ctx, plan, fault) }) }
+	group.Go(func() error { return n.followSchedule(ctx, zero, order, endLie) })
+	return group.Wait()
+}
+
+// followSchedule begins and ends each fault on time, but leaves the end of a lie to endLie.
+func (n *Network) followSchedule(ctx context.Context, zero time.Time, order []int, endLie func(fault int)) error {
+	w := n.Workload
+	isOver := make([]bool, len(w.Faults))
 	times := changes(w)
 	for n.resumes() && len(times) > 1 && times[1] <= time.Since(zero) {
 		times = times[1:] // a fault that is over must not strike again
@@ -172,7 +184,12 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 			case inForce(w, f, t) && applied.Began == 0:
 				applied.Began = unit.TimeOf(time.Now())
 				n.Say("%s begins on %s %v", f.Kind, struckBy(w, f), applied.Validators)
-			case !inForce(w, f, t) && applied.Began != 0 && applied.Ended == 0:
+			case !inForce(w, f, t) && !isOver[i] && applied.Began != 0:
+				isOver[i] = true
+				if f.Kind == workload.Lie {
+					endLie(i)
+					continue
+				}
 				applied.Ended = before
 				n.Say("%s ends on %s %v", f.Kind, struckBy(w, f), applied.Validators)
 			}

@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/run/liar"
@@ -68,30 +69,59 @@ func seatsOf(w *workload.Workload, nodes []int) []int {
 	return seats
 }
 
+// A conspiracy is the times and members of a run's lie faults.
+type conspiracy struct {
+	workload *workload.Workload
+	order    []int
+	zero     time.Time
+
+	mu       sync.Mutex        // is held from a change of overtime until the liars have been told
+	overtime map[int]time.Time // the ends that were put off, by the fault's place in the workload
+}
+
+// plot is what the liars must be told.
+func (c *conspiracy) plot() *liar.Plot {
+	w := c.workload
+	plot := &liar.Plot{Seed: w.Seed}
+	for i, f := range w.Faults {
+		if f.Kind != workload.Lie {
+			continue
+		}
+		until, isPutOff := c.overtime[i]
+		if !isPutOff {
+			until = c.zero.Add(min(f.End(), w.Duration()))
+		}
+		plot.Spells = append(plot.Spells, liar.Spell{
+			From: c.zero.Add(f.At), Until: until,
+			Liars: seatsOf(w, f.Slice(c.order)), Behaviours: f.Behaviours, Delay: f.Delay,
+		})
+	}
+	return plot
+}
+
 // brief tells each liar when it is to lie, how, and with whom.
-func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error {
-	w := n.Workload
+func (n *Network) brief(ctx context.Context, c *conspiracy) error {
 	if n.pardonsLiars() {
 		n.Say("no proposer rests in this run, so that a few liars can tell many lies; pass --rest-liars to measure what lies really cost")
 	}
-	plot := &liar.Plot{Seed: w.Seed}
-	for _, f := range w.Faults {
-		if f.Kind == workload.Lie {
-			plot.Spells = append(plot.Spells, liar.Spell{
-				From: zero.Add(f.At), Until: zero.Add(min(f.End(), w.Duration())),
-				Liars: seatsOf(w, f.Slice(order)), Behaviours: f.Behaviours, Delay: f.Delay,
-			})
-		}
-	}
-	if err := n.startHeirs(plot); err != nil {
+	if err := n.startHeirs(c.plot()); err != nil || n.resumes() { // after a restart a liar has the plot on disk
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	return n.tellPlot(ctx, c)
+}
+
+func (n *Network) tellPlot(ctx context.Context, c *conspiracy) error {
+	plot := c.plot()
 	return n.each(func(v *validator) error {
-		if !slices.Contains(liars(w, order), v.index) || n.resumes() { // after a restart it has the plot on disk
+		if !slices.Contains(liars(c.workload, c.order), v.index) {
 			return nil
 		}
-		return liar.Brief(ctx, n.client, "http://"+n.wiring.local(v.index, adminPort).String(), plot)
+		admin := n.wiring.local(v.index, adminPort)
+		if v.isHeir() {
+			admin = n.wiring.own(v.index, adminPort+ofHeir)
+		}
+		return liar.Brief(ctx, n.client, "http://"+admin.String(), plot)
 	})
 }
