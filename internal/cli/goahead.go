@@ -24,7 +24,7 @@ func goAheadCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "go-ahead --home DIR --height HEIGHT --root ROOT", Short: "Tell a validator that may have forgotten what it signed how far the chain had come",
 		Long: `A validator that has lost its record of signatures waits until enough peers have told it
-how far the chain had come. If they are gone for good, or over two thirds are in the same doubt,
+how far the chain had come. If they are gone for good, or over a third are in the same doubt,
 as after a power cut of all, this tells it instead.
 
 You vouch that no block after HEIGHT was ever decided. If one was, the chain forks, and

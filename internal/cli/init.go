@@ -66,7 +66,7 @@ func (f *initFlags) run(out io.Writer) error {
 	for i, host := range f.hosts {
 		fmt.Fprintf(out, "  %s:  halyard node --home %s\n", host, config.HomeOf(f.dir, i))
 	}
-	fmt.Fprintln(out, "\nIf the folders are copies, a third of the validators then need `halyard go-ahead` for block 0, as their status will say.")
+	fmt.Fprintln(out, "\nIf the folders are copies, about two thirds of the validators then need `halyard go-ahead` for block 0, as their status will say.")
 	fmt.Fprintf(out, "\nTraders need %s and the genesis.json beside it.\n", directory)
 	fmt.Fprintf(out, "Keep %s offline: those keys sign decrees.\n", filepath.Join(f.dir, config.OperatorKeysFolder))
 	f.warn(out, g)

@@ -38,6 +38,7 @@ func TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			goAheadWhenAsked(t, configs[1])
+			goAheadWhenAsked(t, configs[2])
 
 			heights := make([]uint64, validators)
 			for deadline := time.Now().Add(35 * time.Second); heights[survivor] < halted+3; time.Sleep(100 * time.Millisecond) {

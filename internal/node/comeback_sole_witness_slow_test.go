@@ -28,6 +28,9 @@ func TestTheBookSurvivesOneLiarAndOneLostDisk(t *testing.T) {
 			n.configs[soleWitness].Taps.Orders, n.configs[liar].Taps.Orders = nil, nil
 			n.wipe(wiped...) // the liar only pretends to have lost the batch
 			n.start(soleWitness, liar)
+			if len(wiped) > 1 {
+				n.goAhead(soleWitness)
+			}
 			time.Sleep(2 * time.Second)
 			if !n.trades(0, 60*time.Second) {
 				t.Fatalf("trading has not resumed:%s", n.describe(0, 1, 2, 3))

@@ -40,7 +40,7 @@ func TestAWipedQuorumRecoversFromItsOnlySurvivor(t *testing.T) {
 				n.start(v)
 				time.Sleep(2 * time.Second)
 			}
-			n.goAhead(0)
+			n.goAhead(0, 1)
 			if !comebackWithin(40*time.Second, func() bool { return n.status(survivor).GetHeight() > halted+3 }) {
 				t.Fatalf("all four validators have been up for 40 s, and the chain is still halted:%s", n.describe(0, 1, 2, 3))
 			}

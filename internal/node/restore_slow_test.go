@@ -136,7 +136,7 @@ func (n *comebackNetwork) resumesWith(fill *pb.GetBlockResponse) {
 			}
 		}
 		if areRecordsLost {
-			n.goAhead(0, 1)
+			n.goAhead(0, 1, 2)
 		}
 		n.ready(all...)
 		for _, v := range all {
@@ -202,7 +202,7 @@ func TestANewDiskGetsTheOlderBlocksOfARestoredChain(t *testing.T) {
 		copyArchive(t, newest, dir)
 	}
 	n.start(all...)
-	n.goAhead(0, 1)
+	n.goAhead(0, 1, 2)
 	n.ready(all...)
 
 	n.stop(3)
@@ -361,7 +361,7 @@ func TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator(t *testing.T) 
 	}
 
 	n.start(all...)
-	n.goAhead(0, 1)
+	n.goAhead(0, 1, 2)
 	requireBooks := func() {
 		n.ready(all...)
 		for _, v := range all {
@@ -377,7 +377,7 @@ func TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator(t *testing.T) 
 	n.haltBesideTheFirst()
 	n.wipe(1, 2, 3)
 	n.start(1, 2, 3)
-	n.goAhead(1)
+	n.goAhead(1, 2)
 	requireBooks()
 }
 

@@ -10,7 +10,7 @@ export function progress(j) {
 function phases(j) {
   const { loadFrom, loadTo, goAheads = [] } = j.record;
   const count = j.validators.length;
-  // The storm gives a go-ahead only if a quorum is in doubt. Their faults last until then.
+  // The storm gives a go-ahead only if over f are in doubt. Their faults last until then.
   const awaitingOperators = j.doubts.flatMap((d) =>
     goAheads.filter((at) => d.from < at && at < d.to).map((to) => ({ ...d, to })),
   );

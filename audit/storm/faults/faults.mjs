@@ -263,12 +263,14 @@ export class Faults {
     this.start(this.nodes);
   }
 
-  // halted-chain.md asks for operators only if a quorum cannot trust their records. Any other wait for one is a failure.
+  // halted-chain.md asks for operators only if those in doubt would be a quorum with f liars. Any other wait for one is a failure.
   mayNeedGoAhead() {
-    return 3 * this.validators.filter((v) => v.mayBeInDoubt).length > 2 * this.validators.length;
+    const count = this.validators.length;
+    const mostLiars = Math.floor((count - 1) / 3);
+    return 3 * (this.validators.filter((v) => v.mayBeInDoubt).length + mostLiars) > 2 * count;
   }
 
-  async goAheadIfAQuorumIsInDoubt() {
+  async goAheadIfTooManyAreInDoubt() {
     if (!this.mayNeedGoAhead()) return;
     for (const v of this.validators) {
       const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
@@ -286,7 +288,7 @@ export class Faults {
       const ready = await forEach(some, (v) => v.ready());
       const late = some.filter((_, i) => !ready[i]);
       if (late.length === 0) return some.forEach((v) => (v.mayBeInDoubt = false));
-      await this.goAheadIfAQuorumIsInDoubt();
+      await this.goAheadIfTooManyAreInDoubt();
       if (Date.now() > end)
         throw new NotReady(`nodes ${indexes(late)} were not ready within ${limitMs / 1000} s of the last fault`);
     }

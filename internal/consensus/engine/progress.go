@@ -11,7 +11,7 @@ type Progress struct {
 	AwaitsStatusPoll bool
 	// Unheard lists the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []int
-	// AllInDoubt says that it has heard every peer, and all the members of some quorum may have gone back. A go-ahead ends the wait.
+	// AllInDoubt says that it has heard every peer, and so many may have gone back that with liars they were a quorum. A go-ahead ends the wait.
 	AllInDoubt bool
 	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
 	AwaitsGoAheads bool

@@ -69,7 +69,7 @@
 // If the peers cannot be had, it waits for them or for an operator's go-ahead. The doubt ends when the chain has
 // passed the heights that rule 1 found.
 //
-// It ends a height sooner if every peer has answered from the open height with no lock, and over a third are intact.
+// It ends a height sooner if every peer has answered from the open height with no lock, and rule 8 has its witnesses.
 // No quorum had precommitted there, so the validator never reached the next. Only rules 1 to 4 then apply at that one.
 //
 // # Rule 6: after a mere reboot, use the slack in the quorums
@@ -90,11 +90,12 @@
 //
 // # Rule 8: validators in doubt cannot vouch for each other
 //
-// If a quorum has gone back, it may have decided blocks that no other validator saw, and even have handed over to
-// validators that it no longer knows. Every peer then agrees, and the chain is elsewhere. So where rule 5 takes the
-// answers of every peer, it also takes witnesses: intact peers with a third of the power, one of whom is in every quorum.
+// Validators that have gone back may, with liars, have decided blocks that no other saw, and even have handed over to
+// validators that they no longer know. Every peer then agrees, and the chain is elsewhere. So where rule 5 takes the
+// answers of every peer, it also takes witnesses: so many intact peers that every quorum has an honest one of them.
+// That is 39 of 60, and 2f+1 of 3f+1.
 //
-// Failing that, the validator waits until it learns of later seats, or until go-aheads have made a third intact. Nobody
+// Failing that, the validator waits until it learns of later seats, or until go-aheads have made so many intact. Nobody
 // counts as current meanwhile, not even one that is intact. journal/who-sits.md shows why nothing less will do.
 //
 // # Rule 9: a stranger's commit stops only a validator in doubt

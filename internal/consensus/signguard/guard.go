@@ -37,7 +37,8 @@ type Config struct {
 	LostChain bool
 	// LacksPast holds until the first ReviewHold.
 	LacksPast bool
-	// SeatsMayChange says that these validators may have handed over to others, unknown to this one (rule 8).
+	// SeatsMayChange says that these validators may have handed over to others, unknown to this one. It turns rule 8 on,
+	// and is set in every node. Only tests of an engine without a ledger leave it out.
 	SeatsMayChange bool
 }
 

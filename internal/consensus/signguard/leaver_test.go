@@ -13,7 +13,7 @@ func TestALeaversGoAheadLastsBeyondTheHandover(t *testing.T) {
 		g := amongChangingSeats(4, afterReboot)
 		g.EndAt(10)
 		for _, witnesses := range []Disk{atFirst, Intact} {
-			for peer, disk := range []Disk{witnesses, witnesses, Doubted} {
+			for peer, disk := range []Disk{witnesses, witnesses, witnesses} {
 				g.Hear(peer+1, Answer{Open: 10, SignsFrom: unknown, Disk: disk, Lock: voteBy(peer+1, cmtproto.PrecommitType, 0, 'a')})
 				g.ProveLock(peer + 1)
 			}

@@ -159,11 +159,14 @@ func (g *Guard) neverLeftOpenHeight() bool {
 		disk, answered := g.open.unlocked[peer]
 		return answered && disk != Outdated && g.heard(peer)
 	}
-	witness := func(peer int) bool { return unlocked(peer) && g.open.unlocked[peer] == Intact }
-	if len(g.open.wentAhead) > 0 { // Such a peer has its operator's word that the height was undecided, whatever it is locked on.
-		return g.cfg.Powers.ThirdWithoutSelf(func(peer int) bool { return g.open.wentAhead[peer] || witness(peer) })
+	// A peer that went ahead has its operator's word that the height was undecided, whatever it is locked on.
+	witness := func(peer int) bool {
+		return g.open.wentAhead[peer] || unlocked(peer) && g.open.unlocked[peer] == Intact
 	}
-	return g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
+	if !g.hasWitnesses(witness) {
+		return false
+	}
+	return len(g.open.wentAhead) > 0 || g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
 }
 
 // heard reports whether a peer has said all that it will have to say of the past. One that knows of blocks which it

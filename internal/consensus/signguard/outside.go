@@ -63,15 +63,18 @@ func (g *Guard) Shown() int64 {
 
 // EveryPeerSuffices reports whether the answers of all the validators that this one knows would show where the chain is.
 func (g *Guard) EveryPeerSuffices() bool {
-	return g.Shown() == 0 && (!g.cfg.SeatsMayChange || g.hasWitnesses())
+	return g.Shown() == 0 && g.hasWitnesses(g.isIntact)
 }
 
-// hasWitnesses reports whether so many validators are intact that the rest cannot have decided a block by themselves.
-func (g *Guard) hasWitnesses() bool {
-	if g.Disk() == Intact {
-		return g.cfg.Powers.Third(g.isIntact)
+// hasWitnesses is rule 8. It reports whether every quorum has an honest one of those peers, or this validator if it is intact.
+func (g *Guard) hasWitnesses(isWitness func(peer int) bool) bool {
+	switch {
+	case !g.cfg.SeatsMayChange:
+		return true
+	case g.Disk() == Intact:
+		return g.cfg.Powers.WitnessEveryQuorumWithSelf(isWitness)
 	}
-	return g.cfg.Powers.ThirdWithoutSelf(g.isIntact)
+	return g.cfg.Powers.WitnessEveryQuorum(isWitness)
 }
 
 func (g *Guard) isIntact(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
@@ -79,7 +82,7 @@ func (g *Guard) isIntact(peer int) bool { return g.answered[peer] && g.peerDisks
 // noticeGoAhead must come before an answer is taken in. Only a go-ahead ends a peer's doubt while its height stays open.
 func (g *Guard) noticeGoAhead(peer int, answer Answer) {
 	endsDoubt := g.peerDisks[peer] == Doubted && answer.Disk == Intact && answer.Open == g.open.height
-	if endsDoubt && g.cfg.Powers.All(g.heardAtOpenHeight) && !g.hasWitnesses() {
+	if endsDoubt && g.cfg.Powers.All(g.heardAtOpenHeight) && !g.hasWitnesses(g.isIntact) {
 		g.open.wentAhead[peer] = true
 	}
 }

@@ -34,9 +34,12 @@ func TestEveryPeerIsNotEnoughWithoutWitnesses(t *testing.T) {
 		"all have lost their records": {4, 0, lostRecord, false},
 		"a power cut of all":          {4, 0, afterReboot, false},
 		"one of 4 is intact":          {4, 1, lostRecord, false},
-		"two of 4 are intact":         {4, 2, lostRecord, true},
+		"two of 4 are intact":         {4, 2, lostRecord, false},
+		"three of 4 are intact":       {4, 3, lostRecord, true},
 		"19 of 60 are intact":         {60, 19, afterReboot, false},
-		"20 of 60 are intact":         {60, 20, afterReboot, true},
+		"20 of 60 are intact":         {60, 20, afterReboot, false},
+		"38 of 60 are intact":         {60, 38, afterReboot, false},
+		"39 of 60 are intact":         {60, 39, lostRecord, true},
 	} {
 		g := amongChangingSeats(c.validators, c.record)
 		hearAndListen(g, c.intact, c.validators-1-c.intact, Doubted)
@@ -54,7 +57,7 @@ func TestEveryPeerIsNotEnoughWithoutWitnesses(t *testing.T) {
 }
 
 func TestAValidatorListensForNewsBeforeItAsksForAGoAhead(t *testing.T) {
-	for intact, lacksWitnesses := range map[int]bool{1: true, 2: false} {
+	for intact, lacksWitnesses := range map[int]bool{1: true, 2: true, 3: false} {
 		g := amongChangingSeats(4, lostRecord)
 		g.Review(epoch.Add(-time.Hour)) // The time before its peers are up does not count.
 		for peer := 1; peer < 4; peer++ {
@@ -75,7 +78,7 @@ func TestAValidatorListensForNewsBeforeItAsksForAGoAhead(t *testing.T) {
 
 // It may have been down while the others went on.
 func TestAnIntactValidatorIsNotCurrentOnTheWordOfAQuorumInDoubt(t *testing.T) {
-	for intact, suffices := range map[int]bool{0: false, 1: true} {
+	for intact, suffices := range map[int]bool{0: false, 1: false, 2: true} {
 		g := amongChangingSeats(4, signrecord.Record{})
 		if hearAndListen(g, intact, 3-intact, Doubted); g.EveryPeerSuffices() != suffices || g.AwaitsGoAheads() == suffices {
 			t.Errorf("with %d intact peers, their word suffices: %v", intact, g.EveryPeerSuffices())
@@ -102,7 +105,7 @@ func TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt(t *testing.T) {
 	} {
 		g := amongChangingSeats(4, c.record)
 		g.Show(c.height, bytes.Repeat([]byte{c.block}, 32))
-		if hearAndListen(g, 2, 1, Doubted); g.MayPropose(10, 5) == c.stops {
+		if hearAndListen(g, 3, 0, Doubted); g.MayPropose(10, 5) == c.stops {
 			t.Errorf("%s: it signs: %v", name, c.stops)
 		}
 	}

@@ -77,6 +77,12 @@ func (p PeerPowers) WitnessEveryQuorum(in func(peer int) bool) bool {
 	return shared > p.mostLiars()
 }
 
+// WitnessEveryQuorumWithSelf is WitnessEveryQuorum for a set that also has this validator, which is known to be honest.
+func (p PeerPowers) WitnessEveryQuorumWithSelf(in func(peer int) bool) bool {
+	shared := p.withSelf(in) + p.leastQuorum() - p.total
+	return shared > min(p.mostLiars(), p.withoutSelf(in))
+}
+
 // ToleratesSelfAsLiar reports whether two quorums would still share an honest validator if this one lied, beside all
 // who may. That holds for 60 equal validators, and not for 3f+1.
 func (p PeerPowers) ToleratesSelfAsLiar() bool {

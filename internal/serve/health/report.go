@@ -59,7 +59,7 @@ type Ledger struct {
 	Unheard []string `json:"unheard,omitempty"`
 	// AwaitsDecree says that it is a newcomer, and has yet to learn of its seat.
 	AwaitsDecree bool `json:"awaits_decree,omitempty"`
-	// AllInDoubt says that it has heard every peer, and all the members of some quorum may have gone back. A go-ahead ends the wait.
+	// AllInDoubt says that it has heard every peer, and so many may have gone back that with liars they were a quorum. A go-ahead ends the wait.
 	AllInDoubt bool `json:"all_in_doubt,omitempty"`
 	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
 	AwaitsGoAheads bool `json:"awaits_go_aheads,omitempty"`
@@ -195,10 +195,10 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("a copy in data/, the cold store or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
 			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
 	case l.AllInDoubt:
-		return fmt.Sprintf("over two thirds of the validators that it knows may have gone back, and forgotten later blocks. "+
+		return fmt.Sprintf("too many of the validators that it knows may have gone back, and forgotten later blocks. "+
 			"If there are none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case l.AwaitsGoAheads:
-		return fmt.Sprintf("over two thirds of the validators may have gone back, and it waits for their operators: "+
+		return fmt.Sprintf("too many of the validators may have gone back, and it waits for their operators: "+
 			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case len(l.Unheard) > 0:
 		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+

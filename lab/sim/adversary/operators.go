@@ -7,7 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node"
 )
 
-// callOperators has go-aheads given from now on, if a quorum of some validators have lost their records of signatures.
+// callOperators has go-aheads given from now on, if those who have lost their records of signatures would be a quorum with f liars.
 // Any other wait for an operator is a failure. The operators know how far the chain had come, and vouch for nothing else.
 func (w *world) callOperators(validators []*machine) {
 	var forgetful int64
@@ -16,7 +16,8 @@ func (w *world) callOperators(validators []*machine) {
 			forgetful += m.power
 		}
 	}
-	if 3*forgetful <= 2*powerOf(validators) {
+	total := powerOf(validators)
+	if f := (total - 1) / 3; 3*(forgetful+f) <= 2*total {
 		return
 	}
 	go func() {
