@@ -505,7 +505,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1202 | [A validator from a snapshot with memory ignored an observer that held its own later signature](bug-1202-snapshot-with-memory-ignores-observers.md) | fixed |
 | 1203 | [A newcomer fetched no proof of the seats, and gave no status while it waited](bug-1203-newcomer-has-no-proof-and-no-status.md) | fixed |
 | 1204 | [After state sync, blocks with a change of seats could not be given up](bug-1204-state-sync-buries-given-up-seats.md) | fixed |
-| 1205 | [Liars and laggards pass for witnesses, and the chain forks](bug-1205-liars-pass-for-witnesses.md) | **open** |
+| 1205 | [Liars and laggards pass for witnesses, and the chain forks](bug-1205-liars-pass-for-witnesses.md) | fixed |
 | 1206 | [With the documented key for a bucket, every go-ahead was refused](bug-1206-bucket-key-refuses-go-aheads.md) | fixed |
 | 1207 | [A validator at block 218 refused a go-ahead because its store had block 144](bug-1207-store-doubt-outlasts-catching-up.md) | fixed |
 | 1215 | [An observer that prunes got no old candles](bug-1215-observers-get-no-old-candles.md) | fixed |

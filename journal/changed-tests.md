@@ -1285,3 +1285,16 @@ From protocol 3 a replacement is dropped if the book has not seen its old order 
 | The clients' tests of a cancel of all from a fast clock | The same actions and error. The error is now due with the block, and not at once |
 | `TestADroppedMoveIsDoneInPartIfItCancelledTheOldOrder`; the script `replace` | As strict: a new reason, and two outcomes in another order |
 | The matcher's model: unseen orders, and cancels in the block that ends their key | As strict for the new rules, with the same traffic and seeds |
+
+### Witnesses that may lie
+
+Over f lost records now take go-aheads ([bug 1205](bug-1205-liars-pass-for-witnesses.md)). **These changes are unreviewed.** No limit, timing, workload or seed changed.
+
+| Test | Change |
+|---|---|
+| `TestAWipedQuorumRecoversFromItsOnlySurvivor`, `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks`, `TestANewDiskGetsTheOlderBlocksOfARestoredChain`, `TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator`, and those that call `resumesWith` | One more go-ahead at each loss |
+| `TestTheBookSurvivesOneLiarAndOneLostDisk` | One go-ahead, since its liar is acted by a second wipe. Its control has none |
+| The adversary's `callOperators` and the storm's `mayNeedGoAhead` | They give go-aheads if those in doubt would be a quorum with f liars, and no longer only if they are one alone. Any other wait still fails |
+| `TestEveryPeerIsNotEnoughWithoutWitnesses`, `TestAValidatorListensForNewsBeforeItAsksForAGoAhead`, `TestAnIntactValidatorIsNotCurrentOnTheWordOfAQuorumInDoubt` | The rows at the old bound must now wait, and there are new rows at the new one |
+| `TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt`, `TestALeaversGoAheadLastsBeyondTheHandover` | Three witnesses for two, with the same assertions |
+| `TestALiarAndALaggardAreNotEnoughWitnesses` | No longer an expected failure |

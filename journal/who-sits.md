@@ -24,12 +24,13 @@ Three things narrow the question, and a fourth answers it.
 1. **The proof of the seats lies beside the keys too.** A handover in it counts as a decided block, so nothing below it is signed, even on a go-ahead.
 2. **Later validators tell.** They call each seat that they cannot connect to, and answer its enquiry. The proof checks from the genesis.
 3. **Observers show their newest commit** (bug 904).
-4. **"Every peer" needs witnesses with a third of the power** (`signguard/outside.go`). Every quorum has one of them, so nothing was decided that none of them knows. Without them a validator neither signs nor counts as current.
+4. **"Every peer" needs so many witnesses that every quorum has an honest one** (`signguard/outside.go`): 39 of 60. So nothing was decided that none of them will show. Without them a validator neither signs nor counts as current.
 
 A witness is a validator that is intact, or whose operator has given it a go-ahead.
 
 The first version had two more kinds of witness, to keep the promise of "no operator". Any one intact peer counted after 3 s, which was [bug 1010](bug-1010-witness-missed-the-handover.md).
 A validator that had rebooted within half a decree's notice was its own, which was [bug 1011](bug-1011-young-snapshots-of-all.md). By the arguments above, no part of either can be kept.
+The second version asked for a third of the power, which forgot that witnesses may lie: [bug 1205](bug-1205-liars-pass-for-witnesses.md).
 
 ## Options that were set aside
 
@@ -40,18 +41,18 @@ A validator that had rebooted within half a decree's notice was its own, which w
 | Record the boot's ID, or a clean stop | A snapshot has those too |
 | A second mark on another disk | An image of the whole machine has it |
 | Let a copied, unused record begin a chain | That is just what an image of the founding day is |
-| Require so many witnesses that every quorum has an honest one: 39 of 60 | It would close what is left, below. But a reboot of 22 machines, or of 2 in a network of 4, would then need operators |
+| Witnesses with a third of the power | It was chosen at first, so that a reboot of 22 machines, or of 2 in a network of 4, would need no operator. It left a fork, and safety comes first |
 | Have the stranger only name an address to ask | A stranger could make a validator dial anywhere |
 
 ## What it costs
 
-- Go-aheads whenever over two thirds are in doubt at once, until a third are not: at most 20 of 60, or 2 of 4. That covers a power cut of all, a lone surviving disk, giving up blocks, moving a quorum to other disks in one stop, and a founding in which the homes were copied, as `halyard init` has it.
-- No operator is needed after any number of kills, after the loss of `data/` alone, or while a third have kept their records and marks. Containers keep their marks in a folder of the host's. A devnet gives its own go-aheads.
+- Go-aheads whenever over 21 of 60 are in doubt at once, until 39 are not. Of 4, that is over 1, and 3. That covers a power cut of all, a lone surviving disk, giving up blocks, moving so many to other disks in one stop, and a founding in which the homes were copied, as `halyard init` has it.
+- No operator is needed after any number of kills, after the loss of `data/` alone, or while 39 have kept their records and marks. Containers keep their marks in a folder of the host's. A devnet gives its own go-aheads.
 - A node with no recent proof now hears strangers. So a quorum of retired keys need no longer hold its old addresses to mislead it. The proof in the backup is the defence.
 
 ## What is left
 
-[Bug 1205](bug-1205-liars-pass-for-witnesses.md): witnesses may lie. If over f validators go back, and made a quorum with liars, and every other validator missed those blocks, then liars and laggards are a third and the chain goes on without the blocks.
+A snapshot with memory, as above. And a validator that has gone back to before a handover counts liars among the set that it knows, so a third of that set's keys can mislead it, though they have retired. The proof in the backup is the defence.
 That takes over two thirds to be faulty at once, some of them on purpose.
 
 ## What the rule of a third does to the cases that first showed these bugs
