@@ -1298,3 +1298,4 @@ Over f lost records now take go-aheads ([bug 1205](bug-1205-liars-pass-for-witne
 | `TestEveryPeerIsNotEnoughWithoutWitnesses`, `TestAValidatorListensForNewsBeforeItAsksForAGoAhead`, `TestAnIntactValidatorIsNotCurrentOnTheWordOfAQuorumInDoubt` | The rows at the old bound must now wait, and there are new rows at the new one |
 | `TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt`, `TestALeaversGoAheadLastsBeyondTheHandover` | Three witnesses for two, with the same assertions |
 | `TestALiarAndALaggardAreNotEnoughWitnesses` | No longer an expected failure |
+| `TestAKeyThatMayNotListStopsAGoAheadThatGivesNothingUp` | Renamed. It required a go-ahead beside an unlisted bucket to be taken, and now requires it to be refused ([bug 1206](bug-1206-bucket-key-refuses-go-aheads.md)) |

@@ -29,11 +29,11 @@ const (
 
 var errStoreUnsearched = errors.New("it is still being read")
 
-// An uncheckedBlockError names the store's newest block, which was above the validator's own and could not be checked.
+// An uncheckedBlockError names the store's newest block, which the engine has not been shown.
 type uncheckedBlockError struct{ height unit.Height }
 
 func (e uncheckedBlockError) Error() string {
-	return fmt.Sprintf("it has a block %d, whose signers are not known here", e.height)
+	return fmt.Sprintf("it has a block %d, whose file is not whole or whose signers are not known here", e.height)
 }
 
 // wouldHeed reports whether this is a validator that would heed a commit.
@@ -109,13 +109,14 @@ func (n *node) searchStore(ctx context.Context, consensus *engine.Succession) er
 		if p := consensus.Engine().Progress(); !p.AllInDoubt && p.Shown == 0 && len(p.Unheard) == 0 {
 			continue
 		}
-		newest, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store)
+		newest, reaches, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store)
 		if err != nil {
 			n.storeDoubt.Store(err)
 			continue
 		}
-		if newest != nil && newest.Height > n.voter.Head.Load().Height && n.show(consensus.Engine(), newest.Commit, nil) != nil {
-			err = uncheckedBlockError{newest.Height}
+		isLater := newest != nil && newest.Height > n.voter.Head.Load().Height
+		if !isLater || n.show(consensus.Engine(), newest.Commit, nil) != nil {
+			err = uncheckedBlockError{reaches}
 		}
 		n.storeDoubt.Store(err)
 		return nil
@@ -138,12 +139,7 @@ func (n *node) checkSearched(ctx context.Context, given GoAhead) error {
 		return nil
 	}
 	if stored, ok := errors.AsType[uncheckedBlockError](doubt); ok && stored.height <= given.Height {
-		return nil // It has caught up since the search.
-	}
-	// A key need not have the right to list, and no wait would give it that. But an empty disk would revert the whole chain.
-	if errors.Is(doubt, coldstore.ErrMayNotList) && given.Height > 0 {
-		n.Logger.Warn("the cold store was not searched for later blocks", "err", doubt)
 		return nil
 	}
-	return fmt.Errorf("the cold store may hold later blocks: %w. Try again, or revert them with --give-up and the highest height that it may hold", doubt)
+	return fmt.Errorf("the cold store may hold later blocks: %w. Put that right and try again, or revert them with --give-up and the highest height that it may hold", doubt)
 }

@@ -32,8 +32,21 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 
 	cfg.Dir = t.TempDir()
 	require.NoError(t, os.Rename(store, store+"-away"))
-	launch(t, cfg)
+	_, stop = launch(t, cfg)
 	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store may hold")
 	require.NoError(t, os.Rename(store+"-away", store))
 	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.Shown > 0 }), "holds block")
+
+	// Bug 1430.
+	stop()
+	stored, err := filepath.Glob(filepath.Join(store, "blocks", "*.vol"))
+	require.NoError(t, err)
+	for _, path := range stored {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[0] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	launch(t, cfg)
+	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store may hold")
 }

@@ -28,14 +28,15 @@ func searchRefusingBucket(t *testing.T, code string) error {
 	defer server.Close()
 	bucket, err := coldstore.NewBucket(coldstore.BucketConfig{URL: server.URL + "/cold", AccessKey: "mock", SecretKey: "mock"})
 	require.NoError(t, err)
-	_, err = archive.NewestStored(t.Context(), t.TempDir(), bucket)
+	_, _, err = archive.NewestStored(t.Context(), t.TempDir(), bucket)
 	require.ErrorContains(t, err, code)
 	return err
 }
 
-func TestAKeyThatMayNotListStopsOnlyTheGoAheadOfAnEmptyDisk(t *testing.T) {
+func TestAKeyThatMayNotListStopsAGoAheadThatGivesNothingUp(t *testing.T) {
 	denied := searchRefusingBucket(t, "AccessDenied")
-	require.NoError(t, checkAfterSearch(t, denied, GoAhead{Height: 200}))
+	require.ErrorContains(t, checkAfterSearch(t, denied, GoAhead{Height: 200}), "s3:ListBucket")
+	require.NoError(t, checkAfterSearch(t, denied, GoAhead{Height: 200, GivenUpTo: 201}))
 	require.ErrorContains(t, checkAfterSearch(t, denied, GoAhead{}), "s3:ListBucket")
 	require.NoError(t, checkAfterSearch(t, denied, GoAhead{GivenUpTo: 200}))
 

@@ -3,28 +3,45 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/volume"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// NewestStored returns the highest block in a store, which nothing has checked, or nil if there is none.
+// NewestStored returns the highest block that can be read from a store's last files, which nothing has checked, or nil.
+// It also returns the height that the store reaches, which is greater if those files are damaged. It fails if it cannot tell that height.
 // It works in the folder scratch, and removes that.
-func NewestStored(ctx context.Context, scratch string, from coldstore.Lister) (newest *Record, err error) {
+func NewestStored(ctx context.Context, scratch string, from coldstore.Lister) (newest *Record, reaches unit.Height, err error) {
 	if err := os.RemoveAll(scratch); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	height, _, err := Reclaim(ctx, scratch, volume.Highest{Lister: from})
-	if err != nil || height == 0 {
-		return nil, err
+	last := &volume.Highest{Lister: from, Folder: blocksClass}
+	height, damaged, err := Reclaim(ctx, scratch, last)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, name := range damaged {
+		if last.Ends[name] == 0 {
+			return nil, 0, fmt.Errorf("its file %s is damaged, and does not say which blocks it had", name)
+		}
+	}
+	reaches = height
+	for _, end := range last.Ends {
+		reaches = max(reaches, unit.Height(end))
+	}
+	if height == 0 {
+		return nil, reaches, nil
 	}
 	stored, err := OpenCopy(scratch, coldstore.New(from, slog.New(slog.DiscardHandler)))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer stored.Close()
-	return stored.Block(height)
+	newest, err = stored.Block(height)
+	return newest, reaches, err
 }

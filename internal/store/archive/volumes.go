@@ -28,9 +28,11 @@ type class struct {
 	volumes *volume.Set
 }
 
+const blocksClass = "blocks"
+
 var (
 	// Receipts are left in the database, so that a withdrawal can be proved whatever becomes of a store.
-	ledgerClasses = []class{{name: "blocks", spaces: []byte{blockSpace, notesSpace, txsSpace}, leastBytes: 256, lasts: true}}
+	ledgerClasses = []class{{name: blocksClass, spaces: []byte{blockSpace, notesSpace, txsSpace}, leastBytes: 256, lasts: true}}
 	bookClasses   = []class{
 		{name: "outcomes", spaces: []byte{bookSpace, fetchedSpace, witnessedSpace}, leastBytes: 16 << 10},
 		{name: "endings", spaces: []byte{endingsSpace}, leastBytes: 256, lasts: true},

@@ -13,11 +13,20 @@ import (
 
 const trailersAtOnce = 16
 
-// Highest is a store that lists, in each folder, only the volumes that may have the highest position.
-type Highest struct{ coldstore.Lister }
+// Highest is a store that lists only those volumes of one folder that may have the highest position.
+type Highest struct {
+	coldstore.Lister
+	Folder string
+	// Ends is set by List. By the name of each file that has a trailer, it has the highest position there.
+	// That includes files which are damaged elsewhere, and drafts that a crash left.
+	Ends map[string]uint64
+}
 
 // List gives the volume whose trailer names that position, and any younger one that a crash left with no trailer.
-func (h Highest) List(ctx context.Context, folder string) (map[string]int64, error) {
+func (h *Highest) List(ctx context.Context, folder string) (map[string]int64, error) {
+	if folder != h.Folder {
+		return nil, nil
+	}
 	sizes, err := h.Lister.List(ctx, folder)
 	if err != nil || len(sizes) == 0 {
 		return nil, err
@@ -35,6 +44,15 @@ func (h Highest) List(ctx context.Context, folder string) (map[string]int64, err
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
+	h.Ends = map[string]uint64{}
+	for i, file := range files {
+		if highs[i] > 0 {
+			h.Ends[folder+"/"+file] = highs[i]
+		}
+		if _, isVolume := parseStoredName(file); !isVolume {
+			highs[i] = 0
+		}
+	}
 	highest := slices.Index(highs, slices.Max(highs))
 	for i, file := range files {
 		if i < highest || 0 < highs[i] && highs[i] < highs[highest] {
@@ -45,7 +63,7 @@ func (h Highest) List(ctx context.Context, folder string) (map[string]int64, err
 }
 
 // highOf returns 0 for a file that has no trailer.
-func (h Highest) highOf(ctx context.Context, name string, size int64) (uint64, error) {
+func (h *Highest) highOf(ctx context.Context, name string, size int64) (uint64, error) {
 	if size < headerBytes+trailerBytes {
 		return 0, nil
 	}

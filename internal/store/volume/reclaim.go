@@ -33,9 +33,8 @@ func (s *Set) Reclaim(ctx context.Context, store coldstore.Lister, found func(re
 		return nil, err
 	}
 	for _, file := range slices.Sorted(maps.Keys(sizes)) {
-		first, _, _ := strings.Cut(file, "-")
-		id, isVolume := parseID(first)
-		if !isVolume || !strings.HasSuffix(file, localSuffix) {
+		id, isVolume := parseStoredName(file)
+		if !isVolume {
 			continue
 		}
 		name := s.Name + "/" + file
@@ -57,6 +56,13 @@ func (s *Set) Reclaim(ctx context.Context, store coldstore.Lister, found func(re
 		}
 	}
 	return damaged, nil
+}
+
+// parseStoredName reports false for a file of a store that is not named as a volume.
+func parseStoredName(file string) (v id, ok bool) {
+	first, _, _ := strings.Cut(file, "-")
+	v, ok = parseID(first)
+	return v, ok && strings.HasSuffix(file, localSuffix)
 }
 
 // readWhole returns nil for a file whose size is no volume's.
