@@ -17,7 +17,7 @@ After a start its lane carries again whatever no cut is known to have read. The 
 | Have every holder sync before it advertises | Every validator would write all the network's cancels a second time |
 
 **The bound.** If all the holders are killed before the other lanes' cancels are saved, only the origin has the cancel. Should the rest reopen trading without it, a taker can pass the cancel until it is back.
-That takes over f faults at once, and then one more. A replacement of a guard, or the setting of a switch, does nothing once it is older than the nonce window, after a restart as in any long halt.
+That takes over f faults at once, and then one more. It is now [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md). A replacement of a guard, or the setting of a switch, does nothing once it is older than the nonce window, after a restart as in any long halt.
 
 **Cost.** One more sync for each batch with a cancel, at most about 40 a second, beside the round trip that a receipt waits for anyway. With a stalled disk, receipts wait for blocks.
 After a start, a lane may carry some cancels that have committed. None of this was measured at the peak. The last release ignores the file.

@@ -6,8 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 func founded(validators int) charter.History {
@@ -96,4 +98,23 @@ func TestNoChangeOfSeatsMayEndAllDecrees(t *testing.T) {
 	require.ErrorContains(t, admit(charter.Founding(g), retire), "no further decree")
 	g.Upgrade.Founding = 2
 	require.NoError(t, admit(charter.Founding(g), retire), "blocks of protocol 2 must replay")
+}
+
+func TestEveryNetworkThatCanBeFoundedCanPassADecree(t *testing.T) {
+	for name, founders := range map[string]int{"359 founders": 359, "360 founders": 360} {
+		t.Run(name, func(t *testing.T) {
+			if founders > 359 && knownbug.Open(t, 1471, "no node can read a decree that a quorum has signed") {
+				return
+			}
+			h := founded(founders)
+			g := h.Newest()
+			require.NoError(t, g.Validate())
+
+			signed := testkit.Amend(h, charter.Amendment{Listings: testkit.Listing("NEW")})
+			received, err := wire.Decode[charter.Decree](signed.Append(nil))
+			require.NoError(t, err, "no node can read a decree that a quorum has signed")
+			require.NoError(t, received.CheckSignatures(g, h.Operators(h.Last())))
+			require.NoError(t, h.Admit(received, g.Hash(), 10, 0))
+		})
+	}
 }
