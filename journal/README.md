@@ -558,6 +558,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1310 | [A received cancel is passed over if its key's revocation commits a block ahead of it](bug-1310-revocation-overtakes-a-cancel.md) | **open** |
 | 1311 | [The setting of a switch or a protection was called received when no block would heed it](bug-1311-void-setting-called-received.md) | fixed |
 | 1312 | [A cancel that a block took too soon to act counted as committed](bug-1312-cancel-committed-too-soon.md) | fixed |
+| 1400 | [A lab run failed if a lie found no chance](bug-1400-lies-left-to-chance.md) | fixed |
 | 1430 | [One damaged or unfinished file hid a whole cold store from a go-ahead](bug-1430-go-ahead-beside-an-unreadable-file.md) | fixed |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | **open** |
