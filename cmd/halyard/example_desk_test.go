@@ -47,8 +47,9 @@ func TestTheExampleDeskOutlastsAJumpAndItsValidator(t *testing.T) {
 	var hasJumped atomic.Bool
 	desk := testkit.Address("desk")
 	n := newNetworkWith(t, jumpingPrices(t, &hasJumped), fmt.Sprintf("--fund %v=1000000 --fund %v=1000000", desk, testkit.Address("taker")))
-	stopDesk := n.startDesk()
 	settings := n.settings("alice")
+	rounds := &turnstile{passes: make(chan unit.Time)}
+	stopDesk := n.startDesk(append(settings.Endpoints[:1:1], rounds.inFrontOf(t, settings.Endpoints[1:])...))
 	settings.Key = testkit.Key("taker")
 	taker, err := client.New(settings)
 	must(t, err)
@@ -102,13 +103,17 @@ func TestTheExampleDeskOutlastsAJumpAndItsValidator(t *testing.T) {
 			copies[i].compareWith(ctx, n, survivor, m.Name)
 		}
 	}
+	// While blocks trail by over 2.2 s the desk's rounds are empty. So it is stopped after one that is seen to rest.
+	n.await("the quotes of a last round", func() bool {
+		since := rounds.allowOne(ctx)
+		open, err := taker.OpenOrders(ctx, &halyardv1.GetOpenOrdersRequest{Account: desk.String(), Limit: 1})
+		return err == nil && len(open.Orders) > 0 && unit.ID(open.Orders[0].Id).Time() >= since
+	})
 	said := stopDesk()
 	t.Log(said)
-	counts := regexp.MustCompile(`has (\d+) open orders and the validator (\d+), of which (\d+) are`).FindStringSubmatch(said)
+	counts := regexp.MustCompile(`has ([1-9]\d*) open orders and the validator (\d+), of which (\d+) are`).FindStringSubmatch(said)
 	if counts == nil || counts[1] != counts[2] || counts[1] != counts[3] {
 		t.Errorf("the desk's orders are not the validator's: %q", counts)
-	} else if counts[1] == "0" && !strings.Contains(said, "the last with 0 levels") { // as when blocks trail by over 2.2 s
-		t.Error("none of the desk's last quotes is open")
 	}
 	fills, fees := checkDeskLimits(ctx, t, taker, desk)
 	var s statement.Summary
@@ -122,7 +127,7 @@ func TestTheExampleDeskOutlastsAJumpAndItsValidator(t *testing.T) {
 func TestTheExampleDeskCancelsItsQuotesThoughSomeWereRefused(t *testing.T) {
 	desk := testkit.Address("desk")
 	n := newNetworkWith(t, jumpingPrices(t, new(atomic.Bool)), fmt.Sprintf("--fund %v=200000", desk))
-	stopDesk := n.startDesk()
+	stopDesk := n.startDesk(n.settings("alice").Endpoints)
 	c, err := client.New(n.settings("alice"))
 	must(t, err)
 	defer c.Close()
@@ -163,8 +168,8 @@ func jumpingPrices(t *testing.T, hasJumped *atomic.Bool) string {
 	return strings.Join(urls, ",")
 }
 
-// startDesk builds the example, and runs it with validator 0 as its first choice. stop interrupts it, and returns its log.
-func (n *network) startDesk() (stop func() string) {
+// startDesk builds the example, and runs it. stop interrupts it, and returns its log.
+func (n *network) startDesk(endpoints []string) (stop func() string) {
 	binary, key := filepath.Join(n.home, "desk"), filepath.Join(n.home, "desk.key")
 	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../../examples/desk").CombinedOutput(); err != nil {
 		n.t.Fatalf("%v\n%s", err, out)
@@ -172,7 +177,7 @@ func (n *network) startDesk() (stop func() string) {
 	must(n.t, os.WriteFile(key, []byte(hex.EncodeToString(testkit.Key("desk").Seed())), 0o600))
 	var log bytes.Buffer
 	cmd := exec.CommandContext(n.t.Context(), binary,
-		"-key", key, "-genesis", filepath.Join(n.dir, "genesis.json"), "-endpoints", strings.Join(n.settings("alice").Endpoints, ","))
+		"-key", key, "-genesis", filepath.Join(n.dir, "genesis.json"), "-endpoints", strings.Join(endpoints, ","))
 	cmd.Stderr = &log
 	must(n.t, cmd.Start())
 	return func() string {

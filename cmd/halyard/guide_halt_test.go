@@ -3,6 +3,7 @@ package main
 // This file keeps the guides' load going while a step loses the quorum.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -149,14 +150,17 @@ func (l *trading) checkRestedAlone(ticket *client.Ticket, rested map[unit.Height
 	}
 }
 
-// endOfHalted does not wait. A ticket that is still open has an order that no block took before its market was cancelled.
+// endOfHalted does not wait. Its market has been cancelled, so a ticket may be open only if no block took its order.
 func (l *trading) endOfHalted(ticket *client.Ticket) (end string, filled unit.Lots) {
-	select {
-	case <-ticket.Done():
-	default:
+	now, cancel := context.WithCancel(l.ctx)
+	cancel()
+	if _, err := ticket.First(now); errors.Is(err, context.Canceled) {
+		if ticket.Received(now) == nil {
+			return "received and untaken", 0
+		}
 		return "untaken", 0
 	}
-	r, err := ticket.Wait(l.ctx)
+	r, err := ticket.Wait(now)
 	switch {
 	case err != nil:
 	case r.Status == block.Filled && r.Filled == orderSize:
