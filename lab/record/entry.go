@@ -322,15 +322,20 @@ type Forgery struct {
 	Validator unit.Validator
 	Height    unit.Height
 	Detail    string
+	// Proof is a BlockProof, in protobuf, that they could not finish checking, since a call to its sender failed.
+	// It is a forgery only if the checker finds it false. It is empty if they found it so themselves.
+	Proof []byte
 }
 
 // Append encodes f.
 func (f *Forgery) Append(b []byte) []byte {
-	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendInt(b, f.At), f.Validator), f.Height), f.Detail)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(b, f.At), f.Validator), f.Height)
+	return wire.AppendBytes(wire.AppendBytes(b, f.Detail), f.Proof)
 }
 
 // Read decodes f.
 func (f *Forgery) Read(r *wire.Reader) {
 	f.At, f.Validator, f.Height = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r), wire.Uint[unit.Height](r)
 	f.Detail = string(r.Bytes(anyLength))
+	f.Proof = r.Bytes(anyLength)
 }

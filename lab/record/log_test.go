@@ -21,7 +21,7 @@ func TestTheLogGivesBackEveryEntryAndReportsATornOne(t *testing.T) {
 		&Delivery{1, 2, 3, []HeldFill{{block.Fill{Size: 4}, 5, true, false}}, []block.Statement{{First: 6, Outcomes: []block.Outcome{{ID: 7}}}}},
 		&Gap{1, 2, 3, 4, 5, true},
 		&Failover{1, 2, 3, 4, NoBlocks, 5, "six"},
-		&Forgery{1, 2, 3, "four"},
+		&Forgery{1, 2, 3, "four", []byte{5}},
 	}
 	run := &Run{Dir: t.TempDir()}
 	w, err := newWriter(run.Dir, manifest{})

@@ -69,7 +69,7 @@ func (r *replay) checkLongGap(b *block.Block, validators genesis.Validators, pro
 	isInSeries := t.lastGap != 0 && t.lastCut-t.lastGap <= longestRespite
 	t.isSlow = isInSeries && b.Header.Time-t.lastCut <= longestSlowGap && settled >= validators.Quorum()
 	t.lastGap = b.Header.Time
-	r.expect(CancelsFirst, t.isSlow || b.Header.CancelOnly || b.Header.Reset, b.Header.Height,
+	r.expect(CancelsFirst, b.Header.CancelOnly || b.Header.Reset || r.excused(SlowBlock, t.isSlow), b.Header.Height,
 		"it follows a halt of %v, and is not cancel-only", (b.Header.Time - t.lastCut).Duration())
 }
 
@@ -99,7 +99,7 @@ func (r *replay) checkCancelOnly(header *block.Header) {
 	t.spent = max(0, t.spent-gap/spellShare)
 
 	followsHalt := header.Time-t.resumed <= longestAfterHalt
-	if !header.CancelOnly || followsHalt {
+	if !header.CancelOnly || r.excused(CancelOnlyAfterHalt, followsHalt) {
 		return
 	}
 	wasWithinBound := t.spent <= longestSpell

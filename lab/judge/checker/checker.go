@@ -73,6 +73,7 @@ func Check(ctx context.Context, dir string) (*Verdict, error) {
 	c.checkToldOnce()
 	c.checkSamples()
 	c.checkProgress()
+	c.noteClaims()
 	for _, t := range quoters {
 		c.Races = append(c.Races, c.race(t.orders))
 	}

@@ -119,6 +119,9 @@ var corruptions = []corruption{
 	{"a client misses a fill", Told, "0 times", nil, func(r *telling) { r.delivery(5, true).Fills[0].ByTaker = false }},
 	{"a client holds invented outcomes", Told, "holds outcomes", nil, func(r *telling) { r.delivery(3, false).Statements[0].First++ }},
 	{"an honest validator forges", Told, "could not prove", nil, func(r *telling) { r.log = append(r.log, &record.Forgery{}) }},
+	{"a false proof whose sender then fails", Told, "could not prove", nil, func(r *telling) {
+		r.log = append(r.log, &record.Forgery{Height: 3, Proof: r.commitEntry(r.serve(3, r.at(3), 0, 2)).Proof})
+	}},
 	{"a bad signature", Signed, "did not sign", func(s *story) { s.at(3).Body.Orders[0].Signature[0]++ }, nil},
 	{"an order that was never sent", Signed, "never sent", func(s *story) { s.sent = s.sent[1:] }, nil},
 	{"beyond the size", WithinOrder, "not allowed", func(s *story) { s.at(3).Fills[0].Size++; s.at(3).Body.Matches[0].Size++ }, nil},
@@ -246,6 +249,9 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			r.served[0].Blocks[2].Fills, r.served[0].BookHash = r.list(nil), "other"
 			r.served[0].Blocks[4] = r.serve(5, nil, 0, 1)
 			r.log = append(r.log, &record.Forgery{Validator: 0})
+		},
+		"a true proof whose sender then fails": func(r *telling) {
+			r.log = append(r.log, &record.Forgery{Height: 3, Proof: r.commitEntry(r.served[0].Blocks[2]).Proof})
 		},
 		"the usual pace after a lie": func(r *telling) { briefLie(r.story) },
 		"a liar restarts slowly": func(r *telling) {

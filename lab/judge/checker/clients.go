@@ -48,9 +48,16 @@ func (c *checker) addEntry(entry record.Entry) error {
 			t.gaps = append(t.gaps, e)
 		}
 	case *record.Forgery:
-		c.expect(Told, c.liar[e.Validator], e.Height, "validator %d told clients what it could not prove: %s", e.Validator, e.Detail)
+		c.expect(Told, c.isTrueAfterAll(e) || c.excused(LiarForged, c.liar[e.Validator]), e.Height,
+			"validator %d told clients what it could not prove: %s", e.Validator, e.Detail)
 	}
 	return nil
+}
+
+// isTrueAfterAll judges a proof that the clients could not finish checking. The checker knows every set of validators.
+func (c *checker) isTrueAfterAll(e *record.Forgery) bool {
+	_, err := c.chain.addRun(e.Height, [][]byte{e.Proof}, fmt.Sprintf("validator %d", e.Validator))
+	return err == nil
 }
 
 func (c *checker) addCommit(e *record.Commit) {

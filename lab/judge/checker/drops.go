@@ -63,6 +63,7 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 			together := append(r.account.restingWith(r.order, b.height), m.approvedAndCrossed(r.order, own)...)
 			fair = !l.surelyCovers(l.account(r.account.address), together)
 		default:
+			l.Excuses[DropNotJudged]++
 			continue
 		}
 		if l.fails(FairDrops, fair) {

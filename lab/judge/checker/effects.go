@@ -102,8 +102,8 @@ func (v *Verdict) Variety() map[string]int {
 	return counts
 }
 
-// Unexercised is an error if the workload has variety, and some of it never took effect.
-func (v *Verdict) Unexercised() error {
+// missingVariety is an error if the workload has variety, and some of it never took effect.
+func (v *Verdict) missingVariety() error {
 	var missing []string
 	for e, count := range v.counts() {
 		if v.hasVariety && effects[e].required && count == 0 {

@@ -66,11 +66,13 @@ func (s *orders) apply(b *contents) {
 	s.expect(SameChain, s.previous == 0 || b.Header.Parent == s.root, b.height,
 		"the block starts from ledger %v, but the last one left %v", b.Header.Parent, s.root)
 	if b.Header.Reset {
-		s.expect(SameBook, s.aDiskWasHarmed(&b.Header, workload.FaultKind.HarmsDisk), b.height, "the book is reset, though every validator has kept its disk")
+		s.expect(SameBook, s.excused(DiskHarmed, s.aDiskWasHarmed(&b.Header, workload.FaultKind.HarmsDisk)), b.height,
+			"the book is reset, though every validator has kept its disk")
 		s.reset(unit.ID(b.Header.Time + s.Genesis.Rules.NonceAhead))
 	}
 	if b.outcomesLost {
-		s.expect(Outcomes, s.aDiskWasHarmed(&b.Header, harmsArchive), b.height, "no validator has the block's outcomes, though each has kept its disk")
+		s.expect(Outcomes, s.excused(DiskHarmed, s.aDiskWasHarmed(&b.Header, harmsArchive)), b.height,
+			"no validator has the block's outcomes, though each has kept its disk")
 	}
 	if b.outcomesLost && s.book != nil {
 		s.note("no validator had the outcomes of height %d, so from there to the next reset priority and the book's size are unchecked", b.height)

@@ -102,7 +102,8 @@ func (c *checker) waits(sightings []sighting) (waits []wait) {
 func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limit unit.Time, owed func(struck) bool) {
 	for _, w := range c.waits(sightings) {
 		stall := c.longestOwed(w.from, w.to, owed)
-		c.expect(p, stall <= limit, w.after, "%s followed from %v to %v of the run, though for %v of that the faults were tolerable",
+		c.expect(p, w.length() <= limit || c.excused(StallBeyondF, stall <= limit), w.after,
+			"%s followed from %v to %v of the run, though for %v of that the faults were tolerable",
 			what, (w.from - c.Zero).Duration(), (w.to - c.Zero).Duration(), stall.Duration())
 	}
 }
@@ -121,7 +122,11 @@ func (c *checker) isTolerable(w wait, owed func(struck) bool) bool {
 // checkGaps holds a network that is not recovering from too many faults to maxGap.
 func (c *checker) checkGaps(blocks []sighting, owed func(struck) bool) {
 	var longest unit.Time
-	for _, w := range c.tolerableWaits(blocks, owed) {
+	for _, w := range c.waits(blocks) {
+		if !c.isTolerable(w, owed) {
+			c.excused(ComingBack, w.length() > maxGap)
+			continue
+		}
 		longest = max(longest, w.length())
 		c.expect(Live, w.length() <= maxGap, w.after, "none followed for %v from %v of the run, though the faults were tolerable",
 			w.length().Duration(), (w.from - c.Zero).Duration())

@@ -71,11 +71,13 @@ func TestTradingTakesBlocksInWhichAnOrderCanFill(t *testing.T) {
 	twoDown := faultOfOne(workload.Crash, 1, 60)
 	twoDown.Validators = []int{0, 1}
 	judgeTimelines(t, Trading, map[string]timelineCase{
-		"a halt and a spell of 15 s together":    {"o------" + repeat("c", 8) + "o", nil, true},
-		"a halt, and the longest spell after it": {"o------" + repeat("c", 20) + "o", nil, false},
-		"a spell after too many were down":       {"o" + repeat("-", 60) + repeat("c", 20) + "o", []record.Fault{twoDown}, true},
-		"every cut follows a halt":               {"o" + repeat("------c", 20), nil, false},
-		"slow blocks stretch a spell":            {"o" + repeat("---c", 12) + "o", nil, false},
+		"a halt and a spell of 15 s together":        {"o------" + repeat("c", 8) + "o", nil, true},
+		"a halt, and the longest spell after it":     {"o------" + repeat("c", 20) + "o", nil, false},
+		"a spell after too many were down":           {"o" + repeat("-", 60) + repeat("c", 20) + "o", []record.Fault{twoDown}, true},
+		"every cut follows a halt":                   {"o" + repeat("------c", 20), nil, false},
+		"cuts come 14 s apart":                       {"o" + repeat(repeat("-", 13)+"c", 5), nil, false},
+		"ordinary blocks between halts fill nothing": {"o" + repeat("------cn", 5), nil, false},
+		"slow blocks stretch a spell":                {"o" + repeat("---c", 12) + "o", nil, false},
 	})
 }
 

@@ -19,7 +19,8 @@ const (
 	// minPaceWindow holds too few blocks to judge by, before the lies or after them.
 	paceWindow    = 10 * unit.Second
 	minPaceWindow = 4 * unit.Second
-	// afterLieTolerance is the share of its usual pace that a network must reach after a lie, as in the adversary.
+	// afterLieTolerance is the share of its usual pace that a network must reach after a lie. Real hosts vary
+	// so much. The adversary, whose clock is simulated, asks for all of it.
 	afterLieTolerance = 0.75
 	// paceTolerance is the share that every later paceWindow must reach. Validators that share a machine vary a lot.
 	paceTolerance = 0.5
@@ -62,10 +63,10 @@ func (c *checker) checkPaceAfterLies(cuts, trading []sighting) {
 		}
 		lied = true
 		after, absent := c.quietAfter(lie)
-		if min(usual.length(), after.length()) < minPaceWindow || slices.Contains(judged, after) {
+		if slices.Contains(judged, after) || c.excused(PaceNotJudged, min(usual.length(), after.length()) < minPaceWindow) {
 			continue
 		}
-		if c.busiestRate(after) > c.busiestRate(usual) || c.isFlooded(after) {
+		if c.excused(PaceNotJudged, c.isBusier(after, usual)) {
 			continue // blocks may rightly be slower under a heavier load
 		}
 		judged = append(judged, after)
@@ -103,7 +104,7 @@ func (c *checker) checkPaceAfterFaults(cuts, trading []sighting) {
 	var paces []float64 // of windows in a row
 	for from := calm + settlingTime; from+paceWindow <= c.loadEnd(); from += paceWindow {
 		after := period{from, from + paceWindow}
-		if c.busiestRate(after) > c.busiestRate(usual) || c.isFlooded(after) {
+		if c.excused(PaceNotJudged, c.isBusier(after, usual)) {
 			paces = nil
 			continue
 		}
@@ -176,6 +177,10 @@ func (c *checker) liarCount() (count int) {
 		}
 	}
 	return count
+}
+
+func (c *checker) isBusier(p, usual period) bool {
+	return c.busiestRate(p) > c.busiestRate(usual) || c.isFlooded(p)
 }
 
 // busiestRate is the highest rate of messages of the phases that overlap p.

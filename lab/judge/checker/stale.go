@@ -19,16 +19,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	// cancelLead is how much earlier than a taker a cancel must have arrived, to be sure of beating it.
-	cancelLead = 1250 * unit.Millisecond
-	// largestBlock is the work that the lanes share as their quotas.
-	largestBlock = 1 << 19
-	// workPerAction is more than a workload's action costs, with its share of the envelope's bytes.
-	workPerAction = 3
-	// sheddingTime is how near in time to a refusal for want of room a lane may be out of credit.
-	sheddingTime = 5 * unit.Second
-)
+// cancelLead is how much earlier than a taker a cancel must have arrived, to be sure of beating it.
+const cancelLead = 1250 * unit.Millisecond
 
 // staleFills holds what the replay has found for checkStaleFills.
 type staleFills struct {
@@ -40,17 +32,15 @@ type staleFills struct {
 // A halt is a long gap between two cuts that is not merely a slow block.
 type halt struct {
 	period
-	first           unit.Height // of the block that ended it
-	cancelOnlyUntil unit.Time   // the time of the first ordinary block after it, or 0
+	cancelOnlyUntil unit.Time // the time of the first ordinary block after it, or 0
 }
 
 // A suspect is a fill of a quote whose cancel had been signed long before.
 type suspect struct {
-	height       unit.Height
-	sequence     int
-	maker        block.Party // without its fee
-	rested       unit.Height // the maker's
-	cut, lastCut unit.Time   // the times of its block's cut, and of the one before
+	height   unit.Height
+	sequence int
+	maker    block.Party // without its fee
+	cut      unit.Time   // of its block
 	// takerSigned is no later than the taker's arrival anywhere. It is 0 if the taker was not a trader's order.
 	takerSigned unit.Time
 }
@@ -62,7 +52,7 @@ func (s *staleFills) followHalts(header *block.Header, haltGap unit.Time, isSlow
 	}
 	followsLongGap := haltGap > 0 && s.lastCut != 0 && header.Time-s.lastCut > haltGap
 	if followsLongGap && !isSlow {
-		s.halts = append(s.halts, halt{period: period{s.lastCut, header.Time}, first: header.Height})
+		s.halts = append(s.halts, halt{period: period{s.lastCut, header.Time}})
 	}
 	for i := len(s.halts) - 1; !header.CancelOnly && i >= 0 && s.halts[i].cancelOnlyUntil == 0; i-- {
 		s.halts[i].cancelOnlyUntil = header.Time
@@ -72,7 +62,6 @@ func (s *staleFills) followHalts(header *block.Header, haltGap unit.Time, isSlow
 
 // findSuspects takes each block that has a cut, after its outcomes have been read and checkLongGap has judged it.
 func (r *replay) findSuspects(b *contents) {
-	lastCut := r.stale.lastCut
 	r.stale.followHalts(&b.Header, r.Genesis.Rules.HaltGap, r.cancelOnly.isSlow)
 	var lastHalt halt
 	if n := len(r.stale.halts); n > 0 {
@@ -87,13 +76,13 @@ func (r *replay) findSuspects(b *contents) {
 		}
 		s := suspect{
 			height: b.height, sequence: i, maker: block.Party{Account: f.Maker.Account, Order: f.Maker.Order},
-			rested: quote.rested, cut: b.Header.Time, lastCut: lastCut,
+			cut: b.Header.Time,
 		}
 		if f.Kind == block.Trade {
 			s.takerSigned = f.Taker.Order.Time()
 		}
 		r.Findings[NoStaleFill].Checked++
-		cancelledInHalt := quote.rested <= lastHalt.first && quote.cancelSent <= lastHalt.to
+		cancelledInHalt := quote.cancelSent <= lastHalt.to
 		cancelledLongBefore := quote.cancelSent+cancelLead < s.takerSigned
 		if quote.cancelSent != 0 && (cancelledInHalt || cancelledLongBefore) {
 			r.stale.suspects = append(r.stale.suspects, s)
@@ -101,29 +90,20 @@ func (r *replay) findSuspects(b *contents) {
 	}
 }
 
-// A receipt is a validator's word that it has taken a cancel.
+// A receipt is a node's word that it has received a cancel.
 type receipt struct {
-	validator int
-	at        unit.Time // when the client held it, which is later than the cancel's arrival
+	node int
+	at   unit.Time // when the client held it, which is later than the cancel's arrival
 }
 
-// An intake is what the clients' log shows of the validators' taking of envelopes.
-type intake struct {
-	receipts map[block.Party][]receipt // by the order that was cancelled
-	work     map[laneSecond]int        // at least that of the requests which were first sent there
-	sheds    map[laneSecond]bool       // the validator refused something for want of room
-}
+// receipts are those of the suspects' cancels, by the quote that was cancelled.
+type receipts map[block.Party][]receipt
 
-type laneSecond struct {
-	validator int
-	second    unit.Time
-}
-
-// readIntake reads the log again, with an eye to the cancels of the suspects' quotes.
-func (c *checker) readIntake(ctx context.Context, suspects []suspect) (*intake, error) {
-	in := &intake{receipts: map[block.Party][]receipt{}, work: map[laneSecond]int{}, sheds: map[laneSecond]bool{}}
+// readReceipts reads the log again, with an eye to the cancels of the suspects' quotes.
+func (c *checker) readReceipts(ctx context.Context, suspects []suspect) (receipts, error) {
+	found := receipts{}
 	for _, s := range suspects {
-		in.receipts[s.maker] = nil
+		found[s.maker] = nil
 	}
 	quotesOf := map[uint64][]block.Party{} // by the request that cancels them
 	for entry, err := range c.Entries() {
@@ -132,22 +112,21 @@ func (c *checker) readIntake(ctx context.Context, suspects []suspect) (*intake, 
 		}
 		switch e := entry.(type) {
 		case *record.Sent:
-			in.work[laneSecond{int(e.Validator), e.At / unit.Second}] += workPerAction * len(e.Actions)
-			if quotes := in.quotesCancelledBy(e); len(quotes) > 0 {
+			if quotes := found.quotesCancelledBy(e); len(quotes) > 0 {
 				quotesOf[e.Request] = quotes
 			}
 		case *record.Receipts:
 			for _, item := range e.Items {
-				in.addReceipt(receipt{int(e.Validator), e.At}, item.Refusal, quotesOf[item.Request])
+				found.add(receipt{int(e.Validator), e.At}, item.Refusal, quotesOf[item.Request])
 			}
 		}
 	}
-	return in, nil
+	return found, nil
 }
 
 // quotesCancelledBy lists the suspects' quotes that a request cancels. It passes over
 // the request of a trading key, which may be revoked before a block reads it.
-func (in *intake) quotesCancelledBy(e *record.Sent) (quotes []block.Party) {
+func (rs receipts) quotesCancelledBy(e *record.Sent) (quotes []block.Party) {
 	if e.Bogus || e.Key != 0 {
 		return nil
 	}
@@ -156,37 +135,21 @@ func (in *intake) quotesCancelledBy(e *record.Sent) (quotes []block.Party) {
 			continue
 		}
 		quote := block.Party{Account: e.Address, Order: e.Actions[i].Target}
-		if _, isSuspect := in.receipts[quote]; isSuspect {
+		if _, isSuspect := rs[quote]; isSuspect {
 			quotes = append(quotes, quote)
 		}
 	}
 	return quotes
 }
 
-func (in *intake) addReceipt(r receipt, code refusal.Code, quotes []block.Party) {
-	if code == refusal.Overloaded || code == refusal.PlacementsShed {
-		in.sheds[laneSecond{r.validator, r.at / unit.Second}] = true
-	}
-	if code != refusal.None && code != refusal.PlacementsShed {
+// add keeps an answer if it says that the request's cancels were received.
+func (rs receipts) add(r receipt, code refusal.Code, quotes []block.Party) {
+	if code != refusal.None && code != refusal.PlacementsShed && code != refusal.Replayed {
 		return
 	}
 	for _, quote := range quotes {
-		in.receipts[quote] = append(in.receipts[quote], r)
+		rs[quote] = append(rs[quote], r)
 	}
-}
-
-// mayExceedQuota reports whether a validator's lane may have had more waiting in a period than a block owes it.
-func (in *intake) mayExceedQuota(validator int, waiting period, quota int) bool {
-	work := 0
-	for second := waiting.from / unit.Second; second <= waiting.to/unit.Second; second++ {
-		work += in.work[laneSecond{validator, second}]
-	}
-	for second := (waiting.from - sheddingTime) / unit.Second; second <= (waiting.to+sheddingTime)/unit.Second; second++ {
-		if in.sheds[laneSecond{validator, second}] {
-			return true
-		}
-	}
-	return work > quota
 }
 
 // checkStaleFills judges the suspects by the receipts of their cancels.
@@ -194,50 +157,53 @@ func (c *checker) checkStaleFills(ctx context.Context) error {
 	if len(c.stale.suspects) == 0 {
 		return nil
 	}
-	in, err := c.readIntake(ctx, c.stale.suspects)
+	found, err := c.readReceipts(ctx, c.stale.suspects)
 	if err != nil {
 		return err
 	}
-	unreceived := 0
 	for _, s := range c.stale.suspects {
-		receipts := slices.DeleteFunc(slices.Clone(in.receipts[s.maker]), func(r receipt) bool { return !c.staysInService(r, s) })
-		if len(receipts) == 0 {
-			unreceived++
-		}
-		inHalt := slices.IndexFunc(receipts, func(r receipt) bool { return c.haltProtects(r, s) })
-		if inHalt >= 0 {
-			r := receipts[inHalt]
-			c.broke(NoStaleFill, s.height, "fill %d took order %d of %v, whose cancel validator %d had received in a halt, at %v of the run",
-				s.sequence, s.maker.Order, s.maker.Account, r.validator, (r.at - c.Zero).Duration())
-		}
-		ahead := slices.IndexFunc(receipts, func(r receipt) bool { return c.mustBeatTaker(in, r, s) })
-		if ahead >= 0 {
-			r := receipts[ahead]
-			c.broke(NoStaleFill, s.height, "fill %d took order %d of %v, whose cancel validator %d had received %v before the taker was signed",
-				s.sequence, s.maker.Order, s.maker.Account, r.validator, (s.takerSigned - r.at).Duration())
-		}
+		c.checkSuspect(s, found[s.maker])
 	}
-	c.measured("%d fills took a quote whose cancel was signed in a halt or %v before the taker; "+
-		"for %d of them, no validator that stayed in service had said that it received the cancel",
-		len(c.stale.suspects), cancelLead.Duration(), unreceived)
 	return nil
 }
 
-// staysInService reports whether an honest validator gave a receipt, and was sound from then until the fill's cut.
-func (c *checker) staysInService(r receipt, s suspect) bool {
-	isHonestValidator := r.validator < c.validators() && !c.liar[r.validator]
-	return isHonestValidator && r.at < s.cut && c.isSpared(r.validator, period{r.at, s.cut})
+// checkSuspect needs an excuse for each receipt. It counts that of the one which came nearest to forbidding the fill.
+func (c *checker) checkSuspect(s suspect, receipts []receipt) {
+	nearest := CancelNotReceived
+	for _, r := range receipts {
+		if r.at >= s.cut || !c.isBelieved(r.node) {
+			continue
+		}
+		inHalt, ahead := c.excuseAfterHalt(r, s), c.excuseForTaker(r, s)
+		switch noExcuse {
+		case inHalt:
+			c.broke(NoStaleFill, s.height, "fill %d took order %d of %v, whose cancel node %d had received in a halt, at %v of the run",
+				s.sequence, s.maker.Order, s.maker.Account, r.node, (r.at - c.Zero).Duration())
+			return
+		case ahead:
+			c.broke(NoStaleFill, s.height, "fill %d took order %d of %v, whose cancel node %d had received %v before the taker was signed",
+				s.sequence, s.maker.Order, s.maker.Account, r.node, (s.takerSigned - r.at).Duration())
+			return
+		}
+		nearest = max(nearest, inHalt, ahead)
+	}
+	c.Excuses[nearest]++
 }
 
-// isSpared reports whether no fault struck a validator in a period. A fault takes a moment
+// isBelieved reports whether a node's receipt binds the network. An observer's may be the word of any validator.
+func (c *checker) isBelieved(node int) bool {
+	return !c.liar[node] && (node < c.validators() || c.liarCount() == 0)
+}
+
+// suffered lists the faults that struck a node in a period. A fault takes a moment
 // to impose, and is recorded only then. A partition into equal halves strikes both.
-func (c *checker) isSpared(validator int, p period) bool {
+func (c *checker) suffered(node int, p period) []record.Fault {
 	const imposing = 2 * unit.Second
 	n := c.validators()
-	return !slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
+	return slices.DeleteFunc(slices.Clone(c.network.Faults), func(f record.Fault) bool {
 		overlaps := f.Began != 0 && f.Began-imposing <= p.to && (f.Ended == 0 || p.from <= f.Ended)
 		halves := f.Kind == workload.Partition && 2*len(f.Validators) == n
-		return overlaps && (halves || strikes(f, validator, n))
+		return !overlaps || !halves && !strikes(f, node, n)
 	})
 }
 
@@ -248,27 +214,36 @@ func (c *checker) hasAtMostF(p period) bool {
 	return c.longestOwed(p.from, p.to, withinF) == p.length()
 }
 
-// haltProtects reports whether P52 forbids the fill. The quote must have been on the book when the
-// halt ended, and the cancel-only blocks must not have run into their limit.
-func (c *checker) haltProtects(r receipt, s suspect) bool {
-	return slices.ContainsFunc(c.stale.halts, func(h halt) bool {
-		receivedInIt := h.from < r.at && r.at <= h.to
-		ranOut := h.cancelOnlyUntil-h.to > longestAfterHalt
-		return receivedInIt && s.rested <= h.first && !ranOut && c.hasAtMostF(period{h.to, s.cut})
-	})
+// excuseAfterHalt is noExcuse if P52 forbids the fill.
+func (c *checker) excuseAfterHalt(r receipt, s suspect) Excuse {
+	i := slices.IndexFunc(c.stale.halts, func(h halt) bool { return h.from < r.at && r.at <= h.to })
+	if i < 0 {
+		return ReceivedTooLate
+	}
+	h := c.stale.halts[i]
+	reopened := period{cmp.Or(h.cancelOnlyUntil, h.to), s.cut}
+	lostItsDisk := slices.ContainsFunc(c.suffered(r.node, period{r.at, s.cut}), func(f record.Fault) bool { return f.Kind.HarmsDisk() })
+	switch {
+	case lostItsDisk || len(c.suffered(r.node, reopened)) > 0:
+		return ReceiverStayedAway
+	case h.cancelOnlyUntil-h.to > longestAfterHalt:
+		return CancelOnlyRanOut
+	case !c.hasAtMostF(period{h.to, s.cut}):
+		return StaleBeyondF
+	}
+	return noExcuse
 }
 
-// mustBeatTaker reports whether P51 forbids the fill. Validators take time to come back
-// from a fault, so that promise's assumptions must have held for maxStall already.
-func (c *checker) mustBeatTaker(in *intake, r receipt, s suspect) bool {
-	labsOwnDelay := unit.Time(c.network.Relays.LatenessMax.Microseconds())
-	if s.takerSigned-r.at <= cancelLead+labsOwnDelay {
-		return false
+// excuseForTaker is noExcuse if P51 forbids the fill, which it does whatever becomes of the node that gave the receipt.
+// Validators take time to come back from a fault, so at most f must have been faulty for maxStall already.
+func (c *checker) excuseForTaker(r receipt, s suspect) Excuse {
+	switch lead := s.takerSigned - r.at; {
+	case lead <= cancelLead:
+		return ReceivedTooLate
+	case lead <= cancelLead+unit.Time(c.network.Relays.LatenessMax.Microseconds()):
+		return LinksRanLate
+	case !c.hasAtMostF(period{r.at - maxStall, s.cut}):
+		return StaleBeyondF
 	}
-	rested := c.chain.at(s.rested)
-	wasOpen := rested != nil && rested.header.Time < r.at
-	settled := period{r.at - maxStall, s.cut}
-	waiting := period{min(s.lastCut, r.at) - cancelLead, r.at}
-	return wasOpen && c.isSpared(r.validator, settled) && c.hasAtMostF(settled) &&
-		!in.mayExceedQuota(r.validator, waiting, largestBlock/c.validators())
+	return noExcuse
 }

@@ -46,7 +46,7 @@ func (r *telling) answerCancel(validator unit.Validator, at unit.Time, code refu
 	r.log = append(r.log, &record.Receipts{At: at, Validator: validator, Items: []record.Receipt{item}})
 }
 
-func TestAFillIsStaleOnlyIfASoundValidatorHadReceivedItsCancel(t *testing.T) {
+func TestAFillIsStaleIfAnHonestNodeHadReceivedItsCancel(t *testing.T) {
 	t.Parallel()
 	const second = unit.Second
 	const passedOver, inHalt = "before the taker", "in a halt"
@@ -82,19 +82,21 @@ func TestAFillIsStaleOnlyIfASoundValidatorHadReceivedItsCancel(t *testing.T) {
 		"refused":                        {false, []event{answered(1, 20*second, refusal.CatchingUp)}, ""},
 		"received by a liar":             {false, []event{received, struck(workload.Lie, 0, second, 1)}, ""},
 		"and by an honest validator too": {false, []event{received, struck(workload.Lie, 0, second, 1), answered(2, 21*second, refusal.None)}, passedOver},
-		"its validator crashes":          {false, []event{received, struck(workload.Crash, 21*second, 22*second, 1)}, ""},
-		"its validator is cut off":       {false, []event{received, struck(workload.Partition, 19*second, 40*second, 0, 2, 3)}, ""},
+		"its validator crashes":          {false, []event{received, struck(workload.Crash, 21*second, 22*second, 1)}, passedOver},
+		"its validator is cut off":       {false, []event{received, struck(workload.Partition, 19*second, 40*second, 0, 2, 3)}, passedOver},
 		"over f lag":                     {false, []event{received, struck(workload.GossipDelay, 0, 40*second, 2, 3)}, ""},
-		"its lane is over its quota":     {false, []event{received, flooded}, ""},
-		"its lane has no room":           {false, []event{answered(1, 20*second, refusal.PlacementsShed)}, ""},
+		"its lane is over its quota":     {false, []event{received, flooded}, passedOver},
+		"its lane has no room":           {false, []event{answered(1, 20*second, refusal.PlacementsShed)}, passedOver},
 
 		"received in a halt":                {true, []event{received, twoDown}, inHalt},
 		"received without its placements":   {true, []event{answered(1, 20*second, refusal.PlacementsShed), twoDown}, inHalt},
 		"received after a kill of all":      {true, []event{received, allKilled}, inHalt},
-		"received before a kill of all":     {true, []event{answered(1, 10*second+10, refusal.None), allKilled}, ""},
+		"received before a kill of all":     {true, []event{answered(1, 10*second+10, refusal.None), allKilled}, inHalt},
+		"its validator stays away":          {true, []event{received, twoDown, struck(workload.Crash, 21*second, 40*second, 1)}, ""},
+		"its validator loses its disk":      {true, []event{received, twoDown, struck(workload.Wipe, 21*second, 22*second, 1)}, ""},
 		"never answered in a halt":          {true, []event{twoDown}, ""},
 		"received after the halt":           {true, []event{answered(1, 26*second, refusal.None), twoDown}, ""},
-		"its validator crashes in the halt": {true, []event{received, twoDown, struck(workload.Crash, 21*second, 22*second, 1)}, ""},
+		"its validator crashes in the halt": {true, []event{received, twoDown, struck(workload.Crash, 21*second, 22*second, 1)}, inHalt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,6 +111,9 @@ func TestAFillIsStaleOnlyIfASoundValidatorHadReceivedItsCancel(t *testing.T) {
 			got := strings.Join(v.Findings[NoStaleFill].Evidence, "\n")
 			if !strings.Contains(got, c.want) || c.want == "" && got != "" {
 				t.Errorf("want %q, got\n%v", c.want, v)
+			}
+			if isExcused := slices.Contains(v.Excuses[:StaleBeyondF+1], 1); isExcused != (c.want == "") {
+				t.Errorf("the fill must be either blamed or excused:\n%v", v)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -18,17 +19,25 @@ const (
 	maxWithoutFill = 15 * unit.Second
 	// A wait is judged only if leastCrossing orders were sent in it. A few may all lack margin or find nothing to take.
 	leastCrossing = 10
+	// Fewer than leastCancels may all come after their orders have ended.
+	leastCancels = 100
 )
 
 // trades holds when clients asked for fills, and when they got them.
 type trades struct {
 	crossing  []unit.Time               // when each request with a crossing order was sent
 	firstFill map[unit.Height]unit.Time // when a client first held a trade of each block
+	cancels   int                       // how many were sent
 }
 
 func (t *trades) noteSent(s *record.Sent) {
 	if len(s.Crossing) > 0 {
 		t.crossing = append(t.crossing, s.At)
+	}
+	for i := range s.Actions {
+		if s.Actions[i].Kind == envelope.Cancel {
+			t.cancels++
+		}
 	}
 }
 
@@ -61,12 +70,15 @@ func (c *checker) checkFills(owed func(struck) bool) {
 			continue
 		}
 		w.from = crossing[first]
-		stall, limit := c.longestOwed(w.from, w.to, owed), maxClosed
-		if c.isTolerable(w, owed) {
-			limit = maxWithoutFill
+		stall, isTolerable := c.longestOwed(w.from, w.to, owed), c.isTolerable(w, owed)
+		if isTolerable {
 			longest = max(longest, stall)
 		}
-		c.expect(Trading, stall <= limit || end-first < leastCrossing, w.after,
+		passes := w.length() <= maxWithoutFill ||
+			c.excused(StallBeyondF, stall <= maxWithoutFill) ||
+			c.excused(ComingBack, !isTolerable && stall <= maxClosed) ||
+			c.excused(FewCrossing, end-first < leastCrossing)
+		c.expect(Trading, passes, w.after,
 			"no client got a fill from %v to %v of the run, though %d crossing orders were sent, and for %v the faults were tolerable",
 			(w.from - c.Zero).Duration(), (w.to - c.Zero).Duration(), end-first, stall.Duration())
 	}

@@ -47,7 +47,7 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
 	}
 	if isDue && o.ended == 0 && o.rested == 0 && couldFire && !m.stale {
 		t.overdue++
-		excused := t.overdue <= maxTriggerDelay && r.mayFireLate(h, o)
+		excused := r.excused(TriggerHeld, t.overdue <= maxTriggerDelay && r.mayFireLate(h, o))
 		r.expect(Triggers, excused, h,
 			"%v is still armed, though the index, %d, reached its trigger of %d at height %d",
 			o, m.index, t.triggerPrice, t.reached)

@@ -107,10 +107,12 @@ type Verdict struct {
 	Requests int
 	Races    []Race
 	Effects  [effectCount]int // by Effect
+	Excuses  [excuseCount]int // by Excuse
 	Measures []string         // figures behind the findings, in words
 	Notes    []string         // what could not be checked, and why
 
-	hasVariety, hasDesks bool
+	// What the lab sent and did.
+	hasVariety, hasDesks, hasTakers, hasCancels, hasRestarts bool
 }
 
 // Violations counts those of every promise.
@@ -139,6 +141,8 @@ func (v *Verdict) String() string {
 		result := "kept"
 		if f.Violations > 0 {
 			result = fmt.Sprintf("BROKEN %d times", f.Violations)
+		} else if f.Checked == 0 && v.claims(Promise(p)) {
+			result = "HAD NO CASE"
 		} else if f.Checked == 0 {
 			result = "not exercised"
 		}
@@ -159,6 +163,7 @@ func (v *Verdict) String() string {
 	for _, note := range v.Notes {
 		fmt.Fprintf(&b, "  note: %s\n", note)
 	}
+	v.describeExcuses(&b)
 	v.describeEffects(&b)
 	return b.String()
 }
@@ -191,6 +196,9 @@ func (v *Verdict) take(other *Verdict) {
 		f := &v.Findings[p]
 		f.Checked, f.Violations = f.Checked+from.Checked, f.Violations+from.Violations
 		f.Evidence = append(f.Evidence, from.Evidence[:min(len(from.Evidence), maxEvidence-len(f.Evidence))]...)
+	}
+	for e, count := range other.Excuses {
+		v.Excuses[e] += count
 	}
 }
 

@@ -117,7 +117,9 @@ func (h *history) add(entry record.Entry) error {
 			a.failovers = append(a.failovers, e)
 		}
 	case *record.Forgery:
-		h.tallyAt(h.since(e.At)).forgeries++
+		if len(e.Proof) == 0 {
+			h.tallyAt(h.since(e.At)).forgeries++
+		}
 	}
 	return nil
 }

@@ -133,9 +133,9 @@ type toyValidator struct {
 	chain  *toyChain
 	server *httptest.Server
 
-	dropsOrders, silent, forges, bookless, slow atomic.Bool
-	overloadedFor                               atomic.Int64 // so many more envelopes
-	outcomesKeptFrom                            atomic.Uint64
+	dropsOrders, silent, forges, forgesProofs, bookless, slow atomic.Bool
+	overloadedFor                                             atomic.Int64 // so many more envelopes
+	outcomesKeptFrom                                          atomic.Uint64
 }
 
 func newToyValidator(t *testing.T, chain *toyChain) *toyValidator {
@@ -227,6 +227,9 @@ func (v *toyValidator) StreamFills(ctx context.Context, r *connect.Request[halya
 		fills := slices.Clone(b.fills)
 		if len(fills) > 0 && v.forges.Load() {
 			fills[0].Size = forgedSize
+		}
+		if v.forgesProofs.Load() {
+			b.proof = &halyardv1.BlockProof{SignedHeader: []byte("forged")}
 		}
 		leaves := leavesOf(fills, func(f block.Fill) bool {
 			return slices.Contains(r.Msg.Accounts, f.Maker.Account.String()) || slices.Contains(r.Msg.Accounts, f.Taker.Account.String())

@@ -227,6 +227,16 @@ func TestAForgedFillIsNotBelieved(t *testing.T) {
 	r.checkFills()
 }
 
+// A toy validator answers no call for handovers.
+func TestABadProofIsRecordedThoughItsSenderListsNoHandovers(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.prover.seatsChange = true
+	r.play(func() { r.validators[0].forgesProofs.Store(true) })
+	if forgeries := entries[*record.Forgery](r); len(forgeries) == 0 || forgeries[0].Validator != 0 || len(forgeries[0].Proof) == 0 {
+		t.Errorf("forgeries %v", forgeries)
+	}
+}
+
 func TestClientsLeaveASilentValidator(t *testing.T) {
 	r := newRig(t, hastyClients)
 	r.play(func() { r.validators[0].silent.Store(true) })

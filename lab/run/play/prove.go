@@ -40,17 +40,25 @@ func (p *prover) head() (unit.Height, unit.Time) {
 	return p.height, p.cut
 }
 
+// An unfinished is the failure of a call that the check of a proof needed.
+type unfinished struct {
+	error
+	proof *halyardv1.BlockProof
+}
+
+func (u *unfinished) Unwrap() error { return u.error }
+
 func (p *prover) prove(from *line, height unit.Height, proof *halyardv1.BlockProof) (client.Block, error) {
 	b, err := p.verifier.Block(proof)
 	if p.seatsChange && errors.Is(err, client.ErrBadProof) {
 		if failure := p.verifier.Fetch(from.ctx, from.api); failure != nil {
-			return b, failure
+			return b, &unfinished{failure, proof}
 		}
 		b, err = p.verifier.Block(proof)
 	}
 	if errors.Is(err, client.ErrOutlived) {
 		if failure := p.verifier.Trace(from.ctx, from.api, height); failure != nil {
-			return b, failure
+			return b, &unfinished{failure, proof}
 		}
 		b, err = p.verifier.Block(proof)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -44,6 +45,10 @@ func (p *Player) read(s *subscription, from unit.Height) {
 	defer s.end()
 	r := &reader{Player: p, subscription: s, height: from}
 	err := r.stream()
+	if u, ok := errors.AsType[*unfinished](err); ok && !errors.Is(err, errUnproved) {
+		proof, _ := proto.Marshal(u.proof) // it has only bytes fields, which cannot fail
+		p.Record.Add(&record.Forgery{At: now(), Validator: s.line.validator, Height: r.height, Detail: err.Error(), Proof: proof})
+	}
 	switch refused := refusalIn(err); {
 	case errors.Is(err, errUnproved):
 		p.Record.Add(&record.Forgery{At: now(), Validator: s.line.validator, Height: r.height, Detail: err.Error()})
@@ -100,7 +105,7 @@ func readPages[T any, P interface {
 }](r *reader, pages *connect.ServerStreamForClient[T]) error {
 	for pages.Receive() {
 		if err := r.take(P(pages.Msg())); errors.As(err, new(*connect.Error)) {
-			return err // a call for handovers has failed, which is no lie
+			return err // a call for handovers has failed, so the checker must judge the proof
 		} else if err != nil {
 			return fmt.Errorf("%w: %w", errUnproved, err)
 		}
