@@ -120,6 +120,10 @@ test-adversary:
 	@bin/halyard-adversary -extra=seats -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 	@bin/halyard-adversary -extra=decrees -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
 	@bin/halyard-adversary -extra=forgotten -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
+	@bin/halyard-adversary -extra=doubles -validators 4 -seeds 1
+	@bin/halyard-adversary -extra=framing -validators 7 -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
+	@bin/halyard-adversary -row=10 -spoil -seeds 7 -jobs $$(($(JOBS) < 4 ? $(JOBS) : 4))
+	@bin/halyard-adversary -row=28 -first 7 -seeds 1
 	@bin/halyard-adversary -extra=starved -validators 9 -seeds 4 -jobs $$(($(JOBS) < 4 ? $(JOBS) : 4))
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard

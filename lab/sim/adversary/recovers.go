@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
@@ -14,7 +15,7 @@ import (
 const (
 	recoverWithin = 10 * time.Second
 	paceWindow    = 4 * time.Second
-	// Blocks must come at this percentage of their usual pace. Liars that have left no longer propose, and
+	// Blocks must always come at this percentage of their usual pace. Liars that have left no longer propose, and
 	// each block then waits for the vote of the most distant honest validator.
 	leastPacePercent = 75
 	// A validator may do this many times its usual work for each second, and for a restart.
@@ -55,8 +56,8 @@ func (j *judge) measurePace() (p pace) {
 	return p
 }
 
-// requireRecovery begins at the last lie, with every honest validator started.
-func (j *judge) requireRecovery(usual pace) {
+// requireRecovery begins at the last lie, with every honest validator started. It returns the pace that it found.
+func (j *judge) requireRecovery(usual pace) pace {
 	time.Sleep(recoverWithin)
 	cutBefore := j.Top().State.Cut()
 	now := j.measurePace()
@@ -72,6 +73,21 @@ func (j *judge) requireRecovery(usual pace) {
 		if j.Top().State.Cut()[m.id] == cutBefore[m.id] {
 			j.fail("recovers: %v after the last lie, no block reads %v's lane", recoverWithin, m)
 		}
+	}
+	return now
+}
+
+// requireUsualPace allows only for where the edges of the two windows fall. Liars that have left are a fault still in force.
+func (j *judge) requireUsualPace(usual, now pace) {
+	if slices.ContainsFunc(j.liars(), func(m *machine) bool { return m.process == nil }) {
+		j.count("paces that were allowed to be slower, since the liars had left")
+		return
+	}
+	j.count("paces that were held to the usual one")
+	fastest := int(paceWindow / j.genesis.Rules.BlockInterval.Duration())
+	if now.open < min(usual.open, fastest)-1 {
+		j.fail("recovers: %v after the last lie, with no fault left, %v brought %v; before the first, %v",
+			recoverWithin, paceWindow, now, usual)
 	}
 }
 

@@ -28,10 +28,7 @@ func (w *world) runLies() {
 	w.corrupt(dice.Chance(roomRate))
 	w.begin()
 	w.plot.subject = subject
-	usual := w.judge.measurePace()
-	sample := slices.MinFunc(dice.Shuffled(w.honest()), func(a, b *machine) int { return int(a.power - b.power) })
-	w.judge.restart(sample)
-	w.judge.usualStart = sample.process
+	usual := w.measureUsual()
 
 	acts := dice.OneOf(1, 2, 2, 3)
 	length := dice.Between(18*time.Second, 28*time.Second)
@@ -43,8 +40,20 @@ func (w *world) runLies() {
 		time.Sleep(length / time.Duration(acts))
 	}
 	w.endLies()
+	w.requireNoTraceOfLies(usual)
+}
 
-	w.judge.requireRecovery(usual)
+// measureUsual gives the pace before any lie, and shows the judge what a restart takes then.
+func (w *world) measureUsual() pace {
+	usual := w.judge.measurePace()
+	sample := slices.MinFunc(dice.Shuffled(w.honest()), func(a, b *machine) int { return int(a.power - b.power) })
+	w.judge.restart(sample)
+	w.judge.usualStart = sample.process
+	return usual
+}
+
+func (w *world) requireNoTraceOfLies(usual pace) {
+	w.judge.requireUsualPace(usual, w.judge.requireRecovery(usual))
 	w.judge.requireRestarts()
 	w.judge.compareBooks()
 	w.judge.requireWholePast()

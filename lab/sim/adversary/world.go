@@ -142,8 +142,8 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"deserted": (*world).runDeserted,
-	"crawl":    (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
+	"deserted": (*world).runDeserted, "doubles": (*world).runDoubleVotes,
+	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
 	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
 }
 
