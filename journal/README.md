@@ -430,6 +430,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 936 | [Nobody trades while a very large bankruptcy is planned](bug-936-planning-stops-trading.md) | **open** |
 | 937 | [Many restarts in one halt stop fills for 15 to 20 s](bug-937-one-incarnation-a-block.md) | **open** |
 | 940 | [A TWAP's slices wait while other orders trade](bug-940-slices-wait.md) | **open** |
+| 952 | [A crash that fills the matcher makes longer blocks](bug-952-longer-blocks-in-a-crash.md) | **open** |
 | 1000 | [A fast clock or a trailing EVM node turns the check of backing off](bug-1000-old-block-turns-backing-off.md) | fixed |
 | 1001 | [A credit that is older than the validators' history is never found](bug-1001-credits-older-than-history.md) | fixed |
 | 1002 | [After a fast clock is put right, an old cancel of all is signed again over later orders](bug-1002-cancel-all-signed-over-later-order.md) | fixed |

@@ -3,6 +3,7 @@ package budget
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -118,25 +119,45 @@ func TestTheWindowOpensWhileBlocksArePromptThoughTheCoresStayFull(t *testing.T) 
 	}
 }
 
-// A block comes a fixed time after the last match has ended, and holds all that was admitted meanwhile.
-// With the fills of a crash day this matcher can only just do the peak, so blocks would grow to 2.5 s.
-func TestDearWorkIsHeldToShortBlocks(t *testing.T) {
-	const fixed, speed = 250 * unit.Millisecond, peak * 10 / 9
-	f := newFlow()
+// dearSpeed is that of a matcher which, with the fills of a crash day, can only just do the peak.
+const dearSpeed = peak * 10 / 9
+
+// crash commits 60 blocks by such a matcher. Each comes a fixed time after the last match has ended,
+// and holds all that was admitted meanwhile. With no window they would grow to 2.5 s.
+func (f *flow) crash(each func(block int, took unit.Time, rate unit.Work)) {
+	const fixed = 250 * unit.Millisecond
 	f.steady(100, promptly, peak)
 	interval := fixed
 	for block := range 60 {
 		rate := f.admits(peak, interval)
 		f.commit(interval, rate, rate*20_000/peak)
-		interval = fixed + unit.Time(rate.During(interval))*unit.Second/unit.Time(speed)
+		interval = fixed + unit.Time(rate.During(interval))*unit.Second/unit.Time(dearSpeed)
+		each(block, interval, rate)
+	}
+}
+
+func TestBlocksOfDearWorkAreAsShortAsInTheFirstRelease(t *testing.T) {
+	if knownbug.Open(t, 952, `block \d+ took`) {
+		return
+	}
+	newFlow().crash(func(block int, took unit.Time, rate unit.Work) {
+		if took > unit.Second || block >= 30 && took > 700*unit.Millisecond {
+			t.Errorf("block %d took %v, and held %d a second", block, took.Duration(), rate)
+		}
+	})
+}
+
+func TestDearWorkIsHeldToShortBlocks(t *testing.T) {
+	f := newFlow()
+	f.crash(func(block int, took unit.Time, rate unit.Work) {
 		limit := unit.Second
 		if block < 10 { // The window has yet to learn of the fills.
 			limit = 1200 * unit.Millisecond
 		}
-		if interval > limit || rate < speed*2/3 {
-			t.Fatalf("block %d took %v, and held %d a second", block, interval.Duration(), rate)
+		if took > limit || rate < dearSpeed*2/3 {
+			t.Fatalf("block %d took %v, and held %d a second", block, took.Duration(), rate)
 		}
-	}
+	})
 	if fills := f.CutWork(f.budget, f.coresAreFull) * 20_000 / peak; fills > 20_000 {
 		t.Errorf("the cut after a lost round would make %d fills", fills)
 	}
