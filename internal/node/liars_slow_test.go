@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -183,23 +184,15 @@ func (p *dripPlot) give(to int, batches ...*lane.Batch) {
 // can give, as any block's may be. That validator stays up and answers every pull. The liars then answer each pull with
 // one batch, so the other books, which ask at random, need over 20 s. They are getting on all the while.
 func TestLiarsThatDripABlocksBatchesDoNotResetTheBook(t *testing.T) {
-	t.Run("control: the liars answer in full", func(t *testing.T) { dripABlock(t, false) })
-	t.Run("the liars answer with one batch", func(t *testing.T) { dripABlock(t, true) })
+	t.Run("control: the liars answer in full", func(t *testing.T) {
+		simtest.Run(t, func(t *testing.T) { dripABlock(t, false) })
+	})
+	t.Run("the liars answer with one batch", func(t *testing.T) {
+		simtest.Run(t, func(t *testing.T) { dripABlock(t, true) })
+	})
 }
 
-// The liars' block may come too late for its turn. Its proposer is then passed over for minutes, so they try again on a new network.
 func dripABlock(t *testing.T, drips bool) {
-	var committed bool
-	for attempt := 0; !committed && !t.Failed(); attempt++ {
-		if attempt == 8 {
-			t.Fatal("the test could not be set up: the liars' block did not commit")
-		}
-		t.Run("network", func(t *testing.T) { committed = tryToDripABlock(t, drips) })
-	}
-}
-
-// tryToDripABlock reports whether the liars' block has committed. If so, it has judged what followed.
-func tryToDripABlock(t *testing.T, drips bool) bool {
 	const (
 		n           = 16
 		secretBytes = 44 << 20
@@ -259,8 +252,7 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 
 	p.commitSecret(t, block.Tip{Incarnation: 1 << 50}, secretBytes)
 	if !p.committed() {
-		t.Log("the liars' block did not commit; they try again")
-		return false
+		t.Fatal("the test could not be set up: the liars' block did not commit")
 	}
 	committed := time.Now()
 	var height uint64
@@ -289,7 +281,7 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 			if t.Logf("every honest book had followed it after %v", took); took > 15*time.Second {
 				t.Errorf("trading stopped for %v", took)
 			}
-			return true
+			return
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
@@ -299,7 +291,6 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 		}
 	}
 	t.Errorf("trading has stopped for %v", lieFor)
-	return true
 }
 
 // commitSecret makes one attempt to commit so many bytes of the origin's lane that only the insiders have.

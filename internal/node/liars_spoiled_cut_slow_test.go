@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -67,8 +68,12 @@ func (f farMesh) Broadcast(kind mesh.Kind, msg []byte) {
 // One liar of seven gives 7 MiB of its lane to the next proposer alone. Witnesses must pull that, 2 MiB for each round
 // trip, and the timeout ends the turn before the proposer tries its fallback. It is the honest proposer that would rest.
 func TestALiarsBatchesDoNotCostAnHonestProposerItsTurn(t *testing.T) {
-	t.Run("control: everyone is given the batches", func(t *testing.T) { spoilCuts(t, false) })
-	t.Run("only the next proposer is", func(t *testing.T) { spoilCuts(t, true) })
+	t.Run("control: everyone is given the batches", func(t *testing.T) {
+		simtest.Run(t, func(t *testing.T) { spoilCuts(t, false) })
+	})
+	t.Run("only the next proposer is", func(t *testing.T) {
+		simtest.Run(t, func(t *testing.T) { spoilCuts(t, true) })
+	})
 }
 
 func spoilCuts(t *testing.T, proposerAlone bool) {

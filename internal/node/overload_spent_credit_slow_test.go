@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -111,8 +112,12 @@ func spentCreditFiller(actions int) *lane.Contents {
 // The fourth liar only claims the spare budget, so that a block gives a lane less credit than the largest batch takes.
 // With 60 validators that is so at the default block interval. With 16, each lane's floor is four times as high.
 func TestLiarsThatSpendTheirCreditDoNotStopTradingForGood(t *testing.T) {
-	t.Run("control: every validator is given the large batches", func(t *testing.T) { spendCredit(t, false) })
-	t.Run("each large batch goes to a third of them", func(t *testing.T) { spendCredit(t, true) })
+	t.Run("control: every validator is given the large batches", func(t *testing.T) {
+		simtest.Run(t, func(t *testing.T) { spendCredit(t, false) })
+	})
+	t.Run("each large batch goes to a third of them", func(t *testing.T) {
+		simtest.Run(t, func(t *testing.T) { spendCredit(t, true) })
+	})
 }
 
 func spendCredit(t *testing.T, split bool) {

@@ -9,8 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
-	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/simnet"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
+	"github.com/halyard-exchange/halyard/lab/sim/garbage"
 	"github.com/halyard-exchange/halyard/lab/sim/seeds"
 	"github.com/halyard-exchange/halyard/lab/sim/traders"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -170,27 +169,11 @@ func hasHalts(seed uint64) bool {
 }
 
 func (w *world) run(play func(*world)) seeds.Result {
-	go collectGarbage()
+	go garbage.Collect(awaitIdle)
 	play(w)
 	w.counts["simulated seconds"] = int(w.age().Seconds())
 	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
 	return seeds.Result{Trace: hex.EncodeToString(w.trace.Sum(nil)), Counts: w.counts}
-}
-
-// collectGarbage collects only while every other goroutine waits, so that the order in which they run
-// does not depend on the collector.
-func collectGarbage() {
-	const every = 256 << 20
-	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var collectedAt uint64
-	for range time.Tick(20 * time.Millisecond) {
-		awaitIdle()
-		metrics.Read(allocated)
-		if total := allocated[0].Value.Uint64(); total > collectedAt+every {
-			collectedAt = total
-			runtime.GC()
-		}
-	}
 }
 
 // listen is net.Listen, for whichever process calls it.

@@ -27,17 +27,18 @@ func main() {
 	command := flag.String("command", "./lab/sim", "the package to build")
 	patch := flag.String("patch", "", "a file that holds a bug to plant, as a unified diff")
 	stock := flag.Bool("stock", false, "plant the bug and edit nothing else, for a command that runs in real time")
+	tests := flag.Bool("tests", false, "compile the package's tests, for lab/sim/simtest")
 	list := flag.Bool("list", false, "list the bugs that can be planted")
 	flag.Parse()
 	if *list {
 		fmt.Println(strings.Join(slices.Sorted(maps.Keys(plants)), "\n"))
-	} else if err := build(*command, *out, *plant, *patch, *stock); err != nil {
+	} else if err := build(*command, *out, *plant, *patch, *stock, *tests); err != nil {
 		fmt.Fprintln(os.Stderr, "building the simulator:", err)
 		os.Exit(1)
 	}
 }
 
-func build(command, out, plant, patch string, stock bool) error {
+func build(command, out, plant, patch string, stock, tests bool) error {
 	if plant != "" && plants[plant] == nil {
 		return fmt.Errorf("there is no bug %q to plant; see -list", plant)
 	}
@@ -73,8 +74,13 @@ func build(command, out, plant, patch string, stock bool) error {
 	if err != nil {
 		return err
 	}
-	compile := exec.Command(filepath.Join(root, "bin", "go"), "build", "-trimpath", "-buildvcs=false", "-tags="+tags,
+	arguments := []string{"build"}
+	if tests {
+		arguments = []string{"test", "-c", "-vet=off"}
+	}
+	arguments = append(arguments, "-trimpath", "-buildvcs=false", "-tags="+tags,
 		"-overlay", overlay, "-ldflags=-X main.planted="+plant, "-o", out, command)
+	compile := exec.Command(filepath.Join(root, "bin", "go"), arguments...)
 	compile.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
 	compile.Stdout, compile.Stderr = os.Stdout, os.Stderr
 	return compile.Run()
