@@ -264,6 +264,10 @@ func becomeDust(r *round) {
 	// A deposit empties a poor account's allowance, so this comes over 10 s after the last.
 	r.at(1.5).send(r.grant(key, time.Minute), setLeverage(r.wild(), 5, true))
 	r.at(4).sendBy(key, r.buyAndDump()...)
+	// These are refused, unless blocks were so slow that the key was not yet known, or were cancel-only.
+	for second := 5.0; second < 10; second++ {
+		r.at(second).send(r.buyAndDump()...)
+	}
 	r.at(8).send(r.grant(key, time.Minute))
 	r.at(10).send(deposit(loss))
 	r.at(15).sendBy(key, r.buyAndDump()...)
