@@ -35,7 +35,9 @@ OTHER_PACKAGES = $(filter-out $(COMPUTING_PACKAGES) $(shell $(GO) list ./interna
 
 # The tests in files named *_slow_test.go take long, or need cores to themselves. "make regressions" runs them, and "make test" does not.
 LIST_SLOW_TESTS = grep -ro --exclude-dir=node_modules --include='*_slow_test.go' '^func Test[A-Za-z0-9_]*' . | sed 's|/[^/]*:func | |' | sort
-SKIP_SLOW = -skip '^($(shell $(LIST_SLOW_TESTS) | cut -d ' ' -f 2 | paste -s -d '|' -))$$'
+# In these a validator must catch up with a chain that runs flat out. It cannot on cores that other networks keep full.
+GUIDE_TESTS = TestTheOperatingGuide|TestTheGuideToChangingValidators
+SKIP_SLOW = -skip '^($(GUIDE_TESTS)|$(shell $(LIST_SLOW_TESTS) | cut -d ' ' -f 2 | paste -s -d '|' -))$$'
 
 # What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
 TIDILY = TMPDIR=$$(mktemp -d) && export TMPDIR && trap 'rm -rf "$$TMPDIR"' EXIT && trap 'exit 130' INT TERM HUP &&
@@ -50,7 +52,7 @@ HAVE_NODE := $(shell command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); if (major * 100 + +minor >= 2019) console.log("yes")')
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: release test-release contracts test-bridge $(NETWORK_TESTS) test-long test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: release test-release contracts test-bridge $(NETWORK_TESTS) test-long test-guides test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -91,13 +93,17 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	@$(GO) test -race -timeout 20m -p $(NETWORKS) $(SKIP_SLOW) $(OTHER_PACKAGES)
 	@$(MAKE) --no-print-directory test-internal/consensus/engine
 	@$(MAKE) --no-print-directory test-internal/orders/gossip
+	@$(MAKE) --no-print-directory test-guides
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
-# Each of these gets eight cores, or else the machine to itself. The tests of the engine and of gossip always get the machine.
+# Each of these gets eight cores, or else the machine to itself. The tests of the engine, of gossip and of the guides always get the machine.
 test-long: $(firstword $(NETWORK_TESTS)) test-node test-book-race test-bridge $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 -parallel $(NETWORKS) $(SKIP_SLOW) ./$*
+
+test-guides:
+	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 -run '^($(GUIDE_TESTS))$$' ./cmd/halyard
 
 test-thefts: build
 	@$(TIDILY) HALYARD=$(CURDIR)/bin/halyard $(GO) test -count 1 -run TestAuditOnFourValidators ./internal/devnet
