@@ -76,6 +76,7 @@ func (g *guide) machine(name string, env ...string) *machine {
 	must(g.t, os.MkdirAll(m.path("bin"), 0o700))
 	for path, script := range map[string]string{
 		"bin/halyard": release("one"), "new": release("two"), "bin/chown": "#!/bin/sh\n", "bin/systemctl": read(g.t, "testdata/systemctl"),
+		"bin/runuser": read(g.t, "testdata/runuser"),
 	} {
 		install(g.t, m.path(path), script)
 	}

@@ -9,7 +9,13 @@ import "os"
 // Folder holds the mark, within the record's folder. To remove it stands for a reboot.
 const Folder = "runtime"
 
+// OtherUsersFolder holds the marks of a child that stands for another user. Its parent names it in HALYARD_RUNTIME_DIR.
+const OtherUsersFolder = "runtime-of-another-user"
+
 func init() {
+	if os.Getenv("HALYARD_RUNTIME_DIR") == OtherUsersFolder {
+		return
+	}
 	if err := os.Setenv("HALYARD_RUNTIME_DIR", Folder); err != nil {
 		panic(err)
 	}
