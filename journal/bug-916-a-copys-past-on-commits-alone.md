@@ -8,15 +8,21 @@
 
 **The fix for blocks that were given up.** They were made while the chain that went on stood still. From protocol 3 the ledger lists its 128 longest pauses of over a second (`ledger/pauses.go`), and a node takes no block from within one, whoever offers it. The true blocks below them in the same copy are still rescued.
 
+**The fix for lying peers.** A peer's block was never compared with the block above it, though the node nearly always has that one. So one liar could put a given-up block in place of a true one that every other peer held.
+Now a block to whose height the node's own headers lead must be the one that they name (`checkByOwnHeaders`). That holds in every protocol, and for empty blocks. It costs one more hash of each header, and no message.
+
 | Option | Why not |
 |---|---|
 | No last resort | The usual backup is from before a loss, and can be tied to nothing. One disaster would then lose true blocks for good |
 | A record of each go-ahead beside the keys | A newcomer, an observer and a validator from an older backup have none, and would hand on what they took |
 | A link in the headers to the last pause | The headers that lead to earlier pauses are among what is lost. The ledger is all that is sure to be left |
+| Compare a peer's block with whatever is held above it | Below a hole that one may itself be false, and every true block under it would then be refused |
+| Once the list of pauses is full, take an untied block only if a descendant is later than the shortest pause listed | That is sound, since blocks that were given up together lie within one pause. But the list is soon full of short pauses, so the end of every true backup would be lost. The expected failure's true block could not be rescued. Not built |
+| List every pause | A list of bounded size cannot tell all histories apart, so only this closes it. Liars can cause a pause in each of their turns, so it needs a table of its own in the ledger, which grows for ever. Not built |
 
-**What it does not cover.** Blocks that were given up under protocol 2, or before 128 longer halts. A given-up *empty* block from a lying peer: its time is CometBFT's, which is not sure enough to refuse a peer's block on. A whole copy, with its engine, is trusted as the validator's own disk is.
+**What it does not cover.** It now takes a stretch of blocks that all have lost, so that no headers lead to those below it, or a receipt that is fetched ahead of its block. There, it leaves blocks that were given up under protocol 2, or before 128 longer halts. A given-up *empty* block from a lying peer: its time is CometBFT's, which is not sure enough to refuse a peer's block on. A whole copy, with its engine, is trusted as the validator's own disk is.
 
 **The cost.** Up to 2 KB more of the ledger's head is hashed for each block. The first read of an outlived block of a restored archive takes some tens of headers. Under protocol 1 it takes one for each block, and is refused with `catching_up` until that is done.
 
-**The tests.** `TestRetiredKeysCannotForgeARestoredCopysPast`, `TestGivenUpBlocksAreNotTakenOnTheirCommits`, `TestALongPauseOutlastsManyShortOnesAndALoad`.
+**The tests.** `TestRetiredKeysCannotForgeARestoredCopysPast`, `TestGivenUpBlocksAreNotTakenOnTheirCommits`, `TestAPeersGivenUpBlocksAreNotTakenBelowATrueOne`, `TestALongPauseOutlastsManyShortOnesAndALoad`.
 `TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` is an expected failure, for one of the cases that are left.

@@ -66,12 +66,13 @@ type ancestryCheck func(*archive.Record) error
 // If those are gone, as they may be of protocol 1, a third of the sitting validators must vouch for the record.
 func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryCheck {
 	t, hasAsked := &tracer{archive: b.archive, source: source}, false
+	fitsOwnHeaders := b.checkByOwnHeaders(ctx)
 	return func(record *archive.Record) error {
 		if err := b.checkNotGivenUp(record); err != nil && !record.Empty() {
 			return err
 		}
 		if b.retired == nil || !b.retired.IsOutlived(record.Height) {
-			return nil
+			return fitsOwnHeaders(record)
 		}
 		t.lineage = b.retired.Lineage()
 		err := t.tie(ctx, record)
@@ -91,12 +92,34 @@ func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryChec
 	}
 }
 
+// checkByOwnHeaders refuses a record if the node's own headers lead to another block of its height. It asks nobody,
+// and passes a record to which they do not lead.
+func (b *Backfill) checkByOwnHeaders(ctx context.Context) ancestryCheck {
+	t := &tracer{archive: b.archive}
+	return func(record *archive.Record) error {
+		if b.traced == nil || b.traced.Anchor() < record.Height {
+			b.traced = b.ownLineage()
+		}
+		if t.lineage = b.traced; t.lineage == nil {
+			return nil
+		}
+		err := t.tie(ctx, record)
+		if errors.Is(err, handover.ErrNoAncestor) {
+			b.traced = nil // Just after a jump its anchor was a peer's block too, and may be the false one.
+		}
+		if errors.Is(err, errLacksAncestry) {
+			return nil
+		}
+		return err
+	}
+}
+
 // A tracer ties the records of one page to a lineage, by the node's own headers and then by those of the page's source.
 type tracer struct {
 	archive      *archive.Archive
 	lineage      *handover.Lineage
-	source       pageSource
-	keepsHeaders bool // The source's are kept for ever, since a receiptPass asks only peers.
+	source       pageSource // or nil
+	keepsHeaders bool       // The source's are kept for ever, since a receiptPass asks only peers.
 
 	spent     time.Duration
 	hasFailed bool // The source is not asked again.
@@ -124,7 +147,7 @@ func (t *tracer) tie(ctx context.Context, record *archive.Record) error {
 
 func (t *tracer) extend(ctx context.Context, from, to unit.Height) {
 	own, _ := t.archive.Ancestry(from, to) // What cannot be read is asked for.
-	if len(own) > 0 && t.lineage.Extend(own...) == nil {
+	if len(own) > 0 && t.lineage.Extend(own...) == nil || t.source == nil {
 		return
 	}
 	headers, _ := t.source(ctx, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})

@@ -18,6 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -72,6 +73,7 @@ type Backfill struct {
 
 	retired     archive.Retirements // nil if the validators never change
 	headersTurn unit.Validator      // who was last asked for headers
+	traced      *handover.Lineage   // of one of the node's own blocks, or nil; see checkByOwnHeaders
 	receiptPass receiptPass
 	rescue      rescue
 	checkOldAt  time.Time // when to try checkOldBlocks again; zero once it has succeeded

@@ -93,7 +93,7 @@ func (l *lender) isOutOfTime() bool { return l.kind != aCopy && l.inVain > maxIn
 //
 // An observer or a copy may have outlived blocks that the network has given up, whose commits are as good as any. So its
 // blocks must be ancestors of this node's own. Only as a last resort does a commit suffice, as a peer's always does,
-// unless the ledger's pauses rule the block out.
+// unless the ledger's pauses or the node's own headers rule the block out.
 func (b *Backfill) checkOf(ctx context.Context, r *round, l *lender) ancestryCheck {
 	asOfAPeer := b.tracedBy(ctx, l.fetch)
 	if l.kind == aPeer {

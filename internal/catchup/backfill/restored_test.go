@@ -95,6 +95,23 @@ func refuseGivenUpBlocks(t *testing.T, longerHalts int) {
 	})
 }
 
+// No pause rules these out, as none does under protocol 2. But the node has the block above them.
+func TestAPeersGivenUpBlocksAreNotTakenBelowATrueOne(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		l.peersHold(l.blocksFrom(7))
+		l.held[0].Store(otherChain(t).without(7, 8, 9, 10, 11, 12, 13))
+		l.start()
+		time.Sleep(2 * askAgainAfter)
+		require.True(t, l.has(archive.Records, 7))
+		for h := uint64(1); h < 7; h++ {
+			require.False(t, l.has(archive.Records, h), "block %d", h)
+		}
+		l.held[1].Store(l.Archive)
+		time.Sleep(2 * askAgainAfter)
+		l.mustHaveAll(l.awaitWhole())
+	})
+}
+
 // The signers of every block have retired, and the peers have pruned all but the receipts.
 func TestAReceiptIsFetchedThoughTheHeadersThatLeadToItAreGone(t *testing.T) {
 	for _, isForged := range []bool{false, true} {
