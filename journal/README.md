@@ -561,6 +561,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1312 | [A cancel that a block took too soon to act counted as committed](bug-1312-cancel-committed-too-soon.md) | fixed |
 | 1400 | [A lab run failed if a lie found no chance](bug-1400-lies-left-to-chance.md) | fixed |
 | 1430 | [One damaged or unfinished file hid a whole cold store from a go-ahead](bug-1430-go-ahead-beside-an-unreadable-file.md) | fixed |
+| 1431 | [A go-ahead was taken beside a copy or a store that had told nothing](bug-1431-go-ahead-where-it-cannot-tell.md) | fixed |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | **open** |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |

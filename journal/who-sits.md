@@ -55,14 +55,51 @@ The second version asked for a third of the power, which forgot that witnesses m
 A snapshot with memory, as above. And a validator that has gone back to before a handover counts liars among the set that it knows, so a third of that set's keys can mislead it, though they have retired. The proof in the backup is the defence.
 That takes over two thirds to be faulty at once, some of them on purpose.
 
-## What the rule of a third does to the cases that first showed these bugs
+## The scripts that first showed these bugs
 
-Of the 74 scripts of the bugs that were found on 4c3007b0, 68 pass unchanged with their controls. Six do not:
+Five of them expect a chain to go on by itself where that cannot be safe. For each there is a second world in which every validator reads the same bytes, and going on reverts fills.
 
-| The script of | How it ends |
-|---|---|
-| Restored founders that go on as the old set | **It fails, and so does its control.** No block is replaced, but it expects the chain to go on by itself when all five run and the later validator has every block. One of five is no third, so the chain waits for a go-ahead |
-| A snapshot from before a move; a restored volume at `upgrade agree`; given-up fills that outlive a jump | They cannot be set up, since the chain does not resume on the go-aheads that they give |
-| Bugs 806 and 807 | They were stopped before they ended. The first needs go-aheads for its set-up, and the second takes 11 minutes |
+| The script | It expects no operator after | The second world |
+|---|---|---|
+| `seats/02` (801), with its control | Four of five go back, and the fifth has every block | The fifth was cut off just before. The four are a quorum, and committed more. Its proof shows how far the chain came *at least*, so it cannot stand in for a go-ahead. It does give them its blocks |
+| `restore/01` (802) | Three of four move by copying, in one stop | The copies were first run on other machines, as a quorum, and were then unpacked again on the old ones. Those stayed up, so even the keys' marks match. That is why a copy is not trusted for its mark |
+| `restore/02` (803) | All agree to the first upgrade, without `--vouch` | The script's own second half: the same volumes, and the same command |
+| `restore/07` (806), `design/02` (838) | Every record is lost, and one copy is left | It is their own world: blocks after the copy may have been decided, and in the second they were |
 
-Whether a later validator's proof can soundly stand in for that go-ahead is still to be tried.
+So copies of them gain go-aheads, and lose no check. Each imports `goAhead` from this file:
+
+```js
+import { execFile } from 'node:child_process';
+const halyard = (...args) => new Promise(done => execFile('bin/halyard', args.map(String), (error, out) => done({ error, out })));
+// goAhead gives each node one go-ahead once it asks, from a block no lower than that.
+export const goAhead = (nodes, least = 0) => Promise.all(nodes.map(async ({ home }) => {
+  for (const last = Date.now() + 90000; Date.now() < last; await new Promise(r => setTimeout(r, 250))) {
+    const { ledger } = JSON.parse((await halyard('status', '--json', '--home', home)).out || '{}');
+    if (!ledger?.all_in_doubt || ledger.height < least) continue;
+    if (!(await halyard('go-ahead', '--home', home, '--height', ledger.height, '--root', ledger.root)).error) return;
+  }
+}));
+```
+
+Each then gains one line, shown with the beginning of the line that follows it:
+
+```diff
+ seats/02
++  await goAhead(founders.slice(0, 2), before);
+   const resumed = await until(
+ restore/01, after the moves
++  if (!CONTROL) goAhead(nodes.slice(0, 2));
+   await each(nodes, v => v.start().mustBeReady());
+ restore/02, after all have agreed
++  goAhead(nodes.slice(0, 3));
+   await each(nodes, v => v.start().mustBeReady());
+ restore/07
++  goAhead(nodes.slice(0, 3), 1100);
+   await each(nodes.slice(1),
+ design/02
++  goAhead(nodes.slice(0, 3), kept);
+   for (const last =
+```
+
+They are as strict. Each gives the fewest go-aheads that suffice, once. In the last four those are spent in the set-up, before the fault under test.
+In the first they are given only from the fifth's height, so founders that went on from their own blocks would still be caught.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -33,7 +32,7 @@ var errStoreUnsearched = errors.New("it is still being read")
 type uncheckedBlockError struct{ height unit.Height }
 
 func (e uncheckedBlockError) Error() string {
-	return fmt.Sprintf("it has a block %d, whose file is not whole or whose signers are not known here", e.height)
+	return fmt.Sprintf("it has a block %d that cannot be read, has unknown signers or was given up before", e.height)
 }
 
 // wouldHeed reports whether this is a validator that would heed a commit.
@@ -57,16 +56,18 @@ func (n *node) show(consensus *engine.Engine, commit, seats []byte) error {
 
 // heedCopies looks at the archive and the engine of each copy. A torn copy's engine may have blocks that its ledger cannot reach.
 func (n *node) heedCopies(consensus *engine.Engine) {
-	if n.heededCopies = dataFolder(n.Dir).copies(); !consensus.IsInDoubt() {
+	if !consensus.IsInDoubt() {
 		return
 	}
-	for _, folder := range n.heededCopies {
+	n.heededCopies = map[dataFolder]bool{}
+	for _, folder := range dataFolder(n.Dir).copies() {
 		seats, _ := os.ReadFile(folder.path(archiveDir, seatsFile)) // There is none until the seats change.
 		for _, newest := range []func() ([]byte, error){folder.newestDecided, folder.newestArchived} {
 			commit, err := newest()
 			if err == nil {
 				err = n.show(consensus, commit, seats)
 			}
+			n.heededCopies[folder] = n.heededCopies[folder] || err == nil
 			if err != nil {
 				n.Logger.Info("a part of a copy shows no newest block", "folder", folder, "err", err)
 			}
@@ -115,7 +116,9 @@ func (n *node) searchStore(ctx context.Context, consensus *engine.Succession) er
 			continue
 		}
 		isLater := newest != nil && newest.Height > n.voter.Head.Load().Height
-		if !isLater || n.show(consensus.Engine(), newest.Commit, nil) != nil {
+		isChecked := isLater && n.show(consensus.Engine(), newest.Commit, nil) == nil
+		// The engine does not heed a block that was given up, below which the store may have true ones.
+		if !isChecked || consensus.Engine().Progress().Shown < uint64(newest.Height) {
 			err = uncheckedBlockError{reaches}
 		}
 		n.storeDoubt.Store(err)
@@ -127,8 +130,11 @@ func (n *node) searchStore(ctx context.Context, consensus *engine.Succession) er
 // checkSearched refuses a go-ahead while there are places in which this validator has not looked for later blocks.
 func (n *node) checkSearched(ctx context.Context, given GoAhead) error {
 	for _, folder := range dataFolder(n.Dir).copies() {
-		if !slices.Contains(n.heededCopies, folder) {
-			return fmt.Errorf("%s is new, and may hold later blocks: restart this validator, so that it looks there", folder)
+		switch showedABlock, wasOpened := n.heededCopies[folder]; {
+		case !wasOpened:
+			return fmt.Errorf("%s may hold later blocks: restart this validator, so that it looks there", folder)
+		case !showedABlock:
+			return fmt.Errorf("%s cannot be checked, and may hold later blocks: to go on without them, move it out of data/", folder)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchWait)

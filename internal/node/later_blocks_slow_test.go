@@ -37,8 +37,26 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 	require.NoError(t, os.Rename(store+"-away", store))
 	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.Shown > 0 }), "holds block")
 
+	// Bug 1431. The store's highest block is given up, and so says nothing of the true blocks below it.
+	r, err := health.Fetch(t.Context(), cfg.Settings.Listen.Admin)
+	require.NoError(t, err)
+	givenUp := r.Ledger.Shown
+	require.NoError(t, GoAhead{Root: r.Ledger.Root, GivenUpTo: givenUp}.Give(t.Context(), cfg.Dir))
+	require.True(t, comebackWithin(time.Minute, func() bool {
+		r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin)
+		return r.Ledger.Height > 2
+	}))
+	stop()
+	require.NoError(t, os.Remove(cfg.RecordPath()))
+	_, stop = launch(t, cfg)
+	err = goAheadOnce(func(l health.Ledger) bool { r.Ledger = l; return l.AllInDoubt })
+	if r.Ledger.Height < givenUp { // or else the stop took some thirty blocks
+		require.ErrorContains(t, err, "the cold store may hold")
+	}
+
 	// Bug 1430.
 	stop()
+	cfg.Dir = t.TempDir()
 	stored, err := filepath.Glob(filepath.Join(store, "blocks", "*.vol"))
 	require.NoError(t, err)
 	for _, path := range stored {

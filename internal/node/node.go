@@ -134,7 +134,8 @@ type node struct {
 	readIndex *readindex.Poller
 
 	// See later_blocks.go.
-	heededCopies []dataFolder
+	// heededCopies has the copies that a validator in doubt opened at its start, and whether each showed a block.
+	heededCopies map[dataFolder]bool
 	storeDoubt   *watch.Value[error]
 
 	// See seats.go and peers.go.

@@ -75,6 +75,20 @@ func (m *member) image() (rollBack func()) {
 	}
 }
 
+func TestACopyThatCannotBeReadStopsAGoAheadUntilItIsMovedAway(t *testing.T) {
+	only := newNetwork(t, 1, 20).members[0]
+	only.reach(5)
+	only.kill()
+	only.loseAllButKeys()
+	unreadable := filepath.Join(only.data(), "copy")
+	require.NoError(t, os.MkdirAll(filepath.Join(unreadable, "archive"), 0o700))
+	only.start()
+	empty := only.awaitReport("it to ask for a go-ahead", isAllInDoubt)
+	require.ErrorContains(t, only.goAhead(empty, 0), "may hold later blocks")
+	require.NoError(t, os.RemoveAll(unreadable))
+	require.NoError(t, only.goAhead(empty, 0))
+}
+
 func TestAnObserverExposesASnapshotWithMemory(t *testing.T) {
 	n := newNetwork(t, 2, 20)
 	first, watcher := n.members[0], n.observer("watcher", n.members[0])
