@@ -556,12 +556,14 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1307 | [An overload fired the dead-man switch of a bot that kept renewing it](bug-1307-overload-fires-a-renewed-switch.md) | fixed |
 | 1308 | [A restart of all validators kept a quote and lost its received cancel](bug-1308-restart-of-all-loses-a-cancel.md) | fixed |
 | 1309 | [A received cancel was passed over in the block that ended its key](bug-1309-cancel-of-a-key-that-ends.md) | fixed |
-| 1310 | [A received cancel is passed over if its key's revocation commits a block ahead of it](bug-1310-revocation-overtakes-a-cancel.md) | **open** |
+| 1310 | [A received cancel is passed over if its key's revocation commits a block ahead of it](bug-1310-revocation-overtakes-a-cancel.md) | fixed |
 | 1311 | [The setting of a switch or a protection was called received when no block would heed it](bug-1311-void-setting-called-received.md) | fixed |
 | 1312 | [A cancel that a block took too soon to act counted as committed](bug-1312-cancel-committed-too-soon.md) | fixed |
 | 1400 | [A lab run failed if a lie found no chance](bug-1400-lies-left-to-chance.md) | fixed |
 | 1430 | [One damaged or unfinished file hid a whole cold store from a go-ahead](bug-1430-go-ahead-beside-an-unreadable-file.md) | fixed |
 | 1431 | [A go-ahead was taken beside a copy or a store that had told nothing](bug-1431-go-ahead-where-it-cannot-tell.md) | fixed |
+| 1441 | [The replacement of a guard was called received, and a halt left the old order to fill](bug-1441-late-replacement-of-a-guard.md) | fixed |
+| 1442 | [A received cancel was ignored, since its key expired during a restart of all](bug-1442-key-expires-in-a-halt.md) | fixed |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | **open** |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |

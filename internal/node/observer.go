@@ -126,7 +126,7 @@ func (o *observer) assemble() error {
 	}
 	lanes := follow.LanesConfig{
 		Genesis: o.Genesis, Charters: o.seats.Charters, Upstreams: o.upstreams, Cuts: saved.Cuts,
-		Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
+		Took: o.forwarder.Took, Skipped: o.forwarder.Skipped, Unheeded: o.forwarder.Unheeded,
 	}
 	if o.followPort != nil { // or else nobody can ask for them
 		lanes.RetainBytes = o.Settings.Gossip.RetainMiB << 20

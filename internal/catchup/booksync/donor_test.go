@@ -30,6 +30,8 @@ type noLanes struct{ replica.Lanes }
 
 func (noLanes) Followed(unit.Height, block.Cut) {}
 
+func (noLanes) Unheeded([]*envelope.Envelope) {}
+
 func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement, []match.Terms) {}
 
 func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) func(unit.Time) {

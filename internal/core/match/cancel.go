@@ -51,10 +51,19 @@ func (r *canceller) cancelAt(d *desk) {
 		}
 	}
 	for _, e := range unheeded {
+		d.noteUnheeded(e.Envelope)
 		if t := r.formerSender(e.Envelope); t != nil {
 			r.switches.fireIfLapsed(t)
 			r.noting(t, e, r.cancelByLostKey)
 		}
+	}
+}
+
+// noteUnheeded keeps e from being called received on the strength of this block, if it is meant to end orders.
+func (d *desk) noteUnheeded(e *envelope.Envelope) {
+	isNoted := len(d.unheeded) > 0 && d.unheeded[len(d.unheeded)-1] == e
+	if !isNoted && e.EndsOrders() {
+		d.unheeded = append(d.unheeded, e)
 	}
 }
 
@@ -279,6 +288,7 @@ func (r *canceller) meetsLateCancel(p *placement) bool {
 
 // expireReplacement ends a replacement that has come too late, if it can have an outcome.
 func (r *canceller) expireReplacement(p *placement, c claim) {
+	p.trader.desk.noteUnheeded(p.Envelope)
 	if c.fresh() {
 		r.conclude(p, block.Expired, refusal.None)
 	}

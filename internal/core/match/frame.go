@@ -84,6 +84,7 @@ type desk struct {
 	traderRoom        grow.Slab[trader]
 	excerptRoom       grow.Slab[envelope.Excerpt] // see forecast.go
 	pathRoom          grow.Slab[unit.Hash]        // likewise
+	unheeded          []*envelope.Envelope        // see Result.Unheeded
 	reports           []report
 	ended             []ending
 	outcomes          int // in reports, and of approved orders

@@ -67,6 +67,8 @@ type Result struct {
 	Statements []block.Statement
 	Terms      []Terms       // of each outcome, by its sequence
 	Depth      []block.Level // the levels that differ from the block before
+	// Unheeded lists the envelopes with a cancel or a replacement that the block may have left undone. No hash covers it.
+	Unheeded []*envelope.Envelope
 
 	EncodedStatements []byte // as a list
 	EncodedTerms      []byte // what AppendTerms gives for Terms and Depth; nil in protocol 1

@@ -127,6 +127,9 @@ type ending struct {
 func (r *canceller) noting(t *trader, e posting, cancel func(*trader, posting)) {
 	before := t.OpenCount()
 	t.desk.hasFarTarget = t.desk.hasFarTarget || r.hasFarTarget(e.Envelope)
+	if e.Lapsed(r.time) {
+		t.desk.noteUnheeded(e.Envelope)
+	}
 	cancel(t, e)
 	if ended := before - t.OpenCount(); ended > 0 {
 		t.desk.ended = grow.Append(t.desk.ended, ending{position: e.position, orders: ended})

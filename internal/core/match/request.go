@@ -54,6 +54,7 @@ func (r *canceller) modify(p placement) {
 		return
 	}
 	if r.ids.voided(t, p.Envelope) {
+		t.desk.noteUnheeded(p.Envelope)
 		r.listReplacement(p, c, refusal.Replayed) // and the old order stays
 		return
 	}
@@ -126,6 +127,9 @@ func (r *canceller) listedReplacement(t *trader, name unit.ClientID, limit unit.
 // of such an envelope use no ID and get no outcome, since a later copy of it would cancel that order.
 func (r *canceller) refuseOrders(t *trader, e posting) {
 	replaces := replacesAny(e.Envelope)
+	if replaces {
+		t.desk.noteUnheeded(e.Envelope)
+	}
 	for i := range e.Actions {
 		switch kind := e.Actions[i].Kind; {
 		case kind.IsCancel():

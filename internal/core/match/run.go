@@ -157,6 +157,9 @@ func (r *run) finish() *Result {
 	r.book.LinkPostponed()
 	r.forecaster.forget()
 	var result Result
+	for i := range r.desks {
+		result.Unheeded = append(result.Unheeded, r.desks[i].unheeded...)
+	}
 	var statements block.List
 	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
 	listOutcomes := sync.OnceFunc(func() { statements = r.statements(&result) })

@@ -30,6 +30,7 @@ func (r *canceller) canBeReplacedAhead(t *trader, id unit.ID) bool {
 func (r *canceller) dropAsUnseen(p *placement, c claim) {
 	t, target := p.trader, p.order.Replaces
 	if r.mayAwait(t) {
+		t.desk.noteUnheeded(p.Envelope)
 		r.ids.mark(t, book.AwaitedLate(target), max(target+1, p.id))
 	} else {
 		r.cancelOrder(t, target, refusal.Replaced)

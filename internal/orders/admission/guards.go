@@ -11,6 +11,11 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// fallsShort reports whether e has been split, and may end fewer orders for that.
+func (o *openOrders) fallsShort(e *envelope.Envelope) bool {
+	return e.CancelsOnly && !o.survivesSplit(e)
+}
+
 // survivesSplit reports whether e is known to end the same orders without its placements as with them.
 func (o *openOrders) survivesSplit(e *envelope.Envelope) bool {
 	if !e.HasReplacement() {

@@ -66,8 +66,8 @@ func TestASplitReplacementIsAssuredOnlyIfABlockWillEndItsOldOrder(t *testing.T) 
 				r.terms.CancelOnly, r.carried = false, nil
 				require.NoError(t, r.offer(e))
 				require.Equal(t, max(c.want, Pending), r.Standing(e.Fingerprint), "sent again")
-				secure(r.Queue, r.carried)
-				require.Equal(t, Assured, r.Standing(e.Fingerprint), "carried whole")
+				r.Committed(r.carried)
+				require.Equal(t, Assured, r.Standing(e.Fingerprint), "committed whole")
 			})
 		}
 	}

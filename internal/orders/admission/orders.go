@@ -47,6 +47,9 @@ type openOrders struct {
 	keys *keySet
 	// guards holds likewise those of the orders that may be guards.
 	guards *keySet
+	// signers has the trading key of each order in the book that this validator saw one place.
+	// newSigners has the signer of each order in the block that is being followed.
+	signers, newSigners map[key]key
 	// replaced holds the keys of the summary that this one replaced at replacedAt, or is nil.
 	// A book that has just been fetched is some seconds old, and the newer orders are only there.
 	replaced   *keySet
@@ -104,6 +107,7 @@ func newOpenOrders(nonceBehind unit.Time) *openOrders {
 		keys: newKeySet(), guards: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
 		byMarket: map[key]*accountOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
 		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
+		signers: map[key]key{}, newSigners: map[key]key{},
 	}
 }
 
@@ -359,6 +363,9 @@ func (o *openOrders) open(account, order key, id unit.ID, name unit.ClientID) in
 	if wasOpen {
 		return 0
 	}
+	if signer := o.newSigners[order]; signer != noTradingKey {
+		o.signers[order] = signer
+	}
 	if name != (unit.ClientID{}) {
 		o.openName(account, o.nameKey(account, name), id)
 	}
@@ -368,6 +375,7 @@ func (o *openOrders) open(account, order key, id unit.ID, name unit.ClientID) in
 // end notes that an order has ended. It returns 1 if the order was in the book, and otherwise 0.
 func (o *openOrders) end(account, order key, name unit.ClientID) int32 {
 	o.guards.remove(order)
+	delete(o.signers, order)
 	wasOpen := o.keys.remove(order)
 	if !wasOpen {
 		return 0
@@ -387,7 +395,10 @@ func (o *openOrders) count(k key, change int32) {
 }
 
 // Reached says that the Queue has been told of all that happened up to a block with that time.
-func (q *Queue) Reached(cutTime unit.Time) { q.orders.bookTime = cutTime }
+func (q *Queue) Reached(cutTime unit.Time) {
+	q.orders.bookTime = cutTime
+	clear(q.orders.newSigners)
+}
 
 // Fetched tells the Queue of outcomes that came from a peer, of a block with that time. A validator
 // whose gossip is late or cut off, or that has no book, learns in this way which cancels are useful.

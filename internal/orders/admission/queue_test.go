@@ -87,7 +87,7 @@ func (r *rig) envelope(from int, actions ...envelope.Action) *envelope.Envelope 
 	r.lastID = nonce + unit.ID(len(actions))
 	hash := unit.Sum(binary.BigEndian.AppendUint64(nil, uint64(nonce)))
 	return &envelope.Envelope{
-		Seal:        envelope.Seal{Account: account(from), Nonce: nonce},
+		Seal:        envelope.Seal{Account: account(from), Signer: account(from), Nonce: nonce},
 		Actions:     actions,
 		Raw:         make([]byte, 110+18*len(actions)),
 		Fingerprint: unit.Fingerprint(hash[:len(unit.Fingerprint{})]),

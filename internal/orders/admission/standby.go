@@ -225,6 +225,8 @@ func (q *Queue) Committed(envelopes []*envelope.Envelope) {
 		q.copies.advance(e, committed)
 		if e.CancelsOnly {
 			q.assure(e)
+		} else {
+			q.orders.noteSigner(e)
 		}
 	}
 }

@@ -19,13 +19,15 @@ const (
 	Doubtful Standing = iota
 	// Pending cancels are on their way, but a fault of one node could lose them, or let a taker pass them.
 	Pending
-	// Assured cancels have committed, or else f+1 validators hold them in a batch on which witnesses insist.
+	// Assured cancels have been heeded by a block. Or else any block would heed them, and none can pass their batch.
 	Assured
 )
 
 // Standing is that of the envelope with a fingerprint.
 func (q *Queue) Standing(f unit.Fingerprint) Standing {
 	switch known := q.copies.marksUnder(f); {
+	case known.any(unheeded):
+		return Doubtful
 	case known.any(assured | committed.ofWhole()):
 		return Assured
 	case known.any(fallsShort) && !known.any(carried.ofWhole()):
@@ -39,15 +41,34 @@ func (q *Queue) Standing(f unit.Fingerprint) Standing {
 // Assure tells the Queue of envelopes in its lane whose batch has committed, or is sure to.
 func (q *Queue) Assure(envelopes []*envelope.Envelope) {
 	for _, e := range envelopes {
-		q.assure(e)
+		if isForegone := q.orders.isLasting(e) || q.orders.fallsShort(e); isForegone {
+			q.assure(e)
+		} else {
+			q.copies.mark(e, awaitsBlock)
+		}
+	}
+}
+
+// CouldLose reports whether e is on its way, and has yet to be in a batch that is sure to commit.
+func (q *Queue) CouldLose(e *envelope.Envelope) bool {
+	return q.Standing(e.Fingerprint) == Pending && !q.copies.marksOf(e).any(awaitsBlock)
+}
+
+// Unheeded comes before Committed, for the envelopes whose cancels that block may have left undone. The book cannot tell
+// whether an order on its way is a guard, or whether an earlier copy has done the work. The Queue may know better.
+func (q *Queue) Unheeded(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		if q.Standing(e.Fingerprint) != Assured && !q.orders.isLasting(e) {
+			q.copies.mark(e, unheeded)
+		}
 	}
 }
 
 // assure notes that a block takes e as it is. Its cancels are Assured only if that block will carry out all of them.
 func (q *Queue) assure(e *envelope.Envelope) {
-	if !e.CancelsOnly || q.orders.survivesSplit(e) {
-		q.copies.mark(e, assured)
-	} else {
+	if q.orders.fallsShort(e) {
 		q.copies.mark(e, fallsShort)
+	} else {
+		q.copies.mark(e, assured)
 	}
 }

@@ -97,12 +97,23 @@ func TestACancelIsAssuredOnceMoreHoldItThanCanFail(t *testing.T) {
 	<-changed
 }
 
-func TestAReplacementThatCannotBeSplitIsAssuredBeforeItCommits(t *testing.T) {
+func TestAReplacementOfAGuardIsAssuredOnlyByABlockThatHeedsIt(t *testing.T) {
 	p := newLonePublisher(t).pastItsStart()
-	e, tip := p.seal(lanetest.ReplacementOfAGuard(p.nonce))
-	p.require(admission.Pending, e, "no peer holds it")
-	p.spread(loneFaulty, tip)
-	p.require(admission.Assured, e, "f+1 hold it")
+	timely, _ := p.seal(lanetest.ReplacementOfAGuard(p.nonce))
+	late, tip := p.seal(lanetest.ReplacementOfAGuard(p.nonce))
+	p.spread(loneAmong-1, tip)
+	p.commit(tip)
+	p.require(admission.Pending, timely, "the book has yet to follow its block")
+
+	_, changed := p.Standing(timely.Fingerprint)
+	p.Unheeded([]*envelope.Envelope{late})
+	p.Took(p.nonce.Time(), []*envelope.Envelope{timely, late}, nil, nil)
+	for len(p.bookNews) > 0 {
+		(<-p.bookNews)()
+	}
+	p.require(admission.Assured, timely, "the block has heeded it")
+	p.require(admission.Doubtful, late, "the block has not")
+	<-changed
 }
 
 func TestACancelBeyondTheQuotaIsAssuredOnlyOnceBlocksHaveMadeRoom(t *testing.T) {

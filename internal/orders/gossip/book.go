@@ -56,6 +56,15 @@ func (p *Publisher) postBookNews(tell func()) {
 	}
 }
 
+// Unheeded says that the block of the next Took may have left cancels of those envelopes undone.
+func (p *Publisher) Unheeded(envelopes []*envelope.Envelope) {
+	p.postBookNews(func() {
+		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
+			p.write(func(unit.Time) { p.queue.Unheeded(part) })
+		}
+	})
+}
+
 // Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
 // Terms has those of each outcome, by its sequence in the block.
 func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms) {
@@ -88,6 +97,7 @@ func (p *Publisher) tookEnvelopes(cutTime unit.Time, envelopes []*envelope.Envel
 		for _, e := range premature {
 			p.queue.CommittedTooSoon(e, admission.HeededFrom(e, rules))
 		}
+		p.assurance.news.Store(struct{}{})
 	})
 }
 

@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
-	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/store/cancellog"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -40,12 +38,11 @@ func (p *Publisher) recallCancels(now unit.Time) {
 // reviewRecalled forgets the entries that a committed cut has read, or that this run has secured. It needs the lock.
 // A cut in a later incarnation does not tell, since it may have passed them over.
 func (p *Publisher) reviewRecalled(cut block.Cut) {
-	isPending := func(e *envelope.Envelope) bool { return p.queue.Standing(e.Fingerprint) == admission.Pending }
 	before := len(p.recalled.entries)
 	p.recalled.entries = slices.DeleteFunc(p.recalled.entries, func(r *recalledEntry) bool {
 		tip := tipOf(cut, r.Origin)
 		wasRead := tip.Incarnation == r.Tip.Incarnation && !tip.Before(r.Tip)
-		return wasRead || r.isQueued && !slices.ContainsFunc(r.Envelopes, isPending)
+		return wasRead || r.isQueued && !slices.ContainsFunc(r.Envelopes, p.queue.CouldLose)
 	})
 	if before > 0 && len(p.recalled.entries) == 0 {
 		p.unsettled.hasLeftovers = true

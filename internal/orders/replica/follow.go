@@ -239,6 +239,9 @@ func (r *Replica) commit(s step) {
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
 	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
+	if len(trial.Unheeded) > 0 {
+		r.cfg.Lanes.Unheeded(trial.Unheeded)
+	}
 	r.cfg.Lanes.Took(s.header.Time, trial.envelopes, trial.Statements, trial.Terms)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {

@@ -16,6 +16,7 @@ import (
 
 // A Watcher hears what the book does, for the sake of admission; see package gossip.
 type Watcher interface {
+	Unheeded(envelopes []*envelope.Envelope) // comes before the block's Took, if its match.Result has any
 	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms)
 	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(cutTime unit.Time))
 }

@@ -31,7 +31,7 @@ const (
 
 // assurances is the standings of the cancels that upstreams have taken. It is safe for concurrent use.
 type assurances struct {
-	news *watch.Value[struct{}] // is replaced when a cancel has become assured
+	news *watch.Value[struct{}] // is replaced when a cancel is no longer pending
 
 	mu        sync.Mutex
 	standings *simplelru.LRU[unit.Fingerprint, admission.Standing]
@@ -89,6 +89,15 @@ func (a *assurances) sent(u *upstream, lot []*parcel, all verdicts) {
 	}
 }
 
+// Unheeded doubts the pending cancels that the next block to be taken may have left undone.
+func (f *Forwarder) Unheeded(envelopes []*envelope.Envelope) {
+	var cancels fingerprints
+	for _, e := range envelopes {
+		cancels = append(cancels, e.Fingerprint)
+	}
+	f.assurances.decide(cancels, admission.Doubtful)
+}
+
 // took notes the envelopes of a block.
 func (a *assurances) took(envelopes []*envelope.Envelope) {
 	var cancels fingerprints
@@ -99,17 +108,17 @@ func (a *assurances) took(envelopes []*envelope.Envelope) {
 			cancels = append(cancels, e.Fingerprint)
 		}
 	}
-	a.assure(cancels)
+	a.decide(cancels, admission.Assured)
 }
 
-// assure marks those of the envelopes that are pending.
-func (a *assurances) assure(envelopes fingerprints) {
+// decide gives a standing to those of the envelopes that are pending.
+func (a *assurances) decide(envelopes fingerprints, standing admission.Standing) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	hasNews := false
 	for _, e := range envelopes {
 		if a.isPending(e) {
-			a.standings.Add(e, admission.Assured)
+			a.standings.Add(e, standing)
 			hasNews = true
 		}
 	}
@@ -172,7 +181,7 @@ func (a *assurances) answered(u *upstream, asked fingerprints, answer cancelStan
 		}
 	}
 	a.mu.Unlock()
-	a.assure(assured)
+	a.decide(assured, admission.Assured)
 }
 
 func askStandings(ctx context.Context, u *upstream, asked fingerprints) (cancelStandings, error) {

@@ -102,3 +102,13 @@ func TestABlockAssuresAReplacementOnlyIfItTakesItWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestABlockDoesNotAssureACancelThatItLeavesUndone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, cancel := forwardCancel(t, http.NotFound)
+		f.Unheeded([]*envelope.Envelope{cancel})
+		f.Took(1, []*envelope.Envelope{cancel})
+		standing, _ := f.Standing(cancel.Fingerprint)
+		require.Equal(t, admission.Doubtful, standing)
+	})
+}

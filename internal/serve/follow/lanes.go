@@ -45,6 +45,8 @@ type LanesConfig struct {
 	// Took is told of the envelopes of each block that the book follows, and Skipped when it skips blocks.
 	Took    func(cutTime unit.Time, envelopes []*envelope.Envelope)
 	Skipped func()
+	// Unheeded is told, before Took, of those whose cancels the block may have left undone.
+	Unheeded func([]*envelope.Envelope)
 }
 
 // Lanes is an observer's stand-in for gossip: it gives the replica the batches below each committed cut.
@@ -351,6 +353,9 @@ func (l *Lanes) Forgotten(height unit.Height, _ bool) bool {
 	in := l.at(height)
 	return in != nil && in.lost
 }
+
+// Unheeded passes on the envelopes whose cancels a block may have left undone.
+func (l *Lanes) Unheeded(envelopes []*envelope.Envelope) { l.cfg.Unheeded(envelopes) }
 
 // Took passes on what a block took.
 func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement, _ []match.Terms) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -59,14 +58,39 @@ func TestARevokedKeyDoesNothingElseInThatBlockAndNothingAfterIt(t *testing.T) {
 	equal(c, "the lots that fill", c.sellAll(), 10)
 }
 
-// Both went to honest validators within 1.25 s, and a cut read only the revocation's lane.
-func TestACancelIsHeededThoughALaterRevocationCommitsABlockAhead(t *testing.T) {
-	if knownbug.Open(t, 1310, "the lots that fill") {
-		return
+// Such cancels are called received only by the word of their block; see package admission.
+func TestABlockListsTheCancelsThatItLeavesUndone(t *testing.T) {
+	const stale = 60 * unit.Second
+	byBot := func(c *chain) *envelope.Envelope {
+		return c.signAsBot(envelope.Action{Kind: envelope.Cancel, Target: c.bidBesideABot()})
 	}
-	c := newChain(t, governed(1))
-	cancel := c.signAsBot(envelope.Action{Kind: envelope.Cancel, Target: c.bidBesideABot()})
-	c.commit(c.revokeBot())
-	c.commit(cancel)
-	equal(c, "the lots that fill", c.sellAll(), 0)
+	moveStop := func(c *chain) *envelope.Envelope {
+		moved := stop(0, unit.Sell, start-1500, start-2000)
+		moved.Order.Replaces = c.do("ana", stop(0, unit.Sell, start-1000, start-2000)).ID
+		return c.sign("ana", moved)
+	}
+	for name, x := range map[string]struct {
+		cancel    func(*chain) *envelope.Envelope
+		isRevoked bool
+		halt      unit.Time
+		undone    int
+	}{
+		"the key lasts":           {cancel: byBot},
+		"the key is revoked":      {cancel: byBot, isRevoked: true, undone: 1},
+		"the key expires":         {cancel: byBot, halt: stale, undone: 1},
+		"a stop is moved in time": {cancel: moveStop},
+		"a stop is moved late":    {cancel: moveStop, halt: stale, undone: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, governed(1))
+			cancel := x.cancel(c)
+			if c.now += x.halt; x.isRevoked {
+				c.commit(c.revokeBot())
+			}
+			c.commit()
+			made := c.commit(cancel)
+			equal(c, "the envelopes that are listed", len(made.Unheeded), x.undone)
+			equal(c, "the accounts with an outcome", len(made.Statements), 1-x.undone)
+		})
+	}
 }

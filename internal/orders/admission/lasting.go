@@ -1,0 +1,61 @@
+package admission
+
+// Nobody knows which block will take a cancel: a revocation may commit first, or a halt may last an hour. So a cancel
+// is called received before its commit only if it is lasting: its orders end whatever happens meanwhile.
+//
+// A request that can lapse is not lasting, and nor is the replacement of a guard, which stays if the new order comes too late.
+// A trading key may end first, and then takes only its own orders with it.
+
+import (
+	"hash/maphash"
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// noTradingKey stands for an account's own key, and for a signer that is not known.
+const noTradingKey key = 0
+
+// isLasting reports whether e is known to be so.
+func (o *openOrders) isLasting(e *envelope.Envelope) bool {
+	if e.Lapsed(math.MaxInt64) {
+		return false
+	}
+	account, signer := o.accountKey(e.Account), tradingKeyOf(e)
+	for i := range e.Actions {
+		if !e.Cancels(i) && !e.Replaces(i) {
+			continue
+		}
+		t := o.targetOf(account, e, i)
+		mayOutliveKey := signer != noTradingKey && (t.isWide() || o.signers[t.orders] != signer)
+		maySpareGuard := e.Replaces(i) && (!o.knowsOrdersOf(t) || o.replacesGuard(account, e, i))
+		if mayOutliveKey || maySpareGuard {
+			return false
+		}
+	}
+	return true
+}
+
+func tradingKeyOf(e *envelope.Envelope) key {
+	if e.Signer == e.Account {
+		return noTradingKey
+	}
+	return key(maphash.Bytes(seed, e.Signer[:]))
+}
+
+// noteSigner notes who signed the orders of an envelope in the block that is being followed.
+// If two keys have used one ID, the outcomes do not say whose order it is.
+func (o *openOrders) noteSigner(e *envelope.Envelope) {
+	account, signer := o.accountKey(e.Account), tradingKeyOf(e)
+	for i := range e.Actions {
+		if e.Actions[i].Kind != envelope.Place {
+			continue
+		}
+		order := orderKey(account, e.ID(i))
+		if other, isUsed := o.newSigners[order]; isUsed && other != signer {
+			o.newSigners[order] = noTradingKey
+		} else {
+			o.newSigners[order] = signer
+		}
+	}
+}
