@@ -500,7 +500,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1161 | [A replacement that is refused and then overtaken leaves both quotes open](bug-1161-refused-replacement-leaves-two-quotes.md) | fixed |
 | 1162 | [A cancel of all is done, and an order that was sent before it rests](bug-1162-renumbered-cancel-misses-an-order.md) | fixed |
 | 1163 | [A halt of a few seconds leaves a bot with two stops, and both fire](bug-1163-short-halt-doubles-a-stop.md) | fixed |
-| 1164 | [F+1 validators whose links for orders are cut call a cancel received, while the rest trade past it](bug-1164-a-third-assures-a-cancel.md) | **open** |
+| 1164 | [F+1 validators whose links for orders are cut call a cancel received, while the rest trade past it](bug-1164-a-third-assures-a-cancel.md) | fixed |
 | 1200 | [An observer beyond a handover did not stop founders that had gone back](bug-1200-observer-beyond-a-handover.md) | fixed |
 | 1201 | [A go-ahead reverted blocks that an archive's copy or the cold store held](bug-1201-go-ahead-beside-later-blocks.md) | fixed |
 | 1202 | [A validator from a snapshot with memory ignored an observer that held its own later signature](bug-1202-snapshot-with-memory-ignores-observers.md) | fixed |

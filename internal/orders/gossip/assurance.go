@@ -2,8 +2,9 @@ package gossip
 
 // This file finds out when the cancels in this validator's lane may be called received.
 //
-// That takes f+1 validators that hold their batch, so that it outlives any f faults. The adverts say who does, at no
-// further cost. And witnesses must insist on the batch, or a proposer could leave it out while it read later takers.
+// That takes so many holders of their batch that it outlives any f faults, and that no block gets by without one of
+// them. The adverts say who they are, at no further cost. And witnesses must insist on the batch, or a proposer could
+// leave it out while it read later takers.
 // The cancels must also be on this validator's disk, in case all the holders restart.
 
 import (
@@ -14,6 +15,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -63,7 +66,7 @@ func (p *Publisher) reviewAwaited() {
 	if len(a.awaited) == 0 || p.WaitsBehindRestarts() {
 		return
 	}
-	heldTo, beyondQuota := p.heldByOneHonest(incarnation), p.writer.BeyondQuota()
+	heldTo, beyondQuota := p.heldWidelyTo(incarnation), p.writer.BeyondQuota()
 	count := 0
 	for _, b := range a.awaited {
 		isInsistedOn := beyondQuota == nil || b.Number < beyondQuota.Number
@@ -80,10 +83,16 @@ func (p *Publisher) reviewAwaited() {
 	}
 }
 
-// heldByOneHonest is the number up to which f+1 validators, this one among them, hold an incarnation of this lane.
-func (p *Publisher) heldByOneHonest(incarnation uint64) uint64 {
+// enoughHolders is the power that must hold a batch for its cancels to be assured: 40 of 60, or 2 of 4. The first f+2 to
+// prevote for a block have each read its cut and asked PassesAssured, so the rest must be fewer than that.
+func enoughHolders(validators genesis.Validators) int64 {
+	return max(validators.OneHonest(), validators.Power()-validators.TwoHonest()+1)
+}
+
+// heldWidelyTo is the number up to which enoughHolders, this validator among them, hold an incarnation of this lane.
+func (p *Publisher) heldWidelyTo(incarnation uint64) uint64 {
 	validators := p.seats()
-	return reachedBy(validators.OneHonest(), validators, func(v int) uint64 {
+	return reachedBy(enoughHolders(validators), validators, func(v int) uint64 {
 		if v == int(p.cfg.Self) {
 			return math.MaxUint64
 		}
@@ -92,4 +101,26 @@ func (p *Publisher) heldByOneHonest(incarnation uint64) uint64 {
 		}
 		return 0
 	})
+}
+
+// PassesAssured, after a Read of the same cuts, reports whether to is not level for want of a batch whose cancels may have
+// been called received. That asks less than Judge: so many advertise such a batch that any proposer can get it.
+func (g *Gossip) PassesAssured(from, to block.Cut, credits lane.Credits) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	omissions, _ := g.store.Omissions(from, to, credits, lane.LevelTolerance) // Witnesses refuse a cut that gives an error.
+	return slices.ContainsFunc(omissions, func(o lane.Omission) bool { return g.isHeldWidely(o.First) })
+}
+
+// isHeldWidely reports whether a batch that is here has enoughHolders.
+func (g *holdings) isHeldWidely(b *lane.Batch) bool {
+	validators := g.seats()
+	var holders int64
+	for v := range unit.Validator(len(validators)) {
+		head := g.peers[v].head(b.Origin)
+		if v == g.cfg.Self || head.Incarnation == b.Incarnation && head.Number >= b.Number {
+			holders += validators[v].Power
+		}
+	}
+	return holders >= enoughHolders(validators)
 }

@@ -2,20 +2,22 @@ package gossip
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -26,7 +28,8 @@ type lonePublisher struct {
 	nonce unit.ID
 }
 
-const loneAmong, loneFaulty = 60, 19
+// Of loneAmong validators, the origin and loneHolders peers must hold a cancel. That leaves the f+1 that may lag.
+const loneAmong, loneHolders = 60, 39
 
 func newLonePublisher(t *testing.T) *lonePublisher {
 	keys := make([]ed25519.PrivateKey, loneAmong)
@@ -82,17 +85,17 @@ func TestACancelIsAssuredOnceMoreHoldItThanCanFail(t *testing.T) {
 	p := newLonePublisher(t).pastItsStart()
 	first, tip := p.cancel(1)
 	second, _ := p.cancel(1)
-	p.spread(loneFaulty-1, tip)
-	p.require(admission.Pending, first, "f hold it")
+	p.spread(loneHolders-1, tip)
+	p.require(admission.Pending, first, "f+2 lack it")
 
 	p.heldBy(1, place{})
-	p.heldBy(loneFaulty, place{tip.Incarnation, tip.Number})
-	p.heldBy(loneFaulty+1, place{tip.Incarnation - 1, tip.Number})
+	p.heldBy(loneHolders, place{tip.Incarnation, tip.Number})
+	p.heldBy(loneHolders+1, place{tip.Incarnation - 1, tip.Number})
 	p.require(admission.Pending, first, "one more holds it, one has lost it, and one has only an earlier run")
 
 	_, changed := p.Standing(first.Fingerprint)
-	p.spread(loneFaulty, tip)
-	p.require(admission.Assured, first, "f+1 hold it")
+	p.spread(loneHolders, tip)
+	p.require(admission.Assured, first, "f+1 lack it")
 	p.require(admission.Pending, second, "they hold only the batch before")
 	<-changed
 }
@@ -172,17 +175,56 @@ func TestAdvertsAssureACancelWhileNoBlockCommits(t *testing.T) {
 }
 
 func TestNoCancelIsAssuredWhileThoseWhoLackItGoOnCommitting(t *testing.T) {
-	if knownbug.Open(t, 1164, "the rest can witness a block without it") {
-		return
-	}
 	p := newLonePublisher(t)
 	_, before := p.cancel(1)
 	p.spread(loneAmong-1, before)
 	p.commit(before)
 	e, tip := p.cancel(1)
 	p.commit(before)
-	p.spread(loneFaulty, tip)
+	const f = 19
+	p.spread(f, tip)
 	p.require(admission.Pending, e, "f+1 hold it, and the rest can witness a block without it")
+}
+
+func TestEveryBlockNeedsAHolderAndFailuresLeaveEnough(t *testing.T) {
+	for n := 1; n <= 150; n++ {
+		validators := slices.Repeat(genesis.Validators{{Power: 1}}, n)
+		holders, f := enoughHolders(validators), validators.OneHonest()-1
+		require.Less(t, int64(n)-holders, validators.TwoHonest(), "of %d", n)
+		require.Greater(t, holders, f, "of %d", n)
+		require.LessOrEqual(t, holders, int64(n)-f, "of %d", n)
+	}
+}
+
+func TestAHolderObjectsOnlyToTheOmissionOfAnOldBatchThatMayBeAssured(t *testing.T) {
+	const among = 7 // of which four must hold it
+	for name, c := range map[string]struct {
+		peers   unit.Validator
+		age     unit.Time
+		objects bool
+	}{
+		"it is old and assured": {3, tooLong, true},
+		"too few hold it":       {2, tooLong, false},
+		"it is recent":          {3, lane.LevelTolerance, false},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes := stepped(among)
+			holder := nodes[0]
+			pushNew(t, nodes[honestLane], lanetest.Cancels)
+			holder.verifyRound(1, roundWork)
+			for peer := range c.peers {
+				holder.onAdvert(peer+1, new(holder.ownAdvert()))
+			}
+			time.Sleep(c.age.Duration())
+			pushNew(t, nodes[lyingLane], lanetest.Orders)
+			holder.verifyRound(1, roundWork)
+			from := make(block.Cut, among)
+			cut := holder.Choose(from, nil, lane.MaxBlockWork)
+			require.False(t, holder.PassesAssured(from, cut, nil), "%s, and the cut reads it", name)
+			cut[honestLane] = from[honestLane]
+			require.Equal(t, c.objects, holder.PassesAssured(from, cut, nil), name)
+		})
+	}
 }
 
 func TestACancelThatABlockTookTooSoonIsDoubtedAndCarriedAgain(t *testing.T) {

@@ -60,7 +60,7 @@ func TestAReceivedCancelOutlivesPowerCutsOfAll(t *testing.T) {
 		cancel, _ := p.cancel(1)
 		p.seal(lanetest.Orders(p.nonce, 1))
 		replacement, tip := p.seal(lanetest.ReplacementOfAGuard(p.nonce))
-		p.spread(loneFaulty, tip)
+		p.spread(loneHolders, tip)
 		p.require(admission.Pending, cancel, "it is only in memory")
 		require.NoError(t, p.saveCancels(false))
 		p.require(admission.Assured, cancel, "it is on disk")

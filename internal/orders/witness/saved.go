@@ -6,6 +6,9 @@ package witness
 // proposes or prevotes for a block only if it has saved the batches itself, or if f+2 others have given their word
 // by their prevotes (see package engine). The first two honest validators to do so cannot have
 // had the word of so many, so each has saved them. That needs no book, and a witness has done it already.
+//
+// Nor does a validator give its word for a block whose takers pass a cancel that may have been called received. Those who
+// lack such a cancel may be enough to witness a block, but are too few to save one.
 
 import (
 	"context"
@@ -99,7 +102,7 @@ func (s *Service) serveSavings(ctx context.Context, group *errgroup.Group) error
 	}
 }
 
-// save tries until the batches are on disk or ctx ends. It gives up at once on a block that cannot commit.
+// save tries until the batches are on disk or ctx ends. It gives up at once on a block that cannot or must not commit.
 func (s *Service) save(ctx context.Context, wish saving) {
 	b, err := block.Decode(wish.txs)
 	if err != nil {
@@ -113,6 +116,10 @@ func (s *Service) save(ctx context.Context, wish saving) {
 	for {
 		_, err := s.Lanes.Read(ctx, from, b.Body.Cut, s.Self)
 		if err != nil {
+			return
+		}
+		if !b.Header.CancelOnly && s.Lanes.PassesAssured(from, b.Body.Cut, parent.State.Budget().Credits()) {
+			s.Logger.Info("withholding a prevote, since the cut leaves out an old batch that many hold", "height", b.Header.Height)
 			return
 		}
 		awaitWritten := s.Lanes.Save(b.Header.Height, from, b.Body.Cut)

@@ -56,3 +56,26 @@ func TestABlockWithFewWitnessesIsSavedByWhoeverVotesForIt(t *testing.T) {
 		t.Error("a validator that can get the batches does not save them and vote")
 	}
 }
+
+// An overtaken validator holds an assured cancel that every cut passes.
+type overtaken struct {
+	savingOnly
+	asked func()
+}
+
+func (l overtaken) PassesAssured(_, _ block.Cut, _ lane.Credits) bool {
+	l.asked()
+	return true
+}
+
+func TestAHolderDoesNotVoteForABlockThatPassesAnAssuredCancel(t *testing.T) {
+	n := newNetwork(t)
+	holder := n.validators[3]
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var saves atomic.Int32
+	holder.Lanes = overtaken{savingOnly{holder.Lanes, &saves}, cancel}
+	if holder.AwaitSaved(ctx, n.propose(0)) || saves.Load() > 0 {
+		t.Error("it gives its word for the block")
+	}
+}

@@ -48,6 +48,7 @@ type Lanes interface {
 	Hurry() (relax func())
 	Behind() bool
 	Judge(from, to block.Cut, credits lane.Credits) error
+	PassesAssured(from, to block.Cut, credits lane.Credits) bool
 	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
 	Save(height unit.Height, from, to block.Cut) (wait func() error)
 	Spread(from, to block.Cut)

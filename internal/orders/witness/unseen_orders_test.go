@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -26,6 +27,8 @@ type lateLanes struct {
 func (l lateLanes) Read(ctx context.Context, _, _ block.Cut, _ unit.Validator) (gossip.Span, error) {
 	return gossip.Span{}, watch.Sleep(ctx, l.lag)
 }
+
+func (lateLanes) PassesAssured(_, _ block.Cut, _ lane.Credits) bool { return false }
 
 func (lateLanes) Save(unit.Height, block.Cut, block.Cut) func() error {
 	return func() error { return nil }
