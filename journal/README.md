@@ -562,6 +562,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1400 | [A lab run failed if a lie found no chance](bug-1400-lies-left-to-chance.md) | fixed |
 | 1430 | [One damaged or unfinished file hid a whole cold store from a go-ahead](bug-1430-go-ahead-beside-an-unreadable-file.md) | fixed |
 | 1431 | [A go-ahead was taken beside a copy or a store that had told nothing](bug-1431-go-ahead-where-it-cannot-tell.md) | fixed |
+| 1440 | [Trading reopened before the saved cancels of an absent validator had been carried](bug-1440-trading-reopens-before-saved-cancels.md) | fixed |
 | 1441 | [The replacement of a guard was called received, and a halt left the old order to fill](bug-1441-late-replacement-of-a-guard.md) | fixed |
 | 1442 | [A received cancel was ignored, since its key expired during a restart of all](bug-1442-key-expires-in-a-halt.md) | fixed |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |

@@ -103,6 +103,7 @@ func (p *Publisher) Report(prices []unit.Ticks) {
 	isUnready := p.cfg.Unready != nil && p.cfg.Unready()
 	p.write(func(now unit.Time) {
 		p.load = p.queue.Load(now)
+		p.load.BackedUp = p.load.BackedUp || p.recalledAreBackedUp(now)
 		p.load.Capacity = p.cfg.Capacity
 		p.load.SetUnready(isUnready)
 		if p.cfg.Strain != nil {

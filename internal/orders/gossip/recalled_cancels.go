@@ -53,8 +53,10 @@ func (p *Publisher) reviewRecalled(cut block.Cut) {
 //
 // Those of this lane go at once. Those of others have nearly always committed while this validator was away. So they
 // wait for a block from after its start, and then go a little at a time, to leave room for new cancels.
+// If no gap counts as a halt, that block would trade, so they do not wait for it.
 func (p *Publisher) carryRecalled(now unit.Time) {
-	isOthersTurn := p.terms.CutTime >= p.recalled.at && p.writer.WithinQuota()
+	awaitsBlock := p.terms.CutTime < p.recalled.at && p.cfg.Genesis.Rules.HaltGap > 0
+	isOthersTurn := !awaitsBlock && p.writer.WithinQuota()
 	for _, r := range p.recalled.entries {
 		isDue := r.Origin == p.cfg.Self || isOthersTurn && p.queue.UrgentWork() < lane.MaxBatchWork
 		if isDue && !r.isQueued && r.Charter <= p.charters.Load().Last() {
@@ -62,4 +64,11 @@ func (p *Publisher) carryRecalled(now unit.Time) {
 			r.isQueued = true
 		}
 	}
+}
+
+// recalledAreBackedUp reports whether trading must not reopen yet, since saved cancels have yet to enter the lane. It needs the lock.
+func (p *Publisher) recalledAreBackedUp(now unit.Time) bool {
+	isClosed := p.terms.CancelOnly || p.queue.Halted(now)
+	mayWait := func(r *recalledEntry) bool { return !r.isQueued || p.queue.UrgentWork() > 0 }
+	return isClosed && slices.ContainsFunc(p.recalled.entries, mayWait)
 }

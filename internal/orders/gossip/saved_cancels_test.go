@@ -107,3 +107,40 @@ func TestAnotherLanesCancelIsSavedInAHaltOrAtAStopAndCarriedUnlessItCommits(t *t
 		})
 	}
 }
+
+// restartWithAnotherLanesCancel returns that cancel.
+func (p *savingPublisher) restartWithAnotherLanesCancel() *envelope.Envelope {
+	other := lane.NewWriter(p.cfg.Genesis, 1, testkit.Key("1"), unit.TimeOf(time.Now()))
+	cancel := lanetest.Cancels(p.nonce, 1)
+	other.Add(cancel)
+	p.holds([]*lane.Checked{new(other.Seal(unit.TimeOf(time.Now())))})
+	require.NoError(p.t, p.saveCancels(true))
+	p.cutPower()
+	return cancel
+}
+
+func TestReportsKeepTradingClosedUntilSavedCancelsAreInTheLane(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newSavingPublisher(t)
+		commitNow := func() { p.committed(2, datedLedger{ampleLedger(loneAmong), unit.TimeOf(time.Now())}, nil, 0, 0) }
+		isBackedUp := func() bool {
+			p.Report(nil)
+			return p.load.BackedUp
+		}
+		commitNow()
+		p.restartWithAnotherLanesCancel()
+		require.False(t, isBackedUp(), "there is no halt")
+		time.Sleep(p.cfg.Genesis.Rules.HaltGap.Duration())
+		require.True(t, isBackedUp(), "in a halt")
+		commitNow()
+		require.False(t, isBackedUp(), "the cancel is carried")
+	})
+}
+
+func TestSavedCancelsDoNotWaitForABlockThatWouldTrade(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newSavingPublisher(t)
+		p.cfg.Genesis.Rules.HaltGap = 0
+		p.requireCarries("before any block", p.restartWithAnotherLanesCancel())
+	})
+}
