@@ -42,7 +42,7 @@ const abs = (n) => (n < 0n ? -n : n);
 function cancelsHaveFlowed(record, body, height, time) {
   const validators = seatsAt(trust(record), height);
   const power = (list) => list.reduce((sum, v) => sum + Number(v.power), 0),
-    settled = settledSince(body, time - record.genesis.rules.halt_gap_us);
+    settled = settledSince(body, time - Math.min(2e6, record.genesis.rules.halt_gap_us / 2));
   return 3 * power(settled.map((v) => validators[v])) > 2 * power(validators);
 }
 

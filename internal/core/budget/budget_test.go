@@ -7,7 +7,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -153,16 +152,15 @@ func TestNoReportsBreakTheBudget(t *testing.T) {
 // A modeChain makes blocks half a second apart, in which validators report at once.
 type modeChain struct {
 	Mode
-	protocol genesis.Protocol
-	now      unit.Time
-	reports  []*block.Report
+	now     unit.Time
+	reports []*block.Report
 
 	unsettled int       // how many validators say so
 	reportAge unit.Time // of all reports, at their cut
 }
 
 func newModeChain() *modeChain {
-	return &modeChain{protocol: genesis.Newest, now: unit.TimeOf(network.Time) + unit.Second, reports: make([]*block.Report, validators)}
+	return &modeChain{now: unit.TimeOf(network.Time) + unit.Second, reports: make([]*block.Report, validators)}
 }
 
 // block has the first so many validators report, of whom the first so many are backed up.
@@ -177,7 +175,7 @@ func (c *modeChain) block(after unit.Time, reporting, backedUp int) bool {
 		c.reports[v] = &block.Report{Validator: unit.Validator(v), Time: c.now - c.reportAge, Load: load}
 		carried = append(carried, *c.reports[v])
 	}
-	c.Mode = c.Next(&g, c.protocol, c.reports, carried, nil, last, c.now)
+	c.Mode = c.Next(&g, c.reports, carried, nil, last, c.now)
 	return c.CancelOnly
 }
 

@@ -14,7 +14,7 @@ const (
 	// waited in their sockets and to say whether those are backed up.
 	resumeGrace = unit.Second
 
-	// FreshReportAge is how much older than a cut a lane's report may be, if the cut has left nothing of that lane behind.
+	// FreshReportAge is how much older than a cut a report may be, and still show that the gap before the cut was no halt.
 	FreshReportAge = 2 * unit.Second
 
 	// longestSlowGap is the longest gap between cuts that can count as a slow block, and not as a halt.
@@ -63,13 +63,12 @@ func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.re
 // Reports holds each validator's recent report, or nil if it has none. Carried holds those that are in this block.
 // Read lists the validators of whose lanes this block reads anything.
 func (m Mode) Next(
-	g *genesis.Genesis, protocol genesis.Protocol,
-	reports []*block.Report, carried []block.Report, read []unit.Validator, last, now unit.Time,
+	g *genesis.Genesis, reports []*block.Report, carried []block.Report, read []unit.Validator, last, now unit.Time,
 ) Mode {
 	isFirstBlock := last == unit.TimeOf(g.Time)
 	isLongGap := g.Rules.HaltGap > 0 && now-last > g.Rules.HaltGap && !isFirstBlock
 	mayBeSlow := m.MayBeSlow(last) && now-last <= longestSlowGap
-	isHalt := isLongGap && !(mayBeSlow && cancelsHaveFlowed(g, carried, now-SlowReportAge(g.Rules, protocol)))
+	isHalt := isLongGap && !(mayBeSlow && cancelsHaveFlowed(g, carried, now))
 	if isHalt {
 		m.resumed = now
 	}
@@ -135,22 +134,12 @@ func (m Mode) MayBeSlow(gapBegins unit.Time) bool {
 	return m.lastGap != 0 && gapBegins-m.lastGap <= maxSpell
 }
 
-// SlowReportAge is how much older than a cut a report may be, and still show that the gap before the cut was no halt.
-//
-// What is left of the gap after such reports is too short to be one. Protocol 2 asks for fresher reports than a cut has
-// if it waits for laggards or leaves a backlog, so each of those is a halt again.
-func SlowReportAge(rules genesis.Rules, protocol genesis.Protocol) unit.Time {
-	if protocol < genesis.Protocol3 {
-		return min(FreshReportAge, rules.HaltGap/2)
-	}
-	return rules.HaltGap
-}
-
-// cancelsHaveFlowed reports whether a cut has read a quorum's lanes up to the time freshSince, and
+// cancelsHaveFlowed reports whether a cut of the time now has read a quorum's lanes up to its last moments, and
 // those validators had been running and in touch for a while. A report follows the cancels that entered its
 // lane before it, and says whether others are backed up. So such a cut has what the cancel-only blocks after
 // a halt would wait for, and its block applies cancels first.
-func cancelsHaveFlowed(g *genesis.Genesis, carried []block.Report, freshSince unit.Time) bool {
+func cancelsHaveFlowed(g *genesis.Genesis, carried []block.Report, now unit.Time) bool {
+	freshSince := now - min(FreshReportAge, g.Rules.HaltGap/2)
 	var settled int64
 	for _, report := range carried {
 		if report.Time >= freshSince && !report.Load.Unsettled {

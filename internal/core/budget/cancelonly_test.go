@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -237,24 +236,19 @@ func TestOnlyAQuorumsFreshAndSettledReportsTellASlowBlockFromAHalt(t *testing.T)
 		reporting, unsettled int
 		reportAge            unit.Time
 		promptBefore         unit.Time // for so long after the first gap, blocks are prompt
-		isProtocol2, isHalt  bool
+		isHalt               bool
 	}{
 		"all report":                    {reporting: validators},
 		"f are silent":                  {reporting: validators - faulty},
 		"f+1 are silent":                {reporting: validators - faulty - 1, isHalt: true},
 		"f say they were out of touch":  {reporting: validators, unsettled: faulty},
 		"f+1 were out of touch":         {reporting: validators, unsettled: faulty + 1, isHalt: true},
-		"the reports are 5 s old":       {reporting: validators, reportAge: 5 * unit.Second},
-		"the cut reads old batches":     {reporting: validators, reportAge: 5*unit.Second + 1, isHalt: true},
-		"protocol 2 has them 2 s old":   {reporting: validators, isProtocol2: true, reportAge: 2 * unit.Second},
-		"protocol 2 has them older":     {reporting: validators, isProtocol2: true, reportAge: 2*unit.Second + 1, isHalt: true},
+		"the reports are 2 s old":       {reporting: validators, reportAge: 2 * unit.Second},
+		"the cut reads old batches":     {reporting: validators, reportAge: 2*unit.Second + 1, isHalt: true},
 		"some blocks were prompt":       {reporting: validators, promptBefore: 20 * unit.Second},
 		"the last gap is long gone now": {reporting: validators, promptBefore: 21 * unit.Second, isHalt: true},
 	} {
 		c := newModeChain()
-		if x.isProtocol2 {
-			c.protocol = genesis.Protocol2
-		}
 		if !c.block(gap, validators, 0) {
 			t.Fatal("a gap on its own did not count as a halt")
 		}
@@ -291,20 +285,12 @@ func TestBackedUpCancelsHoldSlowBlocksNoLongerThanPromptOnes(t *testing.T) {
 
 // The lanes hold more than blocks can carry, so no cut reaches a fresh report.
 func TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong(t *testing.T) {
-	expectAnEndToTheSpell(t, 4*unit.Second)
-}
-
-func TestSlowBlocksThatLeaveOverAHaltGapUnreadAreNotCancelOnlyForLong(t *testing.T) {
 	if knownbug.Open(t, 127, "cancel-only for") {
 		return
 	}
-	expectAnEndToTheSpell(t, 6*unit.Second)
-}
-
-func expectAnEndToTheSpell(t *testing.T, reportAge unit.Time) {
 	const pace = 6 * unit.Second
 	c := newModeChain()
-	c.reportAge = reportAge
+	c.reportAge = 4 * unit.Second
 	var spell unit.Time
 	for c.block(pace, validators, 0) {
 		spell += pace

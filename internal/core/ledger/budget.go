@@ -65,8 +65,7 @@ func (d *Draft) recentReports() []*block.Report {
 
 // chooseMode decides, from the reports and the cut, whether the block is cancel-only.
 func (d *Draft) chooseMode() {
-	d.mode = d.mode.Next(d.charters.WithAllSeats(d.charter), d.protocol,
-		d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
+	d.mode = d.mode.Next(d.charters.WithAllSeats(d.charter), d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
 }
 
 // lanesRead lists the validators in whose lanes the block's cut has moved on.

@@ -55,23 +55,17 @@ func TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall(t *testing.T
 }
 
 func TestARestartAmongSlowBlocksOutlastsTheReportsFromBefore(t *testing.T) {
-	expectAbstention(t, genesis.Protocol2, 2*unit.Second)
-	expectAbstention(t, genesis.Protocol3, 5*unit.Second)
-}
-
-func expectAbstention(t *testing.T, protocol genesis.Protocol, reportAge unit.Time) {
 	g := testkit.Genesis(4, 1)
-	g.Upgrade.Founding = protocol
 	g.Rules.HaltGap = genesis.DefaultRules().HaltGap
 	first := after(ledger.New(g), 1, unit.TimeOf(g.Time)+unit.Second, 0)
 	slow := after(first, 2, first.Time()+6*unit.Second, 0)
 	var r restart
 	started := slow.Time() + 5*unit.Second
 	r.begin(started)
-	if !r.forbids(slow, started+reportAge) {
+	if !r.forbids(slow, started+unit.Second) {
 		t.Error("it witnesses a cut that reports from before its start could make ordinary")
 	}
-	if r.forbids(slow, started+reportAge+1) {
+	if r.forbids(slow, started+3*unit.Second) {
 		t.Error("it still abstains when those reports are too old")
 	}
 }

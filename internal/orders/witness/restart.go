@@ -42,9 +42,7 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	chainWentOn := parent.Time() >= r.since()
 	isHalt := cutTime-parent.Time() > g.Rules.HaltGap
 	// Among slow blocks, reports from before the restart could make the gap pass for another of those.
-	// Empty blocks may have brought a decreed protocol in since the parent.
-	reportAge := budget.SlowReportAge(g.Rules, parent.Charters().Protocol(parent.Charters().Last()))
-	mayPassForSlow := parent.NextGapMayBeSlow() && cutTime <= unit.Time(r.startedAt.Load())+reportAge
+	mayPassForSlow := parent.NextGapMayBeSlow() && cutTime <= unit.Time(r.startedAt.Load())+budget.FreshReportAge
 	return !isFirstCut && !chainWentOn && (!isHalt || mayPassForSlow)
 }
 

@@ -48,20 +48,16 @@ func (t *cancelOnlyTime) followReopening(header *block.Header, haltGap unit.Time
 
 // checkLongGap requires a block after a long gap to be cancel-only, unless it is one of a series
 // and shows that cancels have flowed. It must come before checkCancelOnly.
-func (r *replay) checkLongGap(b *block.Block, validators genesis.Validators, protocol genesis.Protocol) {
+func (r *replay) checkLongGap(b *block.Block, validators genesis.Validators) {
 	t := &r.cancelOnly
 	t.isSlow = false
 	haltGap := r.Genesis.Rules.HaltGap
 	if haltGap == 0 || t.lastCut == 0 || b.Header.Time-t.lastCut <= haltGap {
 		return
 	}
-	reportAge := haltGap
-	if protocol < genesis.Protocol3 {
-		reportAge = min(freshReportAge, haltGap/2)
-	}
 	var settled int64
 	for _, report := range b.Body.Reports {
-		isFresh := b.Header.Time-report.Time <= reportAge
+		isFresh := b.Header.Time-report.Time <= min(freshReportAge, haltGap/2)
 		if isFresh && !report.Load.Unsettled {
 			settled += validators.PowerOf(report.Validator)
 		}

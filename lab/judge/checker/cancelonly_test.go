@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"strings"
 	"testing"
 
@@ -46,7 +45,6 @@ func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
 		load      block.Load
 		reportAge unit.Time
 		delay     unit.Time
-		protocol  genesis.Protocol
 		broken    Promise
 	}{
 		{blocks: "ocooo", reporting: 3},
@@ -55,9 +53,7 @@ func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
 		{blocks: "oo", reporting: 4, broken: CancelsFirst},
 		{blocks: "oco", reporting: 2, broken: CancelsFirst},
 		{blocks: "oco", reporting: 4, load: block.Load{Unsettled: true}, broken: CancelsFirst},
-		{blocks: "oco", reporting: 4, reportAge: 3 * unit.Second, protocol: genesis.Protocol2, broken: CancelsFirst},
-		{blocks: "oco", reporting: 4, reportAge: 5 * unit.Second},
-		{blocks: "oco", reporting: 4, reportAge: 5*unit.Second + 1, broken: CancelsFirst},
+		{blocks: "oco", reporting: 4, reportAge: 3 * unit.Second, broken: CancelsFirst},
 		{blocks: "o" + strings.Repeat("c", 12), reporting: 4, broken: Trading},
 	} {
 		g := &genesis.Genesis{Rules: genesis.DefaultRules(), Validators: genesis.Validators{{Power: 1}, {Power: 1}, {Power: 1}, {Power: 1}}}
@@ -67,7 +63,7 @@ func TestOnlyASlowBlockMayTradeAfterALongGap(t *testing.T) {
 			for v := range unit.Validator(x.reporting) {
 				b.Body.Reports = append(b.Body.Reports, block.Report{Validator: v, Time: b.Header.Time - x.reportAge, Load: x.load})
 			}
-			r.checkLongGap(b, r.Genesis.Validators, cmp.Or(x.protocol, genesis.Newest))
+			r.checkLongGap(b, r.Genesis.Validators)
 			r.checkCancelOnly(&b.Header)
 		}
 		for _, promise := range []Promise{CancelsFirst, Trading} {

@@ -106,7 +106,7 @@ func (r *replay) apply(b *contents) {
 		r.followHolds(b, reopening)
 		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor)
 		r.checkTerms(b, reopening)
-		r.checkLongGap(b.Block, r.money.charters.TermsAt(b.height).Validators, r.money.charters.ProtocolAt(b.height))
+		r.checkLongGap(b.Block, r.money.charters.TermsAt(b.height).Validators)
 		r.findSuspects(b)
 		r.checkCancelOnly(&b.Header)
 		r.noteLots(b)

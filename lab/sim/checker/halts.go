@@ -1,11 +1,7 @@
 package checker
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -22,14 +18,12 @@ const (
 type LongGap struct {
 	From, To unit.Time
 	IsSlow   bool // the block after it was an ordinary one
-	// ReadTo is the time up to which a slow block has read a quorum's lanes, but for its last freshReportAge.
-	ReadTo unit.Time
 }
 
 // Protects reports whether a cancel that came at that time must beat every taker of the blocks after the gap.
 func (g LongGap) Protects(came unit.Time) bool {
 	if g.IsSlow {
-		return g.From < came && came < g.ReadTo
+		return g.From < came && came < g.To-freshReportAge
 	}
 	return g.From < came && came < g.To
 }
@@ -60,16 +54,12 @@ func (c *Checker) checkGap(b *block.Block, lastCut unit.Time) {
 	if haltGap == 0 || isFirstCut || header.Time-lastCut <= haltGap {
 		return
 	}
-	gap := LongGap{From: lastCut, To: header.Time, ReadTo: c.settledTo(b)}
-	oldestReport := header.Time - haltGap
-	if c.Top().State.ProtocolAt(header.Height) < genesis.Protocol3 {
-		oldestReport = header.Time - freshReportAge
-	}
+	gap := LongGap{From: lastCut, To: header.Time}
 	isInSeries := len(c.longGaps) > 0 && lastCut-c.longGaps[len(c.longGaps)-1].To <= longestRespite
 	switch {
 	case header.CancelOnly || header.Reset:
 		c.log.Count("halts")
-	case isInSeries && gap.To-gap.From <= longestSlowGap && gap.ReadTo >= oldestReport:
+	case isInSeries && gap.To-gap.From <= longestSlowGap && c.hasSettledQuorum(b):
 		c.log.Note("block %d is ordinary after a gap of %v", header.Height, (header.Time - lastCut).Duration())
 		c.log.Count("blocks, ordinary though slow")
 		gap.IsSlow = true
@@ -79,18 +69,13 @@ func (c *Checker) checkGap(b *block.Block, lastCut unit.Time) {
 	c.longGaps = append(c.longGaps, gap)
 }
 
-// settledTo is LongGap.ReadTo, or 0 if the block lacks a quorum's reports that they are settled.
-func (c *Checker) settledTo(b *block.Block) unit.Time {
+func (c *Checker) hasSettledQuorum(b *block.Block) bool {
 	seats := c.Top().State.Charters().SeatsAt(b.Header.Height)
-	newestFirst := func(a, b block.Report) int { return cmp.Compare(b.Time, a.Time) }
 	var settled int64
-	for _, report := range slices.SortedFunc(slices.Values(b.Body.Reports), newestFirst) {
-		if !report.Load.Unsettled {
+	for _, report := range b.Body.Reports {
+		if b.Header.Time-report.Time <= freshReportAge && !report.Load.Unsettled {
 			settled += seats[report.Validator].Power
 		}
-		if settled >= seats.Quorum() {
-			return min(report.Time, b.Header.Time-freshReportAge)
-		}
 	}
-	return 0
+	return settled >= seats.Quorum()
 }
