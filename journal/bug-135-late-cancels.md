@@ -1,6 +1,6 @@
 # Bug 135: Cancels of open orders were refused once they had grown old on the way
 
-**Status: open.** It is fixed for a current validator, and for plain use of an observer: see the last section. A validator with no book still refuses most old cancels, and replays can have them refused at an observer or by a book that trails.
+**Status: open.** It is fixed for a current validator, and for plain use of an observer. A node that cannot tell late cancels from replays still refuses those beyond its allowances: see the last section.
 
 ## How it showed
 
@@ -73,3 +73,14 @@ The cost is that replays of old cancels can now use an observer's room for cance
 
 Two more steps were weighed and not built. A summary of the book at observers would tell replays apart, for a validator's memory and work. And `catching_up` in place of `rate_limited` would have the client move on sooner,
 but an observer takes an upstream that says so for down, so a stranger's replays could cost it its upstreams.
+
+## A share for each address
+
+A late cancel that may be a replay now falls back on a reserve once its account's allowance is spent. Each network address has 256 of it at once and 31 a second, and all together 32 times that.
+So one stranger's replays no longer keep out the owner's cancel, and a validator with no book takes 264 of a maker's where it took 8. `TestReplaysFromAnotherAddressCannotKeepOutALateCancel` shows the first.
+It costs the lane up to 1,000 more useless cancels a second.
+
+**That does not close the bug.** Replays from 32 addresses, or from the owner's own, still have the cancel refused, and so does a backlog beyond the share. The expected failure stays.
+
+**No rule can close it.** A node without the book sees the same bytes whether an old cancel's order is open or has ended. So to refuse none of the first kind it must take all of the second, of which the past has no bound.
+They can come faster than any lane carries them, and memory is bounded. It must then drop some, or stop reading, which holds up the fresh cancels behind them. It can only choose whose to refuse.

@@ -59,7 +59,9 @@ type Gate struct {
 	node     Node
 	verifier *verifier
 	doubt    *rate.Limiter // of signatures that no caller's credit covers
-	reserve  *reserve
+	reserve  *reserve      // for the signatures of cancels, once the doubt is spent
+	// lateReserve is for late cancels that cannot be told from replays, once those have spent the account's allowance.
+	lateReserve *reserve
 
 	recoveries recoveryCores
 	forwarder  Forwarder // nil on a validator
@@ -91,7 +93,7 @@ func New(node Node) *Gate {
 
 		node: node, verifier: newVerifier(), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
-		reserve: newReserve(), limiter: newLimiter(), recoveries: newRecoveryCores(),
+		reserve: newReserve(), lateReserve: newReserve(), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 }
 
@@ -270,7 +272,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) ([]error, []
 	staked := g.stake(ctx, from, candidates)
 	candidates = g.verifier.sift(slices.Clone(staked))
 	candidates = sift(candidates, ledgerCheck(true))
-	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, v) })
+	g.siftLocked(candidates, func(c candidate) error { return g.publish(ctx, c, v) })
 	for _, c := range staked {
 		from.settle(c)
 	}
@@ -327,13 +329,16 @@ func (g *Gate) checkNew(c candidate) error {
 	return nil
 }
 
-func (g *Gate) publish(c candidate, v view) error {
+func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 	if err := g.checkNew(c); err != nil { // a copy may have passed meanwhile
 		return err
 	}
 	now := time.Now()
 	c = g.credit(c)
-	allowance := g.allowanceFor(c, v.state, now)
+	allowance, replaysSpendIt := g.allowanceFor(c, v.state, now)
+	if replaysSpendIt && !c.cancelsPaid && !allowance.coversCancels(c, now) {
+		c.cancelsPaid = g.lateReserve.pays(ctx, max(c.cancels, 1), now)
+	}
 	c, err := allowance.fit(c, now)
 	if err != nil {
 		return err

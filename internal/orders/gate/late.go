@@ -37,14 +37,15 @@ type lateAllowances struct {
 	unsure *allowance
 }
 
-// allowanceFor returns the allowance that a candidate is charged to. It needs the lock.
-func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) *allowance {
+// allowanceFor returns the allowance that a candidate is charged to. It also says whether that is an account's allowance
+// which replays can spend. It needs the lock.
+func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) (_ *allowance, replaysSpendIt bool) {
 	if !c.late {
-		return g.limiter.allowance(state, c.Account, now)
+		return g.limiter.allowance(state, c.Account, now), false
 	}
 	shared := g.limiter.latecomers
-	if _, err := shared.fit(c, now); err == nil {
-		return shared
+	if shared.coversCancels(c, now) {
+		return shared, false
 	}
 	effect := admission.MayEndUnseenOrders // An observer leaves it to its upstream to tell.
 	if g.appraiser != nil {
@@ -52,13 +53,13 @@ func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) *al
 	}
 	switch effect {
 	case admission.EndsAnOrder:
-		return g.limiter.lateAllowances(state, c, now).useful
+		return g.limiter.lateAllowances(state, c, now).useful, false
 	case admission.MayEndUnseenOrders:
-		return g.limiter.lateAllowances(state, c, now).unseen
+		return g.limiter.lateAllowances(state, c, now).unseen, true
 	case admission.MayEndOrders:
-		return g.limiter.lateAllowances(state, c, now).unsure
+		return g.limiter.lateAllowances(state, c, now).unsure, true
 	}
-	return shared
+	return shared, false
 }
 
 // lateAllowances are those of the candidate's account, at its equity in state.

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -229,6 +230,24 @@ func TestAnObserverPassesOnAsManyLateCancelsAsAnAccountCanNeed(t *testing.T) {
 		r.nonce = unit.ID(time.Now().UnixMicro())
 		equal(t, "a fresh one of the first", r.send(r.sign("poor", cancelOf(1)).Raw), "received")
 	})
+}
+
+func TestReplaysFromAnotherAddressCannotKeepOutALateCancel(t *testing.T) {
+	for name, blind := range map[string]func(*lateRig){
+		"a book that trails": (*lateRig).trail,
+		"no book":            func(r *lateRig) { r.Queue = r.newQueue() },
+		"an observer":        func(r *lateRig) { r.gate.appraiser = nil },
+	} {
+		withLateRig(t, func(t *testing.T, r *lateRig) {
+			blind(r)
+			r.nonce++
+			stranger := FromAddress(trusted(t), netip.MustParseAddr("192.0.2.1"))
+			admit(stranger, r.gate, r.signMany("poor", r.burstOf("poor")+2*doubtedBurst/reserveShares, cancelOf(r.nonce))...)
+			equal(t, "one more replay, with "+name, admit(stranger, r.gate, r.sign("poor", cancelOf(r.nonce)).Raw), "rate_limited")
+			owner := connectionFrom(t, "192.0.2.2")
+			equal(t, "the owner's cancel, with "+name, admit(owner, r.gate, r.sign("poor", cancelOf(r.nonce)).Raw), "received")
+		})
+	}
 }
 
 func TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks(t *testing.T) {

@@ -134,6 +134,11 @@ func (a *allowance) fit(c candidate, now time.Time) (candidate, error) {
 	return c, a.check(c, now)
 }
 
+func (a *allowance) coversCancels(c candidate, now time.Time) bool {
+	_, err := a.fit(c, now)
+	return err == nil
+}
+
 func (a *allowance) check(c candidate, now time.Time) error {
 	if a.coversKey(c, now) {
 		return nil

@@ -66,7 +66,7 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 	now := unit.TimeOf(time.Now())
 	passed := g.siftLocked([]candidate{c}, g.checkNew)
 	passed = sift(passed, func(c candidate) error { return v.check(c, now) })
-	g.siftLocked(passed, func(c candidate) error { return g.publish(c, v) })
+	g.siftLocked(passed, func(c candidate) error { return g.publish(ctx, c, v) })
 	if keptCancels(verdict) {
 		callerOf(ctx).settle(c)
 	}

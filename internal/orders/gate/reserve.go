@@ -1,6 +1,6 @@
 package gate
 
-// This file keeps one sender of bad signatures from using up all the checks that no credit covers.
+// This file keeps one sender of bad signatures or of replays from using up what the cancels of others need.
 
 import (
 	"context"
@@ -26,7 +26,7 @@ func FromAddress(ctx context.Context, who netip.Addr) context.Context {
 	return context.WithValue(ctx, addressKey{}, who)
 }
 
-// A reserve pays for the signatures of cancels once the gate's doubt is spent.
+// A reserve has a share for each address.
 type reserve struct {
 	all *rate.Limiter
 
@@ -39,7 +39,11 @@ func newReserve() *reserve {
 	return &reserve{all: rate.NewLimiter(doubtedRate, doubtedBurst), shares: shares}
 }
 
-func (r *reserve) pays(who netip.Addr, checks int, now time.Time) bool {
+func (r *reserve) pays(ctx context.Context, count int, now time.Time) bool {
+	who, hasAddress := ctx.Value(addressKey{}).(netip.Addr)
+	if !hasAddress {
+		return false
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	share, known := r.shares.Get(who)
@@ -47,7 +51,7 @@ func (r *reserve) pays(who netip.Addr, checks int, now time.Time) bool {
 		share = rate.NewLimiter(doubtedRate/reserveShares, doubtedBurst/reserveShares)
 		r.shares.Add(who, share)
 	}
-	return share.AllowN(now, checks) && r.all.AllowN(now, checks)
+	return share.AllowN(now, count) && r.all.AllowN(now, count)
 }
 
 // checksOnDoubt reports whether the gate will make so many checks for a request that its caller's credit does not cover.
@@ -56,6 +60,5 @@ func (g *Gate) checksOnDoubt(ctx context.Context, checks int, hasCancel bool) bo
 	if g.doubt.AllowN(now, checks) {
 		return true
 	}
-	who, hasAddress := ctx.Value(addressKey{}).(netip.Addr)
-	return hasCancel && hasAddress && g.reserve.pays(who, checks, now)
+	return hasCancel && g.reserve.pays(ctx, checks, now)
 }
