@@ -46,7 +46,7 @@ A validator that gets under a quarter of its cores sheds sooner. A fallback can 
 ## Tests
 
 `TestAValidatorThatWaitsForItsCoresKnowsThatTheyAreFull`, `TestTheFirstFallbackHasRoomForEveryQuotaThoughTheBudgetIsSmall` and `TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching` show the three fixes.
-`TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` shows the long spell, which [a later change](#a-halt-goes-by-the-reports) ended.
+`TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` shows the long spell, which [a later change](#a-halt-goes-by-the-reports) ended for a time.
 
 ## Attempts to break the fix
 
@@ -108,4 +108,6 @@ Such a block has what one would have had that was cut 3 s earlier and took 3 s l
 
 **It did not cure the first case.** In one run with it, no block took over 7.0 s, and yet no client got a fill for 39.8 s. Of the fills after that 19 were stale, which was 21 to 33%, against 8 to 10% before. None of their cancels had a receipt, and one run cannot tell whether the rule added to them.
 Refusals of the overload's orders still came 30 s after its end. So what is left is the backlog in the sockets, whose cure is still a connection of their own for cancels.
-`TestSlowBlocksThatLeaveOverAHaltGapUnreadAreNotCancelOnlyForLong` is the expected failure. It shows the spell that a longer backlog in the lanes causes, and not the sockets.
+
+**That rule was taken back,** since it weakened P52: see [bug 1443](bug-1443-slow-blocks-on-older-reports.md).
+`TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` is the expected failure again. It shows the spell that a backlog in the lanes causes, and not the sockets.

@@ -79,3 +79,7 @@ After a height of several rounds, a cut may wait for a laggard because a timely 
 
 **Tests.** `TestASketchedBlockIsExpectedAfterAWastedTurn`, `TestAMalformedBlockLeavesEvidenceThoughItsRoundWasGivenUp` and `TestAPeerThatVotesOnlyInFirstRoundsIsNotCountedOn` each fail without their fix.
 The last was an expected failure. `TestAFailedRoundsBlockIsExaminedOnce` shows that no lie is counted twice.
+
+## Without the older reports
+
+The rule that accepted reports of up to 5 s [was taken back](bug-1443-slow-blocks-on-older-reports.md). The other changes are enough: seeds 11 to 58 all pass without it.

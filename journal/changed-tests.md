@@ -1207,6 +1207,8 @@ Verdicts come from reading, unless a run is named. No defect was planted.
 
 ### Slow blocks with older reports
 
+**This has been [taken back](bug-1443-slow-blocks-on-older-reports.md),** and the checks below are again those of the last release.
+
 From protocol 3 a further long gap is no halt if a quorum's reports are at most `halt_gap_us` old, which is 5 s. It was 2 s. The three checkers followed [the ledger](bug-127-starved-hosts.md#a-halt-goes-by-the-reports).
 **They are weaker on P52, and exactly as strict as the new rule.** An ordinary block after such a gap, with reports 2 to 5 s old, failed each of them and now passes.
 A cancel that was received after those reports had P52, and now has only P51. So the promise is narrower, which is a cost of the work on bugs 127 and 742. No test can restore it.
@@ -1285,6 +1287,17 @@ From protocol 3 a replacement is dropped if the book has not seen its old order 
 | The clients' tests of a cancel of all from a fast clock | The same actions and error. The error is now due with the block, and not at once |
 | `TestADroppedMoveIsDoneInPartIfItCancelledTheOldOrder`; the script `replace` | As strict: a new reason, and two outcomes in another order |
 | The matcher's model: unseen orders, and cancels in the block that ends their key | As strict for the new rules, with the same traffic and seeds |
+
+### Receipts that ask for more
+
+These followed bugs [1164](bug-1164-a-third-assures-a-cancel.md), [1310](bug-1310-revocation-overtakes-a-cancel.md) and [1441](bug-1441-late-replacement-of-a-guard.md). Nobody else has checked them.
+
+| Test | Change |
+|---|---|
+| Gossip's tests of assurance and of saved cancels | They spread a batch to 39 peers of 59, and not to 19. The bound is still exact |
+| `TestAReplacementThatCannotBeSplitIsAssuredBeforeItCommits` | It asked for the false receipt. `TestAReplacementOfAGuardIsAssuredOnlyByABlockThatHeedsIt` replaces it |
+| `TestASplitReplacementIsAssuredOnlyIfABlockWillEndItsOldOrder` | Its last step asked for that too, and now commits the whole envelope. A new table has the cases before the commit |
+| The expected failure of bug 1310 | It asked the book to heed a revoked key. Three tests of the receipt replace it |
 
 ### Witnesses that may lie
 
