@@ -7,5 +7,5 @@ It also showed with no fault, if a bracket and the replacement of its entry went
 
 **Cause.** The book spares a guard whose replacement can no longer be placed, as it must. The receipt assumed that the block would come in time.
 
-**Fix, cost and tests.** Those of [bug 1310](bug-1310-revocation-overtakes-a-cancel.md). A replacement whose old order is a guard, or is unknown, waits for its block. So does a request with `expiresAfter`.
+**Fix, cost and tests.** Those of [bug 1310](bug-1310-revocation-overtakes-a-cancel.md). A replacement in which either order is a guard, or whose old order is unknown, waits for its block. So does a request with `expiresAfter`.
 `TestAReplacementOfAGuardIsAssuredOnlyByABlockThatHeedsIt` replaces the test of [bug 1305](bug-1305-replacement-of-a-guard-not-assured.md) that asked for the false receipt.

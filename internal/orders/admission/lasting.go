@@ -4,6 +4,7 @@ package admission
 // is called received before its commit only if it is lasting: its orders end whatever happens meanwhile.
 //
 // A request that can lapse is not lasting, and nor is the replacement of a guard, which stays if the new order comes too late.
+// Nor is a replacement by a guard, which a lane drops if it must carry its cancels again without their placements.
 // A trading key may end first, and then takes only its own orders with it.
 
 import (
@@ -18,18 +19,15 @@ const noTradingKey key = 0
 
 // isLasting reports whether e is known to be so.
 func (o *openOrders) isLasting(e *envelope.Envelope) bool {
-	if e.Lapsed(math.MaxInt64) {
+	if e.Lapsed(math.MaxInt64) || !o.survivesSplit(e) {
 		return false
 	}
-	account, signer := o.accountKey(e.Account), tradingKeyOf(e)
-	for i := range e.Actions {
-		if !e.Cancels(i) && !e.Replaces(i) {
-			continue
-		}
-		t := o.targetOf(account, e, i)
-		mayOutliveKey := signer != noTradingKey && (t.isWide() || o.signers[t.orders] != signer)
-		maySpareGuard := e.Replaces(i) && (!o.knowsOrdersOf(t) || o.replacesGuard(account, e, i))
-		if mayOutliveKey || maySpareGuard {
+	signer := tradingKeyOf(e)
+	if signer == noTradingKey {
+		return true
+	}
+	for t := range o.targetsOf(e) {
+		if t.isWide() || o.signers[t.orders] != signer {
 			return false
 		}
 	}

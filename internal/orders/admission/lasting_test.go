@@ -57,7 +57,7 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 		"a bot cancels its own order":      {placedBy: bot, signer: botKey, end: cancel, isLasting: true},
 		"a bot replaces its own order":     {placedBy: bot, signer: botKey, end: replace, isLasting: true},
 		"a guard is cancelled":             {placedBy: owner, old: guard, signer: ownKey, end: cancel, isLasting: true},
-		"a quote is replaced by a guard":   {placedBy: owner, signer: ownKey, end: byGuard, isLasting: true},
+		"a quote is replaced by a guard":   {placedBy: owner, signer: ownKey, end: byGuard},
 		"a bot cancels the owner's order":  {placedBy: owner, signer: botKey, end: cancel},
 		"a bot cancels another bot's":      {placedBy: bot, signer: otherBotKey, end: cancel},
 		"a bot cancels everything":         {placedBy: bot, signer: botKey, end: everything},
