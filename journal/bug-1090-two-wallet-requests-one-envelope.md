@@ -10,3 +10,6 @@ Zeros after the amount, or the case of the payee's digits, would give a few bits
 A fix needs a new kind of message with a salt, and so a protocol.
 
 **Test.** The expected failure in `client/typescript/test/wallet.test.ts`.
+
+**Not built.** A salt beside the signature would need no new message. But a lying validator could change it, so that a lone payer was told `replayed` of a payment that was made, and paid again. So the salt must be signed.
+The smallest such change is a random suffix on the network's own `hyperliquidChain`, for payments, from protocol 3. Batches, the ledger, the lab's checker and the client would each have to go by the protocol in force.

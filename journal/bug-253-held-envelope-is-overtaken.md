@@ -75,3 +75,15 @@ it carried new envelopes ahead of those that it still held. It now releases all 
 
 What is left is the trial, which holds one envelope while later ones pass, and the failover itself. To hold the later ones too would let a liar delay all of an account's orders by echoing them.
 Only an action that names its predecessor would cure the failover, and that is a new format for clients. `TestAnEnvelopeJustAfterAFailoverIsNotOvertaken` is the expected failure.
+
+## Two more attempts
+
+Both were built, and both make the expected failure pass. Each fails a test of another promise, so neither was kept.
+
+| Attempt | Result |
+|---|---|
+| An account's later envelopes wait behind the one on trial | A liar that only echoes the lane delayed 88 of 2,400 placements in two minutes, where `TestALiarCannotMakeAValidatorStandByByEchoingIt` allows 10 |
+| No trials | Three lanes carried 8,970 envelopes for 2,990 sent, so copies would take two thirds of the capacity |
+
+Neither cures the failover, and no rule for the present envelopes can. The new validator cannot tell an account that has an earlier envelope in a lane that is cut off from one that has none.
+It must serve the second, so it commits the later envelope. The earlier one can then only come late, or be dropped.
