@@ -1194,10 +1194,21 @@ That became [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md). The test is 
 |---|---|
 | K45: eleven expected failures became tests of a bound | **Mostly undone.** Bugs 67, 116, 117, 130, 131, 135 and 136 are open, with expected failures. Bug 166 is [fixed](#expected-failures-that-now-pass). Bug 134 is fixed, by withholding the receipt. Bugs 118 and 119 stay stated limits, with none. Of the four deleted tests of order, one case passes again and one is bug 253's expected failure. A liar's echo and a second failover have no test of order |
 | K60: tests that skip themselves | **Settled for CI,** which installs the three programs, and fails those tests without them. Elsewhere they still skip |
-| K47: holes in `trading` | **The first is closed:** gossip that is late or cut excuses no stall. Thirty seconds are still allowed after too many faults |
+| K47: holes in `trading` | **Closed.** Gossip that is late or cut excuses no stall. Cuts that come 7 or 14 s apart and never fill fail it, and two new cases pin that. The 20 s of cancel-only blocks after a halt are the ledger's rule, and are now counted and printed. They do not lengthen the wait for a fill, which is P40's 15 s, or its 30 s after too many faults |
 | K42, K43, K48, and the storm's part of K55 | Those checks have not changed, and **stay weaker** |
-| K49 to K52 | Those tests have not changed, and **stay weaker** |
-| K44, K46, K53, K54, K56 | Not judged |
+| K44: the pace after lies | **Restored on the simulated clock.** P47 again promises the usual pace. Where the liars go on running, the adversary's `lies` and `doubles` require it to within one block in 4 s. [All 31 such seeds](failing-runs.md#k62-18-blocks-a-second-against-25) had it. Three quarters stays if the liars have left, and in the lab, whose hosts vary by more than that |
+| K46: `make faults` became easier | **The old conditions have other tests, on fewer validators.** CI's `starved` and `deserted` have liars that never rest, a third lagging, and links of 100 to 400 ms, at the same 15 s. They have 9 and 10 validators. `faults-in-brief` passed on 13 with no liar resting, and at most 7.7 s between fills. Sixty were not run in the old way |
+| K49: double votes | **Restored on the simulated clock.** CI runs `-extra=doubles`: the same 20,000 votes, no control, the usual pace, and at most four times the work. With the fix undone it fails, with 9 blocks for 16 and 240 times the work. The old test is unchanged. We tried counting its process's work, and dropped that: idle polling failed the control in 4 runs of 18 on busy cores |
+| K50: the example desk | **Restored.** It must end with open orders again, and its own log excuses nothing. The test now holds it between two rounds, by a proxy before the surviving validators, until its last round is seen to rest. Seven runs passed, six of them at once |
+| K51: the guide to changing validators | **Restored for orders that rested:** one that outlives its cancel fails. One that was received and never taken is counted apart, and passes, since acceptance is best-effort. Seven runs had none. Every order must still fill in the turn after the halt. **The gap stays weaker** by what the test's own commands take beyond 2 s, in which there is no quorum. The adversary holds a restart that the chain waits for to 10 s |
+| K52: dear work | **Not met, and now [open bug 952](bug-952-longer-blocks-in-a-crash.md).** Its expected failure has the old limits. Four changes to the window were tried |
+| K53: undone fixes | **In part.** Patch 5 left evidence to expire after one block, and so restored no lasting cost. It is mended, and `doubles` finds it with its first seed. We undid 2, 3, 5, 6 and 7 again, and ordinary tests failed for each: four, one, four, two and one. The adversary was not run against 2, 3, 6 or 7, nor on 1,000 clean seeds. CI now runs `-spoil` and `framing`. That an honest proposer may rest is the rota's rule, and `framing` bounds what liars gain by it |
+| K55: a bad proof where seats change | **Restored.** If its sender then fails a call, the lab records the proof, and the checker judges it against the true seats |
+| K55: liars with turns in a row | **Restored on the simulated clock.** CI runs nine idlers of 28 in adjacent rounds, at the same 15 s. They stop trading for 6.4 s |
+| K55: the second power cut | **As strict,** by reading. The count only sets the scene, and the test still fails unless three of four are partway through a replay |
+| K56: load that was taken away | **No assertion was lost, and the load is not put back.** Gossip's two failures [are traced](failing-runs.md#k66-older-ones) to pauses of seconds, and break no promise. The TypeScript client's 25 devnet tests passed all at once, in one run. The fault that the EVM proxy hides is fixed ([bug 918](bug-918-locks-without-cause.md)), and `TestTwoStatesForOneBlockCauseNoLock` makes it on purpose |
+| The lab's checker | **Stricter.** It prints how often it used each of 17 excuses, and fails if a promise that the run was set up to check had no case. The smaller allowances within its models of margin and liquidation are not counted. `no_stale_fill` no longer excuses a validator that crashed, was cut off or said that it was shedding, so six cases of its table now fail the record. Nobody else has checked this, or the restorations above |
+| K54 | Not judged |
 
 ## The fixes since 31c1fac3
 

@@ -67,4 +67,4 @@ These come from the logs and the samples. No profile was taken.
 ## After a halt, 21 rounds failed in a row
 
 With 19 liars and an honest machine lost, height 871 stood still from 337 s, as it may with 20 faulty. When the lies ended at 420 s, rounds 1 to 20 were each given up as overdue after about 0.83 s, also those of honest proposers.
-Round 21 committed an empty block at 437 s, and the first fill came at about 450. **This was not traced.** Our guess is that no proposer could match so large a backlog within a timeout that does not grow until 19 turns have failed.
+Round 21 committed an empty block at 437 s, and the first fill came at about 450. **This was not traced.** Our guess is that no proposer could match so large a backlog within a timeout that does not grow until 19 turns have failed. That guess was wrong: [the cause](wasted-turns.md#the-21-rounds-after-a-halt) was found later.

@@ -72,7 +72,7 @@ The adversary was run only on the scenarios that concern each patch:
 
 - The storm found [bug 315](bug-315-blank-book-waits.md), and the simulator [bug 316](bug-316-proposer-spins.md).
 - **`survivor` can miss P39, and that is not fixed.** With seed 378760, four of five validators took 9 to 10 s to fetch 290 blocks from the fifth, over links of 20 ms each way on shared cores.
-  No block came for 13.4 s, and for 12.7 s in a second run that traced it. The storm allows no time for catching up, and the limit was left as it is.
+  No block came for 13.4 s, and for 12.7 s in a second run that traced it. The storm allows no time for catching up, and the limit was left as it is. It was [traced and fixed later](wasted-turns.md).
 
 The other alarms and gaps were the storm's own:
 
