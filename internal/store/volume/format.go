@@ -30,8 +30,9 @@ const (
 	// MaxValueBytes bounds a value, and so what a reference in a hostile copy can make a reader allocate.
 	MaxValueBytes = 1 << 30
 
-	localSuffix  = ".vol"
-	storedSuffix = ".stored"
+	localSuffix   = ".vol"
+	storedSuffix  = ".stored"
+	badPartSuffix = ".bad"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -127,6 +128,17 @@ func decodeRef(b []byte) (r ref, ok bool) {
 	r.length, r.rawLength = binary.BigEndian.Uint32(b[8:]), binary.BigEndian.Uint32(b[12:])
 	r.digest = digest(b[16:])
 	return r, r.offset >= headerBytes && r.length > 0 && r.rawLength <= MaxValueBytes
+}
+
+// badPartName is that of the empty file which says that the store has failed to give a value.
+func (r ref) badPartName() string {
+	return hex.EncodeToString(r.encode()[len(refMagic):]) + badPartSuffix
+}
+
+func parseBadPart(name string) (r ref, ok bool) {
+	fields, err := hex.DecodeString(strings.TrimSuffix(name, badPartSuffix))
+	r, ok = decodeRef(append([]byte(refMagic), fields...))
+	return r, ok && err == nil && name == r.badPartName()
 }
 
 // Size is the length of a value, given that value or a reference to it.

@@ -41,7 +41,7 @@ func (s *Set) Delete(sealed Sealed) error {
 	if !found {
 		return nil
 	}
-	for _, path := range []string{s.path(v.id), s.FS.PathJoin(s.dir, v.markerName())} {
+	for _, path := range []string{s.path(v.id), s.FS.PathJoin(s.dir, v.markerName()), s.FS.PathJoin(s.dir, v.loss.badPart.badPartName())} {
 		if err := s.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -106,13 +106,18 @@ func (s *Set) move(ctx context.Context, v volume) error {
 	return s.FS.Remove(s.path(v.id))
 }
 
-// markStored needs the hash of v.
-func (s *Set) markStored(v volume) error {
-	marker, err := s.FS.Create(s.FS.PathJoin(s.dir, v.markerName()), vfs.WriteCategoryUnspecified)
+// createEmpty makes a file whose name is all that it says.
+func (s *Set) createEmpty(name string) error {
+	file, err := s.FS.Create(s.FS.PathJoin(s.dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(marker.Sync(), marker.Close(), durable.SyncDirOn(s.FS, s.dir)); err != nil {
+	return errors.Join(file.Sync(), file.Close(), durable.SyncDirOn(s.FS, s.dir))
+}
+
+// markStored needs the hash of v.
+func (s *Set) markStored(v volume) error {
+	if err := s.createEmpty(v.markerName()); err != nil {
 		return err
 	}
 	s.mu.Lock()

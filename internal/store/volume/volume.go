@@ -93,6 +93,11 @@ func Open(dir string, options Options) (*Set, error) {
 			}
 		}
 	}
+	for _, name := range names {
+		if r, ok := parseBadPart(name); ok {
+			s.changeLoss(r.volume, func(l *loss) { l.badPart = r })
+		}
+	}
 	s.closed, s.close = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -238,7 +243,7 @@ func (s *Set) Usage() Usage {
 	defer s.mu.Unlock()
 	u := Usage{Written: s.written.Load()}
 	for _, v := range s.volumes {
-		if !v.loss.foundAt.IsZero() {
+		if v.isStored && v.loss != (loss{}) {
 			u.Lost++
 		}
 		if v.isStored {
