@@ -29,6 +29,8 @@ const (
 	// After borrowTries fruitless rounds in a row, the candles count as gone, and are asked for every borrowAgainAfter.
 	borrowTries      = 4
 	borrowAgainAfter = 30 * time.Second
+	// maxMinuteWait bounds the wait for the end of a damaged minute, which does not come in a halt.
+	maxMinuteWait = 70 * time.Second
 )
 
 // LackingCandles is the newest block whose candles are to be borrowed, or 0. It also reports whether they have been asked for in vain.
@@ -45,8 +47,14 @@ func (x *Index) IsInHole() bool {
 	return x.fills.height < x.openedAt || x.fills.inHole()
 }
 
+// A wantedLoan is a span of time whose candles are lacking.
+type wantedLoan struct {
+	Gap
+	isDamage bool // see restore.go
+}
+
 // wantedLoans lists the spans, of the holes that the archive will not mend, whose candles have yet to be borrowed.
-func (x *Index) wantedLoans() (wanted []Gap, upTo unit.Height) {
+func (x *Index) wantedLoans() (wanted []wantedLoan, upTo unit.Height) {
 	if x.options.AskPeers == nil {
 		return nil, 0
 	}
@@ -55,11 +63,12 @@ func (x *Index) wantedLoans() (wanted []Gap, upTo unit.Height) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, h := range s.holes {
-		if h.high == 0 || h.To == endOfTime || mayBeMended && h.low >= x.archive.KeptFrom() {
+		if h.To == endOfTime || mayBeMended && !h.isDamage() && h.low >= x.archive.KeptFrom() {
 			continue
 		}
-		if left := s.borrowed.leave(h.Gap, hourCandles); left != nil {
-			wanted, upTo = append(wanted, left...), h.high
+		for _, left := range s.lackingCandles(h, hourCandles) {
+			wanted = append(wanted, wantedLoan{left, h.isDamage()})
+			upTo = max(upTo, cmp.Or(h.high, x.archive.KeptFrom(), 1)) // Damage has no heights, and is made good as far as there are blocks.
 		}
 	}
 	return wanted, upTo
@@ -67,18 +76,20 @@ func (x *Index) wantedLoans() (wanted []Gap, upTo unit.Height) {
 
 // borrow returns only an error.
 func (x *Index) borrow(ctx context.Context) error {
-	var asked []Gap
-	var askedAt time.Time
+	var asked []wantedLoan
+	var askedAt, wantedAt time.Time
 	for {
 		wanted, _ := x.wantedLoans()
 		if !slices.Equal(wanted, asked) {
 			x.borrowsInVain.Store(0)
+			wantedAt = time.Now()
 		}
 		if len(wanted) > 0 && (x.borrowsInVain.Load() < borrowTries || time.Since(askedAt) > borrowAgainAfter) {
+			isEarly := !slices.ContainsFunc(wanted, x.canBeAskedFor) && time.Since(wantedAt) < maxMinuteWait
 			if err := x.borrowAll(ctx, wanted); err != nil {
 				return err
 			}
-			if left, _ := x.wantedLoans(); slices.Equal(left, wanted) {
+			if left, _ := x.wantedLoans(); slices.Equal(left, wanted) && !isEarly {
 				x.borrowsInVain.Add(1)
 			}
 			askedAt = time.Now()
@@ -88,6 +99,11 @@ func (x *Index) borrow(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// canBeAskedFor is false for damage within the minute that is still going on.
+func (x *Index) canBeAskedFor(w wantedLoan) bool {
+	return !w.isDamage || w.From < truncate(x.fills.newest(), minute)
 }
 
 // endOfLoan bounds what is asked for at once: the minutes of one hour, or the hours of one day.
@@ -100,13 +116,17 @@ func (x *Index) endOfLoan(from unit.Time, hasMinutes bool) unit.Time {
 }
 
 // borrowAll passes over what too few vouch for. It ends early if no peer replies.
-func (x *Index) borrowAll(ctx context.Context, wanted []Gap) error {
+func (x *Index) borrowAll(ctx context.Context, wanted []wantedLoan) error {
 	minutesFrom := x.fills.newest() - unit.Time(x.options.Keep.Microseconds())
 	for _, gap := range wanted {
+		take := x.borrowAs
+		if gap.isDamage {
+			take = x.restoreOne
+		}
 		for l := (loan{from: gap.From}); l.from <= gap.To; l.from = l.to + 1 {
 			l.hasMinutes = x.endOfLoan(l.from, false) >= minutesFrom
 			l.to = min(gap.To, x.endOfLoan(l.from, l.hasMinutes))
-			if wasHeard, err := x.borrowOne(ctx, l); err != nil || !wasHeard {
+			if wasHeard, err := x.borrowOne(ctx, l, take); err != nil || !wasHeard {
 				return cmp.Or(err, ctx.Err())
 			}
 		}
@@ -114,26 +134,43 @@ func (x *Index) borrowAll(ctx context.Context, wanted []Gap) error {
 	return nil
 }
 
+// A borrowing asks the peers for the candles of a loan's time and grain, and stores them.
+type borrowing func(context.Context, loan) (isTaken, wasHeard bool, err error)
+
 // borrowOne takes the finest loan that the peers will give for the time of the wanted one.
-func (x *Index) borrowOne(ctx context.Context, wanted loan) (wasHeard bool, err error) {
+func (x *Index) borrowOne(ctx context.Context, wanted loan, take borrowing) (wasHeard bool, err error) {
 	choices := []loan{wanted}
 	if wanted.hasMinutes && x.borrowsInVain.Load() >= borrowTries/2 { // The peers may keep fewer days.
 		choices = append(choices, loan{from: wanted.from, to: wanted.to})
 	}
 	for _, exact := range choices {
-		for _, l := range slices.Compact([]loan{exact, exact.widened(x.fills.newest())}) {
-			if l != exact && !x.knowsOwnPartOf(l) {
-				continue
-			}
-			answer, wasHeard := x.options.AskPeers(ctx, l.Append([]byte{block.AboutCandles}))
-			if !wasHeard {
-				return false, nil
-			} else if answer != nil {
-				return true, x.takeLoan(ctx, exact, l, answer)
-			}
+		if isTaken, wasHeard, err := take(ctx, exact); isTaken || !wasHeard {
+			return wasHeard, err
 		}
 	}
 	return true, nil
+}
+
+// borrowAs is the borrowing for a time of which the index has no fill.
+func (x *Index) borrowAs(ctx context.Context, exact loan) (isTaken, wasHeard bool, err error) {
+	for _, l := range slices.Compact([]loan{exact, exact.widened(x.fills.newest())}) {
+		if l != exact && !x.knowsOwnPartOf(l) {
+			continue
+		}
+		if candles, isLent, wasHeard := x.askForCandles(ctx, l); isLent {
+			return true, true, x.takeLoan(ctx, exact, l, candles)
+		} else if !wasHeard {
+			return false, false, nil
+		}
+	}
+	return false, true, nil
+}
+
+func (x *Index) askForCandles(ctx context.Context, l loan) (candles []marketCandle, isLent, wasHeard bool) {
+	answer, wasHeard := x.options.AskPeers(ctx, l.Append([]byte{block.AboutCandles}))
+	r := wire.NewReader(answer)
+	candles = wire.List[marketCandle](r, len(answer))
+	return candles, r.Close() == nil, wasHeard
 }
 
 // knowsOwnPartOf reports whether the index's candles of a loan's grain have all that its longer ones have of that time.
@@ -141,7 +178,7 @@ func (x *Index) knowsOwnPartOf(l loan) bool {
 	s := x.fills
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	isDamage := func(h hole) bool { return h.high == 0 && l.overlaps(h.From, h.To) }
+	isDamage := func(h hole) bool { return h.isDamage() && l.overlaps(h.From, h.To) }
 	lacksMinutes := func(earlier loan) bool { return !earlier.hasMinutes && earlier.overlaps(l.from, l.to) }
 	if l.hasMinutes && (l.from < x.floors.Load().lasting && s.first < x.floors.Load().lasting || slices.ContainsFunc(s.borrowed, lacksMinutes)) {
 		return false
@@ -160,17 +197,14 @@ func takeOff(candles, parts []marketCandle) {
 }
 
 // takeLoan takes l, which is the wanted loan or that one widened. It does nothing if some of the wanted time has been mended meanwhile.
-func (x *Index) takeLoan(ctx context.Context, exact, l loan, answer []byte) error {
+func (x *Index) takeLoan(ctx context.Context, exact, l loan, candles []marketCandle) error {
 	s := x.fills
 	s.working.Lock()
 	defer s.working.Unlock()
-	r := wire.NewReader(answer)
-	candles := wire.List[marketCandle](r, len(answer))
 	wanted, _ := x.wantedLoans()
-	if r.Close() != nil || !slices.ContainsFunc(wanted, func(g Gap) bool { return g.From <= exact.from && exact.to <= g.To }) {
+	if !slices.ContainsFunc(wanted, func(w wantedLoan) bool { return !w.isDamage && w.From <= exact.from && exact.to <= w.To }) {
 		return nil
 	}
-	p := s.progress
 	b := x.db.NewBatch()
 	defer b.Close()
 	if err := putEdges(b, l, candles); err != nil {
@@ -186,32 +220,45 @@ func (x *Index) takeLoan(ctx context.Context, exact, l loan, answer []byte) erro
 	if err := s.seal(); err != nil {
 		return err
 	}
-	p.borrowed = p.borrowed.with(l)
+	if err := x.putLoan(b, l, candles); err != nil {
+		return err
+	}
+	return s.commitLoan(b, l, candles, s.restored)
+}
+
+// commitLoan stores a batch that has a loan's candles, with the progress that they bring. The tail must be empty.
+func (s *stream) commitLoan(b *kv.Batch, l loan, candles []marketCandle, restored loans) error {
+	x, p := s.index, s.progress
+	p.borrowed, p.restored = p.borrowed.with(l), restored
 	for _, c := range candles {
 		p.first = min(p.first, c.opened)
 	}
-	err := errors.Join(x.putLoan(b, l, candles), s.putProgress(b, p))
+	err := s.putProgress(b, p)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	if err = b.Commit(pebble.NoSync); err == nil {
-		s.first, s.borrowed = p.first, p.borrowed
+		s.first, s.borrowed, s.restored = p.first, p.borrowed, p.restored
 	}
 	s.mu.Unlock()
 	x.days.Store(nil)
 	return cmp.Or(err, x.db.Sync())
 }
 
+// A candlePlace names one stored candle.
+type candlePlace struct {
+	series
+	start unit.Time
+}
+
+func (p candlePlace) key() []byte { return p.appendKey(nil, p.start) }
+
 func (x *Index) putLoan(b *kv.Batch, l loan, candles []marketCandle) (err error) {
-	type place struct {
-		series
-		start unit.Time
-	}
-	sums := map[place]*Candle{}
+	sums := map[candlePlace]*Candle{}
 	for _, c := range candles {
 		for _, g := range grains[:slices.Index(grains, l.grain())+1] {
-			at := place{inMarket(g.kind, c.market), truncate(c.Start, g.span)}
+			at := candlePlace{inMarket(g.kind, c.market), truncate(c.Start, g.span)}
 			sums[at] = cmp.Or(sums[at], &Candle{Start: at.start})
 			sums[at].merge(&c.Candle)
 		}

@@ -108,7 +108,7 @@ func (p *progress) detachLoans() []byte {
 			p.holes[i] = hole{Gap: h.Gap}
 		}
 	}
-	return wire.AppendList(wire.AppendList(nil, p.borrowed), hidden)
+	return wire.AppendList(wire.AppendList(wire.AppendList(nil, p.borrowed), hidden), p.restored)
 }
 
 // loadBorrowed follows the loading of the stream's progress, and undoes detachLoans.
@@ -120,6 +120,9 @@ func (s *stream) loadBorrowed() error {
 	r := wire.NewReader(value)
 	s.borrowed = wire.List[loan](r, math.MaxInt32)
 	hidden := wire.List[hole](r, maxHoles)
+	if len(r.Rest()) > 0 {
+		s.restored = wire.List[loan](r, math.MaxInt32)
+	}
 	if r.Close() != nil {
 		return fmt.Errorf("%w: its list of borrowed candles is %w", errUnfit, r.Err())
 	}
@@ -129,7 +132,8 @@ func (s *stream) loadBorrowed() error {
 		}
 	}
 	if slices.ContainsFunc(s.borrowed, func(l loan) bool { return l.to > s.time }) { // Release 0.2.0 has rewound the stream.
-		s.borrowed = s.borrowed.before(truncate(s.time, minute) + minute)
+		cut := truncate(s.time, minute) + minute
+		s.borrowed, s.restored = s.borrowed.before(cut), s.restored.before(cut)
 	}
 	return nil
 }

@@ -195,8 +195,8 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 	for _, h := range v.holes {
 		switch {
 		case h.To < v.oldestKept(wanted): // No node would keep what it missed.
-		case h.high != 0 && len(wanted) == 1 && wanted[0].kind.isCandles():
-			gaps = append(gaps, v.borrowed.leave(h.Gap, wanted[0].kind)...)
+		case len(wanted) == 1 && wanted[0].kind.isCandles():
+			gaps = append(gaps, v.lackingCandles(h, wanted[0].kind)...)
 		case h.Cause == Missed && h.high != 0 && h.high < v.index.archive.KeptFrom() && v.precedesHistory(h):
 			gaps = append(gaps, Gap{h.From, h.To, Forgone})
 		default:

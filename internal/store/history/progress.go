@@ -56,6 +56,7 @@ type progress struct {
 	// They are never mended. Like holes, they are oldest first, and the list is replaced and never changed.
 	unfilledGaps []hole
 	borrowed     loans // only in the stream of fills; they are stored apart
+	restored     loans // those of the borrowed that have taken the place of damaged candles
 }
 
 // inHole reports whether no block that tells the time has come since the last hole began.

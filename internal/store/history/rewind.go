@@ -39,7 +39,7 @@ func (s *stream) rewind(since unit.Time) error {
 		}
 	}
 	if s == s.index.fills {
-		p.borrowed = s.borrowed.before(cut)
+		p.borrowed, p.restored = s.borrowed.before(cut), s.restored.before(cut)
 		if err := s.index.restartCandles(b, cut); err != nil {
 			return err
 		}

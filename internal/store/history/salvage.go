@@ -132,8 +132,19 @@ func (s *stream) copyTo(ctx context.Context, to *kv.DB) (lost []hole, err error)
 		}
 		lost = append(lost, unread...)
 	}
-	byStart := func(a, b hole) int { return cmp.Compare(a.From, b.From) }
 	slices.SortStableFunc(lost, byStart)
+	b := to.NewBatch()
+	defer b.Close()
+	if err := s.putProgress(b, s.damagedIn(lost)); err != nil {
+		return nil, err
+	}
+	return lost, b.Commit(pebble.NoSync)
+}
+
+func byStart(a, b hole) int { return cmp.Compare(a.From, b.From) }
+
+// damagedIn is the stream's progress with some more holes, which are oldest first.
+func (s *stream) damagedIn(lost []hole) progress {
 	holes := slices.Concat(slices.Compact(slices.Clone(lost)), s.holes)
 	slices.SortStableFunc(holes, byStart)
 	p := s.progress
@@ -141,12 +152,10 @@ func (s *stream) copyTo(ctx context.Context, to *kv.DB) (lost []hole, err error)
 	for _, h := range holes {
 		p.note(h)
 	}
-	b := to.NewBatch()
-	defer b.Close()
-	if err := s.putProgress(b, p); err != nil {
-		return nil, err
-	}
-	return lost, b.Commit(pebble.NoSync)
+	p.restored = slices.DeleteFunc(slices.Clone(p.restored), func(l loan) bool {
+		return slices.ContainsFunc(lost, func(h hole) bool { return l.overlaps(h.From, h.To) })
+	})
+	return p
 }
 
 // copyKind copies the entries of one kind, and returns a gap for each epoch that could not be read to its end.
