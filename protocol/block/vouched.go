@@ -15,11 +15,12 @@ const MaxVouchedBytes = 2 << 20
 // A Topic is the first byte of a question.
 type Topic = byte
 
-// The topics. Only nodes ask about the first two.
+// The topics. Clients ask only AboutHash.
 const (
 	AboutCandles  Topic = iota // + a span of time
 	AboutBookmark              // + a height: the ledger's time and root there
 	AboutHash                  // + a height: the hash of that block's CometBFT header
+	AboutEntries               // + a list of history and a page of it: its entries
 )
 
 // HashQuestion asks for the hash of the block at a height.

@@ -4,9 +4,7 @@ package hlapi
 // through checkCovered, and is either whole or refused.
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -66,7 +64,7 @@ func checkCovered[T any](list history.List[T], upTo unit.Height) error {
 		switch {
 		case gap.Cause == history.Trailing && list.Height < upTo:
 			return errNoHistory
-		case gap.Cause == history.Missed, gap.Cause == history.Forgone:
+		case gap.Cause == history.Missed:
 			return refusal.Errorf(refusal.NotKept, "this validator's history has a gap from %d; ask another, or for a later time", millis(gap.From))
 		}
 	}
@@ -76,25 +74,10 @@ func checkCovered[T any](list history.List[T], upTo unit.Height) error {
 // A source reads a page of one subject's history.
 type source[S, T any] func(context.Context, S, history.Page) (history.List[T], error)
 
-// readKept reads a page. If that is of the latest events, and names no start, it goes back only to the last gap that
-// will never be filled: that is as far as this node keeps history. Such a list would otherwise be refused for good.
-func readKept[S, T any](ctx context.Context, read source[S, T], subject S, page history.Page) (history.List[T], error) {
-	list, err := read(ctx, subject, page)
-	if err != nil || page.Oldest || page.From != 0 {
-		return list, err
-	}
-	for _, gap := range slices.Backward(list.Gaps) {
-		if gap.Cause == history.Forgone && gap.To < cmp.Or(page.To, math.MaxInt64) {
-			page.From = gap.To + 1
-			return read(ctx, subject, page)
-		}
-	}
-	return list, nil
-}
-
 // whole reads a page that lacks nothing up to a height.
 func whole[S, T any](ctx context.Context, read source[S, T], subject S, page history.Page, upTo unit.Height) (history.List[T], error) {
-	list, err := readKept(ctx, read, subject, page)
+	page.AsksPeers = true
+	list, err := read(ctx, subject, page)
 	if err != nil {
 		return list, err
 	}
@@ -200,7 +183,8 @@ func fromOneEnd[S any, T event](ctx context.Context, read source[S, T], subject 
 		return len(events) >= maxListed && millisOf(0) != millisOf(last) && millisOf(last) != millis(next.Where().Time)
 	}
 	for page := r.page(maxListed, fromOldest); ; {
-		list, err := readKept(ctx, read, subject, page)
+		page.AsksPeers = true
+		list, err := read(ctx, subject, page)
 		if err != nil {
 			return nil, err
 		}

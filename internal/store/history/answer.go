@@ -18,6 +18,11 @@ func (x *Index) Answer(ctx context.Context, question []byte) []byte {
 		if l.Read(r); r.Close() == nil {
 			return x.lendCandles(ctx, l)
 		}
+	case block.AboutEntries:
+		var q referral
+		if q.Read(r); r.Close() == nil {
+			return x.answerReferral(ctx, q)
+		}
 	case block.AboutHash:
 		if height := wire.Uint[unit.Height](r); r.Close() == nil {
 			return x.archive.HashOf(ctx, x.genesis.ChainID, height)

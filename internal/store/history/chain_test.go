@@ -223,9 +223,6 @@ func (v *validator) boot(options Options) {
 		return c.matcher.UnfinishedOrders(account), c.height(), nil
 	}
 	options.AwaitLedger = v.awaitLedger
-	if options.Clock == nil { // It has followed the chain from its start.
-		options.Clock = func() time.Time { return c.genesis.Time }
-	}
 	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk, KeepBlocks: v.keepBlocks, Store: v.blockStore}))
 	var err error
 	v.saved, _, err = v.archive.LoadLedger(c.genesis)

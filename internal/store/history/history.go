@@ -66,7 +66,6 @@ type Options struct {
 	// Store, if it is set, gets the entries that are older than Local, or up to twice that.
 	Store  *coldstore.Store
 	Local  time.Duration
-	Clock  func() time.Time // nil means the real one
 	Logger *slog.Logger
 	FS     vfs.FS // nil means the real disk
 }
@@ -89,9 +88,9 @@ type Index struct {
 	damage               *watch.Value[error]
 	replacing            atomic.Bool   // No block is indexed meanwhile.
 	unconfirmed          atomic.Bool   // It has read blocks that the archive has yet to get: see confirm.go.
-	begunAt              atomic.Int64  // see begunKey
 	readTo               atomic.Uint64 // the last block that it had read when it opened
 	borrowsInVain        atomic.Int64  // rounds in a row: see borrow.go
+	referrals            *referrals
 
 	volumes  *volume.Set  // see bundle.go
 	lateFrom atomic.Int64 // the start of the oldest segment that has been stored since the last bundling
@@ -143,10 +142,7 @@ func (x *Index) resume() error {
 func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Options) *Index {
 	options.Keep, options.KeepUnfilled = cmp.Or(options.Keep, DefaultKeep), cmp.Or(options.KeepUnfilled, DefaultKeepUnfilled)
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
-	if options.Clock == nil {
-		options.Clock = time.Now
-	}
-	x := &Index{dir: dir, genesis: g, archive: a, openedAt: a.Height(), options: options, damage: watch.New[error](nil)}
+	x := &Index{dir: dir, genesis: g, archive: a, openedAt: a.Height(), options: options, damage: watch.New[error](nil), referrals: newReferrals()}
 	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles, borrowedEdges)
 	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
 	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders, filledNames, unfilledNames)
@@ -197,7 +193,7 @@ func (x *Index) open() (err error) {
 	case !bytes.Equal(found, identity):
 		return errOtherChain
 	}
-	if err := errors.Join(x.loadFloors(), x.loadBeginning(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load()); err != nil {
+	if err := errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load()); err != nil {
 		return err
 	}
 	if x.readOnly {
@@ -286,6 +282,7 @@ func (x *Index) follow(ctx context.Context) error {
 	}
 	if x.options.AskPeers != nil {
 		start(x.borrow)
+		start(x.refer)
 	}
 	if x.options.AwaitLedger != nil {
 		start(x.values.follow)

@@ -3,7 +3,6 @@ package history
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,19 +82,19 @@ func TestAnIndexThatIsAheadOutlastsAJumpOverTheSameBlocks(t *testing.T) {
 	require.False(t, v.exists("history"+AsideSuffix+"1"))
 }
 
-func TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched(t *testing.T) {
-	for keepBlocks, want := range map[uint64]Cause{0: Missed, 10: Forgone} {
+func TestAGapStaysMissedThoughItsBlocksAreTooOldToBeFetched(t *testing.T) {
+	for _, keepBlocks := range []uint64{0, 10} {
 		c := newChain(t, 9, minute)
 		v := c.validator(forever)
 		v.keepBlocks = keepBlocks
 		c.grow(30)
 		v.jumpWhileFetching().Store(true)
-		require.Equal(t, want, v.causeOfGapOnceItIsTooOld())
+		require.Equal(t, Missed, v.causeOfGapOnceItIsTooOld())
 	}
 }
 
 // The node keeps history from before the gap, so no list may end there as if that were all.
-func TestAGapAmidTheHistoryIsNeverForgone(t *testing.T) {
+func TestAGapAmidTheHistoryStaysMissed(t *testing.T) {
 	c := newChain(t, 9, minute)
 	v := c.validator(forever)
 	v.keepBlocks = 10
@@ -157,17 +156,15 @@ func TestAKillLeavesNoGapThoughFewBlocksAreKept(t *testing.T) {
 	same(t, "trades", trades, c.trades(0))
 }
 
-func TestOldBlocksThatANewNodeAppliesBeforeItJumpsDoNotBeginItsHistory(t *testing.T) {
-	c, options := newChain(t, 9, minute), forever
+func TestAGapAfterANewNodesFirstBlocksStaysMissed(t *testing.T) {
+	c := newChain(t, 9, minute)
 	c.grow(30)
-	joinedAt := time.UnixMicro(int64(c.state.Time()))
-	options.Clock = func() time.Time { return joinedAt }
-	v := c.validator(options).run()
+	v := c.validator(forever).run()
 	v.keepBlocks = 10
 	v.apply(3, true)
 	v.check(v.Await(t.Context(), 3))
 	v.jumpWhileFetching().Store(true)
-	require.Equal(t, Forgone, v.causeOfGapOnceItIsTooOld())
+	require.Equal(t, Missed, v.causeOfGapOnceItIsTooOld())
 }
 
 func (v *validator) causeOfGapOnceItIsTooOld() Cause {

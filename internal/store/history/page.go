@@ -33,6 +33,8 @@ type Page struct {
 	Limit    int       // 0 means DefaultLimit, and above MaxLimit means that
 	Oldest   bool      // first; otherwise the newest comes first
 	After    []byte    // the Next of the page before, from any validator
+	// AsksPeers has the peers fill the gaps of blocks that this node will never fetch, if they can soon. It is not for candles.
+	AsksPeers bool
 }
 
 // List is one page of an answer.
@@ -197,8 +199,6 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 		case h.To < v.oldestKept(wanted): // No node would keep what it missed.
 		case len(wanted) == 1 && wanted[0].kind.isCandles():
 			gaps = append(gaps, v.lackingCandles(h, wanted[0].kind)...)
-		case h.Cause == Missed && h.high != 0 && h.high < v.index.archive.KeptFrom() && v.precedesHistory(h):
-			gaps = append(gaps, Gap{h.From, h.To, Forgone})
 		default:
 			gaps = append(gaps, h.Gap)
 		}
@@ -214,8 +214,12 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 	if v.trailing || v.time < w.end {
 		gaps = append(gaps, Gap{v.time + 1, endOfTime, Trailing})
 	}
-	gaps = slices.DeleteFunc(gaps, func(g Gap) bool { return max(g.From, w.from) > min(g.To, w.to) })
-	return slices.Compact(gaps)
+	return slices.Compact(w.overlapping(gaps))
+}
+
+// overlapping deletes the gaps that lie outside the window.
+func (w *window) overlapping(gaps []Gap) []Gap {
+	return slices.DeleteFunc(gaps, func(g Gap) bool { return max(g.From, w.from) > min(g.To, w.to) })
 }
 
 // oldestKept is the time before which all of the series have been pruned.
@@ -272,24 +276,61 @@ func list[T any](ctx context.Context, s *stream, p Page, decode func(Place, *wir
 	if err != nil {
 		return l, err
 	}
-	err = s.read(ctx, w.to, wanted, func(v *view) error {
-		entries, err := v.firstEntries(w, wanted)
-		if len(entries) > w.limit {
-			entries = entries[:w.limit]
-			l.Next = cursorOf(entries[w.limit-1].Place)
-			w.stopAt(entries[w.limit-1].Time)
-		}
-		for _, e := range entries {
-			r := wire.NewReader(e.payload)
-			l.Items, err = append(l.Items, decode(e.Place, r)), cmp.Or(err, r.Close())
-		}
-		l.Height, l.Gaps = v.height, v.gaps(w, wanted)
-		return err
-	})
+	found, err := s.excerpt(ctx, w, wanted)
+	if err != nil {
+		return l, err
+	}
+	if p.AsksPeers && len(found.gaps) > 0 && s.index.options.AskPeers != nil {
+		s.index.fillFromPeers(ctx, &found, wanted)
+	}
+	if len(found.entries) > w.limit {
+		found.entries = found.entries[:w.limit]
+		l.Next = cursorOf(found.entries[w.limit-1].Place)
+	}
+	for _, e := range found.entries {
+		r := wire.NewReader(e.payload)
+		l.Items, err = append(l.Items, decode(e.Place, r)), cmp.Or(err, r.Close())
+	}
+	l.Height, l.Gaps = found.height, found.gaps
 	return l, err
 }
 
-// firstEntries returns at least one more than w's limit, if there are so many.
+// An excerpt is a page whose entries have yet to be decoded. If it is full, its window ends with the last of them.
+type excerpt struct {
+	window
+	entries []entry // in the window's order, with one beyond its limit if there is a next page
+	height  unit.Height
+	gaps    []Gap // that overlap the window
+	lasting []Gap // see lastingGaps
+}
+
+func (s *stream) excerpt(ctx context.Context, w window, wanted []series) (e excerpt, err error) {
+	err = s.read(ctx, w.to, wanted, func(v *view) error {
+		e = excerpt{window: w, height: v.height, gaps: v.gaps(w, wanted), lasting: v.lastingGaps()}
+		entries, err := v.firstEntries(w, wanted)
+		e.add(entries)
+		return err
+	})
+	return e, err
+}
+
+// add takes in more entries, in any order, and drops the entries and gaps for which the page then has no room.
+func (e *excerpt) add(more []entry) {
+	e.entries = append(e.entries, more...)
+	slices.SortFunc(e.entries, func(a, b entry) int {
+		if e.precedes(a.Place, b.Place) {
+			return -1
+		}
+		return 1
+	})
+	if len(e.entries) > e.limit {
+		e.entries = e.entries[:e.limit+1]
+		e.stopAt(e.entries[e.limit-1].Time)
+		e.gaps = e.overlapping(e.gaps)
+	}
+}
+
+// firstEntries returns at least one more than w's limit, if there are so many, in no order.
 func (v *view) firstEntries(w window, wanted []series) (entries []entry, err error) {
 	for _, s := range wanted {
 		enough := len(entries) + w.limit + 1
@@ -301,11 +342,5 @@ func (v *view) firstEntries(w window, wanted []series) (entries []entry, err err
 			w.stopAt(entries[enough-1].Time)
 		}
 	}
-	slices.SortFunc(entries, func(a, b entry) int {
-		if w.precedes(a.Place, b.Place) {
-			return -1
-		}
-		return 1
-	})
 	return entries, err
 }

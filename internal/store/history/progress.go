@@ -26,14 +26,10 @@ const (
 	Pruned                      // it is older than this validator keeps
 	UnfilledPruned              // only the orders that ended with nothing filled are that old
 	Trailing                    // the index has not come so far yet
-	// Forgone is Missed for blocks that are older than this node keeps, so that it will never fetch them,
-	// and from before it first caught up. Its history begins after them.
-	// Clients are told "missed", since another node may have them.
-	Forgone
 )
 
 func (c Cause) String() string {
-	return [...]string{"missed", "book_reset", "pruned", "unfilled_pruned", "trailing", "missed"}[c]
+	return [...]string{"missed", "book_reset", "pruned", "unfilled_pruned", "trailing"}[c]
 }
 
 // maxHoles bounds a stream's holes. Beyond it the oldest two become one, which

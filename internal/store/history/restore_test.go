@@ -3,28 +3,23 @@ package history
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// damageTableOf spoils the table of a stopped validator that has a market's candle of one grain and time.
+// damageTableOf puts a stopped validator's candle of one grain and time in a table of its own, and spoils that.
 func (v *validator) damageTableOf(g grain, at unit.Time) {
-	key := string(inMarket(g.kind, 1).appendKey(nil, truncate(at, g.span)))
-	db := must(pebble.Open("history", &pebble.Options{FS: v.disk, ReadOnly: true}))
-	tables := slices.Concat(must(db.SSTables(pebble.WithProperties()))...)
-	v.check(db.Close())
-	for _, table := range tables {
-		if string(table.Smallest.UserKey) <= key && key <= string(table.Largest.UserKey) {
-			file := must(v.disk.OpenReadWrite("history/"+table.BackingSSTNum.String()+".sst", vfs.WriteCategoryUnspecified))
-			_, err := file.WriteAt(make([]byte, table.Properties.DataSize), 0)
-			v.check(errors.Join(err, file.Close()))
-		}
-	}
+	key := inMarket(g.kind, 1).appendKey(nil, truncate(at, g.span))
+	db := must(kv.Open("history", kv.Options{FS: v.disk, Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions = true }}))
+	v.check(errors.Join(db.Set(key, must(db.Get(key)), pebble.Sync), db.Flush(), db.Close()))
+	tables := slices.DeleteFunc(must(v.disk.List("history")), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	v.scribble(slices.Max(tables))
 }
 
 func TestCandlesThatDamageTookComeBackFromThePeers(t *testing.T) {

@@ -201,10 +201,6 @@ func (s *stream) take(r *archive.Record, add func(*segment)) error {
 	case r.Empty():
 	case s.root != unit.Hash{} && s.root != r.Header.Parent:
 		return fmt.Errorf("%w: block %d does not follow from those that it has", errOtherChain, r.Height)
-	case s.first == 0 && s == s.index.fills:
-		if err := s.index.noteBeginning(); err != nil {
-			return err
-		}
 	case !s.tail.takes(r.Time):
 		if err := s.seal(); err != nil {
 			return err
