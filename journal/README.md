@@ -566,6 +566,9 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1441 | [The replacement of a guard was called received, and a halt left the old order to fill](bug-1441-late-replacement-of-a-guard.md) | fixed |
 | 1442 | [A received cancel was ignored, since its key expired during a restart of all](bug-1442-key-expires-in-a-halt.md) | fixed |
 | 1443 | [A slow block traded on reports up to 5 s old, which narrowed P52](bug-1443-slow-blocks-on-older-reports.md) | fixed |
+| 1450 | [One wrong bit took a pruning node's old candles, and it said `Whole past: yes`](bug-1450-damage-takes-old-candles.md) | fixed |
+| 1451 | [A node said `Whole past: yes` though a file of its cold store was cut short](bug-1451-whole-past-with-a-cut-file.md) | fixed |
+| 1452 | [A pruning node cut its lists at one gap, and refused them for good at another](bug-1452-lists-cut-at-a-gap.md) | fixed |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | **open** |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |

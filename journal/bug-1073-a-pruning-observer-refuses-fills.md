@@ -13,3 +13,5 @@ The native API still calls the gap `missed`, so that clients ask another node. A
 **Cost.** Such a list is read twice. At such a node it may be shorter than at others.
 
 **Shown by** `TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched`, `TestTheLatestEventsGoBackToAGapThatWillNeverBeFilled` and `TestAListOfFillsStopsAtPrunedBlocks`.
+
+[Bug 1452](bug-1452-lists-cut-at-a-gap.md) has since replaced this fix and its tests.

@@ -11,3 +11,5 @@
 **Cost.** After such an outage, that node refuses the lists and snapshots that reach the gap.
 
 **Tests.** `TestAGapAmidTheHistoryIsNeverForgone` and `TestTheLatestEventsGoBackToAGapThatWillNeverBeFilled` fail without the fix.
+
+[Bug 1452](bug-1452-lists-cut-at-a-gap.md) has since replaced this fix and its tests.

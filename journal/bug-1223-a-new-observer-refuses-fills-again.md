@@ -9,3 +9,5 @@
 **The cost.** None. An index that 0.2.0 began has no such time, and refuses across that gap, as that release does.
 
 **The test.** `TestOldBlocksThatANewNodeAppliesBeforeItJumpsDoNotBeginItsHistory`.
+
+[Bug 1452](bug-1452-lists-cut-at-a-gap.md) has since replaced this fix and its tests.

@@ -1323,3 +1323,13 @@ Over f lost records now take go-aheads ([bug 1205](bug-1205-liars-pass-for-witne
 | `TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt`, `TestALeaversGoAheadLastsBeyondTheHandover` | Three witnesses for two, with the same assertions |
 | `TestALiarAndALaggardAreNotEnoughWitnesses` | No longer an expected failure |
 | `TestAKeyThatMayNotListStopsAGoAheadThatGivesNothingUp` | Renamed. It required a go-ahead beside an unlisted bucket to be taken, and now requires it to be refused ([bug 1206](bug-1206-bucket-key-refuses-go-aheads.md)) |
+
+### Lists across a gap
+
+No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
+
+| Test | Change |
+|---|---|
+| `TestTheLatestEventsGoBackToAGapThatWillNeverBeFilled` | It required a list that was cut short. `TestAListAcrossAGapIsMadeWholeByThePeersOrRefused` replaces it |
+| `TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched`, `TestOldBlocksThatANewNodeAppliesBeforeItJumpsDoNotBeginItsHistory` | They require `Missed` for `Forgone`, as `TestAGapStaysMissedThoughItsBlocksAreTooOldToBeFetched` and `TestAGapAfterANewNodesFirstBlocksStaysMissed` |
+| `TestAGapAmidTheHistoryIsNeverForgone` | Only renamed, to `TestAGapAmidTheHistoryStaysMissed` |
