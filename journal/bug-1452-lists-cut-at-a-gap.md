@@ -20,7 +20,7 @@
 | Fetch the blocks, index them and drop them | Up to 60 GiB for each day, at a node that was set to be small |
 | Require `keep_blocks` to cover `history.keep` at observers too | Their homes would not open after the upgrade |
 
-**The cost.** The first such list waits up to 2 s for the validators. A node puts at most 20 questions a second, and a validator that relays for observers rests after each, so a busy observer still refuses some. It keeps 32 MiB of answers.
+**The cost.** The first such list waits up to 2 s for the validators, in the turns of a cold store, so that it holds up no other query. A node puts at most 20 questions a second, and a validator that relays for observers rests after each, so a busy observer still refuses some. It keeps 32 MiB of answers.
 Lists that reach such a gap are refused while too few validators can vouch: while they run 0.2.0, or if they keep less history than the node and have pruned some of the gap. Before this fix a new node cut those short.
 
 **The tests.** `TestThePeersMakeAListWholeAcrossGapsThatWillNotBeMended`, `TestAGapStaysUntilThePeersVouchForIt`, `TestAListAcrossAGapIsMadeWholeByThePeersOrRefused`.

@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -157,6 +158,9 @@ func newReferrals() *referrals {
 func (r *referrals) ask(ctx context.Context, question string) []byte {
 	if answer := r.recall(question); answer != nil {
 		return answer
+	}
+	if coldstore.CheckAllowed(ctx) != nil { // The peers are as slow as a store, so the query is run again where it may wait.
+		return nil
 	}
 	turn := waitingReferral{question, make(chan []byte, 1)}
 	select {

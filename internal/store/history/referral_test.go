@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -69,6 +70,9 @@ func TestAGapStaysUntilThePeersVouchForIt(t *testing.T) {
 	gaps := func() []Gap { return must(v.Fills(t.Context(), ana, Page{Limit: MaxLimit, AsksPeers: true})).Gaps }
 	require.Len(t, gaps(), 2)
 	isHeard.Store(true)
+	hurried, mustWait := coldstore.Forbid(t.Context())
+	require.Len(t, must(v.Fills(hurried, ana, Page{Limit: MaxLimit, AsksPeers: true})).Gaps, 2)
+	require.True(t, mustWait(), "a query that others wait for is to be run again")
 	require.Empty(t, gaps())
 	isHeard.Store(false)
 	require.Empty(t, gaps(), "the answers are remembered")
