@@ -1333,3 +1333,4 @@ No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
 | `TestTheLatestEventsGoBackToAGapThatWillNeverBeFilled` | It required a list that was cut short. `TestAListAcrossAGapIsMadeWholeByThePeersOrRefused` replaces it |
 | `TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched`, `TestOldBlocksThatANewNodeAppliesBeforeItJumpsDoNotBeginItsHistory` | They require `Missed` for `Forgone`, as `TestAGapStaysMissedThoughItsBlocksAreTooOldToBeFetched` and `TestAGapAfterANewNodesFirstBlocksStaysMissed` |
 | `TestAGapAmidTheHistoryIsNeverForgone` | Only renamed, to `TestAGapAmidTheHistoryStaysMissed` |
+| The storm's check of P87 | It took a channel's first events for a short snapshot, even if the socket had refused that with `not_kept`. It now checks them as events in that case alone |

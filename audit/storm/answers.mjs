@@ -712,10 +712,15 @@ export function answers(j) {
         () => `${who()}: ${differ(snapshot, keys.slice(Math.max(0, start - 100), start))}`,
       );
     };
+    // A channel's first message is held to be its snapshot, unless the socket has said that it refuses that.
+    const snapshotFirst = (channel) => {
+      const isRefused = on("error").some((m) => m.data.includes("not_kept") && m.data.includes(`"${channel}"`));
+      return isRefused && !on(channel)[0]?.data.isSnapshot ? [undefined, ...on(channel)] : on(channel);
+    };
     const trades = on("trades").flatMap((m) => m.data.map(place)),
       backlog = on("trades")[0]?.data.length ?? 0,
-      fills = on("userFills"),
-      updates = on("userNonFundingLedgerUpdates");
+      fills = snapshotFirst("userFills"),
+      updates = snapshotFirst("userNonFundingLedgerUpdates");
     // The first message of trades is a backlog only if there had been any.
     run(
       "trades",
