@@ -18,7 +18,7 @@ things stood when it was written; [docs/](../docs/internals/architecture.md) say
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [a crowd of them](crowd-benchmark.md) |
 | Traders and operators | [a client that trusts no validator](client-trust.md), [resending cancels](resending.md), [the TypeScript client](typescript-client.md), [the trading screen](web-screen.md), [the bridge](bridge.md), [a wallet on the screen](web-wallet.md), [operators](operators.md), [decrees and rolling upgrades](decrees.md), [a new user's trial](new-user.md), [changing markets](changing-markets.md), [changing seats](changing-seats.md), [handovers](handovers.md), [old blocks and retired keys](old-blocks.md) |
 | The lab | [its load](lab-load.md), [its relays](lab-relays.md), [across machines](lab-across-machines.md), [long runs](lab-long-runs.md), [judging an overload](lab-overload.md), [drawn workloads](drawn-workloads.md), [what the tests cost](test-cost.md), [the engine's tests under load](engine-tests-under-load.md), [steadying the tests of the bridge and the screen](steady-bridge-and-browser-tests.md), [its checker](history-checker.md), [recovery and untold lies](lab-recovers.md), [every order type under faults](lab-variety.md) |
-| Correctness | [who sits](who-sits.md), [protocol 3](protocol-3.md), [a guard that fails closed](guard-fails-closed.md), [assured cancels](assured-cancels.md), [detours](detours.md), [bugs that became limits](stated-limits.md), [what the fixes cost](cost-of-the-fixes.md), [leads](open-leads.md), [failing runs](failing-runs.md) |
+| Correctness | [who sits](who-sits.md), [protocol 3](protocol-3.md), [a guard that fails closed](guard-fails-closed.md), [assured cancels](assured-cancels.md), [detours](detours.md), [bugs that became limits](stated-limits.md), [promises given back](promises-given-back.md), [what the fixes cost](cost-of-the-fixes.md), [leads](open-leads.md), [failing runs](failing-runs.md) |
 | Finding bugs | [the earlier checks of the promises](earlier-checks-of-promises.md), [a market maker's actions through faults](checking-desks.md), [fewer test rigs, and a stricter storm](test-rigs.md), [flaky Go tests](flaky-go-tests.md), [the simulator](simulator.md), [the adversary](adversary.md), [the thief](thief.md), [a surplus from haircuts](haircut-surplus.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [a second review of the protocol](second-protocol-review.md), [a third](third-protocol-review.md), [a review of the fault tests](fault-test-review.md), [tests that were changed](changed-tests.md), [a review of our own cryptography](signature-review.md), [the outside audit](audit.md), [attacks](attacks.md), [a second review of lanes and the budget](second-lanes-review.md), [every bug found](bugs.md), [what each lie gained](lies-as-measured.md) |
 
 ## The numbered bugs
