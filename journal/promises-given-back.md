@@ -60,7 +60,7 @@ A limit is an open bug unless it breaks nothing that the brief, the owner or the
 | C12 | Outcomes outlive every book, but not every copy of them | `TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost` | guarantees.md, streams.md, P28, P38 |
 | C13 | Both. A block requires a day from itself, and the command drafts a day after the expiry. The time is in what operators sign | `MarginChanges.checkNotice`, `internal/cli/trader/decree.go` | changing-markets.md, P162 |
 | C14 | No page has the quoted words | A search | P3, P40, P80 and P89 lose those notes |
-| C15 | The soak counted 16 GB a day. We found no run behind the 18, and keep it as room to spare | disk-and-restarts.md | install.md and history.md say 16 to 18 |
+| C15 | Both were measured: 16 GB a day in the soak, and 18 in `BenchmarkPeak` | disk-and-restarts.md, and [0.21 MB/s](history-index.md#options-for-the-index) | install.md and history.md say 16 to 18 |
 
 ## The promises that the list had left out
 
