@@ -1334,3 +1334,14 @@ No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
 | `TestAGapIsForgoneOnceItsBlocksAreTooOldToBeFetched`, `TestOldBlocksThatANewNodeAppliesBeforeItJumpsDoNotBeginItsHistory` | They require `Missed` for `Forgone`, as `TestAGapStaysMissedThoughItsBlocksAreTooOldToBeFetched` and `TestAGapAfterANewNodesFirstBlocksStaysMissed` |
 | `TestAGapAmidTheHistoryIsNeverForgone` | Only renamed, to `TestAGapAmidTheHistoryStaysMissed` |
 | The storm's check of P87 | It took a channel's first events for a short snapshot, even if the socket had refused that with `not_kept`. It now checks them as events in that case alone |
+
+## Tests that a busy machine failed
+
+[The causes and the checks](flaky-go-tests.md#k57-k58-and-k59). **These changes are unreviewed.**
+
+| Test | Change |
+|---|---|
+| Every lab run with a lie | A fault goes on for up to 90 s while a lie is untold, and `break_priority` has a second form ([bug 1400](bug-1400-lies-left-to-chance.md)) |
+| Every lab run with variety | The dust account sends five more trades in each round |
+| `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn`, `TestLiarsThatDripABlocksBatchesDoNotResetTheBook`, `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | The simulated clock, with the same limits. Work takes no time there |
+| `TestTheOperatingGuide`, `TestTheGuideToChangingValidators` | They run apart from the other tests |

@@ -59,3 +59,28 @@ Thirty-two packages ran at once, several of which keep every core busy. A run he
 | All tests with deadlines | They were given one core each, or much less | The packages that only compute run first. Then a package, or a network, has four cores |
 
 The race was found by pausing the tests of about 50 packages at random, for four fifths of the time. That also ran eight tests of `backfill` out of their two minutes, and `history` out of its half hour. Those were left as they are.
+
+## K57, K58 and K59
+
+The 110 slow tests outside `internal/core` and the simulator ran once, nine at a time on eight cores, each paused at random for a third of the time. That is over four times as dense as CI. Two failed.
+The 60 other tests of `cmd/halyard-lab`, `internal/node` and `internal/node/seats` ran once under the race detector, five at a time and paused for a quarter. One failed.
+
+| What | Cause | Fix |
+|---|---|---|
+| K57: a lie never told | [Bug 1400](bug-1400-lies-left-to-chance.md) | The same. `make faults` on 60 and `audit/desks` were not run again for it |
+| K57: `audit/lying-and-lagging`, which CI does not run | Not chance. Its `vote_none` takes every vote that `withhold_precommit` could withhold, and no fault makes anyone fetch a checkpoint for `bad_chunk` | **None.** The file asks for two lies that it gives no occasion |
+| K57: `recovers` follows the machine's load | It compares the pace of two periods that are two minutes apart | **None tried** |
+| K58: the guides run out of time | Repeated on one core. The load runs flat out, and a newcomer on the same core does a founder's work for each block with a founder's share. It applied about 3.1 blocks a second while the chain made 2.7. A validator with no more processor time than the chain takes cannot catch up by blocks | `make test-guides` gives the two tests the machine. They take 51 s on eight cores. Their limits and load are unchanged |
+| K59: `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn` | A paused proposer loses its turn with no liar's help: the control lost three of six | It runs on the simulated clock. It loses 0 and 2 turns, and 5 with lanes never held back |
+| K59: `none-variety` | One run of four had no account stripped as dust. Its only trade was signed by a key whose grant, 2.5 s before, had not committed | It tries five more times with its own key. Three runs of three passed. Blocks of many seconds could still lose an effect |
+| K59: the screen's test of a halt | By reading, it fails if the browser stands still for 0.8 s at one moment | **None tried** |
+| K59: the tests that wipe three disks of four | They passed in the dense run | None |
+| `TestLiarsThatDripABlocksBatchesDoNotResetTheBook` | It took 12 and 15 s of its 15, for lack of processor time | The simulated clock: 4 and 6 s, and one network where it allowed eight. With its fix undone it takes 29 s there, and 22 and 26 s in real time |
+| `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | It gave up waiting for three lanes to be out of credit at once. Inferred: that lasts 3 s, and starved validators take the lanes' batches further apart | The simulated clock. **With `9-spent-credit.patch` it passes there, and passed twice in real time too,** so it no longer guards that fix. The adversary has the scenario `spenders` for it |
+| `TestAnObserverLeavesAnUpstreamThatLies`, orders dropped | The observer could not assure the cancels within its wait, and rightly answered `unknown_outcome` | None yet |
+| The replaced founders, the pace that returns, the rollout, and turns in a row | They passed in the dense run, the last with 9 s of its 15 | None. On the simulated clock the last passed with its fix undone, and failed in real time, so it stays in real time |
+
+The first two tests to be simulated each gave the same log, byte for byte, on four cores and on eight. A change to the validator can still change what they do.
+
+`make regressions` does not starve its tests. No real-time test of over 20 s averaged more than 1.3 cores in the dense run, and the 19 slow tests of the ledger, the matcher and the checker need
+about 130 core-seconds in all. So they were not moved apart.
