@@ -1344,4 +1344,5 @@ No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
 | Every lab run with a lie | A fault goes on for up to 90 s while a lie is untold, and `break_priority` has a second form ([bug 1400](bug-1400-lies-left-to-chance.md)) |
 | Every lab run with variety | The dust account sends five more trades in each round |
 | `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn`, `TestLiarsThatDripABlocksBatchesDoNotResetTheBook`, `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | The simulated clock, with the same limits. Work takes no time there |
+| `TestAnObserverLeavesAnUpstreamThatLies` | It sends new cancels after `unknown_outcome`. `TestAnUpstreamThatDropsCancelsCausesNoDoubt` is the old subtest, on the simulated clock |
 | `TestTheOperatingGuide`, `TestTheGuideToChangingValidators` | They run apart from the other tests |

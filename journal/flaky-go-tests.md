@@ -77,7 +77,7 @@ The 60 other tests of `cmd/halyard-lab`, `internal/node` and `internal/node/seat
 | K59: the tests that wipe three disks of four | They passed in the dense run | None |
 | `TestLiarsThatDripABlocksBatchesDoNotResetTheBook` | It took 12 and 15 s of its 15, for lack of processor time | The simulated clock: 4 and 6 s, and one network where it allowed eight. With its fix undone it takes 29 s there, and 22 and 26 s in real time |
 | `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | It gave up waiting for three lanes to be out of credit at once. Inferred: that lasts 3 s, and starved validators take the lanes' batches further apart | The simulated clock. **With `9-spent-credit.patch` it passes there, and passed twice in real time too,** so it no longer guards that fix. The adversary has the scenario `spenders` for it |
-| `TestAnObserverLeavesAnUpstreamThatLies`, orders dropped | The observer could not assure the cancels within its wait, and rightly answered `unknown_outcome` | None yet |
+| `TestAnObserverLeavesAnUpstreamThatLies`, orders dropped | The observer could not assure the cancels within its wait, and rightly answered `unknown_outcome` | After that answer it sends new cancels. `TestAnUpstreamThatDropsCancelsCausesNoDoubt` keeps the old demand, on the simulated clock |
 | The replaced founders, the pace that returns, the rollout, and turns in a row | They passed in the dense run, the last with 9 s of its 15 | None. On the simulated clock the last passed with its fix undone, and failed in real time, so it stays in real time |
 
 The first two tests to be simulated each gave the same log, byte for byte, on four cores and on eight. A change to the validator can still change what they do.

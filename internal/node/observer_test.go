@@ -235,13 +235,7 @@ func spoiled(b []byte, at int) []byte {
 
 func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 	n := newObservedNetwork(t)
-	var trading sync.WaitGroup
-	t.Cleanup(trading.Wait)
-	trading.Go(func() {
-		for watch.Sleep(t.Context(), 100*time.Millisecond) == nil {
-			_, _ = n.trade(t.Context(), n.api) // it only gives the blocks something to carry
-		}
-	})
+	n.keepTrading(t)
 	const never = 1 << 20
 	run := func(name string, test func(*testing.T)) {
 		t.Run(name, func(t *testing.T) {
@@ -311,34 +305,7 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 		n.goesOn(t, observer)
 	})
 
-	run("orders dropped", func(t *testing.T) {
-		observer, log := n.observe(t, &liar{drops: true}, never)
-		n.goesOn(t, observer)
-		from := await(t, "the chain's height", n.api.GetStatus, &pb.GetStatusRequest{}, nil).Height
-		first, err := n.trade(t.Context(), observer)
-		if err != nil {
-			t.Fatal(err)
-		}
-		// The trader sends nothing again, but each of its cancels must reach a block.
-		question := &pb.OutcomesRequest{From: &pb.Cursor{Height: from}}
-		await(t, "their outcomes", n.api.ListOutcomes, question, func(list *pb.ListOutcomesResponse) bool {
-			count := 0
-			for _, page := range list.Pages {
-				for _, outcome := range page.Outcomes {
-					if unit.ID(outcome.Id) == first {
-						count++
-					}
-				}
-			}
-			return count == observedTraders
-		})
-		deadline := time.Now().Add(time.Minute)
-		for ; !log.has("an upstream loses the orders"); time.Sleep(50 * time.Millisecond) {
-			if _, err := n.trade(t.Context(), observer); err != nil || time.Now().After(deadline) {
-				t.Fatalf("the liar was not found out: %v", err)
-			}
-		}
-	})
+	run("orders dropped", func(t *testing.T) { n.dropOrders(t, n.tradeUntilAssured) })
 
 	run("an observer that is not admitted", func(t *testing.T) {
 		cfg, log := n.observerConfig(t, n.lender.Settings.Listen.Follow)
@@ -347,6 +314,60 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 		status := await(t, "its status", observer.GetStatus, &pb.GetStatusRequest{}, nil)
 		if _, err := n.trade(t.Context(), observer); err == nil || !status.CatchingUp || status.Height > 0 {
 			t.Errorf("it has the status %v, and answers orders with %v", status, err)
+		}
+	})
+}
+
+// dropOrders has an observer's first upstream drop the cancels that trade sends.
+func (n *observedNetwork) dropOrders(t *testing.T, trade func(context.Context, halyardv1connect.ExchangeClient) (unit.ID, error)) {
+	const never = 1 << 20
+	observer, log := n.observe(t, &liar{drops: true}, never)
+	n.goesOn(t, observer)
+	from := await(t, "the chain's height", n.api.GetStatus, &pb.GetStatusRequest{}, nil).Height
+	first, err := trade(t.Context(), observer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The trader sends nothing again, but each of its cancels must reach a block.
+	question := &pb.OutcomesRequest{From: &pb.Cursor{Height: from}}
+	await(t, "their outcomes", n.api.ListOutcomes, question, func(list *pb.ListOutcomesResponse) bool {
+		count := 0
+		for _, page := range list.Pages {
+			for _, outcome := range page.Outcomes {
+				if unit.ID(outcome.Id) == first {
+					count++
+				}
+			}
+		}
+		return count == observedTraders
+	})
+	deadline := time.Now().Add(time.Minute)
+	for ; !log.has("an upstream loses the orders"); time.Sleep(50 * time.Millisecond) {
+		if _, err := trade(t.Context(), observer); err != nil || time.Now().After(deadline) {
+			t.Fatalf("the liar was not found out: %v", err)
+		}
+	}
+}
+
+// tradeUntilAssured trades again if the answer is in doubt, as it rightly is when a busy machine makes blocks late.
+func (n *observedNetwork) tradeUntilAssured(ctx context.Context, api halyardv1connect.ExchangeClient) (unit.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		nonce, err := n.trade(ctx, api)
+		if err == nil || !strings.Contains(err.Error(), "unknown_outcome") || watch.Sleep(ctx, 250*time.Millisecond) != nil {
+			return nonce, err
+		}
+	}
+}
+
+// keepTrading gives the blocks something to carry, until the test ends.
+func (n *observedNetwork) keepTrading(t *testing.T) {
+	var trading sync.WaitGroup
+	t.Cleanup(trading.Wait)
+	trading.Go(func() {
+		for watch.Sleep(t.Context(), 100*time.Millisecond) == nil {
+			_, _ = n.trade(t.Context(), n.api) // their fate does not matter
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,7 +33,14 @@ var start = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // Run runs body in a simulation, and then ends the process, since some of CometBFT's goroutines never return.
 func Run(t *testing.T, body func(*testing.T)) {
 	loopback := new(simnet.Network).NewHost(netip.AddrFrom4([4]byte{127, 0, 0, 1}), distance)
-	net.SimulatedListen = loopback.Listen
+	lastPort := 1024 // far below those that internal/devnet/ports gives out
+	net.SimulatedListen = func(address string) (net.Listener, error) {
+		if host, takesAnyPort := strings.CutSuffix(address, ":0"); takesAnyPort {
+			lastPort++
+			address = fmt.Sprint(host, ":", lastPort)
+		}
+		return loopback.Listen(address)
+	}
 	net.SimulatedDial = func(address string) (net.Conn, error) { return loopback.Dial(address, nil) }
 	os.SimulatedSync = func(*os.File) {}
 	signal.Ignoring = true
