@@ -2,19 +2,25 @@
 
 import { expect, type Page, type Request } from "@playwright/test";
 import { type Devnet, draft, fact, rows, showTable, test as base } from "./devnet";
+import { watchStalls } from "./stalls";
 import { TestWallet } from "./wallet";
 
 const test = base.extend<{ refusalsPass: undefined }>({
-  /** A validator may refuse a query only for being behind, and must come to answer it. */
+  /** A validator may refuse a query only for being behind, within 10 s of a stall of the machine, and must come to answer it. */
   refusalsPass: [
-    async ({ page, devnet: _stillRunning }, use) => {
-      const refused: { request: Request; answer: Promise<string | undefined> }[] = [];
+    async ({ page, devnet }, use) => {
+      const stalls = watchStalls(devnet.file("beat"));
+      const refused: { at: number; request: Request; answer: Promise<string | undefined> }[] = [];
       page.on("response", (response) => {
         if (response.status() !== 503 || !response.url().endsWith("/info")) return;
-        refused.push({ request: response.request(), answer: response.text().catch(() => undefined) }); // The page may have left.
+        const answer = response.text().catch(() => undefined); // The page may have left.
+        refused.push({ at: Date.now(), request: response.request(), answer });
       });
       await use(undefined);
-      for (const { request, answer } of refused) {
+      await stalls.stop();
+      if (refused.length) console.log(`Queries that were refused: ${refused.length}`);
+      for (const { at, request, answer } of refused) {
+        expect(stalls.anyBetween(at - 10_000, at), `a stall before the refusal ${await answer}`).toBe(true);
         expect((await answer) ?? "catching_up").toContain("catching_up");
         await expect.poll(async () => (await page.request.fetch(request)).status()).toBe(200);
       }
