@@ -50,6 +50,10 @@ func (w *world) compareAccounts() {
 		same(w, a.address,
 			figures{real.Equity, real.Balance, real.CrossEquity, real.InitialMargin, real.MaintenanceMargin, real.Withdrawable},
 			figures{equity.micros(), a.balance.micros(), s.equity.micros(), s.initial.micros(), s.maintenance.micros(), s.withdrawable().micros()})
+		if w.x.time < w.x.pausedUntil {
+			w.x.seen.count(real.MayTransfer > 0, "view: free money in a pause")
+			same(w, "what may be withdrawn in a pause", real.MayWithdraw, 0)
+		}
 		const countedExactly = 300e9 * unit.USD
 		same(w, "volume", min(real.Volume, countedExactly), w.x.volume(a.address).min(of(countedExactly)).micros())
 		earned := func(each unit.Micros) num { return equity.max(zero).div(of(each)).floor() }

@@ -35,7 +35,7 @@ var needed = []string{
 	"bankruptcy: a surplus is given back",
 	"probe: refused: stale", "probe: refused: drains a stale pool", "probe: refused: open interest", "action: refused: paused",
 	"trade: a slice", "probe: refused: ahead of the schedule", "probe: refused: slippage", "probe: refused: TWAP is over",
-	"fund: empty", "order: filled from a request",
+	"fund: empty", "order: filled from a request", "view: free money in a pause",
 	"exit: of a whole position fills", "exit: its position is closed by force",
 }
 
