@@ -1,6 +1,7 @@
 // Holds every answer to a question, and all that streams and sockets sent, against the replay in verdict.mjs.
 import { filledAt, sizeAt } from "./checks/amendments.mjs";
 import { lotValue } from "./checks/arithmetic.mjs";
+import { LONGEST_RECOVERY_MS } from "./checks/limits.mjs";
 import { losesData } from "./checks/spells.mjs";
 import { REASONS, decodeFill, decodeStatement, micros } from "./wire.mjs";
 
@@ -65,9 +66,10 @@ function mayLackFunding(j, q, height) {
   const since = q.sentAt - HISTORY_LAG_MS,
     statuses = j.record.statuses.filter((s) => s.node === q.node),
     wasCurrent = statuses.some((s) => s.at < since && s.current),
-    isJustBack =
-      !wasCurrent || j.faulty(q.node, since, q.doneAt) || statuses.some((s) => !s.current && s.at > since && s.at < q.doneAt);
-  if (isJustBack) return true;
+    saidBehind = !wasCurrent || statuses.some((s) => !s.current && s.at > since && s.at < q.doneAt),
+    longAgo = since - LONGEST_RECOVERY_MS,
+    hadCause = since < j.record.loadFrom || [q.node, ...j.validators].some((v) => j.faulty(v, longAgo, q.doneAt));
+  if (j.faulty(q.node, since, q.doneAt) || (saidBehind && hadCause)) return true;
   // It may not have read the last payment, or may have read one that is later than the answer's height.
   const readsInTimeMs = Math.min(HISTORY_LAG_MS, j.record.genesis.rules.funding_interval_us / 2000);
   if (j.payments.some((b) => b.seenAt > q.sentAt - readsInTimeMs && b.seenAt < q.doneAt + 1000)) return true;
@@ -75,7 +77,10 @@ function mayLackFunding(j, q, height) {
   if (!j.payments.some((b) => b.height <= height)) return false;
   const lostItsDisk = j.spells.some((s) => s.node === q.node && losesData(s) && s.from < q.doneAt),
     farBehind = Number(j.record.flags["sync-after"]) / 2;
-  return lostItsDisk || statuses.some((s, i) => s.at < q.doneAt && s.height - (statuses[i - 1]?.height ?? 0) > farBehind);
+  const reliedOn = [q.node, ...(j.record.nodes[q.node].followed ?? [])],
+    wasStruck = (until) => reliedOn.some((v) => j.faulty(v, until - LONGEST_RECOVERY_MS, until)),
+    isJump = (s, i) => s.at < q.doneAt && s.height - (statuses[i - 1]?.height ?? 0) > farBehind && wasStruck(s.at);
+  return lostItsDisk || statuses.some(isJump);
 }
 
 export function answers(j) {
@@ -163,7 +168,7 @@ export function answers(j) {
           code,
         ),
         admitsFailure = code === "internal" || code?.startsWith("the validator failed");
-      if (!isUsual && !(admitsFailure && j.hadBadDisk(q.node, q.sentAt, q.doneAt)))
+      if (!isUsual && !(admitsFailure && j.hadBadDisk(q.node, q.sentAt, q.doneAt) && j.excuse("badDisk")))
         j.fail(45, `a question failed with ${code}`, `${who()}: ${q.error ?? answer.response}`);
       continue;
     }
@@ -320,7 +325,7 @@ export function answers(j) {
         const certain = JSON.stringify(answer, (key, value) => (["allTime", "partialFunding"].includes(key) ? undefined : value));
         if (!native) agree(64, `${name} ${address}@${height} but for allTime`, JSON.parse(certain), q);
         if (answer.assetPositions?.some((p) => p.position.partialFunding))
-          check(64, mayLackFunding(j, q, height), "funding is called partial with no cause", who);
+          check(64, mayLackFunding(j, q, height) && j.excuse("partialFunding"), "funding is called partial with no cause", who);
         else agree(64, `${name} ${address}@${height}`, answer, q);
         check(65, true);
         if (native) check(11, micros(answer.collateral) >= 0n, "negative collateral", who);
@@ -764,6 +769,7 @@ export function answers(j) {
         left = next?.seenAt ?? Infinity,
         age = m.at - left,
         ageAtLeast = m.after - left;
+      j.most("oldest book that was pushed, ms", age);
       // The message came between m.after and m.at. A run fails either way, but only the first proves the node to be at fault.
       check(
         90,

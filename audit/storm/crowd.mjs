@@ -3,7 +3,7 @@ import { execFile } from "node:child_process";
 import crypto from "node:crypto";
 import fs from "node:fs";
 import path from "node:path";
-import { CANCEL_LEAD_MS } from "./checks/limits.mjs";
+import { CANCELS_FOR_ONE_DOUBT, CANCEL_LEAD_MS, RECOVERY_MS } from "./checks/limits.mjs";
 import { sleep } from "./network.mjs";
 import { openSocket, request, walletFromSeed } from "./wallet.mjs";
 import {
@@ -54,6 +54,7 @@ export function makeCrowd() {
   const groups = {
     makers: some(3, 5e6, keyFromSeed),
     racers: some(6, 5e6, keyFromSeed),
+    outsiders: some(1, 5e6, keyFromSeed),
     takers: some(2, 5e6, keyFromSeed),
     sessions: some(2, 5e6, keyFromSeed),
     stoppers: some(2, 5e6, keyFromSeed),
@@ -252,10 +253,17 @@ export class Crowd {
     ]);
   }
 
-  // A racer quotes the best ask and cancels it, and a taker comes just too late to be allowed to pass that cancel.
-  race(racer) {
+  // startRaces runs one by the route that a schedule has chosen, if it has, and one through an observer.
+  startRaces() {
     const route = this.nodes.filter((node) => this.record.raceRoute.includes(node.index));
+    const observer = pick(this.nodes.filter((node) => node.observer));
     if (!route.length) return;
+    this.race(pick(this.accounts.racers), route);
+    if (observer) this.race(pick(this.accounts.outsiders), [observer]);
+  }
+
+  // A racer quotes the best ask and cancels it, and a taker comes just too late to be allowed to pass that cancel.
+  race(racer, route) {
     const send = (action) => {
       const r = this.sign(racer, [action]);
       return Promise.race(route.map((node) => this.deliver(r, null, node)));
@@ -697,6 +705,37 @@ export class Crowd {
     );
   }
 
+  // cancelAtEveryNode waits until all count as healthy. It then sends each enough cancels of open orders, one at a time, to judge it by.
+  async cancelAtEveryNode(nodes) {
+    const lastFault = Math.min(Date.now(), Math.max(...this.record.spells.map((s) => s.to)));
+    await sleep(Math.max(0, lastFault + RECOVERY_MS - Date.now()));
+    const [maker] = this.accounts.outsiders;
+    const orders = await this.rest(maker, nodes.length * CANCELS_FOR_ONE_DOUBT);
+    await Promise.all(
+      nodes.map(async (node) => {
+        for (const target of orders.splice(0, CANCELS_FOR_ONE_DOUBT)) {
+          const request = Object.assign(this.sign(maker, [{ kind: "cancel", target }]), { isFinal: true });
+          await this.deliver(request, null, node);
+        }
+      }),
+    );
+  }
+
+  // rest places orders until so many are open, and gives their IDs. It gives fewer if the network does not take them.
+  async rest(maker, count) {
+    const began = now();
+    let open = [];
+    for (const end = Date.now() + PATIENCE_MS; open.length < count && Date.now() < end; await sleep(100)) {
+      const bids = Array.from({ length: 10 }, () => this.order(PLAIN, 0, POST_ONLY, -0.05, 100, 3600));
+      await this.deliver(this.sign(maker, bids));
+      const answer = await this.node()
+        .call("GetOpenOrders", { account: `0x${maker.address}` }, PATIENCE_MS)
+        .catch(() => null);
+      open = answer?.orders?.map((o) => Number(o.id)).filter((id) => id >= began) ?? open;
+    }
+    return open;
+  }
+
   async start() {
     const a = this.accounts,
       last = a.wallets.at(-1),
@@ -717,7 +756,7 @@ export class Crowd {
     every(50, () => this.quote(pick(a.makers)));
     every(200, () => (chance(0.6) ? this.quote(pick(a.sessions)) : this.take(pick(a.sessions))));
     every(80, () => this.take(pick(a.takers)));
-    every(150, () => this.race(pick(a.racers)));
+    every(150, () => this.startRaces());
     every(600, () => this.protect(pick(a.stoppers)));
     every(700, () => this.guard(pick(a.switches)));
     every(6000, () => this.lend(a.lenders[0]));

@@ -20,14 +20,14 @@ export class Custodian {
   }
 
   // The command leaves a node that is silent for 2 s, and so fails if it has no other. A named node is asked again for as
-  // long as the crowd waits for any answer. The result has what the `earlier` tries said.
+  // long as the crowd waits for any answer. The result has what the `earlier` tries said, and the verdict judges those too.
   async run(home, words, node) {
     const earlier = [];
     for (const end = Date.now() + PATIENCE_MS; ;) {
       const [error, text, said] = await runCommand(this.binary, this.at(home), ["receipt", ...words, ...via(node), "--json"]);
       const asksAgain = error && node && isSilence(said) && Date.now() < end;
       if (!asksAgain) return { at: Date.now(), status: error ? (error.code ?? error.signal) : 0, text, said, earlier };
-      earlier.push(said);
+      earlier.push({ said, at: Date.now() });
     }
   }
 

@@ -44,6 +44,7 @@ export function noteCrashes(node, record) {
       // A library may panic on wrong bytes. The node then logs that as the reason for setting its data aside, and goes on.
       const reportsDamage = wasDamaged && /damaged|cannot be replayed/.test(line);
       if (!reportsDamage && !excusedLog.some(([from, to]) => from <= index && index < to)) note("panic", line);
+      else record.excusedCrashes++;
     }
   }
 }

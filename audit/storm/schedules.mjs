@@ -21,10 +21,10 @@ export function needs(flags) {
   };
 }
 
-// bouts deals a run's schedules like cards, so that none comes again before all have come.
+// bouts deals the names of a run's schedules like cards, so that none comes again before all have come.
 export function* bouts(flags, random) {
   const names = flags.schedule.split(",");
-  for (;;) for (const name of random.draw(names, names.length)) yield SCHEDULES[name];
+  for (;;) yield* random.draw(names, names.length);
 }
 
 export function seeded(seed) {

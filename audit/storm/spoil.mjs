@@ -66,11 +66,44 @@ function delayBlocks(record, ms) {
 }
 
 // delayNewcomer has validator 0 begin with new keys just before a long wait for a block. Others may be cut off meanwhile.
-function delayNewcomer(record, { votes, cutOff }) {
-  record.spells.push({ node: 0, kind: "down", what: "new keys", from: record.loadFrom, to: record.loadFrom + 1 });
+function delayNewcomer(record, { votes, cutOff, what = "moved keys" }) {
+  record.spells.push({ node: 0, kind: "down", what, from: record.loadFrom, to: record.loadFrom + 1 });
   for (const status of record.statuses) if (status.node === 0) status.voting = votes;
   for (const node of cutOff) addSpell(record, node, "cut", "cut");
   delayBlocks(record, 11_000);
+}
+
+function prolongDoubt(record) {
+  delayNewcomer(record, { votes: false, cutOff: [1] });
+  const start = record.spells.find((s) => s.what === "moved keys");
+  Object.assign(start, { from: start.from - 20_000, to: start.to - 20_000 });
+}
+
+const cancelsAt = (r, node) =>
+  r.requests.flatMap((x) => (x.bytes && x.actions[0].kind === "cancel" ? x.attempts.filter((t) => t.node === node) : []));
+const answerCancels = (r, change) => cancelsAt(r, 0).forEach((t) => Object.assign(t, change));
+
+// The receipts come 2 s earlier, which is too little for the rule of 12 blocks to notice.
+function passCutOffCancels(record) {
+  record.spells.push({ node: 0, kind: "cut", what: "cut", from: record.began, to: record.loadFrom + 2500 });
+  for (const t of cancelsAt(record, 0).filter((t) => t.doneAt < record.loadFrom + 2500))
+    Object.assign(t, { sentAt: t.sentAt - 2000, doneAt: t.doneAt - 2000 });
+}
+
+// The last four cuts come 12 s before a halt, at its start, at its end, and 11 s after that.
+function straddleHalt(record) {
+  const cuts = [...record.blocks.values()].filter((b) => b.header && b.height <= record.top).slice(-4);
+  const began = cuts[0].header.time;
+  [0, 12e6, 30e6, 41e6].forEach((us, i) => Object.assign(cuts[i].header, { cancelOnly: true, time: began + us }));
+  const [from, to] = [record.loadTo - 1000, record.loadTo];
+  const shift = cuts[1].header.time - 1000 * from;
+  for (const { header } of cuts) header.time -= shift;
+  for (const node of record.nodes.keys()) record.spells.push({ node, kind: "pause", what: "pause", from, to });
+}
+
+function suspendWithdrawals(record) {
+  const { answer } = asked(record, "GetAccount", (_, q) => q.final);
+  Object.assign(answer, { withdrawalsSuspended: true, withdrawable: "0", transferable: "0" });
 }
 
 // spoilSnapshots changes the first message of one subscription, on every socket.
@@ -166,12 +199,15 @@ const DESK_SPOILERS = [
   [240, "l4Book skips a block", (r) => longest(r.l4Feeds, "messages").splice(3, 1)],
   [240, "l4Book drops a diff", (r) => longest(r.l4Feeds, "messages").forEach((m) => m.Updates?.book_diffs.pop())],
   [265, "the index skips a block", (r) => longest(r.indexFeeds, "pages").splice(3, 1)],
+  [265, "the index never resumes", (r) => r.indexFeeds.forEach((leg) => leg.node === 0 && (leg.pages = []))],
+  [265, "an account's stream falls silent", (r) => r.accountFeeds.forEach((leg) => leg.pages.splice(1))],
   [265, "an account's stream goes back", (r) => longest(r.accountFeeds, "pages").reverse()],
   [12, "an account's stream has a false balance", (r) => (longest(r.accountFeeds, "pages")[3].account.balance = "1")],
   [233, "a true receipt is refused", (r) => (r.verifications[0].status = 1)],
   [233, "a receipt cannot be fetched at the end", (r) => (lastFetch(r).status = 1)],
   [233, "a node stays silent about a receipt", (r) => Object.assign(lastFetch(r), { status: 1, said: "deadline_exceeded" })],
-  [233, "a receipt is refused at first", (r) => (lastFetch(r).earlier = ["error: not_kept"])],
+  [233, "a receipt is refused at first", (r) => (lastFetch(r).earlier = [{ said: "error: not_kept", at: 0 }])],
+  [233, "a receipt is late with no stall", (r) => (lastFetch(r).earlier = [{ said: "deadline_exceeded", at: 0 }])],
   [233, "a node is asked for no receipts", (r) => (r.fetches = r.fetches.filter((f) => f.owedBy !== 0))],
   [232, "a false handover is believed", (r) => addForgery(r, 232, BELIEVED, BELIEVED)],
   [278, "a forgery fools nobody", (r) => addForgery(r, 278, REFUSED, REFUSED)],
@@ -187,8 +223,15 @@ const REFUSED = { status: 1, text: "", said: "error: bad_proof" };
 const addForgery = (r, promise, naive, informed) => r.forgeries.push({ promise, name: "a forgery", last: 1, naive, informed });
 
 function misleadClient(record, change) {
-  const sound = { naive: BELIEVED, informed: [REFUSED], trueReceipt: { status: 0, text: "{}" }, handovers: 0 };
+  const sound = { naive: BELIEVED, informed: [REFUSED], trueReceipt: { status: 0, text: "{}" }, handovers: [] };
   record.misledClients = [{ promise: 278, isReceipt: true, ...sound, ...change }];
+}
+
+const FALSE_HANDOVER = { signed_header: "", next: [] };
+
+function swapHandover(record) {
+  record.decrees.push({ height: record.top + 1000, changes: "", leaver: record.genesis.validators[0].key });
+  misleadClient(record, { handovers: [FALSE_HANDOVER] });
 }
 
 function misleadObserver(record, change) {
@@ -206,7 +249,8 @@ function stopOldRelease(record, change) {
 const CHANGE_SPOILERS = [
   [278, "a node's false receipt is believed", (r) => misleadClient(r, { informed: [BELIEVED] })],
   [278, "a node's false receipt fools nobody", (r) => misleadClient(r, { naive: REFUSED })],
-  [232, "a client keeps a detour", (r) => misleadClient(r, { handovers: 2 })],
+  [232, "a client keeps a detour", (r) => misleadClient(r, { handovers: [FALSE_HANDOVER, FALSE_HANDOVER] })],
+  [232, "a client keeps a false handover for a true one", swapHandover],
   [233, "a detour spoils a true receipt", (r) => misleadClient(r, { trueReceipt: REFUSED })],
   [280, "an observer serves a false block", (r) => misleadObserver(r, { served: [[r.blocks.get(1).hash, "false"]] })],
   [280, "an observer never gets the true block", (r) => misleadObserver(r, { served: [[]] })],
@@ -439,6 +483,16 @@ const SPOILERS = [
   [39, "no block for 11 s", (r) => delayBlocks(r, 11_000)],
   [39, "a newcomer that votes excuses a halt", (r) => delayNewcomer(r, { votes: true, cutOff: [1] })],
   [39, "a newcomer in doubt alone excuses a halt", (r) => delayNewcomer(r, { votes: false, cutOff: [] })],
+  [39, "a newcomer with a true record excuses a halt", (r) => delayNewcomer(r, { votes: false, cutOff: [1], what: "new keys" })],
+  [39, "a validator prolongs its doubt by never saying that it votes", prolongDoubt],
+  [51, "a healthy node doubts every cancel", (r) => answerCancels(r, { code: "unknown_outcome" })],
+  [51, "a healthy node says that it is behind", (r) => answerCancels(r, { code: "catching_up" })],
+  [51, "takers pass the cancels of a validator that is cut off", passCutOffCancels],
+  [53, "blocks are cancel-only for 23 s around a halt", straddleHalt],
+  [35, "a pause has no cause", (r) => (asked(r, "GetMarkets", () => true).answer.withdrawalsPausedUntil = "1")],
+  [12, "withdrawals are suspended with no cause", suspendWithdrawals],
+  [47, "no false block is read", (r) => r.bouts.push("forgery")],
+  [232, "no forgery is tried", (r) => r.bouts.push("founders")],
   [40, "no fill for 16 s", (r) => delayBlocks(r, 16_000)],
   [41, "blocks come while all are down", (r) => r.nodes.forEach((_, node) => addSpell(r, node, "down", "kill"))],
   [45, "SIGTERM is ignored", (r) => r.stops.push({ node: 0, at: r.loadTo, status: "SIGKILL" })],

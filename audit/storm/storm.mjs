@@ -13,9 +13,10 @@ import { enterMountNamespace } from "./faults/volume.mjs";
 import { readFlags } from "./flags.mjs";
 import { sleep } from "./network.mjs";
 import { noteCrashes, rejectedHeights, watchLies, watchStatus } from "./operator.mjs";
-import { bouts, needs, seeded } from "./schedules.mjs";
+import { SCHEDULES, bouts, needs, seeded } from "./schedules.mjs";
 import { setUp } from "./setup.mjs";
 import { controls } from "./spoil.mjs";
+import { watchStalls } from "./stalls.mjs";
 import { report, verdict } from "./verdict.mjs";
 import { Watchers } from "./watchers.mjs";
 
@@ -86,12 +87,15 @@ function newRecord(flags, genesis, nodes, accounts) {
     exports: [],
     decrees: [],
     // Faults and lies.
+    bouts: [],
     spells: [],
     raceRoute: [],
     stops: [],
     outdated: [],
     bytesLost: [],
     goAheads: [],
+    excusedCrashes: 0,
+    stalls: [],
     statuses: [],
     listsOfLies: 0,
     accusations: [],
@@ -101,7 +105,7 @@ function newRecord(flags, genesis, nodes, accounts) {
   };
 }
 
-async function tradeThroughFaults(flags, faults, crowd, custodian, random) {
+async function tradeThroughFaults(flags, faults, crowd, watchers, custodian, random) {
   await faults
     .ready(60_000)
     .catch((error) =>
@@ -109,16 +113,19 @@ async function tradeThroughFaults(flags, faults, crowd, custodian, random) {
     );
   await crowd.start();
   new Desks(crowd).start();
-  new Watchers(crowd).start();
+  watchers.start();
   custodian.sample(crowd);
   faults.record.loadFrom = Date.now();
   await sleep(3000);
   for (const node of faults.nodes) await faults.backUp([node]);
   await sleep(5000);
+  const hasWithdrawal = (block) => block.header?.withdrawals.count;
+  while (![...faults.record.blocks.values()].some(hasWithdrawal)) await sleep(100); // checks/claims.mjs counts on one
   const end = Date.now() + 1000 * Number(flags.seconds);
-  for (const bout of bouts(flags, random)) {
+  for (const name of bouts(flags, random)) {
     if (Date.now() >= end) break;
-    await bout(faults, random);
+    faults.record.bouts.push(name);
+    await SCHEDULES[name](faults, random);
   }
   faults.heal();
   await faults.ready(90_000);
@@ -144,6 +151,7 @@ async function recordRun(flags) {
   const faults = new Faults(network, record, chain, random, say);
   const servers = flags.schedule === "observers" ? [...observers, ...observers, validators[0]] : honest;
   const crowd = new Crowd(network, servers, accounts, record, () => chain.newest);
+  const watchers = new Watchers(crowd);
   const custodian = new Custodian(honest, record, processes);
 
   // After a fork there is no one truth to hold the answers against.
@@ -151,9 +159,10 @@ async function recordRun(flags) {
   say(`--schedule ${flags.schedule} --seed ${flags.seed}, at ${new Date(record.began).toISOString()}`);
   for (const p of processes) p.start();
   chain.start();
+  watchStalls(path.join(folder, "beat"), record.stalls);
   for (const node of nodes) watchStatus(node, record);
   for (const node of honest) watchLies(node, record);
-  await tradeThroughFaults(flags, faults, crowd, custodian, random).catch((error) => {
+  await tradeThroughFaults(flags, faults, crowd, watchers, custodian, random).catch((error) => {
     if (!(error instanceof NotReady)) throw error;
     record.notes.push({ promise: 43, rule: "does not recover", detail: error.message });
     faults.heal();
@@ -166,11 +175,14 @@ async function recordRun(flags) {
   await chain.readAgain();
   await sleep(1000);
   await crowd.askForWholePast(honest);
+  await Promise.all(honest.map((node) => watchers.readAgain(node)));
   await sleep(1000);
   await chain.finish();
   say("fetch and verify every receipt");
   await custodian.collectAll();
   await custodian.tryRetiredKeys();
+  say("send cancels to every node");
+  await crowd.cancelAtEveryNode(honest);
   say("stop the nodes");
   for (const node of honest) noteCrashes(node, record);
   await Promise.all(processes.map((p) => p.kill()));

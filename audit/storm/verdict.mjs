@@ -3,6 +3,9 @@ import { answers } from "./answers.mjs";
 import { amendments, noteAmendments, sizeAt } from "./checks/amendments.mjs";
 import { floor, lotValue, share } from "./checks/arithmetic.mjs";
 import { bookFeed } from "./checks/book-feed.mjs";
+import { cancels } from "./checks/cancels.mjs";
+import { claims } from "./checks/claims.mjs";
+import { EXCUSES } from "./checks/excuses.mjs";
 import { handovers } from "./checks/handovers.mjs";
 import { charters, marketsAt } from "./checks/charters.mjs";
 import { contents } from "./checks/contents.mjs";
@@ -29,9 +32,10 @@ import {
   REASONS,
   STOP,
   isCancel,
+  isQuorum,
   micros,
+  reportsIn,
   seatsAt,
-  settledSince,
   trust,
 } from "./wire.mjs";
 
@@ -40,16 +44,16 @@ const abs = (n) => (n < 0n ? -n : n);
 
 // cancelsHaveFlowed says whether a block's body has a quorum's fresh reports that they are settled, so that a long gap was no halt.
 function cancelsHaveFlowed(record, body, height, time) {
-  const validators = seatsAt(trust(record), height);
-  const power = (list) => list.reduce((sum, v) => sum + Number(v.power), 0),
-    settled = settledSince(body, time - Math.min(2e6, record.genesis.rules.halt_gap_us / 2));
-  return 3 * power(settled.map((v) => validators[v])) > 2 * power(validators);
+  const since = time - Math.min(2e6, record.genesis.rules.halt_gap_us / 2);
+  const settled = reportsIn(body).filter((r) => r.isSettled && r.time >= since);
+  return isQuorum(seatsAt(trust(record), height), settled);
 }
 
 export function verdict(record) {
   const cases = {},
     broken = {},
-    figures = {};
+    figures = {},
+    excuses = Object.fromEntries(Object.keys(EXCUSES).map((name) => [name, 0]));
   const fail = (promise, rule, detail) => {
     const b = (broken[`P${promise} ${rule}`] ??= { count: 0, first: [] });
     if (b.count++ < 4) b.first.push(detail);
@@ -57,6 +61,7 @@ export function verdict(record) {
   const j = {
     record,
     fail,
+    tried: new Set(), // each promise and each rule that has had a case
     when: (ms) => `${((ms - record.began) / 1000).toFixed(1)} s`,
     figure(name, n = 1) {
       figures[name] = (figures[name] ?? 0) + n;
@@ -64,7 +69,13 @@ export function verdict(record) {
     most(name, n) {
       figures[name] = Math.max(figures[name] ?? 0, n);
     },
+    excuse(name) {
+      if (!(name in excuses)) throw new Error(`no excuse is named ${name}`);
+      excuses[name]++;
+      return true;
+    },
     check(promise, ok, rule, detail) {
+      j.tried.add(promise).add(rule);
       cases[promise] = (cases[promise] ?? 0) + 1;
       if (!ok) fail(promise, rule, detail());
       return ok;
@@ -73,13 +84,13 @@ export function verdict(record) {
   for (const { promise, rule, detail } of record.notes) fail(promise, rule, detail);
   // Each of these leaves facts for the steps after it.
   for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
-  for (const step of [contents, effects, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
+  for (const step of [contents, effects, cancels, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
   for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, fetched, verified, forged]) step(j);
-  for (const step of [misledClients, misledObservers, rollout]) step(j);
-  return { flags: record.flags, cases, broken, figures };
+  for (const step of [misledClients, misledObservers, rollout, claims]) step(j);
+  return { flags: record.flags, cases, broken, figures, excuses };
 }
 
-export function report({ cases, broken, figures }) {
+export function report({ cases, broken, figures, excuses }) {
   for (const [rule, { count, first }] of Object.entries(broken))
     console.log(`BROKEN: ${rule} (${count} times)\n${first.map((d) => `    ${d}`).join("\n")}`);
   console.log(
@@ -92,6 +103,8 @@ export function report({ cases, broken, figures }) {
       .map(([name, n]) => `${name}: ${n}`)
       .join("; ")}`,
   );
+  console.log("excuses:");
+  for (const [name, count] of Object.entries(excuses)) console.log(`${String(count).padStart(7)}  ${EXCUSES[name]}`);
   console.log(Object.keys(broken).length ? `FAILED: ${Object.keys(broken).length} rules were broken` : "PASSED");
   return Object.keys(broken).length ? 1 : 0;
 }
@@ -153,9 +166,9 @@ function chain(j) {
 
   // A devnet may prune within a run. It then owes at the end only its newest blocks, and the outcomes that its status claims.
   const keepBlocks = Number(record.flags["keep-blocks"] ?? 0);
-  j.isOwedBlock = (height) => !keepBlocks || height > record.top - keepBlocks;
+  j.isOwedBlock = (height) => !keepBlocks || height > record.top - keepBlocks || !j.excuse("pruned");
   j.isOwedOutcomes = (block) =>
-    !keepBlocks || block.seenAt > record.outcomesReadAt.get(block.height) - record.outcomesKeptMs + 1000;
+    !keepBlocks || block.seenAt > record.outcomesReadAt.get(block.height) - record.outcomesKeptMs + 1000 || !j.excuse("pruned");
 }
 
 // replay goes through the blocks, and leaves on each action what became of it, and on each account its states.
@@ -216,6 +229,7 @@ function replay(j) {
     lastGap = 0,
     reopened = 0,
     cancelOnlySince = 0,
+    haltedFor = 0,
     custody = [...j.accounts.values()].reduce((sum, a) => sum + a.balance, 0n);
 
   for (const block of j.blocks) {
@@ -242,7 +256,7 @@ function replay(j) {
     }
     block.dark = dark ||= lost;
     if (lost) j.figure("blocks whose outcomes no node has");
-    if (!body) j.figure("blocks whose body no node has");
+    if (!body) j.excuse("noBody");
     if (header.statements.count)
       check(28, !lost, "outcomes that no node has", () => `${at}: ${header.statements.count} statements`);
     if (header.statements.count && !lost && record.kept && j.isOwedOutcomes(block))
@@ -254,17 +268,21 @@ function replay(j) {
       );
     const followsGap = lastTime && time - lastTime > rules.halt_gap_us;
     if (header.cancelOnly) {
-      // P53 assumes at most f faults. A halt for want of a quorum is owed cancel-only blocks of its own (P52).
-      if (!cancelOnlySince || (followsGap && lackedQuorum(j, lastTime / 1000, time / 1000))) cancelOnlySince = time;
+      // P52 owes a halt its cancel-only blocks however long it lasts, so the time stands still while no quorum can vote.
+      if (!cancelOnlySince) [cancelOnlySince, haltedFor] = [time, 0];
+      else if (followsGap && lackedQuorum(j, lastTime / 1000, time / 1000)) haltedFor += time - lastTime;
+      const stretch = time - cancelOnlySince;
+      const isInTime = stretch < LONGEST_CANCEL_ONLY_US || (stretch - haltedFor < LONGEST_CANCEL_ONLY_US && j.excuse("halt"));
+      j.most("longest stretch of cancel-only blocks less its halts, ms", Math.round((stretch - haltedFor) / 1000));
       check(
         53,
-        fills.every((f) => f.kind === 2) && time - cancelOnlySince < LONGEST_CANCEL_ONLY_US,
+        fills.every((f) => f.kind === 2) && isInTime,
         "cancel-only block",
-        () => `${at}: ${fills.length} fills, ${(time - cancelOnlySince) / 1e6} s into the stretch`,
+        () => `${at}: ${fills.length} fills, ${stretch / 1e6} s into the stretch, ${haltedFor / 1e6} s of it halted`,
       );
     } else if (!header.reset) {
       const mayBeSlow = lastGap && lastTime - lastGap <= 20e6 && time - lastTime <= 20e6;
-      if (followsGap && !(mayBeSlow && body && cancelsHaveFlowed(record, body, height, time)))
+      if (followsGap && !(mayBeSlow && body && cancelsHaveFlowed(record, body, height, time) && j.excuse("slowBlock")))
         check(52, false, "no cancel-only block after a halt", () => `${at}, ${(time - lastTime) / 1e6} s after the last cut`);
       if (cancelOnlySince) {
         check(52, true);
@@ -451,7 +469,12 @@ function replay(j) {
       const metTheBook = !ENDS.includes(o.status) || o.filled > 0n;
       if (first && a.replaces && metTheBook) {
         const old = j.actions.get(`${a.account}:${a.replaces}`);
-        check(58, cancelled.has(old) || cancelWentAhead(j, old, r), "a replacement that ended nothing", where);
+        check(
+          58,
+          cancelled.has(old) || (cancelWentAhead(j, old, r) && j.excuse("shedPlacement")),
+          "a replacement that ended nothing",
+          where,
+        );
         if (old) {
           check(58, !old.successor, "two replacements of one order were placed", where);
           old.successor = a;

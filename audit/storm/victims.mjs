@@ -76,7 +76,7 @@ export async function misleadClients(custodian, withdrawal, last, forgeries) {
         await client.fetch(custodian.owed().at(-1), honest); // The newest receipt brings every handover.
         const informed = [await serve(client, past)];
         if (receipt && client.read) informed.push(await client.read(receipt, impostor));
-        const after = { trueReceipt: await client.fetch(withdrawal, honest), handovers: client.handovers().length };
+        const after = { trueReceipt: await client.fetch(withdrawal, honest), handovers: client.handovers() };
         const how = `${name}, served to the ${make.name} client with ${past} past`;
         custodian.record.misledClients.push({ promise, how, last, isReceipt: Boolean(receipt), naive, informed, ...after });
       }

@@ -1,7 +1,7 @@
 // The storm's back office. It follows a book order by order, the index and an account, and exports statements.
 // Like the rest of the crowd, it judges nothing.
 import path from "node:path";
-import { PLAIN, between, pick } from "./crowd.mjs";
+import { PATIENCE_MS, PLAIN, between, pick } from "./crowd.mjs";
 import { runCommand, sleep } from "./network.mjs";
 import { openSocket } from "./wallet.mjs";
 
@@ -44,6 +44,28 @@ export class Watchers {
     const { takers, payers, desks } = this.accounts;
     const nextQuery = () => ({ account: `0x${pick([...takers, ...payers, ...desks]).address}` });
     return this.roam("StreamAccount", this.record.accountFeeds, nextQuery);
+  }
+
+  // readAgain has a node resume the index from the oldest block that it owes, and stream an account across a block.
+  async readAgain(node) {
+    const { record } = this;
+    const end = Date.now() + PATIENCE_MS;
+    const read = async (method, legs, query, isDone) => {
+      const leg = { node: node.index, query, openedAt: Date.now(), pages: [], isFinal: true };
+      const onPage = (page) => {
+        leg.pages.push(page);
+        if (isDone(leg.pages)) throw new Error("done");
+      };
+      legs.push(leg);
+      leg.why = await node.stream(method, query, onPage, PATIENCE_MS).catch((error) => error.message);
+      if (leg.why !== "done" && Date.now() < end) await sleep(1000).then(() => read(method, legs, query, isDone));
+    };
+    const fromHeight = Number(record.flags["keep-blocks"]) ? this.crowd.newestHeight() : 1;
+    const account = `0x${this.accounts.takers[0].address}`;
+    await Promise.all([
+      read("StreamIndex", record.indexFeeds, { fromHeight }, (pages) => pages.at(-1).block.height >= record.lastHeight),
+      read("StreamAccount", record.accountFeeds, { account }, (pages) => pages.length > 1),
+    ]);
   }
 
   async followL4Book() {

@@ -429,19 +429,23 @@ export function micros(decimal) {
   return (decimal.startsWith("-") ? -1n : 1n) * BigInt(whole + part.padEnd(6, "0"));
 }
 
-// settledSince lists the validators whose reports in a block's body are no older than that, and do not say that they are unsettled.
-export function settledSince(body, since) {
+// reportsIn lists the validators' reports in a block's body.
+export function reportsIn(body) {
   const UNSETTLED = 2,
-    r = new Reader(body),
-    settled = new Set();
+    r = new Reader(body);
   for (let tips = r.uint(); tips > 0; tips--) [r.uint(), r.uint(), r.take(32)];
-  for (let reports = r.uint(); reports > 0; reports--) {
+  return Array.from({ length: r.uint() }, () => {
     const [validator, time] = [r.uint(), Number(r.int())];
-    for (let prices = r.uint(); prices > 0; prices--) r.int();
+    const prices = Array.from({ length: r.uint() }, () => r.int());
     const [, , , flags] = [r.uint(), r.uint(), r.uint(), r.uint(), r.take(64)];
-    if (time >= since && !(flags & UNSETTLED)) settled.add(validator);
-  }
-  return [...settled];
+    return { validator, time, prices, isSettled: !(flags & UNSETTLED) };
+  });
+}
+
+// isQuorum is whether those who made some reports have over two thirds of the power.
+export function isQuorum(seats, reports) {
+  const power = (some) => some.reduce((sum, seat) => sum + Number(seat.power), 0);
+  return 3 * power(seats.filter((_, v) => reports.some((r) => r.validator === v))) > 2 * power(seats);
 }
 
 // REASONS are the names of the refusal codes, by number, from docs/api/refusals.md.

@@ -14,23 +14,37 @@ function ties(trusted, blocks, height, headers) {
   return known.has(height) && [...known].every(([at, hash]) => !blocks.has(at) || blocks.get(at).hash === hash);
 }
 
-export function handovers(j) {
-  const { record, check } = j;
+export const changesOfSeats = (record) => record.decrees.filter((d) => d.seat || d.leaver);
+
+// proves is whether a handover is the chain's own block before a change, and names the validators that were decreed.
+export function proves(record, { signedHeader, next }, { height }) {
   const trusted = trust(record);
-  const changes = trusted.decrees.filter((d) => d.seat || d.leaver);
-  const proves = ({ signedHeader, next }, { height }) => {
+  try {
     const { block, head } = provenHeader(trusted, signedHeader);
     const served = hashOfSet(next.map((m) => ({ key: base64(m.key), power: Number(m.power) })));
     return (
-      block.height === height - 1 &&
+      block.hash === record.blocks.get(height - 1).hash &&
       served.equals(head[9][0]) &&
       served.equals(hashOfSet(seatsAt(trusted, height).filter((s) => s.power)))
     );
-  };
+  } catch {
+    return false;
+  }
+}
+
+export function handovers(j) {
+  const { record, check } = j;
+  const trusted = trust(record);
+  const changes = changesOfSeats(record);
   for (const { answer, node, sentAt } of record.questions.filter((q) => q.answer && q.method === "ListHandovers")) {
     const listed = answer.handovers ?? [];
     for (const [i, handover] of listed.entries())
-      check(230, changes[i] && proves(handover, changes[i]), "a false handover", () => `${j.about(node, sentAt)}: number ${i}`);
+      check(
+        230,
+        changes[i] && proves(record, handover, changes[i]),
+        "a false handover",
+        () => `${j.about(node, sentAt)}: number ${i}`,
+      );
   }
   for (const { node, height, headers } of record.ancestries ?? [])
     check(279, ties(trusted, record.blocks, height, headers), "an old block is not tied", () => `node ${node}, height ${height}`);

@@ -28,6 +28,7 @@ export function lies(j) {
     if (txs && record.txsDigests.get(height) === txs) j.figure("blocks that a liar owned to, and that were committed");
     if (FALSE_BLOCKS.includes(behaviour) && !foiled && record.txsDigests.has(height))
       check(47, record.txsDigests.get(height) !== txs, "a false block was committed", () => `${behaviour} at height ${height}`);
+    if (FALSE_BLOCKS.includes(behaviour) && record.rejectedHeights.includes(height)) check(47, true, "a false block is read");
   }
   j.figure("false blocks that honest validators read and refused", new Set(record.rejectedHeights).size);
   j.figure("forged pages that were refused", record.forgedPages);

@@ -1,6 +1,6 @@
 // Liveness: the chain goes on with at most f faulty, halts with no quorum, and keeps its book. Nodes neither hang nor lag.
 import { LONGEST_RECOVERY_MS, LONGEST_WAIT_FOR_BLOCK_MS, LONGEST_WAIT_FOR_FILL_MS } from "./limits.mjs";
-import { losesBook, losesData, silences } from "./spells.mjs";
+import { losesBook, losesData, silences, timeWithin } from "./spells.mjs";
 
 export function progress(j) {
   for (const step of [waits, resets, laggards, recoveries]) step(j);
@@ -8,25 +8,21 @@ export function progress(j) {
 
 // phases divides the load's time. A phase is `well` if at most f validators are faulty, and `halted` if no quorum can vote.
 function phases(j) {
-  const { loadFrom, loadTo, goAheads = [] } = j.record;
+  const { loadFrom, loadTo } = j.record;
   const count = j.validators.length;
-  // The storm gives a go-ahead only if over f are in doubt. Their faults last until then.
-  const awaitingOperators = j.doubts.flatMap((d) =>
-    goAheads.filter((at) => d.from < at && at < d.to).map((to) => ({ ...d, to })),
-  );
-  const faults = [...j.spells, ...awaitingOperators];
-  const edges = [...faults, ...j.doubts].flatMap((s) => [s.from, s.to]).filter((t) => t > loadFrom && t < loadTo);
+  const edges = [...j.spells, ...j.doubts].flatMap((s) => [s.from, s.to]).filter((t) => t > loadFrom && t < loadTo);
   const times = [...new Set([loadFrom, ...edges, loadTo])].sort((a, b) => a - b);
   const struck = (spans, at) => j.validators.filter((v) => spans.some((s) => s.node === v && s.from <= at && s.to > at)).length;
   const list = [];
   for (const [i, from] of times.slice(0, -1).entries()) {
     // A validator in doubt may wait for one that is faulty. Once none is, doubt excuses nothing.
-    const faulty = struck(faults, from) && struck([...j.spells, ...j.doubts], from);
+    const faulty = struck(j.spells, from) && struck([...j.spells, ...j.doubts], from);
     const well = 3 * faulty < count;
     const halted = 3 * struck(j.spells.filter(silences), from) >= count;
+    const byDoubt = !well && 3 * struck(j.spells, from) < count;
     const last = list.at(-1);
-    if (last?.well === well && last.halted === halted) last.to = times[i + 1];
-    else list.push({ well, halted, from, to: times[i + 1] });
+    if (last?.well === well && last.halted === halted && last.byDoubt === byDoubt) last.to = times[i + 1];
+    else list.push({ well, halted, byDoubt, from, to: times[i + 1] });
   }
   return list;
 }
@@ -46,20 +42,24 @@ function longestWait({ from, to }, blocks) {
 function waits(j) {
   const { check } = j;
   const trading = j.blocks.filter((b) => b.fills.length);
+  // A wait counts from the validators' start. Only the time that the storm, as their operator, took over go-aheads is left out.
+  const isWithin = (limit, wait, from) =>
+    wait <= limit || (wait - timeWithin(j.record.goAheads, from, from + wait) <= limit && j.excuse("operators"));
   for (const [i, phase] of phases(j).entries()) {
     const { from, to } = phase;
     if (phase.halted && to - from > 2000) {
       const late = j.blocks.filter((b) => b.seenAt > from + 1500 && b.seenAt < to);
       check(41, late.length <= 1, "blocks without a quorum", () => `${j.when(from)} to ${j.when(to)}`);
     }
+    if (phase.byDoubt) j.excuse("doubt");
     if (!phase.well) continue;
     const [gap, gapAt] = longestWait(phase, j.blocks);
     const [idle, idleAt] = longestWait(phase, trading);
     const howLong = () => `for ${idle} ms from ${j.when(idleAt)}`;
     j.most("longest wait for a block with at most f faulty, ms", gap);
     j.most("longest wait for a fill with at most f faulty, ms", idle);
-    check(39, gap <= LONGEST_WAIT_FOR_BLOCK_MS, "no block", () => `for ${gap} ms from ${j.when(gapAt)}`);
-    check(40, idle <= LONGEST_WAIT_FOR_FILL_MS, "no trading with at most f faulty", howLong);
+    check(39, isWithin(LONGEST_WAIT_FOR_BLOCK_MS, gap, gapAt), "no block", () => `for ${gap} ms from ${j.when(gapAt)}`);
+    check(40, isWithin(LONGEST_WAIT_FOR_FILL_MS, idle, idleAt), "no trading with at most f faulty", howLong);
     if (i) check(42, idle <= LONGEST_RECOVERY_MS, "trading did not resume", howLong);
   }
 }
@@ -98,8 +98,9 @@ function recoveries(j) {
   for (const { node, at, status } of record.stops)
     check(45, status === 0, "SIGTERM did not stop a node cleanly", () => `${j.about(node, at)} ended with ${status}`);
   for (const q of record.questions)
-    if (q.error?.startsWith("timeout") && !j.faulty(q.node, q.sentAt, q.doneAt))
+    if (q.error?.startsWith("timeout") && !(j.faulty(q.node, q.sentAt, q.doneAt) && j.excuse("faultySilence")))
       j.fail(45, "a node with no fault left a question unanswered", `${j.about(q.node, q.sentAt)}, ${q.query.type ?? q.method}`);
+  for (let i = 0; i < record.excusedCrashes; i++) j.excuse("badDisk");
   for (const bytes of record.bytesLost) j.figure("bytes that power cuts took from files", bytes);
 
   // The run itself notes a node that does not come back. These only count the cases.

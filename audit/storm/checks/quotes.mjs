@@ -19,6 +19,7 @@ export function quotes(j) {
           e.reason === reason && order.id < limitFor(e, order) && (e.market ?? order.market) === order.market;
         const ending = endings.find((e) => reaches(e) && !(order.outcomes[0]?.height > e.resetAt));
         if (ending) judge(j, order, ending);
+        else if (order.since && endings.some(reaches)) j.excuse("reset");
       }
   }
 }

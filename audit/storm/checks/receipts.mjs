@@ -51,10 +51,11 @@ export function receipts(j) {
 // verified: a receipt that the command has fetched proves its withdrawal to one who has only the genesis.
 // It also does to one who has seen its signers retire, and has just been shown a forgery.
 export function verified(j) {
-  for (const { account, id, at, after, status, text, said } of j.record.verifications) {
+  for (const { account, id, at, after, status, text, said, earlier } of j.record.verifications) {
     const signed = j.actions.get(`${account}:${id}`);
     const where = () =>
       `withdrawal ${id} of block ${signed.done}, at ${j.when(at)}${after ? `, after ${after}` : ""}: ${text}${said}`;
+    firstTries(j, earlier, where);
     if (!j.check(233, status === 0, "a true receipt is refused", where)) continue;
     const { height, amount, destination } = JSON.parse(text);
     const isTrue = signed.done.includes(Number(height)) && micros(amount) === signed.amount && destination === signed.destination;
@@ -67,16 +68,21 @@ const codeOf = ({ said }) => said.match(/^error: (\w+)/m)?.[1];
 // isSilence says whether the command complained of having no answer in time, and not of any answer.
 export const isSilence = (said) => /deadline.exceeded/.test(said) && !said.includes("bad_proof");
 
+// firstTries requires that a node gives a receipt at the first try, which lasts 2 s, unless the machine stalled in that time.
+function firstTries(j, earlier, where) {
+  for (const { said, at } of earlier) {
+    const hasExcuse = isSilence(said) && j.stalled(at - 2000, at) && j.excuse("stalledReceipt");
+    j.check(233, hasExcuse, "a receipt was not given at the first try", () => `${where()}, after ${said}`);
+  }
+}
+
 // fetched: once the faults have ended, the command gets the receipt of every withdrawal. Earlier failures are only counted.
 export function fetched(j) {
   const { fetches, lastHeight } = j.record;
   const got = new Set();
   for (const f of fetches) {
     const where = () => `withdrawal ${f.id} from node ${f.owedBy}, at ${j.when(f.at)}: ${f.text}${f.said}`;
-    for (const said of f.earlier ?? []) {
-      j.figure("receipts that took a node over 2 s");
-      j.check(233, isSilence(said), "a receipt was refused before it was given", () => `${where()}, after ${said}`);
-    }
+    firstTries(j, f.earlier, where);
     if (f.owedBy === undefined) j.figure(`during the faults, receipt get said ${f.status === 0 ? "done" : codeOf(f)}`);
     else if (j.check(233, f.status === 0, "a receipt cannot be fetched", where)) got.add(`${f.account}:${f.id}`);
   }

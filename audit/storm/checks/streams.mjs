@@ -1,7 +1,17 @@
 // The streams of the index and of an account, by docs/api/desk-feeds.md.
 import { micros, provenBlock, provenIndex, trust } from "../wire.mjs";
 
+// resumes requires that every honest node served a whole stream once the faults had ended.
+function resumes(j, legs, rule, isWhole) {
+  for (const [node, { liar }] of j.record.nodes.entries()) {
+    const leg = legs.findLast((l) => l.isFinal && l.node === node);
+    if (!liar) j.check(265, leg && isWhole(leg.pages), rule, () => `node ${node} sent ${leg?.pages.length}: ${leg?.why}`);
+  }
+}
+
 export function indexFeed(j) {
+  const reachesTheEnd = (pages) => pages.at(-1)?.block.height >= j.record.lastHeight;
+  resumes(j, j.record.indexFeeds, "the index does not resume", reachesTheEnd);
   const trusted = trust(j.record);
   for (const leg of j.record.indexFeeds) {
     const first = leg.query.fromHeight || Number(leg.pages[0]?.block.height);
@@ -26,6 +36,7 @@ function provesIndexOf(j, trusted, page, { hash, header }) {
 
 // accountFeed leaves each message in `j.streamedAnswers`, to be judged as the answer to a GetAccount that was sent as its stream opened.
 export function accountFeed(j) {
+  resumes(j, j.record.accountFeeds, "an account's stream does not resume", (pages) => pages.length > 1);
   j.streamedAnswers = [];
   for (const { node, query, openedAt, pages } of j.record.accountFeeds) {
     for (const [i, { account }] of pages.entries()) {

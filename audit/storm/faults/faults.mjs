@@ -5,7 +5,8 @@ import { damage, filesUnder } from "./folder.mjs";
 import { Plot } from "./liars.mjs";
 
 const LONGEST_STOP_MS = 20_000;
-const DOUBTFUL_LOSSES = ["new keys", "record", "everything", "rollback", "reboot", "power"];
+const POLL_MS = 250;
+const DOUBTFUL_LOSSES = ["moved keys", "record", "everything", "rollback", "reboot", "power"];
 const indexes = (nodes) => nodes.map((node) => node.index);
 const forEach = (nodes, act) => Promise.all(nodes.map(act));
 
@@ -68,7 +69,8 @@ export class Faults {
 
   losses = {
     wipe: (v) => v.wipe(),
-    "new keys": (v) => v.wipe(), // Their record of signatures was made in another home, so it counts as lost.
+    "new keys": (v) => v.wipe(),
+    "moved keys": (v) => v.wipe(), // Their record of signatures was made in another home, so it counts as lost.
     old: (v) => v.restore().then(() => v.disk?.sync()), // An observer has no volume.
     bookless: (v) => v.loseBook(),
     damage: (v) => this.say(`${damage(v, this.random)}: ${v.index}`),
@@ -174,6 +176,7 @@ export class Faults {
     for (const { v, surprises, logged } of before) {
       const hasExited = v.surprises.length > surprises;
       if (hasExited) this.record.spells.push({ node: v.index, kind: "down", what: "exit", from: v.endedAt, to: Infinity });
+      if (hasExited) this.record.excusedCrashes++;
       for (const surprise of v.surprises.splice(surprises)) this.say(`${v.index}, as it may: ${surprise.slice(0, 200)}`);
       v.excusedLog.push([logged, fs.statSync(v.log).size]);
     }
@@ -275,16 +278,16 @@ export class Faults {
     for (const v of this.validators) {
       const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
       if (!ledger?.all_in_doubt) continue;
-      const givenAt = Date.now();
+      const from = Date.now();
       const { error } = await v.command("go-ahead", "--height", ledger.height, "--root", ledger.root);
       if (error) continue;
-      this.record.goAheads.push(givenAt);
+      this.record.goAheads.push({ from, to: Date.now() + POLL_MS });
       return this.say(`go-ahead from block ${ledger.height}: ${v.index}`);
     }
   }
 
   async ready(limitMs, some = this.nodes) {
-    for (const end = Date.now() + limitMs; ; await sleep(250)) {
+    for (const end = Date.now() + limitMs; ; await sleep(POLL_MS)) {
       const ready = await forEach(some, (v) => v.ready());
       const late = some.filter((_, i) => !ready[i]);
       if (late.length === 0) return some.forEach((v) => (v.mayBeInDoubt = false));

@@ -56,6 +56,17 @@ export class Folder {
     fs.writeFileSync(this.node.record, this.recordBytes);
   }
 
+  // makeSpare makes an empty folder, which changeToSpare puts in the place of the home. The node must then be down.
+  makeSpare(folder) {
+    fs.mkdirSync(folder, 0o700);
+    this.spare = folder;
+  }
+
+  changeToSpare() {
+    fs.rmSync(this.node.home, { recursive: true });
+    fs.renameSync(this.spare, this.node.home);
+  }
+
   sync() {}
 
   release() {}

@@ -62,6 +62,22 @@ export class Volume {
   // release is for the program's exit, where nothing can be awaited.
   release() {
     spawnSync("umount", ["--lazy", this.home]);
+    this.spare?.release();
+  }
+
+  // makeSpare mounts an empty volume at a folder, and changeToSpare mounts that as the home. The node must then be down.
+  async makeSpare(folder) {
+    this.spare?.release();
+    fs.mkdirSync(folder);
+    this.spare = new Volume({ home: folder });
+    await this.spare.create();
+  }
+
+  async changeToSpare() {
+    await run("umount", this.home, this.spare.home);
+    await fs.promises.rename(this.spare.image, this.image);
+    this.spare = null;
+    await this.mount();
   }
 
   // withRoot lends an open descriptor of this file system, after checking that it is the image's.

@@ -1,12 +1,20 @@
 // Schedules in which f validators lie. They are the same f all through a run.
-import { ALWAYS_ON, FALSE_BLOCKS, SPOILED_TURNS } from "../faults/liars.mjs";
+import { ALWAYS_ON, FALSE_BLOCKS, SPOILED_TURNS, confessions } from "../faults/liars.mjs";
+import { sleep } from "../network.mjs";
+import { rejectedHeights } from "../operator.mjs";
 import { ANY, strike } from "./strike.mjs";
+
+// prolong keeps a bout from ending before a slow machine has given the liars their chance. The verdict fails one that gives up.
+async function prolong(hasHappened) {
+  for (const end = Date.now() + 120_000; !hasHappened() && Date.now() < end;) await sleep(500);
+}
 
 // lie may also strike an honest validator, which then has to recover among liars.
 async function lie(n, r, behaviours) {
   const honest = n.validators.filter((v) => !v.liar);
   await n.withLies(behaviours, async () => {
     await r.rest(8, 14);
+    await prolong(() => n.liars.some((liar) => confessions(liar).length));
     if (!r.chance(0.4)) return;
     await strike(n, r, r.draw(honest, 1), ANY, 1, 6);
     await r.rest(6, 10);
@@ -19,6 +27,14 @@ export const LIES = {
   // False blocks. A liar that has failed a turn rests for minutes, so the first bout counts most.
   // A liar must vote for its block, or the others would take its nil vote for giving up, and never read the block.
   forgeries: (n, r) => lie(n, r, [...r.draw(FALSE_BLOCKS, 3), "vote_all"]),
+
+  // One kind of false block, until an honest validator has read one. Consecutive seeds give every kind.
+  async forgery(n, r) {
+    const kind = FALSE_BLOCKS[n.record.flags.seed % FALSE_BLOCKS.length];
+    const wasRead = () => n.validators.some((v) => !v.liar && rejectedHeights(v).length);
+    await n.withLies([kind, "vote_all"], () => prolong(wasRead));
+    await r.rest(2, 5);
+  },
 
   // One way to spoil a turn to propose, and two lies that need no turn.
   lies: (n, r) => lie(n, r, [r.pick(SPOILED_TURNS), ...r.draw(ALWAYS_ON, 2)]),

@@ -11,8 +11,9 @@ import { ANY, strike } from "./strike.mjs";
 const IDENTITY = ["validator.key", "node.key", "last-signature.json"];
 
 // enrol makes new keys for a validator, and gives their folder and the seat for a decree.
-function enrol(n, v, name) {
+async function enrol(n, v, name) {
   const home = `${v.home}-${name}`;
+  await v.disk.makeSpare(home);
   const flags = { home, "chain-id": n.record.genesis.chain_id, name, host: "127.0.0.1", port: v.port };
   const words = Object.entries({ ...flags, prices: `http://127.0.0.1:${v.port}/`, "min-sources": 1 });
   const env = { ...process.env, HALYARD_RUNTIME_DIR: v.memory };
@@ -41,7 +42,7 @@ async function nextHeir(n) {
   const honest = n.validators.filter((v) => !v.liar);
   const count = n.record.decrees.filter((d) => d.seat).length;
   const v = honest[count % honest.length];
-  const { home, seat } = enrol(n, v, `heir-${count}`);
+  const { home, seat } = await enrol(n, v, `heir-${count}`);
   route(n, v, seat.name);
   await Promise.all(n.validators.map(({ disk }) => disk.sync()));
   return { v, home, seat, leaver: v.seat ?? n.record.genesis.validators[v.index] };
@@ -53,16 +54,21 @@ async function changeSeats(n, { v, home }, { seat, leaver }) {
   fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: seat && [seat], retire: leaver && [leaver.name] } }));
   const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver?.key, node: v.index });
   const operatorKey = path.join(path.dirname(v.home), "operator-keys", `${path.basename(v.home)}.key`);
-  seat ? fs.renameSync(path.join(home, "operator.key"), operatorKey) : fs.rmSync(operatorKey);
+  seat ? fs.copyFileSync(path.join(home, "operator.key"), operatorKey) : fs.rmSync(operatorKey);
   while (n.chain.newest < height - 1) await sleep(10);
 }
 
 // install stops the leaver, and gives its machine the heir's keys and an empty disk. The old key is kept for forging.
-async function install(n, { v, home, seat }) {
-  await n.kill([v], "new keys");
+// Its record of signatures is true only if its whole folder takes the place of the old home. One that is moved counts as lost.
+async function install(n, { v, home, seat }, { hasTrueRecord } = {}) {
+  await n.kill([v], hasTrueRecord ? "new keys" : "moved keys");
   const seed = fs.readFileSync(path.join((v.signer ?? v).home, "validator.key"), "utf8");
   (v.retiredKeys ??= []).push(keyFromSeed(hex(seed.trim())));
-  execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
+  if (hasTrueRecord) {
+    const settings = fs.readdirSync(v.home).filter((name) => !IDENTITY.some((own) => name.startsWith(own)));
+    execFileSync("cp", ["-a", ...settings.map((name) => path.join(v.home, name)), home]);
+    await v.disk.changeToSpare();
+  } else execFileSync("mv", [...IDENTITY.map((name) => path.join(home, name)), v.home]); // which may be a volume
   const config = path.join(v.home, "config.toml");
   fs.writeFileSync(config, `newcomer = true\n${fs.readFileSync(config, "utf8").replace(/^newcomer = .*\n/m, "")}`);
   await v.disk.sync();
@@ -78,12 +84,12 @@ async function bringBackFirstDisk(n, { v }) {
   await n.ready(90_000);
 }
 
-// replaceSeat calls `atBoundary` with the other nodes, once the leaver has voted for the last time.
+// replaceSeat calls `atBoundary` with the heir and the other nodes, once the leaver has voted for the last time. That must install the heir.
 async function replaceSeat(n, r, atBoundary) {
   const heir = await nextHeir(n);
   await changeSeats(n, heir, heir);
-  await install(n, heir);
-  await atBoundary(n.nodes.filter((other) => other !== heir.v));
+  const others = n.nodes.filter((other) => other !== heir.v);
+  await atBoundary(heir, others);
   n.heal();
   await n.ready(90_000);
   await r.rest(2, 4);
@@ -115,19 +121,26 @@ async function resize(n, r) {
 
 export const SEATS = {
   resize,
-  seats: (n, r) => replaceSeat(n, r, (others) => r.chance(0.5) && n.kill(others)),
+  seats: (n, r) =>
+    replaceSeat(n, r, async (heir, others) => {
+      await install(n, heir);
+      if (r.chance(0.5)) await n.kill(others);
+    }),
 
   // However slow the machine, this leaves every founder's key for forging.
   async founders(n, r) {
     for (const v of n.validators) if (!v.liar) await SEATS.seats(n, r);
   },
 
-  // The newcomer has no blocks yet, so any of these is more than f faults.
+  // A newcomer beside only f that fail has a true record, and so no excuse: the chain needs its vote, and must go on.
   boundaries: (n, r) =>
-    replaceSeat(n, r, async (others) => {
+    replaceSeat(n, r, async (heir, others) => {
       const validators = others.filter((v) => !v.observer && !v.liar);
-      if (r.chance(0.25)) return n.kill(validators, r.pick(["reboot", "record"]));
-      if (r.chance(0.25)) return n.kill(r.draw(validators, validators.length - 1), "bookless");
+      const losesRecords = r.chance(0.25);
+      const losesBooks = !losesRecords && r.chance(0.25);
+      await install(n, heir, { hasTrueRecord: !losesRecords && !losesBooks });
+      if (losesRecords) return n.kill(validators, r.pick(["reboot", "record"]));
+      if (losesBooks) return n.kill(r.draw(validators, validators.length - 1), "bookless");
       n.start(n.validators);
       await strike(n, r, r.draw(validators, n.f), ANY, 1, 8);
     }),
