@@ -19,7 +19,7 @@ things stood when it was written; [docs/](../docs/internals/architecture.md) say
 | Traders and operators | [a client that trusts no validator](client-trust.md), [resending cancels](resending.md), [the TypeScript client](typescript-client.md), [the trading screen](web-screen.md), [the bridge](bridge.md), [a wallet on the screen](web-wallet.md), [operators](operators.md), [decrees and rolling upgrades](decrees.md), [a new user's trial](new-user.md), [changing markets](changing-markets.md), [changing seats](changing-seats.md), [handovers](handovers.md), [old blocks and retired keys](old-blocks.md) |
 | The lab | [its load](lab-load.md), [its relays](lab-relays.md), [across machines](lab-across-machines.md), [long runs](lab-long-runs.md), [judging an overload](lab-overload.md), [drawn workloads](drawn-workloads.md), [what the tests cost](test-cost.md), [the engine's tests under load](engine-tests-under-load.md), [steadying the tests of the bridge and the screen](steady-bridge-and-browser-tests.md), [its checker](history-checker.md), [recovery and untold lies](lab-recovers.md), [every order type under faults](lab-variety.md) |
 | Correctness | [who sits](who-sits.md), [protocol 3](protocol-3.md), [a guard that fails closed](guard-fails-closed.md), [assured cancels](assured-cancels.md), [detours](detours.md), [bugs that became limits](stated-limits.md), [promises given back](promises-given-back.md), [what the fixes cost](cost-of-the-fixes.md), [leads](open-leads.md), [failing runs](failing-runs.md) |
-| Finding bugs | [the earlier checks of the promises](earlier-checks-of-promises.md), [a market maker's actions through faults](checking-desks.md), [fewer test rigs, and a stricter storm](test-rigs.md), [flaky Go tests](flaky-go-tests.md), [the simulator](simulator.md), [the adversary](adversary.md), [the thief](thief.md), [a surplus from haircuts](haircut-surplus.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [a second review of the protocol](second-protocol-review.md), [a third](third-protocol-review.md), [a review of the fault tests](fault-test-review.md), [tests that were changed](changed-tests.md), [a review of our own cryptography](signature-review.md), [the outside audit](audit.md), [attacks](attacks.md), [a second review of lanes and the budget](second-lanes-review.md), [every bug found](bugs.md), [what each lie gained](lies-as-measured.md) |
+| Finding bugs | [the earlier checks of the promises](earlier-checks-of-promises.md), [a market maker's actions through faults](checking-desks.md), [fewer test rigs, and a stricter storm](test-rigs.md), [the storm's excuses](storm-excuses.md), [flaky Go tests](flaky-go-tests.md), [the simulator](simulator.md), [the adversary](adversary.md), [the thief](thief.md), [a surplus from haircuts](haircut-surplus.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [a second review of the protocol](second-protocol-review.md), [a third](third-protocol-review.md), [a review of the fault tests](fault-test-review.md), [tests that were changed](changed-tests.md), [a review of our own cryptography](signature-review.md), [the outside audit](audit.md), [attacks](attacks.md), [a second review of lanes and the budget](second-lanes-review.md), [every bug found](bugs.md), [what each lie gained](lies-as-measured.md) |
 
 ## The numbered bugs
 
@@ -560,6 +560,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1311 | [The setting of a switch or a protection was called received when no block would heed it](bug-1311-void-setting-called-received.md) | fixed |
 | 1312 | [A cancel that a block took too soon to act counted as committed](bug-1312-cancel-committed-too-soon.md) | fixed |
 | 1400 | [A lab run failed if a lie found no chance](bug-1400-lies-left-to-chance.md) | fixed |
+| 1410 | [The storm never ran its rule that healthy nodes call cancels received](bug-1410-a-rule-that-never-ran.md) | fixed |
 | 1430 | [One damaged or unfinished file hid a whole cold store from a go-ahead](bug-1430-go-ahead-beside-an-unreadable-file.md) | fixed |
 | 1431 | [A go-ahead was taken beside a copy or a store that had told nothing](bug-1431-go-ahead-where-it-cannot-tell.md) | fixed |
 | 1440 | [Trading reopened before the saved cancels of an absent validator had been carried](bug-1440-trading-reopens-before-saved-cancels.md) | fixed |

@@ -1195,7 +1195,6 @@ That became [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md). The test is 
 | K45: eleven expected failures became tests of a bound | **Mostly undone.** Bugs 67, 116, 117, 130, 131, 135 and 136 are open, with expected failures. Bug 166 is [fixed](#expected-failures-that-now-pass). Bug 134 is fixed, by withholding the receipt. Bugs 118 and 119 stay stated limits, with none. Of the four deleted tests of order, one case passes again and one is bug 253's expected failure. A liar's echo and a second failover have no test of order |
 | K60: tests that skip themselves | **Settled for CI,** which installs the three programs, and fails those tests without them. Elsewhere they still skip |
 | K47: holes in `trading` | **Closed.** Gossip that is late or cut excuses no stall. Cuts that come 7 or 14 s apart and never fill fail it, and two new cases pin that. The 20 s of cancel-only blocks after a halt are the ledger's rule, and are now counted and printed. They do not lengthen the wait for a fill, which is P40's 15 s, or its 30 s after too many faults |
-| K42, K43, K48, and the storm's part of K55 | Those checks have not changed, and **stay weaker** |
 | K44: the pace after lies | **Restored on the simulated clock.** P47 again promises the usual pace. Where the liars go on running, the adversary's `lies` and `doubles` require it to within one block in 4 s. [All 31 such seeds](failing-runs.md#k62-18-blocks-a-second-against-25) had it. Three quarters stays if the liars have left, and in the lab, whose hosts vary by more than that |
 | K46: `make faults` became easier | **The old conditions have other tests, on fewer validators.** CI's `starved` and `deserted` have liars that never rest, a third lagging, and links of 100 to 400 ms, at the same 15 s. They have 9 and 10 validators. `faults-in-brief` passed on 13 with no liar resting, and at most 7.7 s between fills. Sixty were not run in the old way |
 | K49: double votes | **Restored on the simulated clock.** CI runs `-extra=doubles`: the same 20,000 votes, no control, the usual pace, and at most four times the work. With the fix undone it fails, with 9 blocks for 16 and 240 times the work. The old test is unchanged. We tried counting its process's work, and dropped that: idle polling failed the control in 4 runs of 18 on busy cores |
@@ -1208,7 +1207,14 @@ That became [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md). The test is 
 | K55: the second power cut | **As strict,** by reading. The count only sets the scene, and the test still fails unless three of four are partway through a replay |
 | K56: load that was taken away | **No assertion was lost, and the load is not put back.** Gossip's two failures [are traced](failing-runs.md#k66-older-ones) to pauses of seconds, and break no promise. The TypeScript client's 25 devnet tests passed all at once, in one run. The fault that the EVM proxy hides is fixed ([bug 918](bug-918-locks-without-cause.md)), and `TestTwoStatesForOneBlockCauseNoLock` makes it on purpose |
 | The lab's checker | **Stricter.** It prints how often it used each of 17 excuses, and fails if a promise that the run was set up to check had no case. The smaller allowances within its models of margin and liquidation are not counted. `no_stale_fill` no longer excuses a validator that crashed, was cut off or said that it was shedding, so six cases of its table now fail the record. Nobody else has checked this, or the restorations above |
-| K54 | Not judged |
+| K42: a newcomer excused P39 and P40 | **Restored.** A newcomer that the chain needs has a true record and no excuse. The seed that broke P39 keeps it, with 6.9 s. A lost record is still an excuse while another validator is faulty, but no longer for as long as the node likes. [The runs](storm-excuses.md) |
+| K43: each halt began P53's time again | **Stricter, and not as at first.** The time now only stands still in a halt with no quorum. [No system can keep the old rule and P52](storm-excuses.md#what-cannot-be-given-back). The seed that broke it now keeps even that |
+| K48: a receipt had 25 s (P233) | **Restored** to one try of 2 s, unless the storm has measured the machine to stand still for a third of it |
+| K48: a reset ends a protection's pause (P194) | **As strict as the promise,** by a second reader. P194 had that bound before the run (361721a8), so the old rule failed what the manual allows. Only a quote that a block first reads after the reset is excused, and each is counted |
+| K48: a cancel had 1.25 s in cancel-only blocks (P51) | **Restored** to 12 blocks. With at most f faulty, blocks now count while its node is faulty too, and no later taker at all may trade first |
+| K54: the Go audit's checks | **Two of three are restored.** The ledger's model requires that 0 is withdrawable in a pause, and fails if the view forgets the pause. The storm's `forgery` requires that an honest validator read its kind of false block, but CI does not run it. The checker of tangled orders is lost, and was not rewritten |
+| K55: the storm's streams and handovers | **Closed.** Every honest node must resume both streams (P265), and a client's handovers are proved against the chain (P232) |
+| K55: `wallet.spec.ts` | **Narrowed.** A 503 passes only within 10 s of a stall that the test has measured. A forced `catching_up` without one fails. On a busy machine such stalls are common, so there it is little stricter |
 
 ## The fixes since 31c1fac3
 
@@ -1263,7 +1269,7 @@ The fixes of bugs 1010 and 1011 have a third of the power vouch for the chain, w
 | The brief reboot of all, and the end of `TestAnObserversCommitStopsAValidatorThatHasGoneBack` | **Weaker** on resuming, and stricter on safety: each must ask, and may give up no block |
 | Three tests in `signguard/outside_test.go` | The same trade, with exact bounds: 1 and 2 of 4, and 19 and 20 of 60 |
 | The storm | **Weaker:** it gives go-aheads if over two thirds may be in doubt, where it took all, and after a brief reboot too. It gives up no block, and any other wait still fails |
-| The storm's waits for a block and a fill | **Weaker:** they are timed from the last go-ahead, and not from the restart. So the time that validators take to ask, or to accept one, is held only to the limits on recovery |
+| The storm's waits for a block and a fill | **Weaker:** they are timed from the last go-ahead, and not from the restart. So the time that validators take to ask, or to accept one, is held only to the limits on recovery. **Since restored,** but for [the operator's own time](storm-excuses.md#what-cannot-be-given-back) |
 | The adversary's `disaster` and `forgotten` | **Weaker** alike. Its operators vouch only for the chain's true height, so they never test a go-ahead that is wrong |
 | The faults of `forgotten` | Wider, but **its workload changed.** It draws moves, laggards and spared founders, and half of its runs stay on protocol 2. About one seed in seven now has the old faults, and `make test` runs two |
 

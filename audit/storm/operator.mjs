@@ -51,6 +51,7 @@ export function noteCrashes(node, record) {
 
 // rejectedHeights lists the heights at which a validator has read a proposed block, and found it false.
 export function rejectedHeights(node) {
-  const lines = fs.readFileSync(node.log, "utf8").matchAll(/msg="rejecting a proposed block" .*?height=(\d+)/g);
+  const refusal = /(?:msg="rejecting a proposed block" .*?height=|lie=invalid_proposal detail="height )(\d+)/g;
+  const lines = fs.readFileSync(node.log, "utf8").matchAll(refusal);
   return Array.from(lines, (line) => Number(line[1]));
 }
