@@ -27,6 +27,7 @@ D was put back to h and rebooted, and L says what it says in the first. Every ho
 
 **Cost.** A reboot or a lost record of 22 to 40 of 60 at once, or of 2 of 4, now halts the chain until operators act: one go-ahead for each validator beyond 21, or beyond f.
 A power cut of all takes 39 where it took 20, or 3 of 4 where it took 2. Kills, restarts and the loss of `data/` alone need none however many they strike, nor do up to f reboots or lost disks.
+A validator counts until the chain has passed its heights in doubt, even if it votes. Seed 26 of the adversary's `-extra=seats` halted on that: four of seven lost their records, two at a time, while one height stayed open.
 
 **Tests.** These failed before the fix: `TestALiarAndALaggardAreNotEnoughWitnesses`, `TestALiarCannotEndADoubtByShowingOneOfTheLostBlocks`,
 and `TestOperatorsAreNeededIfLiarsAndDoubtAreAQuorumAndNeverWithinF`, which tries every set in doubt against every set of liars, in ten networks.

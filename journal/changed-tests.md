@@ -1325,6 +1325,7 @@ Over f lost records now take go-aheads ([bug 1205](bug-1205-liars-pass-for-witne
 | `TestAWipedQuorumRecoversFromItsOnlySurvivor`, `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks`, `TestANewDiskGetsTheOlderBlocksOfARestoredChain`, `TestRestingOrdersSurviveARestoreFromACopyOfARunningValidator`, and those that call `resumesWith` | One more go-ahead at each loss |
 | `TestTheBookSurvivesOneLiarAndOneLostDisk` | One go-ahead, since its liar is acted by a second wipe. Its control has none |
 | The adversary's `callOperators` and the storm's `mayNeedGoAhead` | They give go-aheads if those in doubt would be a quorum with f liars, and no longer only if they are one alone. Any other wait still fails |
+| The adversary's `callOperatorsAfterAStall` | New. When the faults end, it gives go-aheads if over f lost their records within the last two heights. Seed 26 of `-extra=seats` halted without them |
 | `TestEveryPeerIsNotEnoughWithoutWitnesses`, `TestAValidatorListensForNewsBeforeItAsksForAGoAhead`, `TestAnIntactValidatorIsNotCurrentOnTheWordOfAQuorumInDoubt` | The rows at the old bound must now wait, and there are new rows at the new one |
 | `TestAShownCommitStopsOnlyAValidatorThatMightSignAgainstIt`, `TestALeaversGoAheadLastsBeyondTheHandover` | Three witnesses for two, with the same assertions |
 | `TestALiarAndALaggardAreNotEnoughWitnesses` | No longer an expected failure |

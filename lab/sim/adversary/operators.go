@@ -20,6 +20,19 @@ func (w *world) callOperators(validators []*machine) {
 	if f := (total - 1) / 3; 3*(forgetful+f) <= 2*total {
 		return
 	}
+	w.giveGoAheads()
+}
+
+// callOperatorsAfterAStall is callOperators for seeds that take only f disks at a time. A validator that votes again stays
+// in doubt until the chain has moved on, so over f can still lose their records within one stall.
+func (w *world) callOperatorsAfterAStall() {
+	isInDoubt := func(m *machine) bool { return m.mayHaveForgotten(int64(w.judge.Height()) + 1) }
+	if powerOf(w.those(isInDoubt)) > w.f() {
+		w.giveGoAheads()
+	}
+}
+
+func (w *world) giveGoAheads() {
 	go func() {
 		for range time.Tick(500 * time.Millisecond) {
 			for _, m := range w.machines {

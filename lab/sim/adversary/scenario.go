@@ -102,6 +102,7 @@ func (w *world) endLies() {
 	w.plot.act = nil
 	vanish := dice.Chance(0.65)
 	w.note("the lies end; the liars vanish: %v", vanish)
+	w.callOperatorsAfterAStall()
 	for _, m := range w.machines {
 		if m.liar && vanish {
 			m.crash()
