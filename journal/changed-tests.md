@@ -1212,7 +1212,7 @@ That became [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md). The test is 
 | K48: a receipt had 25 s (P233) | **Restored** to one try of 2 s, unless the storm has measured the machine to stand still for a third of it |
 | K48: a reset ends a protection's pause (P194) | **As strict as the promise,** by a second reader. P194 had that bound before the run (361721a8), so the old rule failed what the manual allows. Only a quote that a block first reads after the reset is excused, and each is counted |
 | K48: a cancel had 1.25 s in cancel-only blocks (P51) | **Restored** to 12 blocks. With at most f faulty, blocks now count while its node is faulty too, and no later taker at all may trade first |
-| K54: the Go audit's checks | **Two of three are restored.** The ledger's model requires that 0 is withdrawable in a pause, and fails if the view forgets the pause. The storm's `forgery` requires that an honest validator read its kind of false block, but CI does not run it. The checker of tangled orders is lost, and was not rewritten |
+| K54: the Go audit's checks | **One of three is restored, and one in part.** The ledger's model requires that 0 is withdrawable in a pause, and fails if the view forgets the pause. The storm's `forgery` requires that an honest validator read its kind of false block, but CI does not run it, and three of its eight runs failed for want of that case. The checker of tangled orders is lost, and was not rewritten |
 | K55: the storm's streams and handovers | **Closed.** Every honest node must resume both streams (P265), and a client's handovers are proved against the chain (P232) |
 | K55: `wallet.spec.ts` | **Narrowed.** A 503 passes only within 10 s of a stall that the test has measured. A forced `catching_up` without one fails. On a busy machine such stalls are common, so there it is little stricter |
 

@@ -40,4 +40,4 @@ They had three cores. Every run is listed, in order. "CI's" is `within --seed 1 
 | `flicker,power,boundaries --round-trip 2ms --seconds 120` | 621386 | Passed. No cancel took over 12 blocks, here or in the run before, so that excuse was then removed |
 | `calm --observers 1 --seconds 30` | 1 | Passed, and 108 of 108 controls were caught |
 | CI's, twice, and once stopped for half of the time | 1 | Passed. The last excused one doubted cancel by a stall |
-| `forgery --seconds 1` | 0 to 7 | Five passed. **Seeds 3, 5 and 6 had no case:** the liar proposed once, and no honest validator logged that it rejected the block. Seeds 8 to 14 were not run |
+| `forgery --seconds 1` | 0 to 7 | Five passed. **Seeds 3, 5 and 6 had no case:** the liar proposed once, and the honest validators gave up on it as mute without reading the block. So that case still goes by luck. Seeds 8 to 14 were not run |

@@ -51,7 +51,6 @@ export function noteCrashes(node, record) {
 
 // rejectedHeights lists the heights at which a validator has read a proposed block, and found it false.
 export function rejectedHeights(node) {
-  const refusal = /(?:msg="rejecting a proposed block" .*?height=|lie=invalid_proposal detail="height )(\d+)/g;
-  const lines = fs.readFileSync(node.log, "utf8").matchAll(refusal);
+  const lines = fs.readFileSync(node.log, "utf8").matchAll(/msg="rejecting a proposed block" .*?height=(\d+)/g);
   return Array.from(lines, (line) => Number(line[1]));
 }
