@@ -67,6 +67,7 @@ type Client struct {
 	tickets *tracker
 
 	subaccounts subaccountSet // of the account's owner
+	surveys     surveyLine
 
 	outbox        *outbox
 	outboxChanged chan struct{}
@@ -127,6 +128,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.outbox = &outbox{config: &c.config, signer: c.signer, tickets: c.tickets}
 	c.outboxChanged = make(chan struct{}, 1)
+	c.surveys.turn = make(chan struct{}, 1)
 	c.life, c.end = context.WithCancelCause(context.Background())
 	return c, nil
 }

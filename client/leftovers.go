@@ -56,8 +56,13 @@ func (k *tracker) missedBy(cancel *Ticket, lowest unit.ID) (missed []*Ticket) {
 }
 
 // checkMissed takes a ticket that a block has an outcome for. A cancel of many is not done while an order that it missed is open.
-func (k *tracker) checkMissed(t *Ticket, ended map[unit.ID]refusal.Code) {
+// An order that was too far ahead to name, and that no block can yet take, does not count: it is cancelled when its time nears.
+func (k *tracker) checkMissed(t *Ticket, ended map[unit.ID]refusal.Code, cut unit.Time) {
+	inReach := max(t.newestID().Time()+k.targetAhead(), cut+k.rules.NonceAhead)
 	for _, order := range t.missed {
+		if order.ID.Time() > inReach {
+			continue
+		}
 		if _, endsNow := ended[order.ID]; !endsNow && !order.final.given() {
 			const text = "%w: the clock was put back, so cancel %d missed order %d, which is being cancelled by its ID"
 			k.finish(t, Result{}, fmt.Errorf(text, ErrNoOutcome, t.ID, order.ID))
@@ -66,16 +71,30 @@ func (k *tracker) checkMissed(t *Ticket, ended map[unit.ID]refusal.Code) {
 	}
 }
 
-// cancelLeftovers sends a cancel of each order that is left over, unless one is on its way.
+// targetAhead is how far ahead of its clock a validator lets a cancel name an order.
+func (k *tracker) targetAhead() unit.Time { return 2 * k.rules.NonceAhead }
+
+// cancelLeftovers sends a cancel of each order that is left over, as soon as validators would take it. The rest stay, in order.
 func (o *outbox) cancelLeftovers(now time.Time) {
+	k := o.tickets
+	slices.Sort(k.leftovers)
+	k.leftovers = slices.Compact(k.leftovers)
+	present := max(unit.TimeOf(now), o.lastCut)
+	o.cancelLeftoversUpTo(present+k.rules.NonceAhead, now)
+	// A validator whose clock trails ours refuses these for a while, and with them their whole envelope.
+	o.cancelLeftoversUpTo(present+k.targetAhead(), now)
+	k.leftovers = slices.DeleteFunc(k.leftovers, func(id unit.ID) bool { return k.open[id] == nil })
+}
+
+// cancelLeftoversUpTo passes over an order whose cancel is on its way. The leftovers must be sorted.
+func (o *outbox) cancelLeftoversUpTo(highest unit.Time, now time.Time) {
+	k := o.tickets
 	var cancels []envelope.Action
-	slices.Sort(o.tickets.leftovers)
-	for _, id := range slices.Compact(o.tickets.leftovers) {
-		if len(o.tickets.cancels[id]) == 0 {
+	for ; len(k.leftovers) > 0 && k.leftovers[0].Time() <= highest; k.leftovers = k.leftovers[1:] {
+		if id := k.leftovers[0]; len(k.cancels[id]) == 0 {
 			cancels = append(cancels, Cancel(id))
 		}
 	}
-	o.tickets.leftovers = nil
 	for some := range slices.Chunk(cancels, cancelsPerEnvelope) {
 		if e, err := o.signer.SignAt(now, some...); err == nil {
 			o.config.Trace.Signed(e)

@@ -113,3 +113,37 @@ func TestACancelOfManyAfterTheClockIsPutBackRemovesEarlierOrders(t *testing.T) {
 		expect(t, cancel.Wait, ending{height: 2, status: block.Done})
 	}
 }
+
+func TestAnOrderFromAClockFarAheadFailsNoCancelAndIsCancelledInTime(t *testing.T) {
+	r := newRehearsal()
+	odd := r.add(must(r.signer.SignAt(r.now.Add(time.Hour), Place(distantBid))), r.now)[0]
+	for range 3 {
+		cancel := r.send(CancelAll())
+		r.reachPostdated(cancel, r.now)
+		r.expectSent(t, CancelAll())
+		r.commit(cancel[0].opening(block.Outcome{Status: block.Done}))
+		expect(t, cancel[0].Wait, ending{height: 2, status: block.Done})
+	}
+	if offers := r.run(time.Hour-11*time.Second, receiving); len(offers) > 0 {
+		t.Fatalf("%d offers were made while validators would refuse the order's cancel", len(offers))
+	}
+	if offers := r.run(2*time.Second, receiving); len(offers) != 1 || offers[0].Actions[0] != Cancel(odd.ID) {
+		t.Errorf("before a block can take the order, the client sent %+v", offers)
+	}
+}
+
+func TestAClockThatFallsFarBehindStillCancelsAnOrderAtOnce(t *testing.T) {
+	r := newRehearsal()
+	order := r.send(Place(distantBid))[0]
+	chainTime := r.now
+	r.noteBlock(unit.TimeOf(chainTime), r.now)
+	r.now = r.now.Add(-20 * time.Second)
+	cancel := r.send(CancelAll())
+	r.reachPostdated(cancel, r.now)
+	r.expectSent(t, CancelAll(), Cancel(order.ID))
+	r.now = chainTime
+	r.commit(cancel[0].opening(block.Outcome{Status: block.Done}))
+	if !errors.Is(cancel[0].final.err, ErrNoOutcome) {
+		t.Errorf("the cancel's ticket has the error %v", cancel[0].final.err)
+	}
+}

@@ -192,6 +192,9 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 	}
 
 	next = now.Add(time.Hour)
+	if waiting := o.tickets.leftovers; len(waiting) > 0 {
+		next = earliest(next, (waiting[0].Time() - o.tickets.targetAhead()).Clock())
+	}
 	for _, p := range o.parcels {
 		if p.inFlight {
 			continue

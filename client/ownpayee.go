@@ -1,10 +1,13 @@
 package client
 
+// Tokens that are paid on another chain to an address that was made for Halyard are lost. This file finds those addresses.
+
 import (
 	"context"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,54 +26,110 @@ const accountsAtOnce = 32
 // CheckWithdrawal refuses an address that belongs to the account's owner inside the exchange: the owner's own, a subaccount's,
 // or that of a trading key of either. Tokens that are paid there on another chain are lost. Send calls it for each withdrawal.
 func (c *Client) CheckWithdrawal(ctx context.Context, to unit.Address) error {
-	own, err := c.checkKeysOf(ctx, c.Account(), to)
+	return c.checkNotOwn(ctx, []unit.Address{to})
+}
+
+// withdrawalAddresses leaves out a destination that is text for the custodians.
+func withdrawalAddresses(actions []envelope.Action) (payees []unit.Address) {
+	for i := range actions {
+		if a := &actions[i]; a.Kind == envelope.Withdraw && a.Account != nil {
+			if to, err := unit.ParseAddress(a.Account.Destination); err == nil {
+				payees = append(payees, to)
+			}
+		}
+	}
+	return payees
+}
+
+func (c *Client) checkNotOwn(ctx context.Context, payees []unit.Address) error {
+	own, err := c.awaitSurvey(ctx)
 	if own == nil || err != nil {
 		return err
 	}
-	owner, err := unit.ParseAddress(own.Owner)
-	if err != nil {
-		return err
-	}
-	if to == owner || c.subaccounts.has(owner, to) {
-		return refusal.Errorf(refusal.Malformed, "%v is your own Halyard address, from which no wallet could spend", to)
-	}
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(accountsAtOnce)
-	for _, account := range c.accountsInUse(ctx, owner) {
-		if account == c.Account() {
-			continue
+	for _, to := range payees {
+		if own.keys[to.String()] {
+			return refusal.Errorf(refusal.Malformed, "%v is one of your trading keys: give the address of a wallet", to)
 		}
-		checks.Go(func() error {
-			_, err := c.checkKeysOf(ctx, account, to)
-			return err
-		})
-	}
-	return checks.Wait()
-}
-
-func (c *Client) checkWithdrawals(ctx context.Context, actions []envelope.Action) error {
-	for i := range actions {
-		if a := &actions[i]; a.Kind == envelope.Withdraw && a.Account != nil {
-			to, err := unit.ParseAddress(a.Account.Destination)
-			if err != nil {
-				continue // it is text for the custodians
-			}
-			if err := c.CheckWithdrawal(ctx, to); err != nil {
-				return err
-			}
+		if to == own.owner || c.subaccounts.has(own.owner, to) {
+			return refusal.Errorf(refusal.Malformed, "%v is your own Halyard address, from which no wallet could spend", to)
 		}
 	}
 	return nil
 }
 
-// checkKeysOf refuses a payee that is one of an account's trading keys. It returns the account, or nil if there is none.
-func (c *Client) checkKeysOf(ctx context.Context, account, payee unit.Address) (*halyardv1.GetAccountResponse, error) {
+// A survey has the account's owner, and the trading keys of that owner's accounts.
+type survey struct {
+	owner unit.Address
+	keys  map[string]bool
+}
+
+// A surveyLine makes one survey at a time. Each serves all who were waiting when it began, so none misses a key granted before it asked.
+type surveyLine struct {
+	begun atomic.Uint64
+	turn  chan struct{} // has room for one, and guards the rest
+
+	number uint64 // of the last that ended
+	found  *survey
+	err    error
+}
+
+// awaitSurvey returns nil if there is no such account.
+func (c *Client) awaitSurvey(ctx context.Context) (*survey, error) {
+	line := &c.surveys
+	tooEarly := line.begun.Load()
+	select {
+	case line.turn <- struct{}{}:
+		defer func() { <-line.turn }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if line.number > tooEarly {
+		return line.found, line.err
+	}
+	number := line.begun.Add(1)
+	found, err := c.makeSurvey(ctx)
+	if ctx.Err() == nil { // One caller's deadline is no answer for the others.
+		line.number, line.found, line.err = number, found, err
+	}
+	return found, err
+}
+
+func (c *Client) makeSurvey(ctx context.Context) (*survey, error) {
+	payer, err := c.holdingsIfAny(ctx, c.Account())
+	if payer == nil || err != nil {
+		return nil, err
+	}
+	owner, err := unit.ParseAddress(payer.Owner)
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(c.accountsInUse(ctx, owner), func(a unit.Address) bool { return a == c.Account() })
+	holdings := make([]*halyardv1.GetAccountResponse, len(others))
+	queries, ctx := errgroup.WithContext(ctx)
+	queries.SetLimit(accountsAtOnce)
+	for i, account := range others {
+		queries.Go(func() (err error) {
+			holdings[i], err = c.holdingsIfAny(ctx, account)
+			return err
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	found := &survey{owner: owner, keys: map[string]bool{}}
+	for _, account := range append(holdings, payer) {
+		for _, key := range account.GetKeys() {
+			found.keys[key.Address] = true
+		}
+	}
+	return found, nil
+}
+
+// holdingsIfAny returns nil if there is no such account.
+func (c *Client) holdingsIfAny(ctx context.Context, account unit.Address) (*halyardv1.GetAccountResponse, error) {
 	holdings, err := c.Holdings(ctx, account)
 	if refusal.CodeOf(err) == refusal.UnknownAccount {
 		return nil, nil
-	}
-	if slices.ContainsFunc(holdings.GetKeys(), func(k *halyardv1.Key) bool { return k.Address == payee.String() }) {
-		return nil, refusal.Errorf(refusal.Malformed, "%v is one of your trading keys: give the address of a wallet", payee)
 	}
 	return holdings, err
 }

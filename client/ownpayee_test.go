@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,8 +11,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -47,5 +51,84 @@ func TestTheWithdrawalOfAnOwnerOfManySubaccountsIsCheckedInTime(t *testing.T) {
 		defer cancel()
 		require.NoError(t, c.CheckWithdrawal(ctx, unit.Address{3}))
 		require.ErrorContains(t, c.CheckWithdrawal(ctx, node.key), "one of your trading keys")
+	})
+}
+
+// A keysNode answers each query about an account with the keys that it is then given, and has no history.
+type keysNode struct {
+	halyardv1connect.ExchangeClient
+	keys func() []*pb.Key
+}
+
+func (n keysNode) GetAccount(context.Context, *connect.Request[pb.GetAccountRequest]) (*connect.Response[pb.GetAccountResponse], error) {
+	return connect.NewResponse(&pb.GetAccountResponse{Height: 1, Owner: trader.String(), Keys: n.keys()}), nil
+}
+
+func (n keysNode) ListTransfers(context.Context, *connect.Request[pb.AccountHistoryRequest]) (*connect.Response[pb.ListTransfersResponse], error) {
+	return connect.NewResponse(&pb.ListTransfersResponse{Coverage: &pb.Coverage{Height: 1}}), nil
+}
+
+func (c *Client) answerWithKeys(keys func() []*pb.Key) {
+	node := keysNode{c.conns[0].API(), keys}
+	c.conns[0].api = func() halyardv1connect.ExchangeClient { return node }
+}
+
+func TestACancelDoesNotWaitForTheCheckOfAWithdrawalBesideIt(t *testing.T) {
+	key, wallet := unit.Address{2}, unit.Address{3}
+	for _, payee := range []unit.Address{wallet, key} {
+		v := &validator{chain: ordinaryChain()}
+		c, ctx := connectTo(t, patient, v), deadline(t)
+		c.answerWithKeys(func() []*pb.Key {
+			select {
+			case e := <-v.received:
+				require.Equal(t, []envelope.Action{CancelAll()}, e.Actions)
+			case <-ctx.Done():
+				t.Fatal("the cancel waits for the check")
+			}
+			return []*pb.Key{{Address: key.String()}}
+		})
+		actions := []envelope.Action{Withdraw(unit.USD, payee.String()), CancelAll(), Transfer(low, 1)}
+		tickets, err := c.Send(ctx, actions...)
+		for i, action := range actions {
+			require.Equal(t, action.Kind, tickets[i].Action.Kind)
+		}
+		if payee == wallet {
+			require.NoError(t, err)
+			require.Len(t, (<-v.received).Actions, 2, "the payments stay together")
+			continue
+		}
+		require.ErrorIs(t, err, ErrUnknownOutcome)
+		require.Empty(t, v.received)
+		_, err = tickets[0].Wait(ctx)
+		require.Equal(t, refusal.Malformed, refusal.CodeOf(err))
+	}
+}
+
+func TestWithdrawalsThatAreCheckedTogetherShareQueriesAndMissNoNewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := must(New(Config{Genesis: ordinaryChain().genesis, Endpoints: []string{"http://127.0.0.1"}, Key: traderKey}))
+		defer c.Close()
+		key := unit.Address{2}
+		var queries atomic.Int64
+		c.answerWithKeys(func() []*pb.Key {
+			defer time.Sleep(time.Second)
+			if queries.Add(1) == 1 {
+				return nil // The key is granted while this answer is on its way.
+			}
+			return []*pb.Key{{Address: key.String()}}
+		})
+		var checks sync.WaitGroup
+		var refused atomic.Int64
+		for range 40 {
+			checks.Go(func() {
+				if refusal.CodeOf(c.CheckWithdrawal(t.Context(), key)) == refusal.Malformed {
+					refused.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		checks.Wait()
+		require.EqualValues(t, 39, refused.Load())
+		require.EqualValues(t, 2, queries.Load())
 	})
 }

@@ -365,7 +365,7 @@ func (k *tracker) apply(b *Outcomes) {
 	for _, o := range b.Outcomes {
 		k.fresh = max(k.fresh, o.ID+1)
 		if t := k.open[o.ID]; t != nil {
-			k.checkMissed(t, ended)
+			k.checkMissed(t, ended, b.Header.Time)
 		}
 		k.record(o)
 	}

@@ -570,6 +570,11 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1450 | [One wrong bit took a pruning node's old candles, and it said `Whole past: yes`](bug-1450-damage-takes-old-candles.md) | fixed |
 | 1451 | [A node said `Whole past: yes` though a file of its cold store was cut short](bug-1451-whole-past-with-a-cut-file.md) | fixed |
 | 1452 | [A pruning node cut its lists at one gap, and refused them for good at another](bug-1452-lists-cut-at-a-gap.md) | fixed |
+| 1460 | [A socket that follows only its fills, at a node with a gap, misses most of them](bug-1460-gapped-feed-loses-most-fills.md) | fixed |
+| 1461 | [A withdrawal holds back the cancel that is sent with it](bug-1461-withdrawal-holds-back-a-cancel.md) | fixed |
+| 1462 | [After a fast clock is put right, every cancel of many fails](bug-1462-cancels-fail-after-a-clock-step.md) | fixed |
+| 1463 | [Subscriptions behind slow snapshots go unanswered until a stock client forgets them](bug-1463-slow-snapshots-lose-feeds.md) | fixed |
+| 1464 | [Hyperliquid's clients cannot learn every tick and lot](bug-1464-steps-that-stock-clients-cannot-learn.md) | **open** |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | **open** |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |

@@ -9,6 +9,6 @@
 
 **The fix.** One confirmation serves every subscription that had arrived before it was asked for.
 
-**The cost.** None. A socket whose snapshots alone take over 10 s, as from a slow cold store, would meet the same client's limit. That was not seen, and is in the open leads.
+**The cost.** None. A socket whose snapshots alone take over 10 s, as from a slow cold store, would meet the same client's limit. That is [bug 1463](bug-1463-slow-snapshots-lose-feeds.md).
 
 **The test.** `TestSubscriptionsThatWaitTogetherShareOneRoundTrip`.

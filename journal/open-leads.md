@@ -6,16 +6,13 @@ The project's own testers left these. None has been shown twice on real processe
 |---|---|---|
 | The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
-| The test of clients | A decreed lot of 10, or a tick of 0.25, is not conveyed to ccxt, whose rounded orders are refused | Once |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | | A shrink that overtakes a stop's replacement by a whole block ends both stops | Once |
 | The test of the fixes to cancels | A cancel that names an order signed over 10 s ahead may get the others in its envelope refused | By reading |
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
 | The fixes to cancels | A split replacement that got `unknown_outcome` may end as `nonce_too_old` in the native clients. An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
-| The test of a desk's work | `candleSnapshot` gives the latest 5,000 even with a `startTime` | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The fix of the screen | `ListTrades` has no fees, so it calls a bankruptcy in a settled market a settlement | By reading |
-| The second test of clients | A Hyperliquid socket whose snapshots take over 10 s in all, as from a slow store, may lose feeds at a stock client as in bug 1281 | By reading |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | With `seats` present and every disk wiped, `status` says `Whole past: yes` at block 0, and does not name the observer that has the blocks | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
@@ -28,7 +25,6 @@ The project's own testers left these. None has been shown twice on real processe
 | | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
 | The second test of the bridge's fixes | A program that starts in a halt claims nothing until the chain resumes, and `bridge owed` gives the wrong reason | Once |
 | | A program that proves a withdrawal but never reads the ledger's total neither claims nor locks. With two `validators`, one liar could cause a lock. `auditRefunds` believes one validator's history | By reading |
-| | A TypeScript client's first withdrawal takes 0.6 s of its event loop. In both SDKs a cancel in the same `send` as a withdrawal waits for the check of the payee | Once; by reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
 | | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, a change that nobody else has reviewed. The last release was not tried | Ten runs of ten |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history. A polled price source that gives old times keeps its connection | By reading |
@@ -41,3 +37,5 @@ The project's own testers left these. None has been shown twice on real processe
 
 The latest check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
+
+One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.

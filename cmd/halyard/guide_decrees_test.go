@@ -43,7 +43,7 @@ func TestTheGuideToChangingMarkets(t *testing.T) {
 	g.run("faucet 10000 bob")
 
 	g.fails("order buy 10 KITE --price 2 --key ana", "unknown_market")
-	enact("list a market", "KITE is listed at $2, with a tick of $0.001 and a lot of 1. Its margins are 20% initial and 10% maintenance")
+	enact("list a market", "KITE is listed at $2, with a tick of $0.000001 and a lot of 1. Its margins are 20% initial and 10% maintenance")
 	g.await("the new market's index", func() bool { return !strings.Contains(g.run("markets KITE"), "stale") })
 	g.run("order sell 200 KITE --price 2 --key bob")
 	g.run("order buy 100 KITE --price 2 --key ana")

@@ -12,9 +12,10 @@ import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import { type HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
 import { Outlived } from "./lineage.js";
 import { type BookUpdate, readBookOrders } from "./orderbook.js";
-import { checkOwnPayee, type WithdrawalOptions } from "./ownpayee.js";
+import { OwnPayees, type WithdrawalOptions } from "./ownpayee.js";
 import { FillList } from "./pastfills.js";
 import { checkDestination, checkPayeeOf } from "./payee.js";
+import { sendChecked } from "./payments.js";
 import { type Failover, Pool } from "./pool.js";
 import { type Queries, queriesOf } from "./query.js";
 import { outcomeSource, Sender } from "./sender.js";
@@ -109,6 +110,7 @@ export class Client {
   readonly #pool: Pool;
   readonly #verifier: Verifier;
   readonly #sender?: Sender;
+  readonly #ownPayees?: OwnPayees;
   #terms: Genesis;
   #chartersHeight = 0;
 
@@ -137,6 +139,7 @@ export class Client {
     if (key) {
       const signer = new Signer(genesis.chainId, key, config.account, genesis.rules.nonceAhead);
       this.account = signer.account;
+      this.#ownPayees = new OwnPayees(this.query, signer.account);
       this.#sender = new Sender(this.#pool, signer, {
         rules: genesis.rules,
         lifetimeMs,
@@ -202,10 +205,12 @@ export class Client {
    * Signs actions, up to 128 under each signature, sets them on their way, and gives a ticket for each. A cancel is sent
    * until it has an outcome or its order has ended. An order waits while validators are busy, and is not sent once it is stale.
    * If this rejects, nothing was sent.
+   *
+   * A withdrawal to an address waits for `checkWithdrawal`, and so do the call's other payments. Orders and cancels leave
+   * at once. If the check fails after something has left, the payments' tickets have the ID 0 and reject with its error.
    */
   async send<Actions extends Action[]>(...actions: Actions): Promise<{ [I in keyof Actions]: Ticket }> {
-    for (const action of actions) if (action.kind === "withdraw") await this.checkWithdrawal(action.destination);
-    return (await this.#acting().send(actions)) as { [I in keyof Actions]: Ticket };
+    return (await sendChecked(this.#acting(), this.#ownPayees!, actions)) as { [I in keyof Actions]: Ticket };
   }
 
   /**
@@ -226,7 +231,7 @@ export class Client {
    */
   async checkWithdrawal(destination: string, options: WithdrawalOptions = {}): Promise<void> {
     checkDestination(destination);
-    if (this.account) await checkOwnPayee(this.query, this.account, destination, options);
+    await this.#ownPayees?.check(destination, options);
   }
 
   /**

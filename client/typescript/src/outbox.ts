@@ -29,6 +29,8 @@ const PAUSE_DOUBLINGS = 4;
  */
 const RETRY_BURST = 8;
 const RETRY_GAP = 100 * MILLISECOND;
+/** A timer of over 25 days would fire at once. */
+const LONGEST_WAIT = 3_600_000 * MILLISECOND;
 /** Few enough to fit any envelope. */
 const CANCELS_PER_ENVELOPE = 32;
 
@@ -224,12 +226,12 @@ export class Outbox {
   take(now: Time): { due: Parcel[]; next: Time } {
     this.renumberPostdated(now);
     for (const p of this.#parcels) this.#review(p, now); // the loop also visits the parcels that it adds
-    const cancelsLeftovers = this.tracker.hasLeftovers && this.#retryAt <= now;
+    const cancelsLeftovers = this.#leftoversDue(now) <= now;
     if (cancelsLeftovers) this.#cancelLeftovers(now);
     this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
 
     const due = [];
-    let next = this.tracker.hasLeftovers ? this.#retryAt : Infinity;
+    let next = this.#leftoversDue(now);
     let room = this.#window - this.#parcels.filter((p) => p.inFlight && backsOff(p)).length;
     for (const p of this.#parcels.filter((p) => !p.inFlight)) {
       const at = Math.max(p.due, backsOff(p) ? this.#quietUntil : 0, this.#isPaced(p) ? this.#retryAt : 0);
@@ -462,8 +464,18 @@ export class Outbox {
     for (const p of this.#parcels) if (p.entries.some((order) => missed.has(order))) p.deadline = now;
   }
 
+  /** When the next order that is left over can be cancelled. Validators refuse a cancel of one that is far ahead. */
+  #leftoversDue(now: Time): Time {
+    const wait = this.tracker.lowestLeftover - this.tracker.targetAhead - Math.max(now, this.#lastCut);
+    return wait === Infinity ? wait : Math.max(this.#retryAt, now + Math.min(wait, LONGEST_WAIT));
+  }
+
   #cancelLeftovers(now: Time): void {
-    const actions = this.tracker.takeLeftovers().map((order): Action => ({ kind: "cancel", order }));
-    while (actions.length > 0) this.add(this.signer.sign(actions.splice(0, CANCELS_PER_ENVELOPE), now), now);
+    const present = Math.max(now, this.#lastCut);
+    // A validator whose clock trails ours refuses the second kind for a while, and with them their whole envelope.
+    for (const ahead of [this.options.rules.nonceAhead, this.tracker.targetAhead]) {
+      const actions = this.tracker.takeLeftovers(present + ahead).map((order): Action => ({ kind: "cancel", order }));
+      while (actions.length > 0) this.add(this.signer.sign(actions.splice(0, CANCELS_PER_ENVELOPE), now), now);
+    }
   }
 }

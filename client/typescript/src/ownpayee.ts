@@ -4,20 +4,31 @@ import type { Abortable } from "./client.js";
 import { malformed, Refusal } from "./errors.js";
 import type { Queries } from "./query.js";
 import { type Address, subaccount } from "./unit.js";
+import { breathe, unlessAborted } from "./wait.js";
 
 const SUBACCOUNTS = 0x10000;
+/** How many are derived before a cancel gets a chance to leave. */
+const DERIVED_AT_ONCE = 128;
 /** How many of an owner's transfers are read to learn which subaccounts it uses. The ledger keeps no list of them. */
 const RECENT_TRANSFERS = 1000;
 /** How many of them are asked for together. */
 const ACCOUNTS_AT_ONCE = 32;
 
-let family: { owner: Address; subaccounts: Set<Address> } | undefined;
+let family: { owner: Address; subaccounts: Promise<Set<Address>> } | undefined;
 
-/** Deriving them all takes a moment, so the last owner's are kept. */
-function subaccountsOf(owner: Address): Set<Address> {
-  if (family?.owner !== owner)
-    family = { owner, subaccounts: new Set(Array.from({ length: SUBACCOUNTS }, (_, n) => subaccount(owner, n))) };
+/** Deriving them all takes about a second, so the last owner's are kept. */
+function subaccountsOf(owner: Address): Promise<Set<Address>> {
+  if (family?.owner !== owner) family = { owner, subaccounts: deriveSubaccounts(owner) };
   return family.subaccounts;
+}
+
+async function deriveSubaccounts(owner: Address): Promise<Set<Address>> {
+  const subaccounts = new Set<Address>();
+  for (let n = 0; n < SUBACCOUNTS; n++) {
+    subaccounts.add(subaccount(owner, n));
+    if (n % DERIVED_AT_ONCE === 0) await breathe();
+  }
+  return subaccounts;
 }
 
 export interface WithdrawalOptions extends Abortable {
@@ -25,28 +36,74 @@ export interface WithdrawalOptions extends Abortable {
   ownerIsWallet?: boolean;
 }
 
-export async function checkOwnPayee(query: Queries, payer: Address, destination: string, options: WithdrawalOptions) {
+/** The address that a destination is, unless it is text for the custodians. */
+export function addressIn(destination: string): Address | undefined {
   const digits = /^(?:0x)?([0-9a-f]{40})$/i.exec(destination)?.[1];
-  if (!digits) return;
-  const payee = `0x${digits.toLowerCase()}`;
-  const checkKeysOf = async (account: Address) => {
-    const holdings = await query.getAccount({ account }, options).catch((error: unknown) => {
+  return digits && `0x${digits.toLowerCase()}`;
+}
+
+/** An account's owner, and the trading keys of that owner's accounts. */
+interface Survey {
+  owner: Address;
+  subaccounts: Set<Address>;
+  keys: Set<Address>;
+}
+
+/** Knows the addresses to which one account must not withdraw. */
+export class OwnPayees {
+  /** Settles when the surveys so far have ended. */
+  #idle: Promise<unknown> = Promise.resolve();
+  /** The survey that has yet to begin, if anyone waits for one. */
+  #next?: Promise<Survey | undefined>;
+
+  constructor(
+    private readonly query: Queries,
+    private readonly payer: Address,
+  ) {}
+
+  async check(destination: string, { signal, ownerIsWallet }: WithdrawalOptions = {}): Promise<void> {
+    const payee = addressIn(destination);
+    if (!payee) return;
+    const own = await (signal ? unlessAborted(this.#nextSurvey(), signal) : this.#nextSurvey());
+    if (!own || (payee === own.owner && ownerIsWallet)) return;
+    if (own.keys.has(payee)) throw malformed("that is one of your trading keys: give the address of a wallet");
+    if (payee === own.owner) throw malformed("that is your own Halyard address, from which no wallet could spend");
+    if (own.subaccounts.has(payee)) throw malformed("that is one of your subaccounts, which only a transfer can reach");
+  }
+
+  /** One survey runs at a time. Each serves all who were waiting when it began, so none misses a key granted before it asked. */
+  #nextSurvey(): Promise<Survey | undefined> {
+    if (this.#next) return this.#next;
+    this.#next = this.#idle.then(() => {
+      this.#next = undefined;
+      return this.#survey();
+    });
+    this.#idle = this.#next.catch(() => {}); // Those who waited for it have the error.
+    return this.#next;
+  }
+
+  /** Gives nothing if there is no such account. */
+  async #survey(): Promise<Survey | undefined> {
+    const own = await this.#holdingsOf(this.payer);
+    if (!own) return undefined;
+    const { owner } = own;
+    const subaccounts = await subaccountsOf(owner);
+    // Money must be able to leave without history.
+    const page = await this.query.listTransfers({ account: owner, range: { limit: RECENT_TRANSFERS } }).catch(() => undefined);
+    const inUse = page?.transfers.flatMap(({ from, to }) => [from, to]).filter((address) => subaccounts.has(address)) ?? [];
+    const unread = [...new Set([owner, ...inUse])].filter((account) => account !== this.payer);
+    const keys = [...own.keys];
+    while (unread.length > 0) {
+      const accounts = await Promise.all(unread.splice(0, ACCOUNTS_AT_ONCE).map((account) => this.#holdingsOf(account)));
+      keys.push(...accounts.flatMap((holdings) => holdings?.keys ?? []));
+    }
+    return { owner, subaccounts, keys: new Set(keys.map(({ address }) => address)) };
+  }
+
+  #holdingsOf(account: Address) {
+    return this.query.getAccount({ account }).catch((error: unknown) => {
       if (error instanceof Refusal && error.code === "unknown_account") return undefined;
       throw error;
     });
-    if (holdings?.keys.some(({ address }) => address === payee))
-      throw malformed("that is one of your trading keys: give the address of a wallet");
-    return holdings;
-  };
-  const owner = (await checkKeysOf(payer))?.owner;
-  if (!owner || (payee === owner && options.ownerIsWallet)) return;
-  if (payee === owner) throw malformed("that is your own Halyard address, from which no wallet could spend");
-  const subaccounts = subaccountsOf(owner);
-  if (subaccounts.has(payee)) throw malformed("that is one of your subaccounts, which only a transfer can reach");
-
-  // Money must be able to leave without history.
-  const page = await query.listTransfers({ account: owner, range: { limit: RECENT_TRANSFERS } }, options).catch(() => undefined);
-  const inUse = page?.transfers.flatMap(({ from, to }) => [from, to]).filter((address) => subaccounts.has(address)) ?? [];
-  const unchecked = [...new Set([owner, ...inUse])].filter((account) => account !== payer);
-  while (unchecked.length > 0) await Promise.all(unchecked.splice(0, ACCOUNTS_AT_ONCE).map(checkKeysOf));
+  }
 }

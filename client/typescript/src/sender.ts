@@ -111,11 +111,16 @@ export class Sender {
     });
   }
 
-  async send(actions: Action[]): Promise<Ticket[]> {
+  /** Refuses a call for what can be told without asking anyone. */
+  checkForm(actions: Action[]): void {
     if (actions.length > MAX_SEND)
       throw new HalyardError("too_large", `${actions.length} actions; send at most ${MAX_SEND} at a time`);
     actions.forEach(checkPayeeOf);
     for (const action of actions) checkDeadlineOf(action, this.pool.now());
+  }
+
+  async send(actions: Action[]): Promise<Ticket[]> {
+    this.checkForm(actions);
     const tracking = this.track();
     if (actions.some(isCancel)) this.#cancelWaits.give();
     await tracking;

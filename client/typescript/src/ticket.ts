@@ -6,7 +6,7 @@ import { HalyardError, messageOf, Refusal } from "./errors.js";
 import type { Rules } from "./genesis.js";
 import type { Envelope } from "./signer.js";
 import type { Outcomes } from "./stream.js";
-import type { ID, Lots } from "./unit.js";
+import type { ID, Lots, Time } from "./unit.js";
 import { Verdict } from "./wait.js";
 
 /**
@@ -53,7 +53,8 @@ export class UnknownOutcome extends HalyardError {
 
 /**
  * Follows one action to its end. Await only what you need. A dropped order or refused action is a Result: `first` and
- * `final` reject only with `closed`, `fork`, or `no_outcome` if the action's fate cannot be proved.
+ * `final` reject only with `closed`, `fork`, or `no_outcome` if the action's fate cannot be proved. The exception is a payment that
+ * `send` did not sign.
  */
 export interface Ticket {
   readonly id: ID;
@@ -122,6 +123,9 @@ const mayBeGuard = ({ action, mayBeInBracket }: Entry) =>
 export const oldOrderOf = ({ action }: Entry) => (action.kind === "place" && action.replaces) || undefined;
 /** Whether the action is a replacement whose cancel has yet to run. */
 const isUnread = (entry: Entry) => oldOrderOf(entry) !== undefined && !entry.taken && !entry.parted;
+
+/** The ID under which the action was last signed. */
+const newestIdOf = ({ id, copies }: Entry) => copies.at(-1)?.id ?? id;
 
 function targetOf(action: Action): ID | undefined {
   if (action.kind === "cancel") return action.order;
@@ -248,7 +252,7 @@ export class Tracker {
     const newest = new Map<Entry, Result>();
     for (const outcome of block.outcomes) if (!isOpen(outcome)) ended.set(outcome.id, outcome);
     for (const entry of this.#open.values()) entry.parted ||= replaces(entry) && ended.get(entry.target)?.reason === "replaced";
-    for (const { id } of block.outcomes) this.#checkMissed(id, ended);
+    for (const { id } of block.outcomes) this.#checkMissed(id, ended, block.header?.time ?? block.time);
     for (const outcome of block.outcomes) this.#record({ ...outcome, inferred: false }, newest);
     // This waits for the block's end, because one block can arm a stop, fire it and drop it.
     for (const [entry, result] of newest) entry.first.give(result);
@@ -289,11 +293,21 @@ export class Tracker {
     return missed;
   }
 
-  /** Takes an ID that a block has an outcome for. A cancel of many is not done while an order that it missed is open. */
-  #checkMissed(id: ID, ended: Map<ID | undefined, Outcome>): void {
+  /** How far ahead of its clock a validator lets a cancel name an order. */
+  get targetAhead(): Time {
+    return 2 * this.rules.nonceAhead;
+  }
+
+  /**
+   * Takes an ID that a block has an outcome for. A cancel of many is not done while an order that it missed is open. An order
+   * that was too far ahead to name, and that no block can yet take, does not count: it is cancelled when its time nears.
+   */
+  #checkMissed(id: ID, ended: Map<ID | undefined, Outcome>, cut: Time): void {
     const cancel = this.#open.get(id);
-    const order = cancel?.missed.find((order) => !order.final.given && !ended.has(order.id));
-    if (!cancel || !order) return;
+    if (!cancel) return;
+    const inReach = Math.max(newestIdOf(cancel) + this.targetAhead, cut + this.rules.nonceAhead);
+    const order = cancel.missed.find((order) => order.id <= inReach && !order.final.given && !ended.has(order.id));
+    if (!order) return;
     const why = `the clock was put back, so cancel ${cancel.id} missed order ${order.id}, which is being cancelled by its ID`;
     this.fail(cancel, new HalyardError("no_outcome", why));
   }
@@ -303,15 +317,18 @@ export class Tracker {
     for (const { target } of replacements) this.#leftovers.add(target!);
   }
 
-  get hasLeftovers(): boolean {
-    return this.#leftovers.size > 0;
+  /** Infinity if there is none. */
+  get lowestLeftover(): ID {
+    let lowest = Infinity;
+    for (const id of this.#leftovers) lowest = Math.min(lowest, id);
+    return lowest;
   }
 
-  /** The orders that are left over, and have no cancel on its way. */
-  takeLeftovers(): ID[] {
-    const orders = [...this.#leftovers].filter((id) => !this.#cancels.has(id));
-    this.#leftovers.clear();
-    return orders.sort((a, b) => a - b);
+  /** The orders up to that ID that are left over, and have no cancel on its way. */
+  takeLeftovers(highest: ID): ID[] {
+    const orders = [...this.#leftovers].filter((id) => id <= highest);
+    for (const id of orders) this.#leftovers.delete(id);
+    return orders.filter((id) => !this.#cancels.has(id)).sort((a, b) => a - b);
   }
 
   /** Takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run. */
@@ -396,9 +413,8 @@ export class Tracker {
   }
 
   /** Whether no later block can take the action. */
-  #isTooOld({ id, copies }: Entry, { header }: Block): boolean {
-    const newestId = copies.at(-1)?.id ?? id;
-    return header !== undefined && header.time > newestId + this.rules.nonceBehind;
+  #isTooOld(entry: Entry, { header }: Block): boolean {
+    return header !== undefined && header.time > newestIdOf(entry) + this.rules.nonceBehind;
   }
 
   #conclude(entry: Entry, height: number, ending: Ending): void {
@@ -439,6 +455,7 @@ export class Tracker {
 
   #forget(entry: Entry): void {
     for (const { id } of [entry, ...entry.copies]) this.#open.delete(id);
+    this.#leftovers.delete(entry.id);
     if (entry.action.kind !== "cancel") return;
     const others = this.#cancels.get(entry.action.order);
     if (others?.delete(entry) && others.size === 0) this.#cancels.delete(entry.action.order);

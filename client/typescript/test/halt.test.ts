@@ -35,6 +35,32 @@ test("a new client can cancel through an observer in a halt, and sends nothing e
   assert.equal((await ticket.first).status, "done");
 });
 
+test("only payments wait for the check of a withdrawal, or fail with it", async (t) => {
+  let halted = true;
+  const noAccounts: Interceptor = (next) => (request) => {
+    if (halted && request.method.name === "GetAccount") throw catchingUp();
+    return next(request);
+  };
+  const client = new Client({ ...net, key, transport: through(noAccounts, ...net.endpoints), patienceMs: 10_000 });
+  t.after(() => client.close());
+  const withdraw = { kind: "withdraw", amount: 10_000_000n, destination: `0x${"12".repeat(20)}` } as const;
+
+  const [unsent, cancel] = await client.send(withdraw, { kind: "cancel_all" });
+  await assert.rejects(unsent.first, { code: "catching_up" });
+  assert.equal((await cancel.first).status, "done");
+  await assert.rejects(client.send(withdraw), { code: "catching_up" });
+
+  halted = false;
+  for (const destination of [withdraw.destination, "a bank"]) {
+    const [[earlier, paid], [later]] = await Promise.all([
+      client.send({ kind: "cancel_all" }, { ...withdraw, destination }),
+      client.send({ kind: "cancel_market", market: 0 }),
+    ]);
+    assert.ok(earlier.id < later.id, "calls are signed in their order");
+    assert.equal((await paid.first).status, "done");
+  }
+});
+
 test("a stream stays with its validator while no other has a newer block", async (t) => {
   const reader = new Client({ ...net, patienceMs: 10_000 });
   t.after(() => reader.close());

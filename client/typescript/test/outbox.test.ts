@@ -353,3 +353,31 @@ test("the retries of a busy maker share a bounded number of calls, and its own c
   assert.equal(own.flatMap(({ actions }) => actions).length, quotes.length);
   assert.ok(calls.size <= 4 * 110 && own.length <= 40, `${calls.size} calls in 10 s, and ${own.length} envelopes`);
 });
+
+test("an order from a clock far ahead fails no cancel, and is cancelled in time", async () => {
+  const r = new Rehearsal();
+  r.now += 3600 * SECOND;
+  const [odd] = r.send(order);
+  r.now -= 3600 * SECOND;
+  for (let i = 0; i < 3; i++) {
+    const [all] = r.send({ kind: "cancel_all" });
+    r.commit({ ...under(r.run(0.001, receiving)[0]!.envelope), status: "done" });
+    assert.equal((await all!.final).status, "done");
+  }
+  assert.deepEqual(r.run(3589, receiving), []);
+  const sent = r.run(2, receiving).flatMap(({ envelope }) => envelope.actions);
+  assert.deepEqual(sent, [{ kind: "cancel", order: odd!.id }]);
+});
+
+test("a clock that falls far behind still cancels an order at once", async () => {
+  const r = new Rehearsal();
+  const [earlier] = r.send(order);
+  r.outbox.noteBlock(r.now, r.now);
+  r.now -= 20 * SECOND;
+  const [all] = r.send({ kind: "cancel_all" });
+  const [first, byId] = r.run(0.001, receiving).map(({ envelope }) => envelope);
+  assert.deepEqual(byId?.actions, [{ kind: "cancel", order: earlier!.id }]);
+  r.now += 20 * SECOND;
+  r.commit({ ...under(first!), status: "done" });
+  await assert.rejects(all!.final, { code: "no_outcome" });
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { checkOwnPayee } from "../src/ownpayee.js";
+import { OwnPayees } from "../src/ownpayee.js";
 import type { Queries } from "../src/query.js";
 import { subaccount } from "../src/unit.js";
 
@@ -23,7 +23,27 @@ test("the withdrawal of an owner of many subaccounts is checked in few round tri
     },
   } as unknown as Queries;
 
-  await checkOwnPayee(query, owner, wallet, {});
+  const payees = new OwnPayees(query, owner);
+  await payees.check(wallet);
   assert.ok(trips <= 40, `${trips} round trips`);
-  await assert.rejects(checkOwnPayee(query, owner, key, {}), /one of your trading keys/);
+  await assert.rejects(payees.check(key), /one of your trading keys/);
+});
+
+test("withdrawals that are checked together share queries, and miss no new key", async () => {
+  const [owner, key] = [`0x${"1".repeat(40)}`, `0x${"2".repeat(40)}`];
+  let queries = 0;
+  let later: Promise<void>[] = [];
+  const query = {
+    listTransfers: async () => ({ transfers: [] }),
+    getAccount: async () => {
+      if (++queries > 1) return { owner, keys: [{ address: key }] };
+      // The key is granted while this answer is on its way.
+      later = Array.from({ length: 40 }, () => assert.rejects(payees.check(key), /one of your trading keys/));
+      return { owner, keys: [] };
+    },
+  } as unknown as Queries;
+  const payees = new OwnPayees(query, owner);
+  await payees.check(key);
+  await Promise.all(later);
+  assert.equal(queries, 2);
 });

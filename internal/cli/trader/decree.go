@@ -48,7 +48,7 @@ func draftDecreeCommand() *cobra.Command {
 	var life time.Duration
 	cmd := define(&cobra.Command{
 		Use: "draft FILE CHANGES...", Short: "Write a decree for the operators to sign",
-		Example: `  halyard decree draft doge.json --list DOGE --tick 0.00001 --lot 10 --price 0.2 --open-interest-cap 1000000
+		Example: `  halyard decree draft doge.json --list DOGE --tick 0.000001 --lot 1 --price 0.2 --open-interest-cap 1000000
   halyard decree draft fees.json --market BTC,ETH --taker-fee 0.03%
   halyard decree draft end.json --settle SOL=150
   halyard decree draft key.json --retire ana --add ana-2.card.json

@@ -30,8 +30,12 @@ type change struct {
 	arrived      time.Time
 
 	// These belong to the feed's lock.
-	overtaken bool  // by an action
-	noRoom    error // why it could not join then
+	overtaken    bool        // by an action, or by its own acknowledgement
+	noRoom       error       // why it could not join then
+	timer        *time.Timer // calls acknowledgeOverdue
+	overdue      bool        // that has seen to it
+	acknowledged bool
+	finished     bool // it has left the line
 }
 
 func (c *change) weight() int64 { return int64(len(c.subscription)) + changeBytes }
@@ -50,6 +54,7 @@ func (k *socket) requestChange(ctx context.Context, asked *command) {
 	}
 	k.changedSinceAction = true
 	k.changes = append(k.changes, c)
+	c.timer = time.AfterFunc(k.times.acknowledge, k.contained(func() { k.acknowledgeOverdue(c) }))
 	if len(k.changes) == 1 {
 		k.work.Go(k.contained(func() { k.answerChanges(ctx, c) }))
 	}
@@ -106,6 +111,8 @@ func (k *socket) finishChange(c *change, refused error) (next *change) {
 	k.feed.mu.Lock()
 	defer k.feed.mu.Unlock()
 	k.waiting.refund(c.weight())
+	c.timer.Stop()
+	c.finished = true
 	k.changes[0] = nil
 	k.changes = k.changes[1:]
 
@@ -126,7 +133,7 @@ func (k *socket) finishChange(c *change, refused error) (next *change) {
 		k.forgetGap(c.topic)
 	}
 	if unsubscribes || isGap(refused) {
-		k.send(c.acknowledgement())
+		k.acknowledge(c)
 	}
 	if len(k.changes) == 0 {
 		return nil
@@ -144,10 +151,6 @@ func (k *socket) owesEventsToLaterChange(t topic) bool {
 	hasOnlyEvents := channels[t.kind].events != nil && channels[t.kind].backlog == nil
 	isOwed := func(later *change) bool { return later.overtaken && later.subscribes() && later.topic == t }
 	return joined && (isHeld || hasOnlyEvents) && slices.ContainsFunc(k.changes, isOwed)
-}
-
-func (c *change) acknowledgement() []byte {
-	return message("subscriptionResponse", object{"method": c.method, "subscription": c.subscription})
 }
 
 // overtakeChanges must be called before an action is admitted.

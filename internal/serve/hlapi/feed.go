@@ -92,7 +92,9 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 		return err
 	}
 	if isRepeat {
-		k.send(asked.acknowledgement())
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		k.acknowledge(asked)
 		return nil
 	}
 	var gap error // It costs the subscriber its snapshot, and not what follows.
@@ -104,7 +106,7 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 			return err
 		}
 	}
-	first := []letter{{text: asked.acknowledgement()}}
+	var first []letter
 	if state != nil {
 		first = append(first, letter{text: message(c.name, state), state: shown})
 	}
@@ -123,6 +125,7 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	} else {
 		k.forgetGap(t)
 	}
+	k.acknowledge(asked)
 	for _, l := range append(first, k.takeHeld(t)...) {
 		k.queue(l)
 	}

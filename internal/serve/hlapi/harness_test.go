@@ -155,6 +155,7 @@ func (c *chain) serveAs(node api.Node, tune ...func(*Server)) *validator {
 	port := api.Handler(node, c.Archive, logger)
 	s := New(Config{Node: c, Port: port, Archive: c.Archive, History: c.History(), Logger: logger})
 	s.times = timeouts{answer: patience, suspect: patience, trail: patience, silence: 10 * patience, stall: patience, idle: patience, reconnect: patience}
+	s.times.acknowledge = 10 * patience
 	for _, tune := range tune {
 		tune(s)
 	}

@@ -83,11 +83,14 @@ type timeouts struct {
 	idle    time.Duration // a socket with nothing to say for this long is closed
 	// reconnect is how long a socket outlives a subscription that may be had later. It paces clients that come back at once.
 	reconnect time.Duration
+	// acknowledge is how long a subscription may wait for its acknowledgement. A stock client forgets one that takes 10 s.
+	acknowledge time.Duration
 }
 
 var defaultTimeouts = timeouts{
 	answer: 8 * time.Second, suspect: 1500 * time.Millisecond, trail: 2 * time.Second,
 	silence: 10 * time.Second, stall: 10 * time.Second, idle: 2 * time.Minute, reconnect: time.Second,
+	acknowledge: 7 * time.Second,
 }
 
 // New adds the API to the port. It adds it again under /early and /early-all, with early acknowledgements,

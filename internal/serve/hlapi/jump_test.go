@@ -94,7 +94,24 @@ func TestAFeedThatSpansAGapIsRefusedAndCostsNoOther(t *testing.T) {
 				heard["trades"].has("data.#", "1", "data.0.px", "1001")
 			}
 		}
+		if liveMessages > 0 { // While it gives events, the socket has something to lose.
+			socket.say(`{"method":"unsubscribe","subscription":%s}`, subscription)
+			socket.say(`{"method":"subscribe","subscription":{"type":"candle","coin":"M0","interval":"1M"}}`)
+		}
 		socket.say(subscribeFormat, "unsubscribe", "orderUpdates", ana.Address()).closes("not_kept")
+	}
+}
+
+func TestASocketWhoseOnlyFeedSpansAGapHearsEveryLaterFill(t *testing.T) {
+	v := afterJumpingOverBlocks(t, reconnectAtOnce)
+	socket := v.dial().say(subscribeFormat, "subscribe", "userFills", ana.Address())
+	socket.next().has("channel", "error")
+	socket.next().has("channel", "subscriptionResponse")
+	for range 5 {
+		time.Sleep(20 * time.Millisecond) // for a close, if one were to come
+		quote := v.rest(ana, sell(1, 1001))
+		v.rest(ben, buy(1, 1001))
+		socket.next().has("channel", "userFills", "data.fills.0.oid", quote.ID(0))
 	}
 }
 

@@ -3,9 +3,9 @@ package hlapi
 // This file decides what a refused subscription does to its socket.
 //
 // No stock client asks twice on one socket, and all of them subscribe again on the next. So a refusal that may pass ends
-// the socket. But a gap in history may last for good, and each end costs the client some news of its other topics.
-// So a socket that has other topics is ended only once the gap is gone. Its subscription is acknowledged after the
-// complaint, or a stock client would have forgotten it by then.
+// the socket. But a gap in history may last for good, and each end costs the client some news of every topic, the one with
+// the gap included. So a socket that gets any news is ended only once the gap is gone. Its subscription is acknowledged
+// after the complaint, or a stock client would have forgotten it by then.
 
 import (
 	"context"
@@ -21,6 +21,9 @@ func (k *socket) refuseChange(c *change, why error) {
 	complaint := "Invalid subscription: " + withoutBraces.Replace(f.Response) + ": "
 	if !f.refusal.Retryable() {
 		k.complain(complaint, c.subscription)
+		if c.acknowledged { // A stock client no longer looks for an error.
+			k.dismiss(why)
+		}
 		return
 	}
 	// nktkas forgets for good a subscription that it finds quoted.
@@ -63,25 +66,19 @@ func (k *socket) retryGaps() {
 		case <-k.life.Done():
 			return
 		}
-		gapped, hasOthers := k.gaps()
-		if len(gapped) > 0 && (!hasOthers || k.feed.canServe(k.life, gapped[turn%len(gapped)])) {
+		gapped, getsNews := k.gaps()
+		if len(gapped) > 0 && (!getsNews || k.feed.canServe(k.life, gapped[turn%len(gapped)])) {
 			k.endForRefusal(refusal.NotKept)
 			return
 		}
 	}
 }
 
-// gaps returns the socket's topics that have a gap, and whether it has or awaits any other.
-func (k *socket) gaps() (gapped []topic, hasOthers bool) {
+// gaps returns the socket's topics that have a gap, and whether it has joined or awaits any topic at all.
+func (k *socket) gaps() (gapped []topic, getsNews bool) {
 	k.feed.mu.Lock()
 	defer k.feed.mu.Unlock()
-	others := len(k.topics) + len(k.changes)
-	for _, t := range k.gapped {
-		if _, joined := k.topics[t]; joined {
-			others--
-		}
-	}
-	return slices.Clone(k.gapped), others > 0
+	return slices.Clone(k.gapped), len(k.topics)+len(k.changes) > 0
 }
 
 // canServe reports whether a subscription would now get its snapshot.
