@@ -1353,4 +1353,12 @@ No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
 | `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn`, `TestLiarsThatDripABlocksBatchesDoNotResetTheBook`, `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | The simulated clock, with the same limits. Work takes no time there |
 | `TestAnObserverLeavesAnUpstreamThatLies` | It sends new cancels after `unknown_outcome`. `TestAnUpstreamThatDropsCancelsCausesNoDoubt` is the old subtest, on the simulated clock |
 | `TestTheOperatingGuide`, `TestTheGuideToChangingValidators` | They run apart from the other tests |
+
+## After the third test of clients
+
+**These changes are unreviewed.**
+
+| Test | Change |
+|---|---|
 | `TestAFeedThatSpansAGapIsRefusedAndCostsNoOther` | It required a socket to close while a feed with a gap still gave it news, which was [bug 1460](bug-1460-gapped-feed-loses-most-fills.md). It now requires the close once the socket gets no news |
+| The test of the guide to decrees | It expects the tick of the guide's new example ([bug 1464](bug-1464-steps-that-stock-clients-cannot-learn.md)) |
