@@ -4,6 +4,7 @@ The project's own testers left these. None has been shown twice on real processe
 
 | From | Lead | Seen |
 |---|---|---|
+| The review of the promises | Bug 166's file of the last commit is not synced. After a power cut and the loss of `data/`, a running quorum may still wait for an absent validator | By reading |
 | The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |

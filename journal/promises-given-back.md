@@ -9,9 +9,18 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 
 | | Promise | Verdict | Why |
 |---|---|---|---|
+| W1 | A halt ends by itself once a quorum is back (P41) | Bounded, and more than before | A reboot looks like a rollback ([bug 270](bug-270-rolled-back-volumes.md)). Over 21 of 60 in doubt now take go-aheads until 39 are intact, and [bug 1205](bug-1205-liars-pass-for-witnesses.md) proves that no smaller number is safe |
+| W2 | The usual pace after lies (P47) | Back | But for three quarters if the liars have left. The adversary holds it, and the lab still allows real hosts a quarter. "Restart as fast as before" is not restored: [its check](lab-recovers.md#what-as-fast-as-before-is) always allowed twice the time |
+| W3 | Who counts as faulty (P39, P40) | Back in part | A newcomer with a true record no longer does. One with a lost record [still must](storm-excuses.md#what-cannot-be-given-back), and [bug 136](bug-136-second-height-in-doubt.md) is open. One with no book is lagging, which the brief counts among the f |
+| W4 | 20 s of cancel-only blocks (P53) | Bounded | [P52 owes each halt its own](storm-excuses.md#what-cannot-be-given-back) |
+| W5 | Envelopes keep their order (N80) | Open | [Bug 253](bug-253-held-envelope-is-overtaken.md) has two more attempts |
+| W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](bug-116-crumbs-are-dropped.md) |
 | W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](bug-117-liars-and-two-lost-disks.md) |
 | W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](bug-130-liars-put-off-a-reset.md) |
+| W9 | A quorum that runs is back (P41) | Back in part | [Bug 166](bug-166-recorded-precommit-kept-back.md) is fixed, by keeping the commit beside the record. The bound stays for a commit that nobody has. That file is not synced, so a power cut with the loss of `data/` may still meet it. Nobody has shown that, so it is [a lead](open-leads.md) |
 | W10 | A laggard validates without stalling (P46) | Bounded | It needs f+2 with timely gossip: [bug 118](bug-118-laggards-are-waited-for.md), judged below. That fills stopped altogether was [bug 925](bug-925-laggards-stop-fills.md), which is fixed |
+| W11 | No cancel is refused for load (P50) | Open | The bound for old cancels is gone: [bug 135](bug-135-late-cancels.md) |
+| W12 | No taker passes a cancel (P51) | Open | The bound for liars is gone: bugs [67](bug-67-kept-cut.md) and [131](bug-131-late-witness.md) |
 | W13 | No received cancel is passed after a halt (P52) | Back | A validator calls received only what its lane can drain, so the bound of 10 s touches no such cancel: [bug 134](bug-134-one-lanes-backlog.md) |
 | W14 | A stop fires in its first block (P54) | Bounded | The 5 s near the index are the price of [bug 146](bug-146-stop-after-a-short-halt.md), which measured it. For stale pools see [bug 119](bug-119-stop-waits-in-a-stale-pool.md), judged below |
 | W15 | An observer loses nothing that it received (P81) | Bounded | The price of [bug 254](bug-254-order-resent-without-its-cancel.md): a crowded observer gives an order up rather than send it without its cancel. The brief lets an order be lost |
@@ -22,6 +31,8 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 | W20 | Stock clients can pay and withdraw (P186) | Bounded | The price of [bug 305](bug-305-testnet-signatures.md), in which a testnet's signature moved real money |
 | W21 | A block lists 65,536 due pools (P145) | Bounded | The price of [short blocks in a crash](million-accounts.md): 100,000 pools take 23 blocks of at most 0.17 s, and not 12 of 0.74 s. No numbered promise had that figure |
 | W22 | A validator catches up before it votes | Back, with a bound | It is the new P289. It votes sooner only if the chain needs it or nothing more comes: [bug 902](bug-902-vote-before-the-past.md). The lost finished orders were [bug 901](bug-901-finished-orders-come-last.md). Nothing outlives its every copy |
+| W23 | Old disks fork nothing (P3 to P5, P44, P62, P118) | Back in part | A rollback of all now waits ([bug 904](bug-904-rollback-of-all.md), [bug 1011](bug-1011-young-snapshots-of-all.md)). No rule can see [a snapshot with memory](who-sits.md), or a vote that only liars kept ([bug 4](bug-04-wiped-validator-signs-twice.md)) |
+| W24 | No fill is ever reverted | Bounded | The first release had the same conditions. Without a go-ahead the chain waits, and reverts nothing ([bug 1205](bug-1205-liars-pass-for-witnesses.md)). One is now refused while an observer, a copy or a cold store shows a later block ([bug 1201](bug-1201-go-ahead-beside-later-blocks.md)) |
 | W25 | Trading must continue | Open, and bounded | The README has each stall that is left. The f+2 with gossip are bug 118. The f+1 books and the clocks were conditions in the first release too. A cancel-only block after a halt is what P52 costs |
 | W26 | Price-time priority within a block | Bounded | The price of [bug 72](bug-72-backdated-stamps.md): nobody can check a stamp more closely than a block. The first release said the same |
 | W27 | Collateral is never negative | Never lost | P11 holds equity after each fill to 0 or more, which is the brief's promise. A pool that a price has bankrupted shows its debt in `equity` |
@@ -49,8 +60,9 @@ A limit is an open bug unless it breaks nothing that the brief, the owner or the
 |---|---|---|---|
 | C1 | Bots need no restart at the first upgrade, but some need the changelog's steps. "No change" cannot be kept, because of bugs 305 and 306 | `hlapi/replay_test.go` | first-upgrade.md |
 | C2 | A devnet takes testnet signatures. Another network takes none, unless a flag at founding admits testnet's or mainnet's too | `internal/cli/genesis.go` | README.md, first-bot.md, hyperliquid.md |
+| C3 | After kills, 41 are enough. After reboots it may take more, or go-aheads | `Guard.hasWitnesses` | alerts.md, reboots.md |
 | C4 | Peers give back all but keys, while one has it. An observer or a copy can be the last holder | P288's tests | operating/README.md, observers.md |
-| C5 | The README's known issues are the one list. The lost history was bug 901 | `known_issues_test.go` | audit/results.md |
+| C5 | The README's known issues are the one list. The lost history was bug 901, and the breach of P47 is among [the failing runs](failing-runs.md) | `known_issues_test.go` | audit/results.md |
 | C6 | The 20 s stand, and begin again at each halt. Longer spells on starved hosts are bug 127 | Its expected failure | guarantees.md, overload.md |
 | C7 | A node that is catching up passes on cancels, through both APIs | `TestAValidatorThatCannotAnswerTakesOnlyCancels` | hyperliquid-data.md |
 | C8 | One node key moves no money. Where validators are the custodians, a threshold of them can | `charter.RetiredCustodian`, and P234's test | founding.md |
@@ -78,4 +90,3 @@ N1 to N113 are now in [the list](../audit/promises.md), under those numbers. The
 | N69 | A client allows over 2 s for a large block on a slow link, which is the price of [bug 866](bug-866-large-block-stops-a-slow-link.md) |
 | N73 | More cases give status 4 |
 | N80 | It has the first release's promise again, which bug 253 breaks |
-| N109 | It says where a new node's history begins ([bug 1073](bug-1073-a-pruning-observer-refuses-fills.md)) |
