@@ -41,3 +41,6 @@ They had three cores. Every run is listed, in order. "CI's" is `within --seed 1 
 | `calm --observers 1 --seconds 30` | 1 | Passed, and 108 of 108 controls were caught |
 | CI's, twice, and once stopped for half of the time | 1 | Passed. The last excused one doubted cancel by a stall |
 | `forgery --seconds 1` | 0 to 7 | Five passed. **Seeds 3, 5 and 6 had no case:** the liar proposed once, and the honest validators gave up on it as mute without reading the block. So that case still goes by luck. Seeds 8 to 14 were not run |
+| | 718544 | Passed with the final rules, and 8.8 s |
+| `races --observers 1 --seconds 1`, and CI's beside it | 880417; 1 | Both passed |
+| The same two | 153962; 1 | Passed. Passed |
