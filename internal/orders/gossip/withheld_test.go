@@ -126,6 +126,23 @@ func TestALiarCannotSpoilACutByARestart(t *testing.T) {
 	}
 }
 
+// As above, but a cut has read the old incarnation's first batch, so the two starts no longer make an open fork.
+func TestALiarCannotSpoilACutByARestartAmidAnIncarnation(t *testing.T) {
+	proposer, others := newSpoiler(t, 0, spreadTime), newSpoiler(t, 0, spreadTime)
+	from := make(block.Cut, len(proposer.peers))
+	from[6] = proposer.origin.Tip
+	proposer.store.Add(lane.Checked{Batch: proposer.origin.Next(0), Verdict: lane.Sound}, lane.Direct, proposer.now()-spreadTime)
+	restarted := lanetest.Origin{Self: 6, Key: testkit.ValidatorKey(6), Tip: block.Tip{Incarnation: 2}}
+	start := lane.Checked{Batch: restarted.Next(1), Verdict: lane.Sound}
+	proposer.store.Add(start, lane.Direct, proposer.now())
+	others.store.Add(start, lane.Direct, others.now())
+	proposer.hearFrom(others, 1, 2, 3, 4, 5, 6)
+	credits := proposer.OnlySpread(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(from)))
+	if proposer.Choose(from, credits, lane.MaxBlockWork)[6] != from[6] {
+		t.Error("the cut reads a batch that no other validator has")
+	}
+}
+
 // A validator that has restarted is honest as a rule, so its lane must not wait for liars to give up.
 func TestARestartedLaneIsReadOnceItHasSpread(t *testing.T) {
 	s := newSpoiler(t, 0, 0)
