@@ -1206,7 +1206,7 @@ That became [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md). The test is 
 | K55: liars with turns in a row | **Restored on the simulated clock.** CI runs nine idlers of 28 in adjacent rounds, at the same 15 s. They stop trading for 6.4 s |
 | K55: the second power cut | **As strict,** by reading. The count only sets the scene, and the test still fails unless three of four are partway through a replay |
 | K56: load that was taken away | **No assertion was lost, and the load is not put back.** Gossip's two failures [are traced](failing-runs.md#k66-older-ones) to pauses of seconds, and break no promise. The TypeScript client's 25 devnet tests passed all at once, in one run. The fault that the EVM proxy hides is fixed ([bug 918](bug-918-locks-without-cause.md)), and `TestTwoStatesForOneBlockCauseNoLock` makes it on purpose |
-| The lab's checker | **Stricter.** It prints how often it used each of 17 excuses, and fails if a promise that the run was set up to check had no case. The smaller allowances within its models of margin and liquidation are not counted. `no_stale_fill` no longer excuses a validator that crashed, was cut off or said that it was shedding, so six cases of its table now fail the record. Nobody else has checked this, or the restorations above |
+| The lab's checker | **Stricter.** It prints how often it used each of 17 excuses, and fails if a promise that the run was set up to check had no case. The smaller allowances within its models of margin and liquidation are not counted. `no_stale_fill` no longer excuses a validator that crashed, was cut off or said that it was shedding, so six cases of its table now fail the record. This and the restorations above have had [a second reading](#the-review-since-d50411d3) |
 | K42: a newcomer excused P39 and P40 | **Restored.** A newcomer that the chain needs has a true record and no excuse. The seed that broke P39 keeps it, with 6.9 s. A lost record is still an excuse while another validator is faulty, but no longer for as long as the node likes. [The runs](storm-excuses.md) |
 | K43: each halt began P53's time again | **Stricter, and not as at first.** The time now only stands still in a halt with no quorum. [No system can keep the old rule and P52](storm-excuses.md#what-cannot-be-given-back). The seed that broke it now keeps even that |
 | K48: a receipt had 25 s (P233) | **Restored** to one try of 2 s, unless the storm has measured the machine to stand still for a third of it |
@@ -1307,7 +1307,7 @@ From protocol 3 a replacement is dropped if the book has not seen its old order 
 
 ### Receipts that ask for more
 
-These followed bugs [1164](bug-1164-a-third-assures-a-cancel.md), [1310](bug-1310-revocation-overtakes-a-cancel.md) and [1441](bug-1441-late-replacement-of-a-guard.md). Nobody else has checked them.
+These followed bugs [1164](bug-1164-a-third-assures-a-cancel.md), [1310](bug-1310-revocation-overtakes-a-cancel.md) and [1441](bug-1441-late-replacement-of-a-guard.md). [The verdicts](#the-review-since-d50411d3) are below.
 
 | Test | Change |
 |---|---|
@@ -1318,7 +1318,7 @@ These followed bugs [1164](bug-1164-a-third-assures-a-cancel.md), [1310](bug-131
 
 ### Witnesses that may lie
 
-Over f lost records now take go-aheads ([bug 1205](bug-1205-liars-pass-for-witnesses.md)). **These changes are unreviewed.** No limit, timing, workload or seed changed.
+Over f lost records now take go-aheads ([bug 1205](bug-1205-liars-pass-for-witnesses.md)). [The verdicts](#the-review-since-d50411d3) are below. No limit, timing, workload or seed changed.
 
 | Test | Change |
 |---|---|
@@ -1344,7 +1344,7 @@ No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
 
 ## Tests that a busy machine failed
 
-[The causes and the checks](flaky-go-tests.md#k57-k58-and-k59). **These changes are unreviewed.**
+[The causes and the checks](flaky-go-tests.md#k57-k58-and-k59). [The verdicts](#the-review-since-d50411d3) are below.
 
 | Test | Change |
 |---|---|
@@ -1356,9 +1356,81 @@ No list ends at a gap any more ([bug 1452](bug-1452-lists-cut-at-a-gap.md)).
 
 ## After the third test of clients
 
-**These changes are unreviewed.**
+[The verdicts](#the-review-since-d50411d3) are below.
 
 | Test | Change |
 |---|---|
 | `TestAFeedThatSpansAGapIsRefusedAndCostsNoOther` | It required a socket to close while a feed with a gap still gave it news, which was [bug 1460](bug-1460-gapped-feed-loses-most-fills.md). It now requires the close once the socket gets no news |
 | The test of the guide to decrees | It expects the tick of the guide's new example ([bug 1464](bug-1464-steps-that-stock-clients-cannot-learn.md)) |
+
+## The review since d50411d3
+
+This is the project's own check, by one who wrote none of the changes. It covers every test, checker, workload and rig that changed from d50411d3 to 944255f9, and three from just before.
+Verdicts come from reading, unless a run is named. It ran neither the storm, the adversary, the browser's tests nor any slow test.
+
+### Expected failures
+
+Each was run. No bug was reopened.
+
+| Bug | The old case | Verdict |
+|---|---|---|
+| [1205](bug-1205-liars-pass-for-witnesses.md) | Passes unchanged | **Fixed.** A new test tries every set in doubt against every set of liars, in ten small networks |
+| [1164](bug-1164-a-third-assures-a-cancel.md) | Passes unchanged | **Fixed as it was reported.** With one more fault, a holder that lies or has missed adverts, a taker could still pass. That is beyond P51's f faults, and is [a lead](open-leads.md). The receipt and the holder's refusal are tested apart, the second with a stand-in for gossip |
+| [1310](bug-1310-revocation-overtakes-a-cancel.md) | **Deleted, and still fails** when put back: 10 lots fill | **The false receipt is fixed, and the cancel is still ignored.** The old test was wrong: it had no receipt, and asked the book to heed a revoked key, which `TestARevokedKeyDoesNothingElseInThatBlockAndNothingAfterIt` forbids. The same two blocks must now list the cancel as undone, and admission must doubt it |
+| [135](bug-135-late-cancels.md), [916](bug-916-a-copys-past-on-commits-alone.md) | Unchanged, and still fail | Rightly open |
+| [127](bug-127-starved-hosts.md) | Reports that are 4 s old passed, and are the expected failure again. The case of 6 s is deleted | **The product went back,** to keep P52. The test's limit is the same |
+| [952](bug-952-longer-blocks-in-a-crash.md) | New | `TestDearWorkIsHeldToShortBlocks` shares its loop, and keeps its own limits |
+
+### Weaker
+
+| Test | Was the old one wrong? | What is lost |
+|---|---|---|
+| The go-aheads in `internal/node`, the adversary and the storm | Yes: it required a resumption that can fork | With over f lost records, nothing requires the chain to resume unaided. Each validator that `n.goAhead` names must ask, and the checks of data are the same |
+| `TestTheBookSurvivesOneLiarAndOneLostDisk` | Its second wipe now counts as a lost record | As strict on the book. It no longer shows that a real liar and one lost disk need no operator |
+| `callOperatorsAfterAStall` | It was added after a seed failed, but that halt is the documented cost of bug 1205 | Once called, the operators stay for the rest of the seed, and so could hide a later wait. They go by the rig's count of lost records |
+| The two tests of a replacement's receipt | Yes: each required a receipt that could prove false | A guard's replacement need no longer be called received in a halt, as bug 1305 had it |
+| `TestAFeedThatSpansAGapIsRefusedAndCostsNoOther` | Yes: its close lost fills | The case of trades now ends by changing to candles, so both cases test one close. A new test requires a socket with live fills to stay open |
+| The storm's P87 | Yes: it took events for a snapshot | A node's own `not_kept` now excuses its snapshot. No cause is required, and the excuse is not counted |
+| The storm's `boundaries` | No | Stricter for a newcomer with a true record. A newcomer with a lost record beside any f faults is no longer drawn |
+| Three tests of liars, on the simulated clock | They measured the machine | The same limits, and one try for eight. But each has one schedule, and work costs nothing, so a liar that only burns processor time passes |
+| `TestAReceiptOutlastsItsHeadersAndItsSigners` | Its set-up needed a first send to succeed, which is best-effort | As strict on receipts. It no longer shows that a lone validator seems ready 2.2 s before its first block, which stays [a lead](open-leads.md) |
+| The two guides run alone | They needed spare processor time | The same flags, limits and load, with less contention |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| The tests of `signguard`; `one-witness.patch` | Stricter on safety, and exact: 2 and 3 of 4, and 38 and 39 of 60. The patch plants the same bug |
+| The bucket that may not be listed; `TestTheColdStoreStopsAGoAhead` | Stricter. The step for bug 1431 asserts nothing if a stop takes some thirty blocks |
+| Gossip's tests of assurance and saved cancels | As strict for the new number, and still exact |
+| Slow blocks, in the ledger's tests and three checkers | Stricter: 2 s for 5 s. The witness's restart is tried at 1 s and 3 s, and no longer at the very bound |
+| Lists across a gap | Stricter: the old tests required a list that was cut short. The three refusals of the deleted test are now one rule, which is tried on three kinds of list |
+| `TestAnObserverLeavesAnUpstreamThatLies` | Weaker alone, since it retries. Its old subtest runs whole on the simulated clock |
+| The lab's overtime for lies, and the dust's further trades | No check changed. A lie that is never told still fails. A run may now tell only the second form of `break_priority` |
+| The lab's checker | Stricter. We compared the old and new conditions of `trading` and `live`, and they pass the same waits. `no_stale_fill` excuses less |
+| The storm's other rules | Stricter, with a control for most. The rule of 12 blocks now judges every receipt, and not only the first. A cancel whose socket closed is left out uncounted, whoever closed it |
+| The adversary's pace, `doubles` and patch 5; the desk; the guide's orders of a halt; the ledger's model; `wallet.spec.ts` | Stricter |
+| `TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped`, `recordNilVotes` | The set-up had two races. The same 15 s and block, and the rig now checks the record that it wrote |
+| The guide to decrees | As strict, for another tick. What the old example did to stock clients is open bug 1464 |
+| New methods of stand-ins, the rigs' signer and timeouts, moved helpers | No assertion was lost |
+
+### Spent credit
+
+`TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` passes with `9-spent-credit.patch`, and we did not mend that. We undid the patch's four rules one at a time.
+
+| Rule undone | The test that then failed |
+|---|---|
+| A witness does not insist on a new incarnation | `TestAWitnessDoesNotInsistOnANewIncarnationThatAProposerMayBeUnableToReach` |
+| A cut renews the credit | `TestALongRunOfEmptyBlocksBringsACutThatReadsNothing` |
+| Rare batches are chased | `TestLiarsCannotSpoilAWaryCutWheneverTheyStrike` |
+| A restart is taken for a fork | **None** of gossip's tests of withheld batches and branches. `TestALiarCannotSpoilACutByARestart` withholds a first batch, and two starts make a fork anyway |
+
+The first two are the fix of bug 36. The new `TestALiarCannotSpoilACutByARestartAmidAnIncarnation` guards the last. It failed 20 times of 20 without the rule, and passed 700 of 700 with it.
+
+### What may fail by chance
+
+Three new rules excuse lateness only if one thread of the test was late too. That thread mostly sleeps, so it may be served promptly while a validator starves. None has been seen to fail, and none was loosened.
+
+- `wallet.spec.ts`, on a brief `catching_up`.
+- The storm's P233, on a receipt that takes over 2 s. No promise sets that time.
+- The storm's P51, on a healthy node that doubts over one cancel in 20.

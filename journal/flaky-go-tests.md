@@ -55,7 +55,7 @@ Thirty-two packages ran at once, several of which keep every core busy. A run he
 |---|---|---|
 | That test | An observer asks for 1.25 s, and the test needed three round trips over TLS in that time. Paused at random, the old test failed 2 runs of 4, though at an earlier deadline | It runs on the fake clock. It passed 4 of 4 so paused, and 300 of 300 otherwise |
 | `TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady` | A data race in the rig, which read the early block while a late desk prepared one | The rig takes the proposer's lock |
-| `TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped` | Two races in its set-up failed 10 runs of 40 on two busy cores. The wiped validator had really prevoted at the next height, or its peer was stopped before its precommit left | The rig keeps a vote that was signed, and waits for that precommit. 64 of 64 pass. Nobody else has reviewed this |
+| `TestAQuorumDecidesABlockAgainWhoseOnlyCommitWasWiped` | Two races in its set-up failed 10 runs of 40 on two busy cores. The wiped validator had really prevoted at the next height, or its peer was stopped before its precommit left | The rig keeps a vote that was signed, and waits for that precommit. 64 of 64 pass. It is [as strict](changed-tests.md#the-review-since-d50411d3) |
 | All tests with deadlines | They were given one core each, or much less | The packages that only compute run first. Then a package, or a network, has four cores |
 
 The race was found by pausing the tests of about 50 packages at random, for four fifths of the time. That also ran eight tests of `backfill` out of their two minutes, and `history` out of its half hour. Those were left as they are.
@@ -76,7 +76,7 @@ The 60 other tests of `cmd/halyard-lab`, `internal/node` and `internal/node/seat
 | K59: the screen's test of a halt | By reading, it fails if the browser stands still for 0.8 s at one moment | **None tried** |
 | K59: the tests that wipe three disks of four | They passed in the dense run | None |
 | `TestLiarsThatDripABlocksBatchesDoNotResetTheBook` | It took 12 and 15 s of its 15, for lack of processor time | The simulated clock: 4 and 6 s, and one network where it allowed eight. With its fix undone it takes 29 s there, and 22 and 26 s in real time |
-| `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | It gave up waiting for three lanes to be out of credit at once. Inferred: that lasts 3 s, and starved validators take the lanes' batches further apart | The simulated clock. **With `9-spent-credit.patch` it passes there, and passed twice in real time too,** so it no longer guards that fix. The adversary has the scenario `spenders` for it |
+| `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood` | It gave up waiting for three lanes to be out of credit at once. Inferred: that lasts 3 s, and starved validators take the lanes' batches further apart | The simulated clock. **With `9-spent-credit.patch` it passes there, and passed twice in real time too,** so it no longer guards that fix. The adversary has the scenario `spenders` for it, and [a small test guards each rule](changed-tests.md#spent-credit) |
 | `TestAnObserverLeavesAnUpstreamThatLies`, orders dropped | The observer could not assure the cancels within its wait, and rightly answered `unknown_outcome` | After that answer it sends new cancels. `TestAnUpstreamThatDropsCancelsCausesNoDoubt` keeps the old demand, on the simulated clock |
 | The replaced founders, the pace that returns, the rollout, and turns in a row | They passed in the dense run, the last with 9 s of its 15 | None. On the simulated clock the last passed with its fix undone, and failed in real time, so it stays in real time |
 

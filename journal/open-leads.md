@@ -27,11 +27,12 @@ The project's own testers left these. None has been shown twice on real processe
 | The second test of the bridge's fixes | A program that starts in a halt claims nothing until the chain resumes, and `bridge owed` gives the wrong reason | Once |
 | | A program that proves a withdrawal but never reads the ledger's total neither claims nor locks. With two `validators`, one liar could cause a lock. `auditRefunds` believes one validator's history | By reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
-| | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, a change that nobody else has reviewed. The last release was not tried | Ten runs of ten |
+| | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](changed-tests.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history. A polled price source that gives old times keeps its connection | By reading |
 | | A restart in the last 3 s before 100 payments fall due may still lock. `HasCredited` polls only seven validators | By calculation; by reading |
 | [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their saved books, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
 | | The lab's `lost_book` of all no longer brings a reset, so `all-crash`, `desks` and `observers` do not test one | Every run |
+| The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |

@@ -1,7 +1,7 @@
 # The storm's excuses
 
 Failing runs had been closed by excusing their cases. This is the project's own review of those excuses, by one who wrote none of them. [The verdicts](changed-tests.md#earlier-weakenings) are with the other changed tests.
-Nobody else has yet checked these changes.
+These changes have had [a second reading](changed-tests.md#the-review-since-d50411d3).
 
 ## A node's own word
 
