@@ -576,5 +576,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1463 | [Subscriptions behind slow snapshots go unanswered until a stock client forgets them](bug-1463-slow-snapshots-lose-feeds.md) | fixed |
 | 1464 | [Hyperliquid's clients cannot learn every tick and lot](bug-1464-steps-that-stock-clients-cannot-learn.md) | **open** |
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
-| 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | **open** |
+| 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | fixed |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |

@@ -8,6 +8,6 @@
 
 **The fix.** It is refused unless the 240 strongest seats that have keys are a quorum afterwards.
 
-**The cost.** None. A network that is founded with over 359 equal seats still has no decrees, which is [bug 1471](bug-1471-too-many-founders-for-a-decree.md).
+**The cost.** None. A network could still be founded with over 359 equal seats, which was [bug 1471](bug-1471-too-many-founders-for-a-decree.md).
 
 **The tests.** `TestNoChangeOfSeatsMayEndAllDecrees`.

@@ -54,7 +54,7 @@ A limit is an open bug unless it breaks nothing that the brief, the owner or the
 | [Bug 134](bug-134-one-lanes-backlog.md): one lane's backlog is waited for only 10 s | Fixed | Such a cancel is answered `unknown_outcome`, so nothing was promised of it |
 | A cancel waits for its own validator if all its holders are killed | Open, as [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md) | It breaks P51, and a fix is known |
 | Money that reached the treasury's address under protocol 2 | A limit | The payment was made once, as signed, and that account still has it (P12, P13, P34). No page of 4c3007b0 said that the treasury could be paid. It is like any address whose key nobody has. New payments are [bug 829](bug-829-treasury-address.md), which is fixed |
-| Over 359 equal founders can pass no decree | Open, as [bug 1471](bug-1471-too-many-founders-for-a-decree.md) | Founding accepts them, and the manual promises decrees to every network |
+| Over 359 equal founders can pass no decree | Since fixed, as [bug 1471](bug-1471-too-many-founders-for-a-decree.md) | Founding accepts them, and the manual promises decrees to every network |
 
 ## Pages that disagreed
 

@@ -19,7 +19,7 @@ const (
 	// Notice is how many blocks after the one that commits a decree its charter begins, at the usual interval.
 	Notice unit.Height = 256
 	// MaxSignatures is as many as fit in an envelope.
-	MaxSignatures = 240
+	MaxSignatures = genesis.MaxDecreeSignatures
 )
 
 // NoticeOf is how many blocks a charter is pending for under those rules.
@@ -186,27 +186,10 @@ func (h History) admitChanges(changes Changes, now unit.Time) error {
 	if name, found := RetiredCustodian(after.Validators, after.Custodians); found {
 		return fmt.Errorf("the retired key of %q would still attest deposits: change the custodians in the same decree", name)
 	}
-	if !a.Seats.isEmpty() && h.Protocol(h.Last()) >= genesis.Protocol3 && !canDecree(after.Validators, h.Operators(h.Last())) {
+	if !a.Seats.isEmpty() && h.Protocol(h.Last()) >= genesis.Protocol3 && !after.Validators.CanDecree(h.Operators(h.Last())) {
 		return fmt.Errorf("no further decree could pass: one holds %d signatures, and so many seats with operator keys would be no quorum", MaxSignatures)
 	}
 	return a.Margins.checkNotice(h, now)
-}
-
-// canDecree reports whether the signatures that fit in a decree can be a quorum of those seats.
-// The seats beyond the list of operators are new, and each of those has a key.
-func canDecree(seats genesis.Validators, operators []unit.Key) bool {
-	var powers []int64
-	for i, v := range seats {
-		if i >= len(operators) || operators[i] != (unit.Key{}) {
-			powers = append(powers, v.Power)
-		}
-	}
-	slices.Sort(powers)
-	var most int64
-	for _, power := range powers[max(len(powers)-MaxSignatures, 0):] {
-		most += power
-	}
-	return most >= seats.Quorum()
 }
 
 // RetiredCustodian names a retired seat whose key is one of the custodians'.

@@ -1,6 +1,10 @@
 package genesis
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // Validator is one seat. In the terms of a later charter, one that has retired has no power.
 type Validator struct {
@@ -91,4 +95,34 @@ func (vs Validators) Find(key unit.Key) (unit.Validator, bool) {
 		}
 	}
 	return 0, false
+}
+
+// MaxDecreeSignatures is as many as fit in the envelope that carries a decree.
+const MaxDecreeSignatures = 240
+
+// CanDecree reports whether the signatures that fit in a decree can be a quorum of these seats.
+// A seat beyond the list of operators counts as having a key.
+func (vs Validators) CanDecree(operators []unit.Key) bool {
+	var powers []int64
+	for i, v := range vs {
+		if i >= len(operators) || operators[i] != (unit.Key{}) {
+			powers = append(powers, v.Power)
+		}
+	}
+	slices.Sort(powers)
+	var most int64
+	for _, power := range powers[max(len(powers)-MaxDecreeSignatures, 0):] {
+		most += power
+	}
+	return most >= vs.Quorum()
+}
+
+// CheckFounders refuses validators who are too many ever to pass a decree.
+// It is no part of reading a genesis, since the nodes of such a network that exists must still start, also on new disks.
+func (vs Validators) CheckFounders() error {
+	return check(func(c *checker) {
+		c.require(vs.CanDecree(nil),
+			"no decree could ever pass: one holds %d signatures, which are no quorum of %d validators. Found the network with at most %d",
+			MaxDecreeSignatures, len(vs), MaxDecreeSignatures*3/2-1)
+	})
 }

@@ -64,7 +64,8 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	for i := range cards {
 		g.Validators = append(g.Validators, cards[i].validator(1))
 	}
-	if err := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
+	invalid := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), g.Validators.CheckFounders())
+	if err := cmp.Or(invalid, refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
 		return nil, err
 	}
 	founding, err := foundingOf(g, cards)

@@ -3,9 +3,11 @@ package config
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,6 +67,37 @@ func TestOperatorsFoundANetworkFromPublicParts(t *testing.T) {
 	}
 	if _, err := Join(home, other, g.Hash().String()); err == nil {
 		t.Error("the same keys joined a second genesis")
+	}
+}
+
+func TestNoNetworkIsFoundedThatCouldPassNoDecree(t *testing.T) {
+	cards := make([]Card, 360)
+	for i := range cards {
+		c := claims(fmt.Sprint("v", i))
+		c.OperatorKey = signature.KeyOf(NewKey())
+		cards[i] = c.Sign(NewKey(), NewKey())
+	}
+	if _, _, err := assemble(t, cards[:359]...); err != nil {
+		t.Fatalf("359 founders got %v", err)
+	}
+	wantRefusal := func(way, dir string, err error) {
+		written, _ := os.ReadDir(dir)
+		if !errors.Is(err, genesis.ErrInvalid) || !strings.Contains(err.Error(), "at most 359") || len(written) > 0 {
+			t.Errorf("%s of 360 founders wrote %d files, and got %v", way, len(written), err)
+		}
+	}
+	dir, g, err := assemble(t, cards...)
+	wantRefusal("Assemble", dir, err)
+	dir = t.TempDir()
+	wantRefusal("Found", dir, Found(dir, g, slices.Repeat([]Config{Default()}, len(cards))))
+
+	// An earlier release may have founded it, and a node with a new disk reads its genesis so.
+	path := filepath.Join(t.TempDir(), GenesisFile)
+	if err := WriteGenesis(path, g); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadNewGenesis(path); err != nil {
+		t.Errorf("a network of 360 that exists got %v", err)
 	}
 }
 

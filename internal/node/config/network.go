@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
@@ -51,7 +52,7 @@ func Found(dir string, g *genesis.Genesis, configs []Config) error {
 			Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), NodeKey: signature.KeyOf(nodeKeys[i]), Power: 1,
 		})
 	}
-	if err := g.Validate(); err != nil {
+	if err := cmp.Or(g.Validate(), g.Validators.CheckFounders()); err != nil {
 		return err
 	}
 	for _, c := range configs {
