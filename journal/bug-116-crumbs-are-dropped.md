@@ -40,6 +40,29 @@ A taker could also keep its turn and go on in later blocks, ahead of every newer
 
 To pass over crumbs and leave them on the book breaks P10 too, and was [set aside](bug-63-stop-kept-from-the-book.md#fix).
 
+## An attempt to fill them all
+
+The rules above give the taker no more room than it has today. This one did. A taker, trigger or slice dropped nothing, and filled crumbs beyond its steps from all the room that the block had left, even others' reserves.
+Then the part of the room that is reserved for takers by their money was raised, so that wash trades left more. `TestTinyOrdersAreMetBeforeAWorsePrice` passed, and in a quiet block `BenchmarkThePriceOfAShield` gave the documented prices.
+
+The same sale was played in a full block, against up to 32,768 native bids. The sums are the fills times the $5 that an order needs.
+The last column is another block with no other trades, in which a trader with $10 million and 100 wallets with $1,000 each sell one lot, the wallets by EIP-712 requests.
+
+| Reserved for takers | Tiny bids filled before the sale stops | Money that holds it back | Takers filled, of 101 |
+|---|---|---|---|
+| A twelfth, as today | 1,147 | $5,700 | 101 |
+| Half | 6,880 | $34,400 | 101 |
+| All | 13,760 | $68,800 | 61 |
+
+**It failed.** At best $68,800 holds back a trader of any wealth, where it now takes $516,000, and small takers are then turned away from an almost empty block.
+That is bug 63 at a higher price, and bug 63 keeps a trader from closing a position, where this one costs a maker an order that it is told of. So the attempt was undone.
+
+**The ceiling for any such rule.** Suppose that a rule keeps P10 and drops nothing. Then N orders in front of a quote take N fills. A block holds 65,536 fills and 8,192 requests.
+So $328,000 of native orders, or $41,000 of orders that each have a small request of their own, keep any taker from that quote for a block, even if it has the whole block.
+No rule of matching thus keeps both P10 and today's prices of a shield. It is a choice between them, and the middle row is the best that was found for P10.
+
+**A lead.** Stops and slices still drop crumbs in a block that has room to fill them. The attempt filled those at no loss in the benchmark. That would make drops rarer, and not end them.
+
 ## Cost
 
 One placement can now take half of the room for trades that it finds, as several placements always could. This is a rule of matching, so all validators must have it. No format changed. Speed was not measured.
