@@ -470,7 +470,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1074 | [A client whose clock is slow gives up a cancel in a short cut-off](bug-1074-slow-clock-gives-up-a-cancel.md) | fixed |
 | 1075 | [A node that is behind tells queries and streams that a decreed market does not exist](bug-1075-a-node-behind-denies-a-market.md) | fixed |
 | 1076 | [After a settlement, repeats of orders that filled are refused with `unknown_market`](bug-1076-a-repeat-after-a-settlement.md) | fixed |
-| 1090 | [Two equal requests to a wallet in one millisecond are one action](bug-1090-two-wallet-requests-one-envelope.md) | **open** |
+| 1090 | [Two equal requests to a wallet in one millisecond are one action](bug-1090-two-wallet-requests-one-envelope.md) | fixed |
 | 1091 | [A busy account cannot export a statement over a slow link](bug-1091-statement-fails-on-a-slow-link.md) | fixed |
 | 1092 | [`shrink` can read a size in another market's lots](bug-1092-shrink-reads-only-the-first-page.md) | fixed |
 | 1110 | [A reset under protocol 2 splits the root when protocol 3 begins](bug-1110-reset-splits-the-root-at-protocol-3.md) | fixed |

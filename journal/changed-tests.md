@@ -1434,3 +1434,6 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 - `wallet.spec.ts`, on a brief `catching_up`.
 - The storm's P233, on a receipt that takes over 2 s. No promise sets that time.
 - The storm's P51, on a healthy node that doubts over one cancel in 20.
+| The expected failure of [bug 1090](bug-1090-two-wallet-requests-one-envelope.md) | It compared two approvals, which still make one envelope. `wallet-payments.test.ts` compares two payments, and their tickets too |
+| "actions that a wallet is asked to sign in one millisecond have nonces of their own" | It is given the charters, for which a payment now asks |
+| `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain |

@@ -54,7 +54,7 @@ func (d *Decoder) Decode(raw []byte) (*Envelope, error) {
 	e.Raw, *r = raw, *wire.NewReader(raw)
 	if e.Seal.read(r); e.Request != nil {
 		e.Actions = e.Request.actions
-		e.NeedsProtocol2 = e.Request.Slot != NoSlot
+		e.NeedsProtocol2 = e.Request.Slot != NoSlot || e.IsSalted()
 	} else {
 		d.readActions(e, r)
 	}

@@ -119,7 +119,7 @@ type Envelope struct {
 	// actions sets it, and a block then carries out the cancels alone.
 	CancelsOnly bool
 
-	// NeedsProtocol2 is true if it has a slot, or an action that protocol 1 found malformed.
+	// NeedsProtocol2 is true if it has a slot, a salt, or an action that protocol 1 found malformed.
 	NeedsProtocol2 bool
 }
 

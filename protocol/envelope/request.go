@@ -56,7 +56,7 @@ func termsOf(g *genesis.Genesis, m *eip712.Message) (terms, error) {
 	if m.Type.ByOwner() {
 		domains = g.EIP712.Chains
 	}
-	if !slices.Contains(domains, m.Domain) {
+	if !slices.Contains(domains, unsaltedDomain(m)) {
 		return t, refusal.Errorf(refusal.BadSignature, "this network accepts %s signed for %q, and not for %q", m.Type, domains, m.Domain)
 	}
 	for i := range m.Items {

@@ -131,7 +131,7 @@ for (const [name, screen] of Object.entries(SCREENS)) {
       const network = `Halyard:${devnet.chainId}`;
       expect(wallet.signed.map(({ primaryType, message }) => [primaryType, message.hyperliquidChain])).toEqual([
         ["HyperliquidTransaction:ApproveAgent", network],
-        ["HyperliquidTransaction:Withdraw", network],
+        ["HyperliquidTransaction:Withdraw", expect.stringMatching(new RegExp(`^${network}#[0-9a-f]{16}$`))],
       ]);
       expect(unexpected(complaints)).toEqual([]);
     });

@@ -113,6 +113,7 @@ export class Client {
   readonly #ownPayees?: OwnPayees;
   #terms: Genesis;
   #chartersHeight = 0;
+  #sawProtocol3 = false;
 
   constructor(config: Config) {
     const {
@@ -221,8 +222,22 @@ export class Client {
     const sender = this.#acting();
     checkPayeeOf(action);
     if (action.kind === "withdraw") await this.checkWithdrawal(action.destination, { ownerIsWallet: true });
+    const isPayment = action.kind === "withdraw" || action.kind === "transfer";
+    const isSalted = isPayment && (await this.#hasProtocol3());
     const nonce = sender.reserveMillisecond();
-    return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, nonce));
+    return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, nonce, isSalted));
+  }
+
+  /** It takes "no" only from a recent block, since a liar could prove the charters of an old one. */
+  async #hasProtocol3(): Promise<boolean> {
+    if (this.#sawProtocol3) return true;
+    await this.#pool.askAboutNow(async (conn, signal) => {
+      const { all, asOf } = await conn.charters(signal);
+      this.#sawProtocol3 ||= all.some(({ height, changes }) => (changes.protocol ?? 0) >= 3 && height <= asOf.height);
+      const isOld = asOf.time < this.#pool.now() - this.genesis.rules.nonceBehind;
+      if (!this.#sawProtocol3 && isOld) throw new Behind(asOf.height, asOf.height + 1);
+    });
+    return this.#sawProtocol3;
   }
 
   /**

@@ -3,7 +3,7 @@
 
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
-import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Action, MAX_DESTINATION_BYTES } from "./action.js";
 import { HalyardError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
@@ -27,6 +27,7 @@ const ZERO_ADDRESS = `0x${"00".repeat(20)}`;
 const IDS_PER_NONCE = 1000;
 /** A request of one action takes one of the first 700 IDs of its millisecond. */
 const OFFSETS = 700;
+const SALT_BYTES = 8;
 const MAX_LIFETIME: Time = 28 * 24 * 3_600_000_000;
 
 /** One member of an EIP-712 struct. */
@@ -124,15 +125,22 @@ function readSignature(answer: unknown, digest: Uint8Array, account: Address): U
   }
 }
 
-/** Asks the wallet to sign an action of its own account. It rejects as the wallet does if its owner declines. */
+/**
+ * Asks the wallet to sign an action of its own account. It rejects as the wallet does if its owner declines.
+ *
+ * A wallet signs equal messages alike, so only a salt keeps two programs' equal payments of one millisecond from being one
+ * envelope. A network takes it from protocol 3, and on nothing but a payment.
+ */
 export async function signWithWallet(
   genesis: Genesis,
   wallet: Wallet,
   account: Address,
   walletAction: WalletAction,
   nonce: number, // in milliseconds
+  isSalted = false,
 ): Promise<Envelope> {
-  const network = `Halyard:${genesis.chainId}`;
+  const salt = isSalted ? `#${bytesToHex(randomBytes(SALT_BYTES))}` : "";
+  const network = `Halyard:${genesis.chainId}${salt}`;
   const { struct, type, action } = requestFor(walletAction, network, nonce);
   const fields = new Writer();
   for (const member of struct.members.slice(1, 3)) {

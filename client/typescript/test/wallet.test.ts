@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { fingerprintOf } from "../src/block.js";
+import { type Block, fingerprintOf } from "../src/block.js";
+import { Conn } from "../src/conn.js";
 import { Client, type Header, Key, type Outcome, parseGenesis, Signer, type Wallet, type WalletAction } from "../src/index.js";
 import { ticketOf, Tracker } from "../src/ticket.js";
 import { signWithWallet } from "../src/wallet.js";
-import { knownBug } from "./known-bug.js";
 import { vectors } from "./support.js";
 
 const genesis = parseGenesis(vectors("verdicts").networks.four.genesis);
@@ -48,7 +48,19 @@ test("a wallet's revocation is done even if the key took its ID first, and an ap
   assert.equal(await afterARival(approval), "refused");
 });
 
+const HEIGHT = 10;
+
+/** Stands in for a validator's proof that protocol 3 begins at a height. */
+const chartersOf =
+  (begins: number, provedAtMs = NOW_MS) =>
+  async () => ({
+    all: [{ number: 2, height: begins, changes: { protocol: 3 } }],
+    asOf: { height: HEIGHT, time: provedAtMs * 1000 } as Block,
+    height: HEIGHT,
+  });
+
 test("actions that a wallet is asked to sign in one millisecond have nonces of their own", async (t) => {
+  t.mock.method(Conn.prototype, "charters", chartersOf(1));
   const nonces = new Set<number>();
   const declining: Wallet = {
     async request({ method, params }) {
@@ -73,8 +85,24 @@ test("a signer uses no ID of a millisecond that it reserves", () => {
   assert.ok(before < reserved * 1000 && (reserved + 1) * 1000 <= after, `${before}, ${reserved} and ${after}`);
 });
 
-knownBug(1090, "two requests to a wallet made one envelope", async () => {
-  const wallet: Wallet = { request: async ({ method }) => (method === "eth_chainId" ? "0x1" : approval.signature) };
-  const request = async () => fingerprintOf((await signWithWallet(genesis, wallet, OWNER, approval.action, NOW_MS)).bytes);
-  assert.notEqual(await request(), await request(), "two requests to a wallet made one envelope");
+test("a payment has a salt once protocol 3 has begun, and old charters do not deny that", async (t) => {
+  const chainUnder = async (charters: ReturnType<typeof chartersOf>) => {
+    t.mock.method(Conn.prototype, "charters", charters);
+    const client = new Client({ genesis, endpoints: ["http://127.0.0.1:1"], key: Key.generate(), clock: () => NOW_MS });
+    t.after(() => client.close());
+    const telling: Wallet = {
+      async request({ method, params }) {
+        if (method === "eth_chainId") return "0x1";
+        throw new Error(JSON.parse(params![1] as string).message.hyperliquidChain);
+      },
+    };
+    const said = await client
+      .sendWithWallet(telling, { kind: "transfer", to: OWNER, amount: 1n })
+      .catch((error) => error.message);
+    t.mock.restoreAll();
+    return said;
+  };
+  assert.match(await chainUnder(chartersOf(HEIGHT)), /^Halyard:[^#]+#[0-9a-f]{16}$/);
+  assert.equal(await chainUnder(chartersOf(HEIGHT + 2)), `Halyard:${genesis.chainId}`);
+  assert.match(await chainUnder(chartersOf(HEIGHT + 2, NOW_MS - 3_600_000)), /answered as of block 10/);
 });

@@ -169,3 +169,30 @@ func requireSoundOnlyUnderProtocol2(t *testing.T, g *genesis.Genesis, marked *en
 		}
 	}
 }
+
+func TestASaltedPaymentIsSoundAndIsSealedOnlyUnderProtocol3(t *testing.T) {
+	for protocol, want := range map[genesis.Protocol]lane.Verdict{genesis.Protocol2: lane.Void, genesis.Protocol3: lane.Sound} {
+		g, ana := testkit.Genesis(4, 1), testkit.Wallet("ana")
+		g.Upgrade.Founding = protocol
+		m := &eip712.Message{
+			Type: eip712.Withdraw, Domain: genesis.OwnDomain(g.ChainID) + "#0123456789abcdef",
+			Nonce: uint64(testkit.Start.UnixMilli()), Destination: "bank", Amount: "50",
+		}
+		payment, err := envelope.Wrap(g, m, ana.Sign(m.Digest()), ana.Address(), ana.Address())
+		if err != nil {
+			t.Fatal(err)
+		}
+		contents := &lane.Contents{Charter: charter.OfUpgrade, Envelopes: []*envelope.Envelope{payment}}
+		forced := lane.Checked{Batch: lane.Seal(g.ChainID, testkit.ValidatorKey(0), lane.Header{Number: 1}, contents)}
+		w := lane.NewWriter(g, 0, testkit.ValidatorKey(0), unit.Second)
+		w.Add(payment)
+		honest := lane.Checked{Batch: w.Seal(unit.Second).Batch}
+		lane.Verify(charter.Founding(g), nil, []*lane.Checked{&forced, &honest})
+		if forced.Verdict != want || honest.Verdict != lane.Sound {
+			t.Fatalf("under protocol %d the payment's batch has the verdict %d, and a Writer's %d", protocol, forced.Verdict, honest.Verdict)
+		}
+		if isSealed := len(honest.Contents.Envelopes) == 1; isSealed != (want == lane.Sound) {
+			t.Errorf("under protocol %d the payment is sealed: %v", protocol, isSealed)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -75,10 +76,16 @@ func (c *Checked) hasForgedDecree(charters charter.History) bool {
 	})
 }
 
-// isAheadOfItsProtocol reports whether a batch of protocol 1 has an action that its validators found malformed.
+// isAheadOfItsProtocol reports whether a batch has an envelope that the validators of its charter's protocol did not accept.
 func (c *Checked) isAheadOfItsProtocol(charters charter.History) bool {
-	return c.Contents.Charter == charter.OfGenesis &&
-		slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool { return e.NeedsProtocol2 })
+	n := c.Contents.Charter
+	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool {
+		return e.NeedsProtocol2 && n == charter.OfGenesis || isSaltedTooSoon(e, charters, n)
+	})
+}
+
+func isSaltedTooSoon(e *envelope.Envelope, charters charter.History, n charter.Number) bool {
+	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first.

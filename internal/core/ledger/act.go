@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -28,7 +29,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if x.Action.Kind == envelope.Decree {
 		return d.enact(x)
 	}
-	if needsOwnChain(d.genesis, d.Protocol(), x) {
+	if needsOwnChain(d.genesis, d.Protocol(), x) || x.IsSalted() && d.Protocol() < genesis.Protocol3 {
 		return refusal.BadSignature
 	}
 	key := actedKey(x)

@@ -23,6 +23,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if last := e.ID(len(e.Actions) - 1); s.checkID(last, now, false) == refusal.NonceTooNew {
 		return s.explainID(refusal.NonceTooNew, last, now)
 	}
+	if e.IsSalted() && s.ProtocolAt(height+1) < genesis.Protocol3 {
+		return refusal.Errorf(refusal.BadRequest, "a salt in the hyperliquidChain needs protocol 3, which this network has yet to begin")
+	}
 	if e.NeedsProtocol2 && s.ProtocolAt(height+1) < genesis.Protocol2 {
 		return refusal.Errorf(refusal.BadRequest, "an action needs protocol 2, and this network has yet to be upgraded")
 	}

@@ -327,3 +327,39 @@ func TestAnOrderThatACancelOvertookIsNotCalledReplayedInABatch(t *testing.T) {
 	v.rest(ana, cancel(batch.ID(0)))
 	v.trade(batch).has(first+".code", "unknown_outcome", statusesAt+"1.resting.oid", batch.ID(1))
 }
+
+func TestASaltCountsOnlyOnAPaymentForTheOwnChainUnderProtocol3(t *testing.T) {
+	const salt = "#0123456789abcdef"
+	for _, c := range []struct {
+		protocol genesis.Protocol
+		chain    string
+		pays     bool
+	}{
+		{genesis.Protocol3, "Halyard:main" + salt, true},
+		{genesis.Protocol2, "Halyard:main" + salt, false},
+		{genesis.Protocol3, "Halyard:other" + salt, false},
+		{genesis.Protocol3, "Testnet" + salt, false},
+		{genesis.Protocol3, "Halyard:main" + salt + "0", false},
+		{genesis.Protocol3, "Halyard:main#", false},
+	} {
+		v := newChain(t, func(g *genesis.Genesis) {
+			g.ChainID, g.EIP712, g.Upgrade.Founding = "main", genesis.StockDomains("main"), c.protocol
+		}).serve()
+		for _, m := range []eip712.Message{
+			{Type: eip712.Withdraw, Destination: ben.Address().String(), Amount: "50"},
+			{Type: eip712.USDSend, Destination: ben.Address().String(), Amount: "50"},
+			{Type: eip712.ApproveAgent, Address: nobody.Address(), Name: "bot"},
+		} {
+			counts := c.pays && m.Type != eip712.ApproveAgent
+			m.Domain, m.ChainID, m.Nonce = c.chain, 1, uint64(v.nonce.Add(1))
+			if answer := v.trade(signed{json: hyperliquid.SignMessage(ana, &m).JSON()}); (answer.at("status") == "ok") != counts {
+				t.Errorf("%+v: %s is answered %s", c, m.Type, answer.text)
+			}
+			m.Nonce = uint64(v.nonce.Add(1))
+			pastTheGate, err := envelope.Wrap(v.Genesis, &m, ana.Sign(m.Digest()), ana.Address(), ana.Address())
+			if done := err == nil && len(v.Commit(pastTheGate).Body.Actions) > 0; done != counts {
+				t.Errorf("%+v: %s that a liar has carried is done: %v", c, m.Type, done)
+			}
+		}
+	}
+}
