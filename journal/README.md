@@ -578,3 +578,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | fixed |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |
+| 1485 | [One wrong bit in a cold store's file loses every block of it](bug-1485-reclaim-drops-a-whole-volume.md) | fixed |

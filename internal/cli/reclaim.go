@@ -28,7 +28,7 @@ func reclaimCommand() *cobra.Command {
 				return err
 			}
 			for _, name := range damaged {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%s is damaged, and was left out.\n", name)
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s is damaged. What could be read of it was kept, and the node will check that.\n", name)
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the store's blocks, of which the newest is %d.\n", folder, newest)
 			return err

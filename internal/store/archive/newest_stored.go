@@ -21,7 +21,7 @@ func NewestStored(ctx context.Context, scratch string, from coldstore.Lister) (n
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
 	last := &volume.Highest{Lister: from, Folder: blocksClass}
-	height, damaged, err := Reclaim(ctx, scratch, last)
+	height, damaged, err := reclaim(ctx, scratch, last, false) // A damaged file's trailer says how far it went.
 	if err != nil {
 		return nil, 0, err
 	}

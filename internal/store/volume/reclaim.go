@@ -48,6 +48,13 @@ func (s *Set) Reclaim(ctx context.Context, store coldstore.Lister, found func(re
 			damaged = append(damaged, name)
 			continue
 		}
+		// A copy of a running node stores the beginning of a volume under the same id. Only one file can stand for it.
+		if known, isKnown := s.lookUp(id); isKnown && known.size >= v.size {
+			continue
+		}
+		if err := s.Delete(Sealed{id: id}); err != nil {
+			return nil, err
+		}
 		if err := s.markStored(v); err != nil {
 			return nil, err
 		}
@@ -82,24 +89,38 @@ func readWhole(ctx context.Context, store coldstore.Backend, name string, size i
 
 // referencesIn reads a volume up to its trailer, or to where a crash has cut it short.
 func referencesIn(v id, content []byte) map[string][]byte {
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxValueBytes)) // fails only for a bad option
+	decoder := newUnsizedDecoder()
 	defer decoder.Close()
 	references := map[string][]byte{}
 	for rest := content[headerBytes:]; ; {
 		r := wire.NewReader(rest)
 		key := r.Bytes(maxKeyBytes)
 		rest = r.Rest()
-		length := 0
-		for more := frameLength(rest); more > 0; more = frameLength(rest[length:]) {
-			length += more
-		}
-		value, err := decoder.DecodeAll(rest[:length], nil)
-		if r.Err() != nil || length == 0 || err != nil {
+		value, length := readValue(decoder, rest)
+		if r.Err() != nil || length == 0 {
 			return references
 		}
 		references[string(key)] = ref{v, int64(len(content) - len(rest)), uint32(length), uint32(len(value)), digestOf(rest[:length])}.encode()
 		rest = rest[length:]
 	}
+}
+
+// newUnsizedDecoder is for values whose lengths no reference gives.
+func newUnsizedDecoder() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxValueBytes)) // fails only for a bad option
+	return decoder
+}
+
+// readValue decompresses the frames with which b begins, and gives their length. That is 0 if they make no value.
+func readValue(decoder *zstd.Decoder, b []byte) (value []byte, length int) {
+	for more := frameLength(b); more > 0; more = frameLength(b[length:]) {
+		length += more
+	}
+	value, err := decoder.DecodeAll(b[:length], nil)
+	if err != nil {
+		return nil, 0
+	}
+	return value, length
 }
 
 // frameLength is that of the Zstandard frame with which b begins, or 0 if there is no whole one. See RFC 8878, 3.1.1.
