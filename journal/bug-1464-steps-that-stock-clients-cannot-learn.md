@@ -9,7 +9,13 @@ and each was refused with `bad_size` or `off_tick` and the true step. With a tic
 
 **What was done.** The examples of the guide and of `decree draft --help` both listed such markets. They now fit, and the guide gives the rule.
 
-**Why it stays.** No value of `szDecimals` means a tick of 0.25, and a node that rounded an order would trade on terms that nobody signed.
-What is left is for `decree draft` to refuse such steps. That was not done: it would stop the very command in the guide of 0.2.0, and help no market that is already listed.
+**The fix for new markets.** `decree draft` and `decree send` refuse a listing with other steps, and name steps that would do. `decree show` gives that as the obstacle.
+It is no rule of the protocol, since such a market harms no ledger, and only a quorum of operators can list one.
 
-**The test.** `TestMetaTellsStockClientsTheStepsOfEveryValidMarket`, which is expected to fail.
+**The cost.** The listing in the guide of 0.2.0 is refused, and the changelog has the step. A new market cannot have a coarser tick.
+
+**Why it stays open.** A market that 0.2.0 listed, or that an edited genesis has, keeps its steps, and no `meta` can express them. For any `szDecimals`, a client's lot times its tick is $0.000001.
+A valid market's is at least that. So the client's steps are multiples of the market's only if they are equal. And a node that rounded an order would trade on terms that nobody signed.
+Operators can settle such a market, and list it under another name.
+
+**The tests.** `TestAListingMustHaveStepsThatHyperliquidsClientsCanLearn`. For the markets that remain, `TestMetaTellsStockClientsTheStepsOfEveryValidMarket` is expected to fail.

@@ -1437,3 +1437,4 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 | The expected failure of [bug 1090](bug-1090-two-wallet-requests-one-envelope.md) | It compared two approvals, which still make one envelope. `wallet-payments.test.ts` compares two payments, and their tickets too |
 | "actions that a wallet is asked to sign in one millisecond have nonces of their own" | It is given the charters, for which a payment now asks |
 | `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain |
+| `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list their market with a tick of 0.000001, since 0.001 is now refused ([bug 1464](bug-1464-steps-that-stock-clients-cannot-learn.md)) |

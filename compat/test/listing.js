@@ -12,7 +12,7 @@ export default function aMarketThatComesAndGoes() {
 
   it("is traded by ccxt once it has reloaded the markets", async () => {
     for (const bot of [maker, taker]) assert.equal((await bot.loadMarkets())[KITE], undefined);
-    await devnet.decree("--list KITE --tick 0.001 --lot 1 --price 2 --open-interest-cap 1000000 --initial-margin 20%");
+    await devnet.decree("--list KITE --tick 0.000001 --lot 1 --price 2 --open-interest-cap 1000000 --initial-margin 20%");
     for (const bot of [maker, taker]) await eventually(async () => assert.ok((await bot.loadMarkets(true))[KITE]));
     has(maker.market(KITE), { baseId: "40", active: true, limits: { leverage: { max: 5 } } });
     await eventually(async () => assert.ok(!(await devnet.native.currentIndex())[40].stale));
@@ -24,7 +24,7 @@ export default function aMarketThatComesAndGoes() {
   it("is known to the native client by proof", async () => {
     assert.throws(() => devnet.native.market("KITE"), /unknown_market/);
     await devnet.native.updateTerms();
-    has(devnet.native.market("KITE"), { index: 40, tick: 1000n, initialMargin: 200_000n, status: "open" });
+    has(devnet.native.market("KITE"), { index: 40, tick: 1n, initialMargin: 200_000n, status: "open" });
   });
 
   it("is delisted, with its positions closed and its orders gone", async () => {

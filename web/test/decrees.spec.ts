@@ -5,7 +5,7 @@ test.use({ bots: false });
 
 test("an open page trades a market that is listed, and sees it settled", async ({ page, devnet, complaints }) => {
   await fund(page, devnet.url());
-  await devnet.decree("--list KITE --tick 0.001 --lot 1 --price 2 --open-interest-cap 1000000");
+  await devnet.decree("--list KITE --tick 0.000001 --lot 1 --price 2 --open-interest-cap 1000000");
   await page.getByRole("navigation", { name: "Markets" }).getByRole("link", { name: "KITE" }).click();
   devnet.halyard("keys new bob");
   devnet.halyard("faucet 10000 bob");

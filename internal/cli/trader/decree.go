@@ -18,6 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -98,9 +99,26 @@ func draftDecreeCommand() *cobra.Command {
 	return cmd
 }
 
-// admitOnceDue is Admit for the first block that could take d, since it may be drafted while a charter is pending.
+// admitOnceDue is admit for the first block that could take d, since it may be drafted while a charter is pending.
 func admitOnceDue(charters charter.History, d *charter.Decree, asOf client.Block) error {
-	return charters.Admit(d, d.Genesis, max(asOf.Height+1, charters[charters.Last()].Height), asOf.Time)
+	return admit(charters, d, d.Genesis, max(asOf.Height+1, charters[charters.Last()].Height), asOf.Time)
+}
+
+// admit is the charters' Admit, and also refuses a listing that a block would take but Hyperliquid's clients could not trade.
+func admit(charters charter.History, d *charter.Decree, genesisHash unit.Hash, height unit.Height, now unit.Time) error {
+	if err := charters.Admit(d, genesisHash, height, now); err != nil {
+		return err
+	}
+	a, err := d.Changes.Amendment()
+	if err != nil {
+		return err
+	}
+	for _, listing := range a.Listings {
+		if err := hyperliquid.CheckSteps(new(genesis.Market(listing))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func signDecreeCommand() *cobra.Command {

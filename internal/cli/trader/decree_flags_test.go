@@ -12,10 +12,12 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func draftOf(line string) (*charter.Amendment, error) {
@@ -73,5 +75,25 @@ func TestADecreeMayPayNoAPIWallet(t *testing.T) {
 		refused, err := findWallet(t.Context(), node.URL, charter.Payouts{{To: testkit.Address("bot")}})
 		require.NoError(t, err)
 		require.Equal(t, want, refusal.CodeOf(refused))
+	}
+}
+
+func TestAListingMustHaveStepsThatHyperliquidsClientsCanLearn(t *testing.T) {
+	charters := charter.Founding(testkit.WithOperators(testkit.Genesis(4, 2)))
+	for steps, advice := range map[string]string{
+		"--tick 0.000001 --lot 1":  "",
+		"--tick 0.0001 --lot 0.01": "",
+		"--tick 0.001 --lot 1":     "a tick of 0.000001 and a lot of 1",
+		"--tick 0.00001 --lot 10":  "a tick of 0.000001 and a lot of 1",
+		"--tick 0.00001 --lot 0.5": "a tick of 0.00001 and a lot of 0.1",
+	} {
+		a, err := draftOf("--list KITE --price 2 --open-interest-cap 1000 " + steps)
+		require.NoError(t, err)
+		err = admitOnceDue(charters, testkit.Amend(charters, *a), client.Block{Height: 1, Time: unit.TimeOf(testkit.Start)})
+		if advice == "" {
+			require.NoError(t, err, steps)
+		} else {
+			require.ErrorContains(t, err, advice, steps)
+		}
 	}
 }

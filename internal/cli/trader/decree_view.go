@@ -88,7 +88,7 @@ func (s *session) reviewDecree(ctx context.Context, d *charter.Decree) (*decreeV
 	if n, enacted := charters.MadeBy(d); enacted {
 		v.Begins = charters[n].Height
 	}
-	v.refusal = charters.Admit(d, s.genesis.Hash(), asOf.Height+1, asOf.Time)
+	v.refusal = admit(charters, d, s.genesis.Hash(), asOf.Height+1, asOf.Time)
 	if v.refusal == nil {
 		if v.refusal, err = s.ledgersRefusal(ctx, d, before); err != nil {
 			return nil, err
