@@ -11,3 +11,5 @@
 **The cost.** Behind a balancer, such a client no longer moves on to a node that has its snapshot.
 
 **The test.** `TestASocketWhoseOnlyFeedSpansAGapHearsEveryLaterFill`.
+
+The script that first showed it can no longer be set up: since [bug 1452](bug-1452-lists-cut-at-a-gap.md) the observer has no gap. The Go test covers the bug.
