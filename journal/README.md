@@ -328,7 +328,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 700 | [After dozens of restarts of most validators, their lanes drain slowly](bug-700-many-restarts-drain-slowly.md) | fixed |
 | 740 | [A niced validator on a shared host never saw its cores as full](bug-740-niced-validator.md) | fixed |
 | 741 | [A cut that waits for laggards makes a slow block count as a halt](bug-741-a-lagging-cut-prolongs-a-halt.md) | fixed |
-| 742 | [Among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](bug-742-liars-that-stop-voting.md) | fixed |
+| 742 | [Among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](bug-742-liars-that-stop-voting.md) | **open** |
 | 750 | [A validator that reconnects and then jumps loses cancels that it has just received](bug-750-a-state-sync-drops-received-cancels.md) | fixed |
 | 751 | [When one disk of four survives, the first block can take over 10 s](bug-751-slow-start-after-one-survives.md) | fixed |
 | 735 | [Old blocks and finished orders were lost though an observer or a folder had them](rescuing-the-past.md) | fixed |

@@ -7,7 +7,7 @@ A quote whose cancel was received in the 3 s between could then be taken, by a t
 
 **Fix.** The bound is 2 s in every protocol, in the ledger and in the three checkers.
 
-We expected bug 742 to come back, since its first fix had needed the older reports. It did not: seeds 11 to 58 of `deserted` passed on 10 validators. Its later fixes had made the rule needless there.
+We expected bug 742 to come back, since its first fix had needed the older reports. It did not: seeds 11 to 58 of `deserted` passed on 10 validators. On later code [one seed does fail](bug-742-liars-that-stop-voting.md#a-worse-draw).
 
 **Cost.** Blocks that come over 5 s apart, and leave 2 to 5 s of the lanes unread, are all cancel-only, as in the last release. That is part of bug 127, whose first case the rule had not cured.
 

@@ -1,6 +1,6 @@
 # Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s
 
-**Status: fixed.** No seed that we ran fails now, where half did, but the longest wait is still 12.8 s. It cost time, and gave no wrong answer.
+**Status: open.** Half of the seeds failed, and now few do. We called it fixed, until [a worse draw](#a-worse-draw) came. It costs time, and gives no wrong answer.
 
 **How it showed.** To size the cost of [another fix](bug-741-a-lagging-cut-prolongs-a-halt.md), we edited `row.withholds` so that the liars of `starved` send honest validators no vote after round 0, once the lag has begun.
 With `-extra=starved -validators=10`, 6 of seeds 11 to 22 then fail with "no order could fill for 15s", with that fix or without it. A run ends there, so we do not know how long the wait would last. The edit is now the scenario `deserted`.
@@ -83,3 +83,16 @@ The last was an expected failure. `TestAFailedRoundsBlockIsExaminedOnce` shows t
 ## Without the older reports
 
 The rule that accepted reports of up to 5 s [was taken back](bug-1443-slow-blocks-on-older-reports.md). The other changes are enough: seeds 11 to 58 all pass without it.
+
+## A worse draw
+
+On 944255f9 seed 11 fails. Later fixes had changed what that seed does. It fits what was left above:
+
+- Block 15 trades at 31.6 s. Height 16 takes four rounds and 7.4 s, and its block is empty, so the next cut follows a halt.
+- Blocks 17 to 19 are cancel-only. They wait for a quorum's reports from after the halt, and every quorum has a laggard or a liar.
+- Two liars have the first turns of height 20, and the 15 s end at 46.6 s.
+
+We did not try whether the seed passes with the older reports. That rule spares only a second gap, and it weakens P52, so it stays out.
+To end the cancel-only blocks on fewer reports than a quorum's would weaken P52 too. Why height 16 took four rounds has not been traced.
+
+Seed 11 is now the expected failure `TestLiarsThatCauseAHaltAmongLaggardsDoNotStopFills`. Seeds 12 to 26 must still pass, with the same limit. Nobody else has reviewed that split.

@@ -33,11 +33,16 @@ The project's own testers left these. None has been shown twice on real processe
 | [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their saved books, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
 | | The lab's `lost_book` of all no longer brings a reset, so `all-crash`, `desks` and `observers` do not test one | Every run |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
+| The third check of the record | A snapshot of `StreamBookOrders` lacks bug 1265's check for settled markets | By reading |
+| The third test of the fixes to signing | In a shared store, a cut file may be hidden by a lower, whole one whose name sorts after it. The SDKs miss a withdrawal to a key that is granted in the same call | By reading |
+| The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
 
-The latest check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
+A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
+The latest, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.
+These held, some only in part: P2 to P4, P6 to P9, P12, P14, P18 to P20, P22, P31, P33 to P35, P39, P40, P53, P56, P58 to P60, P72, P73, P76, P91, P92, P100, P116, P160, P190, P191, P193, P195 and P231.
 No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
 
 One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.
