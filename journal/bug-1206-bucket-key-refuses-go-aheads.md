@@ -16,4 +16,4 @@ Files with foreseeable names could tell the store's height to any key. That was 
 
 **Cost.** An operator who missed the upgrade step has one more thing to do in a halt.
 
-**Test.** `TestAKeyThatMayNotListStopsAGoAheadThatGivesNothingUp`.
+**Test.** `TestAKeyThatMayNotListStopsAGoAheadThatDoesNotGiveTheStoreUp`.

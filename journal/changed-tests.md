@@ -1438,3 +1438,4 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 | "actions that a wallet is asked to sign in one millisecond have nonces of their own" | It is given the charters, for which a payment now asks |
 | `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain |
 | `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list their market with a tick of 0.000001, since 0.001 is now refused ([bug 1464](bug-1464-steps-that-stock-clients-cannot-learn.md)) |
+| `TestAKeyThatMayNotListStopsAGoAheadThatDoesNotGiveTheStoreUp` | Under its earlier name it required any `--give-up` to pass an unread store, which was [bug 1502](bug-1502-any-give-up-covered-the-store.md). It now requires a refusal, and that `--give-up-store` passes |

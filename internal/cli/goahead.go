@@ -21,6 +21,7 @@ const goAheadWait = 10 * time.Second
 func goAheadCommand() *cobra.Command {
 	var dir, root string
 	var height, givenUpTo uint64
+	var givesUpStore bool
 	cmd := &cobra.Command{
 		Use: "go-ahead --home DIR --height HEIGHT --root ROOT", Short: "Tell a validator that may have forgotten what it signed how far the chain had come",
 		Long: `A validator that has lost its record of signatures waits until enough peers have told it
@@ -44,7 +45,7 @@ The validator must be running, and its newest block must be the one that you nam
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), goAheadWait)
 			defer cancel()
-			err = node.GoAhead{Height: unit.Height(height), Root: root, GivenUpTo: unit.Height(givenUpTo)}.Give(ctx, home.DataDir())
+			err = node.GoAhead{Height: unit.Height(height), Root: root, GivenUpTo: unit.Height(givenUpTo), GivesUpStore: givesUpStore}.Give(ctx, home.DataDir())
 			if errors.Is(err, node.ErrNoVerdict) {
 				return fmt.Errorf("%w: %w: see `halyard status --home` and its log", client.ErrUnknownOutcome, err)
 			}
@@ -58,6 +59,7 @@ The validator must be running, and its newest block must be the one that you nam
 	homeFlag(cmd, &dir)
 	cmd.Flags().Uint64Var(&height, "height", 0, "the newest block that was ever decided, or 0 in a new network")
 	cmd.Flags().StringVar(&root, "root", "", "the ledger's root after that block, as status --home prints it")
-	cmd.Flags().Uint64Var(&givenUpTo, "give-up", 0, "revert the blocks up to this `HEIGHT`, which a copy in data/ or an observer holds")
+	cmd.Flags().Uint64Var(&givenUpTo, "give-up", 0, "revert the blocks up to this `HEIGHT`, which a copy in data/, the cold store or an observer holds")
+	cmd.Flags().BoolVar(&givesUpStore, "give-up-store", false, "go on though the cold store cannot be read, and revert any later blocks in it")
 	return cmd
 }

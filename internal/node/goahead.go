@@ -44,6 +44,8 @@ type GoAhead struct {
 	Root   string      `json:"root"` // of the ledger after that block, in hex
 	// GivenUpTo, if it is not 0, says that later blocks were decided after all, up to that one, and are given up.
 	GivenUpTo unit.Height `json:"given_up_to,omitempty"`
+	// GivesUpStore gives up whatever the cold store holds and does not show. The blocks that it shows need GivenUpTo.
+	GivesUpStore bool `json:"gives_up_store,omitempty"`
 }
 
 // WantedGoAhead returns the go-ahead that the validator at an admin address asks for, if it has heard all its peers.
@@ -152,14 +154,15 @@ func (n *node) takeGoAhead(ctx context.Context, text []byte, consensus *engine.E
 		return fmt.Errorf("this validator's newest block is %d, with the root %s", own.Height, own.Root)
 	}
 	if consensus.IsInDoubt() {
-		if err := n.checkSearched(ctx, given); err != nil {
+		found := n.searches.ask(ctx)
+		if err := n.checkSearched(found, given); err != nil {
 			return err
 		}
 	}
 	if err := consensus.GoAhead(uint64(given.Height), uint64(given.GivenUpTo)); err != nil {
 		return err
 	}
-	n.Logger.Warn("going on by an operator's go-ahead", "height", given.Height, "root", given.Root, "given_up_to", given.GivenUpTo)
+	n.Logger.Warn("going on by an operator's go-ahead", "height", given.Height, "root", given.Root, "given_up_to", given.GivenUpTo, "gives_up_store", given.GivesUpStore)
 	return nil
 }
 

@@ -4,36 +4,13 @@ package node
 // revert them unasked.
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
-	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/internal/store/coldstore"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-const (
-	searchStoreEvery = time.Second
-	// searchWait is how long a go-ahead waits for the search of the store. Its giver waits longer.
-	searchWait = 5 * time.Second
-	// searchDir is in the data folder while the search lasts.
-	searchDir = "store-search"
-)
-
-var errStoreUnsearched = errors.New("it is still being read")
-
-// An uncheckedBlockError names the store's newest block, which the engine has not been shown.
-type uncheckedBlockError struct{ height unit.Height }
-
-func (e uncheckedBlockError) Error() string {
-	return fmt.Sprintf("it has a block %d that cannot be read, has unknown signers or was given up before", e.height)
-}
 
 // wouldHeed reports whether this is a validator that would heed a commit.
 func (n *node) wouldHeed() bool {
@@ -97,38 +74,9 @@ func (d dataFolder) newestArchived() (commit []byte, err error) {
 	return newest.Commit, nil
 }
 
-// searchStore reads the newest block of the cold store, once the validator may need a go-ahead. It puts in n.storeDoubt
-// why it cannot yet rule out later blocks there.
-func (n *node) searchStore(ctx context.Context, consensus *engine.Succession) error {
-	backend, err := n.Settings.Store.Backend()
-	store, hasStore := backend.(coldstore.Lister)
-	if !hasStore {
-		n.storeDoubt.Store(nil)
-		return err
-	}
-	for watch.Sleep(ctx, searchStoreEvery) == nil {
-		if p := consensus.Engine().Progress(); !p.AllInDoubt && p.Shown == 0 && len(p.Unheard) == 0 {
-			continue
-		}
-		newest, reaches, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store)
-		if err != nil {
-			n.storeDoubt.Store(err)
-			continue
-		}
-		isLater := newest != nil && newest.Height > n.voter.Head.Load().Height
-		isChecked := isLater && n.show(consensus.Engine(), newest.Commit, nil) == nil
-		// The engine does not heed a block that was given up, below which the store may have true ones.
-		if !isChecked || consensus.Engine().Progress().Shown < uint64(newest.Height) {
-			err = uncheckedBlockError{reaches}
-		}
-		n.storeDoubt.Store(err)
-		return nil
-	}
-	return ctx.Err()
-}
-
-// checkSearched refuses a go-ahead while there are places in which this validator has not looked for later blocks.
-func (n *node) checkSearched(ctx context.Context, given GoAhead) error {
+// checkSearched is what a validator in doubt must pass to go on by a go-ahead, be it its own or its peers'. Each place
+// that may hold later blocks must have been read or given up by name, and each block found there must be given up.
+func (n *node) checkSearched(store storeFinding, given GoAhead) error {
 	for _, folder := range dataFolder(n.Dir).copies() {
 		switch showedABlock, wasOpened := n.heededCopies[folder]; {
 		case !wasOpened:
@@ -137,15 +85,12 @@ func (n *node) checkSearched(ctx context.Context, given GoAhead) error {
 			return fmt.Errorf("%s cannot be checked, and may hold later blocks: to go on without them, move it out of data/", folder)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, searchWait)
-	defer cancel()
-	_, _ = n.storeDoubt.Await(ctx, func(doubt error) bool { return doubt != errStoreUnsearched }) // It is read again below.
-	doubt := n.storeDoubt.Load()
-	if doubt == nil || given.GivenUpTo > given.Height {
-		return nil
+	if store.unheeded > max(given.Height, given.GivenUpTo) {
+		return fmt.Errorf("the cold store may hold later blocks: it has a block %d that cannot be read, has unknown signers or was given up before. "+
+			"Put that right and try again, or revert them with --give-up %[1]d", store.unheeded)
 	}
-	if stored, ok := errors.AsType[uncheckedBlockError](doubt); ok && stored.height <= given.Height {
-		return nil
+	if store.unread != nil && !given.GivesUpStore {
+		return fmt.Errorf("the cold store may hold later blocks: %w. Put that right and try again, or revert all that it may hold with --give-up-store", store.unread)
 	}
-	return fmt.Errorf("the cold store may hold later blocks: %w. Put that right and try again, or revert them with --give-up and the highest height that it may hold", doubt)
+	return nil
 }

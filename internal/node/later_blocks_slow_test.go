@@ -1,8 +1,10 @@
 package node
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 func TestTheColdStoreStopsAGoAhead(t *testing.T) {
@@ -67,4 +70,46 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 	}
 	launch(t, cfg)
 	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store may hold")
+}
+
+func TestAnEmptyMountPointStopsAGoAhead(t *testing.T) {
+	err := goAheadBesideAMountPoint(t, func(cfg *Config) { require.NoError(t, os.Remove(cfg.RecordPath())) })
+	require.ErrorContains(t, err, "the cold store may hold")
+}
+
+func TestAnEmptyMountPointStopsAGoAheadOnAnEmptyDisk(t *testing.T) {
+	if knownbug.Open(t, 1503, "it reverts the stored blocks") {
+		return
+	}
+	err := goAheadBesideAMountPoint(t, func(cfg *Config) { cfg.Dir = t.TempDir() })
+	require.Error(t, err, "it reverts the stored blocks")
+}
+
+// goAheadBesideAMountPoint has a sole validator move a file to its store, suffer a loss, and start with an empty folder
+// in the store's place. It returns the verdict on a go-ahead.
+func goAheadBesideAMountPoint(t *testing.T, lose func(*Config)) error {
+	cfg, store := localNetwork(t, 1)[0], t.TempDir()
+	cfg.Settings.Store = config.Store{Location: store, LocalBlocks: 64}
+	_, stop := launch(t, cfg)
+	require.True(t, comebackWithin(2*time.Minute, func() (hasMoved bool) {
+		_ = filepath.WalkDir(filepath.Join(cfg.Dir, archiveDir), func(path string, _ fs.DirEntry, _ error) error { // Files come and go.
+			hasMoved = hasMoved || filepath.Ext(path) == ".stored"
+			return nil
+		})
+		return hasMoved
+	}))
+	stop()
+	lose(&cfg)
+	cfg.Settings.Store.Location = t.TempDir()
+	launch(t, cfg)
+	var wanted GoAhead
+	require.True(t, comebackWithin(time.Minute, func() (isWanted bool) {
+		wanted, isWanted = WantedGoAhead(t.Context(), cfg.Settings.Listen.Admin)
+		return isWanted
+	}))
+	for {
+		if err := wanted.Give(t.Context(), cfg.Dir); err == nil || !strings.Contains(err.Error(), errStoreUnsearched.Error()) {
+			return err
+		}
+	}
 }

@@ -136,7 +136,7 @@ type node struct {
 	// See later_blocks.go.
 	// heededCopies has the copies that a validator in doubt opened at its start, and whether each showed a block.
 	heededCopies map[dataFolder]bool
-	storeDoubt   *watch.Value[error]
+	searches     *searchQueue
 
 	// See seats.go and peers.go.
 	seats     *seating.Record
@@ -289,7 +289,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	n.heedCopies(consensus.Engine())
-	n.storeDoubt = watch.New(errStoreUnsearched)
+	n.searches = newSearchQueue()
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	running := &served{shared: shared{n}, consensus: consensus}
@@ -304,7 +304,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
-	group.Go(func() error { return n.searchStore(ctx, consensus) })
+	group.Go(func() error { return n.runSearches(ctx, consensus) })
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })

@@ -116,6 +116,8 @@ type Config struct {
 	// LacksPast, if set, reports that the validator is still fetching the past that it is to keep. It then votes only
 	// if the chain has stalled without it. It must not block.
 	LacksPast func() bool
+	// Searches says that the caller looks for later blocks whenever Engine.AwaitsSearch, and calls Engine.Searched.
+	Searches bool
 
 	// ProveLast, if set, returns the Commit of the app's last block and the number of its txs, having checked that the
 	// block gives the app's root. It is called only if the engine's stores lack that block; see restore.go.

@@ -42,6 +42,21 @@ func (e *Engine) IsInDoubt() bool {
 	return e.poll.guard.MayHaveForgotten()
 }
 
+// AwaitsSearch reports whether the validator is in doubt, and needs a call of Searched to follow its peers' go-aheads.
+func (e *Engine) AwaitsSearch() bool {
+	e.poll.mu.Lock()
+	defer e.poll.mu.Unlock()
+	return e.poll.guard.AwaitsSearch()
+}
+
+// Searched says that the validator's copies and its cold store have just been read, and hold no block above a height.
+func (e *Engine) Searched(height uint64) {
+	e.poll.mu.Lock()
+	defer e.poll.mu.Unlock()
+	e.poll.guard.Searched(int64(height))
+	e.poll.poke()
+}
+
 func (p *statusPoll) show(commit *types.Commit, self int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

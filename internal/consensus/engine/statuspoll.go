@@ -103,6 +103,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		LacksPast: cfg.LacksPast != nil,
 
 		SeatsMayChange: cfg.Charters != nil,
+		Searches:       cfg.Searches,
 	}
 	p := &statusPoll{
 		pollNeeds: needs,
@@ -174,7 +175,7 @@ func (p *statusPoll) admit(from int, q *question) bool {
 
 func (p *statusPoll) answer(to int, q *question) *answer {
 	p.mu.Lock()
-	a := &answer{Asked: q.Asked, SignsFrom: p.guard.SignsFrom(), Disk: p.guard.Disk()}
+	a := &answer{Asked: q.Asked, SignsFrom: p.guard.SignsFrom(), Disk: p.guard.DiskForPeers()}
 	if a.Disk == signguard.Doubted && p.awaitsSigner {
 		a.Disk = signguard.Outdated // Its signer may yet show a lock or a later height, so it must not count as heard.
 	}

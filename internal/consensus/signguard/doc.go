@@ -104,6 +104,12 @@
 // nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it. An intact
 // validator takes no notice, unless the commit has a signature of its own that its record lacks.
 //
+// # Rule 10: a peer's go-ahead is worth no more than its own
+//
+// A node takes a go-ahead only after a search of its copies and its cold store for later blocks. Its peers' go-aheads
+// say nothing of those places. So a peer that may be intact only by a go-ahead says that it is [Vouched], and a validator
+// in doubt that needs such peers as witnesses signs nothing at that height until it has passed the same search.
+//
 // # An example
 //
 // Validator A of four is put back, memory and all, to height 100. B and C answer with a commit of height 500,

@@ -40,6 +40,9 @@ type Config struct {
 	// SeatsMayChange says that these validators may have handed over to others, unknown to this one. It turns rule 8 on,
 	// and is set in every node. Only tests of an engine without a ledger leave it out.
 	SeatsMayChange bool
+	// Searches says that the validator has places of its own that may hold later blocks. It turns rule 10 on, and is
+	// set in every node.
+	Searches bool
 }
 
 // An Answer is what one peer replied to the status poll. Nothing in it needs to have been verified.
@@ -65,6 +68,7 @@ type Guard struct {
 	peerSignsFrom []int64 // by validator: the SignsFrom of its last answer
 	peerOpen      []int64 // by validator: the Open of its last answer
 	peerDisks     []Disk  // by validator: the Disk of its last answer
+	peerVouched   []bool  // by validator: that Disk was Vouched, which peerDisks has as Intact
 
 	decidedHeight   int64  // the highest block that is known to be decided
 	decidedHash     []byte // that block's hash, if a commit proved it before this validator applied it
@@ -98,6 +102,7 @@ type openHeight struct {
 	handedBack []bool // by validator: it has answered from this same height
 	signed     signedBefore
 	cleared    bool
+	searched   bool            // see rule 10
 	postponed  []cmtproto.Vote // in the order in which consensus asked for them
 
 	peerLocks map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
@@ -115,6 +120,7 @@ func New(cfg Config, height int64, now time.Time) *Guard {
 		answered:      make([]bool, cfg.Powers.Validators()),
 		peerSignsFrom: make([]int64, cfg.Powers.Validators()),
 		peerDisks:     make([]Disk, cfg.Powers.Validators()),
+		peerVouched:   make([]bool, cfg.Powers.Validators()),
 		lastInDoubt:   unknown,
 		forgotTo:      unknown,
 		lastHeight:    unknown,
@@ -147,6 +153,8 @@ func (g *Guard) Prove(height int64, hash []byte) {
 
 // Hear takes in a peer's answer. Call Review afterwards.
 func (g *Guard) Hear(peer int, answer Answer) {
+	g.peerVouched[peer] = answer.Disk == Vouched
+	answer.Disk = answer.Disk.worth()
 	g.noticeGoAhead(peer, answer)
 	g.answered[peer] = true
 	g.peerSignsFrom[peer] = answer.SignsFrom

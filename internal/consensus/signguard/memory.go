@@ -22,7 +22,16 @@ const (
 	// Outdated is one that has signed above its open height. So it knows that it has lost blocks.
 	// A Doubted validator also says this of itself until its remote signer has shown whether it is so.
 	Outdated
+	// Vouched is what an Intact validator tells its peers if it may owe that to a go-ahead. Only rule 10 tells the two apart.
+	Vouched
 )
+
+func (d Disk) worth() Disk {
+	if d == Vouched {
+		return Intact
+	}
+	return d
+}
 
 // Disk returns what this validator's own word is worth.
 func (g *Guard) Disk() Disk {
@@ -131,7 +140,7 @@ func (g *Guard) noticeRollback(vote *cmtproto.Vote) {
 // rebootIsCoveredBy reports whether the intact peers in a set are enough for rule 6.
 func (g *Guard) rebootIsCoveredBy(in func(peer int) bool) bool {
 	witness := func(peer int) bool { return in(peer) && g.peerDisks[peer] == Intact }
-	return g.rebooted && g.cfg.Powers.ToleratesSelfAsLiar() && g.cfg.Powers.WitnessEveryQuorum(witness)
+	return g.rebooted && g.cfg.Powers.ToleratesSelfAsLiar() && g.cfg.Powers.WitnessEveryQuorum(witness) && !g.mustSearchBeside(witness)
 }
 
 // boundForgotten finds the last height at which a validator with a lost record may have signed, if the answers allow.

@@ -63,7 +63,7 @@ func (g *Guard) Shown() int64 {
 
 // EveryPeerSuffices reports whether the answers of all the validators that this one knows would show where the chain is.
 func (g *Guard) EveryPeerSuffices() bool {
-	return g.Shown() == 0 && g.hasWitnesses(g.isIntact)
+	return g.Shown() == 0 && g.hasWitnesses(g.isIntact) && !g.mustSearchBeside(g.isIntact)
 }
 
 // hasWitnesses is rule 8. It reports whether every quorum has an honest one of those peers, or this validator if it is intact.

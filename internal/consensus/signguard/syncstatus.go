@@ -70,6 +70,7 @@ func (s *SyncStatus) AtPace(pace int) *SyncStatus {
 
 // Hear takes in a peer's answer. Call Review afterwards.
 func (s *SyncStatus) Hear(peer int, status PeerStatus) {
+	status.Disk = status.Disk.worth()
 	s.peers[peer] = status
 }
 
