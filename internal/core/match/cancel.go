@@ -59,14 +59,6 @@ func (r *canceller) cancelAt(d *desk) {
 	}
 }
 
-// noteUnheeded keeps e from being called received on the strength of this block, if it is meant to end orders.
-func (d *desk) noteUnheeded(e *envelope.Envelope) {
-	isNoted := len(d.unheeded) > 0 && d.unheeded[len(d.unheeded)-1] == e
-	if !isNoted && e.EndsOrders() {
-		d.unheeded = append(d.unheeded, e)
-	}
-}
-
 func (r *canceller) cancelFrom(t *trader, e posting) {
 	if r.accounts.isFromUnnotedWallet(e.Envelope) && !e.Lapsed(r.time) {
 		r.refuseOrders(t, e)
@@ -96,10 +88,7 @@ func (r *canceller) cancelFrom(t *trader, e posting) {
 // outcome of its own only if its ID is fresh, since otherwise it may have had one already.
 func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	id, a := e.ID(i), &e.Actions[i]
-	if r.targetIsEarly(a.Target) {
-		return
-	}
-	c := r.ids.claim(t, id)
+	c := r.claimCancel(t, e, id, a.Target)
 	if c == early {
 		return
 	}
@@ -137,6 +126,7 @@ func (r *canceller) cancelAction(t *trader, e *envelope.Envelope, i int) {
 	case envelope.Noop:
 		code = r.ids.noop(t, e, c)
 	}
+	t.desk.noteVerdict(e, i, c, code)
 	if c.fresh() {
 		r.answer(t, e, id, code)
 	}
@@ -208,10 +198,7 @@ func (r *canceller) cancelOrder(t *trader, target unit.ID, reason refusal.Code) 
 // The exceptions are in endsGuardForNothing, overtakesForNothing and dropAsUnseen.
 func (r *canceller) replace(p placement) {
 	t := p.trader
-	if r.targetIsEarly(p.order.Replaces) {
-		return
-	}
-	c := r.ids.claim(t, p.id)
+	c := r.claimCancel(t, p.Envelope, p.id, p.order.Replaces)
 	if c == early {
 		return
 	}

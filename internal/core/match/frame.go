@@ -85,6 +85,7 @@ type desk struct {
 	excerptRoom       grow.Slab[envelope.Excerpt] // see forecast.go
 	pathRoom          grow.Slab[unit.Hash]        // likewise
 	unheeded          []*envelope.Envelope        // see Result.Unheeded
+	ranOnce           map[signedAction]bool       // the settings and noops that this block has carried out
 	reports           []report
 	ended             []ending
 	outcomes          int // in reports, and of approved orders
@@ -164,7 +165,7 @@ func (d *desk) empty() {
 	*d = desk{
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
-		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{},
+		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),

@@ -19,7 +19,11 @@ func (r *canceller) cancelChosen(t *trader, e posting, isChosen func(i int) bool
 		return
 	}
 	for i := range e.Actions {
-		if !isChosen(i) || e.ID(i) > r.newest {
+		if !isChosen(i) {
+			continue
+		}
+		if e.ID(i) > r.newest {
+			t.desk.noteUnheeded(e.Envelope)
 			continue
 		}
 		if e.Actions[i].Kind != envelope.Place {
@@ -27,9 +31,11 @@ func (r *canceller) cancelChosen(t *trader, e posting, isChosen func(i int) bool
 			continue
 		}
 		r.sweeper.endDeadTargets(t, e.Envelope, i)
-		// No trader has agreed to lose a stop with nothing in its place.
-		oldOrderStays := r.ids.voided(t, e.Envelope) || r.replacesGuard(t, e.Envelope, i)
-		if !oldOrderStays {
+		switch {
+		case r.ids.voided(t, e.Envelope):
+			t.desk.noteUnheeded(e.Envelope)
+		case r.replacesGuard(t, e.Envelope, i): // No trader has agreed to lose a stop with nothing in its place.
+		default:
 			r.cancelReplaced(t, e.Envelope, i)
 		}
 	}
@@ -47,6 +53,7 @@ func (r *canceller) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 	case byName:
 		ended = r.cancelNamed(t, name, id, throttled, refusal.Replaced)
 	case r.targetIsEarly(target):
+		t.desk.noteUnheeded(e)
 	case r.book.Marked(t.Account, book.Awaited(target)) != 0: // The first cancel that awaits an order keeps its turn.
 	case r.isOnItsWay(t, target) && r.mayAwait(t):
 		r.ids.mark(t, book.Awaited(target), id)

@@ -41,10 +41,7 @@ func (r *canceller) lapse(p placement) {
 // the new one may be wanted even if the old has ended.
 func (r *canceller) modify(p placement) {
 	t, request := p.trader, p.Request
-	if r.targetIsEarly(p.order.Replaces) {
-		return
-	}
-	c := r.ids.claim(t, p.id)
+	c := r.claimCancel(t, p.Envelope, p.id, p.order.Replaces)
 	if c == early {
 		return
 	}

@@ -22,6 +22,11 @@ func (o *openOrders) isLasting(e *envelope.Envelope) bool {
 	if e.Lapsed(math.MaxInt64) || !o.survivesSplit(e) {
 		return false
 	}
+	for i := range e.Actions {
+		if e.Cancels(i) && !o.actsInAnyBlock(e, &e.Actions[i]) {
+			return false
+		}
+	}
 	signer := tradingKeyOf(e)
 	if signer == noTradingKey {
 		return true
@@ -32,6 +37,21 @@ func (o *openOrders) isLasting(e *envelope.Envelope) bool {
 		}
 	}
 	return true
+}
+
+// actsInAnyBlock lists the cancels that no block refuses or finds too old, so long as it heeds their signer.
+// The setting of a safeguard is not among them, and nor is a noop.
+func (o *openOrders) actsInAnyBlock(e *envelope.Envelope, a *envelope.Action) bool {
+	switch a.Kind {
+	case envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll, envelope.Quote:
+		return true
+	case envelope.Place:
+		return e.Request == nil // A noop can void a request's modification.
+	case envelope.Shrink:
+		order := orderKey(o.accountKey(e.Account), a.Target)
+		return o.keys.has(order) && !o.guards.has(order)
+	}
+	return false
 }
 
 func tradingKeyOf(e *envelope.Envelope) key {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -43,6 +44,12 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 	replace := func(id unit.ID) envelope.Action { return placing(envelope.Order{Replaces: id}) }
 	byGuard := func(id unit.ID) envelope.Action { return placing(envelope.Order{Replaces: id, ReduceOnly: true}) }
 	everything := func(unit.ID) envelope.Action { return envelope.Action{Kind: envelope.CancelAll} }
+	shrink := func(id unit.ID) envelope.Action {
+		return envelope.Action{Kind: envelope.Shrink, Target: id, Order: envelope.Order{Size: 1}}
+	}
+	bare := func(kind envelope.Kind) func(unit.ID) envelope.Action {
+		return func(unit.ID) envelope.Action { return envelope.Action{Kind: kind} }
+	}
 	owner, bot := []int{ownKey}, []int{botKey}
 	guard, entry := envelope.Order{ReduceOnly: true}, envelope.Order{Link: envelope.Entry}
 	for name, c := range map[string]struct {
@@ -51,6 +58,7 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 		signer            int
 		end               func(unit.ID) envelope.Action
 		lapses, isLasting bool
+		isModify          bool
 	}{
 		"the owner cancels a bot's order":  {placedBy: bot, signer: ownKey, end: cancel, isLasting: true},
 		"the owner cancels everything":     {placedBy: bot, signer: ownKey, end: everything, isLasting: true},
@@ -67,6 +75,14 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 		"an entry is replaced":             {placedBy: owner, old: entry, signer: ownKey, end: replace},
 		"an unseen order is replaced":      {signer: ownKey, end: replace},
 		"the request can lapse":            {placedBy: owner, signer: ownKey, end: cancel, lapses: true},
+		"a noop can void the request":      {placedBy: owner, signer: ownKey, end: replace, isModify: true},
+		"a quote is shrunk":                {placedBy: owner, signer: ownKey, end: shrink, isLasting: true},
+		"an entry is shrunk":               {placedBy: owner, old: entry, signer: ownKey, end: shrink},
+		"an unseen order is shrunk":        {signer: ownKey, end: shrink},
+		"the switch is set":                {placedBy: owner, signer: ownKey, end: bare(envelope.CancelAfter)},
+		"the switch for quotes is set":     {placedBy: owner, signer: ownKey, end: bare(envelope.CancelQuotesAfter)},
+		"a protection is set":              {placedBy: owner, signer: ownKey, end: bare(envelope.Protect)},
+		"a nonce is voided":                {placedBy: owner, signer: ownKey, end: bare(envelope.Noop)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -76,6 +92,11 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 				if c.lapses {
 					e.Request = new(envelope.Request)
 					e.Request.ExpiresAfter = 1
+				}
+				if c.isModify {
+					e.Request = new(envelope.Request)
+					e.Request.Type = eip712.Modify
+					e.Request.Items = make([]eip712.Item, 1)
 				}
 				batch := []*envelope.Envelope{e}
 				require.True(t, r.CouldLose(e))
