@@ -69,8 +69,8 @@ func (x *Index) answerReferral(ctx context.Context, q referral) []byte {
 		return nil
 	}
 	own, err := s.excerpt(ctx, w, []series{q.series})
-	// Every node's lists leave out the orders that a reset ended, and old ones that never filled.
-	mayHideSome := func(g Gap) bool { return g.Cause != BookReset && g.Cause != UnfilledPruned }
+	// Every node's lists leave out the orders that a reset ended. Any other gap may hide what the asker would keep.
+	mayHideSome := func(g Gap) bool { return g.Cause != BookReset }
 	if err != nil || slices.ContainsFunc(own.gaps, mayHideSome) {
 		return nil
 	}

@@ -90,3 +90,16 @@ func TestAGapStaysUntilThePeersVouchForIt(t *testing.T) {
 	peer.check(peer.prune(now + unit.Time(forever.Keep.Microseconds()) + day))
 	require.Nil(t, ask(peer, accountFills, now), "it vouches for what it has pruned")
 }
+
+func TestAPeerDoesNotVouchForUnfilledOrdersThatItHasPruned(t *testing.T) {
+	c, brief := newChain(t, 9, minute), forever
+	brief.KeepUnfilled = 24 * time.Hour
+	peer := c.validator(brief).run()
+	v := twiceAway(peer, peer.askedBy(forever))
+	peer.stopRun()
+	peer.check(peer.prune(c.state.Time() + 2*day))
+
+	p := Page{Limit: MaxLimit, AsksPeers: true}
+	require.Empty(t, must(v.Fills(t.Context(), ana, p)).Gaps)
+	require.Equal(t, []Cause{Missed}, causes(must(v.Orders(t.Context(), ana, p)).Gaps))
+}
