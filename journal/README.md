@@ -585,3 +585,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1503 | [An unmounted store passes for an empty one if the disk remembers none of its files](bug-1503-a-store-that-no-disk-remembers.md) | **open** |
 | 1510 | [A switch, a protection or a shrink was called received, and no block carried it out](bug-1510-received-but-not-carried-out.md) | fixed |
 | 1511 | [A pruning observer's list of orders had a silent hole](bug-1511-peers-vouch-for-pruned-orders.md) | fixed |
+| 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | **open** |

@@ -8,7 +8,7 @@ The test of the core found it. In a halt, makers cancelled 10,000 quotes at one 
 
 **Fix.** In a halt and while blocks are cancel-only, saved cancels that have yet to enter the lane count as a backlog. P52's bound of 10 s for a lone backlog applies.
 
-It also showed with 20 cancels under a `halt_gap_us` of 0, where the first block trades. There they no longer wait for it. Such a network has turned P52 off, so a block can still come before their holder is back.
+It also showed with 20 cancels under a `halt_gap_us` of 0, where the first block trades. There they no longer wait for it. Such a network has turned P52 off, so a block can still come before their holder is back. That is [bug 1490](bug-1490-saved-cancels-with-no-halt-gap.md).
 
 **Cost.** After a restart of all, blocks stay cancel-only until those cancels are through.
 
