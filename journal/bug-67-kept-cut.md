@@ -59,6 +59,20 @@ These ways to shorten it, or to take away its worth, were thought through and no
 The option is shorter for [bug 44](bug-44-turns-in-a-row.md): it lasts for the liars' turns in a row, at about 0.7 s each, which is under 15 s for 19 of them. Liars can also still propose
 a fresh cut of old batches, as [the guarantees](../docs/internals/liars.md#lies-that-gain-something) describe.
 
+## Two attempts to shorten it
+
+Both changed `backed.isShownBy`, for an outdated block that f+1 have not prevoted for in this round or the last. They ran once on ten real engines, with three liars in a row. The first liar showed its block to four honest validators in round 0, and the last made its choice in round 2.
+
+| In round 2 the liars | Today | It needs a quorum's prevotes | It gets no vote |
+|---|---|---|---|
+| Offer the block on the honest prevotes alone | Commits in round 2 | Dropped | Dropped |
+| Offer it, and show the prevotes that they kept back | Commits in round 2 | Commits in round 2 | Dropped |
+| Fall silent, having locked one honest validator | Commits in round 6 | Commits in round 6 | No block by round 24, when the test gave up |
+| Offer a fresh block, having locked one | Dropped | Dropped | Dropped |
+
+The first rule takes nothing from the liars: they still choose in their last turn. The second takes the choice away by stopping the chain, since every quorum needs the locked validator. Neither was kept.
+The fix of [bug 1164](bug-1164-a-third-assures-a-cancel.md) does not help, by reading: a kept cut was level when it got its prevotes.
+
 ## Cost
 
 A proposer whose clock is about 3 s slow loses its turns. No format changed.
