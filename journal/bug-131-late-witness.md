@@ -26,6 +26,16 @@ All the time for which a batch was parked now counts (`waited` in `gossip/receiv
 Counting the whole wait in the queue was built and run. It passes the open test. But a liar chooses how long its own batches wait, by what it sends ahead of them, and they are not advertised meanwhile.
 So it could have witnesses insist on a batch that the proposer cannot have, and refuse any honest cut. That would trade a late cancel for a halt, and was dropped.
 
+## An attempt that has every holder judge
+
+The fix of [bug 1164](bug-1164-a-third-assures-a-cancel.md) does not close this: the expected failure still fails. And f liars and two validators that lack the cancel make the f+2 prevotes on which every holder then votes.
+
+So a veto was built. A validator that had held a batch for over a second, which the cut left out, took no word short of a quorum's, and read and judged the cut itself.
+It counted a batch as assured at 21 adverts of 60, since liars may advertise to the origin alone. Every quorum has two honest holders, so that would cover a paused witness too.
+
+On the 16 seeds of `TestLiarsThatStopVotingAmongLaggardsDoNotStopFills`, nothing could fill for 15 s in two, 11 and 16. Seed 11 failed without the veto too. That is weak evidence, and the stall was not traced.
+The veto was left out, and is worth another try. No test has shown it stopping a taker.
+
 ## Cost
 
 No format changes. A witness that has just caught up may at once refuse a cut for a batch that a liar gave to it alone. It sends the proposer that batch, as any witness does. That was not measured.
