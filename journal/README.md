@@ -586,3 +586,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1510 | [A switch, a protection or a shrink was called received, and no block carried it out](bug-1510-received-but-not-carried-out.md) | fixed |
 | 1511 | [A pruning observer's list of orders had a silent hole](bug-1511-peers-vouch-for-pruned-orders.md) | fixed |
 | 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | **open** |
+| 1491 | [A restart of a cancel's origin releases its holders](bug-1491-origins-restart-releases-holders.md) | **open** |
