@@ -587,3 +587,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1511 | [A pruning observer's list of orders had a silent hole](bug-1511-peers-vouch-for-pruned-orders.md) | fixed |
 | 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | **open** |
 | 1491 | [A restart of a cancel's origin releases its holders](bug-1491-origins-restart-releases-holders.md) | **open** |
+| 1492 | [A holder that has restarted votes for takers past a cancel on its disk](bug-1492-restarted-holder-gives-its-word.md) | **open** |

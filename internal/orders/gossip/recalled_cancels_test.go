@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // If no gap counts as a halt, the first block after a restart trades. So a holder must insist on the cancels that it has saved.
@@ -78,6 +79,21 @@ func TestAHolderObjectsThoughTheOriginHasRestarted(t *testing.T) {
 		nodes := withAnOldAssuredCancel(t)
 		startAgain(nodes, honestLane)
 		pushNew(t, nodes[honestLane], lanetest.Orders)
+		if !objectsToANewTaker(t, nodes, nodes[0]) {
+			t.Error("the holder lets a taker pass the cancel")
+		}
+	})
+}
+
+func TestAHolderObjectsThoughItHasRestarted(t *testing.T) {
+	if knownbug.Open(t, 1492, "lets a taker pass") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		nodes := withAnOldAssuredCancel(t)
+		nodes[0].cfg.Genesis.Rules.HaltGap = 5 * unit.Second
+		require.NoError(t, nodes[0].saveCancels(true))
+		startAgain(nodes, 0)
 		if !objectsToANewTaker(t, nodes, nodes[0]) {
 			t.Error("the holder lets a taker pass the cancel")
 		}
