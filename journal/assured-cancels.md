@@ -26,6 +26,8 @@ The bounds for liars stay: one honest witness whose gossip is late lets them hid
 
 ## Cost
 
+These figures are of the first design. [What the fixes cost](cost-of-the-fixes.md) has the current ones, at the peak and among 60.
+
 No message between validators. An observer makes up to 50 more small calls a second to each upstream, and remembers 131,072 fingerprints.
 A lane that has more than its quota uncommitted, as the busiest has at the peak, answers only as blocks commit, and says `unknown_outcome` if they take over 1.25 s. That was not measured at the peak.
 

@@ -1,6 +1,70 @@
 # What the fixes since 4c3007b0 cost
 
-Each bug's file gives its own cost. These are the figures that were measured.
+Each bug's file gives its own cost. Together, **the fixes make a cancel's receipt take 0.35 to 0.5 s, where it took 5 to 11 ms.** The peak's fills are as fast as they were.
+
+Each cell has the three runs in their order, with the median in bold. Times are in ms.
+
+| | 4c3007b0 | 944255f9 |
+|---|---|---|
+| **The peak, on 4 validators** | | |
+| Fill p50 | 445, 439, **440** | 447, 437, **441** |
+| Fill p99 | 635, **633**, 630 | 638, 623, **632** |
+| A cancel's outcome, p50 | 462, 454, **455** | 464, 452, **457** |
+| A cancel's outcome, p99 | 664, 658, **659** | 666, 648, **658** |
+| A cancel's receipt, p50 | 10.8, **10.6**, 10.4 | 342, **354**, 373 |
+| A cancel's receipt, p99 | 22.5, **21.2**, 20.4 | **601**, 588, 696 |
+| A cancel's receipt, the slowest | **57**, 61, 55 | **701**, 691, 896 |
+| Any other receipt, p50 | 10.8, **10.6**, 10.4 | 342, **354**, 373 |
+| Any other receipt, p99 | 22.5, **21.2**, 20.4 | **601**, 587, 701 |
+| `unknown_outcome`, of 2,204,885 requests with a cancel | 0, **0**, 0 | 0, **0**, 0 |
+| A validator's cores | 2.11, **1.93**, 1.87 | 2.13, 1.90, **2.00** |
+| Its CPU for a message, µs | 17.6, **16.1**, 15.6 | 17.8, 15.8, **16.7** |
+| Its memory, MiB | 6,359, **6,245**, 6,242 | **6,240**, 6,153, 6,606 |
+| **A hundredth of the peak, on 60 validators** | | |
+| Fill p50 | 578, 526, **529** | 551, **554**, 568 |
+| Fill p99 | 861, 744, **762** | 772, **828**, 851 |
+| A cancel's outcome, p50 | 578, 533, **539** | 551, **566**, 575 |
+| A cancel's outcome, p99 | 866, 740, **752** | 787, **805**, 812 |
+| A cancel's receipt, p50 | 5.8, 5.1, **5.2** | 522, **522**, 534 |
+| A cancel's receipt, p99 | 58.6, 19.7, **27.2** | 621, 639, **621** |
+| A cancel's receipt, the slowest | 410, 43, **62** | **684**, 821, 652 |
+| Any other receipt, p50 | 6.0, **5.2**, 5.1 | **475**, 472, 478 |
+| Any other receipt, p99 | 39.9, 19.3, **21.0** | **608**, 628, 605 |
+| `unknown_outcome`, of 7,309 requests with a cancel | 0, **0**, 0 | 0, **0**, 0 |
+| A validator's cores | 0.34, **0.35**, 0.36 | 0.37, **0.37**, 0.37 |
+| **Both loads, with the lab and its checks** | | |
+| The machine's CPU, s | 2,636, **2,491**, 2,446 | 2,640, **2,528**, 2,527 |
+| Its cores' wait for the host, s | 61, **11**, 8 | 10, **29**, 44 |
+
+The median CPU for a message rose by 4%. On 60 validators the fill's p50 rose by 5% and its p99 by 9%. In all three the ranges overlap, but the first run of 4c3007b0 had the busiest host,
+and its other two on 60 were faster than any with the fixes. So fills on 60 may well be 25 ms slower. A validator's cores there rose by 6%, which is outside the old range.
+
+A request with no cancel waits for its receipt too. The lab sends many accounts' requests on one stream, three quarters of them have a cancel, and a stream answers in order.
+
+## Method
+
+The two commits ran in turn, 4c3007b0 first, on one AMD EPYC machine of 32 cores that ran nothing else. Each ran its own lab, with the round trips of `peak.toml` and no faults. No run was left out.
+
+```sh
+mkdir -p out
+sed 's/^duration_s = 300/duration_s = 60/' workloads/peak.toml >out/p.toml
+echo 'phase=[{duration_s=10,measure=false},{duration_s=20}]' >out/s.toml
+bin/halyard-lab run out/p.toml --out out/p --validators 4
+bin/halyard-lab run out/s.toml --out out/s --validators 60 --scale 0.01
+```
+
+The second load is there for [bug 1164](bug-1164-a-third-assures-a-cancel.md): a receipt now needs 40 holders of 60 and not 20, but still 2 of 4. It has only about 400 measured fills, so its fill p99 is rough.
+All twelve runs sustained the load and broke no promise. At the peak all six, of both commits, missed the target of 4 GiB for a validator. Every other target was met.
+
+The CPU for a message is a validator's cores over the 119,977 messages a second, so it includes fills and blocks.
+The lab's report does not time receipts. They were read from each run's `clients.log.zst` with `lab/record`: from a request's `Sent` entry to the first `Receipts` entry that names it, for the requests of the measured phase. Every one was answered.
+
+**Not measured:** receipts and `unknown_outcome` under faults; an order's receipt on a stream with no cancels; what each fix costs by itself; and the cancels that always wait for their block since
+[bug 1310](bug-1310-revocation-overtakes-a-cancel.md), for this load has no trading keys and no replacements.
+
+## Older figures
+
+These are of earlier commits, with only some of the fixes.
 
 | | 4c3007b0 | With the fixes | Method |
 |---|---|---|---|
@@ -11,4 +75,4 @@ Each bug's file gives its own cost. These are the figures that were measured.
 | A validator's cores at the peak | 1.96, 1.94, 2.01 | 2.09, 2.04, 1.87 | The same runs. The medians are 16.3 and 17.0 µs for a message |
 | A cancel's receipt on loopback, p50 | about 5 ms | 114 ms | Four validators on a busy machine: see [assured cancels](assured-cancels.md) |
 
-The CPU's median rose by 2% in the first series, and by 1% in the second. At the peak the two ranges overlap. A receipt has since come to wait for a sync too, and was not timed again.
+The CPU's median rose by 2% in the first series, and by 1% in the second. At the peak the two ranges overlap. The receipt was timed before it came to wait for a sync too.
