@@ -51,3 +51,5 @@ Without the count of the parked time, its test fails.
 A test then showed that the fix was incomplete: only a batch's first copy counted, so a liar that relayed a cancel ahead of its origin, and kept that copy waiting in its own queue, hid the time for which the origin's was parked. The copy that has waited longest now counts, which gives a liar nothing that a parked copy alone would not. `TestALiarsEarlierCopyDoesNotHideHowLongACancelWasParked` fails without that.
 
 **Opened again.** A stated limit is no fix. `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs` shows the bug as an expected failure, beside the test of its bound.
+
+[The patch of the veto](results/holders-veto.patch) is kept.

@@ -11,3 +11,6 @@
 **Fixes to try.** None has been tried, for lack of time. Each holder could sync a batch's cancels before it counts as holding them; bug 1308 set that aside for its writes, which nobody has measured. Two or three holders would cost less, and would cover as many that stay down.
 
 **The test.** `TestAHolderCarriesACancelWhoseOriginStaysDown` is the expected failure. It shows one holder that loses the cancel, and not the fill. In its control the holder stops in good order.
+
+**A fix is built, and is not yet in** ([the patch](results/holders-save-first.patch)). Holders sync other lanes' cancels every 50 ms, and count only after that. On real processes, takers passed 17 of 17 received cancels without it, and 0 of 87 with it.
+It costs each validator up to 20 more syncs a second. It has not been run on 60 validators, in the storm or through an upgrade, and three of the node's tests of cancels gave no result within 60 s.

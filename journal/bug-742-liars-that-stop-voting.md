@@ -95,4 +95,7 @@ On 944255f9 seed 11 fails. Later fixes had changed what that seed does. It fits 
 We did not try whether the seed passes with the older reports. That rule spares only a second gap, and it weakens P52, so it stays out.
 To end the cancel-only blocks on fewer reports than a quorum's would weaken P52 too. Why height 16 took four rounds has not been traced.
 
-Seed 11 is now the expected failure `TestLiarsThatCauseAHaltAmongLaggardsDoNotStopFills`. Seeds 12 to 26 must still pass, with the same limit. Nobody else has reviewed that split.
+Seed 11 passed again once the fixes of bugs 1500 to 1511 were in. None of them touches this stall, so that is a new draw and no cure. The test of seeds 11 to 26 is unchanged, and any change may fail it again.
+
+**The expected failure** therefore uses no seed. `TestAHaltAmongLaggardsStopsFillsForAtMostFifteenSeconds` shows the ledger's part: a gap of 8 s, and then blocks 2 s apart with reports 5.5 s old, give 16 s with no trading.
+The gap and the pace are about those of seed 11. The age of its reports was not measured.

@@ -354,3 +354,24 @@ func TestAVeryLongGapIsAlwaysAHalt(t *testing.T) {
 		}
 	}
 }
+
+// Liars waste a height's turns, and then report nothing. Every quorum has a laggard, so cuts read old reports.
+func TestAHaltAmongLaggardsStopsFillsForAtMostFifteenSeconds(t *testing.T) {
+	if knownbug.Open(t, 742, "no order could fill for") {
+		return
+	}
+	const pace = 2 * unit.Second
+	c := newModeChain()
+	c.reportAge = 5500 * unit.Millisecond
+	if c.block(pace, validators-faulty, 0) {
+		t.Fatal("the lag alone made a block cancel-only")
+	}
+	traded := c.now
+	c.block(8*unit.Second, validators-faulty, 0)
+	for c.CancelOnly {
+		c.block(pace, validators-faulty, 0)
+	}
+	if wait := c.now - traded; wait > 15*unit.Second {
+		t.Errorf("no order could fill for %v", wait.Duration())
+	}
+}
