@@ -579,12 +579,13 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | fixed |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |
 | 1485 | [One wrong bit in a cold store's file loses every block of it](bug-1485-reclaim-drops-a-whole-volume.md) | fixed |
+| 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | **open** |
+| 1491 | [A restart of a cancel's origin releases its holders](bug-1491-origins-restart-releases-holders.md) | **open** |
+| 1492 | [A holder that has restarted votes for takers past a cancel on its disk](bug-1492-restarted-holder-gives-its-word.md) | **open** |
 | 1500 | [A go-ahead reverted the blocks of a store that was mounted after the start](bug-1500-store-mounted-after-the-start.md) | fixed |
 | 1501 | [Validators that refused a go-ahead signed the second chain anyway](bug-1501-refusers-sign-the-second-chain.md) | fixed |
 | 1502 | [Any `--give-up` turned off the check of the cold store](bug-1502-any-give-up-covered-the-store.md) | fixed |
 | 1503 | [An unmounted store passes for an empty one if the disk remembers none of its files](bug-1503-a-store-that-no-disk-remembers.md) | **open** |
 | 1510 | [A switch, a protection or a shrink was called received, and no block carried it out](bug-1510-received-but-not-carried-out.md) | fixed |
 | 1511 | [A pruning observer's list of orders had a silent hole](bug-1511-peers-vouch-for-pruned-orders.md) | fixed |
-| 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | **open** |
-| 1491 | [A restart of a cancel's origin releases its holders](bug-1491-origins-restart-releases-holders.md) | **open** |
-| 1492 | [A holder that has restarted votes for takers past a cancel on its disk](bug-1492-restarted-holder-gives-its-word.md) | **open** |
+| 1512 | [After one wrong bit, a pruning observer refuses its lists](bug-1512-damage-is-not-referred.md) | **open** |

@@ -34,8 +34,7 @@ The project's own testers left these. None has a number yet.
 | | The lab's `lost_book` of all no longer brings a reset, so `all-crash`, `desks` and `observers` do not test one | Every run |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The third check of the record | A snapshot of `StreamBookOrders` lacks bug 1265's check for settled markets | By reading |
-| The third test of the fixes to signing | After one wrong bit in its index, a pruning observer refuses `userFills`, even to new accounts, and says `Whole past: yes`. `reindex` does not help. A fix must keep `fillFromPeers` from deleting the entry that marks a next page. It still needs a number and an expected failure | On all four such observers |
-| | In a shared store, a cut file may be hidden by a lower, whole one whose name sorts after it. The SDKs miss a withdrawal to a key that is granted in the same call | By reading |
+| The third test of the fixes to signing | In a shared store, a cut file may be hidden by a lower, whole one whose name sorts after it. The SDKs miss a withdrawal to a key that is granted in the same call | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -102,4 +103,22 @@ func TestAPeerDoesNotVouchForUnfilledOrdersThatItHasPruned(t *testing.T) {
 	p := Page{Limit: MaxLimit, AsksPeers: true}
 	require.Empty(t, must(v.Fills(t.Context(), ana, p)).Gaps)
 	require.Equal(t, []Cause{Missed}, causes(must(v.Orders(t.Context(), ana, p)).Gaps))
+}
+
+func TestThePeersMakeAListWholeAcrossDamage(t *testing.T) {
+	if knownbug.Open(t, 1512, "the damage stays a gap") {
+		return
+	}
+	peer := newChain(t, 9, minute).validator(forever).run()
+	v := twiceAway(peer, peer.askedBy(forever))
+	p := Page{Limit: MaxLimit, AsksPeers: true}
+	whole := must(v.Fills(t.Context(), ana, p))
+	require.Empty(t, whole.Gaps)
+
+	v.stopRun()
+	s := v.fills
+	s.progress = s.damagedIn([]hole{{Gap: Gap{truncate(s.first, lasting.epoch), s.time, Missed}}})
+	got := must(v.run().Fills(t.Context(), ana, p))
+	require.Empty(t, got.Gaps, "the damage stays a gap")
+	require.Equal(t, whole, got)
 }
