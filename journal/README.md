@@ -585,7 +585,12 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1500 | [A go-ahead reverted the blocks of a store that was mounted after the start](bug-1500-store-mounted-after-the-start.md) | fixed |
 | 1501 | [Validators that refused a go-ahead signed the second chain anyway](bug-1501-refusers-sign-the-second-chain.md) | fixed |
 | 1502 | [Any `--give-up` turned off the check of the cold store](bug-1502-any-give-up-covered-the-store.md) | fixed |
-| 1503 | [An unmounted store passes for an empty one if the disk remembers none of its files](bug-1503-a-store-that-no-disk-remembers.md) | **open** |
+| 1503 | [An unmounted store passed for an empty one if the disk remembered none of its files](bug-1503-a-store-that-no-disk-remembers.md) | fixed |
 | 1510 | [A switch, a protection or a shrink was called received, and no block carried it out](bug-1510-received-but-not-carried-out.md) | fixed |
 | 1511 | [A pruning observer's list of orders had a silent hole](bug-1511-peers-vouch-for-pruned-orders.md) | fixed |
 | 1512 | [After one wrong bit, a pruning observer refuses its lists](bug-1512-damage-is-not-referred.md) | **open** |
+| 1600 | [An older copy of the cold store passes for the store](bug-1600-an-older-copy-of-the-store.md) | **open** |
+| 1601 | [A stored file with no trailer was hidden by a lower one that was begun later](bug-1601-a-file-with-no-trailer-is-hidden.md) | fixed |
+| 1602 | [A validator could sign at a height without having kept the commit before it](bug-1602-last-commit-not-kept.md) | fixed |
+| 1603 | [A retired validator took a go-ahead, which counted for nothing](bug-1603-a-retired-validators-go-ahead.md) | fixed |
+| 1604 | [A wiped validator said `Whole past: yes` at block 0](bug-1604-whole-past-at-block-0.md) | fixed |

@@ -11,6 +11,6 @@ A draft is never chosen as the file to read. If a last file is damaged and has n
 
 **Cost.** Such a file stops go-aheads even after a plain power cut, until it is replaced or the operator adds `--give-up`.
 
-**What is left.** A file with no trailer is read only if it was begun after the highest one that has a trailer. So the last few blocks of a node that crashed can be missed, as all those that have yet to reach the store are.
+**What was left.** A file with no trailer was read only if it was begun after the highest one that has a trailer. That is [bug 1601](bug-1601-a-file-with-no-trailer-is-hidden.md).
 
 **Tests.** `TestADraftThatACrashLeftHidesNoStoredBlock`, `TestADamagedLastFileIsNotTakenForAnEmptyStore`, and the end of `TestTheColdStoreStopsAGoAhead`.

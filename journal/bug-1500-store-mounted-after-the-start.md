@@ -14,6 +14,6 @@ A search may outlast the 5 s for which a go-ahead waits. It then serves the next
 
 **Cost.** Each go-ahead takes about three ranged reads for each stored file. A store that has lost or damaged any file of the archive, however old, needs `--give-up-store`.
 
-**What is left.** [Bug 1503](bug-1503-a-store-that-no-disk-remembers.md). Copies are still read only at the start, and one that appears later asks for a restart.
+**What is left.** [Bug 1600](bug-1600-an-older-copy-of-the-store.md). Copies are still read only at the start, and one that appears later asks for a restart.
 
 **Tests.** `TestAnEmptyMountPointStopsAGoAhead` and `TestEachGoAheadHasAFreshSearch`.

@@ -33,7 +33,7 @@ and repair sends its precommits to a peer that is stuck at that height. The file
 
 ## Cost
 
-One write for each block, of about 100 bytes a validator. It is not synced, so a power cut together with the loss of `data/` may still leave the old wait. Nothing was measured.
+One write for each block, of about 100 bytes a validator. At first it was not synced, which was [bug 1602](bug-1602-last-commit-not-kept.md). Nothing was measured.
 
 ## Tests
 

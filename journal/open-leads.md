@@ -4,7 +4,6 @@ The project's own testers left these. None has a number yet.
 
 | From | Lead | Seen |
 |---|---|---|
-| The review of the promises | Bug 166's file of the last commit is not synced. After a power cut and the loss of `data/`, a running quorum may still wait for an absent validator | By reading |
 | The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
@@ -15,12 +14,10 @@ The project's own testers left these. None has a number yet.
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The fix of the screen | `ListTrades` has no fees, so it calls a bankruptcy in a settled market a settlement | By reading |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
-| | With `seats` present and every disk wiped, `status` says `Whole past: yes` at block 0, and does not name the observer that has the blocks | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
 | | In an overload 28 received envelopes had no outcome. One may have been a move | Not traced |
 | The fixes to the past | If an index is salvaged while its cold store is down, the damaged time stays a gap in all but candles until `reindex`, and `Whole past` does not count it | By reading |
-| The fixes to signing | A retired validator's go-ahead exits with 0, though it counts for nothing | Once |
 | The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |
 | | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
 | | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
@@ -34,7 +31,7 @@ The project's own testers left these. None has a number yet.
 | | The lab's `lost_book` of all no longer brings a reset, so `all-crash`, `desks` and `observers` do not test one | Every run |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The third check of the record | A snapshot of `StreamBookOrders` lacks bug 1265's check for settled markets | By reading |
-| The third test of the fixes to signing | In a shared store, a cut file may be hidden by a lower, whole one whose name sorts after it. The SDKs miss a withdrawal to a key that is granted in the same call | By reading |
+| The third test of the fixes to signing | The SDKs miss a withdrawal to a key that is granted in the same call | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |

@@ -17,7 +17,7 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 | W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](bug-116-crumbs-are-dropped.md) |
 | W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](bug-117-liars-and-two-lost-disks.md) |
 | W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](bug-130-liars-put-off-a-reset.md) |
-| W9 | A quorum that runs is back (P41) | Back in part | [Bug 166](bug-166-recorded-precommit-kept-back.md) is fixed, by keeping the commit beside the record. The bound stays for a commit that nobody has. That file is not synced, so a power cut with the loss of `data/` may still meet it. Nobody has shown that, so it is [a lead](open-leads.md) |
+| W9 | A quorum that runs is back (P41) | Back in part | [Bug 166](bug-166-recorded-precommit-kept-back.md) is fixed, by keeping the commit beside the record. The bound stays for a commit that nobody has. That file [is now synced](bug-1602-last-commit-not-kept.md) |
 | W10 | A laggard validates without stalling (P46) | Bounded | It needs f+2 with timely gossip: [bug 118](bug-118-laggards-are-waited-for.md), judged below. That fills stopped altogether was [bug 925](bug-925-laggards-stop-fills.md), which is fixed |
 | W11 | No cancel is refused for load (P50) | Open | The bound for old cancels is gone: [bug 135](bug-135-late-cancels.md) |
 | W12 | No taker passes a cancel (P51) | Open | The bound for liars is gone: bugs [67](bug-67-kept-cut.md) and [131](bug-131-late-witness.md) |

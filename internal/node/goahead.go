@@ -153,6 +153,9 @@ func (n *node) takeGoAhead(ctx context.Context, text []byte, consensus *engine.E
 	if own := n.newestBlock(); given.Height != own.Height || given.Root != own.Root {
 		return fmt.Errorf("this validator's newest block is %d, with the root %s", own.Height, own.Root)
 	}
+	if n.isRetiredAfter(given.Height) {
+		return errors.New("this validator's seat is retired, so its go-ahead would count for nothing: the sitting validators must give theirs")
+	}
 	if consensus.IsInDoubt() {
 		found := n.searches.ask(ctx)
 		if err := n.checkSearched(found, given); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 func TestTheColdStoreStopsAGoAhead(t *testing.T) {
@@ -78,9 +77,6 @@ func TestAnEmptyMountPointStopsAGoAhead(t *testing.T) {
 }
 
 func TestAnEmptyMountPointStopsAGoAheadOnAnEmptyDisk(t *testing.T) {
-	if knownbug.Open(t, 1503, "it reverts the stored blocks") {
-		return
-	}
 	err := goAheadBesideAMountPoint(t, func(cfg *Config) { cfg.Dir = t.TempDir() })
 	require.Error(t, err, "it reverts the stored blocks")
 }

@@ -305,6 +305,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.runSearches(ctx, consensus) })
+	group.Go(func() error { return n.markStore(ctx, consensus) })
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })

@@ -35,7 +35,7 @@ func (n *node) readiness() health.Report {
 		Age:       time.Since(n.started) - time.Duration(n.lastApplied.Load()),
 		SitsOutTo: unit.Height(progress.SitsOutTo), AwaitsStatusPoll: progress.AwaitsStatusPoll, SignerAway: !progress.HasKey,
 	}
-	r.Ledger.Retired = n.seats.Charters().TermsAt(status.Height + 1).Validators.IsRetired(n.self)
+	r.Ledger.Retired = n.isRetiredAfter(status.Height)
 	r.Ledger.AwaitsSeat = seats[n.self].Power == 0 && !r.Ledger.Retired
 	r.Ledger.Root = n.newestBlock().Root
 	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
@@ -53,6 +53,10 @@ func (n *node) readiness() health.Report {
 	r.Traffic.SentBytes = status.SentBytes
 	r.Backfill = n.describeBackfill()
 	return r
+}
+
+func (n *node) isRetiredAfter(height unit.Height) bool {
+	return n.seats.Charters().TermsAt(height + 1).Validators.IsRetired(n.self)
 }
 
 // report is all that the operator is told.

@@ -3,6 +3,7 @@ package node
 // This file searches the cold store for later blocks, anew for each decision that rests on it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -108,9 +109,9 @@ func (n *node) searchStore(ctx context.Context, consensus *engine.Engine) (found
 	if !hasStore {
 		return storeFinding{unread: err}
 	}
-	// This comes first, so that a store which is mounted meanwhile is not taken for an empty one.
-	found.unread = n.checkStoreIsWhole(ctx)
-	newest, reaches, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store)
+	// These come first, so that a store which is mounted meanwhile is not taken for an empty one.
+	found.unread = cmp.Or(n.checkStoreIsWhole(ctx), n.checkStoreIsMarked(ctx, store))
+	newest, reaches, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store, n.archive.MovedFiles()...)
 	if err != nil {
 		return storeFinding{unheeded: reaches, unread: err}
 	}

@@ -123,12 +123,14 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	if err != nil {
 		return nil, err
 	}
+	commit := e.stores.Blocks.LoadSeenCommit(req.Height)
 	if !e.replaying() {
 		e.echo(votingStep{position{req.Height, d.Round}, cmtproto.PrecommitType})
 		e.isOver.Store(e.commits.seating.from(req.Height+1) != e.from)
 		e.schedule.reach(position{height: req.Height + 1})
 		e.poll.reach(req.Height + 1)
 	}
+	e.keepCommit(commit)
 	root, err := a.app.Apply(d)
 	if err != nil {
 		return nil, err
@@ -140,8 +142,6 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	if next != nil {
 		e.schedule.follow(req.Height+1, next)
 	}
-	commit := e.stores.Blocks.LoadSeenCommit(req.Height)
-	e.keepCommit(commit)
 	voted, _ := sm.MedianTime(commit, e.validators) // zero is merely stale
 	if isInherited(voted, meta.Header.Time) {
 		voted = time.Time{} // The block is then no evidence either way, and the peers' answers decide.

@@ -3,15 +3,16 @@ package engine
 // This file keeps the newest commit beside the record of signatures. A validator that loses its blocks cannot vote again
 // below its last signature. If it had the only commit of that height, it gives the peers those precommits instead.
 //
-// The file is never synced. To lose it costs only time, until an absent signer returns.
+// The file is synced before the app gets the block, and so before any signature at the next height. A power cut can tear
+// it only while a later commit replaces it, and then a quorum has the earlier block.
 
 import (
-	"cmp"
 	"os"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -25,11 +26,12 @@ func (e *Engine) keepCommit(commit *types.Commit) {
 	}
 	encoded, _ := commit.ToProto().Marshal() // It came from the store.
 	sum := unit.Sum(encoded)
-	// Some file systems would sync a file that was truncated.
-	file, err := os.OpenFile(e.cfg.Record+lastCommitSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+	path, contents := e.cfg.Record+lastCommitSuffix, wire.AppendBytes(sum[:], encoded)
+	_, err := os.Stat(path)
 	if err == nil {
-		_, err = file.Write(wire.AppendBytes(sum[:], encoded))
-		err = cmp.Or(err, file.Close())
+		err = durable.Overwrite(path, contents, 0) // The end of a longer commit may stay, and is not read.
+	} else {
+		err = durable.WriteFile(path, contents, 0o600)
 	}
 	if err != nil {
 		e.cfg.Logger.Debug("keeping the newest commit", "err", err)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +130,35 @@ func TestAnObserverOfOneValidatorHoldsBackTheOthers(t *testing.T) {
 	n.members[1].start()
 	other := n.members[1].awaitReport("its peer's answers", func(l health.Ledger) bool { return l.Age > 2*signguard.NewsWait })
 	require.Equal(t, []string{"v0"}, other.Unheard)
+}
+
+func TestARetiredValidatorRefusesAGoAhead(t *testing.T) {
+	n := newNetwork(t, 1, 20)
+	leaver := n.members[0]
+	successor, _ := n.grow()
+	leaver.reach(n.change(leaver, nil) + 2)
+	successor.kill()
+	leaver.kill()
+	leaver.lose(localmarks.Folder)
+	leaver.start()
+	stopped := leaver.awaitReport("it to start", func(l health.Ledger) bool { return l.Retired && l.Age > time.Second })
+	require.ErrorContains(t, leaver.goAhead(stopped, 0), "is retired")
+}
+
+func TestAWipedValidatorDoesNotSayThatItHasTheWholePast(t *testing.T) {
+	n := newNetwork(t, 1, 20)
+	founder, watcher := n.members[0], n.observer("watcher", n.members[0])
+	later, first := n.grow()
+	watcher.reach(first + 2)
+	later.kill()
+	founder.kill()
+	founder.lose("data", signrecord.FileName)
+	founder.start()
+	var r health.Report
+	n.await("the observer's commit", func() bool {
+		r, _ = health.Fetch(t.Context(), founder.settings.Listen.Admin) // It may not listen yet.
+		return r.Ledger.Shown > first && !r.Backfill.Unfinished
+	})
+	require.Contains(t, r.String(), "Whole past: no")
+	require.Contains(t, r.WhyNotVoting(), "an observer holds block")
 }

@@ -48,10 +48,19 @@ func (r *Report) WhyNotWhole() string {
 	switch b := r.Backfill; {
 	case b.Unfinished:
 		return r.WhyStillFetching()
+	case r.Ledger.hasLostBlocks():
+		return "it lacks the newest blocks"
+	case r.Ledger.AllInDoubt || len(r.Ledger.Unheard) > 0:
+		return "it may have gone back, and cannot yet tell how far the chain had come"
 	case len(b.Gone) > 0 || b.Unvouched > 0:
 		return "it has all that can be had, and the warnings say what is missing"
 	case r.Storage.LostFiles > 0 || r.Storage.Unchecked || r.Storage.isCutOff():
 		return "its cold store does not give all that has moved there"
 	}
 	return ""
+}
+
+// hasLostBlocks reports whether a validator that does not vote knows of blocks beyond its own.
+func (l Ledger) hasLostBlocks() bool {
+	return !l.Voting && (l.Proven > l.Height+1 || l.Shown > 0 || l.SignedAt > 0)
 }

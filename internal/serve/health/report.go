@@ -185,6 +185,9 @@ func (r *Report) WhyNotVoting() string {
 		return "its remote signer is not connected"
 	case l.Fetched.Total > 0:
 		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
+	case l.Proven > l.Height+1 && l.Shown > 0:
+		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go. A copy in data/, the cold store or an observer holds block %d",
+			l.Height, l.Proven, l.Proven-l.Height, l.Shown)
 	case l.Proven > l.Height+1:
 		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
 	case l.AwaitsSeat:

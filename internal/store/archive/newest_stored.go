@@ -14,13 +14,13 @@ import (
 
 // NewestStored returns the highest block that can be read from a store's last files, which nothing has checked, or nil.
 // It also returns the height that the store reaches, which is greater if those files are damaged. It fails if it cannot tell that height.
-// It works in the folder scratch, and removes that.
-func NewestStored(ctx context.Context, scratch string, from coldstore.Lister) (newest *Record, reaches unit.Height, err error) {
+// It works in the folder scratch, and removes that. It may pass over the known files, which are those of MovedFiles.
+func NewestStored(ctx context.Context, scratch string, from coldstore.Lister, known ...string) (newest *Record, reaches unit.Height, err error) {
 	if err := os.RemoveAll(scratch); err != nil {
 		return nil, 0, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	last := &volume.Highest{Lister: from, Folder: blocksClass}
+	last := &volume.Highest{Lister: from, Folder: blocksClass, Known: known}
 	height, damaged, err := reclaim(ctx, scratch, last, false) // A damaged file's trailer says how far it went.
 	if err != nil {
 		return nil, 0, err
@@ -44,4 +44,9 @@ func NewestStored(ctx context.Context, scratch string, from coldstore.Lister) (n
 	defer stored.Close()
 	newest, err = stored.Block(height)
 	return newest, reaches, err
+}
+
+// MovedFiles names the store's files of blocks that this archive has moved there, and that hold no block above its own.
+func (a *Archive) MovedFiles() []string {
+	return a.ledgerStore.classOf([]byte{blockSpace}).volumes.StoredBelow(uint64(a.Height()) + 1)
 }

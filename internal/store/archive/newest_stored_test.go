@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,6 +58,44 @@ func TestADamagedLastFileIsNotTakenForAnEmptyStore(t *testing.T) {
 	for _, file := range files {
 		require.NoError(t, os.Truncate(file, 100))
 	}
+	_, _, err = NewestStored(t.Context(), t.TempDir(), folder)
+	require.ErrorContains(t, err, "is damaged")
+}
+
+func TestASearchNeedNotReadTheArchivesOwnFiles(t *testing.T) {
+	folder := coldstore.Folder(t.TempDir())
+	c := newChain(t, Options{FS: vfs.NewMem(), Store: coldstore.New(folder, slog.New(slog.DiscardHandler))})
+	c.trade(5, true)
+	require.NoError(t, c.SyncBooks())
+	require.NoError(t, c.gatherSome(c.Height(), c.engineTxs))
+	require.NoError(t, c.moveVolumes(t.Context(), c.Height(), 0))
+	moved := c.MovedFiles()
+	require.NotEmpty(t, moved)
+	require.NoError(t, os.Truncate(filepath.Join(string(folder), moved[0]), 100))
+	_, _, err := NewestStored(t.Context(), t.TempDir(), folder, moved...)
+	require.NoError(t, err)
+}
+
+// beginFirst gives a stored file the name of one that another node began before all others.
+func beginFirst(t *testing.T, file string, content []byte) (renamed string) {
+	require.NoError(t, os.Remove(file))
+	renamed = filepath.Join(filepath.Dir(file), fmt.Sprintf("%024x-%.8x.vol", 1, sha256.Sum256(content)))
+	require.NoError(t, os.WriteFile(renamed, content, 0o600))
+	return renamed
+}
+
+func TestAFileWithNoTrailerIsNotHiddenByALowerOneThatWasBegunLater(t *testing.T) {
+	const trailerBytes = 24
+	folder, last := storeOfTwoFiles(t)
+	content, err := os.ReadFile(last)
+	require.NoError(t, err)
+	crashed := beginFirst(t, last, content[:len(content)-trailerBytes])
+	newest, reaches, err := NewestStored(t.Context(), t.TempDir(), folder)
+	require.NoError(t, err)
+	require.EqualValues(t, 10, reaches)
+	require.EqualValues(t, 10, newest.Height)
+
+	require.NoError(t, os.Truncate(crashed, 100))
 	_, _, err = NewestStored(t.Context(), t.TempDir(), folder)
 	require.ErrorContains(t, err, "is damaged")
 }

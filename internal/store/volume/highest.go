@@ -17,12 +17,15 @@ const trailersAtOnce = 16
 type Highest struct {
 	coldstore.Lister
 	Folder string
+	// Known names files that the caller knows to hold nothing which it lacks.
+	Known []string
 	// Ends is set by List. By the name of each file that has a trailer, it has the highest position there.
 	// That includes files which are damaged elsewhere, and drafts that a crash left.
 	Ends map[string]uint64
 }
 
-// List gives the volume whose trailer names that position, and any younger one that a crash left with no trailer.
+// List gives the volume whose trailer names that position, and all that have no trailer and are not Known.
+// Their names say nothing of how far they go, since several nodes may share the store.
 func (h *Highest) List(ctx context.Context, folder string) (map[string]int64, error) {
 	if folder != h.Folder {
 		return nil, nil
@@ -55,7 +58,8 @@ func (h *Highest) List(ctx context.Context, folder string) (map[string]int64, er
 	}
 	highest := slices.Index(highs, slices.Max(highs))
 	for i, file := range files {
-		if i < highest || 0 < highs[i] && highs[i] < highs[highest] {
+		isOutdone := highs[i] > 0 && highs[i] < highs[highest]
+		if isOutdone || highs[i] == 0 && slices.Contains(h.Known, folder+"/"+file) {
 			delete(sizes, file)
 		}
 	}

@@ -72,6 +72,12 @@ func parseStoredName(file string) (v id, ok bool) {
 	return v, ok && strings.HasSuffix(file, localSuffix)
 }
 
+// IsStoredName reports whether a file of a store is named as a volume.
+func IsStoredName(file string) bool {
+	_, ok := parseStoredName(file)
+	return ok
+}
+
 // readWhole returns nil for a file whose size is no volume's.
 func readWhole(ctx context.Context, store coldstore.Backend, name string, size int64) ([]byte, error) {
 	if ctx.Err() != nil || size <= headerBytes || size > fullBytes+MaxValueBytes {

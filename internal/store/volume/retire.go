@@ -173,3 +173,11 @@ func (s *Set) StoredUpTo() (position uint64) {
 	}
 	return position
 }
+
+// StoredBelow gives the store's names for the volumes that have moved, and whose values are all below a position.
+func (s *Set) StoredBelow(position uint64) (names []string) {
+	for _, v := range s.sorted(func(v *volume) bool { return v.isStored && v.span.High < position }) {
+		names = append(names, s.nameInStore(v))
+	}
+	return names
+}
