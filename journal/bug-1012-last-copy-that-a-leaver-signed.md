@@ -24,6 +24,12 @@ No anchor is written in those 8 heights, since no hash might follow it.
 That takes a last book which was fetched at the last cut before the change, with the others lost at that moment, or a restart of every asker in that stall. The asker then knows nothing that a forger could not show.
 Under protocol 2 only the second proof exists: its blocks cannot change.
 
+**No rule of the asker's can close that.** The expected failure and the first case of `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` run the same chain, and offer copies with the same signers.
+One has the true book and one a false book, and each gives every header since its anchor. Had the trader sent the other order that it signed, the two would change places, so whatever takes one takes the other. The holder's word cannot decide, since it may be a liar's.
+
+The chain would have to differ. Any cut of the notice may turn out to be the last, and the empty blocks after it say nothing. So every block from the decree on would have to hold the book's hash, which takes 0.92 s at the peak,
+or a digest that cannot be forged. That is the second row of the table, a change to every match, and it could not help protocol 2. To keep the names of offers on disk would cover only the askers that restart with their disks. Neither was built.
+
 **Cost.** With 3 million orders the hash takes 0.92 s on three busy cores (`BenchmarkCheckpoint`, two runs), in up to nine blocks for each change of seats. Gaps of that length can delay TWAPs' slices. It was not run on a network at the peak.
 A copy on retired keys is now downloaded and matched before it is refused, as in 4c3007b0.
 

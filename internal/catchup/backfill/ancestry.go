@@ -20,9 +20,14 @@ const (
 	tracedAhead = 8 * handover.Stride
 	// tryPassEvery is how often a node that has needed no receiptPass looks whether it does now.
 	tryPassEvery = 2 * time.Second
+	// emptyBlockLag is how far a true empty block's time, which the voters' clocks give, may be behind the ledger's.
+	emptyBlockLag = 10 * unit.Second
 )
 
-var errLacksAncestry = errors.New("its commit is not enough, and the sender does not tie it to a later block")
+var (
+	errLacksAncestry = errors.New("its commit is not enough, and the sender does not tie it to a later block")
+	errGivenUp       = errors.New("it was made while this chain stood still, so it has been given up")
+)
 
 // askForHeaders extends a lineage by a peer's headers from one height towards another. It returns them if all are true.
 func (b *Backfill) askForHeaders(ctx context.Context, peer unit.Validator, l *handover.Lineage, from, to unit.Height) page {
@@ -93,7 +98,7 @@ func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryChec
 }
 
 // checkByOwnHeaders refuses a record if the node's own headers lead to another block of its height. It asks nobody,
-// and passes a record to which they do not lead.
+// and leaves a record to which they do not lead to checkUntiedEmpty.
 func (b *Backfill) checkByOwnHeaders(ctx context.Context) ancestryCheck {
 	t := &tracer{archive: b.archive}
 	return func(record *archive.Record) error {
@@ -101,17 +106,25 @@ func (b *Backfill) checkByOwnHeaders(ctx context.Context) ancestryCheck {
 			b.traced = b.ownLineage()
 		}
 		if t.lineage = b.traced; t.lineage == nil {
-			return nil
+			return b.checkUntiedEmpty(record)
 		}
 		err := t.tie(ctx, record)
 		if errors.Is(err, handover.ErrNoAncestor) {
 			b.traced = nil // Just after a jump its anchor was a peer's block too, and may be the false one.
 		}
 		if errors.Is(err, errLacksAncestry) {
-			return nil
+			return b.checkUntiedEmpty(record)
 		}
 		return err
 	}
+}
+
+// checkUntiedEmpty refuses an empty block that is dated too far within a pause for slow clocks to explain it.
+func (b *Backfill) checkUntiedEmpty(record *archive.Record) error {
+	if record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time+emptyBlockLag, true) {
+		return errGivenUp
+	}
+	return nil
 }
 
 // A tracer ties the records of one page to a lineage, by the node's own headers and then by those of the page's source.

@@ -127,7 +127,7 @@ func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []by
 
 func (b *Backfill) checkNotGivenUp(record *archive.Record) error {
 	if b.Head.Load().State.RulesOut(record.Height, record.Time, record.Empty()) {
-		return errors.New("it was made while this chain stood still, so it has been given up")
+		return errGivenUp
 	}
 	return nil
 }
