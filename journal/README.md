@@ -594,3 +594,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1602 | [A validator could sign at a height without having kept the commit before it](bug-1602-last-commit-not-kept.md) | fixed |
 | 1603 | [A retired validator took a go-ahead, which counted for nothing](bug-1603-a-retired-validators-go-ahead.md) | fixed |
 | 1604 | [A wiped validator said `Whole past: yes` at block 0](bug-1604-whole-past-at-block-0.md) | fixed |
+| 1512 | [After one wrong bit, a pruning observer refuses its lists](bug-1512-damage-is-not-referred.md) | fixed |
+| 1610 | [An index that was salvaged while its cold store was down kept a gap, and said `Whole past: yes`](bug-1610-salvage-without-the-store.md) | fixed |

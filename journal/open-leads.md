@@ -17,7 +17,6 @@ The project's own testers left these. None has a number yet.
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
 | | In an overload 28 received envelopes had no outcome. One may have been a move | Not traced |
-| The fixes to the past | If an index is salvaged while its cold store is down, the damaged time stays a gap in all but candles until `reindex`, and `Whole past` does not count it | By reading |
 | The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |
 | | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
 | | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |

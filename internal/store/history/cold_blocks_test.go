@@ -52,3 +52,24 @@ func TestANewIndexTakesNewBlocksWhileTheStoreIsDown(t *testing.T) {
 	v.awaitMended()
 	v.whole(Page{})
 }
+
+func TestASalvageWhileTheStoreIsDownIsFinishedWhenItIsBack(t *testing.T) {
+	v, backend := withColdBlocks(t)
+	backend.Set(coldtest.None)
+	v.stopAll()
+	v.damageTableAt(inMarket(marketTrades, 1).appendKey(nil, v.chain.trades(1)[0].Time))
+	v.check(v.disk.Rename("history", "history"+unfitSuffix))
+	v.boot(forever)
+	backend.Set(coldtest.Down)
+	v.check(v.replace(t.Context()))
+
+	v.boot(forever)
+	v.run().follow()
+	_, gaps := all(t, v.Trades, 1, Page{})
+	require.Equal(t, []Cause{Missed}, causes(gaps))
+	require.True(t, v.IsMending(), "it says that it has taken in all that the archive has")
+	backend.Set(coldtest.None)
+	v.awaitMended()
+	v.follow().whole(Page{})
+	v.hasEveryCandle()
+}

@@ -90,6 +90,7 @@ type Index struct {
 	unconfirmed          atomic.Bool   // It has read blocks that the archive has yet to get: see confirm.go.
 	readTo               atomic.Uint64 // the last block that it had read when it opened
 	borrowsInVain        atomic.Int64  // rounds in a row: see borrow.go
+	needsLostFile        atomic.Bool   // A rewind waits for a file that the cold store has lost: see late_rewind.go.
 	referrals            *referrals
 
 	volumes  *volume.Set  // see bundle.go
@@ -255,6 +256,9 @@ func (x *Index) Run(ctx context.Context) error {
 		if errors.Is(err, contain.ErrPanicked) {
 			return x.abandon(ctx, err)
 		}
+		if errors.Is(err, errRewindIsDue) {
+			err = x.rewindLost()
+		}
 		if errors.Is(err, errUnfit) {
 			err = x.retire(err)
 		}
@@ -276,6 +280,9 @@ func (x *Index) follow(ctx context.Context) error {
 	}
 	for _, s := range x.streams() {
 		start(s.follow)
+	}
+	if x.awaitsRewind() {
+		start(x.awaitLostBlocks)
 	}
 	if x.options.Store != nil {
 		start(x.offload)

@@ -43,7 +43,8 @@ func (x *Index) IsMending() bool {
 	x.values.mu.RLock()
 	isCounting := x.values.counting
 	x.values.mu.RUnlock()
-	return isCounting || x.needsOldBlocks() || slices.ContainsFunc(x.streams(), (*stream).isMending)
+	canRewind := x.awaitsRewind() && !x.needsLostFile.Load()
+	return isCounting || x.needsOldBlocks() || canRewind || slices.ContainsFunc(x.streams(), (*stream).isMending)
 }
 
 func (s *stream) isMending() bool {

@@ -302,11 +302,12 @@ type excerpt struct {
 	height  unit.Height
 	gaps    []Gap // that overlap the window
 	lasting []Gap // see lastingGaps
+	floors  floors
 }
 
 func (s *stream) excerpt(ctx context.Context, w window, wanted []series) (e excerpt, err error) {
 	err = s.read(ctx, w.to, wanted, func(v *view) error {
-		e = excerpt{window: w, height: v.height, gaps: v.gaps(w, wanted), lasting: v.lastingGaps()}
+		e = excerpt{window: w, height: v.height, gaps: v.gaps(w, wanted), lasting: v.lastingGaps(), floors: v.floors}
 		entries, err := v.firstEntries(w, wanted)
 		e.add(entries)
 		return err

@@ -1,7 +1,7 @@
 package history
 
 // This file makes a list whole across a hole that the index will never mend, as when the node keeps fewer blocks than
-// history. The part of the query that lies in the hole is referred to the peers, and their entries join the node's own.
+// history, or damage took entries. The part of the query that lies in the hole is referred to the peers, and their entries join the node's own.
 //
 // What they give is remembered for a time, and never stored, so it cannot meet the same entries if the blocks do come.
 
@@ -84,7 +84,7 @@ func (x *Index) answerReferral(ctx context.Context, q referral) []byte {
 // lastingGaps are those of the holes that no block will mend, oldest first.
 func (v *view) lastingGaps() (gaps []Gap) {
 	for _, h := range v.holes {
-		if h.Cause == Missed && h.To != endOfTime && h.high != 0 && h.high < v.index.archive.KeptFrom() {
+		if h.Cause == Missed && h.To != endOfTime && (h.isDamage() || h.high < v.index.archive.KeptFrom()) {
 			gaps = append(gaps, h.Gap)
 		}
 	}
@@ -102,20 +102,23 @@ func (x *Index) fillFromPeers(ctx context.Context, e *excerpt, wanted []series) 
 		if !slices.Contains(e.gaps, gap) { // The page ends before it.
 			continue
 		}
-		entries, areAll := x.entriesOfPeers(ctx, e.window, gap, wanted)
+		entries, areAll := x.entriesOfPeers(ctx, e, gap, wanted)
 		if !areAll {
 			return
 		}
 		e.gaps = slices.DeleteFunc(e.gaps, func(g Gap) bool { return g == gap })
-		e.entries = slices.DeleteFunc(e.entries, func(own entry) bool { return gap.From <= own.Time && own.Time <= gap.To })
+		// Damage leaves some entries in a gap. One that lies beyond the window was not asked for, and shows that there is a next page.
+		from, to := max(e.from, gap.From), min(e.to, gap.To)
+		e.entries = slices.DeleteFunc(e.entries, func(own entry) bool { return from <= own.Time && own.Time <= to })
 		e.add(entries)
 	}
 }
 
-// entriesOfPeers is firstEntries for the part of a window that is in a gap.
-func (x *Index) entriesOfPeers(ctx context.Context, w window, gap Gap, wanted []series) (entries []entry, areAll bool) {
+// entriesOfPeers is firstEntries for the part of an excerpt's window that is in a gap.
+func (x *Index) entriesOfPeers(ctx context.Context, e *excerpt, gap Gap, wanted []series) (entries []entry, areAll bool) {
+	w := e.window
 	for _, s := range wanted {
-		from := max(w.from, gap.From, x.floors.Load().of(s.kind.table()))
+		from := max(w.from, gap.From, e.floors.of(s.kind.table()))
 		q := referral{s, Page{From: from, To: min(w.to, gap.To), Limit: w.limit, Oldest: w.oldest}}
 		if q.From > q.To {
 			continue

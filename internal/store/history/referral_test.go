@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -106,9 +105,6 @@ func TestAPeerDoesNotVouchForUnfilledOrdersThatItHasPruned(t *testing.T) {
 }
 
 func TestThePeersMakeAListWholeAcrossDamage(t *testing.T) {
-	if knownbug.Open(t, 1512, "the damage stays a gap") {
-		return
-	}
 	peer := newChain(t, 9, minute).validator(forever).run()
 	v := twiceAway(peer, peer.askedBy(forever))
 	p := Page{Limit: MaxLimit, AsksPeers: true}
@@ -121,4 +117,20 @@ func TestThePeersMakeAListWholeAcrossDamage(t *testing.T) {
 	got := must(v.run().Fills(t.Context(), ana, p))
 	require.Empty(t, got.Gaps, "the damage stays a gap")
 	require.Equal(t, whole, got)
+}
+
+func TestSmallPagesAcrossDamageAreNotCutShort(t *testing.T) {
+	peer := newChain(t, 9, minute).validator(forever).run()
+	v := twiceAway(peer, peer.askedBy(forever))
+	peer.chain.grow(8)
+	peer.follow()
+	v.follow().stopRun()
+	for _, s := range v.streams() {
+		s.progress = s.damagedIn([]hole{{Gap: Gap{truncate(s.first, lasting.epoch), s.time, Missed}}})
+	}
+	v.run()
+	for _, p := range []Page{{Limit: 1}, {Limit: 7}, {Limit: 7, Oldest: true}} {
+		listsAlike(t, v.Fills, peer.Fills, ana, p)
+		listsAlike(t, v.Orders, peer.Orders, ana, p)
+	}
 }

@@ -15,7 +15,10 @@ import (
 
 // damageTableOf puts a stopped validator's candle of one grain and time in a table of its own, and spoils that.
 func (v *validator) damageTableOf(g grain, at unit.Time) {
-	key := inMarket(g.kind, 1).appendKey(nil, truncate(at, g.span))
+	v.damageTableAt(inMarket(g.kind, 1).appendKey(nil, truncate(at, g.span)))
+}
+
+func (v *validator) damageTableAt(key []byte) {
 	db := must(kv.Open("history", kv.Options{FS: v.disk, Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions = true }}))
 	v.check(errors.Join(db.Set(key, must(db.Get(key)), pebble.Sync), db.Flush(), db.Close()))
 	tables := slices.DeleteFunc(must(v.disk.List("history")), func(name string) bool { return !strings.HasSuffix(name, ".sst") })

@@ -19,17 +19,22 @@ import (
 // It is one write, so a crash leaves the stream as it was or wholly rewound. The stream must not be running.
 // The archive then prunes nothing until the stream has caught up, however many restarts that takes.
 func (s *stream) rewind(since unit.Time) error {
-	if s.height > s.index.archive.Height()+s.index.genesis.Rules.Blocks(archive.MaxUnsaved) {
-		return nil // The archive has been replaced by one that lacks these blocks.
-	}
-	p, cut, err := s.turningPoint(max(since, s.index.floors.Load().lasting))
-	if err != nil || p.height >= s.height {
+	p, cut, err := s.turningPoint(since)
+	if err != nil {
 		return err
 	}
 	for h := min(s.height, s.index.archive.StoredUpTo()); h > p.height; h-- { // A reference does not show that the store gives it.
 		if _, _, err := s.fetch(h); errors.Is(err, coldstore.ErrUnavailable) {
 			return err
 		}
+	}
+	return s.rewindTo(p, cut)
+}
+
+// rewindTo takes the stream back to a turning point whose later blocks have been seen to be readable.
+func (s *stream) rewindTo(p progress, cut unit.Time) error {
+	if p.height >= s.height {
+		return s.forgetLostSince()
 	}
 	b := s.index.db.NewBatch()
 	defer b.Close()
@@ -45,7 +50,7 @@ func (s *stream) rewind(since unit.Time) error {
 		}
 	}
 	owed := binary.AppendUvarint(nil, max(s.owed.Load(), uint64(s.height)))
-	if err := errors.Join(s.putProgress(b, p), b.Set(s.owedKey(), owed, nil)); err != nil {
+	if err := errors.Join(s.putProgress(b, p), b.Set(s.owedKey(), owed, nil), b.Delete(s.lostSinceKey(), nil)); err != nil {
 		return err
 	}
 	if err := b.Commit(pebble.Sync); err != nil {
@@ -119,6 +124,10 @@ func (s *stream) readableFrom() (unit.Height, error) {
 // minutes. The minute is the first, from about since on, after which the archive has all that the stream needs.
 func (s *stream) turningPoint(since unit.Time) (p progress, cut unit.Time, err error) {
 	a := s.index.archive
+	if s.height > a.Height()+s.index.genesis.Rules.Blocks(archive.MaxUnsaved) {
+		return s.progress, endOfTime, nil // The archive has been replaced by one that lacks these blocks.
+	}
+	since = max(since, s.index.floors.Load().lasting)
 	first, err := s.readableFrom()
 	if err != nil {
 		return p, 0, err

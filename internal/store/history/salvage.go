@@ -45,10 +45,8 @@ func (x *Index) retire(why error) error {
 
 // replace opens a new index in place of one that has been retired.
 func (x *Index) replace(ctx context.Context) error {
-	lostSince := map[string]unit.Time{}
 	if x.exists(x.dir + unfitSuffix) {
-		var err error
-		lostSince, err = x.salvage(ctx)
+		err := x.salvage(ctx)
 		if ctx.Err() != nil || durable.IsFull(err) { // The next start tries again.
 			return cmp.Or(ctx.Err(), err)
 		} else if err != nil {
@@ -64,8 +62,8 @@ func (x *Index) replace(ctx context.Context) error {
 		return err
 	}
 	for _, s := range x.streams() {
-		if since, lost := lostSince[s.name]; lost {
-			if err := unlessUnavailable(s.rewind(since)); err != nil { // What was lost then stays a gap.
+		if since := s.lostSince.Load(); since != 0 {
+			if err := unlessUnavailable(s.rewind(unit.Time(since))); err != nil { // It is then left to awaitLostBlocks.
 				return err
 			}
 		}
@@ -76,59 +74,54 @@ func (x *Index) replace(ctx context.Context) error {
 }
 
 // salvage puts in the index's place a copy of all that can be read of the unfit one. What cannot becomes a gap.
-// It returns, by the name of the stream, when the first such gap begins.
-func (x *Index) salvage(ctx context.Context) (lostSince map[string]unit.Time, err error) {
+func (x *Index) salvage(ctx context.Context) error {
 	disk := x.options.FS
 	old := newIndex(x.dir+unfitSuffix, x.genesis, x.archive, x.options)
 	old.readOnly = true
 	draft := newIndex(x.dir+draftSuffix, x.genesis, x.archive, x.options)
 	defer func() { _, _ = old.closeStore(), draft.closeStore() }()
 	if err := old.open(); err != nil {
-		return nil, err
+		return err
 	}
 	needed := old.db.Metrics().DiskSpaceUsage()
 	if err := x.place().Prepare(draft.dir); err != nil {
-		return nil, err
+		return err
 	}
 	if room, err := disk.GetDiskUsage(old.dir); err == nil && room.AvailBytes < needed+needed/4 {
-		return nil, fmt.Errorf("a copy takes %d bytes, and the disk has only %d free", needed, room.AvailBytes)
+		return fmt.Errorf("a copy takes %d bytes, and the disk has only %d free", needed, room.AvailBytes)
 	}
 	if err := draft.open(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := draft.db.Delete(judgedKey, pebble.NoSync); err != nil { // It was judged while it was empty.
-		return nil, err
+		return err
 	}
 	if err := copyKeys(ctx, old.db, draft.db, []byte{metaSpace}, []byte{metaSpace + 1}); err != nil {
-		return nil, err
+		return err
 	}
-	lostSince = map[string]unit.Time{}
 	for _, s := range old.streams() {
-		lost, err := s.copyTo(ctx, draft.db)
-		if err != nil {
-			return nil, err
-		}
-		if len(lost) > 0 {
-			lostSince[s.name] = lost[0].From
+		if err := s.copyTo(ctx, draft.db); err != nil {
+			return err
 		}
 	}
 	for _, g := range valueGrains { // Valuations are samples, so those that are lost leave no gap.
 		if _, err := old.fills.copyKind(ctx, draft.db, g.kind); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := errors.Join(draft.db.Sync(), draft.closeStore()); err != nil {
-		return nil, err
+		return err
 	}
-	return lostSince, x.place().ReplaceWith(draft.dir)
+	return x.place().ReplaceWith(draft.dir)
 }
 
-// copyTo copies a stream's entries and its progress. It returns the gaps that it has added to that, oldest first.
-func (s *stream) copyTo(ctx context.Context, to *kv.DB) (lost []hole, err error) {
+// copyTo copies a stream's entries and its progress. It adds a gap for what cannot be read, and notes when the first begins.
+func (s *stream) copyTo(ctx context.Context, to *kv.DB) error {
+	var lost []hole
 	for _, k := range s.kinds {
 		unread, err := s.copyKind(ctx, to, k)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		lost = append(lost, unread...)
 	}
@@ -136,9 +129,14 @@ func (s *stream) copyTo(ctx context.Context, to *kv.DB) (lost []hole, err error)
 	b := to.NewBatch()
 	defer b.Close()
 	if err := s.putProgress(b, s.damagedIn(lost)); err != nil {
-		return nil, err
+		return err
 	}
-	return lost, b.Commit(pebble.NoSync)
+	if len(lost) > 0 {
+		if err := s.putLostSince(b, lost[0].From); err != nil {
+			return err
+		}
+	}
+	return b.Commit(pebble.NoSync)
 }
 
 func byStart(a, b hole) int { return cmp.Compare(a.From, b.From) }

@@ -48,6 +48,8 @@ type stream struct {
 	mending mending
 	reached *watch.Value[unit.Height]
 	owed    atomic.Uint64 // the height up to which it has yet to make good a rewind or a replacement, or 0
+	// lostSince is the time from which it has yet to be rewound after a salvage, or 0.
+	lostSince atomic.Int64
 
 	working sync.Mutex // held for each step of follow, and by takeLoan
 
@@ -77,7 +79,7 @@ func (s *stream) load() error {
 	}
 	s.storedAt = s.height
 	s.reached.Store(s.height)
-	return cmp.Or(err, s.loadOwed(), s.loadFilteredFrom(), s.loadBorrowed())
+	return cmp.Or(err, s.loadOwed(), s.loadLostSince(), s.loadFilteredFrom(), s.loadBorrowed())
 }
 
 // epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
