@@ -7,11 +7,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 )
+
+// auditPatience ends the reading of a history, to which a liar could add pages for ever.
+const auditPatience = 2 * time.Minute
 
 // An audit goes back once from the last settled deposit to the contract's first.
 type audit struct {
@@ -76,30 +82,77 @@ func (p *program) auditRefunds(ctx context.Context, final *contract.View) error 
 	if p.audit.hasSeenRefunds {
 		return nil
 	}
-	var refused []uint64
-	list := func(number uint64) (needsProof bool) {
-		if final.IsRefund(number) && number <= final.LastSettled {
-			refused = append(refused, number)
-		}
-		return false
-	}
-	if err := p.ledger.Credits(ctx, RefundAccount, math.MaxInt, list, nil); err != nil {
+	refused, unlisted := p.listRefused(ctx, func(number uint64) bool { return final.IsRefund(number) && number <= final.LastSettled })
+	refunds, err := final.Payments(ctx, refused)
+	if err != nil {
 		return err
 	}
-	suspects, err := unrefunded(ctx, final, refused)
-	if err == nil && len(suspects) > 0 {
-		placeOf := func(number uint64) int {
-			return slices.IndexFunc(suspects, func(d contract.Deposit) bool { return d.Number == number })
+	isSuspect := map[uint64]bool{}
+	for _, refund := range refunds {
+		if refund.State == contract.None {
+			isSuspect[refund.Number] = true
 		}
-		err = p.ledger.Credits(ctx, RefundAccount, math.MaxInt, func(number uint64) bool { return placeOf(number) >= 0 }, func(c Credit) {
-			if i := placeOf(c.Number); i >= 0 && c.Account == RefundAccount && c.IsOf(suspects[i]) {
-				p.takeUp(suspects[i : i+1])
-				p.deposits.credited(c)
-			}
-		})
 	}
+	credits, unproved := p.proveRefused(ctx, isSuspect)
+	for _, c := range credits {
+		one, err := final.Deposits(ctx, c.Number-1, c.Number)
+		if err != nil {
+			return err
+		}
+		if c.IsOf(one[0]) {
+			p.takeUp(one)
+			p.deposits.credited(c)
+		}
+	}
+	err = cmp.Or(unlisted, unproved)
 	p.audit.hasSeenRefunds = err == nil
 	return err
+}
+
+// listRefused has those of the wanted numbers that any validator's history gives to the refund account, even with an error.
+func (p *program) listRefused(ctx context.Context, wanted func(uint64) bool) ([]uint64, error) {
+	var mu sync.Mutex
+	listed := map[uint64]bool{}
+	err := p.readRefundsAtAll(ctx, func(number uint64) (needsProof bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if wanted(number) {
+			listed[number] = true
+		}
+		return false
+	}, nil)
+	return slices.Sorted(maps.Keys(listed)), err
+}
+
+// proveRefused has the credits of some numbers to the refund account, as far as it has proved them, even with an error.
+func (p *program) proveRefused(ctx context.Context, isWanted map[uint64]bool) (map[uint64]Credit, error) {
+	if len(isWanted) == 0 {
+		return nil, nil
+	}
+	var mu sync.Mutex
+	credits := map[uint64]Credit{}
+	err := p.readRefundsAtAll(ctx, func(number uint64) bool { return isWanted[number] }, func(c Credit) {
+		mu.Lock()
+		defer mu.Unlock()
+		if isWanted[c.Number] && c.Account == RefundAccount {
+			credits[c.Number] = c
+		}
+	})
+	return credits, err
+}
+
+// readRefundsAtAll is Credits for the refund account, at all validators at once, since any may leave one out. Half must finish.
+func (p *program) readRefundsAtAll(ctx context.Context, wanted func(uint64) bool, found func(Credit)) error {
+	ctx, cancel := context.WithTimeout(ctx, auditPatience)
+	defer cancel()
+	all := len(p.validators)
+	finished, err := poll(p.validators, all, func(validator *Ledger) (struct{}, error) {
+		return struct{}{}, validator.Credits(ctx, RefundAccount, math.MaxInt, wanted, found)
+	})
+	if 2*len(finished) < all {
+		return errors.Join(errors.New("too few validators give the history of the refund account"), err)
+	}
+	return nil
 }
 
 // unrefunded reads those of the deposits for which no batch has queued a refund.

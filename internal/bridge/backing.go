@@ -79,13 +79,14 @@ func (p *program) watchBacking(ctx context.Context) error {
 	if s == nil {
 		return nil
 	}
+	began := time.Now()
 	shortfall, err := p.shortfall(ctx, s)
 	if err != nil {
 		p.shortage.noteFailure()
 		p.backing.Store(new(p.shortage))
 		return err
 	}
-	r := reading{shortfall, s.latest, time.Now()}
+	r := reading{shortfall, s.latest, began, time.Now()}
 	if next := s.latest.LastDeposit + 1; shortfall >= leastShortfall {
 		isCredited, err := p.ledger.HasCredited(ctx, next)
 		switch {
@@ -109,7 +110,7 @@ func (p *program) watchBacking(ctx context.Context) error {
 type reading struct {
 	shortfall float64
 	view      *contract.View
-	at        time.Time
+	began, at time.Time
 }
 
 func (p *program) count(r reading) {
@@ -118,6 +119,7 @@ func (p *program) count(r reading) {
 	p.shortage.noteBlock(r.view.Time(), r.shortfall >= leastShortfall)
 	p.shortage.note(r.at, r.shortfall >= leastShortfall, p.terms.DisputePeriod/2)
 	p.backing.Store(new(p.shortage))
+	p.receipts.noteReading(r.began)
 }
 
 // countDeferred counts the readings whose views may have lacked credited deposits, once a block from after them shows what those

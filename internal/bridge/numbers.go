@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
@@ -54,7 +55,8 @@ func CheckLastWithdrawal(ctx context.Context, ledger *client.Client, number uint
 // numbersPerQuestion is how many numbers HasCredited should be given at once.
 const numbersPerQuestion = 32
 
-// HasCredited is the word of most of the validators that it polls, on each number. It needs no history: it offers deposits that nobody has attested, and reads the refusals.
+// HasCredited is the word of a few validators if they agree, and otherwise of most, on each number.
+// It needs no history: it offers deposits that nobody has attested, and reads the refusals.
 func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint64]bool, err error) {
 	if len(numbers) == 0 {
 		return nil, nil
@@ -67,15 +69,18 @@ func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint
 			return nil, err
 		}
 	}
-	answers, err := poll(l.config.Endpoints, pollSize, func(endpoint string) ([]error, error) { return l.offer(ctx, endpoint, offers) })
+	ask := func(endpoint string) ([]bool, error) { return l.offer(ctx, endpoint, offers) }
+	answers, err := pollWord(l.config.Endpoints, pollSize, ask, func(answers [][]bool) bool {
+		return !slices.ContainsFunc(answers, func(other []bool) bool { return !slices.Equal(other, answers[0]) })
+	})
 	if err != nil {
-		return nil, fmt.Errorf("no validator says whether deposit %d has been credited: %w", numbers[0], err)
+		return nil, fmt.Errorf("too few validators say whether deposit %d has been credited: %w", numbers[0], err)
 	}
 	isCredited := map[uint64]bool{}
 	for i, number := range numbers {
 		ayes := 0
-		for _, refusals := range answers {
-			if refusal.CodeOf(refusals[i]) == refusal.Replayed {
+		for _, areReplayed := range answers {
+			if areReplayed[i] {
 				ayes++
 			}
 		}
@@ -85,7 +90,7 @@ func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint
 }
 
 // offer fails unless the validator's ledger has judged every offer.
-func (l *Ledger) offer(ctx context.Context, endpoint string, offers []*envelope.Envelope) (refusals []error, _ error) {
+func (l *Ledger) offer(ctx context.Context, endpoint string, offers []*envelope.Envelope) (areReplayed []bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience/2)
 	defer cancel()
 	conn, err := client.NewConn(endpoint, l.config.Verifier)
@@ -95,11 +100,13 @@ func (l *Ledger) offer(ctx context.Context, endpoint string, offers []*envelope.
 	defer conn.Close()
 	receipts, err := conn.Submit(ctx, offers...)
 	for _, refused := range receipts.Refusals {
-		if code := refusal.CodeOf(refused); code != refusal.Replayed && code != refusal.BadAmount && code != refusal.BadDeposit {
+		code := refusal.CodeOf(refused)
+		if code != refusal.Replayed && code != refusal.BadAmount && code != refusal.BadDeposit {
 			return nil, fmt.Errorf("%s answers: %v", endpoint, refused)
 		}
+		areReplayed = append(areReplayed, code == refusal.Replayed)
 	}
-	return receipts.Refusals, err
+	return areReplayed, err
 }
 
 // checkNumbers fails until it has seen that the contract's numbers are its own. The other loops go on, so that money can leave it.

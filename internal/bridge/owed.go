@@ -132,5 +132,5 @@ func WaitOf(v *contract.View, p contract.Payment) string {
 	case p.Amount > v.Balance:
 		return "the contract to hold enough"
 	}
-	return "its turn under the cap, and a claim that the token allows"
+	return "its turn under the cap, and a claim that the token allows (custodians may send none while the ledger is halted)"
 }

@@ -90,7 +90,7 @@ type span struct {
 // batch is as much of a span as this custodian has proved.
 func (p *program) batch(s span) *contract.Batch {
 	b := &contract.Batch{Era: s.Era, LastWithdrawal: s.LastWithdrawal, LastSettled: s.LastSettled}
-	b.Withdrawals = p.receipts.runFrom(s.LastWithdrawal, min(s.Withdrawals, paymentsPerBatch))
+	b.Withdrawals = p.receipts.readyFrom(s.LastWithdrawal, min(s.Withdrawals, paymentsPerBatch))
 	b.Refunds = p.deposits.runFrom(s.LastSettled, min(s.Deposits, depositsPerBatch))
 	payments := len(b.Withdrawals)
 	for i, refund := range b.Refunds {
@@ -110,11 +110,14 @@ func (p *program) sign(s span) ([]byte, error) {
 	if state == nil || s.Era != state.latest.Era || p.isBlind.Load() {
 		return nil, errNotProved
 	}
+	if s.LastWithdrawal > state.latest.LastWithdrawal {
+		return nil, errTooShort
+	}
 	b := p.batch(s)
 	if len(b.Withdrawals) != s.Withdrawals || len(b.Refunds) != s.Deposits {
 		return nil, errNotProved
 	}
-	if s.LastWithdrawal > state.latest.LastWithdrawal || p.leavesOutLate(b) {
+	if p.leavesOutLate(b) {
 		return nil, errTooShort
 	}
 	sig := p.HotKey.Sign(p.EVM.BatchDigest(b))
@@ -125,7 +128,7 @@ func (p *program) sign(s span) ([]byte, error) {
 // Anyone can ask for signatures, and could otherwise overtake each of the custodians' batches with a batch of one.
 func (p *program) leavesOutLate(b *contract.Batch) bool {
 	next, ok := p.receipts.get(b.LastWithdrawal + uint64(len(b.Withdrawals)) + 1)
-	return ok && len(b.Withdrawals) < paymentsPerBatch && p.isLate(next.provedAt)
+	return ok && !next.awaitsReading && len(b.Withdrawals) < paymentsPerBatch && p.isLate(next.provedAt)
 }
 
 func (p *program) peerHandler(detour *detour) http.Handler {

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -36,6 +37,28 @@ func poll[Validator, Answer any](validators []Validator, size int, ask func(Vali
 		return nil, failures
 	}
 	return answers, nil
+}
+
+// pollWord asks for something that comes with no proof. A poll of a few will do if the first validator is among those that
+// answer, and the answers settle it. Otherwise all are asked, and the first or half of them must answer: in a halt only liars do.
+func pollWord[Validator comparable, Answer any](
+	validators []Validator, size int, ask func(Validator) (Answer, error), settles func([]Answer) bool,
+) ([]Answer, error) {
+	var hasFirst atomic.Bool
+	answers, err := poll(validators, size, func(validator Validator) (Answer, error) {
+		answer, err := ask(validator)
+		if err == nil && validator == validators[0] {
+			hasFirst.Store(true)
+		}
+		return answer, err
+	})
+	if size < len(validators) && !(hasFirst.Load() && settles(answers)) {
+		return pollWord(validators, len(validators), ask, settles)
+	}
+	if err == nil && !hasFirst.Load() && 2*len(answers) < len(validators) {
+		return nil, fmt.Errorf("only %d of %d validators answer, and the first does not", len(answers), len(validators))
+	}
+	return answers, err
 }
 
 // hedgeAfter is how long hedge waits before it asks twice as many validators.

@@ -20,6 +20,9 @@ type receipts struct {
 type receipt struct {
 	contract.Withdrawal
 	provedAt time.Time
+	// awaitsReading holds until the contract's backing has been read since the proof. No batch has the withdrawal until then,
+	// or a thief who credits himself, withdraws, and at once silences the ledger would be paid unseen.
+	awaitsReading bool
 }
 
 func (r *receipts) get(number uint64) (receipt, bool) {
@@ -35,16 +38,37 @@ func (r *receipts) put(number uint64, w contract.Withdrawal) {
 	if r.proved == nil {
 		r.proved = map[uint64]receipt{}
 	}
-	r.proved[number] = receipt{w, time.Now()}
+	r.proved[number] = receipt{w, time.Now(), true}
+}
+
+// noteReading takes the time at which a reading of the backing began.
+func (r *receipts) noteReading(began time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for number, w := range r.proved {
+		if w.awaitsReading && w.provedAt.Before(began) {
+			w.awaitsReading = false
+			r.proved[number] = w
+		}
+	}
 }
 
 // runFrom is the proved withdrawals that follow a number with no gap, up to a count.
-func (r *receipts) runFrom(after uint64, most int) (run []contract.Withdrawal) {
+func (r *receipts) runFrom(after uint64, most int) []contract.Withdrawal {
+	return r.runWhile(after, most, func(receipt) bool { return true })
+}
+
+// readyFrom is the part of runFrom that may go in a batch.
+func (r *receipts) readyFrom(after uint64, most int) []contract.Withdrawal {
+	return r.runWhile(after, most, func(w receipt) bool { return !w.awaitsReading })
+}
+
+func (r *receipts) runWhile(after uint64, most int, holds func(receipt) bool) (run []contract.Withdrawal) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for len(run) < most {
 		w, ok := r.proved[after+uint64(len(run))+1]
-		if !ok {
+		if !ok || !holds(w) {
 			break
 		}
 		run = append(run, w.Withdrawal)

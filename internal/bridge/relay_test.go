@@ -16,7 +16,7 @@ import (
 func withWaitingWithdrawals() (*program, *contract.View) {
 	p, v := new(program), &contract.View{Block: new(evm.Block), PostedAt: time.Unix(0, 0)}
 	p.HotKey, p.Turn.Duration, p.BatchEvery.Duration = testkit.Wallet("hot"), 12*time.Second, time.Minute
-	old := receipt{contract.Withdrawal{Amount: 1}, time.Now().Add(-time.Hour)}
+	old := receipt{Withdrawal: contract.Withdrawal{Amount: 1}, provedAt: time.Now().Add(-time.Hour)}
 	p.receipts.proved = map[uint64]receipt{1: old, 2: old, 3: old}
 	p.chain.Store(&chainState{latest: v})
 	return p, v

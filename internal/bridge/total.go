@@ -25,7 +25,8 @@ func (p *program) ownedOnLedger(ctx context.Context) (unit.Micros, error) {
 	if p.shortage.isInDoubt() {
 		size = len(p.validators)
 	}
-	totals, err := poll(p.validators, size, func(validator *Ledger) (unit.Micros, error) { return ownedAt(ctx, validator, historyPatience) })
+	ask := func(validator *Ledger) (unit.Micros, error) { return ownedAt(ctx, validator, historyPatience) }
+	totals, err := pollWord(p.validators, size, ask, func([]unit.Micros) bool { return true }) // Honest totals differ, by their heights.
 	if err != nil {
 		return 0, err
 	}

@@ -4,8 +4,13 @@ package crossing
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
@@ -71,4 +76,63 @@ func TestARefundThatAFinalBatchLeftOutIsMade(t *testing.T) {
 	r.setBlockClock(r.blockClock)
 	r.install(0)
 	r.halyard(4, "its 5 USD went back", "bridge follow %d", contract.MinDepositBase+1)
+}
+
+func TestAValidatorThatHidesARefusedDepositDoesNotHideItsMissingRefund(t *testing.T) {
+	r := newLoneRig(t)
+	r.setBlockClock(0)
+	r.install(0)
+	r.send(r.wallet, r.view().Approve(plenty))
+	r.send(r.wallet, r.contract.Deposit(testkit.Address("nobody"), 5*unit.USD))
+	r.await("the refund's batch", func() bool { return r.view().QueueLength == 1 })
+	r.programs[0].kill()
+	r.govern(func(o *contract.Order) { o.KeepSettled = r.view().DepositBase })
+	must(t, r.forge("founder", nil, []bool{false}))
+	r.awaitFinal("the forged batch", func(v *contract.View) bool { return v.Era > 0 && v.LastSettled > v.DepositBase })
+	r.settings[0].Validators = []string{r.withHistory(), r.endpoints[0]}
+	r.install(0)
+	r.awaitLock()
+}
+
+func TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof(t *testing.T) {
+	r := newLoneRig(t)
+	var hidesTotal atomic.Bool
+	r.settings[0].Validators = []string{r.withRefusals(func(path string) bool { return hidesTotal.Load() && strings.HasSuffix(path, "/GetMarkets") })}
+	r.fund(500)
+	r.setBlockClock(0)
+	hidesTotal.Store(true)
+	r.succeeds(r.makeMoney(300*unit.USD).Do(t.Context(), client.Withdraw(300*unit.USD, testkit.Address("fence").String())))
+	r.awaitSteps()
+	r.awaitSteps()
+	if r.view().LastWithdrawal != 0 {
+		t.Fatal("it has queued the thief's withdrawal, and has seen no shortfall for which to lock")
+	}
+	hidesTotal.Store(false)
+	r.await("the batch", func() bool { return r.view().LastWithdrawal == 1 })
+	hidesTotal.Store(true)
+	r.skip(r.dispute - 4*time.Second)
+	r.awaitLock()
+}
+
+// withRefusals is the URL of the first validator, but for failing some calls.
+func (r *rig) withRefusals(refuses func(path string) bool) string {
+	validator, _ := url.Parse(r.endpoints[0])
+	proxy := httputil.NewSingleHostReverseProxy(validator)
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	proxy.Transport = transport
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if refuses(request.URL.Path) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			proxy.ServeHTTP(w, request)
+		}
+	}))
+	server.Config.Protocols = transport.Protocols
+	server.Start()
+	r.Cleanup(func() {
+		r.programs[0].kill() // Its streams would keep the server open.
+		server.Close()
+	})
+	return server.URL
 }
