@@ -469,6 +469,11 @@ func (o *outbox) busy(p *parcel, code refusal.Code, now time.Time) {
 		o.backoffs++
 		o.narrowing = maxWindow - 1
 	}
+	if code == refusal.UnknownOutcome { // which a validator says in place of PlacementsShed, if it cannot vouch for the cancel
+		for _, t := range p.tickets {
+			t.shed = t.shed || t.replaces()
+		}
+	}
 	if code == refusal.PlacementsShed {
 		for _, t := range p.tickets {
 			if t.cancels() {

@@ -170,6 +170,18 @@ func TestAnOrderThatWasShedMayStillBePlaced(t *testing.T) {
 	expect(t, tickets[1].First, ending{height: 2, status: block.Resting})
 }
 
+func TestASplitReplacementWithNoAssuredReceiptEndsAsShed(t *testing.T) {
+	replacement, r := distantBid, newRehearsal()
+	replacement.Replaces = 7
+	unsure := func(*envelope.Envelope) error { return refusal.Errorf(refusal.UnknownOutcome, "it cannot tell") }
+	ticket := r.send(Place(replacement))[0]
+	r.run(time.Second, unsure)
+	r.commit(block.Outcome{ID: 7, Status: block.Cancelled, Reason: refusal.Replaced})
+	r.run(time.Minute, unsure)
+	r.commit()
+	expect(t, ticket.Wait, ending{2, block.Dropped, refusal.PlacementsShed, true})
+}
+
 func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
 	replacement := distantBid
 	replacement.Replaces = 7

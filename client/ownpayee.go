@@ -41,6 +41,21 @@ func withdrawalAddresses(actions []envelope.Action) (payees []unit.Address) {
 	return payees
 }
 
+// checkNotGranted refuses a payee that the same actions grant or revoke as a trading key, since a query may not show that key.
+func checkNotGranted(actions []envelope.Action, payees []unit.Address) error {
+	for _, a := range actions {
+		isAboutKey := a.Kind == envelope.GrantKey || a.Kind == envelope.RevokeKey
+		if isAboutKey && a.Account != nil && slices.Contains(payees, a.Account.Address) {
+			return paysTradingKey(a.Account.Address)
+		}
+	}
+	return nil
+}
+
+func paysTradingKey(to unit.Address) error {
+	return refusal.Errorf(refusal.Malformed, "%v is one of your trading keys: give the address of a wallet", to)
+}
+
 func (c *Client) checkNotOwn(ctx context.Context, payees []unit.Address) error {
 	own, err := c.awaitSurvey(ctx)
 	if own == nil || err != nil {
@@ -48,7 +63,7 @@ func (c *Client) checkNotOwn(ctx context.Context, payees []unit.Address) error {
 	}
 	for _, to := range payees {
 		if own.keys[to.String()] {
-			return refusal.Errorf(refusal.Malformed, "%v is one of your trading keys: give the address of a wallet", to)
+			return paysTradingKey(to)
 		}
 		if to == own.owner || c.subaccounts.has(own.owner, to) {
 			return refusal.Errorf(refusal.Malformed, "%v is your own Halyard address, from which no wallet could spend", to)

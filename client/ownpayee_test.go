@@ -132,3 +132,14 @@ func TestWithdrawalsThatAreCheckedTogetherShareQueriesAndMissNoNewKey(t *testing
 		require.EqualValues(t, 2, queries.Load())
 	})
 }
+
+func TestNoWithdrawalGoesToAKeyThatItsOwnCallGrantsOrRevokes(t *testing.T) {
+	key, v := unit.Address{2}, &validator{chain: ordinaryChain()}
+	c := connectTo(t, patient, v)
+	c.answerWithKeys(func() []*pb.Key { return nil })
+	for _, action := range []envelope.Action{GrantKey(key, time.Now().Add(time.Hour)), RevokeKey(key)} {
+		_, err := c.Send(deadline(t), action, Withdraw(unit.USD, key.String()))
+		require.ErrorContains(t, err, "one of your trading keys")
+		require.Empty(t, v.received)
+	}
+}

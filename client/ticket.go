@@ -65,7 +65,7 @@ type Ticket struct {
 	newest   *Outcome  // its newest outcome in the block that is being applied, if that left it open
 	filled   unit.Lots // by its newest outcome, and the fills of later blocks
 	doubtful bool      // it may have had an outcome that the Client has not seen
-	shed     bool      // a validator took its envelope's cancels, and had no room for it
+	shed     bool      // a validator took its envelope's cancels, or may have, and had no room for it
 	parted   bool      // a replacement's cancel may have been carried out alone; the new order can still be placed
 	copies   []signing // of a cancel that has been signed again, the newest last
 	// owesCancel is set if a replacement has ended before any block read it, and its old order may still be open.

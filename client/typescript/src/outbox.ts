@@ -356,6 +356,8 @@ export class Outbox {
       this.#backoffs++;
       this.#window = 1;
     }
+    // A validator says this in place of placements_shed, if it cannot vouch for the cancel.
+    if (codeOf(p.failure) === "unknown_outcome") for (const entry of p.entries.filter(replaces)) entry.shed = true;
     if (codeOf(p.failure) !== "placements_shed") {
       p.due = now + (isUrgent(p) ? cancelPause(p.failures) : jittered(FIRST_BACKOFF));
       return;

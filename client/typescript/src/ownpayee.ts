@@ -42,6 +42,8 @@ export function addressIn(destination: string): Address | undefined {
   return digits && `0x${digits.toLowerCase()}`;
 }
 
+export const paysTradingKey = () => malformed("that is one of your trading keys: give the address of a wallet");
+
 /** An account's owner, and the trading keys of that owner's accounts. */
 interface Survey {
   owner: Address;
@@ -66,7 +68,7 @@ export class OwnPayees {
     if (!payee) return;
     const own = await (signal ? unlessAborted(this.#nextSurvey(), signal) : this.#nextSurvey());
     if (!own || (payee === own.owner && ownerIsWallet)) return;
-    if (own.keys.has(payee)) throw malformed("that is one of your trading keys: give the address of a wallet");
+    if (own.keys.has(payee)) throw paysTradingKey();
     if (payee === own.owner) throw malformed("that is your own Halyard address, from which no wallet could spend");
     if (own.subaccounts.has(payee)) throw malformed("that is one of your subaccounts, which only a transfer can reach");
   }

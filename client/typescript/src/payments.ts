@@ -1,7 +1,7 @@
 // A withdrawal to an address waits for queries, which a halt leaves unanswered. This keeps that from the rest of its call.
 
 import type { Action } from "./action.js";
-import { addressIn, type OwnPayees } from "./ownpayee.js";
+import { addressIn, type OwnPayees, paysTradingKey } from "./ownpayee.js";
 import type { Sender } from "./sender.js";
 import type { Ticket } from "./ticket.js";
 import { Verdict } from "./wait.js";
@@ -18,6 +18,9 @@ export async function sendChecked(sender: Sender, ownPayees: OwnPayees, actions:
   const payees = actions.flatMap((action) => (action.kind === "withdraw" && addressIn(action.destination)) || []);
   if (payees.length === 0) return sender.send(actions);
   sender.checkForm(actions);
+  // A query may not show a key that this very call grants or revokes.
+  const keys = actions.flatMap((action) => (action.kind === "grant_key" || action.kind === "revoke_key" ? action.key.toLowerCase() : []));
+  if (payees.some((payee) => keys.includes(payee))) throw paysTradingKey();
   const waits = actions.every(movesMoney) ? movesMoney : isPayment;
   const payments = actions.filter(waits).map((payment) => ({ ...payment })); // The caller may change its own meanwhile.
   const others = actions.filter((action) => !waits(action));

@@ -123,6 +123,17 @@ test("a cancel that is sent again spares later orders, and carries no stale ones
   await assert.rejects(shed!.receipt, { code: "placements_shed" });
 });
 
+test("a split replacement with no assured receipt ends as shed", async () => {
+  const r = new Rehearsal();
+  const unsure = () => new Refusal({ code: "unknown_outcome" });
+  const [ticket] = r.send({ ...order, replaces: 7 });
+  r.run(1, unsure);
+  r.commit({ id: 7, status: "cancelled", reason: "replaced" });
+  r.run(60, unsure);
+  r.commit();
+  assert.equal((await ticket!.final).reason, "placements_shed");
+});
+
 test("a replacement always removes the old order", async () => {
   const shed = new Rehearsal();
   const [ticket] = shed.send({ ...order, replaces: 7 });

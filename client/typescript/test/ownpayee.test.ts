@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { OwnPayees } from "../src/ownpayee.js";
+import { sendChecked } from "../src/payments.js";
 import type { Queries } from "../src/query.js";
+import type { Sender } from "../src/sender.js";
 import { subaccount } from "../src/unit.js";
 
 test("the withdrawal of an owner of many subaccounts is checked in few round trips", async () => {
@@ -46,4 +48,14 @@ test("withdrawals that are checked together share queries, and miss no new key",
   await payees.check(key);
   await Promise.all(later);
   assert.equal(queries, 2);
+});
+
+test("no withdrawal goes to a key that its own call grants or revokes", async () => {
+  const key = `0x${"a".repeat(40)}`;
+  const sender = { checkForm() {}, send: () => assert.fail("something is sent") } as unknown as Sender;
+  const payees = { check: async () => {} } as unknown as OwnPayees;
+  const withdrawal = { kind: "withdraw", amount: 1n, destination: key } as const;
+  const grant = { kind: "grant_key", key: `0x${"A".repeat(40)}`, until: 1 } as const;
+  await assert.rejects(sendChecked(sender, payees, [grant, withdrawal]), /one of your trading keys/);
+  await assert.rejects(sendChecked(sender, payees, [withdrawal, { kind: "revoke_key", key }]), /one of your trading keys/);
 });
