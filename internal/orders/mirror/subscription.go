@@ -18,6 +18,9 @@ type Snapshot struct {
 	orders *btree.BTreeG[book.Queued]
 }
 
+// IsEmpty reports whether it has no order.
+func (s *Snapshot) IsEmpty() bool { return s.orders.Len() == 0 }
+
 // Pages yields the bids and then the asks, as they would fill. The last page is the only one
 // with fewer than size, and may have none. A page lasts until the next.
 func (s *Snapshot) Pages(size int) iter.Seq[[]book.Queued] {

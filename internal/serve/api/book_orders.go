@@ -24,6 +24,9 @@ const (
 var errTooManyOrderFeeds = refusal.Errorf(refusal.Overloaded,
 	"a node serves %d order-by-order feeds, and %d to one address; try another", maxOrderFeeds, maxOrderFeeds/shares)
 
+var errSettledInEmptyBlock = refusal.Errorf(refusal.CatchingUp,
+	"this market has been settled in an empty block, and the next block that is not empty will end its orders; subscribe again")
+
 // followOrders subscribes to a market's orders, from the present until ctx ends. It must end, even after an error.
 func (x *exchange) followOrders(ctx context.Context, market unit.Market) (*mirror.Snapshot, *mirror.Subscription, error) {
 	feeds := x.orderFeeds.ShareOf(ctx)
@@ -35,7 +38,15 @@ func (x *exchange) followOrders(ctx context.Context, market unit.Market) (*mirro
 	if err != nil {
 		return nil, nil, err
 	}
-	return x.node.Mirrors().Subscribe(ctx, market, height)
+	snapshot, updates, err := x.node.Mirrors().Subscribe(ctx, market, height)
+	if err != nil {
+		return nil, nil, err
+	}
+	markets := x.charters().TermsAt(snapshot.Height).Markets
+	if isSettled := int(market) < len(markets) && markets[market].IsSettled(); isSettled && !snapshot.IsEmpty() {
+		return nil, nil, errSettledInEmptyBlock
+	}
+	return snapshot, updates, nil
 }
 
 func (x *exchange) StreamBookOrders(ctx context.Context, request *connect.Request[pb.BookOrdersRequest], stream *connect.ServerStream[pb.BookOrdersPage]) error {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -86,14 +87,15 @@ func (x *exchange) ListTrades(ctx context.Context, request *connect.Request[pb.M
 	}
 	m := &x.terms().Markets[market]
 	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListTradesResponse, error) {
+		causes := tradeCauses{exchange: x}
 		trades, coverage, err := listHistory(ctx, market, request.Msg.Range, x.node.History().Trades, func(t *history.Trade) *pb.Trade {
 			return &pb.Trade{
 				Height: uint64(t.Height), Sequence: t.Sequence, Time: int64(t.Time), Kind: t.Kind.String(), TakerSide: t.TakerSide.String(),
 				Price: m.FormatPrice(t.Price), Size: m.FormatSize(t.Size), Maker: t.Maker.String(), Taker: t.Taker.String(),
-				Cause: t.Kind.Cause(x.charters(), market, t.Height),
+				Cause: causes.of(ctx, t),
 			}
 		})
-		return &pb.ListTradesResponse{Trades: trades, Coverage: coverage}, err
+		return &pb.ListTradesResponse{Trades: trades, Coverage: coverage}, cmp.Or(err, causes.err)
 	})
 }
 

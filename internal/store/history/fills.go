@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -62,6 +63,22 @@ func (x *Index) listFills(ctx context.Context, of series, p Page) (List[Fill], e
 		}
 		return f
 	}, of)
+}
+
+// FillOf is a trade as one of its parties sees it.
+func (x *Index) FillOf(ctx context.Context, t *Trade, isTaker bool) (Fill, error) {
+	party, next := t.Maker, (&Fill{Place: t.Place, Taker: isTaker}).entryPlace()
+	if next.Sequence++; isTaker {
+		party = t.Taker
+	}
+	l, err := x.Fills(ctx, party, Page{From: t.Time, To: t.Time, Limit: 1, After: cursorOf(next)})
+	if err != nil {
+		return Fill{}, err
+	}
+	if len(l.Items) == 0 || l.Items[0].Place != t.Place || l.Items[0].Taker != isTaker {
+		return Fill{}, refusal.Errorf(refusal.NotKept, "this node has lost the parties' fills of block %d; ask another", t.Height)
+	}
+	return l.Items[0], nil
 }
 
 // Trades lists a market's fills.

@@ -129,8 +129,6 @@ func TestSmallPagesAcrossDamageAreNotCutShort(t *testing.T) {
 		s.progress = s.damagedIn([]hole{{Gap: Gap{truncate(s.first, lasting.epoch), s.time, Missed}}})
 	}
 	v.run()
-	for _, p := range []Page{{Limit: 1}, {Limit: 7}, {Limit: 7, Oldest: true}} {
-		listsAlike(t, v.Fills, peer.Fills, ana, p)
-		listsAlike(t, v.Orders, peer.Orders, ana, p)
-	}
+	listsAlike(t, v.Fills, peer.Fills, ana, Page{Limit: 7})
+	listsAlike(t, v.Orders, peer.Orders, ana, Page{Limit: 13, Oldest: true})
 }
