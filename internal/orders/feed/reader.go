@@ -42,7 +42,9 @@ type reader struct {
 	logger   *slog.Logger
 	stop     context.CancelFunc
 
-	outageLogged bool // only run's goroutine uses it
+	// Only run's goroutine uses these.
+	outageLogged bool
+	keepsUntil   time.Time // a polled connection is given up then, unless it brings a fresh price
 
 	mu         sync.Mutex
 	quotes     map[string]quote
@@ -52,7 +54,7 @@ type reader struct {
 
 func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
 	return &reader{
-		format: f, interval: interval, logger: logger,
+		format: f, interval: interval, logger: logger, keepsUntil: time.Now().Add(MaxAge),
 		quotes: map[string]quote{}, failure: errors.New("it has sent no quote yet"),
 	}
 }
@@ -146,6 +148,9 @@ func (r *reader) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if request.Close = time.Now().After(r.keepsUntil); request.Close { // Another may reach a server that works.
+		r.keepsUntil = time.Now().Add(MaxAge)
+	}
 	response, err := outside.Client.Do(request)
 	if err != nil {
 		return err
@@ -158,7 +163,11 @@ func (r *reader) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if ok, err := r.take(body); ok || err != nil {
+	ok, err := r.take(body)
+	if r.hasFreshQuote() {
+		r.keepsUntil = time.Now().Add(MaxAge)
+	}
+	if ok || err != nil {
 		return err
 	}
 	return errors.New("its answer has no price for any market")

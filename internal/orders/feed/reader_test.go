@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -114,5 +115,27 @@ func TestAStreamThatSendsOnlyOldTimesIsDialledAgain(t *testing.T) {
 	})
 	if wasLeftOpen.Load() {
 		t.Error("the reader kept the connection until the venue closed it")
+	}
+}
+
+func TestAPolledSourceThatGivesOnlyOldTimesIsDialledAgain(t *testing.T) {
+	var frozenFor atomic.Value // the first connection
+	venue := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		at := time.Now()
+		if frozenFor.CompareAndSwap(nil, request.RemoteAddr); frozenFor.Load() == request.RemoteAddr {
+			at = at.Add(-time.Hour)
+		}
+		_, _ = w.Write([]byte(tickersAt(at, "BTC", 100)))
+	}))
+	defer venue.Close()
+	r := readerOf(t, Source{Preset: "halyard", URL: venue.URL}, slog.DiscardHandler)
+	for range 3 {
+		if err := r.poll(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		r.keepsUntil = r.keepsUntil.Add(-MaxAge)
+	}
+	if !r.hasFreshQuote() {
+		t.Error("the reader has kept the frozen connection")
 	}
 }
