@@ -596,3 +596,12 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1604 | [A wiped validator said `Whole past: yes` at block 0](bug-1604-whole-past-at-block-0.md) | fixed |
 | 1512 | [After one wrong bit, a pruning observer refuses its lists](bug-1512-damage-is-not-referred.md) | fixed |
 | 1610 | [An index that was salvaged while its cold store was down kept a gap, and said `Whole past: yes`](bug-1610-salvage-without-the-store.md) | fixed |
+| 1611 | [A thief who silenced the ledger after his withdrawal was neither locked out nor seen](bug-1611-batch-before-a-reading.md) | fixed |
+| 1612 | [A few liars could decide the bridge's polls](bug-1612-a-few-liars-win-a-poll.md) | fixed |
+| 1613 | [One validator's history could hide a refund that a forged batch left out](bug-1613-one-history-hides-a-refund.md) | fixed |
+| 1614 | [The SDKs withdrew to a key that the same call granted](bug-1614-key-granted-in-the-same-call.md) | fixed |
+| 1615 | [A snapshot of a market's orders showed them after its settlement](bug-1615-snapshot-of-a-settled-market.md) | fixed |
+| 1616 | [`ListTrades` called a bankruptcy in a settled market a settlement](bug-1616-bankruptcy-called-a-settlement.md) | fixed |
+| 1617 | [A split replacement that got `unknown_outcome` ended as `nonce_too_old`](bug-1617-split-replacement-called-too-old.md) | fixed |
+| 1618 | [A polled price source that gave only old times kept its connection](bug-1618-frozen-polled-source.md) | fixed |
+| 1619 | [A shrink that overtakes a stop's replacement ends both stops](bug-1619-shrink-ends-both-stops.md) | **open** |

@@ -7,12 +7,9 @@ The project's own testers left these. None has a number yet.
 | The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
-| | A shrink that overtakes a stop's replacement by a whole block ends both stops | Once |
-| The test of the fixes to cancels | A cancel that names an order signed over 10 s ahead may get the others in its envelope refused | By reading |
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
-| The fixes to cancels | A split replacement that got `unknown_outcome` may end as `nonce_too_old` in the native clients. An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
+| The fixes to cancels | An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
-| The fix of the screen | `ListTrades` has no fees, so it calls a bankruptcy in a settled market a settlement | By reading |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
@@ -20,17 +17,13 @@ The project's own testers left these. None has a number yet.
 | The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |
 | | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
 | | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
-| The second test of the bridge's fixes | A program that starts in a halt claims nothing until the chain resumes, and `bridge owed` gives the wrong reason | Once |
-| | A program that proves a withdrawal but never reads the ledger's total neither claims nor locks. With two `validators`, one liar could cause a lock. `auditRefunds` believes one validator's history | By reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
 | | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](changed-tests.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
-| The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history. A polled price source that gives old times keeps its connection | By reading |
-| | A restart in the last 3 s before 100 payments fall due may still lock. `HasCredited` polls only seven validators | By calculation; by reading |
+| The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading |
+| | A restart in the last 3 s before 100 payments fall due may still lock | By calculation |
 | [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their saved books, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
 | | The lab's `lost_book` of all no longer brings a reset, so `all-crash`, `desks` and `observers` do not test one | Every run |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
-| The third check of the record | A snapshot of `StreamBookOrders` lacks bug 1265's check for settled markets | By reading |
-| The third test of the fixes to signing | The SDKs miss a withdrawal to a key that is granted in the same call | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
 | The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
@@ -42,3 +35,5 @@ These held, some only in part: P2 to P4, P6 to P9, P12, P14, P18 to P20, P22, P3
 No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
 
 One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.
+
+Nor is it a bug that a cancel which names an order over 10 s ahead gets its whole envelope refused. The guide to cancels says so, the refusal names the action, and the SDKs keep their own such cancels apart (bug 1462).
