@@ -1439,3 +1439,11 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 | `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain |
 | `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list their market with a tick of 0.000001, since 0.001 is now refused ([bug 1464](bug-1464-steps-that-stock-clients-cannot-learn.md)) |
 | `TestAKeyThatMayNotListStopsAGoAheadThatDoesNotGiveTheStoreUp` | Under its earlier name it required any `--give-up` to pass an unread store, which was [bug 1502](bug-1502-any-give-up-covered-the-store.md). It now requires a refusal, and that `--give-up-store` passes |
+
+## The changes for bugs 1512, 1610 and 1611
+
+These are awaiting review. No assertion has changed.
+
+- `TestThePeersMakeAListWholeAcrossDamage` has lost its mark of an expected failure.
+- The history's helper `damageTableOf` is split, so that another test can spoil the table of any key.
+- The bridge's helper `withWaitingWithdrawals` names the fields of its receipt, which has a new one.
