@@ -19,7 +19,9 @@ export async function sendChecked(sender: Sender, ownPayees: OwnPayees, actions:
   if (payees.length === 0) return sender.send(actions);
   sender.checkForm(actions);
   // A query may not show a key that this very call grants or revokes.
-  const keys = actions.flatMap((action) => (action.kind === "grant_key" || action.kind === "revoke_key" ? action.key.toLowerCase() : []));
+  const keys = actions.flatMap((action) =>
+    action.kind === "grant_key" || action.kind === "revoke_key" ? action.key.toLowerCase() : [],
+  );
   if (payees.some((payee) => keys.includes(payee))) throw paysTradingKey();
   const waits = actions.every(movesMoney) ? movesMoney : isPayment;
   const payments = actions.filter(waits).map((payment) => ({ ...payment })); // The caller may change its own meanwhile.
