@@ -575,13 +575,13 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1462 | [After a fast clock is put right, every cancel of many fails](bug-1462-cancels-fail-after-a-clock-step.md) | fixed |
 | 1463 | [Subscriptions behind slow snapshots go unanswered until a stock client forgets them](bug-1463-slow-snapshots-lose-feeds.md) | fixed |
 | 1464 | [Hyperliquid's clients cannot learn every tick and lot](bug-1464-steps-that-stock-clients-cannot-learn.md) | **open** |
-| 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | **open** |
+| 1470 | [A taker can pass a received cancel whose holders were all killed](bug-1470-cancel-only-on-its-origins-disk.md) | fixed |
 | 1471 | [A network that is founded with over 359 equal validators can pass no decree](bug-1471-too-many-founders-for-a-decree.md) | fixed |
 | 1472 | [A network that was founded by the guide did not begin](bug-1472-enrolled-as-root.md) | fixed |
 | 1485 | [One wrong bit in a cold store's file loses every block of it](bug-1485-reclaim-drops-a-whole-volume.md) | fixed |
-| 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | **open** |
-| 1491 | [A restart of a cancel's origin releases its holders](bug-1491-origins-restart-releases-holders.md) | **open** |
-| 1492 | [A holder that has restarted votes for takers past a cancel on its disk](bug-1492-restarted-holder-gives-its-word.md) | **open** |
+| 1490 | [With a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](bug-1490-saved-cancels-with-no-halt-gap.md) | fixed |
+| 1491 | [A restart of a cancel's origin releases its holders](bug-1491-origins-restart-releases-holders.md) | fixed |
+| 1492 | [A holder that has restarted votes for takers past a cancel on its disk](bug-1492-restarted-holder-gives-its-word.md) | fixed |
 | 1500 | [A go-ahead reverted the blocks of a store that was mounted after the start](bug-1500-store-mounted-after-the-start.md) | fixed |
 | 1501 | [Validators that refused a go-ahead signed the second chain anyway](bug-1501-refusers-sign-the-second-chain.md) | fixed |
 | 1502 | [Any `--give-up` turned off the check of the cold store](bug-1502-any-give-up-covered-the-store.md) | fixed |

@@ -1447,3 +1447,15 @@ These are awaiting review. No assertion has changed.
 - `TestThePeersMakeAListWholeAcrossDamage` has lost its mark of an expected failure.
 - The history's helper `damageTableOf` is split, so that another test can spoil the table of any key.
 - The bridge's helper `withWaitingWithdrawals` names the fields of its receipt, which has a new one.
+## After holders began to answer for cancels across restarts
+
+**These changes await review.** They came with the fixes of [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md) and [bug 1491](bug-1491-origins-restart-releases-holders.md).
+
+| Test | Change |
+|---|---|
+| All that call `saveCancels` | It does the same at a stop as at any other time, so they no longer say which it is |
+| `TestAHolderCarriesACancelWhoseOriginStaysDown` | It must pass. Its control, an orderly stop, became the same as its case, and is gone |
+| `TestARestartedHolderInsistsOnASavedCancel` | It must pass. It asks `PassesAssured`, as witnesses now do, and not `Judge`, which would refuse cancel-only blocks too |
+| `TestAHolderObjectsThoughItHasRestarted` | It must pass. Its cut had no taker, since the restarted holder lacked the start of that lane. The lane now begins anew, and a taker is required |
+| The test of lasting cancels in `admission/lasting_test.go` | Two assertions went with `Queue.CouldLose`. A saved cancel is now kept until it commits, and not only until it is assured |
+| The adversary's form of an advert | It has the new last field |

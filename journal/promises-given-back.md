@@ -52,7 +52,7 @@ A limit is an open bug unless it breaks nothing that the brief, the owner or the
 | [Bug 118](bug-118-laggards-are-waited-for.md): with under f+2 timely validators, a block waits for a laggard | A limit | The brief's worst case, 19 faulty and 20 lagging of 60, leaves 21 and does not wait (`TestALaggardVotesWithoutTheOrders`). Beyond it, [no rule can keep both P46 and P93](bug-14-liars-and-a-lost-disk.md#what-is-impossible). Among 3f+1, f down and a third lagging do wait, but that is over f faults by the brief's own count |
 | [Bug 119](bug-119-stop-waits-in-a-stale-pool.md): a stop waits in a pool with a stale market | A limit | The brief promises no stop. A worse fill must be paid for by the counterparty, the fund or the maker, and each breaks a promise about money. Three other rules were built, and each let a friend take a stranger's money |
 | [Bug 134](bug-134-one-lanes-backlog.md): one lane's backlog is waited for only 10 s | Fixed | Such a cancel is answered `unknown_outcome`, so nothing was promised of it |
-| A cancel waits for its own validator if all its holders are killed | Open, as [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md) | It breaks P51, and a fix is known |
+| A cancel waits for its own validator if all its holders are killed | Fixed, as [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md) | A holder counts only once it has saved the cancel |
 | Money that reached the treasury's address under protocol 2 | A limit | The payment was made once, as signed, and that account still has it (P12, P13, P34). No page of 4c3007b0 said that the treasury could be paid. It is like any address whose key nobody has. New payments are [bug 829](bug-829-treasury-address.md), which is fixed |
 | Over 359 equal founders can pass no decree | Since fixed, as [bug 1471](bug-1471-too-many-founders-for-a-decree.md) | Founding accepts them, and the manual promises decrees to every network |
 

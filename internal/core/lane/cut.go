@@ -225,7 +225,7 @@ func (s *Store) Omissions(from, to block.Cut, credits Credits, tolerance unit.Ti
 		// Adverts tell only of a lane's latest incarnation, and only of its gapless
 		// chain. So a batch that came before its parent is old only from when it was linked.
 		// And one that was on a liar's branch is old only from when a block picked that.
-		age := freshest - max(left.linked-left.Waited+l.lead, l.singleSince())
+		age := freshest - l.dueSince(left)
 		if left.Incarnation < l.head.Incarnation || age <= tolerance {
 			continue
 		}
@@ -235,6 +235,25 @@ func (s *Store) Omissions(from, to block.Cut, credits Credits, tolerance unit.Ti
 	}
 	return omissions, nil
 }
+
+// HeardOf is when a batch came, as Omissions dates those that a cut reads. It is 0 if the batch is not held.
+func (s *Store) HeardOf(b *Batch) unit.Time {
+	if e := s.lanes[b.Origin].byTip[b.Tip()]; e != nil {
+		return e.heardOf
+	}
+	return 0
+}
+
+// DueSince is when a batch came, as Omissions dates one that a cut leaves out. It is far in the future if the batch is not held.
+func (s *Store) DueSince(b *Batch) unit.Time {
+	l := s.lanes[b.Origin]
+	if e := l.byTip[b.Tip()]; e != nil && e.linked != never {
+		return l.dueSince(e)
+	}
+	return never
+}
+
+func (l *lane) dueSince(e *entry) unit.Time { return max(e.linked-e.Waited+l.lead, l.singleSince()) }
 
 // lastWithin is the last batch that a block which begins with first could read within limit.
 func (l *lane) lastWithin(first *entry, limit Work) *entry {

@@ -121,6 +121,14 @@ func (s *Store) ForkedAfter(origin unit.Validator, tip block.Tip) bool {
 // do all validators fetch that branch. It is far in the future while such a fork is open, and 0 if there has been none.
 func (s *Store) SingleSince(origin unit.Validator) unit.Time { return s.lanes[origin].singleSince() }
 
+// IsStranded reports whether witnesses no longer insist on an uncommitted batch, because its lane has restarted.
+// A lane whose origin has signed two batches for one place is owed nothing.
+func (s *Store) IsStranded(b *Batch) bool {
+	l := s.lanes[b.Origin]
+	hasProof := l.forkedAfter(l.committed) && b.Incarnation < max(l.fork[0].Incarnation, l.fork[1].Incarnation)
+	return !l.hasOpenLie() && (hasProof || b.Incarnation < l.head.Incarnation)
+}
+
 // Forks lists the forks that no committed cut has reached, at most one for each lane.
 func (s *Store) Forks() []Fork {
 	var open []Fork

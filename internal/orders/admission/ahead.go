@@ -38,7 +38,7 @@ func (q *Queue) CommittedTooSoon(e *envelope.Envelope, heededFrom unit.Time) {
 	}
 	const steps = committed | carried
 	wasCarried := q.copies.marksOf(e).any(carried)
-	q.copies.unmark(e, steps|steps.ofWhole()|queued|assured|awaitsBlock)
+	q.copies.unmark(e, steps|steps.ofWhole()|queued|assured)
 	if w := (waiting{Envelope: e}); wasCarried && q.premature.hasRoom(w) {
 		q.premature.add(w)
 		q.premature.cancels = append(q.premature.cancels, prematureCancel{w, heededFrom})

@@ -32,9 +32,7 @@ const (
 	assured marks = 1 << 11 // its cancels are Assured
 	// fallsShort says that it has gone without its placements, and that one of its replacements may do nothing then.
 	fallsShort marks = 1 << 12
-	// awaitsBlock says that its batch is safe, but that only the block which takes it can tell whether its cancels act.
-	awaitsBlock marks = 1 << 13
-	unheeded    marks = 1 << 14 // the first block to take it may have left a cancel undone
+	unheeded   marks = 1 << 13 // the first block to take it may have left a cancel undone
 
 	heldMarks = onStandby | onStandby<<1 | onTrial
 

@@ -99,9 +99,7 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 					e.Request.Items = make([]eip712.Item, 1)
 				}
 				batch := []*envelope.Envelope{e}
-				require.True(t, r.CouldLose(e))
 				r.Assure(batch)
-				require.False(t, r.CouldLose(e))
 				require.Equal(t, map[bool]Standing{true: Assured, false: Pending}[c.isLasting], r.Standing(e.Fingerprint), "held")
 
 				if !isHeeded {

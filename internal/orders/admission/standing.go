@@ -43,15 +43,19 @@ func (q *Queue) Assure(envelopes []*envelope.Envelope) {
 	for _, e := range envelopes {
 		if isForegone := q.orders.isLasting(e) || q.orders.fallsShort(e); isForegone {
 			q.assure(e)
-		} else {
-			q.copies.mark(e, awaitsBlock)
 		}
 	}
 }
 
-// CouldLose reports whether e is on its way, and has yet to be in a batch that is sure to commit.
-func (q *Queue) CouldLose(e *envelope.Envelope) bool {
-	return q.Standing(e.Fingerprint) == Pending && !q.copies.marksOf(e).any(awaitsBlock)
+// IsUncommitted reports whether the book has followed no block that took e, as far as the Queue remembers.
+func (q *Queue) IsUncommitted(e *envelope.Envelope) bool {
+	return !q.copies.marksOf(e).any(committed.of(e))
+}
+
+// IsWaiting reports whether e has been let in, and has yet to enter the lane.
+func (q *Queue) IsWaiting(e *envelope.Envelope) bool {
+	known := q.copies.marksOf(e)
+	return known.any(queued) && !known.any((committed | carried).of(e))
 }
 
 // Unheeded comes before Committed, for the envelopes whose cancels that block may have left undone. The book cannot tell

@@ -71,10 +71,11 @@ func (g *Gossip) advertise(tick int) {
 	if g.cfg.Proposers != nil {
 		schedule.proposers = g.cfg.Proposers()
 	}
-	msg := a.Append(nil)
+	unsaved := g.firstUnsaved()
 	for peer := range unit.Validator(schedule.validators) {
 		if schedule.isDue(peer, tick) {
-			g.cfg.Control.Send(int(peer), mesh.KindAdvert, msg)
+			a.unsaved = place{unsaved[peer].Incarnation, unsaved[peer].Number}
+			g.cfg.Control.Send(int(peer), mesh.KindAdvert, a.Append(nil))
 		}
 	}
 	if mayHurry && g.cfg.Wary != nil && g.cfg.Wary() {
@@ -84,7 +85,7 @@ func (g *Gossip) advertise(tick int) {
 
 func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	if int(g.cfg.Self) < len(a.heads) {
-		g.heldBy(from, a.heads[g.cfg.Self])
+		g.heldBy(from, a.savedHead(g.cfg.Self))
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -103,6 +104,7 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	}
 	p.earlierIsHeld = false
 	p.advert, p.advertised = *a, g.now()
+	p.noteFurthest()
 	if p.ripening == nil {
 		p.ripening, p.ripeningSince = a.heads, p.advertised
 	}

@@ -5,7 +5,7 @@ package gossip
 // That takes so many holders of their batch that it outlives any f faults, and that no block gets by without one of
 // them. The adverts say who they are, at no further cost. And witnesses must insist on the batch, or a proposer could
 // leave it out while it read later takers.
-// The cancels must also be on this validator's disk, in case all the holders restart.
+// The cancels must also be on the disks of those holders, in case all of them are killed and only some come back.
 
 import (
 	"math"
@@ -23,7 +23,7 @@ import (
 // assurance is guarded by the Publisher's lock.
 type assurance struct {
 	awaited []awaitedBatch           // oldest first
-	heads   map[unit.Validator]place // how far each peer last said that it holds this lane
+	heads   map[unit.Validator]place // how far each peer last said that it has saved this lane
 	news    *watch.Value[struct{}]   // is replaced when a Standing may have changed
 }
 
@@ -103,22 +103,27 @@ func (p *Publisher) heldWidelyTo(incarnation uint64) uint64 {
 	})
 }
 
-// PassesAssured, after a Read of the same cuts, reports whether to is not level for want of a batch whose cancels may have
-// been called received. That asks less than Judge: so many advertise such a batch that any proposer can get it.
+// PassesAssured, after a Read of the same cuts, reports whether to leaves out old cancels that may have been called
+// received. That asks less than Judge: so many have advertised their batch that any proposer can get it. And it asks
+// more, since a restart excuses nothing: this validator then carries the cancels itself.
 func (g *Gossip) PassesAssured(from, to block.Cut, credits lane.Credits) bool {
 	g.mu.Lock()
-	defer g.mu.Unlock()
 	omissions, _ := g.store.Omissions(from, to, credits, lane.LevelTolerance) // Witnesses refuse a cut that gives an error.
-	return slices.ContainsFunc(omissions, func(o lane.Omission) bool { return g.isHeldWidely(o.First) })
+	passesHeld := slices.ContainsFunc(omissions, func(o lane.Omission) bool { return g.wasHeldWidely(o.First) })
+	read, _ := g.store.Between(from, to) // With an error it cannot be saved either.
+	g.takeOverOmitted(from, to, read)
+	g.mu.Unlock()
+	return g.passesRecalled(from, to, read) || passesHeld
 }
 
-// isHeldWidely reports whether a batch that is here has enoughHolders.
-func (g *holdings) isHeldWidely(b *lane.Batch) bool {
+// wasHeldWidely reports whether a batch that is here may have had enoughHolders. Its origin counts, though it may have died
+// before its next advert. So does a peer that has restarted since, or that has gone on to a later incarnation of the lane.
+func (g *holdings) wasHeldWidely(b *lane.Batch) bool {
 	validators := g.seats()
 	var holders int64
 	for v := range unit.Validator(len(validators)) {
-		head := g.peers[v].head(b.Origin)
-		if v == g.cfg.Self || head.Incarnation == b.Incarnation && head.Number >= b.Number {
+		p := &g.peers[v]
+		if v == g.cfg.Self || v == b.Origin || p.reaches(b.Origin, b.Tip()) || p.hasHeld(b) {
 			holders += validators[v].Power
 		}
 	}

@@ -22,6 +22,8 @@ type advert struct {
 	heads    []place     // by lane; an advert without them tells only of the tips
 	tips     []block.Tip // of its branches, by lane; see branches.go
 	restarts []restart   // of the lanes in which it holds a later incarnation than that of its branch
+	// unsaved is the first batch of the recipient's lane whose cancels are not on the sender's disk. It is left out if zero.
+	unsaved place
 }
 
 // A restart names the last batch that is held of a lane's latest incarnation.
@@ -43,7 +45,11 @@ func (a *advert) Append(b []byte) []byte {
 	b = wire.AppendUint(b, a.restored)
 	b = wire.AppendList(b, a.heads)
 	b = wire.AppendList(b, a.tips)
-	return wire.AppendList(b, a.restarts)
+	b = wire.AppendList(b, a.restarts)
+	if a.unsaved != (place{}) {
+		b = a.unsaved.Append(b)
+	}
+	return b
 }
 
 func (a *advert) Read(r *wire.Reader) {
@@ -53,6 +59,20 @@ func (a *advert) Read(r *wire.Reader) {
 	a.heads = wire.List[place](r, genesis.MaxValidators)
 	a.tips = wire.List[block.Tip](r, genesis.MaxValidators)
 	a.restarts = wire.List[restart](r, genesis.MaxValidators)
+	if len(r.Rest()) > 0 {
+		if a.unsaved.Read(r); a.unsaved.number == 0 {
+			r.Fail("an unsaved batch has no number")
+		}
+	}
+}
+
+// savedHead is how far the sender holds the recipient's lane with all its cancels on disk.
+func (a *advert) savedHead(recipient unit.Validator) place {
+	head := a.heads[recipient]
+	if a.unsaved.number == 0 || head.tip().Before(a.unsaved.tip()) {
+		return head
+	}
+	return place{a.unsaved.incarnation, a.unsaved.number - 1}
 }
 
 // restartedTips lists the tips of the restarts by lane, with a zero tip for any other lane. It is nil if there are none.

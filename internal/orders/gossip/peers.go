@@ -18,6 +18,7 @@ type peer struct {
 	advertised unit.Time
 	previous   []place // the heads in its advert before that
 	earlier    []place // the heads in the one before that, or the same if adverts come seldom
+	furthest   []place // the furthest head of each lane in any of its adverts
 	// earlierIsHeld says that all of those have been found here, so that Behind need not compare them again.
 	earlierIsHeld bool
 
@@ -53,6 +54,25 @@ func (p *peer) ripen() {
 	if p.advertised > p.ripeningSince {
 		p.ripening, p.ripeningSince = p.heads, p.advertised
 	}
+}
+
+// noteFurthest follows each advert.
+func (p *peer) noteFurthest() {
+	p.furthest = append(p.furthest, make([]place, max(len(p.heads)-len(p.furthest), 0))...)
+	for origin, head := range p.heads {
+		if p.furthest[origin].tip().Before(head.tip()) {
+			p.furthest[origin] = head
+		}
+	}
+}
+
+// hasHeld reports whether the peer has advertised a batch, if only before it restarted.
+func (p *peer) hasHeld(b *lane.Batch) bool {
+	if int(b.Origin) >= len(p.furthest) {
+		return false
+	}
+	furthest := p.furthest[b.Origin]
+	return furthest.incarnation == b.Incarnation && furthest.number >= b.Number
 }
 
 func newPeers(n int) []peer {

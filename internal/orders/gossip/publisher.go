@@ -51,6 +51,7 @@ type Publisher struct {
 	assurance assurance
 	unsettled unsettled
 	recalled  recalled
+	takeovers map[unit.Validator]*rate.Limiter // see stranded_cancels.go
 }
 
 func newPublisher(cfg *Config, now time.Time) *Publisher {
@@ -61,7 +62,8 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
 		saveWake:     newSignal(),
-		unsettled:    unsettled{work: map[unit.Validator]lane.Work{}},
+		unsettled:    unsettled{work: map[unit.Validator]lane.Work{}, skipped: map[unit.Validator]skipped{}},
+		takeovers:    map[unit.Validator]*rate.Limiter{},
 		bookNews:     make(chan func(), maxBookNews),
 		stopped:      make(chan struct{}),
 		shortLog:     rate.NewLimiter(1, 1),
@@ -178,6 +180,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.terms.TotalBacklog = backlog
 		p.updateTerms()
+		p.takeOverPassed(state.Cut())
 		p.unsettled.settle(state.Cut())
 		p.reviewRecalled(state.Cut())
 		p.carryRecalled(now)
@@ -194,9 +197,7 @@ func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
 		p.queue.HeardQuorum(quorumHeard, now)
 		p.queue.Tick(now)
 		p.carryRecalled(now)
-		if p.queue.Halted(now) || p.unsettled.hasLeftovers {
-			p.saveWake.raise()
-		}
+		p.saveWake.raise()
 		p.assurance.news.Store(struct{}{}) // A cancel may have been shelved, or have committed in another lane.
 	})
 }
@@ -231,6 +232,9 @@ func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures 
 		if hasCancel(batch) {
 			p.assurance.awaited = append(p.assurance.awaited, awaitedBatch{batch, time.Now()})
 			p.reviewAwaited()
+		}
+		if isLeft, _ := p.writer.Waiting(); !isLeft {
+			p.sealedRecalled(batch.Tip())
 		}
 		batches = append(batches, batch)
 		departures = append(departures, p.dispatch(batch)...)

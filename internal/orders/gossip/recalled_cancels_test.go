@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -12,16 +11,13 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/store/cancellog"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // If no gap counts as a halt, the first block after a restart trades. So a holder must insist on the cancels that it has saved.
 func TestARestartedHolderInsistsOnASavedCancel(t *testing.T) {
-	if knownbug.Open(t, 1490, "lets a taker pass") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		nodes := stepped(4)
 		origin, holder := nodes[0], nodes[honestLane]
@@ -29,16 +25,15 @@ func TestARestartedHolderInsistsOnASavedCancel(t *testing.T) {
 		holder.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 		pushNew(t, origin, lanetest.Cancels)
 		holder.verifyRound(1, roundWork)
-		require.NoError(t, holder.saveCancels(true))
+		require.NoError(t, holder.saveCancels())
 
 		time.Sleep(tooLong.Duration())
 		holder = New(holder.cfg)
 		nodes[honestLane] = holder
 		holder.Committed(0, ampleLedger(len(nodes)), nil, 0)
 		holder.seal(true)
-		pushNew(t, nodes[lyingLane], lanetest.Orders)
-		if err := judgeLane(t, holder, lyingLane); !errors.Is(err, ErrNotLevel) {
-			t.Errorf("the holder lets a taker pass a cancel that it saved %v before: %v", tooLong.Duration(), err)
+		if !objectsToANewTaker(t, nodes, holder) {
+			t.Errorf("the holder lets a taker pass a cancel that it saved %v before", tooLong.Duration())
 		}
 	})
 }
@@ -50,6 +45,7 @@ func objectsToANewTaker(t *testing.T, nodes []*Gossip, holder *Gossip) bool {
 	holder.verifyRound(1, roundWork)
 	from, cut := make(block.Cut, len(nodes)), make(block.Cut, len(nodes))
 	cut[lyingLane] = holder.Choose(from, nil, lane.MaxBlockWork)[lyingLane]
+	require.NotZero(t, cut[lyingLane], "the cut has no taker")
 	return holder.PassesAssured(from, cut, nil)
 }
 
@@ -72,9 +68,6 @@ func startAgain(nodes []*Gossip, v int) {
 }
 
 func TestAHolderObjectsThoughTheOriginHasRestarted(t *testing.T) {
-	if knownbug.Open(t, 1491, "lets a taker pass") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		nodes := withAnOldAssuredCancel(t)
 		startAgain(nodes, honestLane)
@@ -86,16 +79,82 @@ func TestAHolderObjectsThoughTheOriginHasRestarted(t *testing.T) {
 }
 
 func TestAHolderObjectsThoughItHasRestarted(t *testing.T) {
-	if knownbug.Open(t, 1492, "lets a taker pass") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		nodes := withAnOldAssuredCancel(t)
 		nodes[0].cfg.Genesis.Rules.HaltGap = 5 * unit.Second
-		require.NoError(t, nodes[0].saveCancels(true))
+		require.NoError(t, nodes[0].saveCancels())
 		startAgain(nodes, 0)
+		startAgain(nodes, lyingLane) // or the holder would lack the start of the taker's lane
 		if !objectsToANewTaker(t, nodes, nodes[0]) {
 			t.Error("the holder lets a taker pass the cancel")
 		}
+	})
+}
+
+// withARestartedHolder returns validators of which the first has only its disk to tell it of a cancel, and that cancel.
+func withARestartedHolder(t *testing.T) ([]*Gossip, *envelope.Envelope) {
+	nodes := stepped(4)
+	nodes[0].cfg.Genesis.Rules.HaltGap = 5 * unit.Second
+	nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
+	cancel := lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)
+	require.NoError(t, nodes[honestLane].Publish(cancel))
+	nodes[honestLane].seal(true)
+	nodes[0].verifyRound(1, roundWork)
+	require.NoError(t, nodes[0].saveCancels())
+	startAgain(nodes, 0)
+	return nodes, cancel
+}
+
+// objectsToItsOwnCut has a holder seal what waits, and reports whether it then objects to a cut of all that it has.
+func objectsToItsOwnCut(holder *Gossip) bool {
+	holder.seal(true)
+	holder.verifyRound(1, roundWork)
+	from := make(block.Cut, 4)
+	return holder.PassesAssured(from, holder.Choose(from, nil, lane.MaxBlockWork), nil)
+}
+
+func TestARestartedHolderObjectsNoLongerThanItMust(t *testing.T) {
+	for name, stillObjects := range map[string]func(*testing.T, []*Gossip, *envelope.Envelope) bool{
+		"the cut reads the cancel in its lane": func(_ *testing.T, nodes []*Gossip, _ *envelope.Envelope) bool {
+			return objectsToItsOwnCut(nodes[0])
+		},
+		"the cut reads it in another": func(t *testing.T, nodes []*Gossip, cancel *envelope.Envelope) bool {
+			require.NoError(t, nodes[lyingLane].Publish(cancel))
+			return objectsToANewTaker(t, nodes, nodes[0])
+		},
+		"a block has taken it": func(t *testing.T, nodes []*Gossip, cancel *envelope.Envelope) bool {
+			nodes[0].tookEnvelopes(unit.TimeOf(time.Now()), []*envelope.Envelope{cancel})
+			return objectsToANewTaker(t, nodes, nodes[0])
+		},
+		"the cut reads nothing": func(_ *testing.T, nodes []*Gossip, _ *envelope.Envelope) bool {
+			return nodes[0].PassesAssured(make(block.Cut, 4), make(block.Cut, 4), nil)
+		},
+		"its lane never gets through": func(t *testing.T, nodes []*Gossip, _ *envelope.Envelope) bool {
+			time.Sleep(longestObjection - time.Second)
+			require.True(t, objectsToANewTaker(t, nodes, nodes[0]), "it gives up too soon")
+			time.Sleep(time.Second)
+			return objectsToANewTaker(t, nodes, nodes[0])
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes, cancel := withARestartedHolder(t)
+			require.True(t, objectsToANewTaker(t, nodes, nodes[0]), "before %s", name)
+			require.False(t, stillObjects(t, nodes, cancel), name)
+		})
+	}
+}
+
+func TestAHolderObjectsThoughAnotherHolderHasRestarted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes := stepped(7) // of which four must hold it, its origin among them
+		holder := nodes[0]
+		pushNew(t, nodes[honestLane], lanetest.Cancels)
+		empty := holder.ownAdvert()
+		holder.verifyRound(1, roundWork)
+		holder.onAdvert(5, new(holder.ownAdvert()))
+		holder.onAdvert(6, new(holder.ownAdvert()))
+		holder.onAdvert(6, &empty)
+		time.Sleep(tooLong.Duration())
+		require.True(t, objectsToANewTaker(t, nodes, holder))
 	})
 }

@@ -188,9 +188,11 @@ func (g *intake) verifyRound(cores int, each lane.Work) (more bool) {
 		g.accept(d, now)
 	}
 	g.wakeReaders()
+	sound, news := soundBatches(deliveries)
+	g.holds(sound) // under the lock, or an advert could name a batch before it is known to be unsaved
 	g.mu.Unlock()
 
-	g.tellQueue(deliveries, carried)
+	g.heard(news, carried)
 	return more
 }
 
@@ -209,10 +211,9 @@ func (g *intake) markDuplicates(deliveries []*delivery) {
 	}
 }
 
-// tellQueue lets admission know what other lanes carry. A batch that the store has refused will reach no block, and
-// costs its sender no credit, so admission must keep nothing of it either.
-func (g *intake) tellQueue(deliveries []*delivery, carried lane.Work) {
-	var sound, news []*lane.Checked
+// soundBatches lists what other lanes carry, and the part of that which is news to admission. A batch that the store has
+// refused will reach no block, and costs its sender no credit, so admission must keep nothing of it either.
+func soundBatches(deliveries []*delivery) (sound, news []*lane.Checked) {
 	for _, d := range deliveries {
 		if !d.kept || d.checked.Verdict != lane.Sound || d.checked.Contents == nil {
 			continue
@@ -222,8 +223,7 @@ func (g *intake) tellQueue(deliveries []*delivery, carried lane.Work) {
 			news = append(news, &d.checked)
 		}
 	}
-	g.heard(news, carried)
-	g.holds(sound)
+	return sound, news
 }
 
 // A pool is batches whose signatures are verified together.

@@ -1,11 +1,12 @@
 package gossip
 
 // This file saves the cancels of uncommitted batches, since the validators that hold them in memory may all restart.
-// Those of this lane are saved at once, and their receipts wait for that. Those of other lanes, whose origins may not
-// come back in time, are saved in a halt and at a stop. No batch waits for the disk.
+// Those of this lane are saved at once. Those of other lanes, whose origins may not come back in time, are saved at
+// each tick. A receipt waits for the disks of all the holders that it counts. No batch waits for a disk.
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/store/cancellog"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -21,16 +23,31 @@ import (
 type unsettled struct {
 	batches []*unsettledBatch
 	work    map[unit.Validator]lane.Work
+	skipped map[unit.Validator]skipped
 	cut     block.Cut // of the last block
 	savedTo block.Tip // the last batch of this lane that is on disk
-	// hasLeftovers says that the file has entries of an earlier run that are done with. The next run could not tell so.
+	// hasLeftovers says that the file may have entries that are done with, of which the next run could not tell so:
+	// they have committed in another lane, or their lane has begun another incarnation.
 	hasLeftovers bool
+}
+
+// skipped spans the batches of a lane whose cancels will not be saved, since the lane had too much waiting.
+type skipped struct{ first, last block.Tip }
+
+func (s skipped) with(tip block.Tip) skipped {
+	if s == (skipped{}) || tip.Before(s.first) {
+		s.first = tip
+	}
+	if s.last.Before(tip) {
+		s.last = tip
+	}
+	return s
 }
 
 type unsettledBatch struct {
 	*lane.Batch
 	isOwn bool   // this run has sealed it
-	entry []byte // nil until it has been saved; only saveCancelsLoop uses it
+	entry []byte // nil until it has been saved; only saveCancelsLoop sets it
 }
 
 // tipOf is a lane's place in a cut.
@@ -58,9 +75,13 @@ func (p *Publisher) noteUnsettled(b lane.Checked, isOwn bool) {
 	if p.cfg.Cancels == nil || !hasCancel(b) {
 		return
 	}
-	if isOwn {
+	switch {
+	case isOwn:
 		p.saveWake.raise()
-	} else if u.work[b.Origin] >= 2*p.writer.Quota() || u.isSettled(b.Batch) {
+	case u.isSettled(b.Batch):
+		return
+	case u.work[b.Origin] >= 2*p.writer.Quota():
+		u.skipped[b.Origin] = u.skipped[b.Origin].with(b.Tip())
 		return
 	}
 	u.batches = append(u.batches, &unsettledBatch{Batch: b.Batch, isOwn: isOwn})
@@ -71,8 +92,12 @@ func (u *unsettled) isSettled(b *lane.Batch) bool { return !tipOf(u.cut, b.Origi
 
 // settle forgets the batches that a committed cut has read or passed over.
 func (u *unsettled) settle(cut block.Cut) {
+	for origin, tip := range u.cut {
+		u.hasLeftovers = u.hasLeftovers || tip.Incarnation != tipOf(cut, unit.Validator(origin)).Incarnation
+	}
 	u.cut = cut
 	u.batches = slices.DeleteFunc(u.batches, func(b *unsettledBatch) bool { return u.isSettled(b.Batch) })
+	maps.DeleteFunc(u.skipped, func(origin unit.Validator, s skipped) bool { return !tipOf(cut, origin).Before(s.last) })
 	clear(u.work)
 	for _, b := range u.batches {
 		u.work[b.Origin] += b.Work()
@@ -84,12 +109,29 @@ func (p *Publisher) isSaved(b *lane.Batch) bool {
 	return p.cfg.Cancels == nil || !p.unsettled.savedTo.Before(b.Tip())
 }
 
+// firstUnsaved names, by lane, the first batch with cancels that a power cut would take from this validator.
+func (p *Publisher) firstUnsaved() map[unit.Validator]block.Tip {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	firsts := map[unit.Validator]block.Tip{}
+	for origin, s := range p.unsettled.skipped {
+		firsts[origin] = s.first
+	}
+	for _, b := range p.unsettled.batches {
+		first, found := firsts[b.Origin]
+		if b.entry == nil && (!found || b.Tip().Before(first)) {
+			firsts[b.Origin] = b.Tip()
+		}
+	}
+	return firsts
+}
+
 func (p *Publisher) saveCancelsLoop(ctx context.Context) {
 	defer p.cfg.Cancels.Close()
 	seldom := rate.Sometimes{Interval: time.Minute}
 	for isStopping := false; !isStopping; {
 		isStopping = !p.saveWake.wait(ctx)
-		if err := p.saveCancels(isStopping); err != nil {
+		if err := p.saveCancels(); err != nil {
 			seldom.Do(func() {
 				p.cfg.Logger.Warn("cancels cannot be saved, so they are called received only once they have committed", "err", err)
 			})
@@ -98,8 +140,8 @@ func (p *Publisher) saveCancelsLoop(ctx context.Context) {
 }
 
 // saveCancels writes what is due. What fails is due again.
-func (p *Publisher) saveCancels(isStopping bool) error {
-	kept, due, hasLeftovers := p.cancelsToSave(isStopping)
+func (p *Publisher) saveCancels() error {
+	kept, due, hasLeftovers := p.cancelsToSave()
 	if hasLeftovers {
 		p.cfg.Cancels.Close()
 	} else if len(due) == 0 {
@@ -125,17 +167,16 @@ func (p *Publisher) saveCancels(isStopping bool) error {
 }
 
 // cancelsToSave returns the entries that must stay on disk, and the batches that should join them.
-func (p *Publisher) cancelsToSave(isStopping bool) (kept [][]byte, due []*unsettledBatch, hasLeftovers bool) {
+func (p *Publisher) cancelsToSave() (kept [][]byte, due []*unsettledBatch, hasLeftovers bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range p.recalled.entries {
 		kept = append(kept, r.encoded)
 	}
-	savesAll := isStopping || p.queue.Halted(unit.TimeOf(time.Now()))
 	for _, b := range p.unsettled.batches {
 		if b.entry != nil {
 			kept = append(kept, b.entry)
-		} else if savesAll || b.isOwn {
+		} else {
 			due = append(due, b)
 		}
 	}
@@ -147,5 +188,10 @@ func (p *Publisher) entryOf(b *lane.Batch) *cancellog.Entry {
 	envelopes, _ := b.Unverified() // It is known to be sound.
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.entryWith(b, envelopes)
+}
+
+// entryWith is entryOf for a caller that has the lock, and the batch's envelopes.
+func (p *Publisher) entryWith(b *lane.Batch, envelopes []*envelope.Envelope) *cancellog.Entry {
 	return &cancellog.Entry{Origin: b.Origin, Tip: b.Tip(), Charter: b.Charter(), Envelopes: p.queue.CancelsOf(envelopes)}
 }

@@ -62,17 +62,17 @@ func TestAReceivedCancelOutlivesPowerCutsOfAll(t *testing.T) {
 		replacement, tip := p.seal(lanetest.ReplacementOfAGuard(p.nonce))
 		p.spread(loneHolders, tip)
 		p.require(admission.Pending, cancel, "it is only in memory")
-		require.NoError(t, p.saveCancels(false))
+		require.NoError(t, p.saveCancels())
 		p.require(admission.Assured, cancel, "it is on disk")
 
 		p.cutPower()
-		require.NoError(t, p.saveCancels(false))
+		require.NoError(t, p.saveCancels())
 		p.cutPower()
 		p.requireCarries("after two power cuts", cancel, replacement)
-		require.NoError(t, p.saveCancels(false))
+		require.NoError(t, p.saveCancels())
 
 		p.pastItsStart()
-		require.NoError(t, p.saveCancels(false))
+		require.NoError(t, p.saveCancels())
 		p.cutPower()
 		p.requireCarries("once they have committed")
 	})
@@ -92,7 +92,7 @@ func TestAnotherLanesCancelIsSavedInAHaltOrAtAStopAndCarriedUnlessItCommits(t *t
 					p.tick(0, unit.TimeOf(time.Now()))
 					time.Sleep(2 * time.Second)
 				}
-				require.NoError(t, p.saveCancels(c.stops))
+				require.NoError(t, p.saveCancels())
 				p.cutPower()
 				p.requireCarries("before any block")
 
@@ -114,7 +114,7 @@ func (p *savingPublisher) restartWithAnotherLanesCancel() *envelope.Envelope {
 	cancel := lanetest.Cancels(p.nonce, 1)
 	other.Add(cancel)
 	p.holds([]*lane.Checked{new(other.Seal(unit.TimeOf(time.Now())))})
-	require.NoError(p.t, p.saveCancels(true))
+	require.NoError(p.t, p.saveCancels())
 	p.cutPower()
 	return cancel
 }

@@ -41,6 +41,9 @@ const (
 // errAbstain says that a witness cannot tell, or it was not asked properly.
 var errAbstain = errors.New("abstaining")
 
+// errPassesAssured refuses a level cut, since a witness gives its word too (saved.go). Only the match shows whether the block trades.
+var errPassesAssured = errors.New("the cut leaves out cancels that may have been called received before a restart")
+
 // desk serves one proposer, one question at a time. A new question replaces
 // the one in hand, so a peer can queue no work.
 type desk struct {
@@ -243,6 +246,9 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	matched, err := d.Replica.Try(q.Parent, replica.InputOf(q.Height, q.Time, q.Cut, span))
 	resumeGossip()
 	took := time.Since(began)
+	if err == nil && !matched.Header.CancelOnly && d.Lanes.PassesAssured(from, q.Cut, head.State.Budget().Credits()) {
+		err = errPassesAssured
+	}
 	if err == nil {
 		d.Rehearse(d.proposer, head.State, matched.Result) // The check runs while the outcomes are written.
 		d.savingOutcomes.Lock()

@@ -119,7 +119,7 @@ func (s *Service) save(ctx context.Context, wish saving) {
 			return
 		}
 		if !b.Header.CancelOnly && s.Lanes.PassesAssured(from, b.Body.Cut, parent.State.Budget().Credits()) {
-			s.Logger.Info("withholding a prevote, since the cut leaves out an old batch that many hold", "height", b.Header.Height)
+			s.Logger.Info("withholding a prevote, since the cut leaves out old cancels that may have been called received", "height", b.Header.Height)
 			return
 		}
 		awaitWritten := s.Lanes.Save(b.Header.Height, from, b.Body.Cut)

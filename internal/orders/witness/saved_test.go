@@ -79,3 +79,17 @@ func TestAHolderDoesNotVoteForABlockThatPassesAnAssuredCancel(t *testing.T) {
 		t.Error("it gives its word for the block")
 	}
 }
+
+// An objecting validator finds every cut level, but carries a cancel from before a restart that they all leave out.
+type objecting struct{ Lanes }
+
+func (objecting) PassesAssured(_, _ block.Cut, _ lane.Credits) bool { return true }
+
+func TestAHolderDoesNotWitnessALevelCutThatPassesAnAssuredCancel(t *testing.T) {
+	n := newNetwork(t)
+	n.validators[1].Lanes = objecting{n.validators[1].Lanes}
+	q := Request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, len(n.validators))}
+	if err := n.ask(q, time.Minute); !errors.Is(err, errPassesAssured) {
+		t.Errorf("its answer is %v", err)
+	}
+}

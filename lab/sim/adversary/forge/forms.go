@@ -26,6 +26,7 @@ type (
 		Heads                  []place
 		Tips                   block.Cut
 		Restarts               []restart
+		Unsaved                optionalPlace
 	}
 	restart struct {
 		Origin unit.Validator
@@ -171,6 +172,22 @@ func (r *rest) Append(b []byte) []byte { return append(b, *r...) }
 func (r *rest) Read(reader *wire.Reader) {
 	*r = make([]byte, len(reader.Rest()))
 	reader.Fill(*r)
+}
+
+// An optionalPlace ends a message, and is left out if it is zero.
+type optionalPlace place
+
+func (p *optionalPlace) Append(b []byte) []byte {
+	if *p == (optionalPlace{}) {
+		return b
+	}
+	return appendFields(b, (*place)(p))
+}
+
+func (p *optionalPlace) Read(r *wire.Reader) {
+	if len(r.Rest()) > 0 {
+		readFields(r, (*place)(p))
+	}
 }
 
 // A batch is one link of a lane.
