@@ -99,3 +99,11 @@ Seed 11 passed again once the fixes of bugs 1500 to 1511 were in. None of them t
 
 **The expected failure** therefore uses no seed. `TestAHaltAmongLaggardsStopsFillsForAtMostFifteenSeconds` shows the ledger's part: a gap of 8 s, and then blocks 2 s apart with reports 5.5 s old, give 16 s with no trading.
 The gap and the pace are about those of seed 11. The age of its reports was not measured.
+
+## A cut that was dated twice
+
+With [holders saving cancels](bug-1470-cancel-only-on-its-origins-disk.md), seed 14 failed. All three laggards withheld their word from an honest, level cut as the lag began, and the height took 10 s.
+The proposer's request for the next height had ended their first reading of that cut. They read it again a second later, to save it, and dated its batches from then. Their own lanes then seemed to have been left out for too long.
+
+A reading now dates a cut from the last one that was given up (`firstNamed`). That hides no cancel, since a cut names its batches by their hashes. `TestALaggardDatesACutByItsFirstRead` fails without it.
+Seeds 11 to 26 then passed. The bug stays open, since its expected failure is unchanged.

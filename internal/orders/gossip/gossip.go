@@ -235,8 +235,8 @@ func (g *Gossip) Fallback(from block.Cut, credits lane.Credits, room lane.Work) 
 // that shows, and waits until ctx ends for a batch that nobody has.
 func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (Span, error) {
 	g.mu.Lock()
-	began := g.now()
-	r := &reader{walk: g.store.Walk(from, to, began), source: source, done: newSignal()}
+	began, named := g.now(), g.firstNamed(to)
+	r := &reader{walk: g.store.Walk(from, to, named), source: source, done: newSignal()}
 	if !r.walk.Done() {
 		g.readers = append(g.readers, r)
 		g.mu.Unlock()
@@ -250,6 +250,9 @@ func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Valid
 	}
 	g.store.Close(r.walk)
 	if !r.walk.Done() {
+		if int(source) < len(g.peers) {
+			g.peers[source].abandoned = namedCut{to, named}
+		}
 		g.mu.Unlock()
 		return Span{}, ctx.Err()
 	}

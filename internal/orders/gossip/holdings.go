@@ -1,10 +1,12 @@
 package gossip
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -28,6 +30,24 @@ type reader struct {
 	walk   *lane.Walk
 	source unit.Validator
 	done   signal
+}
+
+// A namedCut is a cut and the time at which it first came here.
+type namedCut struct {
+	cut block.Cut
+	at  unit.Time
+}
+
+// firstNamed is when a Read of a cut began that was given up, or else now. The cut names its batches by their hashes, so
+// none is fresher than that. A laggard that dated them by a second Read would object to a cut that is level.
+func (g *holdings) firstNamed(cut block.Cut) unit.Time {
+	at := g.now()
+	for i := range g.peers {
+		if earlier := &g.peers[i].abandoned; earlier.cut != nil && slices.Equal(earlier.cut, cut) {
+			at = min(at, earlier.at)
+		}
+	}
+	return at
 }
 
 // wakeReaders must follow every addition to the store.

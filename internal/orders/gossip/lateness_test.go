@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -155,5 +156,29 @@ func TestLateLanesOfLiarsAndOneMoreDoNotMakeAValidatorExcuseItsOwn(t *testing.T)
 		require.Less(t, net.nodes[1].Choose(net.from, nil, lane.MaxBlockWork)[0].Number, cut[0].Number+2, "it holds its own lane back")
 		cut[0] = stale[0]
 		require.ErrorIs(t, net.judge(0, 6, cut), ErrNotLevel)
+	})
+}
+
+// The proposer's request for the next height ends a laggard's Read. It reads the cut again to save it, once the block has come.
+func TestALaggardDatesACutByItsFirstRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes := stepped(4)
+		laggard := nodes[0]
+		taker := lanetest.Origin{Self: lyingLane, Key: lanetest.Key("validator", lyingLane), Tip: block.Tip{Incarnation: 1}}
+		late := taker.Next(1, lanetest.Orders(1, 1))
+		pushNew(t, nodes[honestLane], lanetest.Cancels)
+		laggard.verifyRound(1, roundWork)
+		from, cut := make(block.Cut, len(nodes)), make(block.Cut, len(nodes))
+		cut[lyingLane] = late.Tip()
+
+		brief, cancel := context.WithTimeout(t.Context(), tooLong.Duration())
+		defer cancel()
+		_, err := laggard.Read(brief, from, cut, lyingLane)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		laggard.onBatch(lyingLane, lane.Direct, late.Raw)
+		laggard.verifyRound(1, roundWork)
+		_, err = laggard.Read(t.Context(), from, cut, laggard.cfg.Self)
+		require.NoError(t, err)
+		require.False(t, laggard.PassesAssured(from, cut, nil), "the cancel came just as the cut did")
 	})
 }

@@ -37,6 +37,8 @@ type peer struct {
 	exposedUntil    unit.Time // a fork of its lane was passed on
 	complainedUntil unit.Time // it was told of a batch of its lane that had to be pulled
 
+	abandoned namedCut // the last of its cuts whose Read was given up
+
 	supply supply
 	// transit is how long after its stamp the newest batch of its lane was stored here.
 	transit unit.Time
