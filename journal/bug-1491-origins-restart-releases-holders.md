@@ -16,6 +16,11 @@ A holder takes over a restarted origin's cancels only when a cut leaves them out
 
 The same mistake was in the count of holders. One holder's restart took it out of the others' count, and so released them all. A peer now counts for the furthest that it has advertised, and the origin always does.
 
+**What the first version got wrong.** It failed seed 14 of the adversary: a restarted validator, whose vote was needed, objected for 10 s. That had two causes.
+
+- The cancels were a liar's, in an incarnation that no block had reached. None of those can have been called received, so a holder now only carries them.
+- Its copy lay behind its own earlier incarnation, which the refused block had to read first. Only the halt would have ended that, and with a `halt_gap_us` of 0 nothing. Its peers now take such a copy over after a second.
+
 **Set aside, unbuilt.**
 
 - To insist on the old batch itself. Honest cuts read little or nothing of a forked lane, and a liar can fork its own at will, so holders would refuse every cut.
@@ -24,6 +29,7 @@ The same mistake was in the count of holders. One holder's restart took it out o
 ## Cost
 
 No format or verdict on a block changes. A takeover may cost a round, and up to two quotas of each holder's lane. A liar can cause that three times, and then all liars together once in 15 s.
+If a restarted validator's vote is needed, a cut that lacks its saved cancels loses its round. That takes about 4 s, and so is likely to make a halt.
 A witness walks each cut twice more, which was not measured.
 
 ## What is left

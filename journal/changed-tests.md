@@ -1457,5 +1457,6 @@ These are awaiting review. No assertion has changed.
 | `TestAHolderCarriesACancelWhoseOriginStaysDown` | It must pass. Its control, an orderly stop, became the same as its case, and is gone |
 | `TestARestartedHolderInsistsOnASavedCancel` | It must pass. It asks `PassesAssured`, as witnesses now do, and not `Judge`, which would refuse cancel-only blocks too |
 | `TestAHolderObjectsThoughItHasRestarted` | It must pass. Its cut had no taker, since the restarted holder lacked the start of that lane. The lane now begins anew, and a taker is required |
+| `objectsToANewTaker` | Its cut starts from the lanes' first incarnations, and not from nothing, since no cancel is called received before a block has reached them |
 | The test of lasting cancels in `admission/lasting_test.go` | Two assertions went with `Queue.CouldLose`. A saved cancel is now kept until it commits, and not only until it is assured |
 | The adversary's form of an advert | It has the new last field |

@@ -22,7 +22,7 @@ const longestObjection = 20 * time.Second
 // recalled is guarded by the Publisher's lock.
 type recalled struct {
 	entries []*recalledEntry
-	at      unit.Time // of this run's start, or 0 once a block has had to wait for the entries
+	at      unit.Time // of this run's start, or 0 once a cut has left out an entry
 }
 
 type recalledEntry struct {
@@ -93,7 +93,8 @@ func (p *Publisher) passesRecalled(from, to block.Cut, read []lane.Checked) (pas
 	p.write(func(now unit.Time) {
 		isLeftOut := func(e *envelope.Envelope) bool { return p.queue.IsUncommitted(e) && !isInCut(e) }
 		for _, r := range p.recalled.entries {
-			if p.isReadBy(from, r) || p.isReadBy(to, r) || !slices.ContainsFunc(r.Envelopes, isLeftOut) {
+			mayBeAssured := r.Tip.Incarnation <= tipOf(from, r.Origin).Incarnation // see WaitsBehindRestarts
+			if !mayBeAssured || p.isReadBy(from, r) || p.isReadBy(to, r) || !slices.ContainsFunc(r.Envelopes, isLeftOut) {
 				continue
 			}
 			if r.objectedAt.IsZero() {

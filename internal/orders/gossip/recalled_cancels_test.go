@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,14 +39,20 @@ func TestARestartedHolderInsistsOnASavedCancel(t *testing.T) {
 	})
 }
 
+// inFirstRuns is a cut that has reached the incarnations with which a bubble's validators begin. Only then is a cancel called received.
+func inFirstRuns(validators int) block.Cut {
+	began := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+	return slices.Repeat(block.Cut{{Incarnation: uint64(began.UnixMilli())}}, validators)
+}
+
 // objectsToANewTaker reports whether a holder withholds its word from a cut that reads only a taker which comes now.
 func objectsToANewTaker(t *testing.T, nodes []*Gossip, holder *Gossip) bool {
 	time.Sleep(time.Millisecond) // for a nonce of its own
 	pushNew(t, nodes[lyingLane], lanetest.Orders)
 	holder.verifyRound(1, roundWork)
-	from, cut := make(block.Cut, len(nodes)), make(block.Cut, len(nodes))
+	from, cut := inFirstRuns(len(nodes)), inFirstRuns(len(nodes))
 	cut[lyingLane] = holder.Choose(from, nil, lane.MaxBlockWork)[lyingLane]
-	require.NotZero(t, cut[lyingLane], "the cut has no taker")
+	require.NotZero(t, cut[lyingLane].Number, "the cut has no taker")
 	return holder.PassesAssured(from, cut, nil)
 }
 
@@ -109,7 +116,7 @@ func withARestartedHolder(t *testing.T) ([]*Gossip, *envelope.Envelope) {
 func objectsToItsOwnCut(holder *Gossip) bool {
 	holder.seal(true)
 	holder.verifyRound(1, roundWork)
-	from := make(block.Cut, 4)
+	from := inFirstRuns(4)
 	return holder.PassesAssured(from, holder.Choose(from, nil, lane.MaxBlockWork), nil)
 }
 
@@ -127,7 +134,7 @@ func TestARestartedHolderObjectsNoLongerThanItMust(t *testing.T) {
 			return objectsToANewTaker(t, nodes, nodes[0])
 		},
 		"the cut reads nothing": func(_ *testing.T, nodes []*Gossip, _ *envelope.Envelope) bool {
-			return nodes[0].PassesAssured(make(block.Cut, 4), make(block.Cut, 4), nil)
+			return nodes[0].PassesAssured(inFirstRuns(4), inFirstRuns(4), nil)
 		},
 		"its lane never gets through": func(t *testing.T, nodes []*Gossip, _ *envelope.Envelope) bool {
 			time.Sleep(longestObjection - time.Second)
@@ -156,5 +163,21 @@ func TestAHolderObjectsThoughAnotherHolderHasRestarted(t *testing.T) {
 		holder.onAdvert(6, &empty)
 		time.Sleep(tooLong.Duration())
 		require.True(t, objectsToANewTaker(t, nodes, holder))
+	})
+}
+
+// A liar can leave such cancels on every disk, and no block need ever read them.
+func TestARestartedHolderDoesNotObjectForAnIncarnationThatNoBlockHasReached(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes := stepped(4)
+		nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
+		time.Sleep(time.Millisecond)
+		startAgain(nodes, honestLane)
+		pushNew(t, nodes[honestLane], lanetest.Cancels)
+		nodes[0].verifyRound(1, roundWork)
+		require.NoError(t, nodes[0].saveCancels())
+		startAgain(nodes, 0)
+		require.NotEmpty(t, nodes[0].recalled.entries)
+		require.False(t, objectsToANewTaker(t, nodes, nodes[0]))
 	})
 }

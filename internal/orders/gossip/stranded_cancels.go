@@ -35,8 +35,15 @@ func (g *holdings) takeOverOmitted(from, to block.Cut, read []lane.Checked) {
 		isRead := reads(from, b.Origin, b.Tip()) || reads(to, b.Origin, b.Tip())
 		isOfEarlierRun := b.Origin == g.cfg.Self // however lately a peer has given it back
 		isOverdue := freshest-g.store.DueSince(b) > lane.LevelTolerance
-		return !isRead && (isOfEarlierRun || isOverdue && g.store.IsStranded(b))
+		return !isRead && (isOfEarlierRun || isOverdue && (g.store.IsStranded(b) || waitsBehindRestart(from, to, b)))
 	})
+}
+
+// waitsBehindRestart reports whether a cut reads an earlier incarnation of a batch's lane, and so cannot read the batch.
+// If its origin carries saved cancels in it, it gives no word for that cut until another lane has them.
+func waitsBehindRestart(from, to block.Cut, b *lane.Batch) bool {
+	reached := tipOf(to, b.Origin)
+	return reached != tipOf(from, b.Origin) && reached.Incarnation < b.Incarnation
 }
 
 // takeOverPassed takes over the cancels that a committed cut has passed over. It needs the lock.
@@ -66,6 +73,7 @@ func (p *Publisher) takeOver(isLeftOut func(*lane.Batch) bool) {
 			}
 			return isTaken
 		})
+		p.recalled.at = 0
 		p.cfg.Logger.Info("carrying the cancels of a lane that has restarted, since a cut left them out", "lane", origin)
 	}
 }

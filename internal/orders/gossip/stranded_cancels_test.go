@@ -107,7 +107,7 @@ func TestAHolderTakesAStrandedCancelOverOnlyIfATakerWouldPassIt(t *testing.T) {
 		require.True(t, objectsToANewTaker(t, nodes, holder), "the cut leaves it out")
 		holder.seal(true)
 		holder.verifyRound(1, roundWork)
-		from := make(block.Cut, len(nodes))
+		from := inFirstRuns(len(nodes))
 		cut := holder.Choose(from, nil, lane.MaxBlockWork)
 		cut[honestLane] = from[honestLane]
 		require.False(t, holder.PassesAssured(from, cut, nil), "the cut reads it in the holder's lane")
@@ -124,5 +124,28 @@ func TestAnOriginThatLostItsDiskObjectsAsSoonAsItGetsItsCancelBack(t *testing.T)
 		startAgain(nodes, 0)
 		nodes[0].onBatch(0, lane.Direct, lost[0].Raw)
 		require.True(t, objectsToANewTaker(t, nodes, nodes[0]))
+	})
+}
+
+// The restarted validator objects to every block without the cancel, and no block can read two incarnations of its lane.
+func TestACancelThatWaitsBehindAnEarlierIncarnationIsCarriedInAnotherLane(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes := stepped(4)
+		peer := nodes[0]
+		peer.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
+		pushNew(t, nodes[honestLane], lanetest.Orders)
+		time.Sleep(time.Millisecond)
+		startAgain(nodes, honestLane)
+		cancel := lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)
+		require.NoError(t, nodes[honestLane].Publish(cancel))
+		nodes[honestLane].seal(true)
+		peer.verifyRound(1, roundWork)
+		time.Sleep(tooLong.Duration())
+		pushNew(t, nodes[lyingLane], lanetest.Orders)
+		require.False(t, objectsToItsOwnCut(peer), "it was not called received in that lane")
+
+		peer.tick(0, 0)
+		batches, _ := peer.sealWaiting(true)
+		require.True(t, cancelsIn(batches)(cancel))
 	})
 }
