@@ -2,7 +2,7 @@
 import { filledAt, sizeAt } from "./checks/amendments.mjs";
 import { lotValue } from "./checks/arithmetic.mjs";
 import { LONGEST_RECOVERY_MS } from "./checks/limits.mjs";
-import { losesData } from "./checks/spells.mjs";
+import { losesBook, losesData } from "./checks/spells.mjs";
 import { REASONS, decodeFill, decodeStatement, micros } from "./wire.mjs";
 
 // An answer takes in every block that was seen before its question was sent. A socket's push answers no question.
@@ -81,6 +81,14 @@ function mayLackFunding(j, q, height) {
     wasStruck = (until) => reliedOn.some((v) => j.faulty(v, until - LONGEST_RECOVERY_MS, until)),
     isJump = (s, i) => s.at < q.doneAt && s.height - (statuses[i - 1]?.height ?? 0) > farBehind && wasStruck(s.at);
   return lostItsDisk || statuses.some(isJump);
+}
+
+// mayHaveGap is whether a node's history can lack blocks at a time. One that was only away must mend that, unless its peers prune.
+function mayHaveGap(j, node, at) {
+  const { observer, followed = [] } = j.record.nodes[node],
+    prunes = Number(j.record.flags["keep-blocks"]) > 0,
+    lasts = (s) => prunes || losesBook(s) || s.to > at - LONGEST_RECOVERY_MS;
+  return (prunes && observer) || j.spells.some((s) => [node, ...followed].includes(s.node) && s.from < at && lasts(s));
 }
 
 export function answers(j) {
@@ -199,7 +207,7 @@ export function answers(j) {
         have = new Set(got),
         inGap = (x) => gaps.some((g) => x.time >= Number(g.from ?? 0) && (!Number(g.to) || x.time <= Number(g.to)));
       if (gaps.length === 0 && (oldestFirst ? !answer.coverage.next : !after))
-        fresh(61, to && blocks[height - 1]?.header?.time >= to ? top : height);
+        fresh(61, to && blocks.findLast((b) => b.height <= height && b.header)?.header.time >= to ? top : height);
       if (promise === 73 && blocks.some((b) => b.dark && b.header?.time >= from - 1e6 && (!to || b.header.time <= to)))
         got = got.filter((k) => keys.has(k));
       check(
@@ -717,10 +725,17 @@ export function answers(j) {
         () => `${who()}: ${differ(snapshot, keys.slice(Math.max(0, start - 100), start))}`,
       );
     };
-    // A channel's first message is held to be its snapshot, unless the socket has said that it refuses that.
+    // A channel's first message is held to be its snapshot, unless the socket has said that it refuses that, which needs a cause.
     const snapshotFirst = (channel) => {
-      const isRefused = on("error").some((m) => m.data.includes("not_kept") && m.data.includes(`"${channel}"`));
-      return isRefused && !on(channel)[0]?.data.isSnapshot ? [undefined, ...on(channel)] : on(channel);
+      const refusal = on("error").find((m) => m.data.includes("not_kept") && m.data.includes(`"${channel}"`));
+      if (refusal)
+        check(
+          87,
+          mayHaveGap(j, feed.node, refusal.at) && j.excuse("gap"),
+          "a snapshot is refused with no cause",
+          () => `${who()}: ${refusal.data}`,
+        );
+      return refusal && !on(channel)[0]?.data.isSnapshot ? [undefined, ...on(channel)] : on(channel);
     };
     const trades = on("trades").flatMap((m) => m.data.map(place)),
       backlog = on("trades")[0]?.data.length ?? 0,

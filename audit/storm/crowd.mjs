@@ -502,10 +502,10 @@ export class Crowd {
         watch = setInterval(() => {
           if (!this.listening || Date.now() > Math.min(until, last + patience)) socket.close();
         }, 200);
-      await socket.closed;
+      const how = await socket.closed;
       clearInterval(watch);
       account.socket = null;
-      for (const p of pending) p.reject(new Error("closed"));
+      for (const p of pending) p.reject(new Error(how));
       if (heard.end?.code === "not_kept" && chance(0.25)) from = Math.max(from, heard.end.keptFrom);
     }
   }

@@ -28,7 +28,7 @@ export class Process {
 
   start() {
     const log = fs.openSync(this.log, "a");
-    const child = spawn(this.binary, this.words(), {
+    const child = spawn(this.runsAs ?? this.binary, this.words(), {
       stdio: ["pipe", log, log],
       env: { ...process.env, HALYARD_RUNTIME_DIR: this.memory },
     });

@@ -54,3 +54,9 @@ export function rejectedHeights(node) {
   const lines = fs.readFileSync(node.log, "utf8").matchAll(/msg="rejecting a proposed block" .*?height=(\d+)/g);
   return Array.from(lines, (line) => Number(line[1]));
 }
+
+// outwaitedHeights lists the heights at which a validator has given a proposer its whole turn, and voted for no block of its.
+export function outwaitedHeights(node, proposer) {
+  const pattern = new RegExp(`msg="giving up on a proposer" proposer=${proposer.index} reason=overdue height=(\\d+)`, "g");
+  return Array.from(fs.readFileSync(node.log, "utf8").matchAll(pattern), (line) => Number(line[1]));
+}

@@ -18,6 +18,7 @@ export function needs(flags) {
     decrees: hasAny(...Object.keys({ ...DECREES, ...SEATS, ...ROLLOUT })),
     signers: hasAny("signers"),
     liars: hasAny(...Object.keys(LIES)),
+    pardons: flags.schedule === "forgery",
   };
 }
 

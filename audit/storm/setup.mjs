@@ -2,7 +2,7 @@
 import fs from "node:fs";
 import path from "node:path";
 import { Folder } from "./faults/folder.mjs";
-import { enlist } from "./faults/liars.mjs";
+import { enlist, pardon } from "./faults/liars.mjs";
 import { moveKeyToSigner } from "./faults/signer.mjs";
 import { Volume } from "./faults/volume.mjs";
 import { makeNetwork } from "./network.mjs";
@@ -23,7 +23,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
   const localBlocks = Number(flags["local-blocks"]);
   const store = `${folder}-store`;
   const port = Number(process.env.STORM_PORT ?? 14100);
-  const { decrees, liars, signers, volumes } = needs(flags);
+  const { decrees, liars, pardons, signers, volumes } = needs(flags);
   const network = await makeNetwork({
     binary: path.resolve(process.env.HALYARD ?? "bin/halyard"),
     folder,
@@ -48,6 +48,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
       if (flags.funding) genesis.rules.impact_value = "500";
       const labBinary = path.resolve(process.env.HALYARD_LAB ?? "bin/halyard-lab");
       if (liars) enlist(random.draw(validators, Math.floor((count - 1) / 3)), labBinary, genesis);
+      if (pardons) pardon(validators, labBinary);
     },
   });
   network.links({ delayMs: Number(flags.delay) });

@@ -83,6 +83,12 @@ const cancelsAt = (r, node) =>
   r.requests.flatMap((x) => (x.bytes && x.actions[0].kind === "cancel" ? x.attempts.filter((t) => t.node === node) : []));
 const answerCancels = (r, change) => cancelsAt(r, 0).forEach((t) => Object.assign(t, change));
 
+// Every other one is answered, so that the node does not fail merely for having had too few.
+const hangUpOnCancels = (error, afterMs) => (record) => {
+  for (const t of cancelsAt(record, 0).filter((_, i) => i % 2))
+    Object.assign(t, { code: undefined, error, doneAt: t.sentAt + afterMs });
+};
+
 // The receipts come 2 s earlier, which is too little for the rule of 12 blocks to notice.
 function passCutOffCancels(record) {
   record.spells.push({ node: 0, kind: "cut", what: "cut", from: record.began, to: record.loadFrom + 2500 });
@@ -114,6 +120,11 @@ const spoilSnapshots = (channel, list, change) => (record) => {
   }
 };
 const spoilUpdates = (change) => spoilSnapshots("userNonFundingLedgerUpdates", "nonFundingLedgerUpdates", change);
+
+function refuseSnapshot(record) {
+  const [{ messages, openedAt }] = record.feeds;
+  messages.push({ at: openedAt, channel: "error", data: 'Invalid subscription: not_kept: "type":"userFills"' });
+}
 
 const lastFetch = (r) => r.fetches.findLast((f) => f.owedBy !== undefined);
 
@@ -472,6 +483,7 @@ const SPOILERS = [
   [87, "a snapshot repeats its oldest update", spoilUpdates((items) => (items[1] = items[0]))],
   [87, "a snapshot begins with a false update", spoilUpdates((items) => (items[0].delta.usdc = "0.000077"))],
   [87, "a snapshot begins with a false fill", spoilSnapshots("userFills", "fills", (items) => (items[0].sequence = 7777))],
+  [87, "a node that never failed refuses a snapshot", refuseSnapshot],
   [90, "a book is pushed late", (r) => delayBook(r, ["after", "at"])],
   [90, "a book is read late", (r) => delayBook(r, ["at"])],
   [2, "a status gives another ledger", (r) => spoilStatuses(r, { ledgerRoot: "00" })],
@@ -487,6 +499,8 @@ const SPOILERS = [
   [39, "a validator prolongs its doubt by never saying that it votes", prolongDoubt],
   [51, "a healthy node doubts every cancel", (r) => answerCancels(r, { code: "unknown_outcome" })],
   [51, "a healthy node says that it is behind", (r) => answerCancels(r, { code: "catching_up" })],
+  [51, "a healthy node hangs up on cancels", hangUpOnCancels("closed", 10)],
+  [51, "a healthy node is silent until the storm hangs up", hangUpOnCancels("left", 2000)],
   [51, "takers pass the cancels of a validator that is cut off", passCutOffCancels],
   [53, "blocks are cancel-only for 23 s around a halt", straddleHalt],
   [35, "a pause has no cause", (r) => (asked(r, "GetMarkets", () => true).answer.withdrawalsPausedUntil = "1")],

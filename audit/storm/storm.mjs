@@ -8,11 +8,11 @@ import { Crowd, makeCrowd } from "./crowd.mjs";
 import { Custodian } from "./custodian.mjs";
 import { Desks } from "./desks.mjs";
 import { Faults, NotReady } from "./faults/faults.mjs";
-import { confessions } from "./faults/liars.mjs";
+import { confessions, refusedHeights } from "./faults/liars.mjs";
 import { enterMountNamespace } from "./faults/volume.mjs";
 import { readFlags } from "./flags.mjs";
 import { sleep } from "./network.mjs";
-import { noteCrashes, rejectedHeights, watchLies, watchStatus } from "./operator.mjs";
+import { noteCrashes, watchLies, watchStatus } from "./operator.mjs";
 import { SCHEDULES, bouts, needs, seeded } from "./schedules.mjs";
 import { setUp } from "./setup.mjs";
 import { controls } from "./spoil.mjs";
@@ -187,7 +187,7 @@ async function recordRun(flags) {
   for (const node of honest) noteCrashes(node, record);
   await Promise.all(processes.map((p) => p.kill()));
   record.confessions = faults.liars.flatMap(confessions);
-  record.rejectedHeights = honest.flatMap(rejectedHeights);
+  record.rejectedHeights = refusedHeights(validators);
   return v8.serialize(record);
 }
 

@@ -146,6 +146,7 @@ export function request(owner, action, nonce, { vault, items = 1, chain = "Testn
 }
 
 // openSocket resolves to {send, close, closed}. A string is sent as text, and a Buffer as a binary message.
+// `closed` resolves to "left" if this end hung up first, and otherwise to "closed".
 export function openSocket(port, path, onMessage) {
   return new Promise((resolve, reject) => {
     const headers = {
@@ -197,10 +198,14 @@ export function openSocket(port, path, onMessage) {
         .setNoDelay()
         .on("error", () => {})
         .on("data", read);
+      let isLeft = false;
       resolve({
         send: (m) => write(typeof m === "string" ? 1 : 2, Buffer.from(m)),
-        close: () => socket.destroy(),
-        closed: new Promise((done) => socket.on("close", done)),
+        close() {
+          isLeft ||= !socket.destroyed;
+          socket.destroy();
+        },
+        closed: new Promise((done) => socket.on("close", () => done(isLeft ? "left" : "closed"))),
       });
       read(head);
     });

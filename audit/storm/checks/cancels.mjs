@@ -120,14 +120,17 @@ function mayDoubt(j, { node, sentAt, doneAt, code }) {
   return (j.stalled(sentAt, sentAt + CANCEL_LEAD_MS) || j.stalled(doneAt - CANCEL_LEAD_MS, doneAt)) && j.excuse("stalledCancel");
 }
 
+// leftTooSoon is whether the storm itself hung up before the node had had its time to answer.
+const leftTooSoon = (j, { error, sentAt, doneAt }) => error === "left" && doneAt - sentAt < CANCEL_LEAD_MS && j.excuse("hungUp");
+
 // healthyReceipts requires that healthy nodes do call cancels of open orders received, or else P51 would be kept by doubting all.
-// Any other answer is a doubt, `catching_up` too, and so is none. But the storm closes its own sockets without waiting for answers.
+// Any other answer is a doubt, `catching_up` too, and so is none, as when the node closes the socket.
 function healthyReceipts(j, attempts) {
-  const answerable = attempts.filter((t) => t.error !== "closed");
   for (const [node, { liar }] of j.record.nodes.entries()) {
     if (liar) continue;
     const isHealthy = (from, to) => fewFailed(j, from, to) && !reliedOn(j, node).some((v) => j.faulty(v, from, to));
-    const owed = answerable.filter((t) => t.node === node && isHealthy(t.sentAt - RECOVERY_MS, t.doneAt ?? Infinity));
+    const sent = attempts.filter((t) => t.node === node && isHealthy(t.sentAt - RECOVERY_MS, t.doneAt ?? Infinity));
+    const owed = sent.filter((t) => !leftTooSoon(j, t));
     const doubts = owed.filter((t) => t.code !== "received" && !mayDoubt(j, t));
     j.figure("cancels that healthy nodes were sent", owed.length);
     j.figure("of those, doubted with no excuse", doubts.length);

@@ -1,6 +1,7 @@
 // The lab's liars, as validators of the storm's network. docs/internals/lab-faults.md describes each lie.
 import fs from "node:fs";
 import path from "node:path";
+import { outwaitedHeights, rejectedHeights } from "../operator.mjs";
 import { walletFromSeed } from "../wallet.mjs";
 import { H, hex, keyFromSeed, uint } from "../wire.mjs";
 
@@ -25,6 +26,15 @@ export function enlist(liars, labBinary, genesis) {
   const natives = [1, 2].map((number) => keyFromSeed(secret("account", number)));
   const wallets = [3, 4].map((number) => walletFromSeed(secret("wallet", number)));
   genesis.accounts.unshift(...[...natives, ...wallets].map((a) => ({ address: `0x${a.address}`, collateral: "100000" })));
+}
+
+// pardon lets every validator keep its turns. Or else a liar that is late once, as at the start, rests for longer than the run,
+// and one that seems mute is passed over unread. Only the lab's build can pardon, and it is honest until it is briefed.
+export function pardon(validators, labBinary) {
+  for (const v of validators) {
+    fs.writeFileSync(path.join(v.home, "nobody-rests"), "");
+    Object.assign(v, { runsAs: labBinary, words: () => ["liar", "--home", v.home] });
+  }
 }
 
 // privateKey reads a key file, and gives the key as Go has it: the seed, and then the public key.
@@ -67,6 +77,17 @@ export class Plot {
 export function confessions(liar) {
   const lines = fs.readFileSync(liar.log, "utf8").match(/^lie \{.*\}$/gm) ?? [];
   return lines.map((line) => JSON.parse(line.slice("lie ".length)));
+}
+
+// refusedHeights lists the heights at which honest validators have turned down a block. One with no certificate is left to
+// the witnesses, who refuse it in silence. So their logs can show only that they waited its turn out.
+export function refusedHeights(validators) {
+  const honest = validators.filter((v) => !v.liar);
+  const uncertified = (liar) => {
+    const outwaited = honest.flatMap((v) => outwaitedHeights(v, liar));
+    return confessions(liar).flatMap((c) => (c.behaviour === "omit_certificate" && outwaited.includes(c.height) ? c.height : []));
+  };
+  return [...honest.flatMap(rejectedHeights), ...validators.filter((v) => v.liar).flatMap(uncertified)];
 }
 
 // txsDigest is the name by which a confession refers to a block's transactions.

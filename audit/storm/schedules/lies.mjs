@@ -1,7 +1,6 @@
 // Schedules in which f validators lie. They are the same f all through a run.
-import { ALWAYS_ON, FALSE_BLOCKS, SPOILED_TURNS, confessions } from "../faults/liars.mjs";
+import { ALWAYS_ON, FALSE_BLOCKS, SPOILED_TURNS, confessions, refusedHeights } from "../faults/liars.mjs";
 import { sleep } from "../network.mjs";
-import { rejectedHeights } from "../operator.mjs";
 import { ANY, strike } from "./strike.mjs";
 
 // prolong keeps a bout from ending before a slow machine has given the liars their chance. The verdict fails one that gives up.
@@ -31,7 +30,7 @@ export const LIES = {
   // One kind of false block, until an honest validator has read one. Consecutive seeds give every kind.
   async forgery(n, r) {
     const kind = FALSE_BLOCKS[n.record.flags.seed % FALSE_BLOCKS.length];
-    const wasRead = () => n.validators.some((v) => !v.liar && rejectedHeights(v).length);
+    const wasRead = () => refusedHeights(n.validators).length > 0;
     await n.withLies([kind, "vote_all"], () => prolong(wasRead));
     await r.rest(2, 5);
   },

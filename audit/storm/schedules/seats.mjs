@@ -132,13 +132,15 @@ export const SEATS = {
     for (const v of n.validators) if (!v.liar) await SEATS.seats(n, r);
   },
 
-  // A newcomer beside only f that fail has a true record, and so no excuse: the chain needs its vote, and must go on.
+  // Every other newcomer beside only f that fail has a true record, and so no excuse: the chain needs its vote, and must go on.
+  // The rest have lost theirs, and may wait for those f. An odd seed begins with a true record.
   boundaries: (n, r) =>
     replaceSeat(n, r, async (heir, others) => {
       const validators = others.filter((v) => !v.observer && !v.liar);
       const losesRecords = r.chance(0.25);
       const losesBooks = !losesRecords && r.chance(0.25);
-      await install(n, heir, { hasTrueRecord: !losesRecords && !losesBooks });
+      const isTurnOfTrueRecord = (Number(n.record.flags.seed) + n.record.decrees.filter((d) => d.seat).length) % 2 === 0;
+      await install(n, heir, { hasTrueRecord: isTurnOfTrueRecord && !losesRecords && !losesBooks });
       if (losesRecords) return n.kill(validators, r.pick(["reboot", "record"]));
       if (losesBooks) return n.kill(r.draw(validators, validators.length - 1), "bookless");
       n.start(n.validators);
