@@ -20,29 +20,33 @@ func (w *world) callOperators(validators []*machine) {
 	if f := (total - 1) / 3; 3*(forgetful+f) <= 2*total {
 		return
 	}
-	w.giveGoAheads()
+	go w.giveGoAheads(func() bool { return true })
 }
 
 // callOperatorsAfterAStall is callOperators for seeds that take only f disks at a time. A validator that votes again stays
-// in doubt until the chain has moved on, so over f can still lose their records within one stall.
+// in doubt until the chain has moved on, so over f can still lose their records within one stall. The operators leave when that
+// doubt ends, so any later wait for one is a failure.
 func (w *world) callOperatorsAfterAStall() {
 	isInDoubt := func(m *machine) bool { return m.mayHaveForgotten(int64(w.judge.Height()) + 1) }
-	if powerOf(w.those(isInDoubt)) > w.f() {
-		w.giveGoAheads()
+	areNeeded := func() bool { return powerOf(w.those(isInDoubt)) > w.f() }
+	if areNeeded() {
+		w.count("stalls that need operators")
+		go w.giveGoAheads(areNeeded)
 	}
 }
 
-func (w *world) giveGoAheads() {
-	go func() {
-		for range time.Tick(500 * time.Millisecond) {
-			for _, m := range w.machines {
-				if m.takesGoAhead() {
-					w.count("go-aheads")
-					break // No more are given than are needed.
-				}
+func (w *world) giveGoAheads(areNeeded func() bool) {
+	for range time.Tick(500 * time.Millisecond) {
+		if !areNeeded() {
+			return
+		}
+		for _, m := range w.machines {
+			if m.takesGoAhead() {
+				w.count("go-aheads")
+				break // No more are given than are needed.
 			}
 		}
-	}()
+	}
 }
 
 func (m *machine) takesGoAhead() bool {
