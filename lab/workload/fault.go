@@ -21,14 +21,15 @@ const (
 	Lie         FaultKind = "lie"
 
 	// These extend the format.
-	OldDisk     FaultKind = "old_disk"
-	DamagedDisk FaultKind = "damaged_disk"
-	LostBook    FaultKind = "lost_book"
+	OldDisk        FaultKind = "old_disk"
+	DamagedDisk    FaultKind = "damaged_disk"
+	LostBook       FaultKind = "lost_book"
+	LostCheckpoint FaultKind = "lost_checkpoint"
 )
 
 // HarmsDisk reports whether a fault of this kind takes from a disk what had been synced to it.
 func (k FaultKind) HarmsDisk() bool {
-	return slices.Contains([]FaultKind{Wipe, OldDisk, DamagedDisk, LostBook}, k)
+	return slices.Contains([]FaultKind{Wipe, OldDisk, DamagedDisk, LostBook, LostCheckpoint}, k)
 }
 
 // Fault is one [[fault]] of the file.
@@ -103,7 +104,7 @@ func (w *Workload) readFault(t *table) Fault {
 	f := Fault{
 		Kind: FaultKind(t.choice("kind", "",
 			"crash", "power_loss", "wipe", "pause", "partition", "gossip_delay", "gossip_cut", "lie",
-			"old_disk", "damaged_disk", "lost_book")),
+			"old_disk", "damaged_disk", "lost_book", "lost_checkpoint")),
 		At:       w.readStart(t),
 		Duration: t.duration("duration_s", 0, length),
 

@@ -3,7 +3,11 @@ package checker
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
 // noteClaims comes after the replay. A run that is no longer than the wait which P40 allows is owed no fill.
@@ -12,6 +16,9 @@ func (c *checker) noteClaims() {
 	c.hasTakers = isOwedFills && len(c.trades.crossing) >= leastCrossing
 	c.hasCancels = isOwedFills && c.trades.cancels >= leastCancels
 	c.hasRestarts = len(c.network.Restarts) > 0
+	c.lostEveryBook = slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
+		return f.Kind == workload.LostBook && f.Began != 0 && len(f.Validators) == c.validators()
+	})
 }
 
 // claims reports whether the run was set up to check a promise. That goes by what the lab
@@ -39,6 +46,9 @@ func (v *Verdict) Unexercised() error {
 		if v.claims(p) && v.Findings[p].Checked == 0 {
 			missing = append(missing, p.String())
 		}
+	}
+	if v.lostEveryBook && !v.sawReset {
+		missing = append(missing, "a reset")
 	}
 	if len(missing) == 0 {
 		return v.missingVariety()

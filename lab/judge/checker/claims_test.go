@@ -29,6 +29,25 @@ func TestARunFailsIfAPromiseThatItClaimsHadNoCase(t *testing.T) {
 	}
 }
 
+func TestARunInWhichAllLoseTheirBooksMustHaveAReset(t *testing.T) {
+	t.Parallel()
+	for _, resets := range []bool{false, true} {
+		s := blankStory(t)
+		if resets {
+			s = newStory(t)
+		} else {
+			s.commit(100_000)
+		}
+		r := s.tell()
+		lost := record.Fault{Kind: workload.LostBook, Validators: []int{0, 1, 2, 3}, Began: r.time(1), Ended: r.time(1)}
+		r.network.Faults = append(r.network.Faults, lost)
+		err := must(r.judge()).Unexercised()
+		if isMissed := err != nil && strings.Contains(err.Error(), "a reset"); isMissed == resets {
+			t.Errorf("with a reset (%v): %v", resets, err)
+		}
+	}
+}
+
 func TestEachUseOfAnExcuseIsCountedAndPrinted(t *testing.T) {
 	if v := judgeTimeline(strings.Repeat("o", 40)); !strings.Contains(v.String(), "excused:\n  nothing") {
 		t.Errorf("a calm run gets\n%v", v)

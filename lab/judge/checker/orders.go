@@ -68,6 +68,7 @@ func (s *orders) apply(b *contents) {
 	if b.Header.Reset {
 		s.expect(SameBook, s.excused(DiskHarmed, s.aDiskWasHarmed(&b.Header, workload.FaultKind.HarmsDisk)), b.height,
 			"the book is reset, though every validator has kept its disk")
+		s.sawReset = true
 		s.reset(unit.ID(b.Header.Time + s.Genesis.Rules.NonceAhead))
 	}
 	if b.outcomesLost {

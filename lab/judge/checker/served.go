@@ -125,7 +125,9 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 }
 
 // harmsArchive reports whether a kind of fault can take the outcomes that a witness saved before it signed.
-func harmsArchive(kind workload.FaultKind) bool { return kind.HarmsDisk() && kind != workload.LostBook }
+func harmsArchive(kind workload.FaultKind) bool {
+	return kind.HarmsDisk() && kind != workload.LostBook && kind != workload.LostCheckpoint
+}
 
 // aDiskWasHarmed reports whether a fault of a harmful kind struck a validator later than settlingTime before a block's time.
 // Only that excuses a reset, or a block with no outcomes. Crashes and losses of power do not, however many there are,

@@ -113,6 +113,9 @@ type Verdict struct {
 
 	// What the lab sent and did.
 	hasVariety, hasDesks, hasTakers, hasCancels, hasRestarts bool
+	lostEveryBook                                            bool
+
+	sawReset bool
 }
 
 // Violations counts those of every promise.

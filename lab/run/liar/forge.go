@@ -92,12 +92,13 @@ func (t *turn) fillCancelled() ([][]byte, bool) {
 
 func (t *turn) fillOneOf(cancelled []envelope.Excerpt) ([][]byte, bool) {
 	for _, maker := range cancelled {
-		taker := t.take(&maker, 1)
 		if t.isResting(&maker) {
 			continue
 		}
-		if b, passed := t.addFill(maker, taker, 1); passed {
-			return t.certify(b), true
+		for _, size := range []unit.Lots{1, maker.Action.Order.Size} { // One lot may be worth less than an order must be.
+			if b, passed := t.addFill(maker, t.take(&maker, size), 1); passed {
+				return t.certify(b), true
+			}
 		}
 	}
 	return nil, false

@@ -12,9 +12,10 @@ import (
 type harm int
 
 const (
-	unharmed harm = iota
-	bookless      // without the checkpoint of its saved book
-	aged          // replaced by its backup
+	unharmed       harm = iota
+	checkpointless      // without the checkpoint of its saved book
+	bookless            // without its anchor and batches too, from which it would make the book again
+	aged                // replaced by its backup
 	garbled
 	wiped
 )
@@ -38,8 +39,10 @@ func (v *validator) backUp() error {
 func (v *validator) inflict(h harm) error {
 	data := v.home.DataDir()
 	switch h {
-	case bookless:
+	case checkpointless:
 		return os.RemoveAll(filepath.Join(data, "book", "checkpoint"))
+	case bookless:
+		return os.RemoveAll(filepath.Join(data, "book"))
 	case aged:
 		return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(v.backupDir())))
 	case garbled:

@@ -83,6 +83,8 @@ func conditionAt(w *workload.Workload, order []int, t time.Duration) condition {
 			switch a := &c.validators[v]; f.Kind {
 			case workload.Crash:
 				a.down = true
+			case workload.LostCheckpoint:
+				a.down, a.disk = true, max(a.disk, checkpointless)
 			case workload.LostBook:
 				a.down, a.disk = true, max(a.disk, bookless)
 			case workload.Wipe:
