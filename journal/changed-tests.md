@@ -1460,3 +1460,49 @@ These are awaiting review. No assertion has changed.
 | `objectsToANewTaker` | Its cut starts from the lanes' first incarnations, and not from nothing, since no cancel is called received before a block has reached them |
 | The test of lasting cancels in `admission/lasting_test.go` | Two assertions went with `Queue.CouldLose`. A saved cancel is now kept until it commits, and not only until it is assured |
 | The adversary's form of an advert | It has the new last field |
+
+## The review since 944255f9
+
+This is the project's own check, by one who wrote none of the changes from 944255f9 to fb364a2b. Its verdicts come from reading. Nothing had to be restored.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The expected failure of [bug 1090](bug-1090-two-wallet-requests-one-envelope.md) | It compared two approvals. `wallet-payments.test.ts` compares two payments, and their tickets too | Stricter for payments. **The old case was dropped, and not fixed:** two equal approvals still make one envelope, but one does all that two would. Before protocol 3 two equal payments make one too |
+| "actions that a wallet is asked to sign in one millisecond have nonces of their own" | It is given the charters, for which a payment now asks | As strict: only set-up |
+| `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain | As strict: the pattern is anchored |
+| `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list a tick of 0.000001, since 0.001 is now refused ([bug 1464](bug-1464-steps-that-stock-clients-cannot-learn.md)) | The same assertions. These three no longer trade a coarse tick, which a market of 0.2.0 may have |
+| `TestEveryNetworkThatCanBeFoundedCanPassADecree` | 360 founders must be refused ([bug 1471](bug-1471-too-many-founders-for-a-decree.md)) | As strict as its name, and exact: 359 must pass, and 360 must really be unable to. `founding_test.go` holds founding to that check |
+| `TestAKeyThatMayNotListStopsAGoAheadThatDoesNotGiveTheStoreUp` | It required any `--give-up` to pass an unread store, which was [bug 1502](bug-1502-any-give-up-covered-the-store.md) | Stricter: that is now refused, and each old refusal stays |
+| The tests of bug 1510 | Only new ones | No existing test changed |
+| `later_blocks_slow_test.go` | An expected failure became an ordinary test | Stricter |
+| `lost-disks.patch` | One more line of context | It plants the same bug |
+
+### Strictness given back
+
+The reviewer made these changes, and **nobody else has checked them.** The runs had four shared cores.
+
+| Test | Now | Runs |
+|---|---|---|
+| The storm's P87 | A snapshot refused as `not_kept` needs a cause that the storm made, and is counted | `boundaries --seed 1 --observers 1 --keep-blocks 64` had six, and passed |
+| The storm's P51 | A cancel whose socket the node closed is a doubt. So is one on which the storm hung up after 1.25 s. An earlier hang-up is a counted excuse | CI's run passed four times of four, beside other runs. With three new controls for these two rules, 111 of 111 were caught |
+| The storm's `boundaries` | Every other newcomer beside f faults has a lost record again. No draw moved | Seeds 1 and 2 each had both kinds |
+| The storm's P61. **This one is looser** | A list of a closed range may be as of an old block after that range. The rule failed to see that if the block was empty, and so had no time | `boundaries --seed 2` raised that false alarm, for a range that had closed 57 s before. Its record now passes |
+| `callOperatorsAfterAStall` | The operators leave once at most f are in doubt | A trial build forced such a stall. All six seeds recovered, with six go-aheads in all |
+| The storm's `forgery` | The liar keeps its turns, so all validators run in the lab's build. One late turn at the start had made it rest for the whole run | Each of the 15 kinds passed once, two after the next two changes |
+| Its `fill_cancelled_request` | The liar's taker of one lot was below the least order, so the lie was never told. It now tries the maker's size too | |
+| Its `omit_certificate` | Witnesses refuse such a block in silence, so it could never pass. **It shows only that the liar's whole turn was waited out,** and that the block did not commit | |
+| The lab's `lost_book` | It takes all of `data/book`, so a book must be fetched. If it strikes all, the run fails without a reset. The old fault is `lost_checkpoint`, which `all-crash` and `desks` keep at the old times | On 4 validators `all-crash` had two resets, `crash-after-reset` two, `desks` and `observers` one each, and `one-book-left` none. All kept every promise. `relapses` and `one-machine` were not run |
+| `audit/lying-and-lagging` | Its first 68 s are as they were. `withhold_precommit` and `bad_chunk` follow in phases of their own, the second while books are fetched | Passed on 7, with 120 and 6 attempts |
+
+Whether a liar is asked for a chunk is still chance. On 7 validators `lies/bad-chunk` had one attempt, and `lies/checkpoints` **failed** for want of `drip_chunks`.
+
+### The partial verdicts
+
+| Known as | Verdict |
+|---|---|
+| K43 | **Stands.** The first wording contradicts P52. Only time with no quorum is left out, and a control shows that |
+| K46 | **Still in part.** Sixty validators with no liar resting do not fit four cores, and were not run |
+| K51 | **Stands.** To require an outcome of every received order would ask more than best-effort acceptance, and so could fail by chance |
+| K53 | **Still in part.** With fix 7 undone, seed 22 failed. With 2, 3 or 6 undone, seeds 1 to 30 all passed, so only ordinary tests guard those. A clean 1,000 was not run |
+| K54 | **Two of three are restored,** but for the block with no certificate. CI does not run `forgery`. The checker of tangled orders was not rewritten. The lab's `desks` with variety has brackets, replacements and isolated margin through lost books and disks |
+| K56 | **Stands.** Gossip's two tests fail if their process stops for seconds, which breaks no promise. Under that load CI would fail by chance |

@@ -21,11 +21,11 @@ The project's own testers left these. None has a number yet.
 | | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](changed-tests.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading |
 | | A restart in the last 3 s before 100 payments fall due may still lock | By calculation |
-| [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their saved books, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
-| | The lab's `lost_book` of all no longer brings a reset, so `all-crash`, `desks` and `observers` do not test one | Every run |
+| [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their checkpoints, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
+| | The adversary's `loseBook` takes only the checkpoint, so its validators may rebuild from their own anchors and fetch nothing. On 7 validators `lies/checkpoints` may find no chance for `drip_chunks` | By reading; once |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
-| The fixes to stalls | `lying-and-lagging` ends with `lie_never_told`, before and after those fixes. `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
+| The fixes to stalls | `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
 
