@@ -1442,14 +1442,15 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 
 ## The changes for bugs 1512, 1610 and 1611
 
-These are awaiting review. No assertion has changed.
+[The verdicts](#the-review-since-944255f9) are below. No assertion has changed.
 
 - `TestThePeersMakeAListWholeAcrossDamage` has lost its mark of an expected failure.
 - The history's helper `damageTableOf` is split, so that another test can spoil the table of any key.
 - The bridge's helper `withWaitingWithdrawals` names the fields of its receipt, which has a new one.
+
 ## After holders began to answer for cancels across restarts
 
-**These changes await review.** They came with the fixes of [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md) and [bug 1491](bug-1491-origins-restart-releases-holders.md).
+[The verdicts](#the-review-since-944255f9) are below. These changes came with the fixes of [bug 1470](bug-1470-cancel-only-on-its-origins-disk.md) and [bug 1491](bug-1491-origins-restart-releases-holders.md).
 
 | Test | Change |
 |---|---|
@@ -1463,7 +1464,7 @@ These are awaiting review. No assertion has changed.
 
 ## The review since 944255f9
 
-This is the project's own check, by one who wrote none of the changes from 944255f9 to fb364a2b. Its verdicts come from reading. Nothing had to be restored.
+This is the project's own check, by one who wrote none of the changes from 944255f9 to 718a8954. Its verdicts come from reading. Nothing had to be restored.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -1476,6 +1477,10 @@ This is the project's own check, by one who wrote none of the changes from 94425
 | The tests of bug 1510 | Only new ones | No existing test changed |
 | `later_blocks_slow_test.go` | An expected failure became an ordinary test | Stricter |
 | `lost-disks.patch` | One more line of context | It plants the same bug |
+| Those for bugs 1512, 1610 and 1611; the form of an advert | Set-up, and one mark of an expected failure | No assertion was lost |
+| `TestAHolderCarriesACancelWhoseOriginStaysDown`; the callers of `saveCancels` | The case of a power cut must pass | Stricter. A new test requires that a holder count only once it has saved |
+| `TestARestartedHolderInsistsOnASavedCancel`, `TestAHolderObjectsThoughItHasRestarted`, `objectsToANewTaker` | They ask `PassesAssured`, of a cut that must have a taker | The same case, put to the new rule. **Narrower:** a cancel of an incarnation that no block has reached is no longer covered, and is never called received |
+| `admission/lasting_test.go` | Two assertions of a deleted method | Nothing that remains is less checked |
 
 ### Strictness given back
 
