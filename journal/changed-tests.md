@@ -1511,3 +1511,4 @@ Whether a liar is asked for a chunk is still chance. On 7 validators `lies/bad-c
 | K53 | **Still in part.** With fix 7 undone, seed 22 failed. With 2, 3 or 6 undone, seeds 1 to 30 all passed, so only ordinary tests guard those. A clean 1,000 was not run |
 | K54 | **Two of three are restored,** but for the block with no certificate. CI does not run `forgery`. The checker of tangled orders was not rewritten. The lab's `desks` with variety has brackets, replacements and isolated margin through lost books and disks |
 | K56 | **Stands.** Gossip's two tests fail if their process stops for seconds, which breaks no promise. Under that load CI would fail by chance |
+- The new `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof` got no lock in 2 runs of 8. Its chain's clock stood still, so a good reading from before the theft could have the batch's own time, which no real chain allows. It now moves the clock before the batch, and passed 30 of 30.

@@ -107,6 +107,7 @@ func TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof(t *testing
 	if r.view().LastWithdrawal != 0 {
 		t.Fatal("it has queued the thief's withdrawal, and has seen no shortfall for which to lock")
 	}
+	r.skip(time.Minute) // or the good readings from before the theft would be as recent as the batch
 	hidesTotal.Store(false)
 	r.await("the batch", func() bool { return r.view().LastWithdrawal == 1 })
 	hidesTotal.Store(true)
