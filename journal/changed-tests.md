@@ -1484,7 +1484,7 @@ This is the project's own check, by one who wrote none of the changes from 94425
 
 ### Strictness given back
 
-The reviewer made these changes, and **nobody else has checked them.** The runs had four shared cores.
+The reviewer made these changes, and [another has checked them](#the-check-of-the-strictness-given-back). The runs had four shared cores.
 
 | Test | Now | Runs |
 |---|---|---|
@@ -1497,7 +1497,7 @@ The reviewer made these changes, and **nobody else has checked them.** The runs 
 | Its `fill_cancelled_request` | The liar's taker of one lot was below the least order, so the lie was never told. It now tries the maker's size too | |
 | Its `omit_certificate` | Witnesses refuse such a block in silence, so it could never pass. **It shows only that the liar's whole turn was waited out,** and that the block did not commit | |
 | The lab's `lost_book` | It takes all of `data/book`, so a book must be fetched. If it strikes all, the run fails without a reset. The old fault is `lost_checkpoint`, which `all-crash` and `desks` keep at the old times | On 4 validators `all-crash` had two resets, `crash-after-reset` two, `desks` and `observers` one each, and `one-book-left` none. All kept every promise. `relapses` and `one-machine` were not run |
-| `audit/lying-and-lagging` | Its first 68 s are as they were. `withhold_precommit` and `bad_chunk` follow in phases of their own, the second while books are fetched | Passed on 7, with 120 and 6 attempts |
+| `audit/lying-and-lagging` | Its first 68 s are as they were, but that `withhold_precommit` and `bad_chunk` have moved to later phases of their own, the second while books are fetched | Passed on 7, with 120 and 6 attempts |
 
 Whether a liar is asked for a chunk is still chance. On 7 validators `lies/bad-chunk` had one attempt, and `lies/checkpoints` **failed** for want of `drip_chunks`.
 
@@ -1512,3 +1512,20 @@ Whether a liar is asked for a chunk is still chance. On 7 validators `lies/bad-c
 | K54 | **Two of three are restored,** but for the block with no certificate. CI does not run `forgery`. The checker of tangled orders was not rewritten. The lab's `desks` with variety has brackets, replacements and isolated margin through lost books and disks |
 | K56 | **Stands.** Gossip's two tests fail if their process stops for seconds, which breaks no promise. Under that load CI would fail by chance |
 - The new `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof` got no lock in 2 runs of 8. Its chain's clock stood still, so a good reading from before the theft could have the batch's own time, which no real chain allows. It now moves the clock before the batch, and passed 30 of 30.
+
+## The check of the strictness given back
+
+This covers 70e87f02, 8319afaa, bc86f090, 2b76fe6d and the changes for bugs 1512, 1610 and 1611. Its author wrote none of them. It is by reading: no storm or lab was run for it. Nothing had to be restored.
+
+| Test | Verdict |
+|---|---|
+| The storm's P61 | **The old rule was wrong, and the new one is as strict for all else.** P61 and P91 are about the present. A range is final once the index has passed its end, and [such a page need not say that it trails](../docs/api/history.md#gaps). The old rule allowed that too, but not at a block with no header. The new one takes the last header at or below the answer's height, whose time is no later, so every block that the answer lacks is after the range. Open ranges, and the checks of a page's items and of a range that is called whole too soon, are unchanged |
+| The storm's P87 and P51 | Stricter. Each had excused without a cause what it now counts, and each has a control |
+| The storm's `boundaries` | Both kinds of newcomer now meet f faults, and no draw moved. A true record, which has no excuse, comes half as often in a run |
+| The storm's `forgery` | The same verdict, on more cases. Its honest validators are the lab's build, so only `forgeries` puts false blocks to the shipped one. For `omit_certificate`, a late liar looks the same as a refused one |
+| The liar's `fillOneOf` | It tries the old size first, so no lie is lost |
+| `callOperatorsAfterAStall` | Stricter: it gives fewer go-aheads. `callOperators` is unchanged |
+| The lab's `lost_book` | A harder fault, with one more requirement. `lost_checkpoint` has the old fault's excuses and no more. So a reset after it is still excused, though the comment in `all-crash` expects none. The other workloads have only the new fault. The adversary's `loseBook` still takes the checkpoint alone |
+| `audit/lying-and-lagging` | Two lies have moved to phases in which they can act. Every other fault is as long as it was, or longer |
+| `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof` | As strict. The clock moves after the assertion that nothing is batched, and before the batch, so the lock has the same 4 s |
+| Those for bugs 1512, 1610 and 1611 | As strict. One expected failure must now pass, and two helpers do what they did |
