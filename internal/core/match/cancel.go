@@ -195,7 +195,7 @@ func (r *canceller) cancelOrder(t *trader, target unit.ID, reason refusal.Code) 
 //
 // The cancel runs even if the new order's ID is used or stale. A later cancel or
 // replacement may have overtaken this one, and the trader wants the old order gone.
-// The exceptions are in endsGuardForNothing, overtakesForNothing and dropAsUnseen.
+// The exceptions are in endsGuardForNothing, overtakesForNothing, endsGuardBeyondRate and dropAsUnseen.
 func (r *canceller) replace(p placement) {
 	t := p.trader
 	c := r.claimCancel(t, p.Envelope, p.id, p.order.Replaces)
@@ -209,6 +209,10 @@ func (r *canceller) replace(p placement) {
 	if r.overtakesForNothing(&p, c) {
 		r.awaitOldOrder(&p)
 		r.expireReplacement(&p, c)
+		return
+	}
+	if r.endsGuardBeyondRate(&p, c) {
+		r.shedReplacement(&p, c)
 		return
 	}
 	if r.isUnseen(t, p.order.Replaces) {

@@ -72,6 +72,11 @@ func (r *idKeeper) pastClaim(t *trader, id unit.ID) claim {
 	return granted
 }
 
+// isBeyondRate reports whether an ID with that claim was used beyond the account's rate, just now or before.
+func (r *idKeeper) isBeyondRate(t *trader, id unit.ID, c claim) bool {
+	return c == throttled || c == repeated && !r.book.Used(t.Account, id)
+}
+
 // atRate reports whether a trader has used all the IDs that its message rate
 // allows in one nonce window.
 func (r *idKeeper) atRate(t *trader) bool { return r.book.UsedAtLeast(t.Account, r.idsInWindow(t)) }

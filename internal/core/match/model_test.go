@@ -488,6 +488,10 @@ func (m *model) cancelHeeded(o *modelOrder) {
 		if c.fresh() {
 			m.settle(o, block.Expired, refusal.None)
 		}
+	case a.Kind == envelope.Place && m.endsGuardBeyondRate(x, c):
+		if c.fresh() {
+			m.settle(o, block.Dropped, refusal.RateLimited)
+		}
 	case a.Kind == envelope.Place && m.namesUnseenOrder(o):
 		m.dropAsUnseen(o, c)
 	case a.Kind == envelope.Place:

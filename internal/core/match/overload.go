@@ -71,6 +71,31 @@ func (r *canceller) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 	}
 }
 
+// endsGuardBeyondRate reports whether the message rate sheds a replacement, or shed an earlier copy of it, that would cancel
+// a guard. From protocol 3 the guard stays, whether it is open or an earlier replacement has listed it in this block.
+func (r *canceller) endsGuardBeyondRate(p *placement, c claim) bool {
+	t, target := p.trader, p.order.Replaces
+	if !r.ids.isBeyondRate(t, p.id, c) || !r.hasProtocol3() {
+		return false
+	}
+	r.sweeper.endDeadTargets(t, p.Envelope, p.index)
+	if name, byName := p.ReplacedName(p.index); byName {
+		if listed, isListed := r.listedReplacement(t, name, p.id); isListed {
+			target = listed
+		}
+	}
+	i, isListed := t.desk.replacing[subject{t, target}]
+	return isListed && TermsOf(&t.desk.placements[i].order).IsGuard() || r.replacesGuard(t, p.Envelope, p.index)
+}
+
+// shedReplacement ends such a replacement, and leaves its cancel undone.
+func (r *canceller) shedReplacement(p *placement, c claim) {
+	p.trader.desk.noteUnheeded(p.Envelope)
+	if c.fresh() {
+		r.conclude(p, block.Dropped, refusal.RateLimited)
+	}
+}
+
 // mayAwait reports whether one more of a trader's cancels may wait for its order. The message rate bounds their marks.
 func (r *canceller) mayAwait(t *trader) bool {
 	return r.book.CountAwaited(t.Account) < r.ids.idsInWindow(t)

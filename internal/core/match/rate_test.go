@@ -86,3 +86,35 @@ func TestARevocationBeyondTheRateStopsTheGrantThatItOvertook(t *testing.T) {
 		t.Errorf("the grant is %q", got)
 	}
 }
+
+func TestAReplacementBeyondTheRateLeavesItsStop(t *testing.T) {
+	for _, when := range []string{"open", "moved in the same block"} {
+		g := testkit.Genesis(4, 1)
+		addAccount(g, "maker", 1000, 0)
+		v := newVenue(t, g)
+		stop := buyStop
+		stop.Size, stop.Expiry = 1, 1000
+		first := v.sign("maker", testkit.Place(stop))
+		v.commit(first)
+		move, next := v.moves(first)
+		stays := first
+		var envelopes []*envelope.Envelope
+		if when != "open" {
+			envelopes, stays, move = append(envelopes, move), move, next
+		}
+		for range 20 { // with lower IDs, so that the book remembers the replacement's
+			cancels := slices.Repeat([]envelope.Action{{Kind: envelope.Cancel, Target: 1}}, 100)
+			envelopes = append(envelopes, testkit.Sign(testkit.Key("maker"), first.Nonce-unit.ID(100*len(envelopes)+100), cancels...))
+		}
+		r := v.commit(append(envelopes, move, move)...)
+		if got := v.outcome(r, move); got != "dropped rate_limited" || !slices.Contains(r.Unheeded, move) {
+			t.Errorf("the stop is %s: its replacement is %q, and %d envelopes are unheeded", when, got, len(r.Unheeded))
+		}
+		for copies := range 3 {
+			if open := v.openOrders("maker"); !slices.Equal(open, []unit.ID{stays.Nonce}) {
+				t.Errorf("the stop is %s: after %d later copies the open orders are %v, want %v", when, copies, open, stays.Nonce)
+			}
+			v.commitPastTheGate(move)
+		}
+	}
+}

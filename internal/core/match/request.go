@@ -60,6 +60,10 @@ func (r *canceller) modify(p placement) {
 		r.expireReplacement(&p, c)
 		return
 	}
+	if r.endsGuardBeyondRate(&p, c) {
+		r.shedReplacement(&p, c)
+		return
+	}
 	var code refusal.Code
 	if name, byName := p.ReplacedName(p.index); byName {
 		code = r.replaceNamed(&p, name, c)

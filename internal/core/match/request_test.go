@@ -263,6 +263,21 @@ func (m *model) replacesGuard(x *signed) bool {
 	return false
 }
 
+// endsGuardBeyondRate reports whether x's ID was used beyond the rate, and x would replace such an order, open or listed.
+func (m *model) endsGuardBeyondRate(x *signed, c claim) bool {
+	if c == stale || slices.Contains(m.person(x.Account).used, x.ID()) || m.voided(x) {
+		return false
+	}
+	isListedGuard := func(o *modelOrder) bool {
+		replaced := o.claimed && o.x.Account == x.Account && o.x.ID() == x.Action.Order.Replaces
+		if x.Action.Order.Replaces == 0 {
+			replaced = o == m.listedReplacement(x)
+		}
+		return replaced && (o.Trigger != envelope.NoTrigger || o.ReduceOnly || o.bracket != 0)
+	}
+	return m.replacesGuard(x) || slices.ContainsFunc(m.queue, isListedGuard)
+}
+
 // countRequests notes what the requests of a block came to.
 func (c *comparison) countRequests(in Input, r *Result) {
 	for _, x := range r.Body.Orders {
