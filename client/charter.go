@@ -68,7 +68,16 @@ func (c *Client) Terms(ctx context.Context) (*genesis.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return charters.TermsAt(asOf.Height + 1).AsOf(asOf.Time), nil
+	n, now := charters.At(asOf.Height+1), asOf.Time
+	terms := charters.Terms(n)
+	if charters.MarginsTime(n, 0, now) < now { // Margins that a pending charter overrides hold only if they began before its decree.
+		decreed, err := c.Block(ctx, charters[charters.Last()].Height-charter.NoticeOf(&terms.Rules))
+		if err != nil {
+			return nil, err
+		}
+		now = charters.MarginsTime(n, decreed.Time, now)
+	}
+	return terms.AsOf(now), nil
 }
 
 // Market finds a market by its name, even if its listing is still pending. Its number, tick and lot are proved and never

@@ -9,6 +9,6 @@
 **The fix.** Scheduled margins count only if they can begin before the new ones do. A charter's time is not known when its decree commits, so the rule allows twice its notice.
 Where the present margins still need notice, under protocol 2 or at the last minute, the draft is refused and says what would work.
 
-**The cost.** If blocks run at under half their pace just then, withdrawn margins can apply for what is left of those 256 blocks.
+**The cost.** If blocks run at under half their pace just then, withdrawn margins can apply for what is left of those 256 blocks. That was [bug 1640](bug-1640-margins-rise-after-a-halt.md).
 
 **The tests.** `TestThePresentMarginsWithdrawARiseThatAlsoLowersSome` and `TestADraftOfThePresentMarginsWithdrawsARiseOrIsRefused`.

@@ -52,12 +52,31 @@ func (c *MarginChange) Raises(h History, now unit.Time) bool {
 	}
 	m = m.AsOf(now)
 	rules, asked := &h.Newest().Rules, c.margins()
-	// A charter begins at a height, whose time is not known yet. This allows for blocks at half their pace.
+	// Withdrawn margins hold up others if their time comes before the charter: see MarginsTime. So leave room for blocks at half their pace.
 	begins := max(asked.From, now+2*unit.Time(NoticeOf(rules))*rules.BlockInterval)
 	return asked.Exceed(m.Margins()) || slices.ContainsFunc(m.Scheduled, func(scheduled genesis.Margins) bool {
 		mayApply := scheduled.From < begins || h.Protocol(h.Last()) < genesis.Protocol3
 		return mayApply && asked.Exceed(scheduled)
 	})
+}
+
+// MarginsTime is the time whose margins the markets have now, under charter n, if they have had those of an earlier time.
+//
+// Margins begin by time, and the charter that overrides them by height, which a halt can put off without limit. From protocol 3
+// this time therefore stops short of any margins that a pending charter overrides. It is one for all markets, as the ledger keeps one.
+func (h History) MarginsTime(n Number, had, now unit.Time) unit.Time {
+	if n == h.Last() || h.Protocol(n) < genesis.Protocol3 {
+		return now
+	}
+	for i, m := range h.Terms(n).Markets {
+		for _, ms := range m.Scheduled {
+			isSame := func(kept genesis.Margins) bool { return kept.From == ms.From && !kept.Exceed(ms) && !ms.Exceed(kept) }
+			if ms.From > had && !slices.ContainsFunc(h.Newest().Markets[i].Scheduled, isSame) {
+				now = min(now, ms.From-1)
+			}
+		}
+	}
+	return now
 }
 
 // Withdraws reports whether c asks nowhere more than its market's present margins, and less than some that are scheduled.

@@ -52,13 +52,14 @@ func (h *head) Spec(m unit.Market) *genesis.Market {
 // empty block leaves the state as it is. Unless the result is s itself, it must neither be stored nor begin a block.
 func (s *State) AsOf(height unit.Height) *State {
 	n := s.charters.At(height)
-	if n <= max(s.charter, charter.OfUpgrade) {
+	marketsLag := n == s.charter && s.ofMarkets < n && s.FollowsReset() // A reset enters a charter, but amends no market.
+	if n <= charter.OfUpgrade || n <= s.charter && !marketsLag {
 		return s
 	}
 	view := *s
 	view.charter, view.viewOf = n, cmp.Or(s.viewOf, s)
 	if !s.unsettled {
-		view.ofMarkets, view.marginsAt = n, s.time
+		view.ofMarkets, view.marginsAt = n, view.MarginsTime()
 	}
 	view.deriveTerms()
 	return &view
@@ -119,11 +120,14 @@ func (s *State) knowing(terms *genesis.Genesis) *State {
 	return &extended
 }
 
+// MarginsTime is the time whose margins are due. It is the block's, unless a pending charter has withdrawn some of those.
+func (h *head) MarginsTime() unit.Time { return h.charters.MarginsTime(h.charter, h.marginsAt, h.time) }
+
 // amendMarkets gives the markets the terms of the block's charter and time. No bankruptcy may be under way.
 func (d *Draft) amendMarkets() {
-	marginsAreDue := d.nextMargins != 0 && d.nextMargins <= d.time
+	marginsAreDue := d.nextMargins != 0 && d.nextMargins <= d.MarginsTime()
 	if d.ofMarkets != d.charter || marginsAreDue {
-		d.ofMarkets, d.marginsAt = d.charter, d.time
+		d.ofMarkets, d.marginsAt = d.charter, d.MarginsTime()
 		d.deriveTerms()
 		d.rules = &d.genesis.Rules
 	}

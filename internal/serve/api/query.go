@@ -118,7 +118,7 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 			OpenInterestCap: m.OpenInterestCap.String(), Tiers: describeTiers(m), MinMargin: m.MinMargin.String(),
 			InsuranceAvailable:   view.Insured.String(),
 			LongVolatilityMargin: view.LongVolatility.String(), ShortVolatilityMargin: view.ShortVolatility.String(),
-			Settled: m.IsSettled(), SettlementPrice: settlementPrice(&newest.Markets[i]), ScheduledMargins: describeScheduled(&newest.Markets[i], state.Time()),
+			Settled: m.IsSettled(), SettlementPrice: settlementPrice(&newest.Markets[i]), ScheduledMargins: describeScheduled(&newest.Markets[i], state.MarginsTime()),
 		})
 	}
 	return connect.NewResponse(response), nil

@@ -43,7 +43,10 @@ func (l *accounts) takeDecree(b *contents) {
 
 // followCharters gives the rules and markets the terms of a block. Those that were listed before wait while prices stand.
 func (p *prices) followCharters(h unit.Height) {
-	terms, newest := p.charters.TermsAt(h).AsOf(p.time), p.charters.Newest()
+	if !p.held {
+		p.marginsAt = p.charters.MarginsTime(p.charters.At(h), p.marginsAt, p.time)
+	}
+	terms, newest := p.charters.TermsAt(h).AsOf(p.marginsAt), p.charters.Newest()
 	p.rules, p.feeTiers, p.withdrawalFee = &terms.Rules, terms.FeeTiers, terms.WithdrawalFee
 	for i := range terms.Markets {
 		m := &p.markets[i]

@@ -165,6 +165,7 @@ type prices struct {
 	listed      int
 	reports     []block.Report // each validator's latest
 	time        unit.Time      // of the last cut
+	marginsAt   unit.Time      // the markets have the margins of that time
 	held        bool           // the last block could not close all bankrupt pools, so prices stand
 	pausedUntil unit.Time      // of withdrawals
 

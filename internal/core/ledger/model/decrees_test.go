@@ -133,13 +133,31 @@ func (x *exchange) amend() {
 		x.beginCharter(&x.decreed.Amendment)
 		x.decreed = nil
 	}
+	due := x.marginsDue()
 	for _, m := range x.markets {
-		for ; len(m.coming) > 0 && unit.TimeOf(m.coming[0].From) <= x.time; m.coming = m.coming[1:] {
+		for ; len(m.coming) > 0 && unit.TimeOf(m.coming[0].From) <= due; m.coming = m.coming[1:] {
 			c := m.coming[0]
 			m.InitialMargin, m.MaintenanceMargin, m.MinMargin, m.Tiers = c.InitialMargin, c.MaintenanceMargin, c.MinMargin, c.Tiers
 			x.seen.count(true, "decree: margins")
 		}
 	}
+}
+
+// marginsDue is the block's time, but short of any margins that a pending charter overrides.
+func (x *exchange) marginsDue() unit.Time {
+	due := x.time
+	if x.decreed == nil {
+		return due
+	}
+	for _, c := range x.decreed.Margins {
+		for _, old := range x.marketNamed(c.Name).coming {
+			if !old.From.Before(c.From) {
+				due = min(due, unit.TimeOf(old.From)-1)
+			}
+		}
+	}
+	x.seen.count(due < x.time, "decree: withdrawn margins do not begin")
+	return due
 }
 
 func (x *exchange) beginCharter(a *charter.Amendment) {
