@@ -1461,6 +1461,7 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 | `objectsToANewTaker` | Its cut starts from the lanes' first incarnations, and not from nothing, since no cancel is called received before a block has reached them |
 | The test of lasting cancels in `admission/lasting_test.go` | Two assertions went with `Queue.CouldLose`. A saved cancel is now kept until it commits, and not only until it is assured |
 | The adversary's form of an advert | It has the new last field |
+| `TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll` | Its setup took every rename in the book's folder for a checkpoint. It now leaves out the file of cancels, which is written afresh when a lane begins an incarnation |
 
 ## The review since 944255f9
 

@@ -150,7 +150,7 @@ func TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll(t *testing.T) {
 	n.neverSeek(everyValidator...)
 	var checkpoints atomic.Int32
 	cutPower := n.crashableDisks(func(_ int, op errorfs.Op) {
-		if op.Kind == errorfs.OpRename && strings.Contains(op.Path, "/book/") {
+		if op.Kind == errorfs.OpRename && strings.Contains(op.Path, "/book/") && !strings.Contains(op.Path, "cancels") {
 			checkpoints.Add(1)
 		}
 	})
