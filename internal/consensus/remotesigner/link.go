@@ -201,10 +201,15 @@ func listen(cfg LinkConfig) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A listener's connections set their own deadline at each read, over the endpoint's.
 	if network == "unix" {
-		return privval.NewUnixListener(listener), nil
+		local := privval.NewUnixListener(listener)
+		privval.UnixListenerTimeoutReadWrite(answerWait)(local)
+		return local, nil
 	}
-	return pinned{privval.NewTCPListener(listener, cmted25519.PrivKey(cfg.NodeKey)), cfg}, nil
+	remote := privval.NewTCPListener(listener, cmted25519.PrivKey(cfg.NodeKey))
+	privval.TCPListenerTimeoutReadWrite(answerWait)(remote)
+	return pinned{remote, cfg}, nil
 }
 
 // removeStaleSocket clears what a validator that crashed has left.
