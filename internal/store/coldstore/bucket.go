@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"path"
 	"strings"
@@ -96,8 +97,25 @@ func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) (io
 		return nil, err
 	}
 	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch answer := minio.ToErrorResponse(err); {
+	case err == nil:
+		return download{body}, nil
+	case answer.Code == minio.NoSuchKey:
 		return nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	case answer.StatusCode/100 == 4 && answer.StatusCode != http.StatusRequestTimeout && answer.StatusCode != http.StatusTooManyRequests:
+		return nil, err
+	default:
+		return nil, busy{err}
 	}
-	return body, err
+}
+
+// A download tells a connection that breaks from a file that ends.
+type download struct{ io.ReadCloser }
+
+func (d download) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = busy{err}
+	}
+	return n, err
 }

@@ -45,6 +45,14 @@ var ErrUnavailable = refusal.Errorf(refusal.CatchingUp, "that is in this node's 
 // ErrLost is the ErrUnavailable of a store that gives other things. So waiting will not help.
 var ErrLost = fmt.Errorf("%w", ErrUnavailable)
 
+// ErrBusy is the ErrUnavailable of a read that was throttled, cut off or out of time, which says nothing of the file.
+var ErrBusy = fmt.Errorf("%w", ErrUnavailable)
+
+// busy marks a Backend's error for which Try returns ErrBusy.
+type busy struct{ error }
+
+func (b busy) Unwrap() error { return b.error }
+
 // IsDown reports whether err says that the store may give it later.
 func IsDown(err error) bool { return errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrLost) }
 
@@ -156,8 +164,17 @@ func (s *Store) readBack(ctx context.Context, name string, size int64, hash []by
 
 // Read returns a range of a file if isTrue accepts it, and otherwise ErrUnavailable.
 func (s *Store) Read(ctx context.Context, name string, offset, length int64, isTrue func([]byte) bool) ([]byte, error) {
-	if s.isResting() {
+	part, err := s.Try(ctx, name, offset, length, isTrue)
+	if err != nil {
 		return nil, ErrUnavailable
+	}
+	return part, nil
+}
+
+// Try is Read for a caller that judges the file by the result. Its error may be ErrBusy.
+func (s *Store) Try(ctx context.Context, name string, offset, length int64, isTrue func([]byte) bool) ([]byte, error) {
+	if s.isResting() {
+		return nil, ErrBusy
 	}
 	part := make([]byte, length)
 	err := within(ctx, readWait+time.Duration(length/readBytesPerSecond)*time.Second, s.reads, func(ctx context.Context) error {
@@ -172,12 +189,16 @@ func (s *Store) Read(ctx context.Context, name string, offset, length int64, isT
 		return err
 	})
 	if ctx.Err() != nil {
-		return nil, ErrUnavailable
+		return nil, ErrBusy
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		s.rest()
+		err = busy{err}
 	}
-	if err := s.note("read", name, err, &s.status.ReadError, &s.status.ReadBytes, length); err != nil {
+	_, isBusy := errors.AsType[busy](err)
+	if err := s.note("read", name, err, &s.status.ReadError, &s.status.ReadBytes, length); isBusy {
+		return nil, ErrBusy
+	} else if err != nil {
 		return nil, err
 	}
 	return part, nil

@@ -2,10 +2,11 @@ package volume
 
 // This file tells a store that is down from one that has lost something. Its errors cannot: a folder that is not mounted
 // has no files, and a bucket may say "access denied" of one that is missing. So a store has lost what it does not give
-// while it gives something else.
+// while it gives something else, unless it was only too busy to answer.
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	lostFor = time.Second
 	// downFor is how long a store that has given nothing is taken to be down, if a read fails.
 	downFor = 10 * time.Second
+	// probeTries is how often a busy store is asked for one end of a volume. A survey must outlast a few failures in thousands.
+	probeTries = 3
 )
 
 // A loss is what the store is known to lack of a volume. It is zero if that is nothing.
@@ -32,17 +35,26 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 	if time.Since(v.loss.goneAt) < lostFor {
 		return nil, coldstore.ErrLost
 	}
+	if compressed := s.readAhead(v, r); compressed != nil {
+		return compressed, nil
+	}
 	compressed, err := s.readPart(v, r)
-	if downAt := s.downAt.Load(); err != nil && downAt != nil && time.Since(*downAt) < downFor {
+	if downAt := s.downAt.Load(); isBusy(err) || err != nil && downAt != nil && time.Since(*downAt) < downFor {
 		return nil, err
 	}
 	if err != nil {
-		failedAt, isThere := time.Now(), s.storeHas(v)
+		failedAt, startErr := time.Now(), s.readStart(v)
+		if isBusy(startErr) {
+			return nil, startErr
+		}
+		isThere := startErr == nil
 		if !isThere && !slices.ContainsFunc(s.othersStored(v.id), s.storeHas) {
 			s.downAt.Store(new(time.Now()))
 			return nil, err
 		}
-		if compressed, err = s.readPart(v, r); err != nil { // The store may have come back just now.
+		if compressed, err = s.readPart(v, r); isBusy(err) { // The store may have come back just now.
+			return nil, err
+		} else if err != nil {
 			if isThere {
 				s.noteBadPart(r)
 			} else {
@@ -52,7 +64,7 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 		}
 	}
 	if !v.loss.goneAt.IsZero() {
-		s.noteThere(v)
+		_ = s.noteThere(v) // If the store is busy, the next read or survey does it.
 	}
 	if v.loss.badPart == r {
 		s.forgetBadPart(r)
@@ -60,14 +72,21 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 	return compressed, nil
 }
 
+func isBusy(err error) bool { return errors.Is(err, coldstore.ErrBusy) }
+
 func (s *Set) readPart(v volume, r ref) ([]byte, error) {
-	return s.Store.Read(s.closed, s.nameInStore(v), r.offset, int64(r.length), func(b []byte) bool { return digestOf(b) == r.digest })
+	return s.Store.Try(s.closed, s.nameInStore(v), r.offset, int64(r.length), func(b []byte) bool { return digestOf(b) == r.digest })
 }
 
 // noteThere follows a read of some of a volume, and looks whether the store has it to its end.
-func (s *Set) noteThere(v volume) {
-	isCut := !s.storeHasEnd(v)
-	s.changeLoss(v.id, func(l *loss) { l.goneAt, l.isCut = time.Time{}, isCut })
+// It fails if the store is too busy to tell.
+func (s *Set) noteThere(v volume) error {
+	err := s.readEnd(v)
+	if isBusy(err) {
+		return err
+	}
+	s.changeLoss(v.id, func(l *loss) { l.goneAt, l.isCut = time.Time{}, err != nil })
+	return nil
 }
 
 // surveyReads is how many files a survey asks for at once. It leaves most of the store's turns to clients.
@@ -90,15 +109,22 @@ func (s *Set) Survey(ctx context.Context) error {
 }
 
 func (s *Set) survey(v volume) error {
-	isThere := s.storeHas(v)
-	if !isThere && !slices.ContainsFunc(s.othersStored(v.id), s.storeHas) {
+	err := s.readStart(v)
+	if err != nil && !slices.ContainsFunc(s.othersStored(v.id), s.storeHas) {
 		return coldstore.ErrUnavailable
 	}
-	if !isThere && !s.storeHas(v) { // The store may have come back just now.
+	if err != nil {
+		err = s.readStart(v) // The store may have come back just now.
+	}
+	if isBusy(err) {
+		return err
+	} else if err != nil {
 		s.changeLoss(v.id, func(l *loss) { l.goneAt = time.Now() })
 		return nil
 	}
-	s.noteThere(v)
+	if err := s.noteThere(v); err != nil {
+		return err
+	}
 	if bad := v.loss.badPart; bad != (ref{}) {
 		if _, err := s.readPart(v, bad); err == nil {
 			s.forgetBadPart(bad)
@@ -107,24 +133,33 @@ func (s *Set) survey(v volume) error {
 	return nil
 }
 
-// storeHasEnd reports whether the store gives the last bytes of a volume. A copy that was cut short may have its full
+// readEnd fails unless the store gives the last bytes of a volume. A copy that was cut short may have its full
 // length, so those must be the trailer. Only a volume whose span is not known, and so begins at 0, may have none.
-func (s *Set) storeHasEnd(v volume) bool {
+func (s *Set) readEnd(v volume) error {
 	length := min(v.size, trailerBytes)
-	_, err := s.Store.Read(s.closed, s.nameInStore(v), v.size-length, length, func(end []byte) bool {
+	return s.probe(v, v.size-length, length, func(end []byte) bool {
 		if v.span.Low == 0 || length < trailerBytes {
 			return true
 		}
 		_, _, isTrailer := readTrailer(end)
 		return isTrailer
 	})
-	return err == nil
 }
 
 // storeHas reports whether the store gives the beginning of a volume.
-func (s *Set) storeHas(v volume) bool {
-	_, err := s.Store.Read(s.closed, s.nameInStore(v), 0, int64(len(magic)), func(b []byte) bool { return string(b) == magic })
-	return err == nil
+func (s *Set) storeHas(v volume) bool { return s.readStart(v) == nil }
+
+func (s *Set) readStart(v volume) error {
+	return s.probe(v, 0, int64(len(magic)), func(b []byte) bool { return string(b) == magic })
+}
+
+func (s *Set) probe(v volume, offset, length int64, isTrue func([]byte) bool) (err error) {
+	for range probeTries {
+		if _, err = s.Store.Try(s.closed, s.nameInStore(v), offset, length, isTrue); !isBusy(err) {
+			break
+		}
+	}
+	return err
 }
 
 // othersStored has the newest and the oldest of the other stored volumes that are not known to be lost.

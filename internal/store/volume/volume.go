@@ -55,6 +55,7 @@ type Set struct {
 	decoder func() *zstd.Decoder
 	written atomic.Uint64
 	downAt  atomic.Pointer[time.Time] // when the store was last found to be down: see lost.go
+	walks   walks
 
 	writer
 
@@ -203,7 +204,11 @@ func (s *Set) readCompressed(v volume, r ref) ([]byte, error) {
 	if s.Store == nil {
 		return nil, coldstore.ErrUnavailable
 	}
-	return s.readStored(v, r)
+	compressed, err := s.readStored(v, r)
+	if isBusy(err) {
+		return nil, coldstore.ErrUnavailable
+	}
+	return compressed, err
 }
 
 func (s *Set) readHere(r ref) ([]byte, error) {
