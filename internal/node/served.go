@@ -215,6 +215,6 @@ func (s served) bulletin() census.Bulletin {
 		Height: status.Height, BookHeight: status.BookHeight, Book: status.Book,
 		HasBook: status.HasBook, Voting: status.Voting, Witnessing: status.Witnessing,
 		Version: s.Version, API: s.Settings.API.PublicURL, NewestProtocol: genesis.Newest,
-		IsFetchingPast: s.describeBackfill().Unfinished, WholeFrom: wholeFrom,
+		IsFetchingPast: s.describeBackfill().Unfinished || s.describeVolumes().LacksFiles(), WholeFrom: wholeFrom,
 	}
 }

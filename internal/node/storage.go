@@ -74,18 +74,30 @@ const (
 // surveyStore looks for files that the cold store has lost. It returns nil at once if there is no store.
 func (n *node) surveyStore(ctx context.Context) error {
 	for n.coldStore != nil {
-		began, result, rest := time.Now(), surveyed, surveyEvery
+		began, result := time.Now(), surveyed
 		if n.archive.SurveyStore(ctx) != nil || n.history.SurveyStore(ctx) != nil {
-			result, rest = storeWasDown, max(surveyAgainAfter, time.Since(began))
-		} else if n.archive.Usage().Plus(n.history.Usage()).Lost > 0 {
-			rest = max(surveyAgainAfter, 20*time.Since(began))
+			result = storeWasDown
 		}
 		n.survey.Store(result)
-		if err := watch.Sleep(ctx, rest); err != nil {
+		least := time.Since(began)
+		if result == surveyed {
+			least *= 20
+		}
+		if err := awaitNextSurvey(ctx, least, func() bool { return n.describeVolumes().LacksFiles() }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitNextSurvey keeps asking, since a read may find a loss at any time, and only a survey may take that back.
+func awaitNextSurvey(ctx context.Context, least time.Duration, lacksFiles func() bool) error {
+	due := time.Now().Add(surveyEvery)
+	err := watch.Sleep(ctx, max(surveyAgainAfter, least))
+	for err == nil && !lacksFiles() && time.Now().Before(due) {
+		err = watch.Sleep(ctx, surveyAgainAfter)
+	}
+	return err
 }
 
 // fillPast runs the backfill, which waits for the store if it needs a block from there.
@@ -93,14 +105,19 @@ func (n *node) fillPast(ctx context.Context, verify backfill.Verify) error {
 	return coldstore.Persist(ctx, func() error { return n.backfill.Fill(ctx, verify) })
 }
 
-// describeStorage needs a node that has started.
-func (n *node) describeStorage() health.Storage {
+// describeVolumes is the part of describeStorage that reads no file.
+func (n *node) describeVolumes() health.Storage {
 	blocks, index := n.archive.Usage(), n.history.Usage()
 	all := blocks.Plus(index)
-	s := health.Storage{
+	return health.Storage{
 		HasStore: n.coldStore != nil, LocalBytes: all.Local, StoredBytes: all.Stored, ArchiveWritten: blocks.Written, HistoryWritten: index.Written,
 		LostFiles: all.Lost, Unchecked: n.survey.Load() == storeWasDown,
 	}
+}
+
+// describeStorage needs a node that has started.
+func (n *node) describeStorage() health.Storage {
+	s := n.describeVolumes()
 	if self, err := procfs.Self(); err == nil {
 		counts, _ := self.IO() // They are zero where the kernel keeps none.
 		s.ProcessWritten = counts.WriteBytes

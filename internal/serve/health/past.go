@@ -54,7 +54,7 @@ func (r *Report) WhyNotWhole() string {
 		return "it may have gone back, and cannot yet tell how far the chain had come"
 	case len(b.Gone) > 0 || b.Unvouched > 0:
 		return "it has all that can be had, and the warnings say what is missing"
-	case r.Storage.LostFiles > 0 || r.Storage.Unchecked || r.Storage.isCutOff():
+	case r.Storage.LacksFiles():
 		return "its cold store does not give all that has moved there"
 	}
 	return ""

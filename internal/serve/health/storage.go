@@ -32,6 +32,9 @@ type Storage struct {
 	ReadError string `json:"read_error,omitempty"`
 }
 
+// LacksFiles reports whether the cold store is not known to give all that has moved there.
+func (s Storage) LacksFiles() bool { return s.LostFiles > 0 || s.Unchecked || s.isCutOff() }
+
 // isCutOff reports whether volumes have moved to a store that the config no longer names.
 func (s Storage) isCutOff() bool { return !s.HasStore && s.StoredBytes > 0 }
 

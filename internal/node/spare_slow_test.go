@@ -1,0 +1,48 @@
+package node
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+)
+
+func TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare(t *testing.T) {
+	n, store := newComebackNetwork(t), t.TempDir()+"/store"
+	require.NoError(t, os.Mkdir(store, 0o700))
+	t.Cleanup(func() { n.stop(0, 1, 2, 3) })
+	n.configs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
+	report := func(v int) (r health.Report) {
+		if response, err := http.Get("http://" + n.configs[v].Settings.Listen.Admin + "/status"); err == nil {
+			defer response.Body.Close()
+			_ = json.NewDecoder(response.Body).Decode(&r) // The caller waits for a report that says more than none.
+		}
+		return r
+	}
+	isSpare := func() bool {
+		r := report(0)
+		return r.CanBeSpared()
+	}
+	n.start(0, 1, 2, 3)
+	n.ready(0, 1, 2, 3)
+	n.fill(0)
+	n.pass(0, 64)
+	n.setUp("volumes in the store", func() bool { return n.storage(1).StoredBytes > 0 })
+	n.stop(1)
+	require.NoError(t, os.Rename(store, store+".away"))
+	n.start(1)
+	n.ready(1)
+	n.setUp("it to miss only its files", func() bool {
+		r := report(1)
+		return r.Storage.Unchecked && !r.Backfill.Unfinished
+	})
+	require.False(t, comebackWithin(10*time.Second, isSpare), "it counts a validator that says that its past is not whole")
+	require.NoError(t, os.Rename(store+".away", store))
+	n.setUp("it to be spare once the files are back", isSpare)
+}
