@@ -18,6 +18,8 @@ import (
 const (
 	// mendBlocks is how many missed blocks are indexed before a new one has its turn.
 	mendBlocks = 64
+	// mendTime is when a step ends with fewer, since each block may take round trips to a cold store.
+	mendTime = 250 * time.Millisecond
 	// lookEvery is how often the archive is looked at for missed blocks while no new one comes.
 	lookEvery = 250 * time.Millisecond
 	// never is a wait with no end.
@@ -31,6 +33,7 @@ type mending struct {
 	fills      uint64
 	doneAt     atomic.Uint64 // one more than the Fills at which no hole could be mended, or 0
 	restsUntil time.Time
+	isSlow     bool // The last step took over mendTime, so the next waits until no new block does.
 }
 
 func (m *mending) reopen() {
@@ -91,6 +94,14 @@ func awaitWithin(ctx context.Context, limit time.Duration, await func(context.Co
 	return true, err
 }
 
+// mendBetweenBlocks is mend for a stream that may have new blocks waiting.
+func (s *stream) mendBetweenBlocks() error {
+	if s.mending.isSlow {
+		return nil
+	}
+	return s.mend()
+}
+
 // mend takes one step.
 func (s *stream) mend() error {
 	m, open, began := &s.mending, s.openHoles(), time.Now()
@@ -108,12 +119,16 @@ func (s *stream) mend() error {
 	} else {
 		err = s.mendTop(open[m.turn%len(open)])
 	}
+	took := time.Since(began)
+	if m.isSlow = took > mendTime; m.isSlow {
+		m.restsUntil = time.Now().Add(took)
+	}
 	if !slices.Equal(before, s.holes) {
 		m.reopen()
 		return err
 	}
 	m.turn++
-	if took := time.Since(began); took > lookEvery || err != nil { // New blocks must not wait long for a cold store.
+	if took > lookEvery || err != nil { // New blocks must not wait long for a cold store.
 		m.restsUntil = began.Add(max(10*took, lookEvery))
 	}
 	if m.inVain++; err != nil {
@@ -253,7 +268,7 @@ func (s *stream) lastReadable(low, high unit.Height) (unit.Height, error) {
 func (s *stream) refetch(h *hole) (g *segment, resets []hole, err error) {
 	g = newSegment()
 	var adds []func(*segment)
-	for n := 0; n < mendBlocks && h.high >= h.low; n++ {
+	for n, began := 0, time.Now(); n < mendBlocks && h.high >= h.low && (n == 0 || time.Since(began) <= mendTime); n++ {
 		r, add, err := s.fetchMissed(h.high)
 		if isMissing(err) {
 			break

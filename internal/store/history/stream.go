@@ -115,11 +115,12 @@ func (s *stream) follow(ctx context.Context) error {
 		}
 		s.working.Lock()
 		err = contain.Panics(step)
+		hasOwnRest := !hasCome && s.mending.isSlow // in which new blocks are taken
 		s.working.Unlock()
 		if err != nil {
 			return err
 		}
-		if hasCome && next+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
+		if hasOwnRest || hasCome && next+s.index.genesis.Rules.Blocks(nearBlocks) >= s.index.archive.Height() {
 			worked = 0
 		} else if worked += time.Since(began); worked > restAfter {
 			_, worked = watch.Sleep(ctx, worked), 0 // if ctx ends, ready says so
@@ -167,7 +168,7 @@ func (s *stream) advance() error {
 		return err
 	}
 	s.reached.Store(max(s.height, s.reached.Load()))
-	if err := s.mend(); err != nil || s != s.index.fills {
+	if err := s.mendBetweenBlocks(); err != nil || s != s.index.fills {
 		return err
 	}
 	if s.inHole() {
