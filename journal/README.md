@@ -608,3 +608,11 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1640 | [After a halt, withdrawn margins began, and then rose with no notice](bug-1640-margins-rise-after-a-halt.md) | fixed |
 | 1641 | [A replacement beyond the message rate removed a stop, and placed none](bug-1641-stop-replaced-beyond-the-rate.md) | fixed |
 | 1642 | [At the block that resets the book, nodes served the charter before](bug-1642-reset-serves-the-old-charter.md) | fixed |
+| 1650 | [`--wait spare` counted validators whose cold stores had lost files](bug-1650-spare-counts-lost-files.md) | fixed |
+| 1651 | [A bucket that throttled was said for a day to have lost files](bug-1651-throttling-taken-for-loss.md) | fixed |
+| 1652 | [Mending the history from a cold store held up new fills, and a stop](bug-1652-mending-holds-up-new-fills.md) | fixed |
+| 1653 | [A signer that hung was dropped after 5 s, and not 2](bug-1653-hung-signer.md) | fixed |
+| 1654 | [A new disk filled more slowly than the chain grew, if its peers used a bucket](bug-1654-a-round-trip-for-each-value.md) | fixed |
+| 1655 | [A node does not fetch again what its cold store has lost](bug-1655-lost-files-are-not-fetched.md) | **open** |
+| 1656 | [A new disk fills slowly, or never, from peers with large blocks or very slow stores](bug-1656-large-blocks-from-a-slow-store.md) | **open** |
+| 1657 | [A connection beyond an address's limit gets no 429](bug-1657-no-429-for-a-connection.md) | **open** |
