@@ -90,7 +90,10 @@ func TestOnlyWhatIsInTheStoreWaitsForItsTurns(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- v.Archive.Offload(ctx, 0, func(unit.Height) ([][]byte, error) { return nil, nil }) }()
-	require.Eventually(t, func() bool { return v.Archive.StoredUpTo() > 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { // Small volumes with no record in them may move first.
+		usage := v.Archive.Usage()
+		return usage.Stored > usage.Local
+	}, time.Minute, time.Millisecond)
 	cancel()
 	require.ErrorIs(t, <-ended, context.Canceled)
 
