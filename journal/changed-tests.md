@@ -1530,3 +1530,9 @@ This covers 70e87f02, 8319afaa, bc86f090, 2b76fe6d and the changes for bugs 1512
 | `audit/lying-and-lagging` | Two lies have moved to phases in which they can act. Every other fault is as long as it was, or longer |
 | `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof` | As strict. The clock moves after the assertion that nothing is batched, and before the batch, so the lock has the same 4 s |
 | Those for bugs 1512, 1610 and 1611 | As strict. One expected failure must now pass, and two helpers do what they did |
+
+## A wait in a test of the store's turns
+
+This is awaiting review. No assertion has changed.
+
+- `TestOnlyWhatIsInTheStoreWaitsForItsTurns` stopped the move to the store at the first volume. Small ones with no record may move first, and it then failed, in 8 of 60 runs. It now waits until most of the bytes have moved, and passed 80 of 80.
