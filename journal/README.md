@@ -604,7 +604,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1616 | [`ListTrades` called a bankruptcy in a settled market a settlement](bug-1616-bankruptcy-called-a-settlement.md) | fixed |
 | 1617 | [A split replacement that got `unknown_outcome` ended as `nonce_too_old`](bug-1617-split-replacement-called-too-old.md) | fixed |
 | 1618 | [A polled price source that gave only old times kept its connection](bug-1618-frozen-polled-source.md) | fixed |
-| 1619 | [A shrink that overtakes a stop's replacement ends both stops](bug-1619-shrink-ends-both-stops.md) | **open** |
+| 1619 | [A shrink that overtakes a stop's replacement ends both stops](bug-1619-shrink-ends-both-stops.md) | fixed |
 | 1640 | [After a halt, withdrawn margins began, and then rose with no notice](bug-1640-margins-rise-after-a-halt.md) | fixed |
 | 1641 | [A replacement beyond the message rate removed a stop, and placed none](bug-1641-stop-replaced-beyond-the-rate.md) | fixed |
 | 1642 | [At the block that resets the book, nodes served the charter before](bug-1642-reset-serves-the-old-charter.md) | fixed |

@@ -1536,3 +1536,7 @@ This covers 70e87f02, 8319afaa, bc86f090, 2b76fe6d and the changes for bugs 1512
 This is awaiting review. No assertion has changed.
 
 - `TestOnlyWhatIsInTheStoreWaitsForItsTurns` stopped the move to the store at the first volume. Small ones with no record may move first, and it then failed, in 8 of 60 runs. It now waits until most of the bytes have moved, and passed 80 of 80.
+## The change for bug 1619
+
+This is awaiting review. `TestAShrinkThatOvertakesAStopsReplacementLeavesAStop` has lost its mark of an expected failure.
+It had wanted no stop to be left in protocol 2, which never had the bug, so it could not have passed. It now requires exactly one in both: the new stop in protocol 2, and the old one in protocol 3. The book's model has the new rule.

@@ -134,6 +134,24 @@ func (r *frame) shrinkOnArrival(p *placement) {
 	}
 }
 
+// isUndoneByShrink reports whether a shrink has overtaken a replacement whose size is fixed, so that its order cannot be placed.
+// It goes by the signed size even for a move, so that every copy gets the same answer. The memo lasts until a copy is stale.
+func (r *canceller) isUndoneByShrink(p *placement) bool {
+	t := p.trader
+	if p.id > t.marked || !r.hasProtocol3() || r.heldSize(t, p.id, p.order.Size) == p.order.Size {
+		return false
+	}
+	heir := *p // It has a fixed size too if it takes an entry's place.
+	if h := t.firstReplacedBy(p.Envelope, p.index); h != 0 {
+		r.inheritFrom(&heir, h)
+	} else if name, byName := p.ReplacedName(p.index); !byName {
+		r.inherit(&heir, p.order.Replaces)
+	} else if listed, isListed := r.listedReplacement(t, name, p.id); isListed {
+		r.inherit(&heir, listed)
+	}
+	return hasFixedSize(&heir.order)
+}
+
 // lowerSize amends an order that has yet to be placed. One that was signed too large keeps its size, and so
 // is dropped: a voter would refuse its every fill, so it could stand in the book at no risk.
 func (r *frame) lowerSize(p *placement, size unit.Lots) {

@@ -236,7 +236,8 @@ func (r *canceller) endsGuardForNothing(p *placement, c claim) bool {
 
 // isTooLate reports whether a replacement's order can no longer be placed.
 func (r *canceller) isTooLate(p *placement, c claim) bool {
-	return c == stale || envelope.Expired(p.order.Expiry, r.height, r.time) || r.wasDroppedAsUnseen(p, c)
+	hasExpired := envelope.Expired(p.order.Expiry, r.height, r.time)
+	return c == stale || hasExpired || r.wasDroppedAsUnseen(p, c) || r.isUndoneByShrink(p)
 }
 
 // overtakesForNothing reports whether a replacement is too late for its order to be placed, and its
@@ -280,8 +281,12 @@ func (r *canceller) meetsLateCancel(p *placement) bool {
 // expireReplacement ends a replacement that has come too late, if it can have an outcome.
 func (r *canceller) expireReplacement(p *placement, c claim) {
 	p.trader.desk.noteUnheeded(p.Envelope)
-	if c.fresh() {
+	switch {
+	case !c.fresh():
+	case envelope.Expired(p.order.Expiry, r.height, r.time):
 		r.conclude(p, block.Expired, refusal.None)
+	default: // see isUndoneByShrink
+		r.conclude(p, block.Cancelled, refusal.None)
 	}
 }
 

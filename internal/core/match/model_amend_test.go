@@ -91,6 +91,17 @@ func (m *model) shrink(x *signed, c claim) refusal.Code {
 	return refusal.None
 }
 
+// isUndoneByShrink reports whether a shrink has overtaken a replacement that cannot shrink in its old order's place.
+func (m *model) isUndoneByShrink(o *modelOrder) bool {
+	if m.heldSize(o) == o.Size {
+		return false
+	}
+	trial, heir := *m, *o
+	trial.seen = map[string]int{}
+	trial.inherit(&heir)
+	return heir.cannotShrink()
+}
+
 func (m *model) cutShrunk() {
 	for _, o := range m.orders {
 		if held := m.heldSize(o); held < o.Size && !o.isProtected() {

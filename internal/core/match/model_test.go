@@ -480,14 +480,10 @@ func (m *model) cancelHeeded(o *modelOrder) {
 	switch {
 	case c == early:
 	case a.Kind == envelope.Place && m.isTooLate(o, c) && m.replacesGuard(x):
-		if c.fresh() {
-			m.settle(o, block.Expired, refusal.None)
-		}
+		m.endAsTooLate(o, c)
 	case a.Kind == envelope.Place && m.isTooLate(o, c) && m.mayOvertake(x, c):
 		m.awaitOldOrder(x)
-		if c.fresh() {
-			m.settle(o, block.Expired, refusal.None)
-		}
+		m.endAsTooLate(o, c)
 	case a.Kind == envelope.Place && m.endsGuardBeyondRate(x, c):
 		if c.fresh() {
 			m.settle(o, block.Dropped, refusal.RateLimited)

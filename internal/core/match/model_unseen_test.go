@@ -69,5 +69,17 @@ func (m *model) dropAsUnseen(o *modelOrder, c claim) {
 // isTooLate reports whether a replacement can no longer be placed.
 func (m *model) isTooLate(o *modelOrder, c claim) bool {
 	isItsCancel := func(w wideCancel) bool { return o.Replaces != 0 && w.action.Target == o.Replaces && w.id >= o.x.ID() }
-	return c == stale || m.expired(o) || c == repeated && slices.ContainsFunc(m.person(o.x.Account).late, isItsCancel)
+	wasUnseen := c == repeated && slices.ContainsFunc(m.person(o.x.Account).late, isItsCancel)
+	return c == stale || m.expired(o) || wasUnseen || m.isUndoneByShrink(o)
+}
+
+func (m *model) endAsTooLate(o *modelOrder, c claim) {
+	switch {
+	case !c.fresh():
+	case m.expired(o):
+		m.settle(o, block.Expired, refusal.None)
+	default:
+		m.seen["a replacement undone by a shrink"]++
+		m.settle(o, block.Cancelled, refusal.None)
+	}
 }
