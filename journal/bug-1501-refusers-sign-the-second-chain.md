@@ -16,4 +16,4 @@ Release 4c3007b0 does not know that value, and does not count such a peer as int
 
 If a quorum takes go-aheads, it needs no refuser, and those then follow its chain.
 
-**Tests.** `TestPeersGoAheadsCountOnlyAfterASearch` and `TestAValidatorTellsOfItsGoAheadUntilTheNextBlock`.
+**Tests.** `TestPeersGoAheadsCountOnlyAfterASearch`. One height was not enough: see [bug 1630](bug-1630-refusers-sign-after-a-kept-lock.md).

@@ -4,6 +4,7 @@ package node
 // revert them unasked.
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -36,20 +37,31 @@ func (n *node) heedCopies(consensus *engine.Engine) {
 	if !consensus.IsInDoubt() {
 		return
 	}
-	n.heededCopies = map[dataFolder]bool{}
+	n.heededCopies = map[dataFolder]string{}
 	for _, folder := range dataFolder(n.Dir).copies() {
 		seats, _ := os.ReadFile(folder.path(archiveDir, seatsFile)) // There is none until the seats change.
-		for _, newest := range []func() ([]byte, error){folder.newestDecided, folder.newestArchived} {
-			commit, err := newest()
-			if err == nil {
-				err = n.show(consensus, commit, seats)
-			}
-			n.heededCopies[folder] = n.heededCopies[folder] || err == nil
-			if err != nil {
-				n.Logger.Info("a part of a copy shows no newest block", "folder", folder, "err", err)
-			}
+		n.heededCopies[folder] = n.heedCopy(folder, func(commit []byte) error { return n.show(consensus, commit, seats) })
+	}
+}
+
+// heedCopy returns a folder that may hold blocks and cannot be checked, or "". Either part may be ahead of the other.
+func (n *node) heedCopy(folder dataFolder, show func(commit []byte) error) (unchecked string) {
+	showedABlock := false
+	for part, newest := range map[string]func() ([]byte, error){engineDir: folder.newestDecided, archiveDir: folder.newestArchived} {
+		commit, err := newest()
+		if err == nil {
+			err = show(commit)
+		}
+		showedABlock = showedABlock || err == nil
+		if err != nil && folder.has(part) && !errors.Is(err, storage.ErrNoBlock) {
+			n.Logger.Info("a part of a copy shows no newest block", "folder", folder.path(part), "err", err)
+			unchecked = folder.path(part)
 		}
 	}
+	if !showedABlock {
+		return string(folder)
+	}
+	return unchecked
 }
 
 func (d dataFolder) newestDecided() (commit []byte, err error) {
@@ -67,6 +79,9 @@ func (d dataFolder) newestArchived() (commit []byte, err error) {
 		return nil, err
 	}
 	defer blocks.Close()
+	if blocks.Height() == 0 {
+		return nil, storage.ErrNoBlock
+	}
 	newest, err := blocks.Block(blocks.Height())
 	if err != nil {
 		return nil, err
@@ -78,11 +93,11 @@ func (d dataFolder) newestArchived() (commit []byte, err error) {
 // that may hold later blocks must have been read or given up by name, and each block found there must be given up.
 func (n *node) checkSearched(store storeFinding, given GoAhead) error {
 	for _, folder := range dataFolder(n.Dir).copies() {
-		switch showedABlock, wasOpened := n.heededCopies[folder]; {
+		switch unchecked, wasOpened := n.heededCopies[folder]; {
 		case !wasOpened:
 			return fmt.Errorf("%s may hold later blocks: restart this validator, so that it looks there", folder)
-		case !showedABlock:
-			return fmt.Errorf("%s cannot be checked, and may hold later blocks: to go on without them, move it out of data/", folder)
+		case unchecked != "":
+			return fmt.Errorf("%s cannot be checked, and may hold later blocks: to go on without them, move it out of data/", unchecked)
 		}
 	}
 	if store.unheeded > max(given.Height, given.GivenUpTo) {

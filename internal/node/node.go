@@ -134,9 +134,11 @@ type node struct {
 	readIndex *readindex.Poller
 
 	// See later_blocks.go.
-	// heededCopies has the copies that a validator in doubt opened at its start, and whether each showed a block.
-	heededCopies map[dataFolder]bool
-	searches     *searchQueue
+	// heededCopies has the copies that a validator in doubt opened at its start, each with what it could not check, if anything.
+	heededCopies map[dataFolder]string
+	// searchFailure is why the last search for later blocks did not pass.
+	searchFailure atomic.Pointer[error]
+	searches      *searchQueue
 
 	// See seats.go and peers.go.
 	seats     *seating.Record

@@ -42,6 +42,9 @@ func (n *node) readiness() health.Report {
 	r.Ledger.AwaitsPast = progress.AwaitsPast
 	r.Ledger.AwaitsGoAheads = progress.AwaitsGoAheads
 	r.Ledger.AllInDoubt, r.Ledger.Shown = progress.AllInDoubt, unit.Height(progress.Shown)
+	if failure := n.searchFailure.Load(); failure != nil && (progress.AllInDoubt || progress.Shown > 0 || len(progress.Unheard) > 0) {
+		r.Ledger.SearchFails = (*failure).Error()
+	}
 	r.Ledger.SignerRefuses = progress.SignerRefuses
 	for _, peer := range progress.Unheard {
 		r.Ledger.Unheard = append(r.Ledger.Unheard, n.sitting()[peer].Name)

@@ -24,7 +24,7 @@ const (
 	searchDir = "store-search"
 )
 
-var errStoreUnsearched = errors.New("it is still being read")
+var errStoreUnsearched = errors.New("the store is still being read")
 
 // A storeFinding is the result of one search. The engine has been shown the newest block, and judges that itself.
 type storeFinding struct {
@@ -71,50 +71,67 @@ func (q *searchQueue) answer(found storeFinding) {
 	q.found <- found
 }
 
-// runSearches searches for each go-ahead of this validator's, and before it follows those of its peers. It also does so
-// when it begins to wait for one, so that its status names any later block.
+// runSearches searches for each go-ahead of this validator's, and before it follows those of its peers. While it may need
+// either, it also searches until it passes, so that its status and its peers know of any later block or any obstacle.
 func (n *node) runSearches(ctx context.Context, succession *engine.Succession) error {
-	hasRead, rest := false, searchStoreEvery
+	hasPassed, rest := false, searchStoreEvery
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-n.searches.wanted:
-			n.searches.answer(n.searchStore(ctx, succession.Engine()))
+			var found storeFinding
+			found, hasPassed = n.searchAndTell(ctx, succession.Engine())
+			n.searches.answer(found)
 		case <-time.After(rest):
 			began, consensus := time.Now(), succession.Engine()
-			if consensus.AwaitsSearch() {
-				n.followGoAheads(ctx, consensus)
-			} else if p := consensus.Progress(); !hasRead && (p.AllInDoubt || p.Shown > 0 || len(p.Unheard) > 0) {
-				hasRead = n.searchStore(ctx, consensus).unread == nil
+			p, height := consensus.Progress(), n.voter.Head.Load().Height
+			isAwaited := consensus.AwaitsSearch()
+			if isAwaited || !hasPassed && (consensus.OwesSearch() || p.Shown > 0 || len(p.Unheard) > 0) {
+				if !hasPassed && n.searchFailure.Load() == nil { // A store that hangs must not pass for one that has nothing.
+					n.tellOfSearch(consensus, errStoreUnsearched)
+				}
+				if _, hasPassed = n.searchAndTell(ctx, consensus); hasPassed && isAwaited {
+					consensus.Searched(uint64(height))
+				}
 			}
 			rest = max(searchStoreEvery, time.Since(began))
 		}
 	}
 }
 
-// followGoAheads lets the validator go on by its peers' go-aheads if it would take one that gives nothing up.
-// Otherwise its status goes on asking for one, whose refusal says why.
-func (n *node) followGoAheads(ctx context.Context, consensus *engine.Engine) {
-	plain := GoAhead{Height: n.voter.Head.Load().Height}
-	if n.checkSearched(n.searchStore(ctx, consensus), plain) == nil {
-		consensus.Searched(uint64(plain.Height))
+// searchAndTell reports whether the finding would let a go-ahead pass that gives nothing up. The engine judges the blocks that it was shown.
+func (n *node) searchAndTell(ctx context.Context, consensus *engine.Engine) (found storeFinding, passes bool) {
+	found = n.searchStore(ctx, consensus)
+	err := n.checkSearched(found, GoAhead{Height: n.voter.Head.Load().Height})
+	n.tellOfSearch(consensus, err)
+	return found, err == nil
+}
+
+// tellOfSearch passes a search's failure, or nil, to the status and to the peers.
+func (n *node) tellOfSearch(consensus *engine.Engine, failure error) {
+	consensus.SetSearchFails(failure != nil)
+	if failure == nil {
+		n.searchFailure.Store(nil)
+	} else {
+		n.searchFailure.Store(&failure)
 	}
 }
 
-// searchStore shows the engine the newest block of the cold store, if there is a store.
+// searchStore shows the engine the newest block that it can read in the cold store, if there is a store.
 func (n *node) searchStore(ctx context.Context, consensus *engine.Engine) (found storeFinding) {
 	backend, err := n.Settings.Store.Backend()
 	store, hasStore := backend.(coldstore.Lister)
 	if !hasStore {
+		if err == nil && len(n.archive.MovedFiles()) > 0 {
+			err = errors.New("this validator has moved files to one, but its settings have no store.location")
+		}
 		return storeFinding{unread: err}
 	}
 	// These come first, so that a store which is mounted meanwhile is not taken for an empty one.
 	found.unread = cmp.Or(n.checkStoreIsWhole(ctx), n.checkStoreIsMarked(ctx, store))
 	newest, reaches, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store, n.archive.MovedFiles()...)
-	if err != nil {
-		return storeFinding{unheeded: reaches, unread: err}
-	}
+	found.unread = cmp.Or(err, found.unread)
 	isLater := newest != nil && newest.Height > n.voter.Head.Load().Height
 	isChecked := isLater && n.show(consensus, newest.Commit, nil) == nil
 	// The engine does not heed a block that was given up, below which the store may have true ones.

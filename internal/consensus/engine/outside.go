@@ -49,7 +49,22 @@ func (e *Engine) AwaitsSearch() bool {
 	return e.poll.guard.AwaitsSearch()
 }
 
-// Searched says that the validator's copies and its cold store have just been read, and hold no block above a height.
+// OwesSearch reports whether the validator is in doubt, and has so few witnesses that it may come to await a search.
+func (e *Engine) OwesSearch() bool {
+	e.poll.mu.Lock()
+	defer e.poll.mu.Unlock()
+	return e.poll.guard.OwesSearch()
+}
+
+// SetSearchFails says whether the validator's copies or its cold store may hold later blocks that could not be shown.
+// If it owes a search, its peers in doubt then wait for it.
+func (e *Engine) SetSearchFails(fails bool) {
+	e.poll.mu.Lock()
+	defer e.poll.mu.Unlock()
+	e.poll.guard.SetSearchFails(fails)
+}
+
+// Searched says that the validator's copies and its cold store have just been read, and that any block there above a height was shown.
 func (e *Engine) Searched(height uint64) {
 	e.poll.mu.Lock()
 	defer e.poll.mu.Unlock()

@@ -179,9 +179,6 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	if a.Disk == signguard.Doubted && p.awaitsSigner {
 		a.Disk = signguard.Outdated // Its signer may yet show a lock or a later height, so it must not count as heard.
 	}
-	if p.guard.Shown() > 0 {
-		a.Disk = signguard.Outdated // The observer may follow no other, and peers in doubt must wait for its blocks too.
-	}
 	p.mu.Unlock()
 	a.Base, a.Height = p.blocks.Base(), p.blocks.Height()
 	if a.Height > max(q.Proven, 0) {

@@ -107,8 +107,10 @@
 // # Rule 10: a peer's go-ahead is worth no more than its own
 //
 // A node takes a go-ahead only after a search of its copies and its cold store for later blocks. Its peers' go-aheads
-// say nothing of those places. So a peer that may be intact only by a go-ahead says that it is [Vouched], and a validator
-// in doubt that needs such peers as witnesses signs nothing at that height until it has passed the same search.
+// say nothing of those places. So a peer that may be intact only by a go-ahead says that it is [Vouched], until it has
+// precommitted a block three or more heights above its doubt. A validator in doubt that has too few witnesses without such peers
+// owes the same search. Until that passes it signs nothing new, and nothing bounds its doubt, so the debt outlasts a restart.
+// While the search fails, it tells its peers that it is [Outdated]. Those in doubt then wait for it, and name it.
 //
 // # An example
 //

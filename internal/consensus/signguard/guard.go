@@ -93,6 +93,7 @@ type Guard struct {
 	lastHeight int64 // of these validators; see rule 7
 
 	outside
+	search
 }
 
 // openHeight is what a Guard knows about the open height. It is forgotten when the next one opens.
@@ -102,7 +103,6 @@ type openHeight struct {
 	handedBack []bool // by validator: it has answered from this same height
 	signed     signedBefore
 	cleared    bool
-	searched   bool            // see rule 10
 	postponed  []cmtproto.Vote // in the order in which consensus asked for them
 
 	peerLocks map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height

@@ -20,7 +20,7 @@ const (
 	// Doubted is one that may have signed, at its open height or above, something that it has forgotten.
 	Doubted
 	// Outdated is one that has signed above its open height. So it knows that it has lost blocks.
-	// A Doubted validator also says this of itself until its remote signer has shown whether it is so.
+	// A Doubted validator also says this of itself until its remote signer has shown whether it is so, and by rules 9 and 10.
 	Outdated
 	// Vouched is what an Intact validator tells its peers if it may owe that to a go-ahead. Only rule 10 tells the two apart.
 	Vouched
@@ -86,6 +86,7 @@ func (g *Guard) Remember(record signrecord.Record) {
 		g.learntLock = record.LearntLock
 		g.highestSigned = max(g.highestSigned, g.learntLock.Height) // This puts its height in doubt.
 	}
+	g.lockedAt = max(g.lockedAt, record.Lock.GetHeight())
 	g.remembered = append(g.remembered, record.Votes()...)
 	g.recallRemembered()
 }
@@ -106,6 +107,9 @@ func (g *Guard) recallRemembered() {
 // Signing notes a vote that is about to be signed, so that it is no surprise when a peer hands it back.
 func (g *Guard) Signing(vote *cmtproto.Vote) {
 	g.lastSigned = g.lastSigned.Max(signrecord.VoteStep(vote))
+	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+		g.lockedAt = max(g.lockedAt, vote.Height)
+	}
 }
 
 // hearVote records a vote that was handed back. One that the record should have shown, and does not, proves that the
@@ -125,6 +129,7 @@ func (g *Guard) isUnrecorded(vote *cmtproto.Vote) bool {
 func (g *Guard) expose() {
 	g.forgotTo = unknown
 	g.exposed = true
+	g.searched = false
 	g.rebooted = false
 	g.open.cleared = false
 }
@@ -146,7 +151,7 @@ func (g *Guard) rebootIsCoveredBy(in func(peer int) bool) bool {
 // boundForgotten finds the last height at which a validator with a lost record may have signed, if the answers allow.
 func (g *Guard) boundForgotten() {
 	bound := max(g.decidedHeight+heightsInDoubt, g.highestSigned)
-	if g.forgotTo != unknown || bound > g.lastHeight {
+	if g.forgotTo != unknown || bound > g.lastHeight || g.OwesSearch() {
 		return
 	}
 	heardAll := g.cfg.Powers.All(g.heard) && g.EveryPeerSuffices()
@@ -172,7 +177,7 @@ func (g *Guard) neverLeftOpenHeight() bool {
 	witness := func(peer int) bool {
 		return g.open.wentAhead[peer] || unlocked(peer) && g.open.unlocked[peer] == Intact
 	}
-	if !g.hasWitnesses(witness) {
+	if !g.hasWitnesses(witness) || g.OwesSearch() {
 		return false
 	}
 	return len(g.open.wentAhead) > 0 || g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)

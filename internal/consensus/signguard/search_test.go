@@ -3,6 +3,8 @@ package signguard
 import (
 	"testing"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 )
 
@@ -43,15 +45,94 @@ func TestPeersGoAheadsCountOnlyAfterASearch(t *testing.T) {
 	}
 }
 
-func TestAValidatorTellsOfItsGoAheadUntilTheNextBlock(t *testing.T) {
+func TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew(t *testing.T) {
 	g := amongChangingSeats(4, lostRecord)
 	if err := g.GoAhead(9); err != nil || g.DiskForPeers() != Vouched {
 		t.Errorf("after a go-ahead it says %v: %v", g.DiskForPeers(), err)
 	}
-	if g = amongChangingSeats(4, g.Learnt()); g.DiskForPeers() != Vouched {
+	record := g.Learnt()
+	if g = amongChangingSeats(4, record); g.DiskForPeers() != Vouched {
 		t.Errorf("after a restart it says %v", g.DiskForPeers())
 	}
-	if g.Enter(11, muchLater); g.DiskForPeers() != Intact {
-		t.Errorf("after a block it says %v", g.DiskForPeers())
+	block := cmtproto.BlockID{Hash: []byte("a block")}
+	for height := int64(10); height <= 11; height++ {
+		g.Signing(&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: height, BlockID: block})
+		if g.Enter(height+1, muchLater); g.DiskForPeers() != Vouched {
+			t.Errorf("after block %d, which old votes may have decided, it says %v", height, g.DiskForPeers())
+		}
+	}
+	g.Enter(50, muchLater)
+	g.Signing(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 50, BlockID: block})
+	if g.Signing(&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 50}); g.DiskForPeers() != Vouched {
+		t.Errorf("after blocks that it only fetched it says %v", g.DiskForPeers())
+	}
+	record.Lock = &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 50, Round: 1, BlockID: block}
+	if g.Signing(record.Lock); g.DiskForPeers() != Intact {
+		t.Errorf("after a quorum's prevotes it says %v", g.DiskForPeers())
+	}
+	if g = guardWith(4, 51, record); g.DiskForPeers() != Intact {
+		t.Errorf("after those and a restart it says %v", g.DiskForPeers())
+	}
+}
+
+func searchingGuard(n int, record signrecord.Record) *Guard {
+	g := amongChangingSeats(n, record)
+	g.cfg.Searches = true
+	return g
+}
+
+// hearDisks has the first peers answer from the open height.
+func hearDisks(g *Guard, disks ...Disk) {
+	for i, disk := range disks {
+		g.Hear(i+1, Answer{Open: g.Open(), SignsFrom: unknown, Disk: disk})
+	}
+	g.Review(muchLater)
+}
+
+func TestOnlyASearchEndsADoubtBesideGoAheads(t *testing.T) {
+	for name, meanwhile := range map[string]func(*Guard){
+		"it sees its peers go ahead": func(g *Guard) {
+			hearDisks(g, Doubted, Doubted, Doubted, Doubted)
+			hearDisks(g, Vouched, Vouched, Vouched, Doubted)
+		},
+		"a quorum has gone ahead": func(g *Guard) { hearDisks(g, Vouched, Vouched, Vouched, Vouched) },
+		"an old precommit decides a block": func(g *Guard) {
+			g.Prove(10, []byte("a block"))
+			hearDisks(g, Vouched, Vouched, Vouched, Doubted)
+		},
+		"its search shows a block": func(g *Guard) {
+			g.Show(80, []byte("a block"))
+			g.Searched(9)
+			hearDisks(g, Vouched, Vouched, Vouched, Vouched)
+		},
+	} {
+		before := searchingGuard(5, lostRecord)
+		meanwhile(before)
+		g := searchingGuard(5, before.Learnt())
+		g.Enter(50, epoch)
+		hearDisks(g, Vouched, Vouched, Vouched, Doubted)
+		if g.Disk() != Doubted || !g.SittingOut() || !g.AwaitsSearch() {
+			t.Errorf("%s: after a restart its disk is %v, it sits out: %v, and awaits a search: %v", name, g.Disk(), g.SittingOut(), g.AwaitsSearch())
+		}
+		g.Searched(49)
+		if g.Review(muchLater); g.SittingOut() {
+			t.Errorf("%s: it does not sign after a search", name)
+		}
+	}
+}
+
+func TestAFailedSearchHoldsUpPeersOnlyIfItIsOwed(t *testing.T) {
+	g := searchingGuard(4, lostRecord)
+	g.SetSearchFails(true)
+	for _, disk := range []Disk{Doubted, Vouched} {
+		if hearDisks(g, disk, disk, disk); g.DiskForPeers() != Outdated {
+			t.Errorf("among peers that say %v it says %v", disk, g.DiskForPeers())
+		}
+	}
+	if hearDisks(g, Intact, Intact, Intact); g.DiskForPeers() != Doubted {
+		t.Errorf("in a sound network it says %v", g.DiskForPeers())
+	}
+	if g.Enter(12, muchLater); !g.MayVote(12) {
+		t.Error("it does not come back to a sound network")
 	}
 }

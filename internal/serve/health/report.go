@@ -65,6 +65,8 @@ type Ledger struct {
 	AwaitsGoAheads bool `json:"awaits_go_aheads,omitempty"`
 	// Shown is the height of a later block that an observer holds, if it waits because of that.
 	Shown unit.Height `json:"shown_height,omitempty"`
+	// SearchFails says why a validator that waits for a go-ahead would refuse one that gives nothing up.
+	SearchFails string `json:"search_fails,omitempty"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
 	SignedAt      unit.Height `json:"signed_at,omitempty"`
 	SignerRefuses bool        `json:"signer_refuses"`
@@ -196,16 +198,16 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case l.Shown > 0:
 		return fmt.Sprintf("a copy in data/, the cold store or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
-			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
+			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root) + l.searchNote()
 	case l.AllInDoubt:
 		return fmt.Sprintf("too many of the validators that it knows may have gone back, and forgotten later blocks. "+
-			"If there are none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
+			"If there are none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root) + l.searchNote()
 	case l.AwaitsGoAheads:
 		return fmt.Sprintf("too many of the validators may have gone back, and it waits for their operators: "+
 			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case len(l.Unheard) > 0:
 		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
-			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)
+			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root) + l.searchNote()
 	case l.AwaitsStatusPoll, !l.Current:
 		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
 	case l.SitsOutTo > l.Height:

@@ -1,49 +1,63 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// filesToTry bounds how many files with trailers a search reads, lest it read the whole of a store that is damaged throughout.
+const filesToTry = 8
+
 // NewestStored returns the highest block that can be read from a store's last files, which nothing has checked, or nil.
-// It also returns the height that the store reaches, which is greater if those files are damaged. It fails if it cannot tell that height.
+// It also returns the height that the store reaches, which is greater if those files are damaged.
+// An error says that it may reach further still. What could be read is returned all the same.
 // It works in the folder scratch, and removes that. It may pass over the known files, which are those of MovedFiles.
 func NewestStored(ctx context.Context, scratch string, from coldstore.Lister, known ...string) (newest *Record, reaches unit.Height, err error) {
 	if err := os.RemoveAll(scratch); err != nil {
 		return nil, 0, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	last := &volume.Highest{Lister: from, Folder: blocksClass, Known: known}
-	height, damaged, err := reclaim(ctx, scratch, last, false) // A damaged file's trailer says how far it went.
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, name := range damaged {
-		if last.Ends[name] == 0 {
-			return nil, 0, fmt.Errorf("its file %s is damaged, and does not say which blocks it had", name)
+	files, unread := volume.ListEnds(ctx, from, blocksClass)
+	var height unit.Height
+	tried := 0
+	for _, file := range files {
+		reaches = max(reaches, unit.Height(file.High)) // A damaged file's trailer says how far it went.
+		if file.High == 0 && slices.Contains(known, file.Name) {
+			continue
 		}
+		if file.High > 0 && (unit.Height(file.High) <= height || tried == filesToTry) || !file.IsVolume() {
+			continue
+		}
+		top, damaged, err := reclaim(ctx, scratch, file.Alone(from), false)
+		if file.High > 0 {
+			tried++
+		} else if len(damaged) > 0 {
+			err = fmt.Errorf("its file %s is damaged, and does not say which blocks it had", file.Name)
+		}
+		height, unread = max(height, top), cmp.Or(unread, err)
 	}
-	reaches = height
-	for _, end := range last.Ends {
-		reaches = max(reaches, unit.Height(end))
+	if height > 0 {
+		newest, err = readReclaimed(scratch, from, height)
 	}
-	if height == 0 {
-		return nil, reaches, nil
-	}
+	return newest, max(reaches, height), cmp.Or(unread, err)
+}
+
+func readReclaimed(scratch string, from coldstore.Lister, height unit.Height) (*Record, error) {
 	stored, err := OpenCopy(scratch, coldstore.New(from, slog.New(slog.DiscardHandler)))
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer stored.Close()
-	newest, err = stored.Block(height)
-	return newest, reaches, err
+	return stored.Block(height)
 }
 
 // MovedFiles names the store's files of blocks that this archive has moved there, and that hold no block above its own.

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -98,4 +100,38 @@ func TestAFileWithNoTrailerIsNotHiddenByALowerOneThatWasBegunLater(t *testing.T)
 	require.NoError(t, os.Truncate(crashed, 100))
 	_, _, err = NewestStored(t.Context(), t.TempDir(), folder)
 	require.ErrorContains(t, err, "is damaged")
+}
+
+// withUnreadableFile lists a file that it does not give.
+type withUnreadableFile struct {
+	coldstore.Folder
+	file string
+}
+
+func (s withUnreadableFile) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if filepath.Base(name) == filepath.Base(s.file) {
+		return nil, os.ErrPermission
+	}
+	return s.Folder.Get(ctx, name, offset, length)
+}
+
+func TestABadLastFileHidesNoBlockOfTheSoundOnes(t *testing.T) {
+	folder, last := storeOfTwoFiles(t)
+	search := func(store coldstore.Lister, wantReaches int) error {
+		newest, reaches, err := NewestStored(t.Context(), t.TempDir(), store)
+		require.NotNil(t, newest)
+		require.EqualValues(t, 5, newest.Height)
+		require.EqualValues(t, wantReaches, reaches)
+		return err
+	}
+	require.ErrorIs(t, search(withUnreadableFile{folder, last}, 5), os.ErrPermission)
+
+	content, err := os.ReadFile(last)
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(last, content, 0o600))
+	require.NoError(t, search(folder, 10))
+
+	require.NoError(t, os.Truncate(last, int64(len(content)-100)))
+	require.ErrorContains(t, search(folder, 5), "is damaged")
 }

@@ -1,9 +1,13 @@
 package volume
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"maps"
+	"math"
+	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -13,65 +17,68 @@ import (
 
 const trailersAtOnce = 16
 
-// Highest is a store that lists only those volumes of one folder that may have the highest position.
-type Highest struct {
-	coldstore.Lister
-	Folder string
-	// Known names files that the caller knows to hold nothing which it lacks.
-	Known []string
-	// Ends is set by List. By the name of each file that has a trailer, it has the highest position there.
-	// That includes files which are damaged elsewhere, and drafts that a crash left.
-	Ends map[string]uint64
+// An End says how far a file of a store goes. Its name does not, since several nodes may share the store.
+type End struct {
+	Name string
+	// High is the highest position that the trailer names, or 0 if none was read.
+	// A file that is damaged elsewhere has one, and so may a draft that a crash left.
+	High uint64
+	size int64
 }
 
-// List gives the volume whose trailer names that position, and all that have no trailer and are not Known.
-// Their names say nothing of how far they go, since several nodes may share the store.
-func (h *Highest) List(ctx context.Context, folder string) (map[string]int64, error) {
-	if folder != h.Folder {
-		return nil, nil
+// ListEnds lists a folder's files: first those with no High, and then the rest from the highest down.
+// If some trailer cannot be fetched, it returns that error together with the other files.
+func ListEnds(ctx context.Context, store coldstore.Lister, folder string) ([]End, error) {
+	sizes, err := store.List(ctx, folder)
+	if err != nil {
+		return nil, fmt.Errorf("listing %s: %w", folder, err)
 	}
-	sizes, err := h.Lister.List(ctx, folder)
-	if err != nil || len(sizes) == 0 {
-		return nil, err
-	}
-	files := slices.Sorted(maps.Keys(sizes))
-	highs := make([]uint64, len(files))
-	reading, ctx := errgroup.WithContext(ctx)
+	ends, failures := make([]End, len(sizes)), make([]error, len(sizes))
+	var reading errgroup.Group
 	reading.SetLimit(trailersAtOnce)
-	for i, file := range files {
-		reading.Go(func() (err error) {
-			highs[i], err = h.highOf(ctx, folder+"/"+file, sizes[file])
-			return err
+	for i, file := range slices.Sorted(maps.Keys(sizes)) {
+		reading.Go(func() error {
+			name := folder + "/" + file
+			high, err := highOf(ctx, store, name, sizes[file])
+			if err != nil {
+				failures[i] = fmt.Errorf("reading %s: %w", name, err)
+			} else {
+				ends[i] = End{Name: name, High: high, size: sizes[file]}
+			}
+			return nil
 		})
 	}
-	if err := reading.Wait(); err != nil {
-		return nil, err
+	err = cmp.Or(reading.Wait(), cmp.Or(failures...))
+	ends = slices.DeleteFunc(ends, func(e End) bool { return e.Name == "" })
+	rank := func(e End) uint64 { return cmp.Or(e.High, math.MaxUint64) }
+	slices.SortStableFunc(ends, func(a, b End) int { return cmp.Compare(rank(b), rank(a)) })
+	return ends, err
+}
+
+// IsVolume reports whether the file is named as one.
+func (e End) IsVolume() bool { return IsStoredName(path.Base(e.Name)) }
+
+// Alone returns the store as if it listed no other file.
+func (e End) Alone(store coldstore.Lister) coldstore.Lister { return alone{store, e} }
+
+type alone struct {
+	coldstore.Lister
+	file End
+}
+
+func (a alone) List(_ context.Context, folder string) (map[string]int64, error) {
+	if folder != path.Dir(a.file.Name) {
+		return nil, nil
 	}
-	h.Ends = map[string]uint64{}
-	for i, file := range files {
-		if highs[i] > 0 {
-			h.Ends[folder+"/"+file] = highs[i]
-		}
-		if _, isVolume := parseStoredName(file); !isVolume {
-			highs[i] = 0
-		}
-	}
-	highest := slices.Index(highs, slices.Max(highs))
-	for i, file := range files {
-		isOutdone := highs[i] > 0 && highs[i] < highs[highest]
-		if isOutdone || highs[i] == 0 && slices.Contains(h.Known, folder+"/"+file) {
-			delete(sizes, file)
-		}
-	}
-	return sizes, nil
+	return map[string]int64{path.Base(a.file.Name): a.file.size}, nil
 }
 
 // highOf returns 0 for a file that has no trailer.
-func (h *Highest) highOf(ctx context.Context, name string, size int64) (uint64, error) {
-	if size < headerBytes+trailerBytes {
-		return 0, nil
+func highOf(ctx context.Context, store coldstore.Backend, name string, size int64) (uint64, error) {
+	if size < headerBytes+trailerBytes || ctx.Err() != nil {
+		return 0, ctx.Err()
 	}
-	file, err := h.Get(ctx, name, size-trailerBytes, trailerBytes)
+	file, err := store.Get(ctx, name, size-trailerBytes, trailerBytes)
 	if err != nil {
 		return 0, err
 	}

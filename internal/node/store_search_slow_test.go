@@ -1,0 +1,71 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+)
+
+func awaitLedger(t *testing.T, cfg Config, what string, says func(health.Ledger) bool) {
+	t.Helper()
+	var r health.Report
+	isSaid := comebackWithin(time.Minute, func() bool {
+		r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin) // It may not listen yet.
+		return says(r.Ledger)
+	})
+	require.True(t, isSaid, "%s: %+v", what, r.Ledger)
+}
+
+func TestAFailedSearchIsToldToTheOperatorAndThePeers(t *testing.T) {
+	cfgs := localNetwork(t, 2)
+	store := t.TempDir()
+	cfgs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 100_000}
+	_, stopFirst := launch(t, cfgs[0])
+	_, stopSecond := launch(t, cfgs[1])
+	awaitLedger(t, cfgs[1], "a marked store", func(l health.Ledger) bool { return l.Height > 2 && dataFolder(cfgs[1].Dir).has(markedStoreFile) })
+	stopFirst()
+	stopSecond()
+
+	blocks := filepath.Join(store, "blocks")
+	require.NoError(t, os.Rename(blocks, blocks+"-away"))
+	for _, cfg := range cfgs {
+		require.NoError(t, os.Remove(cfg.RecordPath()))
+		launch(t, cfg)
+	}
+	awaitLedger(t, cfgs[1], "its own status", func(l health.Ledger) bool {
+		return l.AllInDoubt && strings.Contains(l.SearchFails, "lacks the mark")
+	})
+	awaitLedger(t, cfgs[0], "its peer names it", func(l health.Ledger) bool { return len(l.Unheard) == 1 && !l.AllInDoubt })
+
+	require.NoError(t, os.Rename(blocks+"-away", blocks))
+	for _, cfg := range cfgs {
+		awaitLedger(t, cfg, "the store is back", func(l health.Ledger) bool { return l.AllInDoubt && l.SearchFails == "" })
+	}
+}
+
+func TestAStoreThatIsLeftOutOfTheSettingsStopsAGoAhead(t *testing.T) {
+	cfg := runUntilMarked(t, 64, 2)
+	cfg.Settings.Store.Location = ""
+	require.ErrorContains(t, verdictInDoubt(t, cfg), "no store.location")
+}
+
+func TestACopyThatIsHalfReadStopsAGoAhead(t *testing.T) {
+	cfg := localNetwork(t, 1)[0]
+	_, stop := launch(t, cfg)
+	awaitLedger(t, cfg, "some blocks", func(l health.Ledger) bool { return l.Height > 2 })
+	stop()
+	copied := dataFolder(filepath.Join(cfg.Dir, "copy"))
+	require.NoError(t, os.CopyFS(copied.path(archiveDir), os.DirFS(filepath.Join(cfg.Dir, archiveDir))))
+	require.NoError(t, os.WriteFile(copied.path(engineDir), []byte("no database"), 0o600))
+	require.ErrorContains(t, verdictInDoubt(t, cfg), copied.path(engineDir)+" cannot be checked")
+
+	require.NoError(t, os.Remove(copied.path(engineDir)))
+	require.NoError(t, verdictInDoubt(t, cfg))
+}
