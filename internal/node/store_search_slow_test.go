@@ -57,15 +57,18 @@ func TestAStoreThatIsLeftOutOfTheSettingsStopsAGoAhead(t *testing.T) {
 }
 
 func TestACopyThatIsHalfReadStopsAGoAhead(t *testing.T) {
-	cfg := localNetwork(t, 1)[0]
-	_, stop := launch(t, cfg)
-	awaitLedger(t, cfg, "some blocks", func(l health.Ledger) bool { return l.Height > 2 })
-	stop()
-	copied := dataFolder(filepath.Join(cfg.Dir, "copy"))
-	require.NoError(t, os.CopyFS(copied.path(archiveDir), os.DirFS(filepath.Join(cfg.Dir, archiveDir))))
-	require.NoError(t, os.WriteFile(copied.path(engineDir), []byte("no database"), 0o600))
-	require.ErrorContains(t, verdictInDoubt(t, cfg), copied.path(engineDir)+" cannot be checked")
-
-	require.NoError(t, os.Remove(copied.path(engineDir)))
-	require.NoError(t, verdictInDoubt(t, cfg))
+	for _, hasEngine := range []bool{true, false} {
+		cfg := localNetwork(t, 1)[0]
+		_, stop := launch(t, cfg)
+		awaitLedger(t, cfg, "some blocks", func(l health.Ledger) bool { return l.Height > 2 })
+		stop()
+		copied := dataFolder(filepath.Join(cfg.Dir, "copy"))
+		require.NoError(t, os.CopyFS(copied.path(archiveDir), os.DirFS(filepath.Join(cfg.Dir, archiveDir))))
+		if hasEngine {
+			require.NoError(t, os.WriteFile(copied.path(engineDir), []byte("no database"), 0o600))
+			require.ErrorContains(t, verdictInDoubt(t, cfg), copied.path(engineDir)+" cannot be checked")
+		} else {
+			require.NoError(t, verdictInDoubt(t, cfg))
+		}
+	}
 }
