@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -118,7 +119,11 @@ func (c *Client) makeSurvey(ctx context.Context) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(c.accountsInUse(ctx, owner), func(a unit.Address) bool { return a == c.Account() })
+	inUse, err := c.accountsInUse(ctx, owner)
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(inUse, func(a unit.Address) bool { return a == c.Account() })
 	holdings := make([]*halyardv1.GetAccountResponse, len(others))
 	queries, ctx := errgroup.WithContext(ctx)
 	queries.SetLimit(accountsAtOnce)
@@ -149,18 +154,28 @@ func (c *Client) holdingsIfAny(ctx context.Context, account unit.Address) (*haly
 	return holdings, err
 }
 
-// accountsInUse lists an owner, and the subaccounts that it has lately paid or been paid by. The ledger keeps no list of them.
-func (c *Client) accountsInUse(ctx context.Context, owner unit.Address) []unit.Address {
-	accounts := []unit.Address{owner}
-	page, _ := c.TransferHistory(ctx, owner, &halyardv1.Range{Limit: recentTransfers}) // money must be able to leave without history
+// accountsInUse lists an owner, and the subaccounts that it has lately paid or been paid by.
+// Unless that history is whole, it adds those with keys that a node finds in the ledger. That costs the node more, and one of 0.2.0 gives none.
+func (c *Client) accountsInUse(ctx context.Context, owner unit.Address) ([]unit.Address, error) {
+	var named []string
+	page, err := c.TransferHistory(ctx, owner, &halyardv1.Range{Limit: recentTransfers}) // money must be able to leave without history
 	for _, transfer := range page.GetTransfers() {
-		for _, text := range []string{transfer.From, transfer.To} {
-			if other, err := unit.ParseAddress(text); err == nil && c.subaccounts.has(owner, other) && !slices.Contains(accounts, other) {
-				accounts = append(accounts, other)
-			}
+		named = append(named, transfer.From, transfer.To)
+	}
+	if coverage := page.GetCoverage(); err != nil || len(coverage.GetGaps()) > 0 || len(coverage.GetNext()) > 0 {
+		found, err := query(ctx, c, exchange.GetAccount, &halyardv1.GetAccountRequest{Account: c.Account().String(), WithKeyedSubaccounts: true})
+		if err != nil && refusal.CodeOf(err) != refusal.UnknownAccount {
+			return nil, err
+		}
+		named = append(named, found.GetKeyedSubaccounts().GetAddresses()...)
+	}
+	accounts := map[unit.Address]bool{owner: true}
+	for _, text := range named {
+		if other, err := unit.ParseAddress(text); err == nil && c.subaccounts.has(owner, other) {
+			accounts[other] = true
 		}
 	}
-	return accounts
+	return slices.Collect(maps.Keys(accounts)), nil
 }
 
 // A subaccountSet keeps the addresses of one owner's subaccounts, since deriving them all takes a moment.

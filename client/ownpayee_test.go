@@ -143,3 +143,47 @@ func TestNoWithdrawalGoesToAKeyThatItsOwnCallGrantsOrRevokes(t *testing.T) {
 		require.Empty(t, v.received)
 	}
 }
+
+// A forgetfulNode has a history that names no subaccount. Its ledger has one with a trading key.
+type forgetfulNode struct {
+	familyNode
+	coverage *pb.Coverage // or nil, if the history fails
+	isOld    bool
+}
+
+func (n forgetfulNode) GetAccount(ctx context.Context, r *connect.Request[pb.GetAccountRequest]) (*connect.Response[pb.GetAccountResponse], error) {
+	account, err := n.familyNode.GetAccount(ctx, r)
+	if r.Msg.WithKeyedSubaccounts && !n.isOld {
+		account.Msg.KeyedSubaccounts = &pb.Subaccounts{Addresses: []string{n.owner.Subaccount(recentTransfers).String()}}
+	}
+	return account, err
+}
+
+func (n forgetfulNode) ListTransfers(context.Context, *connect.Request[pb.AccountHistoryRequest]) (*connect.Response[pb.ListTransfersResponse], error) {
+	if n.coverage == nil {
+		return nil, refusal.Errorf(refusal.NotKept, "there is no history")
+	}
+	return connect.NewResponse(&pb.ListTransfersResponse{Coverage: n.coverage}), nil
+}
+
+func TestASubaccountsKeyIsKnownWithoutAWholeHistory(t *testing.T) {
+	for name, coverage := range map[string]*pb.Coverage{
+		"failed": nil,
+		"missed": {Height: 1, Gaps: []*pb.Gap{{Cause: "missed"}}},
+		"pruned": {Height: 1, Gaps: []*pb.Gap{{Cause: "pruned"}}},
+		"longer": {Height: 1, Next: []byte{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := forgetfulNode{familyNode: familyNode{owner: unit.Address{1}, key: unit.Address{2}}, coverage: coverage}
+				c := must(New(Config{Genesis: ordinaryChain().genesis, Endpoints: []string{"http://127.0.0.1"}}))
+				defer c.Close()
+				c.conns[0].api = func() halyardv1connect.ExchangeClient { return node }
+				require.ErrorContains(t, c.CheckWithdrawal(t.Context(), node.key), "one of your trading keys")
+				require.NoError(t, c.CheckWithdrawal(t.Context(), unit.Address{3}))
+				node.isOld = true
+				require.NoError(t, c.CheckWithdrawal(t.Context(), unit.Address{3}), "money leaves through a node that cannot search")
+			})
+		})
+	}
+}

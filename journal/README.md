@@ -619,3 +619,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1630 | [Validators that refused a go-ahead signed the second chain one block later](bug-1630-refusers-sign-after-a-kept-lock.md) | fixed |
 | 1631 | [A search that failed was told to nobody](bug-1631-a-refusal-is-told-to-nobody.md) | fixed |
 | 1632 | [One bad file hid the later blocks of a store's sound files](bug-1632-a-bad-file-hides-the-sound-ones.md) | fixed |
+| 1660 | [At a gap in a node's history, a withdrawal to a subaccount's key was signed](bug-1660-payee-check-at-a-gap.md) | fixed |
+| 1661 | [A withdrawal of all was not held to the bridge's cap](bug-1661-all-passes-the-cap.md) | fixed |

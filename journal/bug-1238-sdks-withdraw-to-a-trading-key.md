@@ -10,6 +10,6 @@ A bridge pays such a withdrawal where nobody can spend it. It is what bugs [812]
 The ledger has no list of those, and to look up all 65,536 would make a costly query. So they are taken from the owner's last 1,000 transfers, which works with older nodes too.
 
 **Cost.** A withdrawal to an address waits for two or more queries, and so does whatever is sent in the same call. Where custodians pay by hand, a destination can no longer be just such an address.
-The key of a subaccount that has left that history looks like a stranger's. Hyperliquid's clients check nothing.
+The key of a subaccount that has left that history looked like a stranger's, until [bug 1660](bug-1660-payee-check-at-a-gap.md). Hyperliquid's clients check nothing.
 
 **Tests.** `TestTheGoClientWithdrawsToNoAddressOfItsOwner`, `TestNoWithdrawalGoesToATradingKeyAcrossASubaccount`, the TypeScript client's devnet.test.ts, and web/test/payee.spec.ts.

@@ -120,6 +120,16 @@ func TestNoWithdrawalGoesToATradingKeyAcrossASubaccount(t *testing.T) {
 	r.halyard(1, "your Halyard keys", "bridge withdraw 50 %s", r.halyard(0, "", "keys show idle"))
 }
 
+func TestAWithdrawalOfAllIsHeldToTheCap(t *testing.T) {
+	r := newLoneRig(t)
+	r.deploy(1000, "")
+	r.fund(750)
+	r.halyard(0, "Credited 750", "bridge deposit 750 --wallet wallet.key")
+	r.halyard(1, "at most 1000 USD, and this is 1500, so nothing was withdrawn", "bridge withdraw all --wallet wallet.key")
+	r.halyard(0, "", "subaccount open 1 500")
+	r.halyard(0, "Paid 1000", "bridge withdraw all --wallet wallet.key")
+}
+
 func TestTheGoClientWithdrawsToNoAddressOfItsOwner(t *testing.T) {
 	r, bot := newLoneRig(t), testkit.Address("bot")
 	r.install(0)

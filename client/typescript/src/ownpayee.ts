@@ -9,7 +9,7 @@ import { breathe, unlessAborted } from "./wait.js";
 const SUBACCOUNTS = 0x10000;
 /** How many are derived before a cancel gets a chance to leave. */
 const DERIVED_AT_ONCE = 128;
-/** How many of an owner's transfers are read to learn which subaccounts it uses. The ledger keeps no list of them. */
+/** How many of an owner's transfers are read to learn which subaccounts it uses. */
 const RECENT_TRANSFERS = 1000;
 /** How many of them are asked for together. */
 const ACCOUNTS_AT_ONCE = 32;
@@ -93,7 +93,11 @@ export class OwnPayees {
     // Money must be able to leave without history.
     const page = await this.query.listTransfers({ account: owner, range: { limit: RECENT_TRANSFERS } }).catch(() => undefined);
     const inUse = page?.transfers.flatMap(({ from, to }) => [from, to]).filter((address) => subaccounts.has(address)) ?? [];
-    const unread = [...new Set([owner, ...inUse])].filter((account) => account !== this.payer);
+    const isWhole = page && !page.coverage?.gaps.length && !page.coverage?.next.length;
+    // This search of the ledger costs the node more, and one of 0.2.0 gives none.
+    const found = isWhole ? undefined : await this.#holdingsOf(this.payer, { withKeyedSubaccounts: true });
+    const keyed = found?.keyedSubaccounts?.addresses.filter((address) => subaccounts.has(address)) ?? [];
+    const unread = [...new Set([owner, ...inUse, ...keyed])].filter((account) => account !== this.payer);
     const keys = [...own.keys];
     while (unread.length > 0) {
       const accounts = await Promise.all(unread.splice(0, ACCOUNTS_AT_ONCE).map((account) => this.#holdingsOf(account)));
@@ -102,8 +106,8 @@ export class OwnPayees {
     return { owner, subaccounts, keys: new Set(keys.map(({ address }) => address)) };
   }
 
-  #holdingsOf(account: Address) {
-    return this.query.getAccount({ account }).catch((error: unknown) => {
+  #holdingsOf(account: Address, more?: { withKeyedSubaccounts: boolean }) {
+    return this.query.getAccount({ account, ...more }).catch((error: unknown) => {
       if (error instanceof Refusal && error.code === "unknown_account") return undefined;
       throw error;
     });

@@ -59,3 +59,25 @@ test("no withdrawal goes to a key that its own call grants or revokes", async ()
   await assert.rejects(sendChecked(sender, payees, [grant, withdrawal]), /one of your trading keys/);
   await assert.rejects(sendChecked(sender, payees, [withdrawal, { kind: "revoke_key", key }]), /one of your trading keys/);
 });
+
+test("a subaccount's key is known without a whole history", async () => {
+  const address = (digit: string) => `0x${digit.repeat(40)}`;
+  const [owner, key, wallet] = [address("1"), address("2"), address("3")];
+  const coverages = [undefined, { gaps: [{ cause: "missed" }], next: [] }, { gaps: [], next: [1] }];
+  for (const coverage of coverages) {
+    let isOld = false;
+    const query = {
+      listTransfers: async () => (coverage ? { transfers: [], coverage } : Promise.reject(new Error("there is no history"))),
+      getAccount: async ({ account, withKeyedSubaccounts }: { account: string; withKeyedSubaccounts?: boolean }) => ({
+        owner,
+        keys: account === subaccount(owner, 700) ? [{ address: key }] : [],
+        keyedSubaccounts: withKeyedSubaccounts && !isOld ? { addresses: [subaccount(owner, 700)] } : undefined,
+      }),
+    } as unknown as Queries;
+    const payees = new OwnPayees(query, owner);
+    await assert.rejects(payees.check(key), /one of your trading keys/);
+    await payees.check(wallet);
+    isOld = true;
+    await payees.check(wallet);
+  }
+});

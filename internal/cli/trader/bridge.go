@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -206,8 +207,9 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 		return fmt.Errorf("%w: %v is the token's own contract: give the address of a wallet", usage.Err, to)
 	case c.view.Locked:
 		return fmt.Errorf("%w: it is locked, so nothing was withdrawn", errBridge)
-	case args[0] != "all" && amount > c.view.Cap:
-		return fmt.Errorf("%w: one payment is at most %v USD, so nothing was withdrawn", errBridge, c.view.Cap)
+	}
+	if err := c.checkCap(ctx, amount); err != nil {
+		return err
 	}
 	if err := c.checkBridgePayee(ctx, to); err != nil {
 		return err
@@ -227,6 +229,23 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 	ctx, cancel := c.longer(ctx, crossingPatience)
 	defer cancel()
 	return c.follow(ctx, w.Number)
+}
+
+// checkCap refuses a withdrawal that the contract would not pay. "All" counts as what may leave now.
+func (c *crossing) checkCap(ctx context.Context, amount unit.Micros) error {
+	if amount == envelope.AllWithdrawable {
+		holdings, err := c.client.Holdings(ctx, c.client.Account())
+		if err != nil {
+			return err
+		}
+		if amount, err = unit.ParseMicros(holdings.Withdrawable); err != nil {
+			return err
+		}
+	}
+	if amount > c.view.Cap {
+		return fmt.Errorf("%w: one payment is at most %v USD, and this is %v, so nothing was withdrawn", errBridge, c.view.Cap, amount)
+	}
+	return nil
 }
 
 func bridgeFollowCommand() *cobra.Command {

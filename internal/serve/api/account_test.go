@@ -2,7 +2,9 @@ package api
 
 import (
 	"testing"
+	"time"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -44,4 +46,22 @@ func TestAnAccountIsServedWhateverItsKeyIsCalled(t *testing.T) {
 	v.Commit(testkit.Request(g, owner, owner.Address(), unit.ID(v.nonce.Load()), nil, envelope.Action{Kind: envelope.GrantKey, Account: key}))
 	got := call(t, v.client().GetAccount, &pb.GetAccountRequest{Account: owner.Address().String()})
 	equal(t, "the key's name", got.Keys[0].Name, "screen\uFFFD")
+}
+
+func TestTheLedgerIsSearchedForTheSubaccountsThatHaveKeys(t *testing.T) {
+	g := testkit.Genesis(1, 1, "ana")
+	g.Rules.NonceBehind = 3600 * unit.Second // however slow the machine
+	v := startFrom(t, g, nil)
+	ana, c := testkit.Address("ana"), v.client()
+	for _, n := range []uint16{1, 2, 65535} {
+		v.Commit(v.sign("ana", client.OpenSubaccount(n, 100*unit.USD)))
+	}
+	grant := client.GrantKey(testkit.Address("bot"), time.UnixMicro(int64(v.nonce.Load())).Add(2*time.Hour))
+	for _, n := range []uint16{1, 65535} {
+		v.Commit(testkit.SignFor(testkit.Key("ana"), ana.Subaccount(n), unit.ID(v.nonce.Add(1)), grant))
+	}
+	for _, account := range []unit.Address{ana, ana.Subaccount(2)} {
+		got := call(t, c.GetAccount, &pb.GetAccountRequest{Account: account.String(), WithKeyedSubaccounts: true})
+		same(t, got.KeyedSubaccounts, &pb.Subaccounts{Addresses: []string{ana.Subaccount(1).String(), ana.Subaccount(65535).String()}})
+	}
 }

@@ -86,7 +86,7 @@ const (
 	// Others wait their turn for up to queryWait.
 	maxQueries = 4
 	queryWait  = 5 * time.Second
-	// maxSearches bounds the searches for one order. They take turns apart from other queries, since one may read much of a busy account's history.
+	// maxSearches bounds the searches for one order, or for an owner's subaccounts. They take turns apart from other queries, since one may read much of a busy account's history.
 	maxSearches = 2
 	// maxReplays bounds the streams and sessions that read an old block from the disk at once, and maxRenders
 	// the streams that make a page of much of a new block. See replays.go.

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -138,7 +139,31 @@ func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.G
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func(ctx context.Context) (*pb.GetAccountResponse, error) { return x.account(address) })
+	if !request.Msg.WithKeyedSubaccounts {
+		return queryNow(ctx, x, func(ctx context.Context) (*pb.GetAccountResponse, error) { return x.account(address) })
+	}
+	if _, err := x.confirmCurrent(ctx); err != nil {
+		return nil, err
+	}
+	return readInTurn(ctx, x, x.searches, func(context.Context) (*pb.GetAccountResponse, error) { return x.accountWithKeyedSubaccounts(address) })
+}
+
+// accountWithKeyedSubaccounts looks up every subaccount that the owner could have, since the ledger keeps no list of them.
+func (x *exchange) accountWithKeyedSubaccounts(address unit.Address) (*pb.GetAccountResponse, error) {
+	state, height := x.node.Ledger()
+	view, ok := state.View(address)
+	if !ok {
+		return nil, noSuchAccount(address, height)
+	}
+	response, owner := describeAccount(state, height, &view), cmp.Or(view.Owner, address)
+	keyed := new(pb.Subaccounts)
+	for n := range math.MaxUint16 + 1 {
+		if subaccount, exists := state.View(owner.Subaccount(uint16(n))); exists && len(subaccount.Keys) > 0 {
+			keyed.Addresses = append(keyed.Addresses, subaccount.Address.String())
+		}
+	}
+	response.KeyedSubaccounts = keyed
+	return response, nil
 }
 
 func (x *exchange) account(address unit.Address) (*pb.GetAccountResponse, error) {

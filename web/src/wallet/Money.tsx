@@ -70,8 +70,9 @@ function WithdrawDialog() {
     if (!bridge) return readDestination(typed);
     if (!typed || !terms) return undefined;
     if (terms.obstacle) throw new Error(terms.obstacle);
-    if (amount && amount !== ALL_WITHDRAWABLE && terms.cap && amount > terms.cap)
-      throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
+    const leaving = amount === ALL_WITHDRAWABLE ? most : amount;
+    if (leaving && terms.cap && leaving > terms.cap) throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
+    if (!account) return undefined; // Until it is read, "all" may be above the cap.
     return readBridgePayee(typed, [bridge.contract, terms.token]);
   });
   const clearance = useClearance(payee, Boolean(login?.wallet));
