@@ -621,3 +621,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1632 | [One bad file hid the later blocks of a store's sound files](bug-1632-a-bad-file-hides-the-sound-ones.md) | fixed |
 | 1660 | [At a gap in a node's history, a withdrawal to a subaccount's key was signed](bug-1660-payee-check-at-a-gap.md) | fixed |
 | 1661 | [A withdrawal of all was not held to the bridge's cap](bug-1661-all-passes-the-cap.md) | fixed |
+| 1662 | [A repeated send's "insufficient funds" was taken for proof that nothing was sent](bug-1662-want-of-funds-after-a-repeat.md) | fixed |
+| 1663 | [`halyard order` exited with 4 when it could not tell whether anything was done](bug-1663-status-four-in-doubt.md) | fixed |
+| 1664 | [An archive that was restored onto an empty disk stopped go-aheads](bug-1664-empty-replaced-archive.md) | fixed |

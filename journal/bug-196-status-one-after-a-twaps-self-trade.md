@@ -15,7 +15,7 @@ The command looked for self-trades only in the blocks of the order's first and l
 ## Fix
 
 It reads every block from the first outcome to the last (`checkSelfTrades` in `cli/trader/order.go`), for any order.
-If it cannot read them all in 10 s, it says that an order may have been removed, and exits with 4.
+If it cannot read them all in 10 s, it says that an order may have been removed, and exits with 4, or since [bug 1663](bug-1663-status-four-in-doubt.md) with 3.
 
 ## Cost
 

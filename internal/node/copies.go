@@ -26,7 +26,9 @@ func (d dataFolder) copies() (folders []dataFolder) {
 	archives, _ := fs.Glob(os.DirFS(string(d)), "*/"+archiveDir) // fails only for a bad pattern
 	buried, _ := fs.Glob(os.DirFS(string(d)), "earlier-*/*-*/"+archiveDir)
 	for _, name := range append(archives, buried...) {
-		folders = append(folders, dataFolder(d.path(path.Dir(name))))
+		if folder := dataFolder(d.path(path.Dir(name))); !folder.replacedNothing() {
+			folders = append(folders, folder)
+		}
 	}
 	return folders
 }

@@ -6,6 +6,8 @@ package node
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 )
 
 const (
@@ -23,6 +25,12 @@ func (d dataFolder) replaced() (folders []dataFolder) {
 		}
 	}
 	return folders
+}
+
+// replacedNothing reports whether d is what those steps leave on a disk that had no archive.
+func (d dataFolder) replacedNothing() bool {
+	entries, err := os.ReadDir(d.path(archiveDir))
+	return strings.HasPrefix(filepath.Base(string(d)), replacedPrefix) && err == nil && len(entries) == 0 && !d.has(engineDir)
 }
 
 // noticeRestore tells the archive if it has replaced another since the last start.

@@ -66,6 +66,8 @@ type Error struct {
 	Code    int             `json:"code"`
 	Message string          `json:"message"`
 	Data    json.RawMessage `json:"data"`
+
+	isOfRepeat bool // An earlier attempt at the request may have been carried out.
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("the EVM node says: %.200s", e.Message) }
@@ -74,6 +76,12 @@ func (e *Error) Error() string { return fmt.Sprintf("the EVM node says: %.200s",
 func says(err error, phrases ...string) bool {
 	refused, ok := errors.AsType[*Error](err)
 	return ok && slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(strings.ToLower(refused.Message), phrase) })
+}
+
+// refusesRepeat reports whether err is a node's refusal of a request that had been made before.
+func refusesRepeat(err error) bool {
+	refused, ok := errors.AsType[*Error](err)
+	return ok && refused.isOfRepeat
 }
 
 // IsRevert reports whether err means that a call ran and failed. Any other error says nothing about the call.
@@ -96,6 +104,9 @@ func (n Node) Do(ctx context.Context, result any, method string, params ...any) 
 		answer, isBusy, err := n.post(ctx, method, body)
 		if isBusy && attempt < attempts && watch.Sleep(ctx, firstPause<<(attempt-1)) == nil {
 			continue
+		}
+		if refused, ok := errors.AsType[*Error](err); ok {
+			refused.isOfRepeat = attempt > 1
 		}
 		if err != nil || result == nil {
 			return err

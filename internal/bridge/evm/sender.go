@@ -111,7 +111,7 @@ func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 		if err = sent.send(ctx); err == nil {
 			s.hashes.note(s.Memo, taken, sent.Hash)
 		}
-		if err == nil || says(err, "insufficient funds") {
+		if err == nil || says(err, "insufficient funds") && !refusesRepeat(err) { // The first attempt may be what spent them.
 			return sent, err
 		}
 		if isOutbid := says(err, "underpriced", "replacement"); !call.Urgent || !isOutbid || bids == maxBids {

@@ -65,6 +65,32 @@ func TestARefusedSendChangesNoFee(t *testing.T) {
 	require.Len(t, offers, 1)
 }
 
+func TestAWantOfFundsProvesNothingAfterAnEarlierAttempt(t *testing.T) {
+	for _, losesAnAnswer := range []bool{false, true} {
+		var sends atomic.Int64
+		node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			var request struct{ Method string }
+			switch _ = json.NewDecoder(r.Body).Decode(&request); {
+			case request.Method == "eth_getBlockByNumber":
+				io.WriteString(w, `{"result":{"baseFeePerGas":"0x100"}}`)
+			case request.Method == "eth_getBalance":
+				io.WriteString(w, `{"result":"0xffffffffffff"}`)
+			case request.Method == "eth_getTransactionByHash":
+				io.WriteString(w, `{"result":null}`)
+			case request.Method != "eth_sendRawTransaction":
+				io.WriteString(w, `{"result":"0x100"}`)
+			case sends.Add(1) == 1 && losesAnAnswer:
+				http.Error(w, "the answer is lost", http.StatusBadGateway)
+			default:
+				io.WriteString(w, `{"error":{"code":-32000,"message":"insufficient funds for gas * price + value"}}`)
+			}
+		})
+		_, err := (&Sender{Node: node, Key: &signature.WalletKey{1}}).Submit(t.Context(), Call{})
+		require.ErrorContains(t, err, "insufficient funds")
+		require.Equal(t, losesAnAnswer, errors.Is(err, ErrInDoubt), err)
+	}
+}
+
 func TestAnUrgentCallOffersAllThatItsKeyCanPayAndNoMore(t *testing.T) {
 	const gwei, gas = 1e9, 200_000
 	lock := &transaction{gas: gas, call: Call{Urgent: true}}

@@ -162,7 +162,11 @@ func (s *session) checkSelfTrades(ctx context.Context, o *envelope.Order, option
 		}
 	}
 	if err != nil {
-		removals = append(removals, fmt.Errorf("it may have met and removed an order of your own: see `halyard orders`. Its blocks could not be read: %v", err))
+		doubt := fmt.Errorf("it may have met and removed an order of your own: see `halyard orders`. Its blocks could not be read: %v", err)
+		if len(removals) == 0 {
+			return fmt.Errorf("%w: %w", client.ErrUnknownOutcome, doubt)
+		}
+		removals = append(removals, doubt)
 	}
 	return doneInPart(errors.Join(removals...))
 }

@@ -67,6 +67,17 @@ func TestADroppedMoveIsDoneInPartIfItCancelledTheOldOrder(t *testing.T) {
 	}
 }
 
+func TestAnOrderWhoseBlocksCannotBeReadHasAnUnknownOutcome(t *testing.T) {
+	m := newMaker(t)
+	ended := client.Result{Outcome: client.Outcome{Cursor: client.Cursor{Height: m.chain.Commit().Header.Height}}}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	err := m.session().checkSelfTrades(ctx, &envelope.Order{}, 0, ended, ended)
+	if !errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, ErrDoneInPart) {
+		t.Errorf("the command gave: %v", err)
+	}
+}
+
 func TestAMarketThatHasNoIndexYetIsRefused(t *testing.T) {
 	m := newMaker(t)
 	m.chain.Commit()
