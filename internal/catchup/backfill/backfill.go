@@ -76,7 +76,8 @@ type Backfill struct {
 	traced      *handover.Lineage   // of one of the node's own blocks, or nil; see checkByOwnHeaders
 	receiptPass receiptPass
 	rescue      rescue
-	checkOldAt  time.Time // when to try checkOldBlocks again; zero once it has succeeded
+	checkOldAt  time.Time   // when to try checkOldBlocks again; zero once it has succeeded
+	unreadFrom  unit.Height // the lowest height that was passed over since the cold store had lost its record, or 0
 
 	askAgainAfter time.Duration // the constant, except in tests
 }
@@ -264,6 +265,7 @@ func (b *Backfill) lacksTxs(h unit.Height) bool {
 
 // look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
 func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
+	b.reopenUnread()
 	status := Status{Begun: true, LookedTo: lastHeight, AwaitsStore: !b.checkOldAt.IsZero()}
 	last := uint64(lastHeight)
 	awaitsBlocks := false
@@ -392,7 +394,7 @@ func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool)
 	}
 	s.soughtTo = s.top
 	if s.soughtTo >= s.toNote+noteEvery {
-		err = b.archive.SetSoughtTo(s.part, s.toNote)
+		err = b.archive.SetSoughtTo(s.part, b.belowUnread(s.toNote))
 		s.toNote = s.soughtTo
 	}
 	return false, err
@@ -468,7 +470,7 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 	} else if errors.Is(err, archive.ErrNotYet) { // The disk has outcomes of blocks that are still to be applied again.
 		return nothingToFetch, nil
 	} else if errors.Is(err, coldstore.ErrLost) { // Nothing could be checked without the record.
-		return nothingToFetch, nil
+		return nothingToFetch, b.noteUnread(h)
 	} else if err != nil {
 		return nothingToFetch, err
 	}
