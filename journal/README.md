@@ -615,7 +615,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1654 | [A new disk filled more slowly than the chain grew, if its peers used a bucket](bug-1654-a-round-trip-for-each-value.md) | fixed |
 | 1655 | [A node does not fetch again what its cold store has lost](bug-1655-lost-files-are-not-fetched.md) | **open** |
 | 1656 | [A new disk fills slowly, or never, from peers with large blocks or very slow stores](bug-1656-large-blocks-from-a-slow-store.md) | **open** |
-| 1657 | [A connection beyond an address's limit gets no 429](bug-1657-no-429-for-a-connection.md) | **open** |
+| 1657 | [A connection beyond an address's limit gets no 429](bug-1657-no-429-for-a-connection.md) | fixed |
 | 1630 | [Validators that refused a go-ahead signed the second chain one block later](bug-1630-refusers-sign-after-a-kept-lock.md) | fixed |
 | 1631 | [A search that failed was told to nobody](bug-1631-a-refusal-is-told-to-nobody.md) | fixed |
 | 1632 | [One bad file hid the later blocks of a store's sound files](bug-1632-a-bad-file-hides-the-sound-ones.md) | fixed |

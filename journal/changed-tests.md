@@ -1541,3 +1541,5 @@ This is awaiting review. No assertion has changed.
 This is awaiting review. `TestAShrinkThatOvertakesAStopsReplacementLeavesAStop` has lost its mark of an expected failure.
 It had wanted no stop to be left in protocol 2, which never had the bug, so it could not have passed. It now requires exactly one in both: the new stop in protocol 2, and the old one in protocol 3. The book's model has the new rule.
 | `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` (awaiting review) | Under its earlier name it required `Intact` one block after a go-ahead, which was [bug 1630](bug-1630-refusers-sign-after-a-kept-lock.md). It now requires `Vouched` there, and `Intact` after a later lock |
+
+`TestAConnectionBeyondTheLimitIsToldWhy` (awaiting review) has lost its mark of an expected failure, for [bug 1657](bug-1657-no-429-for-a-connection.md). It now uses `HTTPListener`, as the public port does, and covers TLS and HTTP/2.

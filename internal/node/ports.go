@@ -107,7 +107,7 @@ func (n *node) guardAPI() (err error) {
 		Connections: settings.ConnectionsPerAddress, Calls: settings.CallsPerAddress,
 		RequestsPerSecond: settings.RequestsPerSecond, Exempt: settings.Exempt,
 	})
-	if n.apiPort = n.door.Listener(n.apiPort); settings.TLSCertificate == "" {
+	if n.apiPort = n.door.HTTPListener(n.apiPort); settings.TLSCertificate == "" {
 		return nil
 	}
 	if n.certificate, err = api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {

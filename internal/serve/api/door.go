@@ -36,6 +36,8 @@ const (
 var (
 	errTooOften = refusal.Errorf(refusal.Overloaded, "this address sends too many requests; put more envelopes in each, or use SubmitStream")
 	errTooMany  = refusal.Errorf(refusal.Overloaded, "this address has too many calls open; one stream can follow many accounts")
+
+	errTooManyConnections = refusal.Errorf(refusal.Overloaded, "this address has too many connections open; one can carry many calls")
 )
 
 var (
@@ -100,10 +102,10 @@ func (d *Door) visitor(remote string) netip.Addr {
 }
 
 // enter takes one of a visitor's places, for the price of some requests. It needs d.mu.
-func (d *Door) enter(who netip.Addr, held map[netip.Addr]int, places, price int) error {
+func (d *Door) enter(who netip.Addr, held map[netip.Addr]int, places, price int, whenFull error) error {
 	if who.IsValid() {
 		if held[who] >= places {
-			return errTooMany
+			return whenFull
 		}
 		allowance, known := d.rates.Get(who)
 		if !known {
@@ -135,9 +137,14 @@ func (d *Door) locked(f func()) {
 func (d *Door) Handler(next http.Handler) http.Handler {
 	refuser := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var err error
 		who := d.visitor(r.RemoteAddr)
-		if d.locked(func() { err = d.enter(who, d.calls, d.limits.Calls, 1) }); err != nil {
+		err := whySurplus(r)
+		if err != nil {
+			w.Header().Set("Connection", "close") // In HTTP/2 the server makes a GOAWAY of it.
+		} else {
+			d.locked(func() { err = d.enter(who, d.calls, d.limits.Calls, 1, errTooMany) })
+		}
+		if err != nil {
 			requestsTurnedAway.Inc()
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			_ = refuser.Write(w, r, withStatus(connect.CodeResourceExhausted, refusalMessage(err))) // fails only if the caller has gone
@@ -149,11 +156,15 @@ func (d *Door) Handler(next http.Handler) http.Handler {
 }
 
 // Listener closes a connection beyond the limits before reading from it.
-func (d *Door) Listener(port net.Listener) net.Listener { return doorway{port, d} }
+func (d *Door) Listener(port net.Listener) net.Listener { return doorway{port, d, nil} }
+
+// HTTPListener is Listener for a port that Handler serves. Short of a flood, it leaves such a connection for Handler to refuse.
+func (d *Door) HTTPListener(port net.Listener) net.Listener { return doorway{port, d, newSurplus()} }
 
 type doorway struct {
 	net.Listener
-	door *Door
+	door    *Door
+	surplus *surplus // nil if nothing would refuse their requests
 }
 
 func (l doorway) Accept() (net.Conn, error) {
@@ -162,24 +173,31 @@ func (l doorway) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if release, ok := l.door.connect(l.door.visitor(conn.RemoteAddr().String())); ok {
+		who := l.door.visitor(conn.RemoteAddr().String())
+		release, reason := l.door.connect(who)
+		if reason == nil {
 			return &countedConn{conn, release}, nil
 		}
 		connectionsTurnedAway.Inc()
+		if l.surplus != nil {
+			if kept := l.surplus.keep(conn, who, reason); kept != nil {
+				return kept, nil
+			}
+		}
 		conn.Close()
 	}
 }
 
-func (d *Door) connect(who netip.Addr) (release func(), ok bool) {
+func (d *Door) connect(who netip.Addr) (release func(), err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.enter(who, d.connections, d.limits.Connections, connectionCost) != nil {
-		return nil, false
+	if err := d.enter(who, d.connections, d.limits.Connections, connectionCost, errTooManyConnections); err != nil {
+		return nil, err
 	}
 	d.open++
 	return sync.OnceFunc(func() {
 		d.locked(func() { leave(who, d.connections); d.open-- })
-	}), true
+	}), nil
 }
 
 type countedConn struct {

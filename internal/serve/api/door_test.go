@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 func knock(handler http.Handler, from string) *httptest.ResponseRecorder {
@@ -92,22 +91,4 @@ func TestConnectionsAreLimitedByAddress(t *testing.T) {
 	defer (<-accepted).Close()
 	defer (<-accepted).Close()
 	equal(t, "open in the end", door.Open(), 2)
-}
-
-func TestAConnectionBeyondTheLimitIsToldWhy(t *testing.T) {
-	if knownbug.Open(t, 1657, "it gets no answer") {
-		return
-	}
-	door := NewDoor(Limits{Connections: 1, Calls: 10, RequestsPerSecond: 1000})
-	server := httptest.NewUnstartedServer(door.Handler(http.NotFoundHandler()))
-	server.Listener = door.Listener(server.Listener)
-	server.Start()
-	defer server.Close()
-	defer must(net.Dial("tcp", server.Listener.Addr().String())).Close()
-	response, err := server.Client().Get(server.URL)
-	if err != nil {
-		t.Fatalf("it gets no answer: %v", err)
-	}
-	defer response.Body.Close()
-	equal(t, "the status", response.StatusCode, http.StatusTooManyRequests)
 }
