@@ -625,3 +625,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1663 | [`halyard order` exited with 4 when it could not tell whether anything was done](bug-1663-status-four-in-doubt.md) | fixed |
 | 1664 | [An archive that was restored onto an empty disk stopped go-aheads](bug-1664-empty-replaced-archive.md) | fixed |
 | 1658 | [What was passed over while a store had lost a block's record was never fetched](bug-1658-passed-over-for-a-lost-record.md) | fixed |
+| 1680 | [One slow validator stopped the bridge's batches](bug-1680-slow-validator-stops-batches.md) | fixed |
+| 1681 | [A store that was replaced while still empty got no mark](bug-1681-replaced-store-is-never-marked.md) | fixed |

@@ -22,6 +22,8 @@ The project's own testers left these. None has a number yet.
 | | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](changed-tests.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading |
 | | A restart in the last 3 s before 100 payments fall due may still lock | By calculation |
+| The fix of [bug 1611](bug-1611-batch-before-a-reading.md) | A program that starts after a thief's batch, and can never read the ledger's total, neither claims nor locks. Only the batch's signers guard that payment, for as long as one of them runs | By reading |
+| The third test of the bridge's fixes | After damage to the index, 8 of 24 Hyperliquid lists were still refused 16 s after a cold store had returned | Once, not traced |
 | [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their checkpoints, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
 | | The adversary's `loseBook` takes only the checkpoint, so its validators may rebuild from their own anchors and fetch nothing. On 7 validators `lies/checkpoints` may find no chance for `drip_chunks` | By reading; once |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |

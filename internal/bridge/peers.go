@@ -124,11 +124,15 @@ func (p *program) sign(s span) ([]byte, error) {
 	return sig[:], nil
 }
 
-// leavesOutLate reports whether a batch has room for a withdrawal that this custodian proved some turns ago.
+// readingLag is how much later a peer may have a withdrawal ready. It may need two readings of the backing, and each waits
+// for several answers of its slowest validator, however short a turn is.
+const readingLag = 30 * time.Second
+
+// leavesOutLate reports whether a batch has room for a withdrawal that every custodian should have had ready some turns ago.
 // Anyone can ask for signatures, and could otherwise overtake each of the custodians' batches with a batch of one.
 func (p *program) leavesOutLate(b *contract.Batch) bool {
 	next, ok := p.receipts.get(b.LastWithdrawal + uint64(len(b.Withdrawals)) + 1)
-	return ok && !next.awaitsReading && len(b.Withdrawals) < paymentsPerBatch && p.isLate(next.provedAt)
+	return ok && !next.awaitsReading && len(b.Withdrawals) < paymentsPerBatch && p.isLate(next.readyAt.Add(readingLag))
 }
 
 func (p *program) peerHandler(detour *detour) http.Handler {

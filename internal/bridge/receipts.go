@@ -23,6 +23,7 @@ type receipt struct {
 	// awaitsReading holds until the contract's backing has been read since the proof. No batch has the withdrawal until then,
 	// or a thief who credits himself, withdraws, and at once silences the ledger would be paid unseen.
 	awaitsReading bool
+	readyAt       time.Time // when that reading was counted
 }
 
 func (r *receipts) get(number uint64) (receipt, bool) {
@@ -38,7 +39,7 @@ func (r *receipts) put(number uint64, w contract.Withdrawal) {
 	if r.proved == nil {
 		r.proved = map[uint64]receipt{}
 	}
-	r.proved[number] = receipt{w, time.Now(), true}
+	r.proved[number] = receipt{Withdrawal: w, provedAt: time.Now(), awaitsReading: true}
 }
 
 // noteReading takes the time at which a reading of the backing began.
@@ -47,7 +48,7 @@ func (r *receipts) noteReading(began time.Time) {
 	defer r.mu.Unlock()
 	for number, w := range r.proved {
 		if w.awaitsReading && w.provedAt.Before(began) {
-			w.awaitsReading = false
+			w.awaitsReading, w.readyAt = false, time.Now()
 			r.proved[number] = w
 		}
 	}

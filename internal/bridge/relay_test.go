@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,29 @@ func TestNoBatchIsSignedThatLeavesOutWhatHasLongWaited(t *testing.T) {
 	for s, want := range map[span]error{{Withdrawals: 1}: errTooShort, {LastWithdrawal: 3, Withdrawals: 1}: errTooShort, {Withdrawals: 3}: nil} {
 		_, err := p.sign(s)
 		require.Equal(t, want, err, s)
+	}
+}
+
+// Behind a slow validator a program's readings take seconds, so it has fewer withdrawals ready than its peers.
+func TestTheBatchOfAProgramWhoseReadingsAreSlowIsSignedForAWhile(t *testing.T) {
+	for _, ownReading := range []time.Duration{0, 6 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			p, _ := withWaitingWithdrawals()
+			p.Turn.Duration = 100 * time.Millisecond
+			p.receipts.put(4, contract.Withdrawal{Amount: 1})
+			time.Sleep(time.Millisecond)
+			began := time.Now()
+			time.Sleep(ownReading)
+			p.receipts.noteReading(began)
+			time.Sleep(12 * time.Second)
+			_, err := p.sign(span{Withdrawals: 3})
+			require.NoError(t, err, ownReading)
+
+			time.Sleep(20 * time.Second)
+			p.receipts.noteReading(time.Now())
+			_, err = p.sign(span{Withdrawals: 3})
+			require.Equal(t, errTooShort, err, ownReading)
+		})
 	}
 }
 

@@ -18,16 +18,20 @@ import (
 // markedStoreFile is in the data folder, and has the location that was last marked.
 const markedStoreFile = "marked-store"
 
-// markStore returns nil once the store has its mark, or is not to get one.
+// markStore returns nil once the store has its mark, or if there is no store.
 func (n *node) markStore(ctx context.Context, consensus *engine.Succession) error {
 	memo, location := dataFolder(n.Dir).path(markedStoreFile), n.Settings.Store.Location
 	marked, _ := os.ReadFile(memo) // There is none at first.
 	wasMarked := string(marked) == location
-	// A second mark could land on the bare mount point, unless the files that have moved show that this is the store.
-	if n.coldStore == nil || wasMarked && n.archive.Usage().Stored == 0 {
+	if n.coldStore == nil {
 		return nil
 	}
-	for hasGoneBack(consensus.Engine()) || n.survey.Load() != surveyed || n.archive.Usage().Lost > 0 {
+	// A second mark could land on the bare mount point, until files that have moved show that this is the store.
+	isTheStore := func() bool {
+		usage := n.archive.Usage()
+		return usage.Lost == 0 && (!wasMarked || usage.Stored > 0)
+	}
+	for hasGoneBack(consensus.Engine()) || n.survey.Load() != surveyed || !isTheStore() {
 		if err := watch.Sleep(ctx, goAheadEvery); err != nil {
 			return err
 		}

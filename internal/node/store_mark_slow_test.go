@@ -96,3 +96,17 @@ func TestACopyOfTheStoreThatHasOnlyItsMarkStopsAGoAhead(t *testing.T) {
 	cfg.Record, cfg.Dir, cfg.Settings.Store.Location = cfg.RecordPath(), t.TempDir(), copied
 	require.Error(t, verdictInDoubt(t, cfg), "it reverts the stored blocks")
 }
+
+func TestAStoreThatIsReplacedWhileEmptyIsMarkedOnceFilesHaveMovedThere(t *testing.T) {
+	cfg := runUntilMarked(t, 100_000, 0)
+	blocks := filepath.Join(cfg.Settings.Store.Location, "blocks")
+	require.NoError(t, os.RemoveAll(blocks))
+	cfg.Settings.Store.LocalBlocks = 64
+	_, stop := launch(t, cfg)
+	require.True(t, comebackWithin(2*time.Minute, func() bool {
+		_, err := os.Stat(filepath.Join(blocks, "mark"))
+		return err == nil
+	}))
+	stop()
+	require.NoError(t, verdictInDoubt(t, cfg))
+}
