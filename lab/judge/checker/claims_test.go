@@ -60,3 +60,14 @@ func TestEachUseOfAnExcuseIsCountedAndPrinted(t *testing.T) {
 		t.Errorf("a halt gets\n%v", v)
 	}
 }
+
+func TestALostCheckpointExcusesNoReset(t *testing.T) {
+	t.Parallel()
+	for kind, isExcused := range map[workload.FaultKind]bool{workload.LostBook: true, workload.LostCheckpoint: false} {
+		r := newStory(t).tell()
+		r.network.Faults[len(r.network.Faults)-1].Kind = kind
+		if v := must(r.judge()); strings.Contains(v.String(), "the book is reset") == isExcused {
+			t.Errorf("a reset after %s gets\n%v", kind, v)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -66,7 +65,7 @@ func (s *orders) apply(b *contents) {
 	s.expect(SameChain, s.previous == 0 || b.Header.Parent == s.root, b.height,
 		"the block starts from ledger %v, but the last one left %v", b.Header.Parent, s.root)
 	if b.Header.Reset {
-		s.expect(SameBook, s.excused(DiskHarmed, s.aDiskWasHarmed(&b.Header, workload.FaultKind.HarmsDisk)), b.height,
+		s.expect(SameBook, s.excused(DiskHarmed, s.aDiskWasHarmed(&b.Header, harmsBook)), b.height,
 			"the book is reset, though every validator has kept its disk")
 		s.sawReset = true
 		s.reset(unit.ID(b.Header.Time + s.Genesis.Rules.NonceAhead))

@@ -124,9 +124,14 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 	}
 }
 
+// harmsBook reports whether a kind of fault can take what a book is rebuilt from. Without its checkpoint there is still the anchor.
+func harmsBook(kind workload.FaultKind) bool {
+	return kind.HarmsDisk() && kind != workload.LostCheckpoint
+}
+
 // harmsArchive reports whether a kind of fault can take the outcomes that a witness saved before it signed.
 func harmsArchive(kind workload.FaultKind) bool {
-	return kind.HarmsDisk() && kind != workload.LostBook && kind != workload.LostCheckpoint
+	return harmsBook(kind) && kind != workload.LostBook
 }
 
 // aDiskWasHarmed reports whether a fault of a harmful kind struck a validator later than settlingTime before a block's time.
