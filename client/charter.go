@@ -63,21 +63,20 @@ func (c *Client) remember(charters charter.History) error {
 }
 
 // Terms fetches and checks the markets, rules and custodians that are in force. They are the genesis as decrees have amended it.
+//
+// While a charter that overrides scheduled margins is pending, the block of its decree proves whether those had begun.
+// If no endpoint keeps that block, one validator's word chooses among the margins that the charters allow.
 func (c *Client) Terms(ctx context.Context) (*genesis.Genesis, error) {
 	charters, asOf, err := c.Charters(ctx)
 	if err != nil {
 		return nil, err
 	}
-	n, now := charters.At(asOf.Height+1), asOf.Time
-	terms := charters.Terms(n)
-	if charters.MarginsTime(n, 0, now) < now { // Margins that a pending charter overrides hold only if they began before its decree.
-		decreed, err := c.Block(ctx, charters[charters.Last()].Height-charter.NoticeOf(&terms.Rules))
-		if err != nil {
-			return nil, err
-		}
-		now = charters.MarginsTime(n, decreed.Time, now)
+	n := charters.At(asOf.Height + 1)
+	at, err := c.marginsTime(ctx, charters, n, asOf.Time)
+	if err != nil {
+		return nil, err
 	}
-	return terms.AsOf(now), nil
+	return charters.Terms(n).AsOf(at), nil
 }
 
 // Market finds a market by its name, even if its listing is still pending. Its number, tick and lot are proved and never

@@ -13,7 +13,7 @@ The ledger, `GetMarkets`, the Go client's `Terms`, the ledger's model and the la
 **Elsewhere.** Margins are the only term of a charter that begins by time.
 
 **The cost.** The ledger keeps one such time for all markets. So other margins that fall due after the withdrawn ones wait for the charter, at most 256 blocks.
-While a charter that overrides past margins is pending, `Terms` also fetches the block of its decree, and fails if no validator of the client's serves that.
+While a charter that overrides past margins is pending, `Terms` also fetches the block of its decree. [Bug 1690](bug-1690-terms-needs-an-old-block.md) says what it does without that.
 
 **Not chosen.** A time for each market would change the ledger's head record. The rule of two minutes in `Raises` is no longer needed for safety. It stays, since it keeps that wait rare.
 

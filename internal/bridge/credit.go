@@ -38,7 +38,7 @@ func (p *program) creditDeposits(ctx context.Context) error {
 		return nil
 	}
 	failure := errors.Join(p.findCredits(ctx), p.findLateCredits(ctx)) // one validator's bad history must stop nothing else
-	inForce, err := p.ledger.Terms(ctx)
+	inForce, err := p.ledger.charterInForce(ctx)
 	if err != nil {
 		return err
 	}

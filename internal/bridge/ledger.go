@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -41,6 +42,15 @@ func NewLedger(config client.Config) (*Ledger, error) {
 	}
 	c, err := client.New(config)
 	return &Ledger{c, config}, err
+}
+
+// charterInForce has the proved custodians and rules. Unlike Terms it asks nothing about margins, so its markets may have old ones.
+func (l *Ledger) charterInForce(ctx context.Context) (*genesis.Genesis, error) {
+	charters, asOf, err := l.Charters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return charters.TermsAt(asOf.Height + 1), nil
 }
 
 // through is a Ledger that asks another validator first, for when one may be hiding something.

@@ -15,7 +15,7 @@ func (p *program) watchSigners(ctx context.Context) error {
 	if s == nil {
 		return nil
 	}
-	terms, err := p.ledger.Terms(ctx)
+	terms, err := p.ledger.charterInForce(ctx)
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,18 @@ package api
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -53,5 +58,25 @@ func TestAClientsTermsHaveOverriddenMarginsOnlyIfTheyBegan(t *testing.T) {
 		defer outsider.Close()
 		equal(t, "the client's margin", must(outsider.Terms(t.Context())).Markets[0].MaintenanceMargin, want)
 		equal(t, "the node's", call(t, v.client().GetMarkets, &pb.GetMarketsRequest{}).Markets[0].MaintenanceMargin, want.String())
+
+		ofJumped := must(client.New(client.Config{Genesis: v.Genesis, Endpoints: []string{serveWithoutOldBlocks(t, v)}}))
+		defer ofJumped.Close()
+		terms, err := ofJumped.Terms(t.Context())
+		if err != nil {
+			t.Fatalf("at a node that lacks the decree's block: %v", err)
+		}
+		equal(t, "the margin at a node that lacks the decree's block", terms.Markets[0].MaintenanceMargin, want)
 	}
+}
+
+// serveWithoutOldBlocks serves v as a node that has just jumped would.
+func serveWithoutOldBlocks(t *testing.T, v *validator) (url string) {
+	whole := v.server.Handler
+	return serve(t, NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == halyardv1connect.ExchangeGetBlockProcedure {
+			_ = connect.NewErrorWriter().Write(w, r, connectError(&pb.Refusal{Code: refusal.NotKept.String()}))
+			return
+		}
+		whole.ServeHTTP(w, r)
+	})))
 }
