@@ -1563,3 +1563,5 @@ The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255
 | The lab's judge (bug 1640) | It excuses nothing new. But it calls the ledger's own `MarginsTime`, as it does `TermsAt`, so only the model and the ordinary tests would find a mistake there |
 
 The reviewer made one change, which nobody else has checked. `lost_checkpoint` no longer excuses a reset, as `TestALostCheckpointExcusesNoReset` shows. No run of CI uses that fault: only `audit/all-crash` and `audit/desks` do.
+These await review, for [bug 1655](bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
+In the two tests of backfill's `unread_test.go` the peers now lack the lost blocks, since the node would otherwise fetch them before the file is put back. What they require is unchanged.
