@@ -628,3 +628,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1658 | [What was passed over while a store had lost a block's record was never fetched](bug-1658-passed-over-for-a-lost-record.md) | fixed |
 | 1680 | [One slow validator stopped the bridge's batches](bug-1680-slow-validator-stops-batches.md) | fixed |
 | 1681 | [A store that was replaced while still empty got no mark](bug-1681-replaced-store-is-never-marked.md) | fixed |
+| 1670 | [After a restart of all, every validator objected to the only cut that there was](bug-1670-all-object-and-none-can-carry.md) | fixed |
+| 1671 | [A restarted validator objected to a cut from before the cancel](bug-1671-restart-objects-to-an-early-cut.md) | fixed |
+| 1672 | [With f down, one validator whose connections for orders are cut makes every market stale](bug-1672-one-cut-lane-makes-markets-stale.md) | **open** |
+| 1673 | [A holder gives up on a received cancel after a restart](bug-1673-holders-give-up.md) | **open** |
+| 1674 | [An advert called a cancel saved that had only been taken over](bug-1674-taken-over-but-unsaved.md) | fixed |

@@ -1565,3 +1565,6 @@ The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255
 The reviewer made one change, which nobody else has checked. `lost_checkpoint` no longer excuses a reset, as `TestALostCheckpointExcusesNoReset` shows. No run of CI uses that fault: only `audit/all-crash` and `audit/desks` do.
 These await review, for [bug 1655](bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
 In the two tests of backfill's `unread_test.go` the peers now lack the lost blocks, since the node would otherwise fetch them before the file is put back. What they require is unchanged.
+## The change for bug 1670
+
+This is awaiting review. No assertion has changed. `roomRecorder`, a stand-in for gossip in the witness's tests, has gained `StartAfter`, which passes over nothing.

@@ -51,6 +51,7 @@ type Publisher struct {
 	assurance assurance
 	unsettled unsettled
 	recalled  recalled
+	sightings sightings
 	takeovers map[unit.Validator]*rate.Limiter // see stranded_cancels.go
 }
 
@@ -182,6 +183,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.updateTerms()
 		p.takeOverPassed(state.Cut())
 		p.unsettled.settle(state.Cut())
+		p.sightings.settle(state.Cut())
 		p.reviewRecalled(state.Cut())
 		p.carryRecalled(now)
 	})

@@ -31,11 +31,15 @@ type recalledEntry struct {
 	isQueued   bool
 	sealedBy   block.Tip // the batch by which this lane has carried all of it
 	objectedAt time.Time // when a cut first left it out
+
+	takenFrom *unsettledBatch // nil if an earlier run saved it
 }
 
-func (r *recalled) add(e *cancellog.Entry) {
-	r.entries = append(r.entries, &recalledEntry{Entry: e, encoded: e.Append(nil)})
+func (r *recalled) add(e *cancellog.Entry, takenFrom *unsettledBatch) {
+	r.entries = append(r.entries, &recalledEntry{Entry: e, encoded: e.Append(nil), takenFrom: takenFrom})
 }
+
+func (r *recalledEntry) isSaved() bool { return r.takenFrom == nil || r.takenFrom.entry != nil }
 
 // recallCancels reads what the last run saved. Other validators are likely to have whatever has been damaged.
 func (p *Publisher) recallCancels(now unit.Time) {
@@ -44,8 +48,12 @@ func (p *Publisher) recallCancels(now unit.Time) {
 		p.cfg.Logger.Warn("the file of cancels could not be read to its end", "batches_read", len(entries), "err", err)
 	}
 	p.recalled.at = now
+	p.sightings.earlier = map[unit.Hash]unit.Time{}
 	for _, e := range entries {
-		p.recalled.add(e)
+		p.sightings.earlier[e.Tip.Hash] = e.Came
+		if len(e.Envelopes) > 0 {
+			p.recalled.add(e, nil)
+		}
 	}
 }
 
@@ -92,7 +100,11 @@ func (p *Publisher) passesRecalled(from, to block.Cut, read []lane.Checked) (pas
 	isInCut := cancelsIn(read)
 	p.write(func(now unit.Time) {
 		isLeftOut := func(e *envelope.Envelope) bool { return p.queue.IsUncommitted(e) && !isInCut(e) }
+		freshest, isDated := p.sightings.freshest(from, to)
 		for _, r := range p.recalled.entries {
+			if isDated && freshest-r.Came <= lane.LevelTolerance {
+				continue // Every taker in the cut was here too soon to pass it.
+			}
 			mayBeAssured := r.Tip.Incarnation <= tipOf(from, r.Origin).Incarnation // see WaitsBehindRestarts
 			if !mayBeAssured || p.isReadBy(from, r) || p.isReadBy(to, r) || !slices.ContainsFunc(r.Envelopes, isLeftOut) {
 				continue

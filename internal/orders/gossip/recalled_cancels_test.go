@@ -181,3 +181,38 @@ func TestARestartedHolderDoesNotObjectForAnIncarnationThatNoBlockHasReached(t *t
 		require.False(t, objectsToANewTaker(t, nodes, nodes[0]))
 	})
 }
+
+// A careful cut trails the lanes, and an early one is made before its turn. Either may await a validator that is restarting.
+func TestARestartedHolderObjectsOnlyToACutThatCanHoldALaterTaker(t *testing.T) {
+	for name, c := range map[string]struct {
+		takerAfter      unit.Time
+		isSeen, objects bool
+	}{
+		"the taker came soon after the cancel":     {lane.LevelTolerance, true, false},
+		"it came too long after":                   {tooLong, true, true},
+		"only its stamp says that it came in time": {unit.Millisecond, false, true},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes := stepped(4)
+			nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
+			pushNew(t, nodes[honestLane], lanetest.Cancels)
+			nodes[0].verifyRound(1, roundWork)
+			time.Sleep(c.takerAfter.Duration())
+			require.NoError(t, nodes[lyingLane].Publish(lanetest.Orders(unit.ID(unit.TimeOf(time.Now())), 1)))
+			taker, _ := nodes[lyingLane].sealWaiting(true)
+			if c.isSeen {
+				nodes[0].onBatch(lyingLane, lane.Direct, taker[0].Raw)
+				nodes[0].verifyRound(1, roundWork)
+			}
+			require.NoError(t, nodes[0].saveCancels())
+
+			time.Sleep(time.Minute)
+			startAgain(nodes, 0)
+			nodes[0].onBatch(lyingLane, lane.Direct, taker[0].Raw)
+			nodes[0].verifyRound(1, roundWork)
+			from, cut := inFirstRuns(len(nodes)), inFirstRuns(len(nodes))
+			cut[lyingLane] = taker[0].Tip()
+			require.Equal(t, c.objects, nodes[0].PassesAssured(from, cut, nil), name)
+		})
+	}
+}

@@ -46,7 +46,8 @@ func (s skipped) with(tip block.Tip) skipped {
 
 type unsettledBatch struct {
 	*lane.Batch
-	isOwn bool   // this run has sealed it
+	isOwn bool // this run has sealed it
+	came  unit.Time
 	entry []byte // nil until it has been saved; only saveCancelsLoop sets it
 }
 
@@ -72,10 +73,12 @@ func (p *Publisher) holds(batches []*lane.Checked) {
 // Only cancels within a lane's quota are called received. Twice that is kept of another's, since its ledger may be a block ahead.
 func (p *Publisher) noteUnsettled(b lane.Checked, isOwn bool) {
 	u := &p.unsettled
-	if p.cfg.Cancels == nil || !hasCancel(b) {
-		return
-	}
 	switch {
+	case p.cfg.Cancels == nil:
+		return
+	case !hasCancel(b):
+		p.sightings.note(b)
+		return
 	case isOwn:
 		p.saveWake.raise()
 	case u.isSettled(b.Batch):
@@ -84,7 +87,11 @@ func (p *Publisher) noteUnsettled(b lane.Checked, isOwn bool) {
 		u.skipped[b.Origin] = u.skipped[b.Origin].with(b.Tip())
 		return
 	}
-	u.batches = append(u.batches, &unsettledBatch{Batch: b.Batch, isOwn: isOwn})
+	came := cameAt(b)
+	if b.Origin == p.cfg.Self {
+		came = min(came, b.Stamp) // A peer may be giving back an earlier run's.
+	}
+	u.batches = append(u.batches, &unsettledBatch{Batch: b.Batch, isOwn: isOwn, came: came})
 	u.work[b.Origin] += b.Work()
 }
 
@@ -117,13 +124,27 @@ func (p *Publisher) firstUnsaved() map[unit.Validator]block.Tip {
 	for origin, s := range p.unsettled.skipped {
 		firsts[origin] = s.first
 	}
-	for _, b := range p.unsettled.batches {
-		first, found := firsts[b.Origin]
-		if b.entry == nil && (!found || b.Tip().Before(first)) {
+	for _, b := range p.unsaved() {
+		if first, found := firsts[b.Origin]; !found || b.Tip().Before(first) {
 			firsts[b.Origin] = b.Tip()
 		}
 	}
 	return firsts
+}
+
+// unsaved lists the batches whose cancels have yet to be saved, whether or not they have been taken over. It needs the lock.
+func (p *Publisher) unsaved() (batches []*unsettledBatch) {
+	for _, r := range p.recalled.entries {
+		if !r.isSaved() {
+			batches = append(batches, r.takenFrom)
+		}
+	}
+	for _, b := range p.unsettled.batches {
+		if b.entry == nil {
+			batches = append(batches, b)
+		}
+	}
+	return batches
 }
 
 func (p *Publisher) saveCancelsLoop(ctx context.Context) {
@@ -149,9 +170,12 @@ func (p *Publisher) saveCancels() error {
 	}
 	added := make([][]byte, len(due))
 	for i, b := range due {
-		added[i] = p.entryOf(b.Batch).Append(nil)
+		added[i] = p.entryOf(b).Append(nil)
 	}
-	if err := p.cfg.Cancels.Save(kept, added); err != nil {
+	p.mu.Lock()
+	keptSightings, sightings := p.sightings.toSave()
+	p.mu.Unlock()
+	if err := p.cfg.Cancels.Save(slices.Concat(kept, keptSightings), slices.Concat(sightings, added)); err != nil {
 		return err
 	}
 	p.mu.Lock()
@@ -171,20 +195,20 @@ func (p *Publisher) cancelsToSave() (kept [][]byte, due []*unsettledBatch, hasLe
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range p.recalled.entries {
-		kept = append(kept, r.encoded)
+		if r.isSaved() {
+			kept = append(kept, r.encoded)
+		}
 	}
 	for _, b := range p.unsettled.batches {
 		if b.entry != nil {
 			kept = append(kept, b.entry)
-		} else {
-			due = append(due, b)
 		}
 	}
 	hasLeftovers, p.unsettled.hasLeftovers = p.unsettled.hasLeftovers, false
-	return kept, due, hasLeftovers
+	return kept, p.unsaved(), hasLeftovers
 }
 
-func (p *Publisher) entryOf(b *lane.Batch) *cancellog.Entry {
+func (p *Publisher) entryOf(b *unsettledBatch) *cancellog.Entry {
 	envelopes, _ := b.Unverified() // It is known to be sound.
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -192,6 +216,6 @@ func (p *Publisher) entryOf(b *lane.Batch) *cancellog.Entry {
 }
 
 // entryWith is entryOf for a caller that has the lock, and the batch's envelopes.
-func (p *Publisher) entryWith(b *lane.Batch, envelopes []*envelope.Envelope) *cancellog.Entry {
-	return &cancellog.Entry{Origin: b.Origin, Tip: b.Tip(), Charter: b.Charter(), Envelopes: p.queue.CancelsOf(envelopes)}
+func (p *Publisher) entryWith(b *unsettledBatch, envelopes []*envelope.Envelope) *cancellog.Entry {
+	return &cancellog.Entry{Origin: b.Origin, Tip: b.Tip(), Charter: b.Charter(), Came: b.came, Envelopes: p.queue.CancelsOf(envelopes)}
 }

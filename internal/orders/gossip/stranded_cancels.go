@@ -69,7 +69,7 @@ func (p *Publisher) takeOver(isLeftOut func(*lane.Batch) bool) {
 			isTaken := b.Origin == origin && b.Incarnation == first.Incarnation && b.Number >= first.Number
 			if isTaken {
 				envelopes, _ := b.Unverified() // It is known to be sound.
-				p.recalled.add(p.entryWith(b.Batch, envelopes))
+				p.recalled.add(p.entryWith(b, envelopes), b)
 			}
 			return isTaken
 		})

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -147,5 +148,62 @@ func TestACancelThatWaitsBehindAnEarlierIncarnationIsCarriedInAnotherLane(t *tes
 		peer.tick(0, 0)
 		batches, _ := peer.sealWaiting(true)
 		require.True(t, cancelsIn(batches)(cancel))
+	})
+}
+
+// An advert that named it as saved could have it called received.
+func TestACancelThatIsTakenOverIsUnsavedUntilItIsOnDisk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newSavingPublisher(t)
+		p.holdNewCancel() // so that the next save appends to the file
+		now := unit.TimeOf(time.Now())
+		origin, cancel := lane.NewWriter(p.cfg.Genesis, 2, testkit.Key("2"), now), lanetest.Cancels(unit.ID(now)+10, 1)
+		origin.Add(cancel)
+		batch := origin.Seal(now)
+		p.holds([]*lane.Checked{&batch})
+		p.takeOver(func(b *lane.Batch) bool { return b.Origin == 2 })
+		require.Equal(t, map[unit.Validator]block.Tip{2: batch.Tip()}, p.firstUnsaved())
+
+		require.NoError(t, p.saveCancels())
+		require.Empty(t, p.firstUnsaved())
+		p.cutPower()
+		require.True(t, slices.ContainsFunc(p.recalled.entries, func(r *recalledEntry) bool { return r.Origin == 2 }), "it is not on disk")
+	})
+}
+
+// Each lane has a taker left from its earlier run, and the cancel is only in the holder's new one.
+func TestACutPassesOverEarlierRunsIfNoLaneCanCarryACancel(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, cancel := stepped(4), lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)
+		nodes[0].cfg.Genesis.Rules.HaltGap = 0
+		nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
+		var left []lane.Checked
+		for _, g := range nodes {
+			time.Sleep(time.Millisecond)
+			require.NoError(t, g.Publish(lanetest.Orders(unit.ID(unit.TimeOf(time.Now())), 1)))
+			batches, _ := g.sealWaiting(true)
+			left = append(left, batches...)
+		}
+		require.NoError(t, nodes[0].Publish(cancel))
+		nodes[0].sealWaiting(true)
+		require.NoError(t, nodes[0].saveCancels())
+		for v := range nodes {
+			startAgain(nodes, v)
+		}
+		holder, from := nodes[0], inFirstRuns(len(nodes))
+		for _, b := range left {
+			holder.store.Add(b, lane.Saved, holder.now())
+		}
+		require.True(t, objectsToItsOwnCut(holder), "the cut has only the earlier runs")
+		require.Equal(t, from, holder.StartAfter(from), "a peer may yet carry the cancel")
+
+		time.Sleep(skipRunsAfter.Duration() + time.Millisecond)
+		holder.tick(0, unit.TimeOf(time.Now()))
+		cut := holder.Choose(holder.StartAfter(from), nil, lane.MaxBlockWork)
+		require.NoError(t, holder.Judge(from, cut, nil))
+		require.False(t, holder.PassesAssured(from, cut, nil), "it objects to its own cut")
+		read, err := holder.BatchesBetween(from, cut)
+		require.NoError(t, err)
+		require.True(t, cancelsIn(read)(cancel))
 	})
 }

@@ -38,6 +38,8 @@ func (r *roomRecorder) Fallback(from block.Cut, _ lane.Credits, room lane.Work) 
 	return from
 }
 
+func (*roomRecorder) StartAfter(from block.Cut) block.Cut { return from }
+
 func (*roomRecorder) OnlyHeld(_ block.Cut, credits lane.Credits, _ []bool, _ time.Duration) lane.Credits {
 	return credits
 }

@@ -4,6 +4,7 @@ package witness
 // fail must not make every later one fail.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -49,8 +50,21 @@ func isDueForRenewal(head voter.Head) bool {
 
 // cutAfter is the cut that this validator proposes after head.
 func (s *Service) cutAfter(head voter.Head) block.Cut {
+	from := head.State.NextCut()
+	start := s.Lanes.StartAfter(from)
+	cut := slices.Clone(s.cutFrom(head, start))
+	for origin := range cut {
+		if cut[origin] == start[origin] { // A cut passes over nothing in a lane that it does not read.
+			cut[origin] = from[origin]
+		}
+	}
+	return cut
+}
+
+// cutFrom is the cut after head that reads the lanes from those places on.
+func (s *Service) cutFrom(head voter.Head, from block.Cut) block.Cut {
 	outlook := s.Outlook(head.Height + 1)
-	from, credits := head.State.NextCut(), s.credits(head, outlook)
+	credits := s.credits(head, from, outlook)
 	switch failed := head.Idle + outlook.FailedRounds; {
 	case isDueForRenewal(head) && !outlook.MayBeUnderAttack:
 		// A cut that reads nothing is always level, and its block gives the lanes new credit.
@@ -72,15 +86,15 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 // A block needs its batches saved by f+2 voters (saved.go). If fewer keep up with gossip, the cut stops at what a laggard
 // holds too, so that trading goes on at its pace. A careful cut reads only what the witnesses have already, or liars
 // could spoil one honest cut after another with batches that they give to its proposer alone.
-func (s *Service) credits(head voter.Head, outlook Outlook) lane.Credits {
+func (s *Service) credits(head voter.Head, from block.Cut, outlook Outlook) lane.Credits {
 	voters := outlook.Voters
 	if head.Idle+outlook.Unexplained >= doubtVotersAfter {
 		voters = nil
 	}
 	lagLimit := firstLagLimit << min(head.Idle, maxLagDoublings)
-	credits := s.Lanes.OnlyHeld(head.State.NextCut(), head.State.Budget().Credits(), voters, lagLimit)
+	credits := s.Lanes.OnlyHeld(from, head.State.Budget().Credits(), voters, lagLimit)
 	if outlook.MustBeCareful {
-		return s.Lanes.OnlySpread(head.State.NextCut(), credits)
+		return s.Lanes.OnlySpread(from, credits)
 	}
 	return credits
 }

@@ -3,6 +3,8 @@ package witness
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,5 +93,21 @@ func TestAHolderDoesNotWitnessALevelCutThatPassesAnAssuredCancel(t *testing.T) {
 	q := Request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, len(n.validators))}
 	if err := n.ask(q, time.Minute); !errors.Is(err, errPassesAssured) {
 		t.Errorf("its answer is %v", err)
+	}
+}
+
+// A skipping validator passes over all that the lanes have carried so far.
+type skipping struct{ Lanes }
+
+func (skipping) StartAfter(from block.Cut) block.Cut {
+	return slices.Repeat(block.Cut{{Incarnation: math.MaxUint64}}, len(from))
+}
+
+func TestACutLeavesASkippedLaneWhereItWasIfItReadsNoneOfIt(t *testing.T) {
+	proposer := newNetwork(t).validators[0]
+	proposer.Lanes = skipping{proposer.Lanes}
+	head := proposer.Head.Load()
+	if cut := proposer.cutAfter(head); !slices.Equal(cut, head.State.NextCut()) {
+		t.Errorf("the cut is %v", cut)
 	}
 }

@@ -38,6 +38,7 @@ import (
 
 // Lanes chooses, reads and judges cuts; see package gossip.
 type Lanes interface {
+	StartAfter(from block.Cut) block.Cut
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	CutWork(budget.Budget) lane.Work
 	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut

@@ -25,17 +25,19 @@ import (
 // spareBytes is how much the file may hold beyond twice what is needed, before it is written afresh.
 const spareBytes = 1 << 20
 
-// An Entry is the cancels of one batch. Their signatures have been verified.
+// An Entry is the cancels of one batch. Their signatures have been verified. One with none tells only when its batch came.
 type Entry struct {
 	Origin    unit.Validator
 	Tip       block.Tip
 	Charter   charter.Number
+	Came      unit.Time // by this validator's clock
 	Envelopes []*envelope.Envelope
 }
 
 // Append encodes e.
 func (e *Entry) Append(b []byte) []byte {
 	b = wire.AppendUint(e.Tip.Append(wire.AppendUint(b, e.Origin)), e.Charter)
+	b = wire.AppendInt(b, e.Came)
 	for _, each := range e.Envelopes {
 		b = wire.AppendBytes(wire.AppendBool(b, each.CancelsOnly), each.Raw)
 	}
@@ -47,6 +49,7 @@ func (e *Entry) Read(r *wire.Reader) {
 	e.Origin = wire.Uint[unit.Validator](r)
 	e.Tip.Read(r)
 	e.Charter = wire.Uint[charter.Number](r)
+	e.Came = wire.Int[unit.Time](r)
 	for len(r.Rest()) > 0 {
 		cancelsOnly := r.Bool()
 		decoded, err := envelope.Decode(r.Bytes(envelope.MaxBytes))
