@@ -1537,19 +1537,18 @@ This covers 70e87f02, 8319afaa, bc86f090, 2b76fe6d and the changes for bugs 1512
 
 - `TestOnlyWhatIsInTheStoreWaitsForItsTurns` stopped the move to the store at the first volume. Small ones with no record may move first, and it then failed, in 8 of 60 runs. It now waits until most of the bytes have moved, and passed 80 of 80.
 
-## The changes for bugs 1619 and 1630
+## The changes for bugs 1619, 1630 and 1657
 
 [The verdicts](#the-review-since-f08c041f) are below. `TestAShrinkThatOvertakesAStopsReplacementLeavesAStop` has lost its mark of an expected failure.
 It had wanted no stop to be left in protocol 2, which never had the bug, so it could not have passed. It now requires exactly one in both: the new stop in protocol 2, and the old one in protocol 3. The book's model has the new rule.
-| `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` (awaiting review) | Under its earlier name it required `Intact` one block after a go-ahead, which was [bug 1630](bug-1630-refusers-sign-after-a-kept-lock.md). It now requires `Vouched` there, and `Intact` after a later lock |
 
-`TestAConnectionBeyondTheLimitIsToldWhy` (awaiting review) has lost its mark of an expected failure, for [bug 1657](bug-1657-no-429-for-a-connection.md). It now uses `HTTPListener`, as the public port does, and covers TLS and HTTP/2.
+`TestAConnectionBeyondTheLimitIsToldWhy` has lost its mark of an expected failure, for [bug 1657](bug-1657-no-429-for-a-connection.md). It now uses `HTTPListener`, as the public port does, and covers TLS and HTTP/2.
 
 Under its earlier name `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` required `Intact` one block after a go-ahead, which was [bug 1630](bug-1630-refusers-sign-after-a-kept-lock.md). It now requires `Vouched` there, and `Intact` after a later lock.
 
 ## The review since f08c041f
 
-This is the project's own check, by one who wrote none of the changes from f08c041f to b48ada86. Its verdicts come from reading. Nothing had to be restored.
+This is the project's own check, by one who wrote none of the changes from f08c041f to 652bc19e. Its verdicts come from reading. Nothing had to be restored.
 The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255f9) already. Every other change to a file of tests only adds a test.
 
 | Test | Verdict |
@@ -1559,6 +1558,7 @@ The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255
 | `TestAShrinkThatOvertakesAStopsReplacementLeavesAStop` (bug 1619) | **The old test was wrong for protocol 2,** where it wanted the bug. The new one is stricter: it runs, and names the one stop that is left |
 | The book's model (bugs 1619 and 1641) | It has the two new rules, in code of its own, and compares all that it did. An expired replacement ends as before |
 | `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` (bug 1630) | **Its last assertion required the bug.** The other two stay. It still requires that `Vouched` ends, and now that this outlasts a restart |
+| `TestAConnectionBeyondTheLimitIsToldWhy` (bug 1657) | Stricter: it runs, on the listener of the public port, and requires the same 429 and its reason |
 | The ledger's model (bug 1640) | As strict. It works out the withdrawn margins by itself |
 | The lab's judge (bug 1640) | It excuses nothing new. But it calls the ledger's own `MarginsTime`, as it does `TermsAt`, so only the model and the ordinary tests would find a mistake there |
 
@@ -1568,3 +1568,4 @@ In the two tests of backfill's `unread_test.go` the peers now lack the lost bloc
 ## The change for bug 1670
 
 This is awaiting review. No assertion has changed. `roomRecorder`, a stand-in for gossip in the witness's tests, has gained `StartAfter`, which passes over nothing.
+On 4 validators at a scale of 0.005, `all-crash` then kept every promise. `desks` was not run.
