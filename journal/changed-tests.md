@@ -1537,7 +1537,7 @@ This covers 70e87f02, 8319afaa, bc86f090, 2b76fe6d and the changes for bugs 1512
 
 - `TestOnlyWhatIsInTheStoreWaitsForItsTurns` stopped the move to the store at the first volume. Small ones with no record may move first, and it then failed, in 8 of 60 runs. It now waits until most of the bytes have moved, and passed 80 of 80.
 
-## The changes for bugs 1619, 1630 and 1657
+## The changes for bugs 1619 to 1670
 
 [The verdicts](#the-review-since-f08c041f) are below. `TestAShrinkThatOvertakesAStopsReplacementLeavesAStop` has lost its mark of an expected failure.
 It had wanted no stop to be left in protocol 2, which never had the bug, so it could not have passed. It now requires exactly one in both: the new stop in protocol 2, and the old one in protocol 3. The book's model has the new rule.
@@ -1546,9 +1546,14 @@ It had wanted no stop to be left in protocol 2, which never had the bug, so it c
 
 Under its earlier name `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` required `Intact` one block after a go-ahead, which was [bug 1630](bug-1630-refusers-sign-after-a-kept-lock.md). It now requires `Vouched` there, and `Intact` after a later lock.
 
+These came with [bug 1655](bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
+In the two tests of backfill's `unread_test.go` the peers now lack the lost blocks, since the node would otherwise fetch them before the file is put back. What they require is unchanged.
+
+For bug 1670, `roomRecorder`, a stand-in for gossip in the witness's tests, has gained `StartAfter`, which passes over nothing.
+
 ## The review since f08c041f
 
-This is the project's own check, by one who wrote none of the changes from f08c041f to 652bc19e. Its verdicts come from reading. Nothing had to be restored.
+This is the project's own check, by one who wrote none of the changes from f08c041f to 1047056b. Its verdicts come from reading. Nothing had to be restored.
 The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255f9) already. Every other change to a file of tests only adds a test.
 
 | Test | Verdict |
@@ -1559,13 +1564,11 @@ The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255
 | The book's model (bugs 1619 and 1641) | It has the two new rules, in code of its own, and compares all that it did. An expired replacement ends as before |
 | `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` (bug 1630) | **Its last assertion required the bug.** The other two stay. It still requires that `Vouched` ends, and now that this outlasts a restart |
 | `TestAConnectionBeyondTheLimitIsToldWhy` (bug 1657) | Stricter: it runs, on the listener of the public port, and requires the same 429 and its reason |
+| `TestANodeFetchesAgainWhatItsStoreHasLost` (bug 1655) | Stricter in what it requires. It waits for the fetch to end, where it slept, and its store is a folder |
+| The two tests of `unread_test.go` (bug 1655) | As strict. Peers withhold only the lost blocks, which keeps the old case, and the set-up still requires that the endings are missing |
+| `roomRecorder` (bug 1670); `TestAClientsTermsHaveOverriddenMarginsOnlyIfTheyBegan` | One has a method that changes nothing, and the other one more case |
 | The ledger's model (bug 1640) | As strict. It works out the withdrawn margins by itself |
 | The lab's judge (bug 1640) | It excuses nothing new. But it calls the ledger's own `MarginsTime`, as it does `TermsAt`, so only the model and the ordinary tests would find a mistake there |
 
 The reviewer made one change, which nobody else has checked. `lost_checkpoint` no longer excuses a reset, as `TestALostCheckpointExcusesNoReset` shows. No run of CI uses that fault: only `audit/all-crash` and `audit/desks` do.
-These await review, for [bug 1655](bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
-In the two tests of backfill's `unread_test.go` the peers now lack the lost blocks, since the node would otherwise fetch them before the file is put back. What they require is unchanged.
-## The change for bug 1670
-
-This is awaiting review. No assertion has changed. `roomRecorder`, a stand-in for gossip in the witness's tests, has gained `StartAfter`, which passes over nothing.
 On 4 validators at a scale of 0.005, `all-crash` then kept every promise. `desks` was not run.
