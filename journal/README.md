@@ -609,6 +609,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1641 | [A replacement beyond the message rate removed a stop, and placed none](bug-1641-stop-replaced-beyond-the-rate.md) | fixed |
 | 1642 | [At the block that resets the book, nodes served the charter before](bug-1642-reset-serves-the-old-charter.md) | fixed |
 | 1690 | [The Go client's `Terms` failed at a node that had jumped](bug-1690-terms-needs-an-old-block.md) | fixed |
+| 1691 | [Beyond the message rate, a cancel of another client ID left a position with no stop](bug-1691-cancel-by-name-ends-a-stop.md) | fixed |
 | 1650 | [`--wait spare` counted validators whose cold stores had lost files](bug-1650-spare-counts-lost-files.md) | fixed |
 | 1651 | [A bucket that throttled was said for a day to have lost files](bug-1651-throttling-taken-for-loss.md) | fixed |
 | 1652 | [Mending the history from a cold store held up new fills, and a stop](bug-1652-mending-holds-up-new-fills.md) | fixed |

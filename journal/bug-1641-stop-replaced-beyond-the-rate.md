@@ -13,7 +13,7 @@ A copy spares it too: the book already tells an ID that was used beyond the rate
 **Not chosen.** A mark for each such replacement, as for an unseen order. Only the rate bounds marks, so an account beyond it would run out of them.
 
 **Elsewhere.** A replacement that is split, late, voided or from an unnoted wallet already spares a guard. One whose new order fails its own tests, such as the band or the limit of open orders,
-still ends the old one, as the guide says. One lead is in [the open leads](open-leads.md).
+still ends the old one, as the guide says. A cancel by client ID beyond the rate was [bug 1691](bug-1691-cancel-by-name-ends-a-stop.md).
 
 **The cost.** If a cancel of the new order overtakes it beyond the rate, the old guard stays, and needs a cancel of its own.
 

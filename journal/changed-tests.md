@@ -1572,3 +1572,8 @@ The changes for bugs 1470 to 1492 have [their verdicts](#the-review-since-944255
 
 The reviewer made one change, which nobody else has checked. `lost_checkpoint` no longer excuses a reset, as `TestALostCheckpointExcusesNoReset` shows. No run of CI uses that fault: only `audit/all-crash` and `audit/desks` do.
 On 4 validators at a scale of 0.005, `all-crash` then kept every promise. `desks` was not run.
+
+## The book's model and bug 1691
+
+Awaiting review. The model follows the new rule for a cancel by client ID beyond the rate ([bug 1691](bug-1691-cancel-by-name-ends-a-stop.md)).
+No seed, traffic or comparison was changed. Four of its tests fail against the old rule.

@@ -9,7 +9,6 @@ The project's own testers left these. None has a number yet.
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
 | The fixes to cancels | An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
-| The fix of bug 1641 | Beyond the rate, a cancel by client ID ends every earlier order that is still to be placed, as the guide says. That may be a stop's replacement, whose own cancel stands | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |

@@ -35,6 +35,7 @@ var (
 	OlderNoops = Scope{kind: 20} // only lasting, and set only by protocol 1: the highest ID voided by a noop that has lost its own mark
 	LaterKey   = Scope{kind: 32} // only a deadline: KeyExpiry, while that one has passed and is still in the book
 	LastExcess = Scope{kind: 30} // the highest ID that has a mark in an Excess scope
+	AnyName    = Scope{kind: 33} // the cancels by client ID whose names there was no room to remember
 
 	QuoteSwitch    = Scope{kind: 40} // DeadMan, for the switch that reaches quotes alone
 	QuoteRenewal   = Scope{kind: 41} // the last setting of that switch

@@ -371,9 +371,7 @@ func (r *canceller) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c cla
 	case granted:
 		r.ids.mark(t, book.Named(name), id)
 	case throttled:
-		// A mark for each name would have no bound, so this one reaches every
-		// earlier order that is still to be placed.
-		r.ids.mark(t, book.Everything, id)
+		r.markExcessName(t, name, id)
 	case repeated:
 		r.markUnderUsedID(t, name, id)
 	}
@@ -389,8 +387,26 @@ func (r *canceller) markUnderUsedID(t *trader, name unit.ClientID, id unit.ID) {
 		r.ids.mark(t, book.Reused(id), id)
 		r.ids.mark(t, book.Named(name), id)
 	default:
-		r.ids.mark(t, book.Everything, id)
+		r.markExcessName(t, name, id)
 	}
+}
+
+// markExcessName remembers a cancel by client ID beyond the rate. A mark for each name would have no bound, so the
+// name is known only until the block's end. From then on the cancel reaches every earlier order that has any client ID.
+// Before protocol 3 it reaches every earlier order that is still to be placed, and at once.
+func (r *canceller) markExcessName(t *trader, name unit.ClientID, id unit.ID) {
+	if !r.hasProtocol3() {
+		r.ids.mark(t, book.Everything, id)
+		return
+	}
+	t.desk.excessNames[naming{t, name}] = max(t.desk.excessNames[naming{t, name}], id)
+	t.lastExcessName = max(t.lastExcessName, id)
+	r.ids.mark(t, book.Latest, id)
+}
+
+// meetsForgottenName reports whether such a cancel of an earlier block may have meant this order.
+func (r *canceller) meetsForgottenName(t *trader, id unit.ID, o *envelope.Order) bool {
+	return id < t.marked && o.ClientID != (unit.ClientID{}) && id < r.book.Marked(t.Account, book.AnyName)
 }
 
 func (r *canceller) cancelMarket(t *trader, market unit.Market, scopeOf func(unit.Market) book.Scope, id unit.ID) refusal.Code {
@@ -432,6 +448,9 @@ func (r *canceller) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason 
 		return refusal.DeadMan, true
 	}
 	if id < all || id < r.book.Marked(t.Account, book.InMarket(o.Market)) || id < r.book.Marked(t.Account, book.Named(o.ClientID)) {
+		return refusal.None, true
+	}
+	if id < t.desk.excessNames[naming{t, o.ClientID}] || r.meetsForgottenName(t, id, o) {
 		return refusal.None, true
 	}
 	return r.quoteOvertaken(t, id, o)

@@ -67,6 +67,7 @@ type desk struct {
 	overflow          map[subject]struct{} // IDs used beyond their account's message rate
 	replacing         map[subject]int      // the placements whose ID is used already, by index
 	lastNamed         map[naming]unit.ID   // the last of those to be listed under each client ID
+	excessNames       map[naming]unit.ID   // the cancels by client ID that have no room for a mark: see markExcessName
 	arrivals          *arrivals            // nil until arrivalsAt needs it
 	closing           map[holding]bool     // the positions for which an order has passed beyond the message rate
 	expired, expiring []book.Handle        // see listExpiries
@@ -164,7 +165,7 @@ func (d *desk) empty() {
 	d.pathRoom.Reuse()
 	*d = desk{
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
-		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
+		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested),

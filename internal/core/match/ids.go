@@ -100,9 +100,12 @@ type holding struct {
 // Without those, one such ID would hide every lower one, and so an order to close a position that it had overtaken.
 const excessPart = 8
 
-// closeThrottles marks the block's IDs beyond each account's rate.
+// closeThrottles marks the block's IDs beyond each account's rate, and forgets the names of its cancels beyond it.
 func (r *idKeeper) closeThrottles(d *desk) {
 	for _, t := range d.roster {
+		if t.lastExcessName != 0 {
+			r.book.Mark(t.Account, book.AnyName, t.lastExcessName)
+		}
 		switch {
 		case len(t.overflow) == 0:
 		case r.isProtocol1():

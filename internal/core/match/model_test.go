@@ -106,7 +106,9 @@ type person struct {
 	excess     []unit.ID // used in this block beyond the rate
 	reused     []unit.ID // by a cancel of another client ID
 	throttle   unit.ID
-	pastExcess []unit.ID // the highest that earlier blocks had beyond the rate
+	pastExcess []unit.ID    // the highest that earlier blocks had beyond the rate
+	unmarked   []wideCancel // this block's cancels by client ID whose names will be forgotten
+	anyName    unit.ID      // the highest of those in earlier blocks
 	cancels    []wideCancel
 	late       []wideCancel // of replacements that came too late, and ahead of their orders
 	split      []*signed    // those of them whose cancels alone were heeded
@@ -128,6 +130,15 @@ func (w wideCancel) reaches(o *modelOrder) bool {
 	return o.x.Account == w.account && o.x.ID() < w.id && (w.action.Kind == envelope.CancelAll ||
 		w.action.Kind == envelope.CancelMarket && w.action.Order.Market == o.Market ||
 		w.action.Kind == envelope.CancelByClientID && w.action.Order.ClientID == o.ClientID)
+}
+
+// hasCancelled reports whether a wide cancel has overtaken o.
+func (p *person) hasCancelled(o *modelOrder) bool {
+	return p.mayHaveNamed(o) || slices.ContainsFunc(slices.Concat(p.cancels, p.unmarked), func(w wideCancel) bool { return w.reaches(o) })
+}
+
+func (p *person) mayHaveNamed(o *modelOrder) bool {
+	return o.ClientID != (unit.ClientID{}) && o.x.ID() < p.anyName
 }
 
 // byPrecedence puts first the cancel that gives its reason to an order that several
@@ -484,7 +495,7 @@ func (m *model) cancelHeeded(o *modelOrder) {
 	case a.Kind == envelope.Place && m.isTooLate(o, c) && m.mayOvertake(x, c):
 		m.awaitOldOrder(x)
 		m.endAsTooLate(o, c)
-	case a.Kind == envelope.Place && m.endsGuardBeyondRate(x, c):
+	case a.Kind == envelope.Place && m.endsGuardBeyondRate(o, c):
 		if c.fresh() {
 			m.settle(o, block.Dropped, refusal.RateLimited)
 		}
@@ -623,7 +634,8 @@ func (m *model) cancelWide(w wideCancel, c claim) refusal.Code {
 		case c == repeated && slices.Contains(p.used, w.id) && !slices.Contains(p.reused, w.id):
 			p.reused = append(p.reused, w.id)
 		case c != granted:
-			w.action = envelope.Action{Kind: envelope.CancelAll}
+			p.unmarked = append(p.unmarked, w)
+			return refusal.None
 		}
 	}
 	p := m.person(w.account)
@@ -764,7 +776,7 @@ func (m *model) useID(o *modelOrder) (goesOn bool) {
 		m.settle(o, block.Dropped, refusal.Replayed)
 	case len(reaching) > 0 && slices.MinFunc(reaching, byPrecedence).reason == refusal.DeadMan:
 		m.settle(o, block.Cancelled, refusal.DeadMan)
-	case len(reaching) > 0:
+	case m.person(o.x.Account).hasCancelled(o):
 		m.settle(o, block.Cancelled, refusal.None)
 	case m.quoteEnd(o) != refusal.None:
 		m.seen["quote overtaken"]++
@@ -1167,7 +1179,10 @@ func (m *model) closeBlock() {
 		for len(p.excess) > 0 && len(p.pastExcess) > m.idsInWindow(a)/8 {
 			p.throttle, p.pastExcess = p.pastExcess[0], p.pastExcess[1:]
 		}
-		p.excess = nil
+		for _, w := range p.unmarked {
+			p.anyName = max(p.anyName, w.id)
+		}
+		p.excess, p.unmarked = nil, nil
 		p.cancels = slices.DeleteFunc(p.cancels, func(w wideCancel) bool { return w.id < m.horizon })
 	}
 }

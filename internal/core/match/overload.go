@@ -73,9 +73,11 @@ func (r *canceller) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 
 // endsGuardBeyondRate reports whether the message rate sheds a replacement, or shed an earlier copy of it, that would cancel
 // a guard. From protocol 3 the guard stays, whether it is open or an earlier replacement has listed it in this block.
+// The rate also sheds one whose new order would be ended by a cancel that may have named another.
 func (r *canceller) endsGuardBeyondRate(p *placement, c claim) bool {
 	t, target := p.trader, p.order.Replaces
-	if !r.ids.isBeyondRate(t, p.id, c) || !r.hasProtocol3() {
+	isShed := r.ids.isBeyondRate(t, p.id, c) || c != stale && r.meetsForgottenName(t, p.id, &p.order)
+	if !isShed || !r.hasProtocol3() {
 		return false
 	}
 	r.sweeper.endDeadTargets(t, p.Envelope, p.index)

@@ -118,3 +118,61 @@ func TestAReplacementBeyondTheRateLeavesItsStop(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelByClientIDBeyondTheRateLeavesAPositionItsStop(t *testing.T) {
+	mine, other := unit.ClientID{1}, unit.ClientID{2}
+	for _, c := range []struct {
+		stop, cancelled unit.ClientID
+		blockBefore     bool // whether the cancel comes a block before the replacement, or after it in its block
+		atRate          bool // whether it is beyond the rate, and not just counted so
+		outcome, stays  string
+	}{
+		{cancelled: other, atRate: true, outcome: "armed", stays: "new"},
+		{stop: mine, cancelled: other, atRate: true, outcome: "armed", stays: "new"},
+		{stop: mine, cancelled: mine, atRate: true, outcome: "cancelled"},
+		{cancelled: other, outcome: "armed", stays: "new"},
+		{cancelled: other, blockBefore: true, outcome: "armed", stays: "new"},
+		{stop: mine, cancelled: other, outcome: "armed", stays: "new"},
+		{stop: mine, cancelled: other, blockBefore: true, outcome: "dropped rate_limited", stays: "old"},
+		{stop: mine, cancelled: mine, outcome: "cancelled"},
+		{stop: mine, cancelled: mine, blockBefore: true, outcome: "dropped order_closed"},
+	} {
+		g := testkit.Genesis(4, 1)
+		addAccount(g, "maker", 1000, 0)
+		v := newVenue(t, g)
+		stop := buyStop
+		stop.Size, stop.Expiry, stop.ClientID = 1, 1000, c.stop
+		first := v.sign("maker", testkit.Place(stop))
+		v.commit(first)
+		move, _ := v.moves(first)
+
+		envelopes := []*envelope.Envelope{v.sign("maker", envelope.Action{Kind: envelope.Cancel, Target: 1})}
+		cancelOf := func(name unit.ClientID) envelope.Action {
+			return envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: name}}
+		}
+		if c.atRate {
+			for range 20 {
+				envelopes = append(envelopes, v.sign("maker", slices.Repeat(envelopes[0].Actions, 100)...))
+			}
+			envelopes = append(envelopes, v.sign("maker", cancelOf(c.cancelled)))
+		} else { // A second name under one used ID counts as beyond the rate, and leaves room for the replacement's ID.
+			for _, name := range []unit.ClientID{{3}, c.cancelled} {
+				envelopes = append(envelopes, testkit.Sign(testkit.Key("maker"), envelopes[0].Nonce, cancelOf(name)))
+			}
+		}
+		if c.blockBefore {
+			v.commitPastTheGate(envelopes...)
+			envelopes = nil
+		}
+		if got := v.outcome(v.commitPastTheGate(slices.Insert(envelopes, 0, move)...), move); got != c.outcome {
+			t.Errorf("%+v: the replacement is %q", c, got)
+		}
+		want := map[string][]unit.ID{"old": {first.Nonce}, "new": {move.Nonce}}[c.stays]
+		for copies := range 2 {
+			if open := v.openOrders("maker"); !slices.Equal(open, want) {
+				t.Errorf("%+v: after %d later copies the open orders are %v, want %v", c, copies, open, want)
+			}
+			v.commitPastTheGate(move)
+		}
+	}
+}

@@ -231,7 +231,7 @@ func (m *model) endsArrivingOrder(w wideCancel) bool {
 	}
 	p, id := m.person(w.account), newest.x.ID()
 	isUsed := id < m.horizon || id <= p.throttle || slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
-	return !isUsed && !slices.ContainsFunc(p.cancels, func(other wideCancel) bool { return other.reaches(newest) })
+	return !isUsed && !p.hasCancelled(newest)
 }
 
 // listedReplacement is the block's last replacement with the client ID that x modifies, if x reaches it and no cancel has.
@@ -240,7 +240,7 @@ func (m *model) listedReplacement(x *signed) *modelOrder {
 		if o.x.Account != x.Account || o.ClientID != x.Request.Items[x.Index].TargetName {
 			continue
 		}
-		isCancelled := slices.ContainsFunc(m.person(x.Account).cancels, func(w wideCancel) bool { return w.reaches(o) })
+		isCancelled := m.person(x.Account).hasCancelled(o)
 		if isCancelled || o.x.ID() >= x.ID() || !slices.Contains(m.queue, o) {
 			return nil
 		}
@@ -264,8 +264,9 @@ func (m *model) replacesGuard(x *signed) bool {
 }
 
 // endsGuardBeyondRate reports whether x's ID was used beyond the rate, and x would replace such an order, open or listed.
-func (m *model) endsGuardBeyondRate(x *signed, c claim) bool {
-	if c == stale || slices.Contains(m.person(x.Account).used, x.ID()) || m.voided(x) {
+func (m *model) endsGuardBeyondRate(heir *modelOrder, c claim) bool {
+	x, p := &heir.x, m.person(heir.x.Account)
+	if c == stale || slices.Contains(p.used, x.ID()) && !p.mayHaveNamed(heir) || m.voided(x) {
 		return false
 	}
 	isListedGuard := func(o *modelOrder) bool {

@@ -11,16 +11,17 @@ import (
 // A trader is an account for the length of one run.
 type trader struct {
 	*book.Account
-	desk         *desk
-	funds        *ledger.Trader // nil until asked for, or if the ledger has no such account
-	number       uint32         // in the desk's roster
-	outcomes     uint32
-	marked       unit.ID   // its highest mark: no ID above it needs to look at the others
-	quotesMarked unit.ID   // likewise, of those that reach quotes alone
-	throttle     unit.ID   // IDs up to it count as used
-	lastExcess   unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
-	overflow     []unit.ID // the IDs used beyond its rate in this block
-	sweep        *sweep    // nil unless some of its orders may be dead
+	desk           *desk
+	funds          *ledger.Trader // nil until asked for, or if the ledger has no such account
+	number         uint32         // in the desk's roster
+	outcomes       uint32
+	marked         unit.ID   // its highest mark: no ID above it needs to look at the others
+	quotesMarked   unit.ID   // likewise, of those that reach quotes alone
+	throttle       unit.ID   // IDs up to it count as used
+	lastExcess     unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
+	lastExcessName unit.ID   // the highest of its IDs in desk.excessNames
+	overflow       []unit.ID // the IDs used beyond its rate in this block
+	sweep          *sweep    // nil unless some of its orders may be dead
 
 	placing     uint32 // the weight of its placements, until the first is checked
 	roomForAll  bool   // its limit of open orders would allow them all
