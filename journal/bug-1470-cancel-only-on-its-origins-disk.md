@@ -11,7 +11,7 @@ To lower the advert's head would have needed no new field. But the origin also p
 
 **Cost.**
 
-- Up to 20 more syncs a second. To save 3,000 cancels, each in its own envelope, took 7 ms at the median and 20 ms at most in 40 tries on a busy host. It took 6 ms of a core, and wrote 353 kB. At 60,000 cancels a second that comes to an eighth of a core and 7 MB a second. No network was run at that load.
+- Up to 20 more syncs a second. To save 3,000 cancels, each in its own envelope, took 7 ms at the median and 20 ms at most in 40 tries on a busy host. It took 6 ms of a core, and wrote 353 kB. At 60,000 cancels a second that comes to an eighth of a core and 7 MB a second. A network at that load was measured only [with the other fixes](cost-of-the-fixes.md).
 - A cancel that reaches a holder just before an advert waits for the next. By arithmetic a receipt comes about 30 ms later on average.
 - A holder saves at most twice a lane's quota. The cancels of a burst beyond that, and those behind them, are called received only once they commit or the burst has.
 - The advert grows at its end, which the last release ignores. A peer of that release still counts for what it has in memory.

@@ -8,6 +8,6 @@ After either, the loss of `data/` could take the only commit of a block, and a r
 
 **Fix.** It is written and synced before the app gets the block, in a replay too. Every signature at the next height comes after that.
 
-**Cost.** One more `fdatasync` for each block, between its commit and its fills, also while a validator catches up. It was not measured.
+**Cost.** One more `fdatasync` for each block, between its commit and its fills, also while a validator catches up. It was measured only [with the other fixes](cost-of-the-fixes.md).
 
 **Test.** `TestACommitIsKeptBeforeItsBlockIsAppliedOrReplayed`. It shows the order and the replay. No test cuts the power under this file, which is written by the same call as the record.

@@ -1,8 +1,82 @@
 # What the fixes since 4c3007b0 cost
 
-Each bug's file gives its own cost. Together, **the fixes make a cancel's receipt take 0.35 to 0.5 s, where it took 5 to 11 ms.** The peak's fills are as fast as they were.
+Each bug's file gives its own cost. Together, **the fixes make a cancel's receipt take 0.4 to 0.6 s, where it took 5 to 12 ms.** A message takes 5 to 11% more CPU.
+The peak's fills are about as fast as they were. Among 60 validators on one machine, fills were much slower in two runs of three.
 
 Each cell has the three runs in their order, with the median in bold. Times are in ms.
+
+| | 4c3007b0 | b48ada86 |
+|---|---|---|
+| **The peak, on 4 validators** | | |
+| Fill p50 | 471, 443, **461** | **470**, 474, 466 |
+| Fill p99 | 2,436, 641, **670** | 688, **706**, 775 |
+| A cancel's outcome, p50 | 491, 459, **481** | **492**, 496, 486 |
+| A cancel's outcome, p99 | 2,498, 666, **706** | 725, **744**, 822 |
+| A cancel's receipt, p50 | 12.2, 11.0, **12.1** | **399**, 411, 391 |
+| A cancel's receipt, p99 | 220, 25.1, **36.3** | **886**, 949, 810 |
+| A cancel's receipt, the slowest | 1,263, **124**, 110 | **1,082**, 1,105, 1,061 |
+| Any other receipt, p50 | 12.3, 11.0, **12.1** | **399**, 411, 392 |
+| Any other receipt, p99 | 223, 25.0, **36.3** | **885**, 949, 813 |
+| `unknown_outcome`, of 2,844,902 requests | **0**, 0, 0 | **0**, 0, 0 |
+| A validator's cores | 2.28, 1.98, **2.15** | 2.42, **2.40**, 2.26 |
+| Its CPU for a message, µs | 19.0, 16.5, **17.9** | 20.2, **20.0**, 18.8 |
+| Its memory, MiB | 6,808, **6,299**, 6,262 | **6,292**, 6,696, 6,210 |
+| **A hundredth of the peak, on 60 validators** | | |
+| Fill p50 | 598, 534, **568** | **699**, 720, 570 |
+| Fill p99 | 1,064, 763, **811** | **1,808**, 1,891, 783 |
+| A cancel's outcome, p50 | 610, 559, **563** | **689**, 722, 576 |
+| A cancel's outcome, p99 | 988, 787, **834** | **1,805**, 2,007, 812 |
+| A cancel's receipt, p50 | 7.0, **5.5**, 5.5 | **602**, 619, 540 |
+| A cancel's receipt, p99 | 67.2, 35.4, **38.0** | **969**, 1,433, 704 |
+| A cancel's receipt, the slowest | **319**, 337, 163 | **1,633**, 2,063, 756 |
+| Any other receipt, p50 | 7.3, **5.6**, 5.6 | **562**, 576, 485 |
+| Any other receipt, p99 | 62.4, **33.6**, 30.4 | **918**, 1,297, 682 |
+| `unknown_outcome`, of 9,358 requests | **0**, 0, 0 | **0**, 5, 0 |
+| Clients' failovers | **0**, 0, 0 | **0**, 4, 0 |
+| A validator's cores | 0.34, 0.36, **0.35** | 0.36, **0.37**, 0.38 |
+| **Both loads, with the lab and its checks** | | |
+| The machine's CPU, s | 2,731, 2,539, **2,639** | **2,754**, 2,789, 2,694 |
+| Its cores' wait for the host, s | 265, 41, **132** | 307, **276**, 122 |
+
+**The host was busy, and more so for b48ada86:** see the last row. So the medians mix the fixes with the host. The third runs had about the same wait, and are the fairest pair.
+
+- **The CPU for a message** rose by 11% by the medians, and by 5% in the third pair.
+- **A receipt at the peak** is slower than [on 944255f9](#on-944255f9) in every run: its median p99 went from 601 to 886 ms. That series had a quieter host.
+- **On 60 validators** the fill's median p50 rose by 23%, and its p99 more than doubled. In the third pair neither rose by more than 3 ms.
+  Since 944255f9 a validator syncs other lanes' cancels every 50 ms ([bug 1470](bug-1470-cancel-only-on-its-origins-disk.md)) and its last commit at each block ([bug 1602](bug-1602-last-commit-not-kept.md)), and here all 60 share one disk.
+  These runs cannot say whether those syncs or the host made the first two slow. The first run of 4c3007b0 waited nearly as long for the host, and was slow too, but chiefly at the peak. The series should be repeated on a quiet host.
+
+A request with no cancel waits for its receipt too. The lab sends many accounts' requests on one stream, three quarters of them have a cancel, and a stream answers in order.
+
+## Method
+
+The two commits ran in turn, 4c3007b0 first, on one AMD EPYC machine of 32 cores that ran nothing else, though its host had other tenants. Each ran its own lab, with the round trips of `peak.toml` and no faults. No run was left out.
+
+```sh
+mkdir -p out
+sed 's/^duration_s = 300/duration_s = 60/' workloads/peak.toml >out/p.toml
+echo 'phase=[{duration_s=10,measure=false},{duration_s=20}]' >out/s.toml
+bin/halyard-lab run out/p.toml --out out/p --validators 4
+bin/halyard-lab run out/s.toml --out out/s --validators 60 --scale 0.01
+```
+
+The second load is there for [bug 1164](bug-1164-a-third-assures-a-cancel.md): a receipt now needs 40 holders of 60 and not 20, but still 2 of 4. It has only 194 timed fills, so its fill p99 is rough.
+All twelve runs sustained the load and broke no promise. At the peak all six, of both commits, missed the target of 4 GiB for a validator.
+Two missed the target that the last phase is normal: the first of 4c3007b0 at the peak, and the second of b48ada86 on 60. Every other target was met.
+
+The CPU for a message is a validator's cores over the 119,977 messages a second, so it includes fills and blocks.
+The lab's report does not time receipts. They were read from each run's `clients.log.zst` with `lab/record`: from a request's `Sent` entry to the first `Receipts` entry that names it, for the requests of the measured phase. Every one was answered.
+
+**Not measured:** receipts and `unknown_outcome` under faults; an order's receipt on a stream with no cancels; what each fix costs by itself; and the cancels that always wait for their block since
+[bug 1310](bug-1310-revocation-overtakes-a-cancel.md), for this load has no trading keys and no replacements.
+
+## Older figures
+
+These are of earlier commits, with only some of the fixes.
+
+### On 944255f9
+
+The method was the same. All twelve runs sustained the load and broke no promise, and the only target missed was that of 4 GiB, at the peak.
 
 | | 4c3007b0 | 944255f9 |
 |---|---|---|
@@ -39,32 +113,7 @@ Each cell has the three runs in their order, with the median in bold. Times are 
 The median CPU for a message rose by 4%. On 60 validators the fill's p50 rose by 5% and its p99 by 9%. In all three the ranges overlap, but the first run of 4c3007b0 had the busiest host,
 and its other two on 60 were faster than any with the fixes. So fills on 60 may well be 25 ms slower. A validator's cores there rose by 6%, which is outside the old range.
 
-A request with no cancel waits for its receipt too. The lab sends many accounts' requests on one stream, three quarters of them have a cancel, and a stream answers in order.
-
-## Method
-
-The two commits ran in turn, 4c3007b0 first, on one AMD EPYC machine of 32 cores that ran nothing else. Each ran its own lab, with the round trips of `peak.toml` and no faults. No run was left out.
-
-```sh
-mkdir -p out
-sed 's/^duration_s = 300/duration_s = 60/' workloads/peak.toml >out/p.toml
-echo 'phase=[{duration_s=10,measure=false},{duration_s=20}]' >out/s.toml
-bin/halyard-lab run out/p.toml --out out/p --validators 4
-bin/halyard-lab run out/s.toml --out out/s --validators 60 --scale 0.01
-```
-
-The second load is there for [bug 1164](bug-1164-a-third-assures-a-cancel.md): a receipt now needs 40 holders of 60 and not 20, but still 2 of 4. It has only about 400 measured fills, so its fill p99 is rough.
-All twelve runs sustained the load and broke no promise. At the peak all six, of both commits, missed the target of 4 GiB for a validator. Every other target was met.
-
-The CPU for a message is a validator's cores over the 119,977 messages a second, so it includes fills and blocks.
-The lab's report does not time receipts. They were read from each run's `clients.log.zst` with `lab/record`: from a request's `Sent` entry to the first `Receipts` entry that names it, for the requests of the measured phase. Every one was answered.
-
-**Not measured:** receipts and `unknown_outcome` under faults; an order's receipt on a stream with no cancels; what each fix costs by itself; and the cancels that always wait for their block since
-[bug 1310](bug-1310-revocation-overtakes-a-cancel.md), for this load has no trading keys and no replacements.
-
-## Older figures
-
-These are of earlier commits, with only some of the fixes.
+### Before that
 
 | | 4c3007b0 | With the fixes | Method |
 |---|---|---|---|

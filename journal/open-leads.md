@@ -10,6 +10,7 @@ The project's own testers left these. None has a number yet.
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
 | The fixes to cancels | An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
+| The measure of costs | Among 60 validators on one disk, [the fill's p99 was 1.8 s and more](cost-of-the-fixes.md), where 0.2.0 gave 0.8 to 1.1 s. The syncs of bugs 1470 and 1602 may be the cause | Two runs of three, on a busy host |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
