@@ -634,3 +634,5 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1672 | [With f down, one validator whose connections for orders are cut makes every market stale](bug-1672-one-cut-lane-makes-markets-stale.md) | **open** |
 | 1673 | [A holder gives up on a received cancel after a restart](bug-1673-holders-give-up.md) | **open** |
 | 1674 | [An advert called a cancel saved that had only been taken over](bug-1674-taken-over-but-unsaved.md) | fixed |
+| 1700 | [After one slow step, a gap in the history was never mended](bug-1700-gap-unmended-after-a-slow-step.md) | fixed |
+| 1701 | [A restore after a start on an empty disk stopped go-aheads](bug-1701-set-aside-at-block-zero.md) | fixed |

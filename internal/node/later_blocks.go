@@ -58,7 +58,7 @@ func (n *node) heedCopy(folder dataFolder, show func(commit []byte) error) (unch
 			unchecked = folder.path(part)
 		}
 	}
-	if !showedABlock {
+	if !showedABlock && !folder.setAsideNoBlock() {
 		return string(folder)
 	}
 	return unchecked

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
@@ -70,5 +71,40 @@ func TestACopyThatIsHalfReadStopsAGoAhead(t *testing.T) {
 		} else {
 			require.NoError(t, verdictInDoubt(t, cfg))
 		}
+	}
+}
+
+func TestWhatARestoreSetsAsideStopsAGoAheadOnlyIfItMayHoldABlock(t *testing.T) {
+	alone := localNetwork(t, 2)[0] // It makes no block without its peer.
+	_, stop := launch(t, alone)
+	awaitLedger(t, alone, "a start", func(l health.Ledger) bool { return l.AwaitsStatusPoll })
+	stop()
+	setAside := func(dir, name string, parts ...string) dataFolder {
+		folder := dataFolder(filepath.Join(dir, name))
+		for _, part := range parts {
+			require.NoError(t, os.CopyFS(folder.path(part), os.DirFS(filepath.Join(alone.Dir, part))))
+		}
+		return folder
+	}
+
+	cfg := localNetwork(t, 1)[0]
+	_, stop = launch(t, cfg)
+	awaitLedger(t, cfg, "some blocks", func(l health.Ledger) bool { return l.Height > 2 })
+	stop()
+	setAside(cfg.Dir, "replaced-a", archiveDir)
+	setAside(cfg.Dir, "earlier-a", archiveDir, engineDir)
+	require.NoError(t, verdictInDoubt(t, cfg))
+
+	require.False(t, setAside(t.TempDir(), "copy", archiveDir, engineDir).setAsideNoBlock(), "it may be a copy that was begun")
+	for _, lost := range []string{"archive/ledger", "archive/outcomes", filepath.Join(engineDir, storage.DatabaseDir)} {
+		folder := setAside(t.TempDir(), "earlier-a", archiveDir, engineDir)
+		require.NoError(t, os.RemoveAll(folder.path(lost)))
+		require.NoError(t, os.WriteFile(folder.path(lost), []byte("no database"), 0o600))
+		require.False(t, folder.setAsideNoBlock(), lost)
+	}
+	for _, part := range []string{archiveDir, engineDir} {
+		folder := dataFolder(filepath.Join(t.TempDir(), "earlier-a"))
+		require.NoError(t, os.CopyFS(folder.path(part), os.DirFS(filepath.Join(cfg.Dir, part))))
+		require.False(t, folder.setAsideNoBlock(), "its %s has blocks", part)
 	}
 }

@@ -55,3 +55,19 @@ func OpenCopy(dir string, cold *coldstore.Store) (*Archive, error) {
 	}
 	return a, err
 }
+
+// HasNoBlock reports whether an archive opens with nothing left out, and has no block. It changes no file.
+func HasNoBlock(dir string) bool {
+	a, err := open(dir, Options{}, func(dir string, _ kv.Options) (*store, error) {
+		s, err := openStore(dir, kv.Options{ReadOnly: true})
+		if err == nil {
+			s.isCopy = true
+		}
+		return s, err
+	})
+	if err != nil {
+		return false
+	}
+	defer a.Close()
+	return a.Height() == 0
+}

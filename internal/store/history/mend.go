@@ -94,9 +94,10 @@ func awaitWithin(ctx context.Context, limit time.Duration, await func(context.Co
 	return true, err
 }
 
-// mendBetweenBlocks is mend for a stream that may have new blocks waiting.
+// mendBetweenBlocks is mend for a stream that may have new blocks waiting. After a slow step it leaves the next to a pause
+// between blocks, unless no hole could be mended: the stream then waits lookEvery for a block, and may never see such a pause.
 func (s *stream) mendBetweenBlocks() error {
-	if s.mending.isSlow {
+	if s.mending.isSlow && s.mending.doneAt.Load() == 0 {
 		return nil
 	}
 	return s.mend()

@@ -34,3 +34,26 @@ func TestNewBlocksPassAGapThatIsMendedFromASlowStore(t *testing.T) {
 	v.run().awaitMended()
 	v.follow().whole(Page{})
 }
+
+// Blocks that come more often than lookEvery leave the stream no turn but the one after each of them.
+func TestAGapIsMendedBetweenBlocksAfterASlowStepInVain(t *testing.T) {
+	v, backend := withColdBlocks(t)
+	v.stopAll()
+	v.disk = vfs.NewCrashableMem()
+	v.boot(forever)
+	v.run().follow().stopRun()
+	v.chain.grow(20)
+	v.apply(v.chain.height(), true)
+	backend.Set(coldtest.None)
+	m, before := &v.fills.mending, v.fills.holes
+	require.NotEmpty(t, v.fills.openHoles())
+	m.isSlow, m.restsUntil = true, time.Time{}
+	m.doneAt.Store(v.archive.Fills() + 1)
+	for v.fills.height < v.chain.height() {
+		v.check(v.fills.advance())
+	}
+	require.NotEqual(t, before, v.fills.holes, "the store has the blocks again")
+
+	v.run().awaitMended()
+	v.follow().whole(Page{})
+}

@@ -14,7 +14,21 @@ type Copy struct{ stores *Stores }
 
 // OpenCopy changes no file. If the database's log is damaged, it goes without the writes that follow the damage.
 func OpenCopy(dir string) (*Copy, error) {
-	db, err := kv.Open(filepath.Join(dir, DatabaseDir), kv.Options{ReadOnly: true, Salvage: true})
+	return openCopy(dir, kv.Options{ReadOnly: true, Salvage: true})
+}
+
+// HasNoBlock reports whether an engine's folder opens with nothing left out, and has no block. It changes no file.
+func HasNoBlock(dir string) bool {
+	c, err := openCopy(dir, kv.Options{ReadOnly: true})
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	return c.stores.Blocks.Height() == 0
+}
+
+func openCopy(dir string, options kv.Options) (*Copy, error) {
+	db, err := kv.Open(filepath.Join(dir, DatabaseDir), options)
 	if err != nil {
 		return nil, err
 	}
