@@ -1575,5 +1575,6 @@ On 4 validators at a scale of 0.005, `all-crash` then kept every promise. `desks
 
 ## The book's model and bug 1691
 
-Awaiting review. The model follows the new rule for a cancel by client ID beyond the rate ([bug 1691](bug-1691-cancel-by-name-ends-a-stop.md)).
+The model follows the new rule for a cancel by client ID beyond the rate ([bug 1691](bug-1691-cancel-by-name-ends-a-stop.md)).
 No seed, traffic or comparison was changed. Four of its tests fail against the old rule.
+**As strict,** by the reading of one who did not write it: such a cancel still ends every order that it could mean, and the model states that apart from the matcher.
