@@ -10,6 +10,6 @@
 
 **Rejected.** To count only "no such key" and wrong bytes: a bucket may answer 403 for a missing file, and a folder gives an I/O error for a bad sector.
 
-**Cost.** A file for which a bucket answers 5xx for good is never called lost. The node then says `Whole past: no` from its next survey, but peers are not told that those blocks are lacking, and its history goes on waiting for them.
+**Cost.** A file for which a bucket answers 5xx for good is called lost only after 30 s of surveys. At first it never was, which is [bug 1702](bug-1702-a-file-that-always-gives-500.md).
 
 **Tests.** `TestABusyBucketHasLostNothing` in internal/store/volume, and `TestALossThatAReadFindsBringsTheNextSurveyForward` in internal/node.

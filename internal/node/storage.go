@@ -83,11 +83,15 @@ func (n *node) surveyStore(ctx context.Context) error {
 		if result == surveyed {
 			least *= 20
 		}
-		if err := awaitNextSurvey(ctx, least, func() bool { return n.describeVolumes().LacksFiles() }); err != nil {
+		if err := awaitNextSurvey(ctx, least, n.mayLackFiles); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (n *node) mayLackFiles() bool {
+	return n.describeVolumes().LacksFiles() || n.archive.DoubtsStore() || n.history.DoubtsStore()
 }
 
 // awaitNextSurvey keeps asking, since a read may find a loss at any time, and only a survey may take that back.

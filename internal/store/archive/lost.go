@@ -71,6 +71,16 @@ func (a *Archive) LastGiven(part Part, top uint64, txs TxsSource, patience time.
 	return held
 }
 
+// DoubtsStore is volume.Set.HasDoubts for all of the archive's volumes.
+func (a *Archive) DoubtsStore() bool {
+	for _, c := range slices.Concat(a.ledgerStore.classes, a.bookStore.classes) {
+		if c.volumes.HasDoubts() {
+			return true
+		}
+	}
+	return false
+}
+
 // SurveyStore is volume.Set.Survey for all of the archive's volumes.
 func (a *Archive) SurveyStore(ctx context.Context) error {
 	for _, c := range slices.Concat(a.ledgerStore.classes, a.bookStore.classes) {

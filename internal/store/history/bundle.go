@@ -335,5 +335,8 @@ func (x *Index) Usage() volume.Usage {
 	return usage
 }
 
+// DoubtsStore is volume.Set.HasDoubts for the index's volumes.
+func (x *Index) DoubtsStore() bool { return x.volumes.HasDoubts() }
+
 // SurveyStore is volume.Set.Survey for the index's volumes.
 func (x *Index) SurveyStore(ctx context.Context) error { return x.volumes.Survey(ctx) }

@@ -2,7 +2,7 @@ package volume
 
 // This file tells a store that is down from one that has lost something. Its errors cannot: a folder that is not mounted
 // has no files, and a bucket may say "access denied" of one that is missing. So a store has lost what it does not give
-// while it gives something else, unless it was only too busy to answer.
+// while it gives something else, unless it was only too busy to answer: see doubt.go.
 
 import (
 	"context"
@@ -39,12 +39,12 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 		return compressed, nil
 	}
 	compressed, err := s.readPart(v, r)
-	if downAt := s.downAt.Load(); isBusy(err) || err != nil && downAt != nil && time.Since(*downAt) < downFor {
+	if downAt := s.downAt.Load(); v.doubt.excuses(err) || err != nil && downAt != nil && time.Since(*downAt) < downFor {
 		return nil, err
 	}
 	if err != nil {
 		failedAt, startErr := time.Now(), s.readStart(v)
-		if isBusy(startErr) {
+		if v.doubt.excuses(startErr) {
 			return nil, startErr
 		}
 		isThere := startErr == nil
@@ -52,7 +52,7 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 			s.downAt.Store(new(time.Now()))
 			return nil, err
 		}
-		if compressed, err = s.readPart(v, r); isBusy(err) { // The store may have come back just now.
+		if compressed, err = s.readPart(v, r); v.doubt.excuses(err) { // The store may have come back just now.
 			return nil, err
 		} else if err != nil {
 			if isThere {
@@ -82,7 +82,7 @@ func (s *Set) readPart(v volume, r ref) ([]byte, error) {
 // It fails if the store is too busy to tell.
 func (s *Set) noteThere(v volume) error {
 	err := s.readEnd(v)
-	if isBusy(err) {
+	if v.doubt.excuses(err) {
 		return err
 	}
 	s.changeLoss(v.id, func(l *loss) { l.goneAt, l.isCut = time.Time{}, err != nil })
@@ -102,7 +102,9 @@ func (s *Set) Survey(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			return s.survey(v)
+			err := s.survey(v)
+			s.weighDoubt(v, err)
+			return err
 		})
 	}
 	return group.Wait()
@@ -116,7 +118,7 @@ func (s *Set) survey(v volume) error {
 	if err != nil {
 		err = s.readStart(v) // The store may have come back just now.
 	}
-	if isBusy(err) {
+	if v.doubt.excuses(err) {
 		return err
 	} else if err != nil {
 		s.changeLoss(v.id, func(l *loss) { l.goneAt = time.Now() })
@@ -128,6 +130,14 @@ func (s *Set) survey(v volume) error {
 	if bad := v.loss.badPart; bad != (ref{}) {
 		if _, err := s.readPart(v, bad); err == nil {
 			s.forgetBadPart(bad)
+		}
+	}
+	if r := v.doubt.part; r != (ref{}) {
+		err := s.probe(v, r.offset, int64(r.length), func(b []byte) bool { return digestOf(b) == r.digest })
+		if v.doubt.excuses(err) {
+			return err
+		} else if err != nil {
+			s.noteBadPart(r)
 		}
 	}
 	return nil
@@ -155,7 +165,7 @@ func (s *Set) readStart(v volume) error {
 
 func (s *Set) probe(v volume, offset, length int64, isTrue func([]byte) bool) (err error) {
 	for range probeTries {
-		if _, err = s.Store.Try(s.closed, s.nameInStore(v), offset, length, isTrue); !isBusy(err) {
+		if _, err = s.Store.Try(s.closed, s.nameInStore(v), offset, length, isTrue); !v.doubt.excuses(err) {
 			break
 		}
 	}
@@ -172,10 +182,14 @@ func (s *Set) othersStored(except id) []volume {
 }
 
 func (s *Set) changeLoss(name id, change func(*loss)) {
+	s.change(name, func(v *volume) { change(&v.loss) })
+}
+
+func (s *Set) change(name id, change func(*volume)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if v := s.volumes[name]; v != nil {
-		change(&v.loss)
+		change(v)
 	}
 }
 

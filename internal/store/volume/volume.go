@@ -72,6 +72,7 @@ type volume struct {
 	isStored bool   // and no longer here
 	hash     uint64 // the start of its SHA-256, if it is stored
 	loss     loss
+	doubt    doubt
 }
 
 // Open changes nothing on disk. The folder is made for the first value.
@@ -206,6 +207,7 @@ func (s *Set) readCompressed(v volume, r ref) ([]byte, error) {
 	}
 	compressed, err := s.readStored(v, r)
 	if isBusy(err) {
+		s.noteDoubt(r)
 		return nil, coldstore.ErrUnavailable
 	}
 	return compressed, err
