@@ -616,7 +616,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1652 | [Mending the history from a cold store held up new fills, and a stop](bug-1652-mending-holds-up-new-fills.md) | fixed |
 | 1653 | [A signer that hung was dropped after 5 s, and not 2](bug-1653-hung-signer.md) | fixed |
 | 1654 | [A new disk filled more slowly than the chain grew, if its peers used a bucket](bug-1654-a-round-trip-for-each-value.md) | fixed |
-| 1655 | [A node whose cold store has lost files does not become whole by itself](bug-1655-lost-files-are-not-fetched.md) | **open** |
+| 1655 | [A node does not fetch again what its cold store has lost](bug-1655-lost-files-are-not-fetched.md) | **open** |
 | 1656 | [A new disk fills slowly, or never, from peers with large blocks or very slow stores](bug-1656-large-blocks-from-a-slow-store.md) | **open** |
 | 1657 | [A connection beyond an address's limit gets no 429](bug-1657-no-429-for-a-connection.md) | fixed |
 | 1630 | [Validators that refused a go-ahead signed the second chain one block later](bug-1630-refusers-sign-after-a-kept-lock.md) | fixed |

@@ -1,24 +1,17 @@
-# Bug 1655: a node whose cold store has lost files does not become whole by itself
+# Bug 1655: a node does not fetch again what its cold store has lost
 
-**Status: open.** The part that could lose data is fixed. Found by the fourth test of the operator's tools.
+**Status: open.** Found by the fourth test of the operator's tools.
 
-**How it showed.** A validator whose store had lost files warned of it and said `Whole past: no`. But `--wait ready` exited with 0 though a peer had those blocks, and it never asked for them.
+**How it shows.** A validator whose store has lost files warns of it and says `Whole past: no`. But `--wait ready` exits with 0 though a peer has those blocks, and it never asks for them. Its operator must move `data/` away.
 
-**Cause.** The backfill fetched what had no key in the archive, and a lost value keeps its reference.
+**Cause.** The backfill fetches what has no key in the archive, and a lost value keeps its reference.
 
-**Fixed.** The archive lists the heights whose references point into a lost file. The backfill asks every peer for those (`refetch.go`), and again 30 s after a round that has left some. A block is checked as one of a gap is, and endings against the hash that the node's own disk keeps. The new value replaces the reference in one durable write, and nothing is deleted. A store that is down or not mounted has no lost files, so nothing happens for it. `--wait ready` lasts until the first round has ended.
+**A fix was built, and taken back** ([the patch](results/refetch-lost-files.patch)). It asked every peer for the heights whose references point into a lost file, and replaced each reference by a checked value in one durable write.
+Three real validators that had lost six files each then fetched their blocks again. The file still counted as lost, and lost files of the history were not rebuilt.
 
-**Cost.** While something is lost that a silent peer may have, `--wait ready` waits for that peer, as it does for a gap, and no new round begins. Votes do not wait. One bad value has all of its file fetched again.
+The test of the last fixes broke it, in 2 runs of 2. A store whose `location` is the mount point was unmounted while the node ran. New files moved to the bare folder, so the old ones counted as lost, and their fresh copies went there too.
+The mount then hid those, and nothing referred to the sound files any more. With its peers down, the node refused blocks 1 to 60. That is worse than a loss of which the node warns, and there was no time to test a cure.
 
-**Still open.**
+**Left to try.** Keep the old reference to fall back on, or move nothing to a store that lacks its mark. To make a gap of the file's span was set aside: a gap is durable, and would outlast the return of the last copy.
 
-- The file still counts as lost. So the node warns, says `Whole past: no`, and counts for no other's `--wait spare`, until the file is back or `data/` is moved away.
-- Lost files of the history are not rebuilt.
-- Endings whose hash the disk does not have are not taken. Observers and copies are not asked.
-
-**Not chosen.** These were judged by reading, and not built.
-
-- To make a gap of the file's span. A gap is durable, and would outlast the return of a file that is the last copy.
-- To forget a file once nothing refers to it. It also held the store's only copies of small values, which `halyard reclaim` needs, so those must be gathered again first. And a read that had just taken the old reference would find no volume, and stop the node as for damage.
-
-**Tests.** Those of `refetch_test.go` in internal/catchup/backfill. `TestALostFileCountsNoMoreOnceAllOfItIsFetchedAgain` is expected to fail.
+**Test.** `TestANodeFetchesAgainWhatItsStoreHasLost` in internal/catchup/backfill.

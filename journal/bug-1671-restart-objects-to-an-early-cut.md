@@ -12,6 +12,7 @@
 The batches' own stamps would have needed nothing saved, but a liar could backdate a taker.
 
 **Cost.** The file of cancels, which no release has yet, gains a time in each entry. It also gains about 70 bytes for each batch without cancels, written only when cancels are, so there is no further sync. That was not measured among 60.
+The test of the last fixes showed that a file from an earlier unreleased build does not parse: the node warns, and its saved cancels are lost. We left that, since no release wrote such a file.
 
 **Tests.** In 45 restarts of real validators no prevote was withheld, and fills stopped for 1.8 s at most. The real cases of bugs 1470 and 1490 to 1492 passed again, with none of 168 received cancels passed.
 `TestARestartedHolderObjectsOnlyToACutThatCanHoldALaterTaker` fails without the fix, and holds its bounds.

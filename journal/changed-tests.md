@@ -1548,6 +1548,7 @@ Under its earlier name `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew`
 
 These came with [bug 1655](bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
 In the two tests of backfill's `unread_test.go` the peers now lack the lost blocks, since the node would otherwise fetch them before the file is put back. What they require is unchanged.
+That fix was taken back, and all three tests are as they were before it.
 
 For bug 1670, `roomRecorder`, a stand-in for gossip in the witness's tests, has gained `StartAfter`, which passes over nothing.
 

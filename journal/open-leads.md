@@ -28,6 +28,10 @@ The project's own testers left these. None has a number yet.
 | | The adversary's `loseBook` takes only the checkpoint, so its validators may rebuild from their own anchors and fetch nothing. On 7 validators `lies/checkpoints` may find no chance for `drip_chunks` | By reading; once |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
+| The test of the last fixes | After restarts while its folder store was not mounted, a node refused blocks whose files were back and sound. Its `location` was the mount point itself | Seen, not traced |
+| The test of the fixes to stores | With one stored file whose reads hang, a wiped validator was not voting after 60 s. The test's own proxy may have caused it | Once |
+| The fourth test of the clients | A validator stayed unready for 90 s after a halt of 6 s, on busy cores. The logs were lost, and 60 more halts did not repeat it | Once |
+| The fixes to cancels | Of 56 restarts of all with a `halt_gap_us` of 0, two stopped trading for 8.9 and 12.7 s, and the rest for at most 6.6 s | Not traced |
 | The fixes to stalls | `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |

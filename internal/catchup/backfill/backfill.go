@@ -76,7 +76,6 @@ type Backfill struct {
 	traced      *handover.Lineage   // of one of the node's own blocks, or nil; see checkByOwnHeaders
 	receiptPass receiptPass
 	rescue      rescue
-	refetch     refetch
 	checkOldAt  time.Time   // when to try checkOldBlocks again; zero once it has succeeded
 	unreadFrom  unit.Height // the lowest height that was passed over since the cold store had lost its record, or 0
 
@@ -235,11 +234,7 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 		if err != nil {
 			return err
 		}
-		isRefetching, err := b.refetchSome(ctx)
-		if err != nil {
-			return err
-		}
-		if !isBusy && !isRescuing && !isRefetching {
+		if !isBusy && !isRescuing {
 			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
 		}
 	}

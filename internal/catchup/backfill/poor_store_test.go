@@ -13,6 +13,26 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+func TestANodeFetchesAgainWhatItsStoreHasLost(t *testing.T) {
+	if knownbug.Open(t, 1655, "it does not fetch block") {
+		return
+	}
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		backend := new(coldtest.Memory)
+		l.options.Store = backend.Store()
+		require.NoError(t, l.newcomer.Close())
+		l.newcomer = l.moveToStore(l.open(l.options), l.options, 5, 8)
+		backend.Lose(backend.Names()[0])
+		l.newcomer = l.moveToStore(l.newcomer, l.options, 1, 4)
+		require.NoError(t, l.newcomer.SurveyStore(t.Context()))
+		l.peersHold(l.Archive)
+		l.start()
+		time.Sleep(2 * askAgainAfter)
+		_, err := l.newcomer.Block(6)
+		require.NoError(t, err, "it does not fetch block 6, which its peers have")
+	})
+}
+
 // Each read is within the 3 s that a store is allowed.
 func TestABlockFromASlowStoreIsSentBeforeItsAskerGivesUp(t *testing.T) {
 	if knownbug.Open(t, 1656, "its asker has given up") {

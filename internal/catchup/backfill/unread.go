@@ -34,12 +34,9 @@ func (b *Backfill) belowUnread(number uint64) uint64 {
 	return min(number, uint64(b.unreadFrom)-1)
 }
 
-// reopenUnread waits until the store lacks nothing, or lost blocks have been fetched again.
-// All searches go back, since each builds on those before it.
+// reopenUnread waits until the store lacks nothing. All searches go back, since each builds on those before it.
 func (b *Backfill) reopenUnread() {
-	hasNewRecords := b.refetch.hasNewRecords
-	b.refetch.hasNewRecords = false
-	if b.unreadFrom == 0 || !hasNewRecords && b.archive.Usage().Lost > 0 {
+	if b.unreadFrom == 0 || b.archive.Usage().Lost > 0 {
 		return
 	}
 	for _, s := range b.searches {

@@ -24,7 +24,6 @@ func (l *loss) withARecordLost() (putBack func()) {
 	require.NoError(l.t, errors.Join(err, os.Rename(files[0], folder+"/away")))
 	l.newcomer = l.moveToStore(l.newcomer, l.options, 1, 4)
 	l.peersHold(l.Archive)
-	l.spoilOldBlocks = func([]byte) []byte { return nil } // or they would be fetched again
 	l.start()
 	l.awaitWhole()
 	require.False(l.t, l.has(archive.Endings, 6))

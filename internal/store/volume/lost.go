@@ -214,17 +214,3 @@ func (s *Set) forgetBadPart(r ref) {
 		}
 	})
 }
-
-// Lost lists the volumes that Usage counts as lost, oldest first.
-func (s *Set) Lost() (all []Sealed) {
-	for _, v := range s.sorted(func(v *volume) bool { return v.isStored && v.loss != (loss{}) }) {
-		all = append(all, Sealed{v.span, v.id})
-	}
-	return all
-}
-
-// Holds reports whether some bytes are a reference to a value in the volume.
-func (v Sealed) Holds(reference []byte) bool {
-	r, ok := decodeRef(reference)
-	return ok && r.volume == v.id
-}
