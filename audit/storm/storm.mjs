@@ -107,7 +107,7 @@ function newRecord(flags, genesis, nodes, accounts) {
 
 async function tradeThroughFaults(flags, faults, crowd, watchers, custodian, random) {
   await faults
-    .ready(60_000)
+    .founded(60_000)
     .catch((error) =>
       abort([`The network did not start: ${error.message}`, ...faults.nodes.flatMap((v) => v.surprises)].join("\n")),
     );

@@ -273,25 +273,31 @@ export class Faults {
     return 3 * (this.validators.filter((v) => v.mayBeInDoubt).length + mostLiars) > 2 * count;
   }
 
-  async goAheadIfTooManyAreInDoubt() {
+  async goAheadIfTooManyAreInDoubt(isFounding = false) {
     if (!this.mayNeedGoAhead()) return;
     for (const v of this.validators) {
       const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
-      if (!ledger?.all_in_doubt) continue;
+      // founding.md: no validator has marked its cold store before the first block.
+      const flags = isFounding && ledger?.search_fails ? ["--give-up-store"] : [];
+      if (!ledger?.all_in_doubt && flags.length === 0) continue;
       const from = Date.now();
-      const { error } = await v.command("go-ahead", "--height", ledger.height, "--root", ledger.root);
+      const { error } = await v.command("go-ahead", "--height", ledger.height, "--root", ledger.root, ...flags);
       if (error) continue;
       this.record.goAheads.push({ from, to: Date.now() + POLL_MS });
       return this.say(`go-ahead from block ${ledger.height}: ${v.index}`);
     }
   }
 
-  async ready(limitMs, some = this.nodes) {
+  founded(limitMs) {
+    return this.ready(limitMs, this.nodes, true);
+  }
+
+  async ready(limitMs, some = this.nodes, isFounding = false) {
     for (const end = Date.now() + limitMs; ; await sleep(POLL_MS)) {
       const ready = await forEach(some, (v) => v.ready());
       const late = some.filter((_, i) => !ready[i]);
       if (late.length === 0) return some.forEach((v) => (v.mayBeInDoubt = false));
-      await this.goAheadIfTooManyAreInDoubt();
+      await this.goAheadIfTooManyAreInDoubt(isFounding);
       if (Date.now() > end)
         throw new NotReady(`nodes ${indexes(late)} were not ready within ${limitMs / 1000} s of the last fault`);
     }
