@@ -824,3 +824,142 @@ These shared five cores of a busy machine, three at a time. Every run is listed.
 | 2796d810 | `rollout --observers 1 --delay 10 --sync-after 32`; `seats,bookless,survivor,decrees` | 385741; 669715 | Passed |
 | d858e83f | `founders,lies --validators 7`; `boundaries,bookless,books`; `survivor,observers,damage` | 928936; 952136; 936769 | Passed |
 | d0952aca, 2796d810 | The probes `newcomer` (5 times), `settlement` (3), `unsafe-decrees`, `custodians` and `move` (2 each), and `mainnet` | New | Passed |
+
+## The check of a1a8fd77
+
+This is its report as it last stood.
+
+**No run forked the chain, lost a fill, a payment or a book that it owed, gave a wrong answer or had a book drift.** Of 59 runs, 57 passed and two failed. One that passed had no fill for 16 s.
+Known bugs break other promises, and some promises were not exercised.
+
+This is the project's own check. Its author wrote none of the product.
+All runs are of **a1a8fd77**. Each seed was drawn at random and run once. Ten runs at a time shared 32 cores and one disk. The records are not in the repository.
+
+### What else breaks promises
+
+- **Open bugs:** [the known issues](../README.md#known-issues) list them. These runs reached none of the forks and losses that [the changelog](../CHANGELOG.md#fixed) says were fixed since, so they do not show that the present code has none.
+- **P47:** one run on a busy machine [broke `recovers`](bug-741-a-lagging-cut-prolongs-a-halt.md#other-checks-one-of-which-failed). The journal has [what is known of its cause](failing-runs.md#k61-one-height-of-59-s-after-the-faults).
+- **P51, as the storm judges it:** with blocks of 50 ms, cancels took 0.6 s and 0.7 s in two runs. That is over its 12 blocks, but within the promise.
+
+**P39 and P53 were narrowed after runs had broken them, and the system was not changed.** A validator in doubt counts as faulty while another is, and each halt begins the 20 s of cancel-only blocks again.
+By the old rules, these records would also fail: 538980 (P53). The journal says [why those bounds stay](storm-excuses.md#what-cannot-be-given-back).
+
+### The runs
+
+**[The storm](../audit/storm/README.md):** `make storm ARGS='--schedule … --seed SEED'`. A seed fixes the faults, and not the load. These had 78,020 fills, 47 power cuts and 21 changes of seats.
+
+| Schedule and flags | Seed | Result |
+|---|---|---|
+| `founders --observers 1 --seconds 1 --delay 10` | 780181 | Passed |
+| `boundaries,store,power,observers --observers 2 --local-blocks 64 --seconds 130 --delay 10 --sync-after 32` | 117752 | Passed |
+| `blackout,bookless,books --observers 1 --seconds 110 --delay 10` | 478958 | Passed |
+| `decrees,power,flicker --observers 1 --seconds 130 --delay 10 --sync-after 32` | 538980 | Passed |
+| `seats,bookless,survivor,decrees --observers 1 --seconds 140 --delay 10 --sync-after 32` | 386827 | **Failure 1** |
+| `resize,fees --observers 1 --seconds 130 --delay 10 --sync-after 32` | 891741 | Passed |
+| `calm --seconds 25` | 180521 | Passed |
+| `damage,eio,hang --seconds 110 --delay 5 --sync-after 32` | 642018 | Passed |
+| `rollback,snapshot,reboot --volumes --seconds 110 --delay 10` | 995338 | Passed |
+| `frenzy,power,beyond --observers 1 --seconds 110 --delay 20 --sync-after 32` | 928760 | Passed |
+| `boundaries,lies,rollback --validators 7 --seconds 120 --delay 10` | 430694 | Passed |
+| `flap,records,splits --seconds 120 --delay 20` | 140230 | Passed |
+| `lies,power,fees --seconds 110 --delay 10` | 356029 | Passed |
+| `power,within,seats --round-trip 2ms --seconds 100` | 287661 | Passed |
+| `power,term,fees --observers 1 --seconds 110 --delay 10 --funding` | 405122 | Passed |
+| `rolling,damage,store --local-blocks 64 --seconds 120 --delay 10 --sync-after 32` | 424277 | Passed |
+| `observers,halts,flicker --observers 3 --seconds 110 --delay 20` | 726476 | Passed |
+| `rollout --observers 1 --seconds 1 --delay 10 --sync-after 32` | 917205 | Passed |
+| `full,crashloop,signers --seconds 110 --delay 10` | 357807 | Passed |
+| `ports,flap,stutter,lag,links --seconds 110 --delay 20` | 538323 | Passed |
+| `forgeries --seconds 60 --delay 10` | 214679 | Passed |
+| `rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 155488 | Passed |
+
+**[The lab](../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+
+| Workload | N | S | V | Seed | Result |
+|---|---|---|---|---|---|
+| `price-jump` | 4 | 0.03 | 4 | 645844 | Passed |
+| `audit/observers` | 4 | 0.005 | 2 | 798575 | Passed |
+| `audit/restarts-in-a-settlement` | 4 | 1 | 2 | 420258 | Passed |
+| `audit/drawn-4` | 4 | 0.02 | 2 | 633498 | Passed |
+| `audit/desks` | 4 | 0.03 | 2 | 209532 | **Failure 2** |
+| `crash-day` | 4 | 0.02 | 4 | 179380 | Passed |
+| `audit/all-crash` | 7 | 0.005 | 2 | 749712 | Passed |
+| `faults-in-brief` | 13 | 0.02 | 2 | 601394 | Passed |
+| `overload-and-halt` | 4 | 0.02 | 2 | 114336 | Passed |
+| `changing-network` | 7 | 0.006 | 2 | 740411 | Passed |
+| `lies/wasted-turns` | 7 | 0.005 | 2 | 356428 | Passed |
+| `eip712` | 4 | 0.01 | 2 | 827876 | Passed |
+| `lies/false-fills` | 7 | 0.004 | 1 | 413961 | Passed |
+| `audit/one-book-left` | 4 | 0.01 | 0 | 521976 | Passed |
+| `lies/false-order` | 7 | 0.004 | 1 | 845207 | Passed |
+| `disasters/restored-quorum` | 4 | 0.01 | 0 | 312764 | Passed |
+| `floods` | 4 | 0.01 | 1 | 192013 | Passed |
+
+**The others** all passed.
+
+| Command | Seeds |
+|---|---|
+| `make upgrade ARGS='-trials killed,stopped'`, from db3998e8's own binary | None |
+| The Go tests of `make test-bridge ARGS='-seed SEED'` | 776583 |
+| `make tree ARGS='-observers 16 -hubs 3 -kill 0.25 -seed SEED'` | 571572 |
+| `make adversary SEEDS=14 ARGS='-first SEED'` | 117245 |
+| The same: 8 of `-extra=seats`, 4 of `-extra=framing`, 2 of `-extra=starved -validators 15` | 775318, 977295, 392942 |
+| `node audit/storm/probe.mjs CASE SEED`: `exit-status`, `overtaken`, `held-stops`, `requotes` | 479052, 701815, 330139, 647898 |
+| `mainnet`, `late-cancels`, `dead-orders`, `crumbs` | 131498, 919867, 967522, 430169 |
+| `custodians`, `move`, `newcomer`, `unsafe-decrees`, `settlement` | 176704, 941630, 393359, 661626, 503717 |
+
+**The checks can fail.** The storm noticed all 94 spoiled copies of its `calm` record.
+
+### The failures
+
+Both count as failed, and no run was repeated.
+
+1. **P194: six quotes rested in the last 0.6 s of a protection's pause.** Every validator had lost its book meanwhile, and [a reset ends protection](../docs/trading/quotes.md). The storm wrongly kept the pause. Its rule was corrected after the run and [reviewed](changed-tests.md#a-protections-pause-ends-at-a-reset), and the same record now passes.
+2. **`lie_never_told`:** the liar found no chance for `break_priority`. No promise broke, but the run showed less than it should.
+
+**`faults-in-brief` had no fill for 16.4 s** while four of 13 were down and five lagged, and an earlier run for 20.6 s. Fills came back only after those faults. That leaves just f with timely gossip, so the checker allowed it. It is [bug 925](bug-925-laggards-stop-fills.md), and what is left is [bug 1251](bug-1251-crash-as-a-cut-off-ends.md).
+
+Five runs of the lab missed one of [its targets](../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers` had useful cancels refused.
+In `drawn-4`, 0.14% of a phase's fills were stale, against 0.1%. The last phase of `restarts-in-a-settlement` accepted 87.7% of messages, and over 1% of takers never filled.
+
+### The promises
+
+"Kept" speaks only for these runs. A bound that [the list](../audit/promises.md) states is part of its promise. Counts are the storm's, unless a row names another run.
+
+| Promises | Verdict | Seen |
+|---|---|---|
+| P1 to P18: the chain and its fills | Kept | 25,862 checks for forks, 156,040 sides of fills and 20,766 books |
+| P19 to P29, P31 to P38: outcomes, refusals, exactly once | Kept | 900,215 checks of outcomes |
+| P30, P92: the book is kept | Kept. A devnet with a very small `keep_blocks` broke them if one disk alone survived, which was not run. That was [bug 906](bug-906-small-keep-blocks-drops-the-book.md) | Every power cut, and 3 resets |
+| P39, P40: progress | Kept here. **Narrowed, and broken elsewhere** | At most 6.5 s without a block, and 9.1 s without a fill |
+| P45: no node panics | Kept | Every run |
+| P41 to P44, P48, P96, P97, P118 to P121: coming back | Kept here. Seed 718544 **failed** P96, which was [bug 901](bug-901-finished-orders-come-last.md) | 441 returns, on intact, old, damaged, full and empty disks |
+| P46, P47, P131: laggards and liars | Kept here | The lab and the adversary. The storms refused one false block and 59 forged pages |
+| P50 to P52, P54 to P60, P114 to P117: cancels and stops | Kept | 60,645 checks of cancels, and the probes |
+| P53: cancel-only blocks end | Kept here. **Narrowed, and broken elsewhere** | 507 checks |
+| P61 to P78, P91, P95: answers, streams and history | Kept | 73,510 answers about the present |
+| P79 to P82, P155: observers | Kept. None lied | 20,401 checks, and a tree of 16 |
+| P83 to P90: Hyperliquid's API | Kept | 37,981 checks of replies |
+| P99 to P104 | Kept | The probes, and the lab's `only_fills` and `price-jump` |
+| P106 to P108, P110: the upgrade | Kept, as far as `make upgrade` checks | Two upgrades under load |
+| P111, P112, P160 to P166: decrees | Kept | `decrees`, `fees`, `changing-network` and three probes |
+| P145, P210: mass liquidation and bankruptcy | Kept | `restarts-in-a-settlement` |
+| P150 to P152, P182: a cold store, and blocks of 50 ms | Kept | Two runs with a folder as the store, and one with such blocks |
+| P170 to P173, P234: the bridge | Kept, and P172 only as far as its Go tests audit it | Those tests. Only their 10,000 payments had a new seed |
+| P190 to P195, P261, P262: a market maker's actions | Kept, P194 by the corrected rule (failure 1) | 1,172 orders filled after a shrink, 326 protections and 1,012 switches |
+| P220 to P224, P235: changes of seats | Kept | Six storms and three probes. In `changing-network` all seven founders went, and cuts paused for at most 1.2 s, or 23 s when all were killed |
+| P230, P231, P279: handovers and old blocks | Kept | 3,127 checks of handovers, and 14,298 of ties |
+| P240, P263: the order feed | Kept, also on `l4Book` | 340,406 checks of copies |
+| P242, P264: statements | Kept | 3,726 checks. 176 exports failed, and wrote nothing |
+| P250 to P252, P260: fees and adopted stops | Kept | 20,158 checks of tiers, 2,771 of the withdrawal fee, and 447 stops |
+| P265: the streams of the index and of an account | Kept, for what they delivered | 24,107 checks |
+| P266 to P268 | Kept | The lab's `only_due`, `index`, `allowance` and `dust` |
+| P49: overload | In part | `floods` and `overload-and-halt`, at a small scale. Memory is not judged |
+| P232, P233, P278: receipts and retired keys | Kept | 15,581 checks of receipts, and 840 of forgeries in files and from mock nodes |
+| P113, P280: a rollout, and forgeries to nodes | In part | A protocol that changes no rule; false blocks and receipts, to observers only |
+| P269, P282: remote signers, and wallets' slots | In part | `signers`, for the first half; `eip712`, with one wallet an account |
+| P93, P94, P98, P122 to P125, P130, P146, P180, P181, P288 | Met in passing or not at all, with no count of their own | |
+| P105, P109, P153, P154, P183 to P187, P241, P243, P255, P274, P285, P289, N1 to N113 | **Not exercised.** The project's other tests check them, or some part of them | |
+
+No run had over 15 validators, and the longest lasted 11 minutes. So nothing here bears on 60 validators or the peak. Nor were there wrong clocks on real nodes, a bucket,
+trading by this release's TypeScript client, or the trading screen. [The storm's page](../audit/storm/README.md#what-it-cannot-see) lists what else it cannot see.
