@@ -637,3 +637,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1674 | [An advert called a cancel saved that had only been taken over](bug-1674-taken-over-but-unsaved.md) | fixed |
 | 1700 | [After one slow step, a gap in the history was never mended](bug-1700-gap-unmended-after-a-slow-step.md) | fixed |
 | 1701 | [A restore after a start on an empty disk stopped go-aheads](bug-1701-set-aside-at-block-zero.md) | fixed |
+| 1710 | [A TWAP's slice passes received cancels while blocks come and read nothing](bug-1710-slices-in-blocks-that-read-nothing.md) | **open** |
