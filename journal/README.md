@@ -613,6 +613,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 1650 | [`--wait spare` counted validators whose cold stores had lost files](bug-1650-spare-counts-lost-files.md) | fixed |
 | 1651 | [A bucket that throttled was said for a day to have lost files](bug-1651-throttling-taken-for-loss.md) | fixed |
 | 1702 | [A stored file that always gave 500 was not noticed, and hid all older blocks from a new disk](bug-1702-a-file-that-always-gives-500.md) | fixed |
+| 1711 | [The only validator with a book offers cuts that nobody can witness](bug-1711-a-lone-book-offers-a-cut.md) | **open** |
 | 1652 | [Mending the history from a cold store held up new fills, and a stop](bug-1652-mending-holds-up-new-fills.md) | fixed |
 | 1653 | [A signer that hung was dropped after 5 s, and not 2](bug-1653-hung-signer.md) | fixed |
 | 1654 | [A new disk filled more slowly than the chain grew, if its peers used a bucket](bug-1654-a-round-trip-for-each-value.md) | fixed |

@@ -7,3 +7,5 @@
 **The fix.** A validator with no block waits 1 s before that jump, since it has nothing to lose by it. Counting the time before the jump as listening was dropped: a commit that had been shown is forgotten at the restart, so that could have weakened the rule against forks. The seed then passed, in one run.
 
 **The tests.** `TestAnEmptyDiskDoesNotKeepAHaltedChainWaiting`.
+
+**Later.** The same case took 20.5 s on a very busy machine. The failed round is [bug 1711](bug-1711-a-lone-book-offers-a-cut.md).

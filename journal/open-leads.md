@@ -11,6 +11,9 @@ The project's own testers left these. None has a number yet.
 | The fixes to cancels | An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The measure of costs | Among 60 validators on one disk, [the fill's p99 was 1.8 s and more](cost-of-the-fixes.md), where 0.2.0 gave 0.8 to 1.1 s. The syncs of bugs 1470 and 1602 may be the cause | Two runs of three, on a busy host |
+| [The last check of the promises](bug-1711-a-lone-book-offers-a-cut.md) | A wiped validator with a seat from after the genesis got no block for 9 s, while two others got theirs from the survivor. It chose a ledger of height 32, probably theirs, and waited `landingPatience` for that block before it tried the newest. The logs do not say why no block came | Once, not traced |
+| | Three validators took about 9 s each to rebuild the book from a copy of two chunks and 105 blocks, where 83 blocks had taken 0.4 s. `matchAgain` waits for a durable write after each block, and the disk was busy | Once; the cause by reading |
+| | The storm's `mayDoubt` excuses a leaver's `catching_up`, but not the `unknown_outcome` that its observer must make of it. With that excused too, the record of seed 503693 passes P51. The storm is unchanged, so `seats` with an observer can fail so again. It also holds P40 to 15 s where the promise allows 30 | Once, traced |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
