@@ -1,50 +1,53 @@
 # What the fixes since 4c3007b0 cost
 
-Each bug's file gives its own cost. Together, **the fixes make a cancel's receipt take 0.4 to 0.6 s, where it took 5 to 12 ms.** A message takes 5 to 11% more CPU.
-The peak's fills are about as fast as they were. Among 60 validators on one machine, fills were much slower in two runs of three.
+Each bug's file gives its own cost. Together, **the fixes make a cancel's receipt take 0.4 to 0.6 s, where it took 5 to 12 ms.** A message at the peak takes 9 to 11% more CPU, by the medians of two series.
+Fills are about as fast as they were on a quiet host. On [a busy one](#on-b48ada86), among 60 validators, they were much slower in two runs of three, and the cause is not known.
 
 Each cell has the three runs in their order, with the median in bold. Times are in ms.
 
-| | 4c3007b0 | b48ada86 |
+| | 4c3007b0 | c7c14bc3 |
 |---|---|---|
 | **The peak, on 4 validators** | | |
-| Fill p50 | 471, 443, **461** | **470**, 474, 466 |
-| Fill p99 | 2,436, 641, **670** | 688, **706**, 775 |
-| A cancel's outcome, p50 | 491, 459, **481** | **492**, 496, 486 |
-| A cancel's outcome, p99 | 2,498, 666, **706** | 725, **744**, 822 |
-| A cancel's receipt, p50 | 12.2, 11.0, **12.1** | **399**, 411, 391 |
-| A cancel's receipt, p99 | 220, 25.1, **36.3** | **886**, 949, 810 |
-| A cancel's receipt, the slowest | 1,263, **124**, 110 | **1,082**, 1,105, 1,061 |
-| Any other receipt, p50 | 12.3, 11.0, **12.1** | **399**, 411, 392 |
-| Any other receipt, p99 | 223, 25.0, **36.3** | **885**, 949, 813 |
-| `unknown_outcome`, of 2,844,902 requests | **0**, 0, 0 | **0**, 0, 0 |
-| A validator's cores | 2.28, 1.98, **2.15** | 2.42, **2.40**, 2.26 |
-| Its CPU for a message, µs | 19.0, 16.5, **17.9** | 20.2, **20.0**, 18.8 |
-| Its memory, MiB | 6,808, **6,299**, 6,262 | **6,292**, 6,696, 6,210 |
+| Fill p50 | 483, **442**, 438 | **441**, 439, 441 |
+| Fill p99 | 1,857, **630**, 624 | **633**, 633, 633 |
+| A cancel's outcome, p50 | 501, **457**, 453 | 457, 455, **456** |
+| A cancel's outcome, p99 | 1,941, **660**, 646 | 659, **659**, 658 |
+| A cancel's receipt, p50 | 11.6, **10.4**, 10.2 | 373, **379**, 383 |
+| A cancel's receipt, p99 | 198.4, **20.3**, 19.6 | 698, **841**, 880 |
+| A cancel's receipt, the slowest | 536, **61**, 45 | 803, **912**, 989 |
+| Any other receipt, p50 | 11.6, **10.4**, 10.2 | 373, **379**, 383 |
+| Any other receipt, p99 | 201.8, **20.3**, 19.6 | 698, **841**, 881 |
+| `unknown_outcome`, of 2,844,902 requests | 0, **0**, 0 | 0, **0**, 0 |
+| A validator's cores | 2.15, **1.88**, 1.79 | 2.07, 2.01, **2.05** |
+| Its CPU for a message, µs | 17.9, **15.7**, 15.0 | 17.2, 16.8, **17.1** |
+| Its memory, MiB | **6,488**, 6,658, 6,265 | 6,266, **6,394**, 6,482 |
 | **A hundredth of the peak, on 60 validators** | | |
-| Fill p50 | 598, 534, **568** | **699**, 720, 570 |
-| Fill p99 | 1,064, 763, **811** | **1,808**, 1,891, 783 |
-| A cancel's outcome, p50 | 610, 559, **563** | **689**, 722, 576 |
-| A cancel's outcome, p99 | 988, 787, **834** | **1,805**, 2,007, 812 |
-| A cancel's receipt, p50 | 7.0, **5.5**, 5.5 | **602**, 619, 540 |
-| A cancel's receipt, p99 | 67.2, 35.4, **38.0** | **969**, 1,433, 704 |
-| A cancel's receipt, the slowest | **319**, 337, 163 | **1,633**, 2,063, 756 |
-| Any other receipt, p50 | 7.3, **5.6**, 5.6 | **562**, 576, 485 |
-| Any other receipt, p99 | 62.4, **33.6**, 30.4 | **918**, 1,297, 682 |
-| `unknown_outcome`, of 9,358 requests | **0**, 0, 0 | **0**, 5, 0 |
-| Clients' failovers | **0**, 0, 0 | **0**, 4, 0 |
-| A validator's cores | 0.34, 0.36, **0.35** | 0.36, **0.37**, 0.38 |
+| Fill p50 | 541, **547**, 577 | **560**, 556, 563 |
+| Fill p99 | 739, **821**, 939 | **812**, 772, 910 |
+| A cancel's outcome, p50 | 547, **563**, 587 | 571, 563, **566** |
+| A cancel's outcome, p99 | 768, **799**, 882 | **806**, 780, 890 |
+| A cancel's receipt, p50 | 5.3, **5.7**, 6.4 | 551, **548**, 545 |
+| A cancel's receipt, p99 | 32.8, **38.6**, 51.3 | 665, 667, **667** |
+| A cancel's receipt, the slowest | 361, 213, **245** | 818, 732, **750** |
+| Any other receipt, p50 | 5.4, **5.9**, 6.5 | **494**, 496, 490 |
+| Any other receipt, p99 | 29.1, **31.3**, 41.9 | **648**, 641, 649 |
+| `unknown_outcome`, of 9,358 requests | 0, **0**, 0 | 0, **0**, 0 |
+| Clients' failovers | 0, **0**, 0 | 0, **0**, 0 |
+| A validator's cores | **0.348**, 0.355, 0.341 | **0.378**, 0.379, 0.372 |
 | **Both loads, with the lab and its checks** | | |
-| The machine's CPU, s | 2,731, 2,539, **2,639** | **2,754**, 2,789, 2,694 |
-| Its cores' wait for the host, s | 265, 41, **132** | 307, **276**, 122 |
+| The machine's CPU, s | 2,632, **2,497**, 2,413 | **2,549**, 2,528, 2,583 |
+| Its cores' wait for the host, s | 534, 35, **103** | 12, 34, **15** |
 
-**The host was busy, and more so for b48ada86:** see the last row. So the medians mix the fixes with the host. The third runs had about the same wait, and are the fairest pair.
+**The host was busier for 4c3007b0 here, and for the fixes in [the series before](#on-b48ada86):** see each table's last row. So this series flatters the fixes, and that one the old release.
+The fairest pairs, with about the same wait, are the second here and the third there. From both series:
 
-- **The CPU for a message** rose by 11% by the medians, and by 5% in the third pair.
-- **A receipt at the peak** is slower than [on 944255f9](#on-944255f9) in every run: its median p99 went from 601 to 886 ms. That series had a quieter host.
-- **On 60 validators** the fill's median p50 rose by 23%, and its p99 more than doubled. In the third pair neither rose by more than 3 ms.
-  Since 944255f9 a validator syncs other lanes' cancels every 50 ms ([bug 1470](bug-1470-cancel-only-on-its-origins-disk.md)) and its last commit at each block ([bug 1602](bug-1602-last-commit-not-kept.md)), and here all 60 share one disk.
-  These runs cannot say whether those syncs or the host made the first two slow. The first run of 4c3007b0 waited nearly as long for the host, and was slow too, but chiefly at the peak. The series should be repeated on a quiet host.
+- **The CPU for a message** rose by 9% here and by 11% there, by the medians. In the fairest pairs it rose by 7% and 5%. A validator's cores on 60 rose by 9% and 6%.
+- **The peak's fills** are no slower here. There their median p50 rose by 2% and their p99 by 5%. The two worst p99s, of 1.9 and 2.4 s, are of 4c3007b0 on a busy host.
+- **A receipt at the peak** has become slower since [944255f9](#on-944255f9), and a busy host does not explain it. Its median p99 was 601 ms then, and is 841 ms here, with as quiet a host, and 886 ms there. Its p50 went from 354 ms to 379 and 399.
+- **On 60 validators** the fill's median p50 rose by 2% here and its p99 not at all, both inside the old range. There the p50 rose by 23% and the p99 more than doubled. In the fairest pairs the p50 rose by 8 and 2 ms, and the p99 fell.
+  Since 944255f9 a validator syncs other lanes' cancels every 50 ms ([bug 1470](bug-1470-cancel-only-on-its-origins-disk.md)) and its last commit at each block ([bug 1602](bug-1602-last-commit-not-kept.md)), and all 60 share one disk.
+  **On a quiet host those syncs slow fills by less than these runs can show. They may still make a busy host hurt more.** Both runs with the fixes that waited over 250 s for the host had a p99 of 1.8 s or more. The two of 4c3007b0 that did had 0.7 and 1.1 s.
+  That is no proof: the wait is the sum for both loads, and those two runs were slow at the peak, so theirs may have fallen there. No run of c7c14bc3 met a busy host, and the disk's delays were not recorded.
 
 A request with no cancel waits for its receipt too. The lab sends many accounts' requests on one stream, three quarters of them have a cancel, and a stream answers in order.
 
@@ -62,7 +65,7 @@ bin/halyard-lab run out/s.toml --out out/s --validators 60 --scale 0.01
 
 The second load is there for [bug 1164](bug-1164-a-third-assures-a-cancel.md): a receipt now needs 40 holders of 60 and not 20, but still 2 of 4. It has only 194 timed fills, so its fill p99 is rough.
 All twelve runs sustained the load and broke no promise. At the peak all six, of both commits, missed the target of 4 GiB for a validator.
-Two missed the target that the last phase is normal: the first of 4c3007b0 at the peak, and the second of b48ada86 on 60. Every other target was met.
+Every other target was met.
 
 The CPU for a message is a validator's cores over the 119,977 messages a second, so it includes fills and blocks.
 The lab's report does not time receipts. They were read from each run's `clients.log.zst` with `lab/record`: from a request's `Sent` entry to the first `Receipts` entry that names it, for the requests of the measured phase. Every one was answered.
@@ -72,7 +75,39 @@ The lab's report does not time receipts. They were read from each run's `clients
 
 ## Older figures
 
-These are of earlier commits, with only some of the fixes.
+These are of earlier commits.
+
+### On b48ada86
+
+The method was the same, and the host was busy. All twelve runs sustained the load and broke no promise. Besides the target of 4 GiB, two missed the target that the last phase is normal: the first of 4c3007b0 at the peak, and the second of b48ada86 on 60.
+Memory was about as above, the peak had no `unknown_outcome`, and other receipts followed the cancels' as above.
+
+| | 4c3007b0 | b48ada86 |
+|---|---|---|
+| **The peak, on 4 validators** | | |
+| Fill p50 | 471, 443, **461** | **470**, 474, 466 |
+| Fill p99 | 2,436, 641, **670** | 688, **706**, 775 |
+| A cancel's outcome, p50 | 491, 459, **481** | **492**, 496, 486 |
+| A cancel's outcome, p99 | 2,498, 666, **706** | 725, **744**, 822 |
+| A cancel's receipt, p50 | 12.2, 11.0, **12.1** | **399**, 411, 391 |
+| A cancel's receipt, p99 | 220, 25.1, **36.3** | **886**, 949, 810 |
+| A cancel's receipt, the slowest | 1,263, **124**, 110 | **1,082**, 1,105, 1,061 |
+| A validator's cores | 2.28, 1.98, **2.15** | 2.42, **2.40**, 2.26 |
+| Its CPU for a message, µs | 19.0, 16.5, **17.9** | 20.2, **20.0**, 18.8 |
+| **A hundredth of the peak, on 60 validators** | | |
+| Fill p50 | 598, 534, **568** | **699**, 720, 570 |
+| Fill p99 | 1,064, 763, **811** | **1,808**, 1,891, 783 |
+| A cancel's outcome, p50 | 610, 559, **563** | **689**, 722, 576 |
+| A cancel's outcome, p99 | 988, 787, **834** | **1,805**, 2,007, 812 |
+| A cancel's receipt, p50 | 7.0, **5.5**, 5.5 | **602**, 619, 540 |
+| A cancel's receipt, p99 | 67.2, 35.4, **38.0** | **969**, 1,433, 704 |
+| A cancel's receipt, the slowest | **319**, 337, 163 | **1,633**, 2,063, 756 |
+| `unknown_outcome`, of 9,358 requests | **0**, 0, 0 | **0**, 5, 0 |
+| Clients' failovers | **0**, 0, 0 | **0**, 4, 0 |
+| A validator's cores | 0.34, 0.36, **0.35** | 0.36, **0.37**, 0.38 |
+| **Both loads, with the lab and its checks** | | |
+| The machine's CPU, s | 2,731, 2,539, **2,639** | **2,754**, 2,789, 2,694 |
+| Its cores' wait for the host, s | 265, 41, **132** | 307, **276**, 122 |
 
 ### On 944255f9
 
