@@ -1579,3 +1579,7 @@ On 4 validators at a scale of 0.005, `all-crash` then kept every promise. `desks
 The model follows the new rule for a cancel by client ID beyond the rate ([bug 1691](bug-1691-cancel-by-name-ends-a-stop.md)).
 No seed, traffic or comparison was changed. Four of its tests fail against the old rule.
 **As strict,** by the reading of one who did not write it: such a cancel still ends every order that it could mean, and the model states that apart from the matcher.
+
+## The storm's founding
+
+A storm with volumes and a cold store could not start after the fixes of bugs 1503 and 1631. At its first start alone, it now gives `--give-up-store` to a validator whose search has not passed, as the guide to founding says. No check changed. Nobody else has reviewed that.

@@ -80,3 +80,10 @@ We also tried the first guess, a slow match. Nineteen simulated validators were 
 - **`observers` broke `trading`** while six tests of the engine and a second network shared its four cores. With the cores nearly to itself, it waited at most 0.8 s for a fill.
 - **`lying-and-lagging` ended with `lie_never_told`,** for `bad_chunk` and `withhold_precommit`. The lab drew the lies out, so the pace was not judged. Its 13 stale fills were of cancels that only liars had answered.
 - **`overload` on one core gave no verdict.** The lab itself fell minutes behind.
+
+## The first cases, on the last code
+
+The 74 cases that showed the bugs of 4c3007b0 were each run once more, with their controls, on the product of c7c14bc3. 66 passed unchanged. The other eight passed as adapted copies, and only so.
+
+- Five expect a chain to go on with no operator, and [gain go-aheads](who-sits.md#the-scripts-that-first-showed-these-bugs). Unchanged, four cannot be set up, and `seats/02` fails because its chain waits. It replaced no block.
+- `clients/03`, `money/01` and `money/03` list a market whose lot `decree draft` [now refuses](bug-1464-steps-that-stock-clients-cannot-learn.md). The copies keep the tick, and take the lot that goes with it: 0.0001 in the first, and 0.001 in the others, whose sizes in lots are a thousand times as large.
