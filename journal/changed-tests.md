@@ -1583,3 +1583,8 @@ No seed, traffic or comparison was changed. Four of its tests fail against the o
 ## The storm's founding
 
 A storm with volumes and a cold store could not start after the fixes of bugs 1503 and 1631. At its first start alone, it now gives `--give-up-store` to a validator whose search has not passed, as the guide to founding says. No check changed. Nobody else has reviewed that.
+
+## The set-up of bug 1650's test
+
+`TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare` failed a run of CI, and then 6 runs of 16, all in its set-up. It hid the whole store once any file had moved.
+If that was a file of blocks, the restarted node rightly waited for the store, and never came to lack only files. It now hides only files of finished orders, and passed 16 runs of 16. What it requires is unchanged.

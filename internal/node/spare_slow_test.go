@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 func TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare(t *testing.T) {
-	n, store := newComebackNetwork(t), t.TempDir()+"/store"
+	n, store, away := newComebackNetwork(t), t.TempDir()+"/store", t.TempDir()
 	require.NoError(t, os.Mkdir(store, 0o700))
 	t.Cleanup(func() { n.stop(0, 1, 2, 3) })
 	n.configs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
@@ -33,16 +34,27 @@ func TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare(t *testing.T) {
 	n.ready(0, 1, 2, 3)
 	n.fill(0)
 	n.pass(0, 64)
-	n.setUp("volumes in the store", func() bool { return n.storage(1).StoredBytes > 0 })
+	// Only endings go missing. A start reads old blocks, and a node that waits for those is not counted in any case.
+	// A file may be in the store before the node has let go of it, so there must be two.
+	endings := func() []string {
+		files, _ := filepath.Glob(store + "/endings/*.vol") // The pattern is sound.
+		return files
+	}
+	n.setUp("volumes in the store", func() bool { return len(endings()) >= 2 })
 	n.stop(1)
-	require.NoError(t, os.Rename(store, store+".away"))
+	missing := endings()
+	for _, file := range missing {
+		require.NoError(t, os.Rename(file, filepath.Join(away, filepath.Base(file))))
+	}
 	n.start(1)
 	n.ready(1)
 	n.setUp("it to miss only its files", func() bool {
 		r := report(1)
-		return r.Storage.Unchecked && !r.Backfill.Unfinished
+		return r.Storage.LacksFiles() && !r.Backfill.Unfinished
 	})
 	require.False(t, comebackWithin(10*time.Second, isSpare), "it counts a validator that says that its past is not whole")
-	require.NoError(t, os.Rename(store+".away", store))
+	for _, file := range missing {
+		require.NoError(t, os.Rename(filepath.Join(away, filepath.Base(file)), file))
+	}
 	n.setUp("it to be spare once the files are back", isSpare)
 }
