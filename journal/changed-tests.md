@@ -1582,9 +1582,13 @@ No seed, traffic or comparison was changed. Four of its tests fail against the o
 
 ## The storm's founding
 
-A storm with volumes and a cold store could not start after the fixes of bugs 1503 and 1631. At its first start alone, it now gives `--give-up-store` to a validator whose search has not passed, as the guide to founding says. No check changed. Nobody else has reviewed that.
+A storm with volumes and a cold store could not start after the fixes of bugs 1503 and 1631. At its first start alone, it now gives `--give-up-store` to a validator whose search has not passed, as the guide to founding says. No check changed.
+One who did not write it read it, and found that it excuses nothing after that start.
 
 ## The set-up of bug 1650's test
 
 `TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare` failed a run of CI, and then 6 runs of 16, all in its set-up. It hid the whole store once any file had moved.
-If that was a file of blocks, the restarted node rightly waited for the store, and never came to lack only files. It now hides only files of finished orders, and passed 16 runs of 16. What it requires is unchanged.
+If that was a file of blocks, the restarted node rightly waited for the store, and never came to lack only files. It now hides only files of finished orders, and passed 16 runs of 16. What it requires is unchanged, and it still fails without the fix.
+One who did not write it judged it **as strict,** and read a second race: a peer could still believe the stopped validator's last bulletin. The test now waits for that to lapse, and passed 30 runs of 30.
+
+The same reader judged it right that the lab excuses no reset after `lost_checkpoint`. But in `all-crash` and `desks` a later `lost_book` still excuses one, since that excuse has no bound in time.

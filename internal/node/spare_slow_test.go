@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
@@ -42,6 +43,7 @@ func TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare(t *testing.T) {
 	}
 	n.setUp("volumes in the store", func() bool { return len(endings()) >= 2 })
 	n.stop(1)
+	n.setUp("its last bulletin to lapse", func() bool { return report(0).Network.States[census.Down] == 1 })
 	missing := endings()
 	for _, file := range missing {
 		require.NoError(t, os.Rename(file, filepath.Join(away, filepath.Base(file))))
