@@ -53,7 +53,7 @@ type Config struct {
 	Trace  Trace
 	// Verifier, if set, must be of the same genesis. Clients that share one check each commit only once.
 	// With 60 validators that takes about 33 µs for a known block, and 900 for a new one. None is shared by default,
-	// since most programs have one client. Set it if yours has many. See journal/client-trust.md.
+	// since most programs have one client. Set it if yours has many. See journal/decisions/clients/client-trust.md.
 	// To keep handovers from one run to the next, set one that you have called Resume on.
 	Verifier *Verifier
 }

@@ -37,7 +37,7 @@ type Subscription struct {
 	// all accounts is always complete.
 	// It is off because of that cost: for outcomes, a median of 558 bytes a block for an idle account on a devnet. It
 	// was not measured at the peak. Turn it on if you act on what you do not hear, such as that an order had no fill.
-	// See journal/client-trust.md.
+	// See journal/decisions/clients/client-trust.md.
 	Complete bool
 }
 

@@ -14,10 +14,10 @@ const NUMBERS = {
   "sync-after": 256,
   // Pruning found two bugs. It is off because nodes may then answer that they no longer keep something, which
   // loosens the checks. Turn it on after a change to what nodes keep. See
-  // journal/bug-111-history-outlasts-blocks.md.
+  // journal/bugs/fixed/storage/bug-111-history-outlasts-blocks.md.
   "keep-blocks": 0,
   // With a cold store, most of the past is read from it. It is off because only a devnet may keep so few blocks.
-  // Turn it on after a change to volumes or stores. See journal/volumes.md.
+  // Turn it on after a change to volumes or stores. See journal/decisions/storage/volumes.md.
   "local-blocks": 0,
 };
 
@@ -29,7 +29,7 @@ const OPTIONS = {
   // covers it.
   funding: { type: "boolean" },
   // With volumes a snapshot is of a whole file system, and not an imitation. It is off because it needs root. The schedules
-  // that cannot do without turn it on. See journal/test-rigs.md.
+  // that cannot do without turn it on. See journal/decisions/testing/test-rigs.md.
   volumes: { type: "boolean" },
   "round-trip": { type: "string" },
   out: { type: "string" },

@@ -61,7 +61,7 @@ func joinCommand() *cobra.Command {
 	flags.StringVar(&cfg.Name, "as", "", "this machine's name in the lists")
 	flags.StringVar(&cfg.Disk, "disk", "", "folder for the validators' homes (default: in --out)")
 	// This keeps a machine in a run across a loss of power; there is no gain to measure. It is off because a new run
-	// needs new homes. Turn it on only when such a machine boots again. See journal/lab-across-machines.md.
+	// needs new homes. Turn it on only when such a machine boots again. See journal/decisions/testing/lab-across-machines.md.
 	flags.BoolVar(&cfg.Resume, "resume", false, "rejoin a run after a loss of power, from the homes that are there")
 	flags.DurationVar(&cfg.ZeroAfter, "zero-after", 0, "put time 0 this long after the collector starts (default: as soon as the preload ends)")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("clients")))

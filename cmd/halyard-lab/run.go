@@ -68,7 +68,7 @@ func runCommand() *cobra.Command {
 	// take gigabytes. Turn it on to study or restart them. No journal entry covers it.
 	cmd.Flags().BoolVar(&r.keepHomes, "keep-homes", false, "keep the validators' home folders even if the run passes")
 	// This makes one machine behave like several small hosts, which run out of processor time one by one. It is off
-	// because it needs a core for each validator. Turn it on to study overload. See journal/collapse-under-faults.md.
+	// because it needs a core for each validator. Turn it on to study overload. See journal/decisions/ordering/collapse-under-faults.md.
 	cmd.Flags().IntVar(&r.coresEach, "cores-each", 0,
 		"confine each validator to so many cores of its own, and the clients to the rest; needs Linux and taskset (default: all share all)")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
@@ -85,11 +85,11 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&r.seed, "seed", 0, "seed of every draw (default: the file's)")
 	// Variety puts stops, exits, replacements and the other order types under the run's faults. The gain is coverage,
 	// and has no figure. It is off unless the file asks, since the workload format has only plain orders. Turn it on
-	// after a change to the trading rules. See journal/lab-variety.md.
+	// after a change to the trading rules. See journal/decisions/testing/lab-variety.md.
 	flags.IntVar(&r.overrides.VarietyTeams, "variety", 0,
 		"mix in so many teams of accounts that use every other order type (default: the file's)")
 	// This shows what lies cost a small network. It is off because a few liars could then tell only one lie each. Turn it
-	// on to measure latency under lies. See journal/the-rota.md.
+	// on to measure latency under lies. See journal/decisions/consensus/the-rota.md.
 	flags.BoolVar(&r.restLiars, "rest-liars", false, "let liars lose their turns as in a real network, even if they are too few to tell all their lies then")
 	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
 	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")

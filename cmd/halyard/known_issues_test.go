@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -15,19 +16,20 @@ const repository = "../.."
 // and the mark on its test. A line names the journal's file in a comment, which readers do not see.
 func TestTheKnownIssuesTheJournalAndTheExpectedFailuresAgree(t *testing.T) {
 	listed, marked := knownIssues(t), expectedFailures(t)
-	index := textOf(t, repository+"/journal/README.md")
 	closed := regexp.MustCompile(`\*\*Status: (fixed|a stated limit)\.\*\*`)
-	entries, err := filepath.Glob(repository + "/journal/bug-*.md")
+	open, err := filepath.Glob(repository + "/journal/bugs/open/bug-*.md")
 	must(t, err)
-	for _, path := range entries {
+	fixed, err := filepath.Glob(repository + "/journal/bugs/fixed/*/bug-*.md")
+	must(t, err)
+	for _, path := range slices.Concat(open, fixed) {
 		name := filepath.Base(path)
 		number := strings.TrimLeft(strings.Split(name, "-")[1], "0")
 		isOpen := !closed.MatchString(textOf(t, path))
 		if isMarked := marked[number] != ""; listed[name] != isOpen || isMarked != isOpen {
 			t.Errorf("%s is open: %v, is a known issue: %v, and has an expected failure: %v", name, isOpen, listed[name], isMarked)
 		}
-		if !strings.Contains(index, name) {
-			t.Errorf("the journal's index lacks %s", name)
+		if isOpen != slices.Contains(open, path) {
+			t.Errorf("the status of %s does not suit its folder", path)
 		}
 		delete(listed, name)
 		delete(marked, number)

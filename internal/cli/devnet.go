@@ -55,7 +55,7 @@ price to let it go again.`,
 	flags.IntVar(&o.Validators, "validators", 0, fmt.Sprintf("how many, from 1 to %d (default %d, or as many as the folder holds)", devnet.MaxValidators, devnet.DefaultValidators))
 	// Observers make a devnet look to its clients like a public network; there is no gain to measure. There are none
 	// by default, since each is one more process with a whole book. Add some to try a client against them. See
-	// journal/observers.md.
+	// journal/decisions/api/observers.md.
 	flags.IntVar(&o.Observers, "observers", 0, "how many observers serve the traders, in place of the validators")
 	flags.StringVar(&o.Dir, "dir", "", "the devnet's folder (default $HALYARD_HOME/devnet, or ~/.halyard/devnet)")
 	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i, or observer i if there are any, serves its API on this port plus i;\n"+
@@ -65,11 +65,11 @@ price to let it go again.`,
 	// The comment on mainnetReplayFlag says why this is off.
 	flags.BoolVar(&o.MainnetReplay, mainnetReplayFlag, false, mainnetReplayHelp)
 	// Without bots, only your own orders are in the books; there is no gain to measure. It is off so that a newcomer
-	// has someone to trade with. Turn it on for tests that need exact fills. See journal/new-user.md for the first
+	// has someone to trade with. Turn it on for tests that need exact fills. See journal/runs/reviews/new-user.md for the first
 	// trade.
 	flags.BoolVar(&noBots, "no-bots", false, "leave the books empty")
 	// A bridge lets a wallet deposit and withdraw tokens; there is no gain to measure. It is off because it needs Node
-	// and the source. Turn it on with make devnet BRIDGE=1. See journal/bridge.md.
+	// and the source. Turn it on with make devnet BRIDGE=1. See journal/decisions/bridge/bridge.md.
 	flags.StringVar(&o.Contracts, "bridge", "", "also run an EVM chain and a bridge, from this built contracts `FOLDER` of the source")
 	flags.StringArrayVar(&funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 	return cmd
@@ -84,7 +84,7 @@ const (
 	// mainnetReplayFlag lets Hyperliquid's bots trade here with nothing changed but their URL; there is no gain to
 	// measure. It is off because what they sign here then moves real money on Hyperliquid, and the other way round.
 	// Turn it on only for a bot that cannot sign for the testnet, with keys that never hold money there. See
-	// journal/bug-76-mainnet-signatures.md.
+	// journal/bugs/fixed/ledger/bug-76-mainnet-signatures.md.
 	mainnetReplayFlag = "accept-mainnet-replay"
 	mainnetReplayHelp = "accept Hyperliquid's clients even when they sign for its mainnet: anyone can then replay\n" +
 		"a trader's orders and payments there, with real money, and the other way round"

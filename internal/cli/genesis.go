@@ -39,7 +39,7 @@ func (f *genesisFlags) define(cmd *cobra.Command) {
 	// This lets Hyperliquid's bots trade here with their testnet setting; there is no gain to measure. It is off
 	// because such a signature is also good on Hyperliquid's testnet, and on any other network that accepts it. Turn
 	// it on if such bots must run here, with keys that they use nowhere else. See
-	// journal/bug-76-mainnet-signatures.md.
+	// journal/bugs/fixed/ledger/bug-76-mainnet-signatures.md.
 	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept Hyperliquid's clients when they sign for its testnet, where those signatures are good too")
 	// The comment on mainnetReplayFlag says why this is off.
 	flags.BoolVar(&f.mainnetReplay, mainnetReplayFlag, false, mainnetReplayHelp)

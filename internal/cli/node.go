@@ -47,7 +47,7 @@ func nodeCommand() *cobra.Command {
 			}
 			logger := home.Config.Logger(cmd.ErrOrStderr())
 			// Spare threads halved the slowest blocks in one city. Across the globe a vote's wait for a core is lost in
-			// its travel, and the match that it interrupts is not. See journal/fill-latency.md.
+			// its travel, and the match that it interrupts is not. See journal/decisions/consensus/fill-latency.md.
 			if home.Genesis.Rules.Pace() > 1 {
 				cores.AddSpareThreads()
 			}

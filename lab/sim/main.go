@@ -15,7 +15,7 @@ var planted string
 
 // Wallets add the path of Hyperliquid's bots, a gain in coverage that has no figure. They are off because the
 // native path is the usual one; `make test` runs both. Turn them on after a change to that path. See
-// journal/eip712.md.
+// journal/decisions/api/eip712.md.
 var wallets = flag.Bool("eip712", false, "have half of the traders sign EIP-712 requests")
 
 func main() {

@@ -88,7 +88,7 @@ type Accounts struct {
 type Clients struct {
 	// Shipped gives each account a client.Client of its own, whose rules replace those below.
 	// That tests what traders really run, and has no figure for its gain. It is off because the format defines its
-	// own, plainer clients. Turn it on to measure sessions, proofs and resending. See journal/sessions.md.
+	// own, plainer clients. Turn it on to measure sessions, proofs and resending. See journal/decisions/api/sessions.md.
 	Shipped bool
 
 	ValidatorZipf float64
@@ -98,7 +98,7 @@ type Clients struct {
 	// lacks what was asked of it, as Halyard's own clients do.
 	// In one run with lag, it cut the p99 of a cancel from 13.1 s to 2.4 s. It is off because the format's clients
 	// stay, and so it flatters the results. Turn it on to see what Halyard's own clients would. See
-	// journal/lab-load.md.
+	// journal/decisions/testing/lab-load.md.
 	SeekOutcomes bool
 }
 

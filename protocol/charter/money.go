@@ -12,7 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// RuleChanges set the rules that are not nil. No other rule can change: journal/changing-markets.md says why.
+// RuleChanges set the rules that are not nil. No other rule can change: journal/decisions/ledger/changing-markets.md says why.
 type RuleChanges struct {
 	InsuranceShare  *unit.Decimal `json:"insurance_share,omitempty"`
 	LiquidationFee  *unit.Decimal `json:"liquidation_fee,omitempty"`

@@ -10,7 +10,7 @@ import (
 // In every function here, the result may be one of the inputs.
 //
 // The libraries' arithmetic takes no advantage of this prime's form, and is two to five times
-// slower. journal/wallet-batches.md has the measurements.
+// slower. journal/decisions/api/wallet-batches.md has the measurements.
 type element [4]uint64
 
 // wrap is what 2^256 is worth.

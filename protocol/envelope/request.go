@@ -28,7 +28,7 @@ type Request struct {
 
 // RequestWeight is what a request counts for against a quota, beyond its actions,
 // because its signature can cost much more to check. That of a known wallet does not, but a
-// liar can use a new key for each request. journal/wallet-batches.md has the measurements.
+// liar can use a new key for each request. journal/decisions/api/wallet-batches.md has the measurements.
 const RequestWeight = 4
 
 // terms are the parts of the genesis that give a message its meaning. An envelope

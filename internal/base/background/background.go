@@ -4,7 +4,7 @@
 // to run. So such work calls Pause between small steps, and goes on only while another core is idle. When none ever is,
 // it still gets a quarter of the time, because a checkpoint that was never finished would hold on to memory and disk.
 //
-// journal/background-work.md has the measurements.
+// journal/decisions/storage/background-work.md has the measurements.
 package background
 
 import (

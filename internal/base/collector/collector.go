@@ -9,7 +9,7 @@
 //
 // Memory that is plainly spare makes collections rarer still; see reserve.go.
 //
-// journal/collector-by-memory.md has the measurements.
+// journal/decisions/operations/collector-by-memory.md has the measurements.
 package collector
 
 import (

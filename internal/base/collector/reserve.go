@@ -13,7 +13,7 @@ import (
 // The heap must not simply be let grow. On a virtual machine the first touch of a page can cost more than a
 // collection would, and it is the match that touches it. So pages are warmed in the background first.
 //
-// journal/the-calm-tail.md has the measurements.
+// journal/decisions/consensus/the-calm-tail.md has the measurements.
 
 const (
 	// With calmPeriod between them, collections take under 1% of the time at the design peak.

@@ -4,7 +4,7 @@
 // places, a vote that arrives is not even read for up to 10 ms. With more places than cores it is read at once, because
 // the kernel prefers a thread that has been asleep to one that has been running.
 //
-// journal/fill-latency.md has the measurements.
+// journal/decisions/consensus/fill-latency.md has the measurements.
 package cores
 
 import (

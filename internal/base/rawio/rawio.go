@@ -2,7 +2,7 @@
 //
 // Go assumes that a system call may block. So the first call after a pause wakes the runtime's monitor thread, which
 // then looks every 20 µs for a call to take the processor from. A non-blocking socket needs none of that, and for a
-// small message it costs more than the call does. journal/cheaper-quiet-blocks.md has the measurements.
+// small message it costs more than the call does. journal/decisions/consensus/cheaper-quiet-blocks.md has the measurements.
 package rawio
 
 import (

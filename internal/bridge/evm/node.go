@@ -1,5 +1,5 @@
 // Package evm is the little of Ethereum's protocols that the bridge needs: JSON-RPC, the contract ABI,
-// and EIP-1559 transactions. journal/bridge.md says why no library does this.
+// and EIP-1559 transactions. journal/decisions/bridge/bridge.md says why no library does this.
 package evm
 
 import (

@@ -230,7 +230,7 @@ those that stay and vote are a quorum.`,
 
 func defineWithoutMargin(cmd *cobra.Command, value *bool) {
 	// This lets an upgrade go ahead while over a sixth of the validators are away or lying, and lets a network of one or two grow; there is
-	// no gain to measure. It is off because the network then has little room for faults. Turn it on when waiting would not help. See journal/decrees.md.
+	// no gain to measure. It is off because the network then has little room for faults. Turn it on when waiting would not help. See journal/decisions/operations/decrees.md.
 	cmd.Flags().BoolVar(value, "without-margin", false, "send a new protocol as soon as a bare quorum has it, or seats with which the chain must wait for a newcomer")
 }
 

@@ -151,7 +151,7 @@ func TestFetchingTheFirstBlockCostsNoConnection(t *testing.T) {
 }
 
 // CometBFT sets no propose timeout if a height's block is already waiting when the height begins. That race is too
-// rare to bring about here, so the test takes back what the timeout recorded. journal/adversary.md has a real case.
+// rare to bring about here, so the test takes back what the timeout recorded. journal/decisions/testing/adversary.md has a real case.
 func TestAPeerIsToldOfAHeightWhoseProposeStepWasSkipped(t *testing.T) {
 	w := newNetwork(t, 1)
 	w.start(0)

@@ -80,7 +80,7 @@
 // or its lock on it. If the reboot did hide a rollback, the validator may contradict a vote that none of them saw. It
 // is then one more liar for that height, which the slack allows for.
 //
-// A network of 3f+1 has no slack, and no such rule would be safe there. journal/bug-270-rolled-back-volumes.md shows why.
+// A network of 3f+1 has no slack, and no such rule would be safe there. journal/bugs/fixed/recovery/bug-270-rolled-back-volumes.md shows why.
 //
 // # Rule 7: one set of validators cannot speak for the next
 //
@@ -96,7 +96,7 @@
 // That is 39 of 60, and 2f+1 of 3f+1.
 //
 // Failing that, the validator waits until it learns of later seats, or until go-aheads have made so many intact. Nobody
-// counts as current meanwhile, not even one that is intact. journal/who-sits.md shows why nothing less will do.
+// counts as current meanwhile, not even one that is intact. journal/decisions/consensus/who-sits.md shows why nothing less will do.
 //
 // # Rule 9: a stranger's commit stops only a validator in doubt
 //

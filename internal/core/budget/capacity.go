@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// CoreCapacity is the work that one core verifies, matches and stores in a second; see journal/window-by-what-commits.md.
+	// CoreCapacity is the work that one core verifies, matches and stores in a second; see journal/decisions/ordering/window-by-what-commits.md.
 	CoreCapacity unit.Work = 200_000
 
 	// usefulCores is how many cores a validator can keep busy. Beyond it the serial part of a match is the limit.

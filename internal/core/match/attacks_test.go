@@ -61,7 +61,7 @@ func TestAnAccountThatAHaircutLeavesAsDustKeepsNoOrders(t *testing.T) {
 	}
 }
 
-// These are attacks from journal/second-money-review.md. A lot of M0 is worth $10, and a tick is a cent.
+// These are attacks from journal/runs/reviews/second-money-review.md. A lot of M0 is worth $10, and a tick is a cent.
 
 // A lying validator is given the replacement of a stop. It cannot forge one, but it chooses
 // when to carry it, and whether to carry only its cancel.

@@ -14,7 +14,7 @@ import (
 // A gate stands in front of anvil, and holds other requests back while one of them changes the chain's head.
 //
 // Meanwhile anvil answers a call that names a block by its hash from the state of another block. A custodian would
-// then see a deposit as settled and its refund as missing, and lock the contract. journal/steady-bridge-and-browser-tests.md has the figures.
+// then see a deposit as settled and its refund as missing, and lock the contract. journal/tests/steady-bridge-and-browser-tests.md has the figures.
 type gate struct {
 	head  sync.RWMutex
 	anvil *httputil.ReverseProxy

@@ -48,7 +48,7 @@ type Config struct {
 	KeepOutcomes   Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
 	// KeepBlocks turns pruning on. Without it, blocks and fills take about 60 GiB a day at the peak; with it, a week
 	// of them fits in 1 TB. It is off because what every validator has pruned is gone for good. Turn it on if the disk
-	// cannot hold the whole chain. See journal/bug-47-disk-fills.md and journal/bug-111-history-outlasts-blocks.md.
+	// cannot hold the whole chain. See journal/bugs/fixed/storage/bug-47-disk-fills.md and journal/bugs/fixed/storage/bug-111-history-outlasts-blocks.md.
 	KeepBlocks     uint64  `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
 	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves. 0 means those of about a minute."`
 	MemoryMiB      int     `toml:"memory_mib" comment:"The memory that this node may use. 0 means what its cgroup allows, or else all of the machine's.\nThe design peak needs 4096."`
@@ -75,7 +75,7 @@ type Listen struct {
 	Orders    string `toml:"orders" comment:"and order gossip."`
 	// Follow lets observers take traders' connections off this node: one observer served 7,000 clients on under two
 	// cores. It is off because each follower costs upload and checkpoints. Turn it on to run observers, and say in the
-	// [follow] table who may connect. See journal/observers.md.
+	// [follow] table who may connect. See journal/decisions/api/observers.md.
 	Follow string `toml:"follow" comment:"For the observers that follow this node. Empty lets none."`
 }
 
@@ -83,21 +83,21 @@ type Listen struct {
 type API struct {
 	// PublicURL lets traders find this validator, and the trading screen fail over to it. The gain was not measured.
 	// It is off because a listed port draws load and attacks to a voter. Set it if this validator is to serve the
-	// public itself, and not through observers. See journal/observers.md.
+	// public itself, and not through observers. See journal/decisions/api/observers.md.
 	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
 	// Fallbacks keep the trading screen working while this observer is down. The gain was not measured. There are none
 	// by default, since only the operator knows of other observers. List them if you run several. See
-	// journal/observers.md, which covers observers but not this setting.
+	// journal/decisions/api/observers.md, which covers observers but not this setting.
 	Fallbacks []string `toml:"fallbacks" comment:"Other observers' public URLs, to which the trading screen served here may fail over."`
 	Bridge    string   `toml:"bridge" comment:"The network's bridge, if it has one, as CHAIN_ID:0xCONTRACT. The trading screen deposits to it."`
 	// Faucet gives test money to whoever asks, so that a newcomer can trade at once; there is no gain to measure. It
-	// is off because it makes money from nothing. Only a devnet turns it on. See journal/attacks.md.
+	// is off because it makes money from nothing. Only a devnet turns it on. See journal/runs/reviews/attacks.md.
 	Faucet string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
 
 	// TLS hides traders' requests from the network, and lets a browser use WebCrypto, with which the trading screen
 	// checks a commit in 3.9 ms and not 33. Its cost to the node was not measured. It is off because it needs the
 	// operator's certificate. Turn it on for any public port that has no proxy to do it. See
-	// journal/typescript-client.md.
+	// journal/decisions/clients/typescript-client.md.
 	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder."`
 	TLSKey         string `toml:"tls_key"`
 
@@ -112,7 +112,7 @@ type Signer struct {
 	// Listen turns the remote signer on. A thief on this machine then cannot take the consensus key, and the signer's
 	// record is a second guard against signing twice. Its delay was not measured. It is off because it needs a second
 	// machine, without which the validator cannot vote. Turn it on where real money is guarded. See
-	// journal/operators.md.
+	// journal/decisions/operations/operators.md.
 	Listen   string `toml:"listen" comment:"tcp://HOST:PORT or unix:///PATH. If empty, votes are signed with validator.key."`
 	Identity string `toml:"identity" comment:"Over TCP, the public key in hex by which the signer is known. If empty, the consensus key, as halyard signer uses."`
 }

@@ -22,18 +22,18 @@ import (
 type Follow struct {
 	// Upstreams make the node an observer, which serves traders with no seat in the genesis: 7,000 of them on under
 	// two cores. There are none by default, since a node with any does not vote. Set them to add capacity for traders.
-	// See journal/observers.md.
+	// See journal/decisions/api/observers.md.
 	Upstreams []string `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas HOST:PORT, or as KEY@HOST:PORT to insist on its node key."`
 	// Seeds make the node an observer that finds two upstreams by itself, and replaces them when they fail. So a few
 	// follow ports can carry any number of observers. There are none by default, since the upstreams that it finds are
-	// strangers', and see its traders' orders. Set them if no operator admits you. See journal/observer-tree.md.
+	// strangers', and see its traders' orders. Set them if no operator admits you. See journal/decisions/api/observer-tree.md.
 	Seeds []string `toml:"seeds" comment:"With any of these, too, the node is an observer. It finds two more upstreams by itself, among these nodes and those that follow them."`
 	// Admit gives those observers each block's orders before it commits, so that they match ahead and answer sooner.
 	// The gain was not measured alone. It is empty because that shows them orders early. List the observers that you
-	// run or trust. See journal/observers.md.
+	// run or trust. See journal/decisions/api/observers.md.
 	Admit []unit.Key `toml:"admit" comment:"The node keys of the observers that may follow this node, on listen.follow."`
 	// Strangers lets anyone run an observer without asking; there is no gain to measure. It is 0 because each one
-	// costs this node upload. Raise it on an observer that is meant for the public. See journal/observers.md.
+	// costs this node upload. Raise it on an observer that is meant for the public. See journal/decisions/api/observers.md.
 	Strangers int `toml:"strangers" comment:"How many others may follow it at a time. This and the list above are read again when the file changes."`
 }
 

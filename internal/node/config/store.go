@@ -14,7 +14,7 @@ import (
 // Store says where old blocks and history go.
 type Store struct {
 	// Location bounds the node's own disk, which otherwise grows by about 100 GB a day at the peak. It is empty because
-	// only the operator can provide a store. Set it on any node that is to run for months. See journal/volumes.md.
+	// only the operator can provide a store. Set it on any node that is to run for months. See journal/decisions/storage/volumes.md.
 	Location    string `toml:"location" comment:"A folder that exists, or https://HOST/BUCKET/PREFIX on an S3-compatible server. Empty keeps everything on this disk."`
 	Region      string `toml:"region" comment:"The bucket's region, if it is not us-east-1."`
 	Credentials string `toml:"credentials" comment:"For a bucket, a file with the two lines access_key = '...' and secret_key = '...'. No others are looked for.\nA relative path, here or above, is in the home folder."`

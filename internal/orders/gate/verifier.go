@@ -14,7 +14,7 @@ import (
 
 const (
 	// A pool of signatures is checked once it holds poolSize, or poolLinger
-	// after it opened. journal/api-admission.md has the measurements.
+	// after it opened. journal/decisions/api/api-admission.md has the measurements.
 	poolSize   = 128
 	poolLinger = 2 * time.Millisecond
 

@@ -2,7 +2,7 @@ package census
 
 // This file tells a validator that it commits blocks later than the others do, so that its traders can move.
 // It compares heights, so it needs no clocks in step, and says nothing when the whole network is slow.
-// journal/slow-hosts.md has the measurements behind its constants.
+// journal/decisions/consensus/slow-hosts.md has the measurements behind its constants.
 
 import (
 	"time"

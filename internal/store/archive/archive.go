@@ -78,7 +78,7 @@ type Options struct {
 	Pace int
 	// KeepTxs lets a node serve whole blocks from its archive. The disk that it takes was not measured. It is off
 	// because a validator's consensus engine already stores them. Turn it on for a node with no engine, such as an
-	// observer. See journal/observers.md.
+	// observer. See journal/decisions/api/observers.md.
 	KeepTxs bool // and those blocks' transactions too; see Txs
 	// Verify checks a commit. Without it, nothing is checked after Distrust.
 	Verify func(commit []byte) (Decision, error)

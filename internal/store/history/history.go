@@ -7,7 +7,7 @@
 //
 // Nearly 70,000 entries a second arrive at the peak, too many for a key each.
 // They are gathered in memory by account or market, and a segment of several
-// seconds is stored with one key for each. journal/history-index.md has the figures.
+// seconds is stored with one key for each. journal/decisions/storage/history-index.md has the figures.
 //
 // All methods are safe for concurrent use.
 package history

@@ -3,7 +3,7 @@ package seating
 // This file lets a validator forget a proof whose blocks the operators have given up, as an old backup may hold.
 //
 // Retired keys can sign a chain that lacks a change too. So it takes the word of over a third of the validators that the
-// proof itself seats last, one of whom is honest. journal/bug-1134-backup-with-given-up-seats.md has the argument.
+// proof itself seats last, one of whom is honest. journal/bugs/fixed/recovery/bug-1134-backup-with-given-up-seats.md has the argument.
 
 import (
 	"bytes"

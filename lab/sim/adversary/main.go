@@ -21,8 +21,8 @@ var (
 	only  = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
 	// The next three run the worst cases, which the lineup leaves out; a seed of -row=60 -spoil takes 7 minutes. Rows
 	// measured the longest stall, 14.7 s. Turn them on after a change to turns or deadlines, and -extra after one to
-	// the budget or to halts. See journal/bug-44-turns-in-a-row.md, journal/bug-61-stays-slow.md and
-	// journal/bug-113-slow-blocks-never-trade.md.
+	// the budget or to halts. See journal/bugs/fixed/consensus/bug-44-turns-in-a-row.md, journal/bugs/fixed/ordering/bug-61-stays-slow.md and
+	// journal/bugs/fixed/ordering/bug-113-slow-blocks-never-trade.md.
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
 	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: crawl, decrees, deserted, doubles, forgotten, framing, halts, relapse, seats or starved")

@@ -32,10 +32,10 @@ var (
 	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once; each may need 2 GB of memory")
 	failures = flag.Int("failures", 20, "stop after this many")
 	// Expecting a failure shows that the checks can find a bug. It is off because sound code must pass. Turn it on
-	// with a bug planted or a fix undone. See journal/simulator.md.
+	// with a bug planted or a fix undone. See journal/decisions/testing/simulator.md.
 	expect = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
 	// Running twice shows whether a seed replays exactly. It is off because it doubles the work. Turn it on after a
-	// change that adds a goroutine, a timer or a map. See journal/simulator.md.
+	// change that adds a goroutine, a timer or a map. See journal/decisions/testing/simulator.md.
 	twice = flag.Bool("twice", false, "run each seed twice, and fail unless the traces are equal")
 	child = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 

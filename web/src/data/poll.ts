@@ -1,5 +1,5 @@
 // The screen asks for what it shows, again and again, and holds no stream of it. So its work does not grow with
-// the network's traffic, and a failed call needs no recovery but the next. journal/web-screen.md compares the two.
+// the network's traffic, and a failed call needs no recovery but the next. journal/decisions/screen/web-screen.md compares the two.
 
 import type { Abortable, Client } from "@halyard-exchange/client";
 import { type DependencyList, useEffect, useMemo } from "react";

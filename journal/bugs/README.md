@@ -1,0 +1,649 @@
+# Bugs
+
+`go run ./lab/journal` writes this index.
+
+- [Leads that nobody has followed](open-leads.md)
+- [Bugs](unnumbered.md)
+
+## open
+
+- [Bug 67: a cut is committed long after it was witnessed](open/bug-67-kept-cut.md)
+- [Bug 116: a richer taker drops tiny orders instead of filling them](open/bug-116-crumbs-are-dropped.md)
+- [Bug 117: f liars and two lost disks reset the book](open/bug-117-liars-and-two-lost-disks.md)
+- [Bug 127: On starved hosts an overload stops blocks, and then trading, for too long](open/bug-127-starved-hosts.md)
+- [Bug 130: liars put off a needed reset one after another, each for as long as a copy takes](open/bug-130-liars-put-off-a-reset.md)
+- [Bug 131: a witness that verifies late lets a taker pass an old cancel](open/bug-131-late-witness.md)
+- [Bug 135: Cancels of open orders were refused once they had grown old on the way](open/bug-135-late-cancels.md)
+- [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
+- [Bug 253: a validator let an account's later envelopes overtake one that it held](open/bug-253-held-envelope-is-overtaken.md)
+- [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
+- [Bug 808: a restore from a copy of a running validator drops every resting order](open/bug-808-a-torn-copy-drops-the-book.md)
+- [Bug 828: a deposit to an API wallet that was never used is credited to it](open/bug-828-deposit-to-an-unused-api-wallet.md)
+- [Bug 916: a copy's old blocks could be believed on their commits alone](open/bug-916-a-copys-past-on-commits-alone.md)
+- [Bug 919: a stranger can hold up the bridge](open/bug-919-stranger-holds-up-the-bridge.md)
+- [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
+- [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
+- [Bug 928: the first height of a large fault can take seconds](open/bug-928-first-height-of-a-fault.md)
+- [Bug 933: while over a third lag, a liar's lane can have them refuse honest cuts](open/bug-933-liars-lane-among-laggards.md)
+- [Bug 934: liars with turns in a row stop fills for 5 to 15 s](open/bug-934-liars-in-a-row.md)
+- [Bug 936: nobody trades while a very large bankruptcy is planned](open/bug-936-planning-stops-trading.md)
+- [Bug 937: many restarts in one halt stop fills for 15 to 20 s](open/bug-937-one-incarnation-a-block.md)
+- [Bug 940: a TWAP's slices wait while other orders trade](open/bug-940-slices-wait.md)
+- [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
+- [Bug 1012: the last copy of the book is refused if it needs a leaver's signature](open/bug-1012-last-copy-that-a-leaver-signed.md)
+- [Bug 1251: fills stop for 18 s if f crash just as a third get their orders again](open/bug-1251-crash-as-a-cut-off-ends.md)
+- [Bug 1464: Hyperliquid's clients cannot learn every tick and lot](open/bug-1464-steps-that-stock-clients-cannot-learn.md)
+- [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
+- [Bug 1655: a node does not fetch again what its cold store has lost](open/bug-1655-lost-files-are-not-fetched.md)
+- [Bug 1656: a new disk fills slowly, or never, from peers with large blocks or very slow stores](open/bug-1656-large-blocks-from-a-slow-store.md)
+- [Bug 1672: with f down, one validator whose connections for orders are cut makes every market stale](open/bug-1672-one-cut-lane-makes-markets-stale.md)
+- [Bug 1673: a holder gives up on a received cancel after a restart](open/bug-1673-holders-give-up.md)
+- [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](open/bug-1710-slices-in-blocks-that-read-nothing.md)
+- [Bug 1711: the only validator with a book offers cuts that nobody can witness](open/bug-1711-a-lone-book-offers-a-cut.md)
+
+## fixed/api
+
+- [Bug 17: A node that was behind said that there were no fills](fixed/api/bug-17-behind-node-says-no-fills.md)
+- [Bug 18: an order that filled in part is reported as unfilled](fixed/api/bug-18-reset-hides-partial-fill.md)
+- [Bug 19: An order that filled was called cancelled, when asked for by client ID](fixed/api/bug-19-filled-order-called-cancelled.md)
+- [Bug 20: A `modify` that "changed nothing" had cancelled the old order](fixed/api/bug-20-modify-changed-nothing.md)
+- [Bug 21: Hyperliquid's lists and snapshots left out fills, orders and payments in silence](fixed/api/bug-21-lists-with-silent-gaps.md)
+- [Bug 22: A node answered about the present from old state](fixed/api/bug-22-stale-answers.md)
+- [Bug 23: A page of history was called whole when it was not, and paging lost the fills of a busy block](fixed/api/bug-23-page-called-whole.md)
+- [Bug 24: An observer repeated a liar's verdict as its own](fixed/api/bug-24-observer-repeats-verdicts.md)
+- [Bug 26: An order that was said to be shed was placed](fixed/api/bug-26-shed-order-placed.md)
+- [Bug 32: A socket skipped an order's update](fixed/api/bug-32-socket-skips-an-update.md)
+- [Bug 34: Smaller answers that the documents admitted to be false](fixed/api/bug-34-smaller-false-answers.md)
+- [Bug 42: Streams of old blocks took a node's memory and processor](fixed/api/bug-42-streams-hold-old-blocks.md)
+- [Bug 46: An observer that read slowly held gigabytes at its upstream](fixed/api/bug-46-slow-observer-holds-ledgers.md)
+- [Bug 52: One lying upstream kept an observer out of service](fixed/api/bug-52-observer-held-back.md)
+- [Bug 54: a client never hears an outcome again](fixed/api/bug-54-session-stuck-at-pruned-block.md)
+- [Bug 65: One address could take all subscriptions, query turns or bytes](fixed/api/bug-65-one-address-takes-all.md)
+- [Bug 89: a replacement is called dropped while it can still be placed](fixed/api/bug-89-replacement-called-dropped.md)
+- [Bug 92: an open socket is shown an old book while its node catches up](fixed/api/bug-92-stale-book-on-a-socket.md)
+- [Bug 98: An upstream that answered about orders just in time was never shunned](fixed/api/bug-98-slow-upstream.md)
+- [Bug 102: a liar can leave fills out of a list of everyone's](fixed/api/bug-102-hidden-past-fills.md)
+- [Bug 103: In a halt an observer sat on a stream, and lost the cancels in it](fixed/api/bug-103-cancels-behind-a-halted-observer.md)
+- [Bug 120: a liar could have an observer shun all its honest upstreams](fixed/api/bug-120-honest-upstreams-shunned.md)
+- [Bug 121: a stream that was turned away could still take its orders](fixed/api/bug-121-stream-turned-away-takes-orders.md)
+- [Bug 132: the command gave a wrong count for a cancel of many orders](fixed/api/bug-132-count-of-a-cancel-of-many.md)
+- [Bug 139: a `cancelByCloid` was told that its order had ended, and then ended it](fixed/api/bug-139-cancel-by-cloid-called-too-late.md)
+- [Bug 154: a `cancelByCloid` was answered `success` before any block had taken it](fixed/api/bug-154-cancel-by-cloid-answered-too-soon.md)
+- [Bug 158: a repeat of a Hyperliquid request that took effect got a plain refusal](fixed/api/bug-158-repeat-refused.md)
+- [Bug 167: the command called a stop armed that its block had dropped](fixed/api/bug-167-stop-called-armed.md)
+- [Bug 176: a late `modify` hid the order that filled from its cloid](fixed/api/bug-176-late-modify-hides-a-fill.md)
+- [Bug 177: a TWAP that its first block ended was called `running`](fixed/api/bug-177-ended-twap-called-running.md)
+- [Bug 178: `historicalOrders` was short, or empty, and left out orders that filled](fixed/api/bug-178-short-lists.md)
+- [Bug 179: a snapshot showed orders and TWAPs that then came again as events](fixed/api/bug-179-snapshot-repeats-events.md)
+- [Bug 180: an aggregated fill was shown with part of its size](fixed/api/bug-180-cut-aggregated-fill.md)
+- [Bug 181: one impossible oid had a whole batch called "already canceled"](fixed/api/bug-181-batch-called-already-canceled.md)
+- [Bug 182: `halyard fills` stopped short without saying so](fixed/api/bug-182-fills-stop-short.md)
+- [Bug 186: a modification of an `oid` in the future was called a replay](fixed/api/bug-186-early-modification-called-a-replay.md)
+- [Bug 187: a stop that had fired was called `rejected`](fixed/api/bug-187-fired-stop-called-rejected.md)
+- [Bug 193: a receipt's height could be past the outcome of what it received](fixed/api/bug-193-receipt-height-past-its-outcome.md)
+- [Bug 194: a cancel waited while the refusal in a large request was confirmed](fixed/api/bug-194-cancel-behind-a-large-refusal.md)
+- [Bug 197: a repeat by a forgotten API wallet was refused once that key had an account](fixed/api/bug-197-repeat-by-a-forgotten-wallet.md)
+- [Bug 201: a cancel was refused as `replayed` if another waiting request had one of its IDs](fixed/api/bug-201-cancel-refused-for-a-shared-id.md)
+- [Bug 202: a repeat got a plain refusal if its first ID had placed no order](fixed/api/bug-202-repeat-looked-up-by-its-first-id.md)
+- [Bug 203: a modification under a used ID was told that it had changed nothing](fixed/api/bug-203-used-id-said-to-change-nothing.md)
+- [Bug 204: an order that a cancel had overtaken was called `replayed`](fixed/api/bug-204-overtaken-order-called-replayed.md)
+- [Bug 205: an order that had rested was called `rejected`](fixed/api/bug-205-crumb-called-rejected.md)
+- [Bug 206: a reduce-only order that had been cut was listed with a size that was never signed](fixed/api/bug-206-size-of-a-cut-order.md)
+- [Bug 207: a wallet's revocation that worked was reported as refused](fixed/api/bug-207-wallet-revocation-called-refused.md)
+- [Bug 208: two wallet actions in one millisecond could share an ID, and one ticket never ended](fixed/api/bug-208-wallet-actions-share-an-id.md)
+- [Bug 217: an observer forgot a received cancel if its other upstream was down just then](fixed/api/bug-217-observer-forgets-a-cancel.md)
+- [Bug 224: a repeat of a modification of a stop got a plain refusal, though its cancel had run](fixed/api/bug-224-repeat-of-a-modified-exit.md)
+- [Bug 225: ccxt showed the cut of a reduce-only order as a fill](fixed/api/bug-225-cut-shown-as-a-fill.md)
+- [Bug 226: an observer lost the orders of an upstream that was cut off before it went down](fixed/api/bug-226-order-stranded-at-an-upstream.md)
+- [Bug 230: a node refused so late in a halt that a new client could not connect](fixed/api/bug-230-late-refusal-in-a-halt.md)
+- [Bug 238: `userRole` called a removed or expired API wallet an agent](fixed/api/bug-238-removed-wallet-called-an-agent.md)
+- [Bug 248: a repeat of a request that had taken effect got a plain `rate_limited`](fixed/api/bug-248-repeat-refused-for-rate.md)
+- [Bug 251: a transfer to a subaccount's subaccount lost the money](fixed/api/bug-251-subaccount-of-a-subaccount.md)
+- [Bug 255: an observer lost the orders of an upstream that was restarted at once](fixed/api/bug-255-quick-restart-of-an-upstream.md)
+- [Bug 257: a new order overtakes those that a quickly restarted upstream has lost](fixed/api/bug-257-order-overtakes-after-a-quick-restart.md)
+- [Bug 280: one restart made an observer refuse order history](fixed/api/bug-280-observer-refuses-order-history.md)
+- [Bug 302: an account that was over its rate could not close its position](fixed/api/bug-302-no-exit-over-the-rate.md)
+- [Bug 303: batches cut the limit of open orders, and the error stated the whole limit](fixed/api/bug-303-batches-shrink-the-limit.md)
+- [Bug 304: a busy account could not look up an order by its cloid](fixed/api/bug-304-busy-account-lookup.md)
+- [Bug 306: an unknown key in a signed action was ignored](fixed/api/bug-306-unknown-keys.md)
+- [Bug 400: an upgraded observer never got the finished orders that it had missed](fixed/api/bug-400-observer-gap-of-protocol-1.md)
+- [Bug 838: a validator listed trades that are in no block](fixed/api/bug-838-trades-in-no-block.md)
+- [Bug 840: funding and ledger lists with no start give the oldest 2,000](fixed/api/bug-840-lists-give-the-oldest.md)
+- [Bug 841: a stop of the whole position that has traded shows nothing filled](fixed/api/bug-841-stop-shows-nothing-filled.md)
+- [Bug 843: past 16,384 orders, an account's feeds freeze on a stale position](fixed/api/bug-843-frozen-account-feeds.md)
+- [Bug 844: a validator that is a block behind denies a listed market for good](fixed/api/bug-844-market-denied.md)
+- [Bug 849: `userFillsByTime` ignores `reversed`](fixed/api/bug-849-reversed-is-ignored.md)
+- [Bug 850: a settlement is called a liquidation](fixed/api/bug-850-settlement-called-a-liquidation.md)
+- [Bug 853: on Hyperliquid's socket a fill can come before its order](fixed/api/bug-853-fill-before-its-order.md)
+- [Bug 862: after a short fault, Hyperliquid's stock clients never hear another fill](fixed/api/bug-862-deaf-after-a-fault.md)
+- [Bug 863: sessions that resume after a short gap never catch up](fixed/api/bug-863-resumed-sessions-never-catch-up.md)
+- [Bug 866: one large block stops a client on a slow link for good](fixed/api/bug-866-large-block-stops-a-slow-link.md)
+- [Bug 867: one market order closes half of the sockets that keep pace](fixed/api/bug-867-one-sweep-closes-sockets.md)
+- [Bug 872: a candle feed is accepted and then silent](fixed/api/bug-872-silent-candle-feed.md)
+- [Bug 1009: an observer keeps parents that have retired, and passes on no order or cancel](fixed/api/bug-1009-an-observer-keeps-retired-parents.md)
+- [Bug 1050: an envelope whose placements were shed is called replayed when it comes again](fixed/api/bug-1050-shed-envelope-called-replayed.md)
+- [Bug 1061: `GetOrder` gives an open order as of a later block than its `height`](fixed/api/bug-1061-get-order-mixes-heights.md)
+- [Bug 1062: `GetOrder` denies an order that a block has cancelled](fixed/api/bug-1062-cancelled-order-denied.md)
+- [Bug 1063: an observer never follows a parent again once that has a new key](fixed/api/bug-1063-a-parent-with-a-new-key.md)
+- [Bug 1073: an observer that prunes refuses `userFills` to new accounts](fixed/api/bug-1073-a-pruning-observer-refuses-fills.md)
+- [Bug 1075: a node that is behind tells queries and streams that a decreed market does not exist](fixed/api/bug-1075-a-node-behind-denies-a-market.md)
+- [Bug 1076: after a settlement, repeats of orders that filled are refused with `unknown_market`](fixed/api/bug-1076-a-repeat-after-a-settlement.md)
+- [Bug 1112: one candle feed keeps a bot from hearing of its fills](fixed/api/bug-1112-candle-costs-order-updates.md)
+- [Bug 1115: one refused feed keeps a ccxt bot from hearing of its orders](fixed/api/bug-1115-refused-feed-costs-the-others.md)
+- [Bug 1152: after an outage, a pruning node answers `userFills` with an empty list](fixed/api/bug-1152-a-gap-empties-lists.md)
+- [Bug 1223: a new observer that prunes refused `userFills` to new accounts again](fixed/api/bug-1223-a-new-observer-refuses-fills-again.md)
+- [Bug 1280: a stock client forgets a feed that was refused for a gap](fixed/api/bug-1280-stock-client-forgets-a-refused-feed.md)
+- [Bug 1281: after a reconnection, a bot with many feeds loses the last of them](fixed/api/bug-1281-a-round-trip-for-each-subscription.md)
+- [Bug 1282: an observer keeps its place at a parent that it has left](fixed/api/bug-1282-left-link-keeps-its-place.md)
+- [Bug 1452: a pruning node cut its lists at one gap, and refused them for good at another](fixed/api/bug-1452-lists-cut-at-a-gap.md)
+- [Bug 1460: a socket that follows only its fills, at a node with a gap, misses most of them](fixed/api/bug-1460-gapped-feed-loses-most-fills.md)
+- [Bug 1463: subscriptions behind slow snapshots go unanswered until a stock client forgets them](fixed/api/bug-1463-slow-snapshots-lose-feeds.md)
+- [Bug 1615: a snapshot of a market's orders showed them after its settlement](fixed/api/bug-1615-snapshot-of-a-settled-market.md)
+- [Bug 1616: `ListTrades` called a bankruptcy in a settled market a settlement](fixed/api/bug-1616-bankruptcy-called-a-settlement.md)
+- [Bug 1617: a split replacement that got `unknown_outcome` ended as `nonce_too_old`](fixed/api/bug-1617-split-replacement-called-too-old.md)
+- [Bug 1657: a connection beyond an address's limit gets no 429](fixed/api/bug-1657-no-429-for-a-connection.md)
+- [Bug 1662: a repeated send's "insufficient funds" was taken for proof that nothing was sent](fixed/api/bug-1662-want-of-funds-after-a-repeat.md)
+
+## fixed/bridge
+
+- [Bug 159: a receipt of a rehearsal was good against the real genesis](fixed/bridge/bug-159-receipt-of-a-rehearsal.md)
+- [Bug 810: a second contract keeps deposits and credits none](fixed/bridge/bug-810-second-contract-swallows-deposits.md)
+- [Bug 811: a low deposit base debits withdrawals and never pays them](fixed/bridge/bug-811-low-deposit-base.md)
+- [Bug 815: the program replaces its operator's lock](fixed/bridge/bug-815-program-replaces-a-lock.md)
+- [Bug 816: a program that restarts while finality stalls guards nothing](fixed/bridge/bug-816-restart-while-finality-stalls.md)
+- [Bug 817: the guard keeps a dead connection](fixed/bridge/bug-817-dead-connection-to-the-evm-node.md)
+- [Bug 818: one stale answer restarts the guard's clock](fixed/bridge/bug-818-stale-answer-restarts-the-guard.md)
+- [Bug 820: a few refused sends stop a program's payments](fixed/bridge/bug-820-refused-sends-raise-the-fee.md)
+- [Bug 821: a transaction that the endpoint refused counts as sent](fixed/bridge/bug-821-refused-send-counts-as-sent.md)
+- [Bug 822: in a long queue the newest withdrawals are paid, and the oldest starve](fixed/bridge/bug-822-newest-payments-starve-the-oldest.md)
+- [Bug 823: a recipient that the token blocks holds up others](fixed/bridge/bug-823-blocked-payee-holds-up-others.md)
+- [Bug 824: after a void, paid withdrawals count as owed](fixed/bridge/bug-824-void-counts-paid-as-owed.md)
+- [Bug 917: the bridge's guard can fail to lock](fixed/bridge/bug-917-guard-fails-to-lock.md)
+- [Bug 918: honest custodians lock the bridge for no cause](fixed/bridge/bug-918-locks-without-cause.md)
+- [Bug 1001: a credit that is older than the validators' history is never found](fixed/bridge/bug-1001-credits-older-than-history.md)
+- [Bug 1003: one lying validator makes an honest custodian lock the bridge](fixed/bridge/bug-1003-one-liar-makes-the-bridge-lock.md)
+- [Bug 1006: a bridge's command exits with 1 although its transaction is mined](fixed/bridge/bug-1006-mined-transaction-exits-1.md)
+- [Bug 1030: the bridge's commands believe a block that is not final](fixed/bridge/bug-1030-commands-believe-blocks-that-are-not-final.md)
+- [Bug 1141: a restart just before a payment is due locks the bridge](fixed/bridge/bug-1141-restart-locks-the-bridge.md)
+- [Bug 1142: two commands both report one deposit as theirs](fixed/bridge/bug-1142-two-commands-one-deposit.md)
+- [Bug 1143: an EVM node that is a minute behind locks the bridge](fixed/bridge/bug-1143-trailing-node-locks-the-bridge.md)
+- [Bug 1144: a contract deployed with too high a --paid never pays some withdrawals](fixed/bridge/bug-1144-paid-too-high.md)
+- [Bug 1145: a command believes a revert that is not final](fixed/bridge/bug-1145-revert-believed-too-soon.md)
+- [Bug 1230: a program that starts late pays a thief before it locks](fixed/bridge/bug-1230-program-claims-unbacked-money.md)
+- [Bug 1231: a brief pause of the token returns withdrawals that wait for the cap](fixed/bridge/bug-1231-pause-returns-waiting-withdrawals.md)
+- [Bug 1232: a program locks if it starts just before a payment is due and its first validators hang](fixed/bridge/bug-1232-hanging-validators-cause-a-lock.md)
+- [Bug 1233: `order send --decree` takes an order for done after a lock](fixed/bridge/bug-1233-order-taken-for-done-after-a-lock.md)
+- [Bug 1234: `bridge deploy` names a contract that is not final](fixed/bridge/bug-1234-deploy-is-not-final.md)
+- [Bug 1235: a deposit that a forged batch passes over is lost if no program sees that](fixed/bridge/bug-1235-deposit-passed-over-unseen.md)
+- [Bug 1236: a restarted program never gets through a long queue if calls fail](fixed/bridge/bug-1236-long-queue-is-never-read.md)
+- [Bug 1241: free credits to the refund account hide a theft](fixed/bridge/bug-1241-refund-credits-hide-a-theft.md)
+- [Bug 1242: liars win two polls in a row, and a program that started late pays an unbacked withdrawal](fixed/bridge/bug-1242-liars-win-two-polls.md)
+- [Bug 1243: a restart shortly before a large batch is due locks the bridge](fixed/bridge/bug-1243-restart-before-a-full-batch-locks.md)
+- [Bug 1244: with a fee on withdrawals, the steps to a new contract left it short](fixed/bridge/bug-1244-move-leaves-out-the-fee.md)
+- [Bug 1246: one liar hides a passed-over deposit from the check of settled deposits](fixed/bridge/bug-1246-one-liar-hides-a-passed-over-deposit.md)
+- [Bug 1612: a few liars could decide the bridge's polls](fixed/bridge/bug-1612-a-few-liars-win-a-poll.md)
+- [Bug 1613: one validator's history could hide a refund that a forged batch left out](fixed/bridge/bug-1613-one-history-hides-a-refund.md)
+- [Bug 1680: one slow validator stopped the bridge's batches](fixed/bridge/bug-1680-slow-validator-stops-batches.md)
+
+## fixed/clients
+
+- [Bug 16: a payment that was made is reported as refused](fixed/clients/bug-16-false-refusal.md)
+- [Bug 28: `PastFills` repeats fills, or asks for ever](fixed/clients/bug-28-past-fills-repeat-and-loop.md)
+- [Bug 29: a ticket ends while its order rests](fixed/clients/bug-29-ticket-ends-while-order-rests.md)
+- [Bug 30: an envelope that is posted twice is reported as refused](fixed/clients/bug-30-post-again.md)
+- [Bug 31: the command signs another order than was typed](fixed/clients/bug-31-misread-orders.md)
+- [Bug 53: one answer kills a bot](fixed/clients/bug-53-one-answer-kills-client.md)
+- [Bug 97: The command exited with status 1 after its action had taken effect](fixed/clients/bug-97-status-one-after-an-effect.md)
+- [Bug 138: a client cancelled a stop that it did not know, when a replacement went stale](fixed/clients/bug-138-client-cancels-an-unknown-stop.md)
+- [Bug 156: `halyard order` exited with 1 after it had removed the trader's own order](fixed/clients/bug-156-status-one-after-a-self-trade.md)
+- [Bug 157: a node that was a block behind refused for good what that block allowed](fixed/clients/bug-157-stale-refusal.md)
+- [Bug 160: a stranger's gifts kept a deposit's outcome unknown for good](fixed/clients/bug-160-gifts-hide-a-deposit.md)
+- [Bug 169: the screen showed no stop behind a hundred older orders](fixed/clients/bug-169-stop-behind-a-hundred-orders.md)
+- [Bug 188: the command exited with 1 after a position's stop had removed the trader's own order](fixed/clients/bug-188-status-one-after-an-exits-self-trade.md)
+- [Bug 195: a TWAP was refused for good by an old index](fixed/clients/bug-195-twap-refused-by-an-old-index.md)
+- [Bug 196: the command exited with 1 after a TWAP had removed the trader's own order](fixed/clients/bug-196-status-one-after-a-twaps-self-trade.md)
+- [Bug 209: `halyard faucet` exited with 1, and the money arrived](fixed/clients/bug-209-faucet-status-one.md)
+- [Bug 235: the TypeScript client called a cancel refused that had worked](fixed/clients/bug-235-bigint-id-in-a-cancel.md)
+- [Bug 236: `order --with-stop --wait` named a stop that had ended](fixed/clients/bug-236-stop-named-after-its-end.md)
+- [Bug 237: a transfer to a subaccount of a mistyped address was not refused](fixed/clients/bug-237-mistyped-owner-of-a-subaccount.md)
+- [Bug 241: an observer lost received orders if the upstream to which it sent them again refused once](fixed/clients/bug-241-refused-resend-is-lost.md)
+- [Bug 242: an observer sent an account's envelopes again in random order](fixed/clients/bug-242-resent-out-of-order.md)
+- [Bug 250: cancelling on the screen hid a partial fill in Activity](fixed/clients/bug-250-cancel-hid-a-fill.md)
+- [Bug 254: an observer sent an order again without its cancel](fixed/clients/bug-254-order-resent-without-its-cancel.md)
+- [Bug 730: a peer could swap a handover in a node's file](fixed/clients/bug-730-a-swapped-handover.md)
+- [Bug 731: a client could forget a retirement that it had seen](fixed/clients/bug-731-a-forgotten-retirement.md)
+- [Bug 732: old charters passed for the present](fixed/clients/bug-732-charters-of-the-retired.md)
+- [Bug 812: the screen withdraws to the trader's own trading key](fixed/clients/bug-812-withdrawal-to-a-trading-key.md)
+- [Bug 814: "$500" in Size buys 500 coins](fixed/clients/bug-814-dollars-read-as-coins.md)
+- [Bug 845: the command exits with 1 after it removed an order, and with 0 for an order that was never placed](fixed/clients/bug-845-exit-statuses-of-order.md)
+- [Bug 848: `history --to DAY` leaves out that day](fixed/clients/bug-848-history-leaves-out-the-last-day.md)
+- [Bug 874: a market order in a decreed market panics](fixed/clients/bug-874-market-order-in-decreed-market-panics.md)
+- [Bug 875: a height from a query, passed to a stream, ends the bot's process](fixed/clients/bug-875-bigint-height-ends-the-process.md)
+- [Bug 876: a withdrawal of "all" is refused while money is withdrawable](fixed/clients/bug-876-withdraw-all.md)
+- [Bug 1000: a fast clock or a trailing EVM node turns the check of backing off](fixed/clients/bug-1000-old-block-turns-backing-off.md)
+- [Bug 1002: after a fast clock is put right, an old cancel of all is signed again over later orders](fixed/clients/bug-1002-cancel-all-signed-over-later-order.md)
+- [Bug 1004: a client never leaves a liar that blames the request](fixed/clients/bug-1004-liar-that-blames-is-never-left.md)
+- [Bug 1005: one update with a false height freezes an account's feed](fixed/clients/bug-1005-false-height-freezes-a-feed.md)
+- [Bug 1007: at Ctrl-C the example desk keeps its quotes alive for 10 s, and exits without cancelling them](fixed/clients/bug-1007-desk-leaves-its-quotes.md)
+- [Bug 1008: a replacement that is lost and then overtaken leaves the old order open](fixed/clients/bug-1008-lost-replacement-leaves-old-order.md)
+- [Bug 1066: a decree pays an address with a wrong checksum](fixed/clients/bug-1066-payout-checksum.md)
+- [Bug 1074: a client whose clock is slow gives up a cancel in a short cut-off](fixed/clients/bug-1074-slow-clock-gives-up-a-cancel.md)
+- [Bug 1091: a busy account cannot export a statement over a slow link](fixed/clients/bug-1091-statement-fails-on-a-slow-link.md)
+- [Bug 1092: `shrink` can read a size in another market's lots](fixed/clients/bug-1092-shrink-reads-only-the-first-page.md)
+- [Bug 1113: a stock client stays deaf in a decreed market after its node has caught up](fixed/clients/bug-1113-deaf-in-a-decreed-market.md)
+- [Bug 1146: the command withdraws to the trader's own trading key, across a subaccount](fixed/clients/bug-1146-withdrawal-to-a-key-across-a-subaccount.md)
+- [Bug 1162: a cancel of all is done, and an order that was sent before it rests](fixed/clients/bug-1162-renumbered-cancel-misses-an-order.md)
+- [Bug 1238: the SDKs withdraw to the owner's own keys, and every client to another subaccount's](fixed/clients/bug-1238-sdks-withdraw-to-a-trading-key.md)
+- [Bug 1245: an owner of many subaccounts timed out on a withdrawal](fixed/clients/bug-1245-many-subaccounts-cannot-withdraw.md)
+- [Bug 1283: a node that is behind says that the validators have never changed](fixed/clients/bug-1283-stale-list-of-handovers.md)
+- [Bug 1293: the command reports success for an order of another account](fixed/clients/bug-1293-cancel-in-the-wrong-account.md)
+- [Bug 1294: a cancel of all that is signed after the clock was put back misses the client's own orders](fixed/clients/bug-1294-cancel-of-all-after-a-clock-step.md)
+- [Bug 1295: after an outage of 8 s, a busy TypeScript client drowns in its own retries](fixed/clients/bug-1295-client-drowns-in-its-retries.md)
+- [Bug 1296: the TypeScript client sends a switch's deadline in milliseconds, which guards nothing](fixed/clients/bug-1296-deadline-in-milliseconds.md)
+- [Bug 1297: calls with a deadline under 2 s never leave a silent validator](fixed/clients/bug-1297-short-deadlines-keep-a-silent-validator.md)
+- [Bug 1461: a withdrawal holds back the cancel that is sent with it](fixed/clients/bug-1461-withdrawal-holds-back-a-cancel.md)
+- [Bug 1462: after a fast clock is put right, every cancel of many fails](fixed/clients/bug-1462-cancels-fail-after-a-clock-step.md)
+- [Bug 1614: the SDKs withdrew to a key that the same call granted](fixed/clients/bug-1614-key-granted-in-the-same-call.md)
+- [Bug 1660: at a gap in a node's history, a withdrawal to a subaccount's key was signed](fixed/clients/bug-1660-payee-check-at-a-gap.md)
+- [Bug 1661: a withdrawal of all was not held to the bridge's cap](fixed/clients/bug-1661-all-passes-the-cap.md)
+- [Bug 1663: `halyard order` exited with 4 when it could not tell whether anything was done](fixed/clients/bug-1663-status-four-in-doubt.md)
+- [Bug 1690: the Go client's `Terms` failed at a node that had jumped](fixed/clients/bug-1690-terms-needs-an-old-block.md)
+
+## fixed/consensus
+
+- [Bug 01: validators on old or empty disks forked the chain](fixed/consensus/bug-01-lost-disks-fork.md)
+- [Bug 02: a power cut tears a block that clients have seen](fixed/consensus/bug-02-torn-block.md)
+- [Bug 03: a validator with an intact disk forgot its lock](fixed/consensus/bug-03-forgotten-lock.md)
+- [Bug 04: a wiped validator signed two votes](fixed/consensus/bug-04-wiped-validator-signs-twice.md)
+- [Bug 05: liars that answer pulls slowly have every order dropped](fixed/consensus/bug-05-dripped-block.md)
+- [Bug 37: a restart after a lock on a liar's second vote halted the chain](fixed/consensus/bug-37-unreplayed-polka.md)
+- [Bug 40: a cut dated in the future stops trading, and erases history](fixed/consensus/bug-40-postdated-cut.md)
+- [Bug 41: padded votes run every validator out of memory](fixed/consensus/bug-41-padded-votes.md)
+- [Bug 44: liars in a row stop trading for minutes, and can have honest proposers passed over](fixed/consensus/bug-44-turns-in-a-row.md)
+- [Bug 51: a validator or a client stays broken after its clock is right again](fixed/consensus/bug-51-clock-step.md)
+- [Bug 55: a skipped propose step stalled a restarted validator](fixed/consensus/bug-55-skipped-propose-step.md)
+- [Bug 80: a witness no longer checked a block as a voter does](fixed/consensus/bug-80-witness-checks-as-voter.md)
+- [Bug 87: a replaced validator with a remote signer halted the chain](fixed/consensus/bug-87-unheard-signature.md)
+- [Bug 105: after a joint start the first proposer was passed over](fixed/consensus/bug-105-first-proposer-blamed.md)
+- [Bug 107: a clock that stepped back during a commit halted its validator](fixed/consensus/bug-107-clock-steps-back-in-a-commit.md)
+- [Bug 122: a lock whose block had gone with the disk halted the chain for good](fixed/consensus/bug-122-lock-without-its-block.md)
+- [Bug 133: After a step of its clock, a validator misjudged whether a quorum was silent](fixed/consensus/bug-133-silence-after-a-clock-step.md)
+- [Bug 137: a validator with a lost record counted as heard before its remote signer had shown its lock](fixed/consensus/bug-137-heard-before-its-signer.md)
+- [Bug 162: lowering `follow.strangers` dropped nobody](fixed/consensus/bug-162-strangers-stay.md)
+- [Bug 165: a quorum stayed halted because a skipped round's vote was lost](fixed/consensus/bug-165-lost-vote-of-a-skipped-round.md)
+- [Bug 166: a wiped validator kept back the precommit that would decide its lost block again](fixed/consensus/bug-166-recorded-precommit-kept-back.md)
+- [Bug 210: clocks that were ahead for a moment put every observer out of service](fixed/consensus/bug-210-postdated-votes.md)
+- [Bug 215: the record that `enrol` makes was believed for any key](fixed/consensus/bug-215-record-believed-for-another-key.md)
+- [Bug 316: a proposer spun, and leaked goroutines, once it had stopped waiting for signatures](fixed/consensus/bug-316-proposer-spins.md)
+- [Bug 320: under faults at the peak, rounds can fail one after another](fixed/consensus/bug-320-rounds-fail-in-a-row.md)
+- [Bug 401: an upgraded signer said that its machine had restarted](fixed/consensus/bug-401-signer-blames-a-reboot.md)
+- [Bug 632: voters held a certificate against the founders, whoever sat](fixed/consensus/bug-632-certificates-of-the-founders.md)
+- [Bug 680: a validator on an old disk waited for a retired seat](fixed/consensus/bug-680-waiting-for-a-retired-seat.md)
+- [Bug 740: a niced validator on a shared host never saw its cores as full](fixed/consensus/bug-740-niced-validator.md)
+- [Bug 804: two signers ran on one folder, and the key signed twice](fixed/consensus/bug-804-two-signers-on-one-folder.md)
+- [Bug 1010: one intact validator that missed a handover lets the rest of its set sign a second chain](fixed/consensus/bug-1010-witness-missed-the-handover.md)
+- [Bug 1071: an observer with one parent waited for its vacant place](fixed/consensus/bug-1071-a-vacant-place-is-waited-for.md)
+- [Bug 1205: liars and laggards pass for witnesses, and the chain forks](fixed/consensus/bug-1205-liars-pass-for-witnesses.md)
+- [Bug 1602: a validator could sign at a height without having kept the commit before it](fixed/consensus/bug-1602-last-commit-not-kept.md)
+- [Bug 1653: a signer that hung was dropped after 5 s, and not 2](fixed/consensus/bug-1653-hung-signer.md)
+
+## fixed/ledger
+
+- [Bug 27: a funded trader's orders filled in a stranger's account](fixed/ledger/bug-27-orders-in-a-strangers-account.md)
+- [Bug 33: Funding that was not paid was listed as paid](fixed/ledger/bug-33-funding-not-paid.md)
+- [Bug 64: an index that was wrong for one block, or stale, was cashed at a bystander's expense](fixed/ledger/bug-64-wrong-index-cashed.md)
+- [Bug 66: a liar chooses the price limit of a market order](fixed/ledger/bug-66-false-index.md)
+- [Bug 74: money that is only held buys every validator's memory](fixed/ledger/bug-74-memory-for-little-money.md)
+- [Bug 75: voters let a freed wallet's order fill a second time](fixed/ledger/bug-75-freed-wallet-fills-twice.md)
+- [Bug 76: Signatures for Hyperliquid's mainnet were good here, and ours there](fixed/ledger/bug-76-mainnet-signatures.md)
+- [Bug 77: a genesis may name keys for which anyone can sign, and attestations outlive their network](fixed/ledger/bug-77-weak-genesis-keys.md)
+- [Bug 79: a bid that nobody could reach set the funding rate](fixed/ledger/bug-79-funding-at-the-cap.md)
+- [Bug 81: a destination could write to a terminal, a gift spoiled a withdrawal of everything, and dead orders stayed in the depth](fixed/ledger/bug-81-three-nuisances.md)
+- [Bug 96: A deposit that was credited was called refused](fixed/ledger/bug-96-stolen-deposit.md)
+- [Bug 100: a chain of bankrupt pools, or a backlog of dead orders, held up every block](fixed/ledger/bug-100-unbounded-plans-and-counts.md)
+- [Bug 101: a pool with a stale position lost its other positions' margin to a friend](fixed/ledger/bug-101-stale-pool-closes-at-a-loss.md)
+- [Bug 115: a gap that bankrupts very many pools stops blocks for over 10 s](fixed/ledger/bug-115-one-plan-for-all-pools.md)
+- [Bug 129: some blocks still go through every account, and millions of them would take over 10 s](fixed/ledger/bug-129-passes-over-all-accounts.md)
+- [Bug 145: at the cap on open interest, anyone can hold the funding premium at 0](fixed/ledger/bug-145-premium-held-at-the-cap.md)
+- [Bug 282: an account's profit differed at a node that had been away](fixed/ledger/bug-282-profit-differs-by-node.md)
+- [Bug 305: a withdrawal that was signed on Hyperliquid's testnet moved real money](fixed/ledger/bug-305-testnet-signatures.md)
+- [Bug 380: forged decrees cost their sender nothing](fixed/ledger/bug-380-forged-decrees-were-free.md)
+- [Bug 445: a gap that bankrupts tens of thousands stops trading for over 15 s on small hosts](fixed/ledger/bug-445-mass-bankruptcy-stops-trading.md)
+- [Bug 504: withdrawals cost a trader nothing, and custodians gas](fixed/ledger/bug-504-free-withdrawals.md)
+- [Bug 825: with USDT, an interrupted deposit blocks every larger one](fixed/ledger/bug-825-allowance-blocks-deposits.md)
+- [Bug 829: a transfer to the treasury's address opens an account that nobody can spend](fixed/ledger/bug-829-treasury-address.md)
+- [Bug 833: a large settlement liquidates and charges the holders that it has yet to reach](fixed/ledger/bug-833-settlement-liquidates.md)
+- [Bug 835: two payments are both `done`, and one is made](fixed/ledger/bug-835-two-payments-one-envelope.md)
+- [Bug 839: decreeing the present margins does not withdraw a rise](fixed/ledger/bug-839-rise-not-withdrawn.md)
+- [Bug 873: a revoked trading key keeps its owner from quoting for an hour](fixed/ledger/bug-873-pause-outlives-its-key.md)
+- [Bug 1043: trades that tiers make free earn volume](fixed/ledger/bug-1043-free-volume.md)
+- [Bug 1045: a change of seats can leave too few to sign any decree](fixed/ledger/bug-1045-seats-end-decrees.md)
+- [Bug 1060: in empty blocks, nodes serve the old charter's terms](fixed/ledger/bug-1060-old-terms-in-empty-blocks.md)
+- [Bug 1090: two equal requests to a wallet in one millisecond are one action](fixed/ledger/bug-1090-two-wallet-requests-one-envelope.md)
+- [Bug 1110: a reset under protocol 2 splits the root when protocol 3 begins](fixed/ledger/bug-1110-reset-splits-the-root-at-protocol-3.md)
+- [Bug 1240: a decreed market whose symbol is taken leaves other decreed markets unpriced](fixed/ledger/bug-1240-decreed-market-takes-a-symbol.md)
+- [Bug 1640: after a halt, withdrawn margins began, and then rose with no notice](fixed/ledger/bug-1640-margins-rise-after-a-halt.md)
+- [Bug 1642: at the block that resets the book, nodes served the charter before](fixed/ledger/bug-1642-reset-serves-the-old-charter.md)
+
+## fixed/matching
+
+- [Bug 13: a reset disarmed every dead-man switch](fixed/matching/bug-13-dead-man-after-a-reset.md)
+- [Bug 63: a stop was kept from the book until its owner was liquidated](fixed/matching/bug-63-stop-kept-from-the-book.md)
+- [Bug 68: every TWAP was starved, and wash trades shut out ordinary takers](fixed/matching/bug-68-starved-slices-and-takers.md)
+- [Bug 69: a replacement was turned into a cancel, which could end a stop](fixed/matching/bug-69-replacement-into-a-cancel.md)
+- [Bug 70: a cancel by client id lost to a fill of its own block](fixed/matching/bug-70-cancel-by-name-under-a-used-id.md)
+- [Bug 99: orders that had ended were still shown](fixed/matching/bug-99-dead-orders-shown.md)
+- [Bug 112: a poorer taker dropped a richer maker's quotes](fixed/matching/bug-112-poorer-taker-drops-quotes.md)
+- [Bug 119: a stop waits while another market of its pool is stale](fixed/matching/bug-119-stop-waits-in-a-stale-pool.md)
+- [Bug 140: an expired replacement ended a stop that was on its way](fixed/matching/bug-140-expired-replacement-ends-a-stop.md)
+- [Bug 143: both exits of a bracket filled, if one taker met both](fixed/matching/bug-143-both-exits-fill.md)
+- [Bug 146: after a short halt, a stop was sold to a stranger's far bid, or was ended](fixed/matching/bug-146-stop-after-a-short-halt.md)
+- [Bug 155: a `cancelByCloid` called an order closed that rested under a higher ID](fixed/matching/bug-155-cancel-by-cloid-spares-a-later-id.md)
+- [Bug 170: a cancel that was refused as too new acted when it was replayed](fixed/matching/bug-170-refused-cancel-acts-later.md)
+- [Bug 171: a shed replacement ended a stop with a higher ID that was on its way](fixed/matching/bug-171-shed-replacement-higher-id.md)
+- [Bug 183: `--exit-slippage` was ignored on an order with no exits](fixed/matching/bug-183-exit-slippage-ignored.md)
+- [Bug 184: an order that expires in an empty block is still shown](fixed/matching/bug-184-expiry-in-an-empty-block.md)
+- [Bug 185: a cancel from a very slow clock did nothing](fixed/matching/bug-185-cancel-from-a-slow-clock.md)
+- [Bug 198: a cancel that comes long before its order is received, and not kept](fixed/matching/bug-198-early-cancel-is-not-kept.md)
+- [Bug 199: funding counted both exits of a bracket, though only one can fill](fixed/matching/bug-199-funding-counts-both-exits.md)
+- [Bug 200: the depth shows both exits of a bracket, though only one can fill](fixed/matching/bug-200-depth-shows-both-exits.md)
+- [Bug 212: the TypeScript client passed over a liquidation in a block that it did not mark lost](fixed/matching/bug-212-forced-fill-passed-over.md)
+- [Bug 213: a modification that a noop had voided cancelled its old order later](fixed/matching/bug-213-voided-modification-cancels-later.md)
+- [Bug 214: a revocation that was refused beyond the message rate acted when it was replayed](fixed/matching/bug-214-refused-revocation-acts.md)
+- [Bug 228: a noop of another nonce kept a late modification from cancelling](fixed/matching/bug-228-another-noop-voids-a-late-modification.md)
+- [Bug 229: a new wallet's replacement was dropped with `block_full`, and cancelled its old order later](fixed/matching/bug-229-dropped-replacement-cancels-later.md)
+- [Bug 247: the depth of a skipped block was never fetched if the block had no outcomes](fixed/matching/bug-247-depth-of-a-quiet-block.md)
+- [Bug 300: two modifications by cloid in one block destroyed the quote](fixed/matching/bug-300-two-modifications.md)
+- [Bug 301: a cancel of an order that the account never had said `success`](fixed/matching/bug-301-cancel-of-nothing.md)
+- [Bug 485: a sweep could delete a volume of outcomes that was still in use](fixed/matching/bug-485-sweep-misses-a-moving-reference.md)
+- [Bug 830: two moves in one block fill more than the order had left](fixed/matching/bug-830-second-move.md)
+- [Bug 831: an order fills after its committed cancel, across a reset](fixed/matching/bug-831-cancel-across-a-reset.md)
+- [Bug 832: a stop fires on a new market's guessed price](fixed/matching/bug-832-stop-on-a-guess.md)
+- [Bug 834: a shrink is `done`, and its order fills at its full size](fixed/matching/bug-834-shrink-called-done.md)
+- [Bug 851: a settled market still shows depth](fixed/matching/bug-851-settled-depth.md)
+- [Bug 1040: a stop that is replaced every few seconds never gets past its hold](fixed/matching/bug-1040-hold-begins-again.md)
+- [Bug 1041: an order that is shrunk to below the minimum on its way is dropped, and not cancelled](fixed/matching/bug-1041-shrink-below-minimum.md)
+- [Bug 1042: the gate refuses a stop for margin](fixed/matching/bug-1042-gate-tests-a-stop.md)
+- [Bug 1044: a cancel that was refused acts once its market is listed](fixed/matching/bug-1044-refused-cancel-acts.md)
+- [Bug 1111: an order fills after its cancel if protocol 3's first block is a reset](fixed/matching/bug-1111-reset-as-protocol-3-begins.md)
+- [Bug 1114: a shrink in the block of an entry's replacement ends the bracket](fixed/matching/bug-1114-shrink-ends-a-bracket.md)
+- [Bug 1161: a replacement that is refused and then overtaken leaves both quotes open](fixed/matching/bug-1161-refused-replacement-leaves-two-quotes.md)
+- [Bug 1163: a halt of a few seconds leaves a bot with two stops, and both fire](fixed/matching/bug-1163-short-halt-doubles-a-stop.md)
+- [Bug 1265: in a settlement's first empty blocks, the market still shows orders](fixed/matching/bug-1265-depth-in-a-settlements-empty-blocks.md)
+- [Bug 1290: an order that filled in full is replaced, and the trader buys twice](fixed/matching/bug-1290-replacement-of-an-unseen-order.md)
+- [Bug 1291: a moved entry loses its stop, and opens an unguarded position](fixed/matching/bug-1291-moved-entry-loses-its-stop.md)
+- [Bug 1292: an outage of over 30 s leaves a trailing stop doubled](fixed/matching/bug-1292-long-outage-doubles-a-stop.md)
+- [Bug 1619: a shrink that overtakes a stop's replacement ends both stops](fixed/matching/bug-1619-shrink-ends-both-stops.md)
+- [Bug 1691: beyond the message rate, a cancel of another client ID left a position with no stop](fixed/matching/bug-1691-cancel-by-name-ends-a-stop.md)
+
+## fixed/operations
+
+- [Bug 57: a home of another format is taken for damaged, and a genesis that cannot trade is accepted](fixed/operations/bug-57-formats.md)
+- [Bug 151: `status --home` answered for another node](fixed/operations/bug-151-status-of-another-node.md)
+- [Bug 152: the guide's way back from an upgrade destroyed the old binary](fixed/operations/bug-152-rollback-destroys-the-old-binary.md)
+- [Bug 153: a backup that failed destroyed the last one](fixed/operations/bug-153-backup-destroys-the-last.md)
+- [Bug 163: `halyard check` passed a home whose data was of another network](fixed/operations/bug-163-check-passes-another-networks-data.md)
+- [Bug 164: `halyard reindex` as root left a validator that could not start](fixed/operations/bug-164-reindex-as-root.md)
+- [Bug 245: a rollback that was run again brought the bad binary back](fixed/operations/bug-245-repeated-rollback-undoes-itself.md)
+- [Bug 330: a field left out of the genesis became 0](fixed/operations/bug-330-genesis-field-left-out.md)
+- [Bug 331: wrong assumptions about price venues and other signers](fixed/operations/bug-331-prices-and-signers.md)
+- [Bug 803: `upgrade agree` vouched for a restored volume, and the chain forked](fixed/operations/bug-803-agree-vouches.md)
+- [Bug 806: a restart ended the warning that finished orders are missing](fixed/operations/bug-806-a-restart-ends-the-warning.md)
+- [Bug 819: a price source keeps a dead connection](fixed/operations/bug-819-dead-connection-to-a-price-source.md)
+- [Bug 846: `config.toml` is misread if a key comes again in another letter case](fixed/operations/bug-846-key-in-another-case.md)
+- [Bug 847: `halyard check` passed a home that cannot start](fixed/operations/bug-847-check-passes-a-home-that-cannot-start.md)
+- [Bug 878: a TLS file with a byte order mark is refused, with a false reason](fixed/operations/bug-878-tls-byte-order-mark.md)
+- [Bug 1065: `prices check` knows nothing of decrees](fixed/operations/bug-1065-prices-check-ignores-decrees.md)
+- [Bug 1067: `decree show` calls a decree sendable that validators refuse](fixed/operations/bug-1067-unsendable-decree.md)
+- [Bug 1068: `decree draft` drops or misapplies repeated flags](fixed/operations/bug-1068-repeated-flags.md)
+- [Bug 1070: `--wait spare` passed though a pending charter needed the validator](fixed/operations/bug-1070-spare-ignores-a-pending-charter.md)
+- [Bug 1133: an upgrade after going back is taken for a snapshot](fixed/operations/bug-1133-second-upgrade.md)
+- [Bug 1239: a streamed price source that sends only old times is never dialled again](fixed/operations/bug-1239-frozen-stream-is-kept.md)
+- [Bug 1471: a network that is founded with over 359 equal validators can pass no decree](fixed/operations/bug-1471-too-many-founders-for-a-decree.md)
+- [Bug 1472: a network that was founded by the guide did not begin](fixed/operations/bug-1472-enrolled-as-root.md)
+- [Bug 1618: a polled price source that gave only old times kept its connection](fixed/operations/bug-1618-frozen-polled-source.md)
+- [Bug 1650: `--wait spare` counted validators whose cold stores had lost files](fixed/operations/bug-1650-spare-counts-lost-files.md)
+
+## fixed/ordering
+
+- [Bug 25: An observer said "received" of a cancel that nobody had](fixed/ordering/bug-25-cancel-in-doubt.md)
+- [Bug 35: one block that is too slow to match stops trading for good](fixed/ordering/bug-35-slow-block.md)
+- [Bug 36: liars that spend their credit stop trading for good](fixed/ordering/bug-36-spent-credit.md)
+- [Bug 43: a backlog that came in conflicting orders blocks every cut](fixed/ordering/bug-43-crossed-backlog.md)
+- [Bug 45: memory grows without bound while no cut commits](fixed/ordering/bug-45-heard-orders.md)
+- [Bug 61: a network stayed slow after its faults had ended](fixed/ordering/bug-61-stays-slow.md)
+- [Bug 62: after a pause, stops were sold to a stranger's far bid, or were ended](fixed/ordering/bug-62-stops-after-a-pause.md)
+- [Bug 71: a cancel is forgotten as a halt ends, or refused by a node that is not current](fixed/ordering/bug-71-cancel-after-halt.md)
+- [Bug 72: backdated stamps go first in every block](fixed/ordering/bug-72-backdated-stamps.md)
+- [Bug 73: A stranger spent an account's allowance for cancels](fixed/ordering/bug-73-copies-spend-allowance.md)
+- [Bug 78: cheap work raises the budget beyond what blocks carry](fixed/ordering/bug-78-cheap-work.md)
+- [Bug 90: A cancel waited behind a question on its socket](fixed/ordering/bug-90-cancel-behind-a-question.md)
+- [Bug 95: liars that do not relay a block have honest proposers passed over](fixed/ordering/bug-95-silent-relays.md)
+- [Bug 104: A cancel that had ended its order was called refused](fixed/ordering/bug-104-cancel-refused-by-its-own-copy.md)
+- [Bug 109: a validator with no book could not pull a batch that it had parked](fixed/ordering/bug-109-parked-batch-cannot-be-pulled.md)
+- [Bug 113: Blocks that keep taking over 5 s stay cancel-only](fixed/ordering/bug-113-slow-blocks-never-trade.md)
+- [Bug 114: a lying relay lets a proposer hide a cancel for over 1.25 s](fixed/ordering/bug-114-relay-hides-a-cancel.md)
+- [Bug 118: if only f+1 have timely gossip, a block waits for a laggard to get its orders](fixed/ordering/bug-118-laggards-are-waited-for.md)
+- [Bug 124: lanes that place orders only to cancel them crowd out everybody's placements](fixed/ordering/bug-124-churn-crowds-out-orders.md)
+- [Bug 125: A restarted validator threw away the cancels that waited in its sockets](fixed/ordering/bug-125-restart-drops-waiting-cancels.md)
+- [Bug 126: liars that pretend to lag keep every cut 4 s old](fixed/ordering/bug-126-pretended-lag.md)
+- [Bug 128: on thin uplinks, one failed round keeps rounds failing](fixed/ordering/bug-128-thin-uplinks.md)
+- [Bug 134: after a halt, trading resumes while one lane's cancels are still backed up](fixed/ordering/bug-134-one-lanes-backlog.md)
+- [Bug 142: replays of wide cancels counted as a backlog](fixed/ordering/bug-142-replays-as-a-backlog.md)
+- [Bug 147: a cancel that was received in a halt was kept back, and its quote was taken](fixed/ordering/bug-147-cancel-shelved-in-a-halt.md)
+- [Bug 149: an observer that jumped threw away the cancels that it had received](fixed/ordering/bug-149-jump-drops-cancels.md)
+- [Bug 223: on hosts that are short of processors, the defences against liars kept a network slow](fixed/ordering/bug-223-starved-hosts-collapse.md)
+- [Bug 233: a validator's own threads could make its host count as starved](fixed/ordering/bug-233-flood-looks-like-starvation.md)
+- [Bug 234: an honest proposer was passed over for a careful cut that it took as a row ended](fixed/ordering/bug-234-careful-cut-after-a-row.md)
+- [Bug 252: after a crash loop in a halt, cancels were called received and then waited a block for each restart](fixed/ordering/bug-252-crash-loop-delays-cancels.md)
+- [Bug 256: on a starved host, dials piled up until none could finish](fixed/ordering/bug-256-dials-pile-up.md)
+- [Bug 633: after a short stall, a TWAP's slice took quotes whose cancels were waiting](fixed/ordering/bug-633-slices-passed-cancels.md)
+- [Bug 681: a proposer panics if its early cut has a lane that gossip lacks](fixed/ordering/bug-681-early-cut-with-a-new-lane.md)
+- [Bug 682: retired keys can insert a detour among a client's handovers](fixed/ordering/bug-682-a-forged-detour.md)
+- [Bug 700: after dozens of restarts of most validators, their lanes drain slowly](fixed/ordering/bug-700-many-restarts-drain-slowly.md)
+- [Bug 741: a cut that waits for laggards makes a slow block count as a halt](fixed/ordering/bug-741-a-lagging-cut-prolongs-a-halt.md)
+- [Bug 750: a validator that reconnects and then jumps loses cancels that it has just received](fixed/ordering/bug-750-a-state-sync-drops-received-cancels.md)
+- [Bug 836: a healthy validator holds a received cancel until a later taker has filled the quote](fixed/ordering/bug-836-held-cancel.md)
+- [Bug 837: a validator whose lane is cut off calls cancels received](fixed/ordering/bug-837-received-while-cut-off.md)
+- [Bug 854: a received cancel is lost if its validator is killed at once](fixed/ordering/bug-854-received-cancel-dies-with-its-validator.md)
+- [Bug 864: one misconfigured bot stops another trader's cancels](fixed/ordering/bug-864-one-bot-shuts-out-cancels.md)
+- [Bug 909: after a short split, a taker passes a cancel that a cut-off validator received](fixed/ordering/bug-909-short-split.md)
+- [Bug 912: a lying proposer can leave out a received cancel on which no witness insists](fixed/ordering/bug-912-cancels-that-no-witness-insists-on.md)
+- [Bug 925: with f down and over a third lagging, nothing fills](fixed/ordering/bug-925-laggards-stop-fills.md)
+- [Bug 1164: f+1 validators whose links for orders are cut call a cancel received, while the rest trade past it](fixed/ordering/bug-1164-a-third-assures-a-cancel.md)
+- [Bug 1250: a laggard that relays a lane has timely witnesses refuse honest cuts](fixed/ordering/bug-1250-laggards-as-relays.md)
+- [Bug 1305: a reduce-only or triggered replacement was called received on one process's word](fixed/ordering/bug-1305-replacement-of-a-guard-not-assured.md)
+- [Bug 1306: `placements_shed` called a cancel received that no block would carry out](fixed/ordering/bug-1306-shed-replacement-of-a-guard.md)
+- [Bug 1307: an overload fired the dead-man switch of a bot that kept renewing it](fixed/ordering/bug-1307-overload-fires-a-renewed-switch.md)
+- [Bug 1308: a restart of all validators kept a quote and lost its received cancel](fixed/ordering/bug-1308-restart-of-all-loses-a-cancel.md)
+- [Bug 1309: a received cancel was passed over in the block that ended its key](fixed/ordering/bug-1309-cancel-of-a-key-that-ends.md)
+- [Bug 1310: a received cancel is passed over if its key's revocation commits a block ahead of it](fixed/ordering/bug-1310-revocation-overtakes-a-cancel.md)
+- [Bug 1311: the setting of a switch or a protection was called received when no block would heed it](fixed/ordering/bug-1311-void-setting-called-received.md)
+- [Bug 1312: a cancel that a block took too soon to act counted as committed](fixed/ordering/bug-1312-cancel-committed-too-soon.md)
+- [Bug 1440: trading reopened before the saved cancels of an absent validator had been carried](fixed/ordering/bug-1440-trading-reopens-before-saved-cancels.md)
+- [Bug 1441: the replacement of a guard was called received, and a halt left the old order to fill](fixed/ordering/bug-1441-late-replacement-of-a-guard.md)
+- [Bug 1442: a received cancel was ignored, since its key expired during a restart of all](fixed/ordering/bug-1442-key-expires-in-a-halt.md)
+- [Bug 1443: a slow block traded on reports up to 5 s old, which narrowed P52](fixed/ordering/bug-1443-slow-blocks-on-older-reports.md)
+- [Bug 1470: a taker can pass a received cancel whose holders were all killed](fixed/ordering/bug-1470-cancel-only-on-its-origins-disk.md)
+- [Bug 1490: with a `halt_gap_us` of 0, a taker can pass a saved cancel after a restart](fixed/ordering/bug-1490-saved-cancels-with-no-halt-gap.md)
+- [Bug 1491: a restart of a cancel's origin releases its holders](fixed/ordering/bug-1491-origins-restart-releases-holders.md)
+- [Bug 1492: a holder that has restarted votes for takers past a cancel on its disk](fixed/ordering/bug-1492-restarted-holder-gives-its-word.md)
+- [Bug 1510: a switch, a protection or a shrink was called received, and no block carried it out](fixed/ordering/bug-1510-received-but-not-carried-out.md)
+- [Bug 1641: a replacement beyond the message rate removed a stop, and placed none](fixed/ordering/bug-1641-stop-replaced-beyond-the-rate.md)
+- [Bug 1670: after a restart of all, every validator objected to the only cut that there was](fixed/ordering/bug-1670-all-object-and-none-can-carry.md)
+- [Bug 1671: a restarted validator objected to a cut from before the cancel](fixed/ordering/bug-1671-restart-objects-to-an-early-cut.md)
+- [Bug 1674: an advert called a cancel saved that had only been taken over](fixed/ordering/bug-1674-taken-over-but-unsaved.md)
+
+## fixed/recovery
+
+- [Bug 06: validators that are one block behind throw away their books](fixed/recovery/bug-06-needless-jump.md)
+- [Bug 07: replacing disks one at a time erases old blocks, transfers and signed orders](fixed/recovery/bug-07-replaced-disks.md)
+- [Bug 09: a restart dropped every resting order, stop and TWAP](fixed/recovery/bug-09-restart-drops-orders.md)
+- [Bug 10: committed outcomes were lost, even one that a client was told](fixed/recovery/bug-10-outcomes-lost.md)
+- [Bug 11: the only honest holder of a block's batches prunes them](fixed/recovery/bug-11-sole-holder-prunes.md)
+- [Bug 12: a cut that was asked for again and again pushed committed ones off the disk](fixed/recovery/bug-12-repeated-cut.md)
+- [Bug 14: the book is reset although most honest validators hold it](fixed/recovery/bug-14-liars-and-a-lost-disk.md)
+- [Bug 38: trading stops for as long as too few books are in touch](fixed/recovery/bug-38-too-few-books.md)
+- [Bug 39: an empty book from a replayed reset stops trading for ten minutes](fixed/recovery/bug-39-empty-book.md)
+- [Bug 48: the chain stays halted beside a survivor that has the whole ledger](fixed/recovery/bug-48-only-survivor.md)
+- [Bug 56: a jump takes longer as the chain ages](fixed/recovery/bug-56-slow-jump.md)
+- [Bug 58: rationing of checkpoints stops trading](fixed/recovery/bug-58-rationed-checkpoints.md)
+- [Bug 91: outcomes are lost if every validator crashes and loses its saved book](fixed/recovery/bug-91-outcomes-lost-with-every-book.md)
+- [Bug 106: one block that no peer has hides all older ones from a replaced disk](fixed/recovery/bug-106-lost-block-hides-older.md)
+- [Bug 123: a liar that offered its ledger first kept an empty disk from ever catching up](fixed/recovery/bug-123-liar-offers-its-ledger-first.md)
+- [Bug 141: liars held up a lone survivor's ledger, one after another](fixed/recovery/bug-141-liars-hold-up-a-survivors-ledger.md)
+- [Bug 144: an interrupted go-ahead was called "not taken", though it was](fixed/recovery/bug-144-interrupted-go-ahead.md)
+- [Bug 148: history listed the fills of blocks that had been given up](fixed/recovery/bug-148-history-of-given-up-blocks.md)
+- [Bug 150: damage that showed during a replay kept a validator from ever starting](fixed/recovery/bug-150-damage-during-a-replay.md)
+- [Bug 161: an observer that was killed in its first start never started again](fixed/recovery/bug-161-observer-killed-in-its-first-start.md)
+- [Bug 172: the outcomes of given-up blocks were served as those of the new ones](fixed/recovery/bug-172-outcomes-of-given-up-blocks.md)
+- [Bug 173: `status --wait ready` ended before a replaced disk had its old outcomes](fixed/recovery/bug-173-ready-before-the-past-is-whole.md)
+- [Bug 174: a copy of a running validator's data was set aside as damaged](fixed/recovery/bug-174-copy-of-running-data.md)
+- [Bug 175: blocks that only an observer had could not be restored](fixed/recovery/bug-175-observers-blocks.md)
+- [Bug 189: a validator with an older `data/engine` never got the blocks between](fixed/recovery/bug-189-older-engine-leaves-a-hole.md)
+- [Bug 190: after an archive was restored, a new disk got none of the older blocks](fixed/recovery/bug-190-restore-discards-old-blocks.md)
+- [Bug 219: an old `data/damaged-*` folder made a start delete `data/engine`](fixed/recovery/bug-219-old-damaged-folder-deletes-the-engine.md)
+- [Bug 220: on a chain over three hours old, a new disk did not list old finished orders](fixed/recovery/bug-220-new-disk-withholds-finished-orders.md)
+- [Bug 221: fetched finished orders wait until unfilled ones of their age are pruned](fixed/recovery/bug-221-finished-orders-wait-for-pruning.md)
+- [Bug 222: finished orders that few validators keep are lost when those replace their disks](fixed/recovery/bug-222-finished-orders-need-a-third.md)
+- [Bug 231: the guide's steps restored no archive on a disk that had none](fixed/recovery/bug-231-restore-on-a-new-disk.md)
+- [Bug 239: restoring an archive took away the blocks that a validator had jumped over](fixed/recovery/bug-239-restore-takes-jumped-blocks.md)
+- [Bug 240: after an archive was restored, trading never resumed while one validator stayed down](fixed/recovery/bug-240-restored-books-wait-for-ever.md)
+- [Bug 243: the guide restored a running validator's copy without its newest blocks](fixed/recovery/bug-243-copy-restored-without-its-newest-blocks.md)
+- [Bug 244: the guide's copy of a linked `data/` held only the link](fixed/recovery/bug-244-copy-holds-only-a-link.md)
+- [Bug 246: after a restore from a running validator's copy, the book was reset though one validator held all of it](fixed/recovery/bug-246-copy-of-the-book-needs-transactions.md)
+- [Bug 270: volumes restored from snapshots forked the chain](fixed/recovery/bug-270-rolled-back-volumes.md)
+- [Bug 281: a restored archive's older records were served unchecked](fixed/recovery/bug-281-restored-records-unchecked.md)
+- [Bug 315: a book with nothing in it was held on to for 20 s](fixed/recovery/bug-315-blank-book-waits.md)
+- [Bug 410: a validator waited 20 s for a checkpoint whose donors had all gone](fixed/recovery/bug-410-download-from-vanished-donors.md)
+- [Bug 733: retired keys could vouch for an observer's book](fixed/recovery/bug-733-a-book-on-retired-keys.md)
+- [Bug 734: retired keys could give a validator a false book](fixed/recovery/bug-734-a-validators-book-on-retired-keys.md)
+- [Bug 751: when one disk of four survives, the first block can take over 10 s](fixed/recovery/bug-751-slow-start-after-one-survives.md)
+- [Bug 800: founders that lost their disks signed a second chain](fixed/recovery/bug-800-founders-begin-a-second-chain.md)
+- [Bug 801: founders that went back to before a decree reverted fills](fixed/recovery/bug-801-restored-founders-go-on.md)
+- [Bug 802: a snapshot from before a move was trusted, and the chain forked](fixed/recovery/bug-802-snapshot-from-before-a-move.md)
+- [Bug 807: a node said that it was whole before its history was](fixed/recovery/bug-807-ready-before-its-history.md)
+- [Bug 809: a torn copy's newest blocks were given up in silence](fixed/recovery/bug-809-a-torn-copys-newest-blocks.md)
+- [Bug 860: once the other founders had left, a wiped validator or a newcomer never caught up](fixed/recovery/bug-860-no-founder-left-to-ask.md)
+- [Bug 861: the chain stayed halted if only a newcomer had the blocks](fixed/recovery/bug-861-only-a-newcomer-has-the-blocks.md)
+- [Bug 871: with blocks of 20 ms or less, a wiped validator never got a book](fixed/recovery/bug-871-no-book-at-the-fastest-blocks.md)
+- [Bug 901: finished orders were lost when one disk survived](fixed/recovery/bug-901-finished-orders-come-last.md)
+- [Bug 902: a wiped validator voted before it had the past](fixed/recovery/bug-902-vote-before-the-past.md)
+- [Bug 903: a cold store alone gave nothing back](fixed/recovery/bug-903-a-cold-store-alone.md)
+- [Bug 904: a rollback of every validator reverted fills that an observer held](fixed/recovery/bug-904-rollback-of-all.md)
+- [Bug 906: with a small `keep_blocks`, the book was dropped though one disk had it](fixed/recovery/bug-906-small-keep-blocks-drops-the-book.md)
+- [Bug 907: a receipt of protocol 1 could become impossible to prove](fixed/recovery/bug-907-receipts-of-protocol-1.md)
+- [Bug 908: candles vanished when pruning validators got new disks in turn](fixed/recovery/bug-908-replaced-disks-lose-candles.md)
+- [Bug 1011: a rollback of every validator to young snapshots reverts fills](fixed/recovery/bug-1011-young-snapshots-of-all.md)
+- [Bug 1020: the chain took over 10 s to resume from one surviving disk](fixed/recovery/bug-1020-a-slow-return-from-one-survivor.md)
+- [Bug 1064: after a restore, validators withheld old blocks that they had, and those were lost](fixed/recovery/bug-1064-blocks-withheld-after-a-restore.md)
+- [Bug 1072: the restore of a whole copy emptied `data/` and restored nothing, if a store was a mount](fixed/recovery/bug-1072-no-restore-beside-a-mount.md)
+- [Bug 1131: blocks with a handover cannot be given up](fixed/recovery/bug-1131-given-up-seats-come-back.md)
+- [Bug 1132: a backup made during a notice seats validators that the restored chain never decreed](fixed/recovery/bug-1132-backup-with-a-pending-decree.md)
+- [Bug 1134: a backup from before blocks were given up stops the validator that is restored from it](fixed/recovery/bug-1134-backup-with-given-up-seats.md)
+- [Bug 1135: a restarted observer with seeds showed its commit to nobody, and the chain forked beside it](fixed/recovery/bug-1135-seeded-observer-shows-no-commit.md)
+- [Bug 1136: a retiring validator's go-ahead resumes the chain for only one block](fixed/recovery/bug-1136-leavers-go-ahead.md)
+- [Bug 1153: what a mounted store has set aside breaks the manual's copy and restore](fixed/recovery/bug-1153-set-aside-data-breaks-copies.md)
+- [Bug 1200: an observer beyond a handover did not stop founders that had gone back](fixed/recovery/bug-1200-observer-beyond-a-handover.md)
+- [Bug 1201: a go-ahead reverted blocks that an archive's copy or the cold store held](fixed/recovery/bug-1201-go-ahead-beside-later-blocks.md)
+- [Bug 1202: a validator from a snapshot with memory ignored an observer that held its own later signature](fixed/recovery/bug-1202-snapshot-with-memory-ignores-observers.md)
+- [Bug 1203: a newcomer fetched no proof of the seats, and gave no status while it waited](fixed/recovery/bug-1203-newcomer-has-no-proof-and-no-status.md)
+- [Bug 1204: after state sync, blocks with a change of seats could not be given up](fixed/recovery/bug-1204-state-sync-buries-given-up-seats.md)
+- [Bug 1206: with the documented key for a bucket, every go-ahead was refused](fixed/recovery/bug-1206-bucket-key-refuses-go-aheads.md)
+- [Bug 1207: a validator at block 218 refused a go-ahead because its store had block 144](fixed/recovery/bug-1207-store-doubt-outlasts-catching-up.md)
+- [Bug 1215: an observer that prunes got no old candles](fixed/recovery/bug-1215-observers-get-no-old-candles.md)
+- [Bug 1219: finished orders that a node had got back stayed `missed`](fixed/recovery/bug-1219-finished-orders-stay-missed.md)
+- [Bug 1224: a validator that was slow to vouch dropped the next question](fixed/recovery/bug-1224-a-slow-voucher-drops-a-question.md)
+- [Bug 1430: one damaged or unfinished file hid a whole cold store from a go-ahead](fixed/recovery/bug-1430-go-ahead-beside-an-unreadable-file.md)
+- [Bug 1431: a go-ahead was taken beside a copy or a store that had told nothing](fixed/recovery/bug-1431-go-ahead-where-it-cannot-tell.md)
+- [Bug 1500: a go-ahead reverted the blocks of a store that was mounted after the start](fixed/recovery/bug-1500-store-mounted-after-the-start.md)
+- [Bug 1501: validators that refused a go-ahead signed the second chain anyway](fixed/recovery/bug-1501-refusers-sign-the-second-chain.md)
+- [Bug 1502: any `--give-up` turned off the check of the cold store](fixed/recovery/bug-1502-any-give-up-covered-the-store.md)
+- [Bug 1503: an unmounted store passed for an empty one if the disk remembered none of its files](fixed/recovery/bug-1503-a-store-that-no-disk-remembers.md)
+- [Bug 1511: a pruning observer's list of orders had a silent hole](fixed/recovery/bug-1511-peers-vouch-for-pruned-orders.md)
+- [Bug 1601: a stored file with no trailer was hidden by a lower one that was begun later](fixed/recovery/bug-1601-a-file-with-no-trailer-is-hidden.md)
+- [Bug 1603: a retired validator took a go-ahead, which counted for nothing](fixed/recovery/bug-1603-a-retired-validators-go-ahead.md)
+- [Bug 1604: a wiped validator said `Whole past: yes` at block 0](fixed/recovery/bug-1604-whole-past-at-block-0.md)
+- [Bug 1630: validators that refused a go-ahead signed the second chain one block later](fixed/recovery/bug-1630-refusers-sign-after-a-kept-lock.md)
+- [Bug 1631: a search that failed was told to nobody](fixed/recovery/bug-1631-a-refusal-is-told-to-nobody.md)
+- [Bug 1632: one bad file hid the later blocks of a store's sound files](fixed/recovery/bug-1632-a-bad-file-hides-the-sound-ones.md)
+- [Bug 1658: what was passed over while a store had lost a block's record was never fetched](fixed/recovery/bug-1658-passed-over-for-a-lost-record.md)
+- [Bug 1664: an archive that was restored onto an empty disk stopped go-aheads](fixed/recovery/bug-1664-empty-replaced-archive.md)
+- [Bug 1701: a restore after a start on an empty disk stopped go-aheads](fixed/recovery/bug-1701-set-aside-at-block-zero.md)
+
+## fixed/screen
+
+- [Bug 168: the screen signed by an old index after its tab was hidden](fixed/screen/bug-168-old-index-after-a-hidden-tab.md)
+- [Bug 216: the screen's dialog could send a payment again while its outcome was unknown](fixed/screen/bug-216-dialog-repeats-a-lost-payment.md)
+- [Bug 249: after a save that failed in part, the Exits dialog worked from the old orders](fixed/screen/bug-249-exits-dialog-stale.md)
+- [Bug 332: slips on the screen cost money](fixed/screen/bug-332-slips-on-the-screen.md)
+- [Bug 813: after the wallet changes account, Deposit charges one and credits the other](fixed/screen/bug-813-deposit-from-another-account.md)
+- [Bug 826: the screen hides a paid deposit, waits for ever for one that was sped up, and shows an old one as new](fixed/screen/bug-826-screen-loses-a-deposit.md)
+- [Bug 827: Edit moves an entry past its own stop](fixed/screen/bug-827-edit-passes-its-own-stop.md)
+- [Bug 852: the screen shows a shrunk order as filled at its old size, and gives false reasons and estimates](fixed/screen/bug-852-false-words-on-the-screen.md)
+- [Bug 1147: the screen withdraws to the address of the trader's own subaccount](fixed/screen/bug-1147-screen-pays-a-subaccount.md)
+- [Bug 1237: the screen waits for ever if the wallet cancels the approval](fixed/screen/bug-1237-screen-waits-for-a-cancelled-approval.md)
+
+## fixed/storage
+
+- [Bug 08: `keep_blocks` destroys the receipts of withdrawals](fixed/storage/bug-08-pruned-receipts.md)
+- [Bug 15: `reindex`, or damage to the index, deletes history that cannot be rebuilt](fixed/storage/bug-15-reindex-deletes-history.md)
+- [Bug 47: the disk fills although `keep_blocks` is set](fixed/storage/bug-47-disk-fills.md)
+- [Bug 49: one flipped bit in the block store, and a validator never starts again](fixed/storage/bug-49-flipped-journal.md)
+- [Bug 50: one flipped bit silenced a validator that said that it voted](fixed/storage/bug-50-flipped-record.md)
+- [Bug 59: A panic in serving clients ended the validator, and a replay that hung did so at every start](fixed/storage/bug-59-panics-and-hung-replays.md)
+- [Bug 60: repair never resent a vote in a network of four, and a start on a full disk could hang](fixed/storage/bug-60-repair-and-full-disk.md)
+- [Bug 85: a kill during a rebuild hides history, and one missing file makes the archive delete its tables](fixed/storage/bug-85-killed-rebuild.md)
+- [Bug 86: receipts, the genesis and configs are empty after a power cut](fixed/storage/bug-86-unsynced-files.md)
+- [Bug 88: a kill while data is set aside parts its two stores](fixed/storage/bug-88-killed-move.md)
+- [Bug 94: A validator with an empty disk never caught up where peers prune their blocks](fixed/storage/bug-94-ledger-of-a-pruned-block.md)
+- [Bug 110: Outcomes went with their blocks, sooner than a node said](fixed/storage/bug-110-outcomes-pruned-with-blocks.md)
+- [Bug 111: Where all prune, replacing disks erased payments that were to be kept](fixed/storage/bug-111-history-outlasts-blocks.md)
+- [Bug 191: what a damaged log took from the outcomes' store was not fetched again](fixed/storage/bug-191-damaged-outcomes-log.md)
+- [Bug 192: fills whose transactions nobody has cannot be given to a new disk](fixed/storage/bug-192-fills-without-transactions.md)
+- [Bug 211: a disk that was full for a moment left a validator that never voted again](fixed/storage/bug-211-mute-after-a-full-disk.md)
+- [Bug 218: a node that started with its clock ahead dropped all its outcomes](fixed/storage/bug-218-start-with-clock-ahead-drops-outcomes.md)
+- [Bug 232: outcomes that were written while the clock was behind were dropped early](fixed/storage/bug-232-clock-behind-drops-outcomes.md)
+- [Bug 271: one flipped bit in a database's log silently dropped synced writes](fixed/storage/bug-271-flipped-bit-in-a-log.md)
+- [Bug 272: a full disk deadlocked a validator, or left it unable to prune](fixed/storage/bug-272-full-disk.md)
+- [Bug 805: a hole in a cold store kept a node from every older block](fixed/storage/bug-805-a-hole-in-a-cold-store.md)
+- [Bug 842: with its cold store down, a node fetched and gave no receipts](fixed/storage/bug-842-no-receipts-while-the-store-is-down.md)
+- [Bug 865: a slow cold store stops recent answers, and `halyard cancel`](fixed/storage/bug-865-a-slow-store-stalls-recent-answers.md)
+- [Bug 868: a node could not start with an empty `data/archive`, or with damage in a store that is a mount](fixed/storage/bug-868-stores-that-are-mounts.md)
+- [Bug 869: one wrong bit in a volume kept a validator down](fixed/storage/bug-869-one-bit-passes-for-a-later-release.md)
+- [Bug 870: a reindex that failed emptied the history, and it failed on relative paths](fixed/storage/bug-870-a-failed-reindex-empties-the-history.md)
+- [Bug 877: a bucket with Object Lock took no volume](fixed/storage/bug-877-object-lock.md)
+- [Bug 880: after a power cut, a sound database is taken for damaged](fixed/storage/bug-880-power-cut-taken-for-damage.md)
+- [Bug 1069: a new observer cannot start while its upstream's cold store fails](fixed/storage/bug-1069-an-observer-waits-for-a-failing-store.md)
+- [Bug 1151: a pruning observer that was killed, and was down for long, set its history aside](fixed/storage/bug-1151-killed-observer-drops-its-history.md)
+- [Bug 1154: a new disk could not get candles that all its peers had](fixed/storage/bug-1154-borrowed-candles-are-not-lent.md)
+- [Bug 1155: going back to 0.2.0 counted borrowed candles twice](fixed/storage/bug-1155-going-back-doubles-candles.md)
+- [Bug 1216: a kill left a gap in the history of a node that keeps few blocks](fixed/storage/bug-1216-a-gap-after-a-kill.md)
+- [Bug 1217: a node said `Whole past: yes` though its cold store had lost a file](fixed/storage/bug-1217-whole-past-with-a-lost-file.md)
+- [Bug 1218: a check for a replay could wait for a slow cold store in an ordinary turn](fixed/storage/bug-1218-a-replay-check-waits-for-the-store.md)
+- [Bug 1220: after the archive's disk filled, lowering `keep_blocks` pruned nothing](fixed/storage/bug-1220-a-full-archive-is-not-pruned.md)
+- [Bug 1221: on a full disk, lowering `history.keep` freed none of the history's volumes](fixed/storage/bug-1221-history-volumes-on-a-full-disk.md)
+- [Bug 1222: after a rescue, candles under an hour left out trades and named no gap](fixed/storage/bug-1222-minutes-after-a-loan-of-hours.md)
+- [Bug 1450: one wrong bit took a pruning node's old candles, and it said `Whole past: yes`](fixed/storage/bug-1450-damage-takes-old-candles.md)
+- [Bug 1451: a node said `Whole past: yes` though a file of its cold store was cut short](fixed/storage/bug-1451-whole-past-with-a-cut-file.md)
+- [Bug 1485: one wrong bit in a cold store's file loses every block of it](fixed/storage/bug-1485-reclaim-drops-a-whole-volume.md)
+- [Bug 1512: after one wrong bit, a pruning observer refuses its lists](fixed/storage/bug-1512-damage-is-not-referred.md)
+- [Bug 1610: an index that was salvaged while its cold store was down kept a gap, and said `Whole past: yes`](fixed/storage/bug-1610-salvage-without-the-store.md)
+- [Bug 1611: a thief who silenced the ledger after his withdrawal was neither locked out nor seen](fixed/storage/bug-1611-batch-before-a-reading.md)
+- [Bug 1651: a bucket that throttled was said for a day to have lost files](fixed/storage/bug-1651-throttling-taken-for-loss.md)
+- [Bug 1652: mending the history from a cold store held up new fills, and a stop](fixed/storage/bug-1652-mending-holds-up-new-fills.md)
+- [Bug 1654: a new disk filled more slowly than the chain grew, if its peers used a bucket](fixed/storage/bug-1654-a-round-trip-for-each-value.md)
+- [Bug 1681: a store that was replaced while still empty got no mark](fixed/storage/bug-1681-replaced-store-is-never-marked.md)
+- [Bug 1700: after one slow step, a gap in the history was never mended](fixed/storage/bug-1700-gap-unmended-after-a-slow-step.md)
+- [Bug 1702: a stored file that always gave 500 was not noticed, and hid all older blocks from a new disk](fixed/storage/bug-1702-a-file-that-always-gives-500.md)
+
+## fixed/testing
+
+- [Bug 82: `make model` failed on 8% of its seeds](fixed/testing/bug-82-model-fails.md)
+- [Bug 83: checks that are weaker than their promises](fixed/testing/bug-83-weak-checks.md)
+- [Bug 84: false alarms, and tests that need a quiet machine](fixed/testing/bug-84-false-alarms.md)
+- [Bug 93: The lab took minutes to read the accounts after a run](fixed/testing/bug-93-lab-reads-accounts-slowly.md)
+- [Bug 227: the thief's referee asked more for a stop than its account's share](fixed/testing/bug-227-referee-asks-more-than-a-share.md)
+- [Bug 879: a parallel make installs the screen's packages twice at once](fixed/testing/bug-879-parallel-make-races.md)
+- [Bug 1400: a lab run failed if a lie found no chance](fixed/testing/bug-1400-lies-left-to-chance.md)
+- [Bug 1410: the storm never ran its rule that healthy nodes call cancels received](fixed/testing/bug-1410-a-rule-that-never-ran.md)

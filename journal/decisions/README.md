@@ -1,0 +1,176 @@
+# Decisions
+
+`go run ./lab/journal` writes this index.
+
+## api
+
+- [Admitting 15,000 envelopes a second](api/api-admission.md)
+- [Streams that resume, for 3,000 accounts](api/api-streams.md)
+- [Carrying Hyperliquid's signatures](api/eip712.md)
+- [A book order by order, statements, and what stock clients take for granted](api/feeds-and-statements.md)
+- [Answering Hyperliquid's clients truthfully](api/hyperliquid-answers.md)
+- [The rest of Hyperliquid's calls](api/hyperliquid-calls.md)
+- [Hyperliquid's API, held against its documents](api/hyperliquid-documents.md)
+- [Observers find their own parents](api/observer-tree.md)
+- [Observers](api/observers.md)
+- [A session for each bot](api/sessions.md)
+- [Hyperliquid's subaccounts](api/subaccounts.md)
+- [Checking wallets' signatures in batches](api/wallet-batches.md)
+- [Answers that were wrong](api/wrong-answers.md)
+
+## bridge
+
+- [A bridge to an EVM chain](bridge/bridge.md)
+- [The guard fails closed](bridge/guard-fails-closed.md)
+
+## clients
+
+- [A client that trusts no validator](clients/client-trust.md)
+- [Resending cancels, and backing off from orders](clients/resending.md)
+- [Checking commits in a browser](clients/typescript-client.md)
+
+## consensus
+
+- [A block commits to all that peers pass on](consensus/block-digests.md)
+- [Checking blocks before CometBFT does](consensus/block-intake.md)
+- [Changing seats inside a node](consensus/changing-seats.md)
+- [Cheaper quiet blocks: small gains, and no half](consensus/cheaper-quiet-blocks.md)
+- [A report for CometBFT's maintainers](consensus/cometbft-report.md)
+- [Votes go straight to everyone; flooding only repairs](consensus/consensus-gossip.md)
+- [The starting design: what was measured and set aside before any code](consensus/design-starting-point.md)
+- [An engine that can be read a piece at a time](consensus/engine-layout.md)
+- [The time from an order to its proven fill](consensus/fill-latency.md)
+- [How clients follow a change of validators](consensus/handovers.md)
+- [When blocks get large](consensus/large-blocks.md)
+- [Liars and laggards on slow hosts](consensus/liars-on-slow-hosts.md)
+- [Liars whose turns are in a row](consensus/order-of-turns.md) (replaced)
+- [Overlapping the witness round with consensus](consensus/overlapping-the-witness-round.md) (replaced)
+- [Not waiting for a proposer that will not propose](consensus/passing-over-proposers.md) (replaced)
+- [Deadlines for proposers](consensus/proposer-deadlines.md) (replaced)
+- [Checking a block while it is matched](consensus/shadow-draft.md)
+- [From a cut to a vote](consensus/shorter-match.md)
+- [Slow hosts in a bare quorum](consensus/slow-hosts-in-a-bare-quorum.md)
+- [A slow host and its own traders](consensus/slow-hosts.md)
+- [The slowest fills when nothing fails](consensus/the-calm-tail.md)
+- [The rota, and one way to witness](consensus/the-rota.md)
+- [Voting on one's own match](consensus/voting-on-ones-own-match.md)
+- [Turns that are wasted, and rounds that fail in a row](consensus/wasted-turns.md)
+- [What a validator in doubt may conclude from the validators that it knows](consensus/who-sits.md)
+- [Whose word counts about a height](consensus/whose-word-counts.md)
+
+## ledger
+
+- [Listing, changing and settling markets](ledger/changing-markets.md)
+- [Fee tiers, and adopting a key's stops](ledger/fee-tiers.md)
+- [Funding and fast makers](ledger/funding-and-fast-makers.md)
+- [A pool is paid its deficit and no more](ledger/haircut-surplus.md)
+- [The ledger's state as an immutable value](ledger/ledger-state.md)
+- [Liquidation that cannot fail](ledger/liquidation.md)
+- [A million accounts](ledger/million-accounts.md)
+- [Records of orders, and the price of a gigabyte](ledger/order-records.md)
+- [Where a validator's prices come from](ledger/prices.md)
+- [Rules of risk that cannot be robbed](ledger/risk-rules.md)
+- [A shorter crash](ledger/shorter-crash.md)
+- [API wallets that sign in the same millisecond](ledger/wallet-slots.md)
+
+## matching
+
+- [Three million orders on one core](matching/book-layout.md)
+- [Cheaper fills](matching/cheaper-fills.md)
+- [Exits that belong to a position](matching/exits.md)
+- [Giving way to a match](matching/giving-way-to-a-match.md)
+- [The setting signed last stands](matching/last-setting-stands.md)
+- [Makers before takers](matching/makers-before-takers.md)
+- [A market maker's actions](matching/market-makers-actions.md)
+- [No input may make a block too slow](matching/matching-bounds.md)
+- [A second pass at the matcher's speed](matching/matching-speed.md)
+- [An order's id is the time it was signed](matching/order-ids.md)
+- [An outcome names its envelope](matching/outcome-fingerprints.md)
+- [Matching one block on several cores](matching/parallel-matching.md)
+- [Placements on several cores](matching/parallel-placements.md)
+- [Only orders that could fill](matching/real-depth.md)
+- [Stops in a book that is reopening](matching/reopening.md)
+- [Sharing a block's room by equity](matching/sharing-a-block.md)
+- [TWAP orders](matching/twap.md)
+- [Winning back what the new rules cost the matcher](matching/winning-back-the-peak.md)
+
+## operations
+
+- [The collector goes by the memory that is given](operations/collector-by-memory.md)
+- [Decrees, and upgrades that roll](operations/decrees.md)
+- [The first upgrade](operations/first-upgrade.md)
+- [What an independent operator needs](operations/operators.md)
+- [Promises given back](operations/promises-given-back.md)
+- [How a network comes to have protocol 3](operations/protocol-3.md)
+- [Eleven bugs that became stated limits](operations/stated-limits.md) (replaced)
+
+## ordering
+
+- [When a cancel is called received](ordering/assured-cancels.md)
+- [Useful cancels without a current book, and short halts](ordering/cancels-without-a-book.md)
+- [The cost of a message and of a fill](ordering/cheaper-messages.md)
+- [Why trading collapsed under faults](ordering/collapse-under-faults.md)
+- [Carrying each envelope once](ordering/copies.md)
+- [Orders take a detour round a bad connection](ordering/detours.md)
+- [Falling behind should make the work lighter](ordering/falling-behind.md)
+- [Repairing lanes without fetching everything twice](ordering/gossip-repair.md)
+- [No lane blocks a cut, and the level check is never off](ordering/level-check-always-on.md)
+- [Choosing a cut that witnesses will find level](ordering/level-cuts.md)
+- [Telling a slow link from a dead one](ordering/mesh-links.md)
+- [Past the limit](ordering/overload.md) (replaced)
+- [Bounding what peers can cost](ordering/peer-bounds.md)
+- [Saving witnessed cuts](ordering/saving-witnessed-cuts.md)
+- [A budget that keeps blocks short](ordering/short-blocks.md) (replaced)
+- [Cheaper ed25519 signatures](ordering/signatures.md)
+- [How batches spread: straight to everyone, or through relays](ordering/spreading-batches.md)
+- [A stated capacity, and a window](ordering/stated-capacity.md)
+- [Takers at the cap, and liquidations in cancel-only blocks](ordering/takers-and-liquidations-at-the-limit.md)
+- [The window goes by what commits](ordering/window-by-what-commits.md)
+- [One budget of work](ordering/work-budget.md)
+
+## recovery
+
+- [Getting a lost book back](recovery/book-recovery.md)
+- [What a restart needs that CometBFT does not give](recovery/consensus-restarts.md)
+- [Coming back on an old, damaged or empty disk](recovery/lost-disks.md)
+- [Memory and restarts under faults](recovery/memory-under-faults.md)
+- [Old blocks and retired keys](recovery/old-blocks.md)
+- [Outcomes from peers](recovery/outcomes-from-peers.md)
+- [One way to rank peers, and one to write files](recovery/ranking-peers.md)
+- [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md)
+- [Restarts at the peak](recovery/restarts-at-the-peak.md)
+- [Clients of a validator whose book trails](recovery/trailing-book.md)
+
+## screen
+
+- [A trading screen that stays responsive, and checks its fills](screen/web-screen.md)
+- [From a wallet to a withdrawal](screen/web-wallet.md)
+
+## storage
+
+- [Background work gives way](storage/background-work.md)
+- [History: 70,000 entries a second for a twentieth of a core](storage/history-index.md)
+- [One database where there were two](storage/one-database.md)
+- [The book on disk](storage/saved-book.md)
+- [Volumes, and a cold store](storage/volumes.md)
+
+## testing
+
+- [An adversary that is not a list](testing/adversary.md)
+- [Checking a market maker's actions through faults](testing/checking-desks.md)
+- [Checking priority without a second matching engine](testing/history-checker.md)
+- [The lab across machines](testing/lab-across-machines.md)
+- [The lab's clients, and its yardstick](testing/lab-load.md)
+- [Recording and checking long runs](testing/lab-long-runs.md)
+- [Judging an overload](testing/lab-overload.md)
+- [Checking that the network recovers, and that every lie was told](testing/lab-recovers.md)
+- [Delaying every link without root](testing/lab-relays.md)
+- [Every order type under faults](testing/lab-variety.md)
+- [The ledger against a model of its document](testing/ledger-model.md)
+- [Liars, and what they found](testing/liars.md)
+- [Can the history checker fail?](testing/planted-bugs.md)
+- [A simulator that runs the real code and repeats itself](testing/simulator.md)
+- [The storm's excuses](testing/storm-excuses.md)
+- [What the tests cost](testing/test-cost.md)
+- [Fewer test rigs, and a stricter storm](testing/test-rigs.md)
+- [A search for thefts](testing/thief.md)

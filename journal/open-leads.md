@@ -1,51 +1,0 @@
-# Leads that nobody has followed
-
-The project's own testers left these. None has a number yet.
-
-| From | Lead | Seen |
-|---|---|---|
-| The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
-| The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
-| The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
-| The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
-| The fixes to cancels | An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
-| The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
-| The measure of costs | Among 60 validators on one disk, [the fill's p99 was 1.8 s and more](cost-of-the-fixes.md), where 0.2.0 gave 0.7 to 1.1 s. The syncs of bugs 1470 and 1602 may make a busy host hurt more. Time both under the same load on the disk | Two runs of six, those with the busiest host. The other four gave 0.8 to 0.9 s |
-| | A receipt's median p99 at the peak [rose from 0.6 s to over 0.8 s](cost-of-the-fixes.md) after 944255f9. Which fix did it is not known | In two series, one on a quiet host |
-| [The last check of the promises](bug-1711-a-lone-book-offers-a-cut.md) | A wiped validator with a seat from after the genesis got no block for 9 s, while two others got theirs from the survivor. It chose a ledger of height 32, probably theirs, and waited `landingPatience` for that block before it tried the newest. The logs do not say why no block came | Once, not traced |
-| | Three validators took about 9 s each to rebuild the book from a copy of two chunks and 105 blocks, where 83 blocks had taken 0.4 s. `matchAgain` waits for a durable write after each block, and the disk was busy | Once; the cause by reading |
-| | The storm's `mayDoubt` excuses a leaver's `catching_up`, but not the `unknown_outcome` that its observer must make of it. With that excused too, the record of seed 503693 passes P51. The storm is unchanged, so `seats` with an observer can fail so again. It also holds P40 to 15 s where the promise allows 30 | Once, traced |
-| The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
-| | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
-| The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
-| | In an overload 28 received envelopes had no outcome. One may have been a move | Not traced |
-| The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |
-| | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
-| | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
-| The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
-| | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](changed-tests.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
-| The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading |
-| | A restart in the last 3 s before 100 payments fall due may still lock | By calculation |
-| The fix of [bug 1611](bug-1611-batch-before-a-reading.md) | A program that starts after a thief's batch, and can never read the ledger's total, neither claims nor locks. Only the batch's signers guard that payment, for as long as one of them runs | By reading |
-| The third test of the bridge's fixes | After damage to the index, 8 of 24 Hyperliquid lists were still refused 16 s after a cold store had returned | Once, not traced |
-| [The failing runs](failing-runs.md#runs-that-failed-during-this-work) | After all lose their checkpoints, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
-| | The adversary's `loseBook` takes only the checkpoint, so its validators may rebuild from their own anchors and fetch nothing. On 7 validators `lies/checkpoints` may find no chance for `drip_chunks` | By reading; once |
-| The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
-| The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
-| The test of the last fixes | After restarts while its folder store was not mounted, a node refused blocks whose files were back and sound. Its `location` was the mount point itself | Seen, not traced |
-| The test of the fixes to stores | With one stored file whose reads hang, a wiped validator was not voting after 60 s. The test's own proxy may have caused it | Once |
-| The fourth test of the clients | A validator stayed unready for 90 s after a halt of 6 s, on busy cores. The logs were lost, and 60 more halts did not repeat it | Once |
-| The fixes to cancels | Of 56 restarts of all with a `halt_gap_us` of 0, two stopped trading for 8.9 and 12.7 s, and the rest for at most 6.6 s | Not traced |
-| The fixes to stalls | `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
-| | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
-| | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
-
-A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
-A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.
-These held, some only in part: P2 to P4, P6 to P9, P12, P14, P18 to P20, P22, P31, P33 to P35, P39, P40, P53, P56, P58 to P60, P72, P73, P76, P91, P92, P100, P116, P160, P190, P191, P193, P195 and P231.
-[The latest](../audit/results.md) is of c7c14bc3.
-No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
-
-One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.
-
-Nor is it a bug that a cancel which names an order over 10 s ahead gets its whole envelope refused. The guide to cancels says so, the refusal names the action, and the SDKs keep their own such cancels apart (bug 1462).

@@ -1,0 +1,41 @@
+# Runs and reviews
+
+`go run ./lab/journal` writes this index.
+
+## measurements
+
+- [An hour at the peak](measurements/an-hour-at-the-peak.md)
+- [What each attack gained, before and after](measurements/attack-gains.md)
+- [Baseline: commit 901e050](measurements/baseline.md)
+- [What the fixes since 4c3007b0 cost](measurements/cost-of-the-fixes.md)
+- [A crowd of Hyperliquid's bots](measurements/crowd-benchmark.md)
+- [Twenty drawn workloads, and twenty more](measurements/drawn-workloads.md)
+- [Performance up to 0f70929](measurements/earlier-performance.md)
+- [Failing runs that nobody had explained](measurements/failing-runs.md)
+- [Faults at the full rate](measurements/faults-at-the-peak.md)
+- [The new design on separate machines](measurements/final-runs-on-separate-machines.md)
+- [What each lie gained, as measured](measurements/lies-as-measured.md)
+- [Performance up to db3998e8](measurements/performance-before-the-rota.md)
+- [A large venue and a large network, on separate machines](measurements/size-on-separate-machines.md)
+- [The release on separate machines](measurements/the-release-on-separate-machines.md)
+- [Twice the peak, and what still misses](measurements/twice-the-peak.md)
+- [What a validator costs at the peak](measurements/validator-cost.md)
+- [What the peak takes: upload, memory and cores](measurements/what-the-peak-takes.md)
+
+## reviews
+
+- [Attacking it](reviews/attacks.md)
+- [An attempt to break the bridge](reviews/attempt-on-the-bridge.md)
+- [The audit from outside](reviews/audit.md)
+- [The earlier checks of the promises](reviews/earlier-checks-of-promises.md)
+- [An independent audit of the promises](reviews/fault-audit.md)
+- [A review of passing over, and of changes to fault tests](reviews/fault-test-review.md)
+- [A fourth review of the rules of money](reviews/fourth-money-review.md)
+- [A new user's trial](reviews/new-user.md)
+- [A second review of lanes and the budget](reviews/second-lanes-review.md)
+- [A second review of the rules of money](reviews/second-money-review.md)
+- [A second review of the consensus protocol](reviews/second-protocol-review.md)
+- [A review of our own cryptography](reviews/signature-review.md)
+- [A third review of the rules of money](reviews/third-money-review.md)
+- [A third review of the protocol](reviews/third-protocol-review.md)
+- [The first upgrade, tried by hand](reviews/upgrade-by-hand.md)

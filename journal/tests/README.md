@@ -1,0 +1,10 @@
+# Tests that were moved or changed
+
+`go run ./lab/journal` writes this index.
+
+- [Tests that were changed between 4c3007b0 and a55afadd](changed-tests-since-4c3007b0.md)
+- [Tests that were changed between db3998e8 and 4c3007b0](changed-tests-since-db3998e8.md)
+- [Tests that were changed up to db3998e8](changed-tests.md)
+- [Why the engine's tests timed out on a busy machine](engine-tests-under-load.md)
+- [Flaky Go tests](flaky-go-tests.md)
+- [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
