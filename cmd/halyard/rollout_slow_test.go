@@ -38,7 +38,7 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 
 	decree := filepath.Join(r.home, "decree.json")
 	r.fails("decree draft "+decree+" --protocol 5", "bad_request")
-	r.run("decree draft %s --protocol 4", decree)
+	r.run("decree draft %s --protocol 5", decree)
 	for seat := range 5 {
 		r.fails("decree send "+decree, "bad_signature")
 		r.run("decree sign %s --key %s --genesis %s", decree, config.OperatorKeyOf(r.dir, seat), r.genesisFile())
@@ -70,14 +70,14 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	}
 	t.Logf("\n%s\n%s\n%s", r.run("decree show %s", decree), r.run("decree list"), r.run("status"))
 
-	beginsAt := fmt.Sprintf("protocol 4 begins at height %d", sent.Begins)
+	beginsAt := fmt.Sprintf("protocol 5 begins at height %d", sent.Begins)
 	for _, n := range lacking {
 		n.expectUpgradeNeeded(beginsAt)
 		n.expectLogged("this binary lacks the next protocol")
 		n.start(oldRelease)
 		n.expectUpgradeNeeded(beginsAt)
 	}
-	r.awaitStatus(r.validators[0].dir, "blocks of protocol 4", func(s *health.Report) bool { return s.Ledger.Height > sent.Begins+40 })
+	r.awaitStatus(r.validators[0].dir, "blocks of protocol 5", func(s *health.Report) bool { return s.Ledger.Height > sent.Begins+40 })
 	for _, n := range lacking {
 		n.start(newRelease)
 	}
@@ -88,7 +88,7 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	// The old release also stops on data that is past the height, and on a ledger that it fetches.
 	rolledBack.stop()
 	rolledBack.start(oldRelease)
-	rolledBack.expectUpgradeNeeded("the ledger is of protocol 4")
+	rolledBack.expectUpgradeNeeded("the ledger is of protocol 5")
 	rolledBack.start(newRelease)
 	rolledBack.awaitReady()
 	for _, n := range []*rolloutNode{leftBehind, r.observer} {
@@ -102,7 +102,7 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	}
 
 	tape := stopTrading()
-	t.Logf("%d blocks had fills, and the longest gap between two was %v, before height %d; protocol 4 began at %d",
+	t.Logf("%d blocks had fills, and the longest gap between two was %v, before height %d; protocol 5 began at %d",
 		len(tape.blocks), tape.gap, tape.gapEnd, sent.Begins)
 	if tape.gap > longestGap {
 		t.Errorf("trading stopped for over %v", longestGap)
@@ -322,7 +322,7 @@ func (n *rolloutNode) expectLogged(text string) {
 
 func (n *rolloutNode) expectWarnings(begins unit.Height) {
 	n.t.Helper()
-	warning := fmt.Sprint("upgrade_needed: protocol 4 begins at block ", begins)
+	warning := fmt.Sprint("upgrade_needed: protocol 5 begins at block ", begins)
 	n.awaitStatus(n.dir, "a warning", func(s *health.Report) bool { return strings.Contains(s.String(), warning) })
 	settings, err := config.ReadConfig(n.dir)
 	must(n.t, err)
