@@ -37,7 +37,7 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	stopTrading := r.trade()
 
 	decree := filepath.Join(r.home, "decree.json")
-	r.fails("decree draft "+decree+" --protocol 5", "bad_request")
+	r.fails("decree draft "+decree+" --protocol 6", "bad_request")
 	r.run("decree draft %s --protocol 5", decree)
 	for seat := range 5 {
 		r.fails("decree send "+decree, "bad_signature")
@@ -110,14 +110,14 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	tape.checkFees(t, &r.genesis.Markets[0], sent.Begins)
 	for i, v := range r.validators {
 		status := r.awaitStatus(v.dir, "a validator to witness", (*health.Report).Witnessing)
-		if status.Protocol != 4 || status.Network.Liars+status.Network.BooksDiffer+status.Machine.DamagedFolders > 0 {
+		if status.Protocol != 5 || status.Network.Liars+status.Network.BooksDiffer+status.Machine.DamagedFolders > 0 {
 			t.Errorf("at the end, %v", &status)
 		}
 		if orders := r.run("orders alice --via %d", i); orders != resting || !strings.Contains(orders, "64000") {
 			t.Errorf("validator %d has the orders\n%s\nin place of\n%s", i, orders, resting)
 		}
 	}
-	if status := r.run("status --json"); !strings.Contains(status, "\n  \"protocol\": 4,") {
+	if status := r.run("status --json"); !strings.Contains(status, "\n  \"protocol\": 5,") {
 		t.Errorf("the status is %s", status)
 	}
 }

@@ -114,7 +114,7 @@ func TestADecreeBeginsItsCharterAfterTheNotice(t *testing.T) {
 	if err != nil || state.Root() != made.Header.Ledger {
 		t.Fatal("the state does not load: ", err)
 	}
-	if state.ProtocolAt(265) != 3 || state.ProtocolAt(266) != 4 || start.ProtocolAt(266) != 3 {
+	if state.ProtocolAt(265) != genesis.Newest || state.ProtocolAt(266) != genesis.Newest+1 || start.ProtocolAt(266) != genesis.Newest {
 		t.Errorf("the charters are %v, and were %v", state.Charters(), start.Charters())
 	}
 	for height, needsUpgrade := range map[unit.Height]bool{265: false, 266: true, 300: true} {
@@ -199,7 +199,7 @@ func TestAGateTakesNoDecreeForAProtocolThatItLacks(t *testing.T) {
 func TestALedgerOfALaterProtocolNeedsAnUpgrade(t *testing.T) {
 	g, disk := governed(), recordStore{"\x7fa new table": {1}}
 	disk.save(ledger.New(g), nil)
-	disk["\x00"] = bytes.Replace(disk["\x00"], []byte("halyard/protocol\x03"), []byte("halyard/protocol\x63another layout"), 1)
+	disk["\x00"] = bytes.Replace(disk["\x00"], append([]byte("halyard/protocol"), byte(genesis.Newest)), []byte("halyard/protocol\x63another layout"), 1)
 	if _, err := ledger.Load(g, disk.records); !errors.Is(err, genesis.ErrUpgradeNeeded) {
 		t.Error(err)
 	}

@@ -82,7 +82,7 @@ func TestAnUnsafeDecreeIsRefusedWithTheReason(t *testing.T) {
 		"there is a market m0 already":            {Listings: testkit.Listing("m0")},
 		"there is a market M2 already":            {Listings: testkit.Listing("M2")},
 		"price must be a multiple of tick":        {Listings: offTick},
-		"can change nothing else":                 {Protocol: 4, Listings: testkit.Listing("NEW")},
+		"can change nothing else":                 {Protocol: genesis.Newest + 1, Listings: testkit.Listing("NEW")},
 		`there is no market "M9"`:                 change(charter.MarketChange{Name: "M9", Band: new(unit.Decimal(1))}),
 		"M2 is settled":                           change(charter.MarketChange{Name: "M2", Band: new(unit.Decimal(1))}),
 		"sets nothing":                            change(charter.MarketChange{Name: "M0"}),
