@@ -93,6 +93,11 @@ func RevokeKey(key unit.Address) envelope.Action {
 	return accountAction(envelope.RevokeKey, envelope.AccountAction{Address: key})
 }
 
+// FreeKey ends a stranger's approval of the signer's own address as an API wallet, so that it can be paid. It needs no account.
+func FreeKey(own unit.Address) envelope.Action {
+	return accountAction(envelope.GrantKey, envelope.AccountAction{Address: own})
+}
+
 // SetLeverage sets the account's leverage and margin mode in one market.
 func SetLeverage(m unit.Market, leverage uint16, isolated bool) envelope.Action {
 	return accountAction(envelope.SetLeverage, envelope.AccountAction{Market: m, Leverage: leverage, Isolated: isolated})

@@ -74,6 +74,11 @@ func (c *Client) Holdings(ctx context.Context, account unit.Address) (*halyardv1
 	return query(ctx, c, exchange.GetAccount, &halyardv1.GetAccountRequest{Account: account.String()})
 }
 
+// Approval is one validator's word on whether an address is somebody's API wallet.
+func (c *Client) Approval(ctx context.Context, address unit.Address) (*halyardv1.GetApprovalResponse, error) {
+	return query(ctx, c, exchange.GetApproval, &halyardv1.GetAccountRequest{Account: address.String()})
+}
+
 // OpenOrders is one validator's word on a page of an account's open orders.
 func (c *Client) OpenOrders(ctx context.Context, request *halyardv1.GetOpenOrdersRequest) (*halyardv1.GetOpenOrdersResponse, error) {
 	return query(ctx, c, exchange.GetOpenOrders, request)

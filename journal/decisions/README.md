@@ -60,6 +60,7 @@
 
 ## ledger
 
+- [A key's consent to being an API wallet](ledger/a-keys-consent.md)
 - [Listing, changing and settling markets](ledger/changing-markets.md)
 - [Fee tiers, and adopting a key's stops](ledger/fee-tiers.md)
 - [Funding and fast makers](ledger/funding-and-fast-makers.md)

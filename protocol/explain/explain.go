@@ -78,9 +78,9 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 	case is(envelope.Withdraw, refusal.BadAmount):
 		return "the amount must be above 0"
 	case is(envelope.Deposit, refusal.KeyNotAllowed):
-		return "the address is an API wallet in use, or a trading key sent the deposit; have the address sign approveAgent for itself, and send the deposit again in your own name"
+		return "the address is an API wallet in use, or a trading key sent the deposit; have its key free itself, and send the deposit again in your own name"
 	case is(envelope.Transfer, refusal.KeyNotAllowed):
-		return "only the account's own key may pay, and not to another account's API wallet that is in use; sign with that key, or pay another address"
+		return "only the account's own key may pay, and not to another account's API wallet; sign with that key, or have the payee free its key (halyard apikey free)"
 	case is(envelope.GrantKey, refusal.KeyNotAllowed):
 		return "only the account's own key may grant one, and not to an address that has an account or serves another; grant a new key"
 	case is(envelope.GrantKey, refusal.Expired):

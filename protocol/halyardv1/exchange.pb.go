@@ -4549,6 +4549,77 @@ func (x *GetAccountResponse) GetKeyedSubaccounts() *Subaccounts {
 	return nil
 }
 
+type GetApprovalResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The account that has approved the address, or empty. The approval may have expired.
+	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The key has signed something for that account.
+	Used bool `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`
+	// Nobody can approve it for now, since its key has freed itself or its account has just closed.
+	Freed         bool `protobuf:"varint,4,opt,name=freed,proto3" json:"freed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetApprovalResponse) Reset() {
+	*x = GetApprovalResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetApprovalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetApprovalResponse) ProtoMessage() {}
+
+func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetApprovalResponse.ProtoReflect.Descriptor instead.
+func (*GetApprovalResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *GetApprovalResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetApprovalResponse) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *GetApprovalResponse) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
+func (x *GetApprovalResponse) GetFreed() bool {
+	if x != nil {
+		return x.Freed
+	}
+	return false
+}
+
 type Subaccounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -4558,7 +4629,7 @@ type Subaccounts struct {
 
 func (x *Subaccounts) Reset() {
 	*x = Subaccounts{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4641,7 @@ func (x *Subaccounts) String() string {
 func (*Subaccounts) ProtoMessage() {}
 
 func (x *Subaccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4654,7 @@ func (x *Subaccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subaccounts.ProtoReflect.Descriptor instead.
 func (*Subaccounts) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Subaccounts) GetAddresses() []string {
@@ -4619,7 +4690,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4702,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4715,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Position) GetMarket() string {
@@ -4744,7 +4815,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4756,7 +4827,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4769,7 +4840,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Key) GetAddress() string {
@@ -4808,7 +4879,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4891,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4904,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -4878,7 +4949,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +4961,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +4974,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -4968,7 +5039,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +5051,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +5064,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -5144,7 +5215,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5156,7 +5227,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5169,7 +5240,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Schedule) GetSlices() uint32 {
@@ -5215,7 +5286,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5227,7 +5298,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5240,7 +5311,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -5286,7 +5357,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5369,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5382,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -5368,7 +5439,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5451,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5464,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -5434,7 +5505,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5517,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5530,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -5519,7 +5590,7 @@ type SignedOrder struct {
 
 func (x *SignedOrder) Reset() {
 	*x = SignedOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +5602,7 @@ func (x *SignedOrder) String() string {
 func (*SignedOrder) ProtoMessage() {}
 
 func (x *SignedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +5615,7 @@ func (x *SignedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
 func (*SignedOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SignedOrder) GetTerms() *OpenOrder {
@@ -5576,7 +5647,7 @@ type GetChartersRequest struct {
 
 func (x *GetChartersRequest) Reset() {
 	*x = GetChartersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5588,7 +5659,7 @@ func (x *GetChartersRequest) String() string {
 func (*GetChartersRequest) ProtoMessage() {}
 
 func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5601,7 +5672,7 @@ func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
 func (*GetChartersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 type GetChartersResponse struct {
@@ -5620,7 +5691,7 @@ type GetChartersResponse struct {
 
 func (x *GetChartersResponse) Reset() {
 	*x = GetChartersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5703,7 @@ func (x *GetChartersResponse) String() string {
 func (*GetChartersResponse) ProtoMessage() {}
 
 func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5716,7 @@ func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersResponse.ProtoReflect.Descriptor instead.
 func (*GetChartersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetChartersResponse) GetHeight() uint64 {
@@ -5693,7 +5764,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5776,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5789,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Charter) GetNumber() uint32 {
@@ -5766,7 +5837,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +5849,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +5862,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListHandoversRequest) GetFromHeight() uint64 {
@@ -5815,7 +5886,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5827,7 +5898,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5840,7 +5911,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -5878,7 +5949,7 @@ type GetAncestryRequest struct {
 
 func (x *GetAncestryRequest) Reset() {
 	*x = GetAncestryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +5961,7 @@ func (x *GetAncestryRequest) String() string {
 func (*GetAncestryRequest) ProtoMessage() {}
 
 func (x *GetAncestryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +5974,7 @@ func (x *GetAncestryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestryRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetAncestryRequest) GetHeight() uint64 {
@@ -5942,7 +6013,7 @@ type GetAncestryResponse struct {
 
 func (x *GetAncestryResponse) Reset() {
 	*x = GetAncestryResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5954,7 +6025,7 @@ func (x *GetAncestryResponse) String() string {
 func (*GetAncestryResponse) ProtoMessage() {}
 
 func (x *GetAncestryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5967,7 +6038,7 @@ func (x *GetAncestryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestryResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestryResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetAncestryResponse) GetHeaders() [][]byte {
@@ -5997,7 +6068,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6009,7 +6080,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6022,7 +6093,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Handover) GetSignedHeader() []byte {
@@ -6050,7 +6121,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6062,7 +6133,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6075,7 +6146,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Member) GetKey() []byte {
@@ -6101,7 +6172,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6113,7 +6184,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6126,7 +6197,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -6151,7 +6222,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +6234,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +6247,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -6212,7 +6283,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6224,7 +6295,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6237,7 +6308,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -6274,7 +6345,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6286,7 +6357,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6299,7 +6370,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -6335,7 +6406,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6418,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6431,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -6401,7 +6472,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6413,7 +6484,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6426,7 +6497,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -6480,7 +6551,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6492,7 +6563,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6505,7 +6576,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -6544,7 +6615,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6556,7 +6627,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6569,7 +6640,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -6603,7 +6674,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6615,7 +6686,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6628,7 +6699,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -6655,7 +6726,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6667,7 +6738,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6680,7 +6751,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -6707,7 +6778,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6719,7 +6790,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6732,7 +6803,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -6784,7 +6855,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6796,7 +6867,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6809,7 +6880,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -6941,7 +7012,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6953,7 +7024,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6966,7 +7037,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -7003,7 +7074,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7015,7 +7086,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7028,7 +7099,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -7111,7 +7182,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7123,7 +7194,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7136,7 +7207,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -7186,7 +7257,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7198,7 +7269,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7211,7 +7282,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Order) GetId() uint64 {
@@ -7359,7 +7430,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7371,7 +7442,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7384,7 +7455,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -7420,7 +7491,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7432,7 +7503,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7445,7 +7516,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -7474,7 +7545,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7486,7 +7557,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7499,7 +7570,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -7534,7 +7605,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7546,7 +7617,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7559,7 +7630,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -7595,7 +7666,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7607,7 +7678,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7620,7 +7691,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -7687,7 +7758,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7699,7 +7770,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7712,7 +7783,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
 }
 
 type GetDayResponse struct {
@@ -7726,7 +7797,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7738,7 +7809,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7751,7 +7822,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -7780,7 +7851,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +7863,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +7876,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -7839,7 +7910,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7851,7 +7922,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7864,7 +7935,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -7902,7 +7973,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7914,7 +7985,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7927,7 +7998,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -8003,7 +8074,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8015,7 +8086,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8028,7 +8099,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -8066,7 +8137,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8078,7 +8149,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8091,7 +8162,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -8167,7 +8238,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8179,7 +8250,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8192,7 +8263,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -8213,7 +8284,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8225,7 +8296,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8238,7 +8309,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{106}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -8644,7 +8715,12 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x10funding_unlisted\x18\x12 \x01(\bR\x0ffundingUnlisted\x12\x16\n" +
 	"\x06volume\x18\x1e \x01(\tR\x06volume\x12\x19\n" +
 	"\bfee_tier\x18\x1f \x01(\rR\afeeTier\x12D\n" +
-	"\x11keyed_subaccounts\x18  \x01(\v2\x17.halyard.v1.SubaccountsR\x10keyedSubaccounts\"+\n" +
+	"\x11keyed_subaccounts\x18  \x01(\v2\x17.halyard.v1.SubaccountsR\x10keyedSubaccounts\"o\n" +
+	"\x13GetApprovalResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\bR\x04used\x12\x14\n" +
+	"\x05freed\x18\x04 \x01(\bR\x05freed\"+\n" +
 	"\vSubaccounts\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xf1\x02\n" +
 	"\bPosition\x12\x16\n" +
@@ -8944,7 +9020,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xbd\x16\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\x91\x17\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -8957,7 +9033,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"GetMarkets\x12\x1d.halyard.v1.GetMarketsRequest\x1a\x1e.halyard.v1.GetMarketsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetDepth\x12\x1b.halyard.v1.GetDepthRequest\x1a\x1c.halyard.v1.GetDepthResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
-	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12?\n" +
+	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\vGetApproval\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1f.halyard.v1.GetApprovalResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\aGetRate\x12\x1d.halyard.v1.GetAccountRequest\x1a\x10.halyard.v1.Rate\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12G\n" +
@@ -9004,7 +9081,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -9063,57 +9140,58 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*Level)(nil),                    // 54: halyard.v1.Level
 	(*GetAccountRequest)(nil),        // 55: halyard.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),       // 56: halyard.v1.GetAccountResponse
-	(*Subaccounts)(nil),              // 57: halyard.v1.Subaccounts
-	(*Position)(nil),                 // 58: halyard.v1.Position
-	(*Key)(nil),                      // 59: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 60: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 61: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 62: halyard.v1.OpenOrder
-	(*Schedule)(nil),                 // 63: halyard.v1.Schedule
-	(*GetBlockRequest)(nil),          // 64: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 65: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 66: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 67: halyard.v1.GetFillResponse
-	(*SignedOrder)(nil),              // 68: halyard.v1.SignedOrder
-	(*GetChartersRequest)(nil),       // 69: halyard.v1.GetChartersRequest
-	(*GetChartersResponse)(nil),      // 70: halyard.v1.GetChartersResponse
-	(*Charter)(nil),                  // 71: halyard.v1.Charter
-	(*ListHandoversRequest)(nil),     // 72: halyard.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 73: halyard.v1.ListHandoversResponse
-	(*GetAncestryRequest)(nil),       // 74: halyard.v1.GetAncestryRequest
-	(*GetAncestryResponse)(nil),      // 75: halyard.v1.GetAncestryResponse
-	(*Handover)(nil),                 // 76: halyard.v1.Handover
-	(*Member)(nil),                   // 77: halyard.v1.Member
-	(*GetIndexRequest)(nil),          // 78: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 79: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 80: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 81: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 82: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 83: halyard.v1.Range
-	(*Coverage)(nil),                 // 84: halyard.v1.Coverage
-	(*Gap)(nil),                      // 85: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 86: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 87: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 88: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 89: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 90: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 91: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 92: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 93: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 94: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 95: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 96: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 97: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 98: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 99: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 100: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 101: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 102: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 103: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 104: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 105: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 106: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 107: halyard.v1.AuditBookResponse
+	(*GetApprovalResponse)(nil),      // 57: halyard.v1.GetApprovalResponse
+	(*Subaccounts)(nil),              // 58: halyard.v1.Subaccounts
+	(*Position)(nil),                 // 59: halyard.v1.Position
+	(*Key)(nil),                      // 60: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 61: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 62: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 63: halyard.v1.OpenOrder
+	(*Schedule)(nil),                 // 64: halyard.v1.Schedule
+	(*GetBlockRequest)(nil),          // 65: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 66: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 67: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 68: halyard.v1.GetFillResponse
+	(*SignedOrder)(nil),              // 69: halyard.v1.SignedOrder
+	(*GetChartersRequest)(nil),       // 70: halyard.v1.GetChartersRequest
+	(*GetChartersResponse)(nil),      // 71: halyard.v1.GetChartersResponse
+	(*Charter)(nil),                  // 72: halyard.v1.Charter
+	(*ListHandoversRequest)(nil),     // 73: halyard.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 74: halyard.v1.ListHandoversResponse
+	(*GetAncestryRequest)(nil),       // 75: halyard.v1.GetAncestryRequest
+	(*GetAncestryResponse)(nil),      // 76: halyard.v1.GetAncestryResponse
+	(*Handover)(nil),                 // 77: halyard.v1.Handover
+	(*Member)(nil),                   // 78: halyard.v1.Member
+	(*GetIndexRequest)(nil),          // 79: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 80: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 81: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 82: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 83: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 84: halyard.v1.Range
+	(*Coverage)(nil),                 // 85: halyard.v1.Coverage
+	(*Gap)(nil),                      // 86: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 87: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 88: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 89: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 90: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 91: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 92: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 93: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 94: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 95: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 96: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 97: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 98: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 99: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 100: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 101: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 102: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 103: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 104: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 105: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 106: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 107: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 108: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -9122,7 +9200,7 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
 	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
 	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
-	76,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
+	77,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
 	10,  // 7: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
 	11,  // 8: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
 	11,  // 9: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
@@ -9165,11 +9243,11 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	51,  // 46: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
 	54,  // 47: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
 	54,  // 48: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	58,  // 49: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	59,  // 50: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	57,  // 51: halyard.v1.GetAccountResponse.keyed_subaccounts:type_name -> halyard.v1.Subaccounts
-	62,  // 52: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	63,  // 53: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	59,  // 49: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	60,  // 50: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	58,  // 51: halyard.v1.GetAccountResponse.keyed_subaccounts:type_name -> halyard.v1.Subaccounts
+	63,  // 52: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	64,  // 53: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
 	0,   // 54: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
 	9,   // 55: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
 	12,  // 56: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
@@ -9179,39 +9257,39 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	12,  // 60: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
 	11,  // 61: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
 	9,   // 62: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	68,  // 63: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	68,  // 64: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	62,  // 65: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	71,  // 66: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	69,  // 63: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	69,  // 64: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	63,  // 65: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	72,  // 66: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
 	9,   // 67: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	76,  // 68: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
-	77,  // 69: halyard.v1.Handover.next:type_name -> halyard.v1.Member
-	80,  // 70: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	77,  // 68: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
+	78,  // 69: halyard.v1.Handover.next:type_name -> halyard.v1.Member
+	81,  // 70: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
 	9,   // 71: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
 	15,  // 72: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
 	11,  // 73: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
 	9,   // 74: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	85,  // 75: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	83,  // 76: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	83,  // 77: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	89,  // 78: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	84,  // 79: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	91,  // 80: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	84,  // 81: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	93,  // 82: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	84,  // 83: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	63,  // 84: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	93,  // 85: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	83,  // 86: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	98,  // 87: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	84,  // 88: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	98,  // 89: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	84,  // 90: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	83,  // 91: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	103, // 92: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	84,  // 93: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	105, // 94: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	84,  // 95: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	86,  // 75: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	84,  // 76: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	84,  // 77: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	90,  // 78: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	85,  // 79: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	92,  // 80: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	85,  // 81: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	94,  // 82: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	85,  // 83: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	64,  // 84: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	94,  // 85: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	84,  // 86: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	99,  // 87: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	85,  // 88: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	99,  // 89: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	85,  // 90: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	84,  // 91: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	104, // 92: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	85,  // 93: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	106, // 94: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	85,  // 95: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
 	2,   // 96: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
 	2,   // 97: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
 	32,  // 98: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
@@ -9220,74 +9298,76 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	46,  // 101: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
 	52,  // 102: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
 	55,  // 103: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	55,  // 104: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
-	60,  // 105: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	64,  // 106: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	66,  // 107: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	78,  // 108: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	69,  // 109: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	72,  // 110: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
-	74,  // 111: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
-	81,  // 112: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	34,  // 113: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	37,  // 114: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 115: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 116: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	27,  // 117: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
-	19,  // 118: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 119: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	24,  // 120: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
-	55,  // 121: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
-	17,  // 122: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 123: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	86,  // 124: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	87,  // 125: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	86,  // 126: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	94,  // 127: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	96,  // 128: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	99,  // 129: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	101, // 130: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	86,  // 131: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	106, // 132: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 133: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 134: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	33,  // 135: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	40,  // 136: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	44,  // 137: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	47,  // 138: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	53,  // 139: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	56,  // 140: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	29,  // 141: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
-	61,  // 142: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	65,  // 143: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	67,  // 144: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	79,  // 145: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	70,  // 146: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	73,  // 147: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
-	75,  // 148: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
-	82,  // 149: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	35,  // 150: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	38,  // 151: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 152: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 153: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	79,  // 154: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
-	20,  // 155: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 156: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	25,  // 157: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
-	28,  // 158: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
-	30,  // 159: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	31,  // 160: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	88,  // 161: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	90,  // 162: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	92,  // 163: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	95,  // 164: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	97,  // 165: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	100, // 166: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	102, // 167: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	104, // 168: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	107, // 169: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	133, // [133:170] is the sub-list for method output_type
-	96,  // [96:133] is the sub-list for method input_type
+	55,  // 104: halyard.v1.Exchange.GetApproval:input_type -> halyard.v1.GetAccountRequest
+	55,  // 105: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
+	61,  // 106: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	65,  // 107: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	67,  // 108: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	79,  // 109: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	70,  // 110: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	73,  // 111: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
+	75,  // 112: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
+	82,  // 113: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	34,  // 114: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	37,  // 115: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 116: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 117: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	27,  // 118: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
+	19,  // 119: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 120: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	24,  // 121: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
+	55,  // 122: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
+	17,  // 123: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 124: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	87,  // 125: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	88,  // 126: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	87,  // 127: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	95,  // 128: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	97,  // 129: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	100, // 130: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	102, // 131: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	87,  // 132: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	107, // 133: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 134: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 135: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	33,  // 136: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	40,  // 137: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	44,  // 138: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	47,  // 139: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	53,  // 140: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	56,  // 141: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	57,  // 142: halyard.v1.Exchange.GetApproval:output_type -> halyard.v1.GetApprovalResponse
+	29,  // 143: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
+	62,  // 144: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	66,  // 145: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	68,  // 146: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	80,  // 147: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	71,  // 148: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	74,  // 149: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	76,  // 150: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
+	83,  // 151: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	35,  // 152: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	38,  // 153: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 154: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 155: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	80,  // 156: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
+	20,  // 157: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 158: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	25,  // 159: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
+	28,  // 160: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
+	30,  // 161: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	31,  // 162: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	89,  // 163: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	91,  // 164: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	93,  // 165: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	96,  // 166: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	98,  // 167: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	101, // 168: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	103, // 169: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	105, // 170: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	108, // 171: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	134, // [134:172] is the sub-list for method output_type
+	96,  // [96:134] is the sub-list for method input_type
 	96,  // [96:96] is the sub-list for extension type_name
 	96,  // [96:96] is the sub-list for extension extendee
 	0,   // [0:96] is the sub-list for field type_name
@@ -9304,7 +9384,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   107,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

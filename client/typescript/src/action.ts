@@ -125,6 +125,9 @@ export function marketOrder(terms: { market: number; side: Side; size: Lots; ref
   return { kind: "place", market, side, size, price, timeInForce: "ioc" };
 }
 
+/** Ends a stranger's approval of the signer's own address as an API wallet, so that it can be paid. It needs no account. */
+export const freeKey = (own: Address): Action => ({ kind: "grant_key", key: own, until: 0 });
+
 /** Whether an order may outlive the block that takes it. */
 export const mayWait = (order: Order) =>
   order.trigger !== undefined || order.schedule !== undefined || (order.timeInForce !== "ioc" && order.timeInForce !== "fok");

@@ -37,7 +37,27 @@ func apiKeyCommand() *cobra.Command {
 	})
 	grant.Flags().DurationVar(&lifetime, "lifetime", 30*24*time.Hour, "how long the key may trade")
 	return usage.Family("apikey", "Grant and revoke keys that can trade but not move money",
-		"An API key can place and cancel an account's orders, and cannot move its money.\n`halyard account` lists them.", grant, adoptCommand(), revokeCommand())
+		"An API key can place and cancel an account's orders, and cannot move its money.\n`halyard account` lists them.", grant, adoptCommand(), revokeCommand(), freeCommand())
+}
+
+func freeCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "free", Short: "End a stranger's approval of your key as an API wallet", Args: usage.Arguments(0, 0),
+		Long: `Anyone can approve an address that has no account as an API wallet. Transfers to it are
+then refused, and a bridge holds its deposits. This ends that approval, and needs no account.`,
+	}, needsSigner, func(ctx context.Context, s *session, _ []string) error { return s.freeKey(ctx) })
+}
+
+func (s *session) freeKey(ctx context.Context) error {
+	own := s.client.Account()
+	approval, err := s.client.Approval(ctx, own)
+	if err != nil {
+		return err
+	}
+	if approval.Holder == "" {
+		return s.report(struct{}{}, "%v is nobody's API wallet.", own)
+	}
+	return s.announce(ctx, client.FreeKey(own), "%v is no longer an API wallet of %s, and can be paid", own, approval.Holder)
 }
 
 func revokeCommand() *cobra.Command {

@@ -89,13 +89,13 @@ func (d *Draft) perform(x *envelope.Excerpt) refusal.Code {
 	case envelope.Withdraw:
 		return d.withdraw(t, x.ID(), a)
 	case envelope.Transfer:
-		return d.transfer(t, a.Address, a.Amount)
+		return d.transfer(t, a.Address, a.Amount, false)
 	case envelope.OpenSubaccount:
 		return d.openSubaccount(t, uint16(a.Number), a.Amount)
 	case envelope.NameSubaccount:
 		return d.nameSubaccount(t, a)
 	case envelope.GrantKey:
-		if x.Request != nil {
+		if x.Request != nil || d.LeavesHolder(x) {
 			return d.approveWallet(t, x.ID(), a)
 		}
 		return d.grantKey(t, Key{Address: a.Address, Until: a.Until})

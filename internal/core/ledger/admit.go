@@ -62,8 +62,11 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	}
 	for i := range e.Actions {
 		a := &e.Actions[i]
-		if leavesHolder(&e.Seal, a, &s.wallets) {
+		if leavesHolder(&e.Seal, a, &s.wallets, s.ProtocolAt(height+1)) {
 			continue
+		}
+		if account == nil && grantsItself(&e.Seal, a) {
+			return s.explainNotFreed(e.Signer)
 		}
 		if code := authorize(account, &s.wallets, &e.Seal, a.Kind, now); code != refusal.None {
 			return explainSigner(code, e)

@@ -131,11 +131,11 @@ func (h *head) allStale() (anyOpen bool) {
 	return anyOpen
 }
 
-func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros) refusal.Code {
+func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros, isOwnSubaccount bool) refusal.Code {
 	if to == from.address || !d.mayReceive(to, amount) {
 		return refusal.BadAmount
 	}
-	if holder, isWallet := holderOf(to, d.wallets); isWallet && holder != from.address {
+	if d.isAnothersWallet(to, from, isOwnSubaccount) {
 		return refusal.KeyNotAllowed
 	}
 	if code := d.checkPayer(from, amount); code != refusal.None {
@@ -152,7 +152,7 @@ func (d *Draft) openSubaccount(t *Trader, n uint16, amount unit.Micros) refusal.
 		return refusal.KeyNotAllowed // no key could sign for a subaccount's subaccount
 	}
 	address := t.address.Subaccount(n)
-	if code := d.transfer(t, address, amount); code != refusal.None {
+	if code := d.transfer(t, address, amount, true); code != refusal.None {
 		return code
 	}
 	d.Trader(address).edit().owner = t.address

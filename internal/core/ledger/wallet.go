@@ -21,8 +21,8 @@ import (
 //
 // A wallet does not sign its own approval, so a stranger can approve the address of someone
 // who has yet to deposit. The binding therefore stands only once the wallet has been used.
-// Until then a payment to the address ends it. Afterwards only the wallet's holder can pay the address, since
-// the orders of whoever funded it would go to that holder. The key can always free itself.
+// Until then a deposit to the address ends it. Afterwards only the wallet's holder can pay the address, since
+// the orders of whoever funded it would go to that holder. The key can always free itself: see consent.go.
 type binding struct {
 	account unit.Address
 	since   unit.ID   // what the key signed before the approval was not meant for this account
@@ -153,31 +153,6 @@ func (d *Draft) useFilledWallets() {
 	}
 }
 
-// LeavesHolder reports whether x is the approval of its signer's own address, by a key that is bound to another's account.
-// Such a key needs no account for that.
-func (d *Draft) LeavesHolder(x *envelope.Excerpt) bool {
-	return leavesHolder(&x.Seal, &x.Action, d.wallets)
-}
-
-func leavesHolder(seal *envelope.Seal, a *envelope.Action, wallets bindings) bool {
-	key := seal.Signer
-	approvesItself := seal.Request != nil && a.Kind == envelope.GrantKey && seal.Account == key && a.Account.Address == key
-	if !approvesItself {
-		return false
-	}
-	w, bound := wallets.Get(key[:])
-	return bound && w.account != key
-}
-
-// freeKey takes a key that has no account from its holder, and reserves it, so that a deposit can open that account.
-func (d *Draft) freeKey(key unit.Address) {
-	if w, _ := d.wallets.Get(key[:]); w.retired == 0 {
-		holder := d.Trader(w.account)
-		d.setWallets(holder, d.otherKeys(holder, key))
-	}
-	d.retire(key, binding{account: key, since: d.firstIDAfter(d.time)})
-}
-
 // firstIDAfter is the lowest ID that no block up to that time could have taken.
 func (d *Draft) firstIDAfter(time unit.Time) unit.ID { return unit.ID(time+d.rules.NonceAhead) + 1 }
 
@@ -245,24 +220,24 @@ func (d *Draft) setWallets(t *Trader, keys []Key) {
 	for _, old := range t.account.keys {
 		w, bound := d.wallets.Get(old.Address[:])
 		if bound && w.account == t.address && !slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address }) {
-			d.retire(old.Address, w)
+			d.retire(old.Address, w, d.time)
 		}
 	}
 	t.setKeys(keys)
 }
 
-// retire keeps a wallet's binding only until what it has signed so far is too old to replay.
-func (d *Draft) retire(wallet unit.Address, w binding) {
-	w.retired = d.time
+// retire keeps a wallet's binding only until what it has signed by some time is too old to replay.
+func (d *Draft) retire(wallet unit.Address, w binding, at unit.Time) {
+	w.retired = at
 	d.wallets.Set(wallet[:], w)
-	d.retired.Set(append(numberKey(uint64(d.time)), wallet[:]...), 0)
+	d.retired.Set(append(numberKey(uint64(at)), wallet[:]...), 0)
 }
 
 // reserveKey binds the key of an account that is being closed to that account, for a time. A stranger
 // could otherwise approve it, and replay one of its last requests as the first use that makes the approval stand.
 func (d *Draft) reserveKey(t *Trader) {
 	if _, bound := d.wallets.Get(t.address[:]); !bound {
-		d.retire(t.address, binding{account: t.address, since: t.account.ownSince})
+		d.retire(t.address, binding{account: t.address, since: t.account.ownSince}, d.time)
 	}
 }
 

@@ -22,8 +22,11 @@ type walletChain struct{ *chain }
 
 func wallet(name string) unit.Address { return testkit.Wallet(name).Address() }
 
-func newWalletChain(t testing.TB) walletChain {
+func newWalletChain(t testing.TB) walletChain { return newWalletChainOf(t, genesis.Newest) }
+
+func newWalletChainOf(t testing.TB, protocol genesis.Protocol) walletChain {
 	g := testkit.Genesis(1, 1, "ana")
+	g.Upgrade.Founding = protocol
 	for _, name := range []string{"eve", "mal"} {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: wallet(name), Collateral: 100_000 * unit.USD})
 	}

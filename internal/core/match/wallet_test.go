@@ -92,7 +92,11 @@ func TestANoopBeatsAnOrderOfItsBlockAndLosesToAnEarlierOne(t *testing.T) {
 func TestAStrangerCannotCaptureAnAddressByApprovingItFirst(t *testing.T) {
 	v := newWalletVenue(t)
 	v.want("the stranger's approval", v.request("mal", approve("newcomer")), "done")
-	v.want("the first payment", v.request("eve", pay("newcomer")), "done")
+	v.want("a payment", v.request("eve", pay("newcomer")), "refused key_not_allowed")
+	freeing := v.requestAt(v.time, "newcomer", "newcomer", approve("newcomer"))
+	v.want("the newcomer's freeing its key", freeing, "done")
+	v.want("the payment again", v.request("eve", pay("newcomer")), "done")
+	v.time += v.g.Rules.NonceAhead
 	v.want("a second approval", v.request("mal", approve("newcomer")), "refused key_not_allowed")
 
 	captured := testkit.Request(v.g, testkit.Wallet("newcomer"), wallet("mal"), unit.ID(v.time), nil, bid)

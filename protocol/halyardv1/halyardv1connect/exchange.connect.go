@@ -61,6 +61,8 @@ const (
 	ExchangeGetDepthProcedure = "/halyard.v1.Exchange/GetDepth"
 	// ExchangeGetAccountProcedure is the fully-qualified name of the Exchange's GetAccount RPC.
 	ExchangeGetAccountProcedure = "/halyard.v1.Exchange/GetAccount"
+	// ExchangeGetApprovalProcedure is the fully-qualified name of the Exchange's GetApproval RPC.
+	ExchangeGetApprovalProcedure = "/halyard.v1.Exchange/GetApproval"
 	// ExchangeGetRateProcedure is the fully-qualified name of the Exchange's GetRate RPC.
 	ExchangeGetRateProcedure = "/halyard.v1.Exchange/GetRate"
 	// ExchangeGetOpenOrdersProcedure is the fully-qualified name of the Exchange's GetOpenOrders RPC.
@@ -138,6 +140,8 @@ type ExchangeClient interface {
 	GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error)
 	GetDepth(context.Context, *connect.Request[halyardv1.GetDepthRequest]) (*connect.Response[halyardv1.GetDepthResponse], error)
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
+	// GetApproval says whether an address is somebody's API wallet. It need have no account.
+	GetApproval(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error)
 	// GetRate says how much an account could send through this node at once.
 	GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
@@ -260,6 +264,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+ExchangeGetAccountProcedure,
 			connect.WithSchema(exchangeMethods.ByName("GetAccount")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getApproval: connect.NewClient[halyardv1.GetAccountRequest, halyardv1.GetApprovalResponse](
+			httpClient,
+			baseURL+ExchangeGetApprovalProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetApproval")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -465,6 +476,7 @@ type exchangeClient struct {
 	getMarkets       *connect.Client[halyardv1.GetMarketsRequest, halyardv1.GetMarketsResponse]
 	getDepth         *connect.Client[halyardv1.GetDepthRequest, halyardv1.GetDepthResponse]
 	getAccount       *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
+	getApproval      *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetApprovalResponse]
 	getRate          *connect.Client[halyardv1.GetAccountRequest, halyardv1.Rate]
 	getOpenOrders    *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
 	getBlock         *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
@@ -533,6 +545,11 @@ func (c *exchangeClient) GetDepth(ctx context.Context, req *connect.Request[haly
 // GetAccount calls halyard.v1.Exchange.GetAccount.
 func (c *exchangeClient) GetAccount(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error) {
 	return c.getAccount.CallUnary(ctx, req)
+}
+
+// GetApproval calls halyard.v1.Exchange.GetApproval.
+func (c *exchangeClient) GetApproval(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error) {
+	return c.getApproval.CallUnary(ctx, req)
 }
 
 // GetRate calls halyard.v1.Exchange.GetRate.
@@ -690,6 +707,8 @@ type ExchangeHandler interface {
 	GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error)
 	GetDepth(context.Context, *connect.Request[halyardv1.GetDepthRequest]) (*connect.Response[halyardv1.GetDepthResponse], error)
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
+	// GetApproval says whether an address is somebody's API wallet. It need have no account.
+	GetApproval(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error)
 	// GetRate says how much an account could send through this node at once.
 	GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
@@ -808,6 +827,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeGetAccountProcedure,
 		svc.GetAccount,
 		connect.WithSchema(exchangeMethods.ByName("GetAccount")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetApprovalHandler := connect.NewUnaryHandler(
+		ExchangeGetApprovalProcedure,
+		svc.GetApproval,
+		connect.WithSchema(exchangeMethods.ByName("GetApproval")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1018,6 +1044,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetDepthHandler.ServeHTTP(w, r)
 		case ExchangeGetAccountProcedure:
 			exchangeGetAccountHandler.ServeHTTP(w, r)
+		case ExchangeGetApprovalProcedure:
+			exchangeGetApprovalHandler.ServeHTTP(w, r)
 		case ExchangeGetRateProcedure:
 			exchangeGetRateHandler.ServeHTTP(w, r)
 		case ExchangeGetOpenOrdersProcedure:
@@ -1113,6 +1141,10 @@ func (UnimplementedExchangeHandler) GetDepth(context.Context, *connect.Request[h
 
 func (UnimplementedExchangeHandler) GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetAccount is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetApproval(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetApproval is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error) {
