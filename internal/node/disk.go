@@ -21,7 +21,7 @@ const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
 	anchorDir     = "anchor"    // within bookDir
-	cutsDir       = "witnessed" // within each of the first two; last by name, so that a sorted copy reads it after their blocks
+	twinDir       = "witnessed" // within each of the first two, if an earlier release wrote them
 	bookDir       = "book"
 	historyDir    = "history"
 	damagedPrefix = "damaged-"  // and a time; it holds the first two as they were

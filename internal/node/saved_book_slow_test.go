@@ -3,6 +3,7 @@ package node
 // These tests take down every validator at once, and require the book to come back from their own disks.
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -188,7 +189,7 @@ func TestASecondPowerCutDuringTheReplayLosesNothing(t *testing.T) {
 	var stalling atomic.Bool
 	var reads [4]atomic.Int32
 	cutPower := n.crashableDisks(func(v int, op errorfs.Op) {
-		readsABatch := op.Kind == errorfs.OpFileReadAt && op.Offset > 64 && strings.Contains(op.Path, "/cuts/")
+		readsABatch := op.Kind == errorfs.OpFileReadAt && op.Offset%4096 > 64 && strings.Contains(op.Path, "/cuts/")
 		if readsABatch && reads[v].Add(1) > readsBeforeStall {
 			comebackWithin(2*time.Minute, func() bool { return !stalling.Load() })
 		}
@@ -247,7 +248,13 @@ func TestADamagedOrOldSavedBookIsHarmless(t *testing.T) {
 		"a flipped bit in every cut": {harm: func(t *testing.T, book, _ string) {
 			cuts, _ := filepath.Glob(filepath.Join(book, "cuts", "*"))
 			for _, path := range cuts {
-				flip(t, path)
+				contents, err := os.ReadFile(path)
+				for page := range slices.Chunk(contents, 4096) { // Each cut is padded to a whole number of these.
+					page[max(len(bytes.TrimRight(page, "\x00"))-5, 0)] ^= 1
+				}
+				if err := errors.Join(err, os.WriteFile(path, contents, 0o600)); err != nil {
+					t.Fatal(err)
+				}
 			}
 		}},
 		"the book of a backup": {harm: func(t *testing.T, book, backup string) {

@@ -52,7 +52,7 @@ func TestATornCopysNewestBlocksAreNotGivenUpUnasked(t *testing.T) {
 	require.ErrorContains(t, GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(t.Context(), cfg.Dir), "--give-up")
 }
 
-// The folders of the only disk that is left were copied at different times.
+// The folders of the only disk that is left were copied at different times, under a release that kept twins of the cut log.
 func TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder(t *testing.T) {
 	for name, early := range map[string][]string{"the book": {bookDir}, "the archive and the book": {archiveDir, bookDir}} {
 		t.Run(name, func(t *testing.T) {
@@ -72,6 +72,7 @@ func TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder(t *testing.T) {
 			n.setUp("the book to be current", func() bool { s := n.status(0); return s != nil && s.BookHeight == s.Height })
 			n.stop(0)
 
+			require.NoError(t, os.Rename(filepath.Join(dir, bookDir, "cuts"), filepath.Join(dir, engineDir, twinDir)))
 			for _, store := range early {
 				to := filepath.Join(dir, store)
 				require.NoError(t, errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(filepath.Join(backup, store)))))

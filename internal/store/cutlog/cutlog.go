@@ -1,12 +1,14 @@
-// Package cutlog keeps on disk the batches of the cuts that this validator has witnessed or followed.
+// Package cutlog keeps batches on disk: those of the cuts that this validator has witnessed or followed, and those that
+// it holds before any cut has read them. Each batch is written once, however many cuts read it.
 //
-// It keeps them for two reasons. Of a certificate's f+1 witnesses only one need be honest, and liars
-// can give a batch to that one and a single voter, which saves it too. No book can follow the block without the batch. So a witness
-// saves a cut's batches before it signs, and serves them until a quorum's books have followed the block.
-// And the validator's own book is rebuilt after a restart from its last checkpoint and the cuts since;
-// see package savedbook. The cuts since the anchor are kept too, so that a peer can check this book; see package booksync.
+// Of a certificate's f+1 witnesses only one need be honest, and liars can give a batch to that one and a single voter,
+// which saves it too. No book can follow the block without the batch. So a witness saves a cut's batches before it
+// signs, and serves them until a quorum's books have followed the block.
+// The validator's own book is rebuilt after a restart from its last checkpoint and the cuts since; see package savedbook.
+// The cuts since the anchor are kept too, so that a peer can check this book; see package booksync.
 //
-// Each cut has a file, which is written over once the cut is no longer needed.
+// The log is a series of records in files of a few MiB, its segments. A record lists batches, and carries those that no
+// earlier record has. A segment is written over once no record in it is needed, and no needed record lists its batches.
 // The log is no part of the ledger, and nothing in it is trusted: a batch is asked for by its hash.
 package cutlog
 
@@ -15,11 +17,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,8 +34,8 @@ const (
 	// They are apart so that a lying proposer's requests cannot push out a cut that has committed.
 	// The cuts since the checkpoint are never pushed out. They are bounded by taking the next checkpoint.
 	maxBytes = 512 << 20
-	// A file counts for at least minFileBytes, which bounds their number too.
-	minFileBytes = 256 << 10
+	// A cut counts for at least minCutBytes, which bounds their number too.
+	minCutBytes = 256 << 10
 
 	// openHeights is how many heights beyond the last decided one a witness may be asked about.
 	openHeights = 2
@@ -44,55 +44,56 @@ const (
 // ErrFull refuses a cut because too many others are waiting for their heights to be decided.
 var ErrFull = errors.New("too many cuts are saved for heights that are still open")
 
-// A Log is safe for concurrent use. Only Open, Save, Load and Find wait for the disk.
+// A Log is safe for concurrent use. Committed, Release, Restored and the Keep methods never wait for the disk.
 type Log struct {
-	disk  vfs.FS
-	dir   string
-	limit int // maxBytes, except in tests
+	disk        vfs.FS
+	dir         string
+	limit       int // maxBytes, except in tests
+	segmentSize int // segmentBytes, except in tests
 
-	twins  []*Log // see twins.go
-	isTwin bool
-
-	writing  sync.Mutex // held while a file is written
-	buffer   *bufio.Writer
-	lastName int
+	writing    sync.Mutex // held while a record is written; it is taken before mu
+	buffer     *bufio.Writer
+	out        vfs.File // the file of the current segment, or nil
+	written    int      // records in it
+	isUnsynced bool     // the last of those
+	lastNumber int
 
 	mu         sync.Mutex
-	needed     []*cutFile // by height
-	spare      []file
-	places     map[unit.Hash][]place // of each batch in the needed files
+	segments   []*segment // oldest first
+	current    *segment   // the one that is appended to, or nil
+	frozen     int        // see Freeze
+	cuts       []*record  // by height
+	holds      []*record  // oldest first
+	note       []byte     // of the newest hold
+	places     map[unit.Hash][]*place
 	decided    unit.Height
 	checkpoint unit.Height // no decided cut above it is freed
 	anchor     unit.Height // nor is any above this
 }
 
-// A file is one that can be written over.
-type file struct {
-	name   string
-	size   int  // the most that it has held
-	listed bool // this run has synced the folder since the file was made
-}
-
-// A cutFile is a file while it holds a cut, or the part of one that earlier files lacked.
-type cutFile struct {
-	file
-	label
-	entries []entry
-
+// A record is a cut, the part of one that earlier records lacked, or a hold.
+type record struct {
+	label    // zero in a hold
+	in       *segment
+	entries  []entry
+	bytes    int  // of its batches, wherever they are
 	restored bool // it was saved before the last start
-	// intact says that this run wrote the file or has read it whole. Any other may have been torn by a crash.
-	intact bool
 }
 
-// An entry says where in its file a batch is.
+// An entry is a batch that a record lists.
 type entry struct {
-	hash           unit.Hash
-	offset, length int
+	*place
+	name *batchName // in a hold
 }
 
+// A place is where a batch's bytes are.
 type place struct {
-	in    *cutFile
-	entry int
+	hash           unit.Hash
+	in             *segment
+	offset, length int
+	users          int // the needed records that list it
+	// intact says that this run wrote the batch or has read it. Any other may have been torn by a crash.
+	intact bool
 }
 
 // Open reads the lists of batches that an earlier run saved in dir. It passes over what is damaged.
@@ -100,36 +101,28 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 	if err := makeDir(disk, dir); err != nil {
 		return nil, err
 	}
-	return open(disk, dir, false)
-}
-
-func open(disk vfs.FS, dir string, isTwin bool) (*Log, error) {
-	names, err := disk.List(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	l, err := scan(disk, dir)
+	if err == nil {
+		err = l.syncInherited()
 	}
-	slices.Sort(names)
-	l := &Log{
-		disk: disk, dir: dir, limit: maxBytes, isTwin: isTwin, buffer: bufio.NewWriterSize(nil, bufferBytes),
-		places: map[unit.Hash][]place{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
-	}
-	for _, name := range names {
-		number, err := strconv.Atoi(name)
-		if err != nil {
-			continue
-		}
-		l.lastName = max(l.lastName, number)
-		f, err := l.restore(name)
-		if err != nil {
-			return nil, fmt.Errorf("reading a saved cut: %w", err)
-		}
-		if f.restored {
-			l.insert(f)
-		} else {
-			l.spare = append(l.spare, f.file)
-		}
+	if err != nil {
+		return nil, fmt.Errorf("reading the saved cuts: %w", err)
 	}
 	return l, nil
+}
+
+func newLog(disk vfs.FS, dir string) *Log {
+	return &Log{
+		disk: disk, dir: dir, limit: maxBytes, segmentSize: segmentBytes, buffer: bufio.NewWriterSize(nil, bufferBytes),
+		places: map[unit.Hash][]*place{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
+	}
+}
+
+// Close frees the file that is being written. A later write begins another.
+func (l *Log) Close() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	return l.endSegment()
 }
 
 // KeepAfter says that the validator's own book needs every decided cut above that height.
@@ -148,120 +141,81 @@ func (l *Log) KeepAfterAnchor(anchor unit.Height) {
 
 // Save returns once the batches that a cut reads would survive a loss of power.
 //
-// It writes only those that it has not saved for that cut and height before, so asking again takes no room.
+// It lists only those that it has not saved for that cut and height before, so asking again takes no room.
 // There may be some, because what a cut reads depends on the block before it too, and that may since have lost to another.
 func (l *Log) Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error {
 	label := labelOf(height, cut)
-	wait := l.saveInTwins(label, batches)
-	defer wait()
-	return l.save(label, batches)
-}
-
-func (l *Log) save(label label, batches []*lane.Batch) error {
-	if len(l.lacking(label, batches)) == 0 {
-		return nil // without waiting for another cut's write
+	if len(l.unlisted(label, batches)) == 0 {
+		return nil // without waiting for another record's write
 	}
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	batches = l.lacking(label, batches)
-	if len(batches) == 0 {
+	if batches = l.unlisted(label, batches); len(batches) == 0 {
 		return nil
 	}
-	f, head := newCutFile(label, batches)
-	misfit, err := l.assignFile(f)
-	if err != nil {
-		return err
+	if l.isFull(height) {
+		return ErrFull
 	}
-	err = errors.Join(l.remove(misfit), l.write(f, head, batches))
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err != nil {
-		l.spare = append(l.spare, f.file)
+	if err := l.append(draft{label: label, batches: batches}); err != nil {
 		return fmt.Errorf("saving the cut: %w", err)
 	}
-	f.intact = true
-	l.insert(f)
 	return nil
 }
 
-// lacking is those of the batches that are not known to be on disk under that label.
-func (l *Log) lacking(label label, batches []*lane.Batch) (lacking []*lane.Batch) {
+// unlisted is those of the batches that are not known to be on disk under that label.
+func (l *Log) unlisted(label label, batches []*lane.Batch) []*lane.Batch {
+	listed := l.listed(label)
+	return slices.DeleteFunc(slices.Clone(batches), func(b *lane.Batch) bool { return listed[b.Hash] })
+}
+
+func (l *Log) listed(label label) map[unit.Hash]bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	isSaved := func(p place) bool { return p.in.label == label && p.in.intact }
-	for _, b := range batches {
-		if !slices.ContainsFunc(l.places[b.Hash], isSaved) {
-			lacking = append(lacking, b)
+	listed := map[unit.Hash]bool{}
+	for _, r := range l.cutsAt(label.height) {
+		for _, e := range r.entries {
+			if r.label == label && e.intact {
+				listed[e.hash] = true
+			}
 		}
 	}
-	return lacking
+	return listed
 }
 
-// assignFile picks the file that f is written to.
-//
-// Writing over a file is cheaper than making one, so it takes a spare one unless that is much too large.
-// If it makes a new one instead, it returns a spare one for the caller to remove, so that they do not pile up.
-func (l *Log) assignFile(f *cutFile) (misfit *file, err error) {
+func (l *Log) isFull(height unit.Height) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	open := l.needed[l.firstAbove(l.decided):l.firstAbove(l.decided+openHeights)]
-	if f.height > l.decided && sizeOf(open) >= l.limit {
-		return nil, ErrFull
-	}
-	if i := bestFit(l.spare, f.bytes()); i >= 0 {
-		f.file = l.spare[i]
-		l.spare = slices.Delete(l.spare, i, i+1)
-		return nil, nil
-	}
-	l.lastName++
-	f.name = strconv.Itoa(l.lastName)
-	if len(l.spare) > 0 {
-		oldest := l.spare[0]
-		misfit = &oldest
-		l.spare = l.spare[1:]
-	}
-	return misfit, nil
+	open := l.cuts[l.firstAbove(l.decided):l.firstAbove(l.decided+openHeights)]
+	return height > l.decided && sizeOf(open) >= l.limit
 }
 
-// bestFit is the index of the smallest spare file that holds so many bytes, or else of the largest, or -1.
-// A file never shrinks. If any would do, each would grow to the largest cut that it has met, and the folder for hours.
-func bestFit(spare []file, bytes int) int {
-	best, leastMisfit := -1, math.MaxInt
-	mostExcess := bytes + minFileBytes
-	for i, f := range spare {
-		misfit := f.size - bytes
-		if misfit > mostExcess {
-			continue
-		}
-		if misfit < 0 {
-			misfit = mostExcess - misfit
-		}
-		if misfit < leastMisfit {
-			best, leastMisfit = i, misfit
-		}
-	}
-	return best
-}
-
-func (l *Log) insert(f *cutFile) {
-	l.needed = slices.Insert(l.needed, l.firstAbove(f.height), f)
-	for i, e := range f.entries {
-		l.places[e.hash] = append(l.places[e.hash], place{f, i})
+// insert takes a record whose places already count it as a user.
+func (l *Log) insert(r *record) {
+	r.in.users++
+	if r.isHold() {
+		l.holds = append(l.holds, r)
+	} else {
+		l.cuts = slices.Insert(l.cuts, l.firstAbove(r.height), r)
 	}
 }
 
-// firstAbove is the index of the first needed file whose height is greater.
+// firstAbove is the index of the first cut whose height is greater.
 func (l *Log) firstAbove(height unit.Height) int {
-	i, _ := slices.BinarySearchFunc(l.needed, height, func(f *cutFile, h unit.Height) int {
-		return cmp.Or(cmp.Compare(f.height, h), -1)
+	i, _ := slices.BinarySearchFunc(l.cuts, height, func(r *record, h unit.Height) int {
+		return cmp.Or(cmp.Compare(r.height, h), -1)
 	})
 	return i
 }
 
-func sizeOf(files []*cutFile) (bytes int) {
-	for _, f := range files {
-		bytes += max(f.bytes(), minFileBytes)
+func (l *Log) cutsAt(height unit.Height) []*record {
+	return l.cuts[l.firstAbove(height-1):l.firstAbove(height)]
+}
+
+func (r *record) size() int { return max(r.bytes, minCutBytes) }
+
+func sizeOf(cuts []*record) (bytes int) {
+	for _, r := range cuts {
+		bytes += r.size()
 	}
 	return bytes
 }
@@ -269,70 +223,79 @@ func sizeOf(files []*cutFile) (bytes int) {
 // Committed says which cut has won a height, and the height that a quorum's books have reached.
 // It frees the cuts that lost, and those that neither the quorum nor this validator's checkpoint needs.
 func (l *Log) Committed(height unit.Height, cut block.Cut, quorumPast unit.Height) {
-	for _, twin := range l.twins {
-		twin.Committed(height, cut, height-min(height, twinHeights))
-	}
 	winner := labelOf(height, cut)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.decided = height
-	l.free(func(f *cutFile) bool {
-		lost := f.height == height && f.label != winner
-		return lost || f.height <= min(quorumPast, l.checkpoint, l.anchor)
+	l.cuts = free(l.cuts, func(r *record) bool {
+		lost := r.height == height && r.label != winner
+		return lost || l.frozen == 0 && r.height <= min(quorumPast, l.checkpoint, l.anchor)
 	})
-	for sizeOf(l.needed[:l.firstAbove(min(height, l.checkpoint, l.anchor))]) > l.limit {
-		oldest := l.needed[0]
-		l.free(func(f *cutFile) bool { return f == oldest })
+	if l.frozen > 0 {
+		return
 	}
+	excess := sizeOf(l.cuts[:l.firstAbove(min(height, l.checkpoint, l.anchor))]) - l.limit
+	l.cuts = free(l.cuts, func(r *record) bool {
+		isPushedOut := excess > 0
+		excess -= r.size()
+		return isPushedOut
+	})
 }
 
-// free makes spare the files that unneeded picks.
-func (l *Log) free(unneeded func(*cutFile) bool) {
-	for _, f := range l.needed {
-		if unneeded(f) {
-			l.unindex(f)
-			l.spare = append(l.spare, f.file)
+// free returns the records without those that isUnneeded picks. It asks about each once, in order.
+func free(records []*record, isUnneeded func(*record) bool) []*record {
+	kept := records[:0]
+	for _, r := range records {
+		if !isUnneeded(r) {
+			kept = append(kept, r)
+			continue
+		}
+		r.in.users--
+		for _, e := range r.entries {
+			e.drop()
 		}
 	}
-	l.needed = slices.DeleteFunc(l.needed, unneeded)
+	clear(records[len(kept):])
+	return kept
 }
 
-func (l *Log) unindex(f *cutFile) {
-	for _, e := range f.entries {
-		rest := slices.DeleteFunc(l.places[e.hash], func(p place) bool { return p.in == f })
-		if len(rest) > 0 {
-			l.places[e.hash] = rest
-		} else {
-			delete(l.places, e.hash)
-		}
-	}
+func (p *place) use() {
+	p.users++
+	p.in.users++
+}
+
+func (p *place) drop() {
+	p.users--
+	p.in.users--
 }
 
 // Restored is the greatest height of which an earlier run saved batches that are still kept, or 0 if there is none.
 func (l *Log) Restored() unit.Height {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, f := range slices.Backward(l.needed) {
-		if f.restored {
-			return f.height
+	for _, r := range slices.Backward(l.cuts) {
+		if r.restored {
+			return r.height
 		}
 	}
 	return 0
 }
 
 // Load reads the batches that are saved for a height, in the order in which they were given. It leaves out any that are damaged.
-func (l *Log) Load(height unit.Height) (batches []*lane.Batch) {
+func (l *Log) Load(height unit.Height) []*lane.Batch {
 	l.mu.Lock()
-	files := slices.Clone(l.needed[l.firstAbove(height-1):l.firstAbove(height)])
+	places := placesOf(l.cutsAt(height))
 	l.mu.Unlock()
-	for _, f := range files {
-		found := l.read(f.name, f.entries)
-		batches = append(batches, found...)
-		l.mu.Lock()
-		f.intact = len(found) == len(f.entries)
-		l.mu.Unlock()
+	return l.read(places)
+}
+
+func placesOf(records []*record) (places []*place) {
+	for _, r := range records {
+		for _, e := range r.entries {
+			places = append(places, e.place)
+		}
 	}
-	return batches
+	return places
 }
 
 // Find yields what is saved of w, newest first. It finds nothing unless w names a hash.
@@ -350,12 +313,10 @@ func (l *Log) Find(w lane.Want) iter.Seq[*lane.Batch] {
 
 func (l *Log) find(hash unit.Hash) *lane.Batch {
 	l.mu.Lock()
-	places := slices.Clone(l.places[hash])
+	places := slices.DeleteFunc(slices.Clone(l.places[hash]), func(p *place) bool { return p.users == 0 })
 	l.mu.Unlock()
-	for _, p := range places {
-		if found := l.read(p.in.name, p.in.entries[p.entry:p.entry+1]); len(found) == 1 {
-			return found[0]
-		}
+	if found := l.read(places); len(found) > 0 {
+		return found[0]
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package cutlog
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -32,6 +31,19 @@ func (w *witness) losePower() {
 	w.disk = w.disk.CrashClone(vfs.CrashCloneCfg{})
 	var err error
 	w.Log, err = Open(w.disk, "/cuts")
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.segmentSize = 1 // so that each record has a segment
+}
+
+// damage writes over a segment's bytes.
+func (w *witness) damage(s *segment, offset int, with []byte) {
+	f, err := w.disk.OpenReadWrite(w.path(s), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = f.WriteAt(with, int64(offset))
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -85,7 +97,7 @@ func TestFilesAreUsedAgain(t *testing.T) {
 
 func TestALyingProposerCannotPushOutACommittedCut(t *testing.T) {
 	w := newWitness(t)
-	w.limit = 3 * minFileBytes
+	w.limit = 3 * minCutBytes
 	committed := w.save(1)
 	w.Committed(1, block.Cut{committed.To}, 0)
 	for range 3 {
@@ -106,14 +118,7 @@ func TestALyingProposerCannotPushOutACommittedCut(t *testing.T) {
 func TestADamagedFileIsPassedOver(t *testing.T) {
 	w := newWitness(t)
 	w.save(1)
-	f, err := w.disk.OpenReadWrite("/cuts/1", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = f.WriteAt([]byte{99}, 0)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		t.Fatal(err)
-	}
+	w.damage(w.current, 0, []byte{99})
 	w.losePower()
 	if height := w.Restored(); height != 0 {
 		t.Errorf("restored height %d", height)
@@ -149,7 +154,7 @@ func TestACutIsSavedAgainWhenItsParentHasLost(t *testing.T) {
 
 func TestTheCutsSinceTheCheckpointAreKeptWhateverTheirSize(t *testing.T) {
 	w := newWitness(t)
-	w.limit = 3 * minFileBytes
+	w.limit = 3 * minCutBytes
 	w.KeepAfter(2)
 	wants := map[unit.Height]lane.Want{}
 	for height := unit.Height(1); height <= 10; height++ {
@@ -191,14 +196,8 @@ func TestATornCutIsSavedAgain(t *testing.T) {
 	if err := w.Save(1, cut, batches); err != nil {
 		t.Fatal(err)
 	}
-	f, err := w.disk.OpenReadWrite("/cuts/1", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = f.WriteAt(make([]byte, 8), int64(w.needed[0].bytes()-8))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		t.Fatal(err)
-	}
+	last := w.newestPlace(batches[1].Hash)
+	w.damage(last.in, last.offset+last.length-8, make([]byte, 8))
 	w.losePower()
 	if loaded := w.Load(1); len(loaded) != 1 || loaded[0].Hash != batches[0].Hash {
 		t.Errorf("of one whole batch and one torn, %d were loaded", len(loaded))
@@ -209,31 +208,5 @@ func TestATornCutIsSavedAgain(t *testing.T) {
 	w.losePower()
 	if !w.serves(lane.Want{From: start, To: cut[0]}) {
 		t.Error("the witness signed a cut of which it had only a torn copy")
-	}
-}
-
-// Cuts differ in size, and each anchor frees a thousand files at once.
-func TestFilesThatAreWrittenOverDoNotAllGrowToTheLargestCut(t *testing.T) {
-	const files, meanBytes, anchors = 1000, 1500 << 10, 50
-	random := rand.New(rand.NewPCG(1, 2))
-	all := make([]file, files)
-	for range anchors {
-		spare := slices.Clone(all)
-		for cut := range all {
-			bytes := meanBytes/2 + random.IntN(meanBytes)
-			all[cut] = file{size: bytes}
-			i := bestFit(spare, bytes)
-			if i >= 0 {
-				all[cut].size = max(bytes, spare[i].size)
-			}
-			spare = slices.Delete(spare, max(i, 0), max(i, 0)+1)
-		}
-	}
-	total := 0
-	for _, f := range all {
-		total += f.size
-	}
-	if excess := float64(total)/(files*meanBytes) - 1; excess > 0.1 {
-		t.Errorf("the files are %.0f%% larger than their cuts", 100*excess)
 	}
 }

@@ -25,7 +25,7 @@ var plants = map[string][]edit{
 	"f-witnesses-suffice":  {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
 	// The saved book.
-	"cuts-are-not-synced": {{"internal/store/cutlog/file.go", "l.buffer.Flush(), l.sync(out), out.Close()", "l.buffer.Flush(), out.Close()"}},
+	"cuts-are-not-synced": {{"internal/store/cutlog/segment.go", "err == nil && !d.isUnsynced", "false"}},
 
 	// The witness round.
 	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitWitnessed(ctx, header.Hash())", "true"}},
