@@ -154,6 +154,7 @@
 - [One database where there were two](storage/one-database.md)
 - [The book on disk](storage/saved-book.md)
 - [Volumes, and a cold store](storage/volumes.md)
+- [Votes and bulk writes on one disk](storage/votes-and-bulk-writes.md)
 
 ## testing
 

@@ -12,43 +12,46 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/background"
 )
 
-const (
-	// DraftMark is in the name of every draft, so that a folder's owner can delete those that a crash has left.
-	DraftMark = "draft-"
-	// A draft is synced each time that it has grown by syncEvery. One sync of a whole book would hold up
-	// those of votes and cuts for as long as the disk takes to write hundreds of megabytes.
-	syncEvery = 8 << 20
-)
+// DraftMark is in the name of every draft, so that a folder's owner can delete those that a crash has left.
+const DraftMark = "draft-"
 
 // A Draft is the next contents of a file. Its user writes them, may then call Commit, and must call Close.
-// It belongs to one goroutine at a time.
+// It is a bulk file, so however large it is, it holds up no vote. It belongs to one goroutine at a time.
 type Draft struct {
 	disk       vfs.FS
-	file       syncedFile
+	file       vfs.File
 	name, path string // its own, and the one that Commit gives it
-	unsynced   int
-}
-
-type syncedFile interface {
-	io.WriteCloser
-	io.ReaderAt
-	Sync() error
 }
 
 // NewDraft begins a file that is to have that path and mode.
 func NewDraft(path string, mode fs.FileMode) (*Draft, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+"."+DraftMark+"*")
+	file, name, err := createTemp(filepath.Dir(path), filepath.Base(path)+"."+DraftMark+"*")
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{disk: vfs.Default, file: file, name: file.Name(), path: path}
-	if err := file.Chmod(mode); err != nil {
+	d := &Draft{disk: vfs.Default, file: file, name: name, path: path}
+	if err := os.Chmod(name, mode); err != nil {
 		d.Close()
 		return nil, err
 	}
 	return d, nil
+}
+
+// createTemp is os.CreateTemp for a bulk file.
+func createTemp(dir, pattern string) (file vfs.File, name string, err error) {
+	made, err := os.CreateTemp(dir, pattern)
+	if err != nil {
+		return nil, "", err
+	}
+	defer made.Close()
+	if file, err = vfs.Default.OpenReadWrite(made.Name(), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, "", errors.Join(err, os.Remove(made.Name()))
+	}
+	return background.File(file), made.Name(), nil
 }
 
 var lastDraft atomic.Uint64
@@ -64,18 +67,10 @@ func NewDraftOn(disk vfs.FS, path string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{disk: disk, file: file, name: name, path: path}, nil
+	return &Draft{disk: disk, file: background.File(file), name: name, path: path}, nil
 }
 
-func (d *Draft) Write(p []byte) (int, error) {
-	n, err := d.file.Write(p)
-	d.unsynced += n
-	if err != nil || d.unsynced < syncEvery {
-		return n, err
-	}
-	d.unsynced = 0
-	return n, d.file.Sync()
-}
+func (d *Draft) Write(p []byte) (int, error) { return d.file.Write(p) }
 
 // ReadAt reads back what has been written.
 func (d *Draft) ReadAt(p []byte, offset int64) (int, error) { return d.file.ReadAt(p, offset) }
@@ -111,13 +106,13 @@ func Replace(path string, mode fs.FileMode, fill func(io.Writer) error) error {
 	return d.Commit()
 }
 
-// Scratch makes a file in dir for what must not outlive the process. It has no name, so even a crash frees its room.
-func Scratch(dir string) (*os.File, error) {
-	file, err := os.CreateTemp(dir, "scratch")
+// Scratch makes a bulk file in dir for what must not outlive the process. It has no name, so even a crash frees its room.
+func Scratch(dir string) (vfs.File, error) {
+	file, name, err := createTemp(dir, "scratch")
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(file.Name()); err != nil {
+	if err := os.Remove(name); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -45,39 +45,3 @@ func TestAFileKeepsItsModeAndItsLinks(t *testing.T) {
 		t.Errorf("the file is %v, %v", info, err)
 	}
 }
-
-// A countingDisk notes the most that has ever been unsynced.
-type countingDisk struct {
-	syncedFile
-	unsynced, most int
-}
-
-func (d *countingDisk) Write(p []byte) (int, error) {
-	d.unsynced += len(p)
-	d.most = max(d.most, d.unsynced)
-	return len(p), nil
-}
-
-func (d *countingDisk) Sync() error {
-	d.unsynced = 0
-	return nil
-}
-
-func TestADraftIsSyncedAsItIsWritten(t *testing.T) {
-	d, err := NewDraft(filepath.Join(t.TempDir(), "book"), 0o600)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer d.Close()
-	disk := &countingDisk{syncedFile: d.file}
-	d.file = disk
-	chunk := make([]byte, 512<<10)
-	for range 3 * syncEvery / len(chunk) {
-		if _, err := d.Write(chunk); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if disk.most > syncEvery {
-		t.Errorf("a vote's sync could have waited behind %d bytes", disk.most)
-	}
-}

@@ -9,8 +9,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"os"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
@@ -22,7 +23,7 @@ import (
 
 // A scratch is a file of sections that does not outlive the process.
 type scratch struct {
-	file *os.File
+	file vfs.File
 	size int64
 }
 

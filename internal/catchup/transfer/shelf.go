@@ -3,12 +3,13 @@ package transfer
 import (
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
@@ -62,7 +63,7 @@ func NewShelfOf(node peering.Node, chunkKind mesh.Kind, keeps, burst int) *Shelf
 type Shelved struct {
 	Checkpoint
 	since unit.Height // the checkpoints on the shelf from that height to this one have had the same bytes
-	file  *os.File
+	file  vfs.File
 	tree  merkle.Tree
 	Bytes uint64
 

@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -191,14 +189,12 @@ func (r *Replica) readBook(g *genesis.Genesis, base, checkpoint io.Reader) (matc
 }
 
 // spool copies r to a file, and returns that for reading.
-func spool(dir string, r io.Reader) (*os.File, error) {
+func spool(dir string, r io.Reader) (io.ReadCloser, error) {
 	file, err := durable.Scratch(dir)
 	if err != nil {
 		return nil, err
 	}
-	_, copyErr := io.Copy(file, r)
-	_, seekErr := file.Seek(0, io.SeekStart)
-	if err := errors.Join(copyErr, seekErr); err != nil {
+	if _, err := io.Copy(io.NewOffsetWriter(file, 0), r); err != nil { // That leaves the file's position at its start.
 		file.Close()
 		return nil, err
 	}

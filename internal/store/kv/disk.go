@@ -92,8 +92,11 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 		}
 	}
 	f, err := d.begin(path, func() (vfs.File, error) { return d.FS.Create(path, category) })
-	if err != nil || category != compaction {
+	if err != nil || !strings.HasSuffix(path, ".sst") {
 		return f, err
+	}
+	if f = background.File(f); category != compaction {
+		return f, nil
 	}
 	return compactedFile{f, background.Writer(f)}, nil
 }

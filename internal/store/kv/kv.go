@@ -15,12 +15,15 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/background"
 )
 
 // memTableBytes holds several peak blocks. Pebble starts smaller and grows to it.
@@ -86,6 +89,8 @@ func (o Options) forPebble(d *disk) *pebble.Options {
 		Logger:       log,
 		ReadOnly:     o.ReadOnly,
 		MemTableSize: memTableBytes,
+		// Tables are bulk files, which go to the disk in steps. A log that nobody syncs must not pile up either.
+		BytesPerSync: math.MaxInt, WALBytesPerSync: background.StepBytes,
 		// From this format on, a log's records say how much of it had been synced when they were written.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		EventListener: &pebble.EventListener{

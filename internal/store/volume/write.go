@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -93,7 +94,7 @@ func (s *Set) begin(position uint64) (err error) {
 	if s.file, err = s.FS.Create(s.path(v.id), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	s.open, s.crc = v, 0
+	s.open, s.file, s.crc = v, background.File(s.file), 0
 	s.mu.Lock()
 	s.volumes[v.id] = v
 	s.mu.Unlock()
