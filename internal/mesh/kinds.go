@@ -79,6 +79,9 @@ const (
 	KindDetour // control: a request for an echo, which says whether the sender wants its orders through the annex
 	KindEcho   // orders: the answer to that
 
+	// Package gossip also says which batches are safe from later takers; see package floor.
+	KindClaims // orders: the sender's claims and floors in every lane
+
 	kindsEnd
 )
 
@@ -125,6 +128,7 @@ var kindNames = [kindsEnd]string{
 	KindHashes:          "hashes",
 	KindDetour:          "detour",
 	KindEcho:            "echo",
+	KindClaims:          "claims",
 }
 
 // Kinds lists every kind that validators send.

@@ -1,8 +1,10 @@
 // Package floor decides when a cancel may be called received, and what a voter must then insist on.
 //
-// A validator claims each batch that it has verified, up to its lane's quota. Its floor in a run is the newest batch
+// A validator claims each batch that it has verified, up to its lane's quota. Its floor in a lane is the newest batch
 // that it claims, and that enough others claim too. It prevotes for no cut that falls short of the floors which it
 // had one Grace before it heard of that cut. So once enough floors have reached a batch, no later taker can pass it.
+//
+// Only the run (incarnation) of a lane's committed tip has claims, so a lane has one floor.
 //
 // The package reads no clock and does no I/O. docs/internals/ordering.md gives the argument.
 package floor
@@ -28,21 +30,6 @@ type Instant int64
 // Grace is the promise to traders: no taker that came this much later than a cancel's receipt can pass the cancel.
 const Grace = Instant(unit.Second)
 
-// A Run is one incarnation of a lane. Runs are independent, so a restart changes no floor.
-type Run struct {
-	Origin      unit.Validator
-	Incarnation uint64
-}
-
-// A Mark names a batch, and with it those before it in its run.
-type Mark struct {
-	Origin unit.Validator
-	Tip    block.Tip
-}
-
-// Run is the run that m lies in.
-func (m Mark) Run() Run { return Run{m.Origin, m.Tip.Incarnation} }
-
 // Thresholds are the powers that floors need in one set of validators. The counts are for 60 equal ones.
 type Thresholds struct {
 	// Pull is 20, so one that claims a batch with so many is honest.
@@ -66,7 +53,7 @@ func ThresholdsOf(validators genesis.Validators) Thresholds {
 	return t
 }
 
-// Quota is the most uncommitted work that a validator claims of a lane, over all its runs: an equal share of a block
+// Quota is the most uncommitted work that a validator claims of a lane: an equal share of a block
 // among so many sitting validators, or the lane's share by its rate if that is more.
 func Quota(b budget.Budget, origin unit.Validator, sitting int) lane.Work {
 	equal := lane.MaxBlockWork / lane.Work(sitting)
@@ -75,16 +62,16 @@ func Quota(b budget.Budget, origin unit.Validator, sitting int) lane.Work {
 
 // A View is what a voter or a proposer may ask of this validator's claims and floors. No call waits for a disk.
 //
-// Lists are in the order of lanes and then of runs. They leave out what the last committed block has read or closed.
+// Each cut that it gives has a place for every known seat. A tip is zero if the lane has none beyond the last committed block.
 type View interface {
 	// Now reads the stopwatch.
 	Now() Instant
-	// FloorsAt lists the floors as they were at an instant. Those saved before the last start were there at any instant.
-	FloorsAt(Instant) []Mark
-	// Claimed lists, for each run, the newest batch that is held with all before it, and that so much power claims.
-	Claimed(power int64) []Mark
+	// FloorsAt is the floors as they were at an instant. Those saved before the last start were there at any instant.
+	FloorsAt(Instant) block.Cut
+	// Claimed is, in each lane, the newest batch that is held with all before it, and that so much power claims.
+	Claimed(power int64) block.Cut
 	// Floored is Claimed for the floors that validators say they have saved. That is how a refusal names its floors.
-	Floored(power int64) []Mark
+	Floored(power int64) block.Cut
 	// Name says that this validator has heard of a cut, as the first of its proposer's turn. Its claims will say so.
 	Name(cut unit.Hash)
 	// Named is when the claims of a third of the power had named a cut, if they have.

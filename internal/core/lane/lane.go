@@ -28,6 +28,7 @@ type entry struct {
 	spread    bool        // Rare has offered it
 	settled   bool        // it is known to lie below a committed cut
 	block     unit.Height // of that cut's block
+	isPinned  bool        // see SetPinned
 	removed   bool
 }
 

@@ -84,7 +84,7 @@ func (l *lane) evict(unwanted func(*entry) bool) {
 		if e.settled {
 			return true
 		}
-		if !unwanted(e) {
+		if !unwanted(e) || e.isPinned {
 			return false
 		}
 		l.looseWork -= e.Work()

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -24,6 +25,12 @@ type knownCharters struct {
 	charter.History
 	next charter.Number
 }
+
+// floorsBind reports whether the next block is held to floors.
+func (k *knownCharters) floorsBind() bool { return floor.Binds(k.Protocol(k.next)) }
+
+// haveFloors reports whether floors bind now, or will under a pending charter. Until then no peer need know of claims.
+func (k *knownCharters) haveFloors() bool { return floor.Binds(k.Protocol(k.Last())) }
 
 // knowsRulesOf reports whether this validator has judged a batch by a charter that it has reached. If it has not, the batch may
 // look void only because it uses what that charter adds, and so proves no lie.

@@ -22,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/store/cancellog"
@@ -77,7 +78,7 @@ type Config struct {
 	Caught func(conduct.Lie)
 	Known  *signature.Memory // optional; it learns of the signatures that are verified
 	Seal   lane.Sealer       // optional
-	// Cancels, if set, is where the cancels of uncommitted batches are saved; see saved_cancels.go.
+	// Cancels, if set, is where the cancels of uncommitted batches are saved; see protocol3_saved_cancels.go.
 	Cancels *cancellog.Log
 	// Wary, if set, reports whether liars may be spoiling turns just now; see branches.go.
 	Wary func() bool
@@ -93,6 +94,8 @@ type Config struct {
 	CPU func() cputime.Reading
 	// RestoredTo is the newest block of the last archive that the operator restored from a copy, or 0; see Forgotten.
 	RestoredTo unit.Height
+	// IsFirstRun says that this validator's lane has had no earlier run. No disk can show that; see restartDelay.
+	IsFirstRun bool
 }
 
 // Stats counts what gossip has done since it started, and what it holds now.
@@ -129,6 +132,7 @@ type Gossip struct {
 	*puller
 	*server
 	*reloader
+	*claimer
 
 	abstains atomic.Bool // see Abstain
 	seatedBy seatedBy    // only Committed uses it
@@ -149,10 +153,12 @@ func New(cfg Config) *Gossip {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n, now := len(cfg.Genesis.Validators), time.Now()
 	held := &holdings{cfg: cfg, started: now, store: lane.NewStore(n).AtPace(cfg.Genesis.Rules.Pace()), peers: newPeers(n)}
+	held.stopwatch.started, held.claimWake, held.tally = now, newSignal(), floor.NewTally(cfg.Self, held.store)
 	held.Publisher = newPublisher(&held.cfg, now)
 	g := &Gossip{holdings: held}
 	g.server = &server{holdings: held, ration: newRation(n)}
 	g.reloader = &reloader{holdings: held, diskWake: newSignal()}
+	g.claimer = &claimer{holdings: held, floorsRose: newSignal(), floorsSaved: newSignal()}
 	g.intake = &intake{holdings: held, checkWake: newSignal(), checkNow: newSignal(), inbox: newInbox(n)}
 	g.puller = &puller{
 		holdings: held, intake: g.intake, reloader: g.reloader,
@@ -168,6 +174,7 @@ func New(cfg Config) *Gossip {
 	g.handle(cfg.Orders, mesh.KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
 	g.handle(cfg.Orders, mesh.KindEntrust, mesh.Decoded(g.onEntrusted))
 	g.handle(cfg.Orders, mesh.KindForward, func(from int, msg []byte) { g.onForwarded(unit.Validator(from), msg) })
+	g.handle(cfg.Orders, mesh.KindClaims, mesh.Decoded(g.onClaims))
 	g.handle(cfg.Control, mesh.KindMissed, mesh.Decoded(g.onMissed))
 	g.handle(cfg.Orders, mesh.KindServed, mesh.Decoded(g.onServed))
 	g.handle(cfg.Control, mesh.KindAdvert, mesh.Decoded(g.onAdvert))
@@ -185,6 +192,8 @@ func (g *Gossip) Run(ctx context.Context) {
 	running.Go(func() { g.followBook(ctx) })
 	running.Go(func() { g.checkDueLoop(ctx) })
 	running.Go(func() { g.reloadLoop(ctx) })
+	running.Go(func() { g.claimLoop(ctx) })
+	running.Go(func() { g.saveFloorsLoop(ctx) })
 	if g.cfg.Cancels != nil {
 		running.Go(func() { g.saveCancelsLoop(ctx) })
 	}
@@ -284,6 +293,7 @@ func (g *Gossip) Committed(height unit.Height, state Ledger, usage []block.Usage
 	g.followSeats(state.Charters(), height+1)
 	backlog := g.commitToStore(height, state, usage)
 	g.committed(height, state, usage, fills, backlog)
+	g.commitClaims(state)
 }
 
 // commitToStore does the part of Committed that concerns all lanes. It returns the work that they still have uncommitted.
@@ -350,6 +360,13 @@ func newSignal() signal { return make(signal, 1) }
 func (s signal) raise() {
 	select {
 	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) clear() {
+	select {
+	case <-s:
 	default:
 	}
 }

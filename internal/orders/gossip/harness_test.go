@@ -92,7 +92,7 @@ func (net *network) start(i int) {
 	cfg := Config{
 		Genesis: net.genesis, Self: unit.Validator(i), Key: net.orders.Keys[i],
 		Orders: net.orders.Listen(i), Control: net.control.Listen(i), SealInterval: 10 * time.Millisecond,
-		Cuts: cutlogtest.Empty(),
+		Cuts: cutlogtest.Empty(), IsFirstRun: true,
 	}
 	if net.configure != nil {
 		net.configure(&cfg)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -14,12 +15,15 @@ import (
 type holdings struct {
 	*Publisher
 
-	cfg     Config
-	started time.Time
+	cfg       Config
+	started   time.Time
+	stopwatch stopwatch
+	claimWake signal // there may be more to claim, or a floor to raise
 
 	// mu also guards the parts' own state, since one batch's arrival changes several of them.
 	mu      sync.Mutex
 	store   *lane.Store
+	tally   *floor.Tally
 	peers   []peer
 	readers []*reader
 	stats   Stats
@@ -52,6 +56,7 @@ func (g *holdings) firstNamed(cut block.Cut) unit.Time {
 
 // wakeReaders must follow every addition to the store.
 func (g *holdings) wakeReaders() {
+	g.claimWake.raise()
 	for _, r := range g.readers {
 		if r.walk.Done() {
 			r.done.raise()

@@ -31,7 +31,6 @@ type Publisher struct {
 
 	sealWake signal
 	dueWake  signal        // admission has signatures to be checked
-	saveWake signal        // there may be cancels to save
 	bookNews chan func()   // for followBook to carry out, in order
 	stopped  chan struct{} // closed when followBook has ended
 
@@ -49,22 +48,17 @@ type Publisher struct {
 	cutCame time.Time     // when the last block with a cut did
 
 	assurance assurance
-	unsettled unsettled
-	recalled  recalled
-	sightings sightings
-	takeovers map[unit.Validator]*rate.Limiter // see stranded_cancels.go
+	protocol3
 }
 
 func newPublisher(cfg *Config, now time.Time) *Publisher {
 	p := &Publisher{
 		cfg:          cfg,
 		cutCame:      now,
-		assurance:    assurance{heads: map[unit.Validator]place{}, news: watch.New(struct{}{})},
+		assurance:    assurance{news: watch.New(struct{}{})},
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
-		saveWake:     newSignal(),
-		unsettled:    unsettled{work: map[unit.Validator]lane.Work{}, skipped: map[unit.Validator]skipped{}},
-		takeovers:    map[unit.Validator]*rate.Limiter{},
+		protocol3:    newProtocol3(),
 		bookNews:     make(chan func(), maxBookNews),
 		stopped:      make(chan struct{}),
 		shortLog:     rate.NewLimiter(1, 1),
@@ -181,15 +175,19 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.terms.TotalBacklog = backlog
 		p.updateTerms()
-		p.takeOverPassed(state.Cut())
-		p.unsettled.settle(state.Cut())
-		p.sightings.settle(state.Cut())
-		p.reviewRecalled(state.Cut())
-		p.carryRecalled(now)
+		p.committedInProtocol3(state.Cut(), now)
 	})
 }
 
 func (p *Publisher) ownTip(cut block.Cut) block.Tip { return tipOf(cut, p.cfg.Self) }
+
+// tipOf is a lane's place in a cut.
+func tipOf(cut block.Cut, origin unit.Validator) block.Tip {
+	if int(origin) >= len(cut) { // The cut is from before that validator had its seat.
+		return block.Tip{}
+	}
+	return cut[origin]
+}
 
 // tick gives the backlog of all lanes, and the time since which a quorum has been heard from.
 func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
@@ -230,13 +228,10 @@ func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures 
 	for some, full := p.writer.Waiting(); full || (some && flush); some, full = p.writer.Waiting() {
 		batch := p.writer.Seal(unit.TimeOf(time.Now()))
 		p.queue.Sealed(batch)
-		p.noteUnsettled(batch, true)
+		p.sealedInProtocol3(batch)
 		if hasCancel(batch) {
 			p.assurance.awaited = append(p.assurance.awaited, awaitedBatch{batch, time.Now()})
 			p.reviewAwaited()
-		}
-		if isLeft, _ := p.writer.Waiting(); !isLeft {
-			p.sealedRecalled(batch.Tip())
 		}
 		batches = append(batches, batch)
 		departures = append(departures, p.dispatch(batch)...)

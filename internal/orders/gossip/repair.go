@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -50,6 +51,7 @@ type puller struct {
 // a lane than we do.
 type repair struct {
 	requests map[stretch]*request
+	pursuits [genesis.MaxValidators]pursuit // by lane; see pull_claimed.go
 	prober
 }
 
@@ -108,6 +110,7 @@ func (g *puller) pull() {
 			r.fillGap(gap, reader.source)
 		}
 	}
+	r.pullClaimed()
 	leaders := r.leaders()
 	for origin := range g.peers {
 		r.followLeads(unit.Validator(origin), leaders)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 )
 
@@ -12,6 +13,9 @@ import (
 // sealLoop seals one interval after a batch's first envelope, so that a quiet
 // lane seals seldom and an idle one never.
 func (g *Gossip) sealLoop(ctx context.Context) {
+	if watch.Sleep(ctx, restartDelay(&g.cfg)-time.Since(g.started)) != nil {
+		return
+	}
 	var due <-chan time.Time
 	for {
 		select {

@@ -69,7 +69,8 @@ func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 		self, key, state, quiet := unit.Validator(i), control.Keys[i], ledger.New(n.genesis), slog.New(slog.DiscardHandler)
 		c, o := control.Listen(i), n.orders.Listen(i)
 		g := gossip.New(gossip.Config{
-			Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c, Cuts: cutlogtest.Empty(),
+			IsFirstRun: true,
+			Genesis:    n.genesis, Self: self, Key: key, Orders: o, Control: c, Cuts: cutlogtest.Empty(),
 		})
 		g.Committed(0, state, nil, 0)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)

@@ -5,6 +5,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -27,6 +28,11 @@ type (
 		Tips                   block.Cut
 		Restarts               []restart
 		Unsaved                optionalPlace
+	}
+	claims struct {
+		Charter uint32
+		Names   []unit.Hash
+		Claims  []floor.Claim
 	}
 	restart struct {
 		Origin unit.Validator

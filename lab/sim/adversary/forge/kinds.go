@@ -111,6 +111,7 @@ var LaneKinds = []*Kind{
 	meshKind[served](Orders, mesh.KindServed, 1),
 	meshKind[forks](Control, mesh.KindForks, 3),
 	meshKind[advert](Control, mesh.KindAdvert, 3),
+	meshKind[claims](Orders, mesh.KindClaims, 4),
 	meshKind[detour](Control, mesh.KindDetour, 1),
 	meshKind[echo](Orders, mesh.KindEcho, 1),
 }

@@ -1,6 +1,7 @@
 package gossip
 
-// This file finds out when the cancels in this validator's lane may be called received.
+// The files named protocol3_* serve a network until its decree for floors, and can go with the last release that has to.
+// This one finds out when the cancels in this validator's lane may be called received there.
 //
 // That takes so many holders of their batch that it outlives any f faults, and that no block gets by without one of
 // them. The adverts say who they are, at no further cost. And witnesses must insist on the batch, or a proposer could
@@ -10,77 +11,76 @@ package gossip
 import (
 	"math"
 	"slices"
-	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/internal/core/lane"
-	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// assurance is guarded by the Publisher's lock.
-type assurance struct {
-	awaited []awaitedBatch           // oldest first
-	heads   map[unit.Validator]place // how far each peer last said that it has saved this lane
-	news    *watch.Value[struct{}]   // is replaced when a Standing may have changed
+// protocol3 is all that a Publisher keeps only for the protocols before floors. It is guarded by the Publisher's lock.
+type protocol3 struct {
+	savedHeads map[unit.Validator]place // how far each peer last said that it has saved this lane
+	saveWake   signal                   // there may be cancels to save
+	unsettled  unsettled
+	recalled   recalled
+	sightings  sightings
+	takeovers  map[unit.Validator]*rate.Limiter // see protocol3_stranded_cancels.go
 }
 
-// An awaitedBatch has cancels that are not yet assured.
-type awaitedBatch struct {
-	lane.Checked
-	sealed time.Time
+func newProtocol3() protocol3 {
+	return protocol3{
+		savedHeads: map[unit.Validator]place{},
+		saveWake:   newSignal(),
+		unsettled:  unsettled{work: map[unit.Validator]lane.Work{}, skipped: map[unit.Validator]skipped{}},
+		takeovers:  map[unit.Validator]*rate.Limiter{},
+	}
 }
 
-// Standing is that of the cancels in an envelope. The channel is closed when it may have changed.
-func (p *Publisher) Standing(f unit.Fingerprint) (admission.Standing, <-chan struct{}) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_, changed := p.assurance.news.Watch()
-	return p.queue.Standing(f), changed
+// committedInProtocol3 follows each block. Once floors bind nothing new is noted, and this drains what is left. It needs the lock.
+func (p *Publisher) committedInProtocol3(cut block.Cut, now unit.Time) {
+	p.takeOverPassed(cut)
+	p.unsettled.settle(cut)
+	p.sightings.settle(cut)
+	p.reviewRecalled(cut)
+	p.carryRecalled(now)
 }
 
-// LaneIsLate reports whether an earlier cancel has waited in vain to be assured, and still waits.
-func (p *Publisher) LaneIsLate() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	awaited := p.assurance.awaited
-	return len(awaited) > 0 && time.Since(awaited[0].sealed) > admission.AssuranceWait
+// sealedInProtocol3 follows each batch of this lane. It needs the lock.
+func (p *Publisher) sealedInProtocol3(b lane.Checked) {
+	p.noteUnsettled(b, true)
+	if isLeft, _ := p.writer.Waiting(); !isLeft {
+		p.sealedRecalled(b.Tip())
+	}
 }
 
 // heldBy follows a peer's advert. It replaces the peer's last, since a peer that restarts loses what it held.
 func (p *Publisher) heldBy(peer unit.Validator, head place) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.assurance.heads[peer] = head
+	p.savedHeads[peer] = head
 	p.reviewAwaited()
 }
 
-// reviewAwaited must follow every batch, advert and block. It needs the lock.
-func (p *Publisher) reviewAwaited() {
-	a, incarnation := &p.assurance, p.writer.Incarnation()
-	if len(a.awaited) > 0 && a.awaited[0].Incarnation != incarnation {
-		a.awaited = nil // They cannot commit, and the Writer seals their cancels again.
+// safeInProtocol3 is safeTo by the rules of this file. It needs the lock.
+func (p *Publisher) safeInProtocol3() uint64 {
+	if p.WaitsBehindRestarts() {
+		return 0
 	}
-	if len(a.awaited) == 0 || p.WaitsBehindRestarts() {
-		return
+	number := p.heldWidelyTo(p.writer.Incarnation())
+	if beyond := p.writer.BeyondQuota(); beyond != nil { // Witnesses do not insist on it.
+		number = min(number, beyond.Number-1)
 	}
-	heldTo, beyondQuota := p.heldWidelyTo(incarnation), p.writer.BeyondQuota()
-	count := 0
-	for _, b := range a.awaited {
-		isInsistedOn := beyondQuota == nil || b.Number < beyondQuota.Number
-		isSafe := b.Number <= heldTo && isInsistedOn && p.isSaved(b.Batch)
-		if !isSafe && p.writer.Uncommitted(b.Batch) {
-			break
+	if p.cfg.Cancels != nil {
+		var saved uint64
+		if tip := p.unsettled.savedTo; tip.Incarnation == p.writer.Incarnation() {
+			saved = tip.Number
 		}
-		p.queue.Assure(b.Contents.Envelopes)
-		count++
+		number = min(number, saved)
 	}
-	if count > 0 {
-		a.awaited = slices.Delete(a.awaited, 0, count)
-		a.news.Store(struct{}{})
-	}
+	return number
 }
 
 // enoughHolders is the power that must hold a batch for its cancels to be assured: 40 of 60, or 2 of 4. The first f+2 to
@@ -96,7 +96,7 @@ func (p *Publisher) heldWidelyTo(incarnation uint64) uint64 {
 		if v == int(p.cfg.Self) {
 			return math.MaxUint64
 		}
-		if head := p.assurance.heads[unit.Validator(v)]; head.incarnation == incarnation {
+		if head := p.savedHeads[unit.Validator(v)]; head.incarnation == incarnation {
 			return head.number
 		}
 		return 0

@@ -2,7 +2,7 @@ package gossip
 
 // A restart of a batch's origin strands its cancels: no witness insists on the batch any more, and a cut may pass over
 // it. Nearly always the next block reads it all the same. This file has the holder take the cancels over if one does not.
-// They then join those that its own restart would have left it; see recalled_cancels.go.
+// They then join those that its own restart would have left it; see protocol3_recalled_cancels.go.
 
 import (
 	"slices"

@@ -51,14 +51,6 @@ type unsettledBatch struct {
 	entry []byte // nil until it has been saved; only saveCancelsLoop sets it
 }
 
-// tipOf is a lane's place in a cut.
-func tipOf(cut block.Cut, origin unit.Validator) block.Tip {
-	if int(origin) >= len(cut) { // The cut is from before that validator had its seat.
-		return block.Tip{}
-	}
-	return cut[origin]
-}
-
 // holds is given the sound batches that have come from peers.
 func (p *Publisher) holds(batches []*lane.Checked) {
 	p.mu.Lock()
@@ -74,7 +66,7 @@ func (p *Publisher) holds(batches []*lane.Checked) {
 func (p *Publisher) noteUnsettled(b lane.Checked, isOwn bool) {
 	u := &p.unsettled
 	switch {
-	case p.cfg.Cancels == nil:
+	case p.cfg.Cancels == nil || p.charters.Load().floorsBind():
 		return
 	case !hasCancel(b):
 		p.sightings.note(b)
@@ -109,11 +101,6 @@ func (u *unsettled) settle(cut block.Cut) {
 	for _, b := range u.batches {
 		u.work[b.Origin] += b.Work()
 	}
-}
-
-// isSaved reports whether the cancels in a batch of this lane would outlive a power cut. It needs the lock.
-func (p *Publisher) isSaved(b *lane.Batch) bool {
-	return p.cfg.Cancels == nil || !p.unsettled.savedTo.Before(b.Tip())
 }
 
 // firstUnsaved names, by lane, the first batch with cancels that a power cut would take from this validator.

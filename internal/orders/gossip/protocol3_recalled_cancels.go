@@ -1,7 +1,7 @@
 package gossip
 
 // This file answers for cancels that may have been called received, and whose batches nobody insists on since a restart:
-// those that an earlier run saved, and stranded ones (stranded_cancels.go). This lane carries them again, and until a block
+// those that an earlier run saved, and stranded ones (protocol3_stranded_cancels.go). This lane carries them again, and until a block
 // has read them this validator gives no word for one that trades. To carry one that has committed does no harm.
 
 import (

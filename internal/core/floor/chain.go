@@ -1,0 +1,92 @@
+package floor
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// beforeStart dates the floors that were saved before this validator last started.
+const beforeStart Instant = math.MinInt64
+
+// A chain is the uncommitted batches that this validator claims in one lane.
+type chain struct {
+	committed block.Tip // the ledger's tip in the lane
+	links     []link
+	// The floor has reached so many of the links, and the disk has so many of those.
+	floored, saved int
+}
+
+type link struct {
+	*lane.Batch
+	flooredAt Instant
+}
+
+// isAhead reports whether the ledger has yet to reach the chain's start, which had committed when the chain was saved.
+// The heights that such a ledger votes on are decided, or were given up in a restore. So the chain binds nothing yet.
+func (c *chain) isAhead() bool { return len(c.links) > 0 && c.committed.Before(c.links[0].Parent()) }
+
+// tipAt is that of the first so many links, or zero if they do not count.
+func (c *chain) tipAt(count int) block.Tip {
+	if count == 0 || c.isAhead() {
+		return block.Tip{}
+	}
+	return c.links[count-1].Tip()
+}
+
+// countUpTo is how many links lead to a tip, or 0 if it is not among them.
+func (c *chain) countUpTo(tip block.Tip) int {
+	if len(c.links) == 0 {
+		return 0
+	}
+	if i := tip.Number - c.links[0].Number; i < uint64(len(c.links)) && c.links[i].Tip() == tip {
+		return int(i) + 1
+	}
+	return 0
+}
+
+func (c *chain) has(tip block.Tip) bool { return c.countUpTo(tip) > 0 && !c.isAhead() }
+
+// isBeyond reports whether a tip lies in the run of the committed one, and after it. No other is claimed.
+func (c *chain) isBeyond(tip block.Tip) bool {
+	return c.committed.Number > 0 && tip.Incarnation == c.committed.Incarnation && tip.Number > c.committed.Number
+}
+
+func (c *chain) work() (total lane.Work) {
+	for _, l := range c.links {
+		total += l.Work()
+	}
+	return total
+}
+
+// raiseFloor moves the floor up to tip, and reports whether it was below.
+func (c *chain) raiseFloor(tip block.Tip, now Instant) (rose bool) {
+	for count := c.countUpTo(tip); c.floored < count; c.floored++ {
+		c.links[c.floored].flooredAt, rose = now, true
+	}
+	return rose
+}
+
+// flooredBy is how many links the floor had reached at an instant.
+func (c *chain) flooredBy(then Instant) int {
+	return sort.Search(c.floored, func(i int) bool { return c.links[i].flooredAt > then })
+}
+
+// commit moves the chain's base to tip. It removes and returns the links that no block can read any more.
+func (c *chain) commit(tip block.Tip) (ended []link) {
+	c.committed = tip
+	if len(c.links) == 0 || c.isAhead() || tip == c.links[0].Parent() {
+		return nil
+	}
+	count := c.countUpTo(tip)
+	if count == 0 { // The ledger is past the chain, or on another branch.
+		count = len(c.links)
+	}
+	ended = slices.Clone(c.links[:count])
+	c.links = slices.Delete(c.links, 0, count)
+	c.floored, c.saved = max(c.floored-count, 0), max(c.saved-count, 0)
+	return ended
+}

@@ -1,0 +1,64 @@
+package floor
+
+// This file finds the batches that another validator's floor may have reached, and that this one does not hold.
+
+import (
+	"cmp"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Lack is such batches in one lane.
+type Lack struct {
+	// Held is the newest batch that is known to be on the right branch, or else the committed one.
+	Committed, Held block.Tip
+	// Limit is more work than an honest validator claims beyond Committed.
+	Limit lane.Work
+	// Sources are those to ask. There are none if nothing is lacking.
+	Sources []Source
+	// IsWide says that a third of the power claims more than Held. Floors need twice that, so a proposer that pulls
+	// whatever is wide holds all that a voter can insist on. Otherwise the sources only say that their floors are
+	// beyond Held. They may be liars, or the only holders that a power cut has left.
+	IsWide bool
+}
+
+// A Source is a validator, with the first and the last of its claims that have not been found here.
+type Source struct {
+	Validator       unit.Validator
+	Overdue, Newest block.Tip
+}
+
+// Lack is what has been awaited in a lane since before an instant.
+func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
+	c := &t.chains[origin]
+	var overdue []Source
+	for v := range unit.Validator(len(t.terms.Seats)) {
+		if s := t.voices[v].about(origin); s != nil && c.isBeyond(s.awaited.Tip) && s.awaitedSince < before {
+			overdue = append(overdue, Source{v, s.awaited.Tip, s.newest.Tip})
+		}
+	}
+	if len(overdue) == 0 {
+		return Lack{}
+	}
+	enough := ThresholdsOf(t.terms.Seats).Pull
+	lack := Lack{
+		Committed: c.committed, Held: cmp.Or(t.backedHere(origin, enough, claimedNumber), c.committed),
+		Limit: min(2*Quota(t.terms.Budget, origin, t.terms.Seats.Sitting()), lane.MaxBlockWork),
+	}
+	claimsMore := func(s *saying) bool { return s != nil && c.isBeyond(s.newest.Tip) && lack.Held.Before(s.newest.Tip) }
+	var ahead int64
+	for v, seat := range t.terms.Seats {
+		if claimsMore(t.voices[v].about(origin)) {
+			ahead += seat.Power
+		}
+	}
+	lack.IsWide = ahead >= enough
+	for _, source := range overdue {
+		if s := t.voices[source.Validator].about(origin); claimsMore(s) && (lack.IsWide || s.newest.Floor > lack.Held.Number) {
+			lack.Sources = append(lack.Sources, source)
+		}
+	}
+	return lack
+}
