@@ -40,7 +40,7 @@ func stepped(n int) []*Gossip {
 	for i := range unit.Validator(n) {
 		link := direct{self: i, nodes: nodes}
 		nodes[i] = New(Config{
-			Genesis: lanetest.Genesis(keys), Self: i, Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
+			Genesis: genesisOf(keys), Self: i, Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
 		})
 		nodes[i].Committed(0, ampleLedger(n), nil, 0)
 	}

@@ -86,7 +86,7 @@ func runFar(t *testing.T, size int, delay time.Duration, configure func(*Config,
 	for i := range size {
 		link := &farMesh{instantMesh: meshes[i], delay: delay, wire: make(chan func(), queued)}
 		cfg := Config{
-			Genesis: lanetest.Genesis(keys), Self: unit.Validator(i), Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
+			Genesis: genesisOf(keys), Self: unit.Validator(i), Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
 		}
 		configure(&cfg, link)
 		g := New(cfg)

@@ -322,7 +322,8 @@ func TestDuringTheNoticeOfFloorsAReceiptNeedsBothRules(t *testing.T) {
 func TestARetiringValidatorsReceiptsWaitForTheirBlocks(t *testing.T) {
 	for _, protocol := range []genesis.Protocol{genesis.Protocol3, genesis.Protocol4} {
 		inFloorNetwork(t, 5, protocol, func(net *floorNetwork) {
-			net.decree(charter.SeatsTerm(charter.SeatChanges{Retire: []unit.Validator{4}}))
+			leaving := charter.SeatChanges{Retire: []string{net.genesis.Validators[4].Key.String()}}
+			net.decree(charter.Term{Kind: charter.KindSeats, Value: leaving.Append(nil)})
 			require.True(net, net.isReceived(0, time.Second))
 			e := net.publish(4, lanetest.Cancels)
 			require.False(net, net.awaitReceipt(4, e, time.Second))

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 	"testing"
@@ -72,7 +73,7 @@ func newNetwork(tb testing.TB, n int, configure func(*Config)) *network {
 		nodes: make([]*node, n), cuts: []block.Cut{make(block.Cut, n)}, spans: make([][]unit.ID, 1),
 	}
 	net.ledger = ampleLedger(n)
-	net.genesis = lanetest.Genesis(net.orders.Keys)
+	net.genesis = genesisOf(net.orders.Keys)
 	for i := range n {
 		net.start(i)
 		net.nodes[i].Followed(0, net.cuts[0])
@@ -197,4 +198,11 @@ func (net *network) hand(b *lane.Batch, validators ...int) {
 	for _, i := range validators {
 		net.nodes[i].onBatch(b.Origin, lane.Direct, b.Raw)
 	}
+}
+
+// genesisOf founds a network with protocol 3, since many tests ask for its rules. Those of floors found their own.
+func genesisOf(keys []ed25519.PrivateKey) *genesis.Genesis {
+	g := lanetest.Genesis(keys)
+	g.Upgrade.Founding = genesis.Protocol3
+	return g
 }

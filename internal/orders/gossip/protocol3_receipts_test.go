@@ -36,7 +36,7 @@ func newLonePublisher(t *testing.T) *lonePublisher {
 	for i := range keys {
 		keys[i] = testkit.Key(strconv.Itoa(i))
 	}
-	cfg := &Config{Genesis: lanetest.Genesis(keys), Key: keys[0], DirectRate: DefaultDirectRate}
+	cfg := &Config{Genesis: genesisOf(keys), Key: keys[0], DirectRate: DefaultDirectRate}
 	p := &lonePublisher{Publisher: newPublisher(cfg, time.Now()), t: t, nonce: unit.ID(unit.TimeOf(time.Now()))}
 	p.commit(block.Tip{})
 	return p
