@@ -55,9 +55,9 @@ const HISTORY_LAG_MS = 15_000;
 // fundingPayments lists the blocks that paid funding.
 function fundingPayments({ record, blocks }) {
   const founded = 1000 * Date.parse(record.genesis.time),
-    period = (block) => Math.floor((block.header.time - founded) / record.genesis.rules.funding_interval_us),
+    period = (time) => Math.floor(time / record.genesis.rules.funding_interval_us),
     cuts = blocks.filter((b) => b.header && !b.header.reset);
-  return cuts.filter((block, i) => period(block) > (i ? period(cuts[i - 1]) : 0));
+  return cuts.filter((block, i) => period(block.header.time) > period(i ? cuts[i - 1].header.time : founded));
 }
 
 // mayLackFunding is whether a node has a cause, by docs/api/hyperliquid-data.md, not to know an account's funding of all time.

@@ -42,7 +42,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
     upstreams: Array.from({ length: Number(flags.observers) }, (_, k) => random.draw(everyone, 1 + (k % 3))),
     editGenesis(genesis, validators) {
       genesis.markets.length = 3;
-      genesis.rules.funding_interval_us = flags.funding ? 10e6 : 86_400e6;
+      genesis.rules.funding_interval_us = flags.funding ? 10e6 : intervalWithNoPaymentSoon();
       genesis.rules.funding_period_us = flags.funding ? 80e6 : 86_400e6;
       if (decrees) genesis.rules.decree_notice_blocks = NOTICE_BLOCKS;
       if (flags.funding) genesis.rules.impact_value = "500";
@@ -65,4 +65,11 @@ export async function setUp(flags, folder, accounts, random, processes) {
     v.mayBeInDoubt = true;
   }
   return { ...network, store };
+}
+
+// Funding falls due at multiples of its interval from the Unix epoch. This is an interval whose next one is half a day away.
+function intervalWithNoPaymentSoon() {
+  let seconds = 86_400;
+  while (seconds - ((Date.now() / 1000) % seconds) < 43_200) seconds--;
+  return seconds * 1e6;
 }

@@ -120,7 +120,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)
-	d.enterCharter(height)
+	d.enterCharter(height, s.time)
 	d.notePause(s.time)
 	d.parent, d.rules = s.knowing(d.genesis), &d.genesis.Rules
 	d.body.Cut = d.cut

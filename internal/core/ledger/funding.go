@@ -28,11 +28,39 @@ type funding struct {
 // premium is the weighted mean of this interval's samples, rounded toward zero.
 func (f *funding) premium() unit.Decimal { return f.sum / unit.Decimal(max(f.weight, 1)) }
 
-func (f *funding) pay(lotValue unit.Micros, rules *genesis.Rules) {
-	whole := int64(unit.Million * rules.FundingPeriod)
-	owed := wide.Product(lotValue, f.premium()).Mul(int64(rules.FundingInterval)).Add(wide.Of(f.carry))
+// premiumFor is the premium at which a payment for one interval comes to what is owed for that span.
+func (f *funding) premiumFor(span fundingSpan, rules *genesis.Rules) unit.Decimal {
+	return f.premium() * unit.Decimal(span.due-span.from) / unit.Decimal(rules.FundingInterval)
+}
+
+// A fundingSpan is the time that one payment is for.
+type fundingSpan struct{ from, due unit.Time }
+
+// fundingSpanAfter is that of the first payment that falls due after a time.
+//
+// From protocol 4, intervals count from the Unix epoch, so that payments fall on the hour. Before, they counted from genesis.
+// The first payment by the new count is for all the time since the last by the old, which may be more or less than an interval.
+func (h *head) fundingSpanAfter(time unit.Time) fundingSpan {
+	interval, founded := h.genesis.Rules.FundingInterval, unit.TimeOf(h.genesis.Time)
+	spanAt := func(time, start unit.Time) fundingSpan {
+		from := time - (time-start)%interval
+		return fundingSpan{from, from + interval}
+	}
+	if h.protocol < genesis.Protocol4 {
+		return spanAt(time, founded)
+	}
+	span := spanAt(time, 0)
+	if span.from <= h.protocol4From {
+		span.from = spanAt(h.protocol4From, founded).from
+	}
+	return span
+}
+
+func (f *funding) pay(lotValue unit.Micros, span fundingSpan, rules *genesis.Rules) {
+	whole, premium := int64(unit.Million*rules.FundingPeriod), f.premiumFor(span, rules)
+	owed := wide.Product(lotValue, premium).Mul(int64(rules.FundingInterval)).Add(wide.Of(f.carry))
 	paid := wide.Floor(owed, wide.Of[int64](1), wide.Of(whole))
-	*f = funding{total: f.total.Add(paid), carry: owed.Sub(paid.Mul(whole)).Int64(), last: f.premium()}
+	*f = funding{total: f.total.Add(paid), carry: owed.Sub(paid.Mul(whole)).Int64(), last: premium}
 }
 
 // ImpactSize is the order whose average price is m's impact price.
@@ -107,7 +135,7 @@ func (d *Draft) payFunding() {
 		if m.stale {
 			continue // a payment could bankrupt a position that cannot be closed at a true price
 		}
-		m.funding.pay(m.mark.Value, d.rules)
+		m.funding.pay(m.mark.Value, d.fundingSpanAfter(d.parent.time), d.rules)
 		m.mark.Funding = m.funding.total
 	}
 }

@@ -48,7 +48,7 @@ func (d *Draft) ReplayClosed(bits block.Bits) {
 // have been admitted or cancelled so far, so that no order comes back without its cancel.
 func (s *State) Reset(height unit.Height) *Result {
 	next := *s
-	next.enterCharter(height)
+	next.enterCharter(height, s.time)
 	next.floor = max(unit.ID(s.time+s.genesis.Rules.NonceAhead), next.farTarget)
 	if next.protocol >= genesis.Protocol3 { // Earlier records lack it, so only a node that had not restarted would have it.
 		next.resetAt = s.time

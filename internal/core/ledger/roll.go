@@ -30,12 +30,14 @@ func (h *head) IsCallingRoll() bool { return h.roll != nil }
 // paysFunding reports whether a payment is due in this block. One that would overtake the last one's roll is left out,
 // as in a settlement. That takes a halt as long as the interval, within seconds of a payment.
 func (d *Draft) paysFunding() bool {
-	return d.enters(d.rules.FundingInterval) && !d.parent.IsCallingRoll()
+	return d.isFundingDue(d.parent) && !d.parent.IsCallingRoll()
 }
+
+func (h *head) isFundingDue(parent *State) bool { return h.time >= h.fundingSpanAfter(parent.time).due }
 
 // rollOf is the roll that a block with this head calls, as it stands before that block. It is nil if there is none.
 func (h *head) rollOf(parent *State) *roll {
-	if parent.IsCallingRoll() || h.time < parent.Market(0).NextFunding {
+	if parent.IsCallingRoll() || !h.isFundingDue(parent) {
 		return parent.roll
 	}
 	begun := &roll{paidAt: h.time, paid: make([]FundingPaid, len(h.markets))}

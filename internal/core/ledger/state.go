@@ -78,6 +78,9 @@ type head struct {
 
 	pauses []pause // likewise; oldest first, and never changed in place
 
+	// protocol4From is the time of the last block before protocol 4, or of a genesis that began with it. It is 0 until then.
+	protocol4From unit.Time
+
 	// unsettled is set while some fills of a settlement are yet to be planned or made.
 	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.
 	unsettled bool
@@ -129,7 +132,7 @@ func New(g *genesis.Genesis) *State {
 		markets: withListings(nil, g),
 		funds:   funds{custody: g.Insurance, insurance: wide.Of(g.Insurance)},
 	}}
-	s.enterCharter(1)
+	s.enterCharter(1, s.time)
 	accounts := make([]addressedAccount, 0, len(g.Accounts))
 	for _, opening := range g.Accounts {
 		a := &Account{plainFields: plainFields{balance: wide.Of(opening.Collateral)}}

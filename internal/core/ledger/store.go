@@ -224,6 +224,9 @@ func (h *head) append(b []byte) []byte {
 		b = wire.AppendInt(wire.AppendUint(b, h.farTarget), h.resetAt)
 		b = wire.AppendList(b, h.pauses)
 	}
+	if h.protocol >= genesis.Protocol4 {
+		b = wire.AppendInt(b, h.protocol4From)
+	}
 	b = h.mode.Append(h.budget.Append(b))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -259,6 +262,9 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	if h.protocol >= genesis.Protocol3 {
 		h.farTarget, h.resetAt = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
 		h.pauses = wire.List[pause](r, maxPauses)
+	}
+	if h.protocol >= genesis.Protocol4 {
+		h.protocol4From = wire.Int[unit.Time](r)
 	}
 	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r)

@@ -67,8 +67,11 @@ func (s *State) AsOf(height unit.Height) *State {
 
 // enterCharter puts the head under the charter of the block at a height. Every block that is not empty begins with it.
 // A charter never goes back, so a trial that has no height stays under the state's own.
-func (h *head) enterCharter(height unit.Height) {
+func (h *head) enterCharter(height unit.Height, lastTime unit.Time) {
 	n := max(h.charter, h.charters.At(height))
+	if h.protocol < genesis.Protocol4 && h.charters.Protocol(n) >= genesis.Protocol4 {
+		h.protocol4From = lastTime
+	}
 	if h.protocol == genesis.Protocol2 && h.charters.Protocol(n) > h.protocol { // No block so far could say that it had one.
 		h.noteFarTarget()
 	}

@@ -219,15 +219,15 @@ type MarketView struct {
 // Market describes one of the genesis's markets.
 func (s *State) Market(id unit.Market) MarketView {
 	m, rules := &s.markets[id], &s.genesis.Rules
-	elapsed := s.time - unit.TimeOf(s.genesis.Time)
+	next := s.fundingSpanAfter(s.time)
 	return MarketView{
 		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest, AtCap: !m.hasRoomFor(1),
 		LongVolatility: m.mark.LongVolatility, ShortVolatility: m.mark.ShortVolatility,
 		Insured: wide.Min(m.insurable(), s.insurance).Micros(),
 		Premium: m.funding.premium(), LastPremium: m.funding.last,
-		FundingRate:  m.funding.premium() * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod),
+		FundingRate:  m.funding.premiumFor(next, rules) * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod),
 		FundingTotal: m.funding.total.Micros(),
-		NextFunding:  s.time - elapsed%rules.FundingInterval + rules.FundingInterval,
+		NextFunding:  next.due,
 	}
 }
 

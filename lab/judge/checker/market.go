@@ -147,9 +147,9 @@ func (m *market) sample(impact block.Impact, most unit.Decimal, weight int64) {
 	}
 }
 
-func (m *market) payFunding(rules *genesis.Rules) {
+func (m *market) payFunding(rules *genesis.Rules, paidFor unit.Time) {
 	if m.samples > 0 {
-		payment := times(m.value(m.index), m.premiums/m.samples)
+		payment := times(m.value(m.index), m.premiums/m.samples*int64(paidFor)/int64(rules.FundingInterval))
 		m.accrued.Add(&m.accrued, payment.Mul(payment, big.NewInt(int64(rules.FundingInterval))))
 	}
 	m.funding = unit.Micros(new(big.Int).Div(&m.accrued, times(rules.FundingPeriod, int64(unit.Million))).Int64())
@@ -165,6 +165,7 @@ type prices struct {
 	listed      int
 	reports     []block.Report // each validator's latest
 	time        unit.Time      // of the last cut
+	paidUntil   unit.Time      // when funding last fell due
 	marginsAt   unit.Time      // the markets have the margins of that time
 	held        bool           // the last block could not close all bankrupt pools, so prices stand
 	pausedUntil unit.Time      // of withdrawals
@@ -180,7 +181,7 @@ func newPrices(c *checker) prices {
 	g := c.allMarkets
 	p := prices{
 		charters: charter.Founding(c.Genesis), rules: &c.Genesis.Rules, listed: len(c.Genesis.Markets),
-		checker: c, time: unit.TimeOf(g.Time),
+		checker: c, time: unit.TimeOf(g.Time), paidUntil: unit.TimeOf(g.Time),
 		markets: make([]market, len(g.Markets)), reports: make([]block.Report, c.Workload.Seats()),
 	}
 	for i := range p.markets {
@@ -192,9 +193,7 @@ func newPrices(c *checker) prices {
 
 // open samples the premium, sets the indexes and pays funding, as a block does first.
 func (p *prices) open(b *contents) {
-	rules, start := &p.Genesis.Rules, unit.TimeOf(p.Genesis.Time)
-	firstIn := func(span unit.Time) bool { return (b.Header.Time-start)/span != (p.time-start)/span }
-	pay := firstIn(rules.FundingInterval)
+	rules, paidFor := &p.Genesis.Rules, p.fundingDue(b)
 	weight := int64(min(b.Header.Time-p.time, rules.FundingInterval/heaviestSample) / unit.Millisecond)
 	p.time = b.Header.Time
 	for i := range b.Body.Reports {
@@ -215,20 +214,34 @@ func (p *prices) open(b *contents) {
 			m.sample(impacts[i], p.rules.MaxPremium, weight)
 		}
 		if !p.held {
-			p.move(b.height, i, pay, leaps[i])
+			p.move(b.height, i, paidFor, leaps[i])
 		}
 	}
 }
 
-// move sets a market's index, and pays its funding if that is due.
-func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool, leap unit.Ticks) {
+// fundingDue is how much time a block pays funding for, if any.
+func (p *prices) fundingDue(b *contents) (paidFor unit.Time) {
+	interval, start := p.Genesis.Rules.FundingInterval, unit.TimeOf(p.Genesis.Time)
+	if p.charters.ProtocolAt(b.height) >= genesis.Protocol4 {
+		start = 0
+	}
+	lastDue := func(time unit.Time) unit.Time { return time - (time-start)%interval }
+	if lastDue(b.Header.Time) > p.time {
+		paidFor = lastDue(p.time) + interval - p.paidUntil
+		p.paidUntil = lastDue(b.Header.Time)
+	}
+	return paidFor
+}
+
+// move sets a market's index, and pays its funding for so much time.
+func (p *prices) move(h unit.Height, number unit.Market, paidFor unit.Time, leap unit.Ticks) {
 	m, rules := &p.markets[number], &p.Genesis.Rules
 	lot, funding, index, opened := m.lot, m.funding, m.index, m.opened
 	p.setIndex(h, number)
 	if !m.stale {
 		m.opened = true
-		if fundingDue && !m.IsSettled() {
-			m.payFunding(rules)
+		if paidFor > 0 && !m.IsSettled() {
+			m.payFunding(rules, paidFor)
 		}
 	}
 	m.move = m.lot - lot - (m.funding - funding)

@@ -52,8 +52,9 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 			*m = was
 			continue
 		}
-		if firstIn(x.g.Rules.FundingInterval) && !m.stale {
-			x.payFunding(m)
+		if interval := x.g.Rules.FundingInterval; now/interval != before/interval && !m.stale {
+			due := (before/interval + 1) * interval
+			x.payFunding(m, min(interval, due-start))
 		}
 		m.move = m.v.sub(was.v).sub(m.fundingTotal().sub(was.fundingTotal()))
 		if was.opened && bands[id].mul(of(2)).less(of(m.index-was.index).abs()) {
@@ -90,13 +91,14 @@ func (x *exchange) sample(m *market, bid, ask, weight num) {
 	m.samples = append(m.samples, [2]num{sample, weight})
 }
 
-func (x *exchange) payFunding(m *market) {
+func (x *exchange) payFunding(m *market, paidFor unit.Time) {
 	var sum, weights num
 	for _, sample := range m.samples {
 		sum = sum.add(sample[0].mul(sample[1]))
 		weights = weights.add(sample[1])
 	}
-	premium := sum.abs().div(weights.max(one)).floor().mul(of(sum.sign())).div(million)
+	premium := sum.abs().div(weights.max(one)).floor()
+	premium = premium.mul(of(paidFor)).div(of(x.g.Rules.FundingInterval)).floor().mul(of(sum.sign())).div(million)
 	m.funded = m.funded.add(m.v.mul(premium).mul(of(x.g.Rules.FundingInterval)).div(of(x.g.Rules.FundingPeriod)))
 	m.samples = nil
 	x.seen.count(premium.sign() > 0, "funding: longs pay")
