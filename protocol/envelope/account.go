@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -33,6 +34,15 @@ type AccountAction struct {
 	Leverage     uint16
 	Isolated     bool
 	Decree       *charter.Decree
+}
+
+// CheckAmount refuses a payment of less than nothing. Blocks refuse one too, so this only tells its sender sooner.
+func (a *Action) CheckAmount() error {
+	isPayment := a.Kind == Deposit || a.Kind == Withdraw || a.Kind == Transfer || a.Kind == OpenSubaccount
+	if isPayment && a.Account != nil && a.Account.Amount < 0 {
+		return refusal.Errorf(refusal.BadAmount, "the amount is %v, and must be above 0", a.Account.Amount)
+	}
+	return nil
 }
 
 // Attestation is a custodian's signature of a DepositMessage.

@@ -1,7 +1,7 @@
 // What a trader can sign. docs/api/encoding.md gives each action's effect and encoding.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { malformed } from "./errors.js";
+import { HalyardError, malformed } from "./errors.js";
 import {
   type Address,
   type ID,
@@ -128,6 +128,12 @@ export function marketOrder(terms: { market: number; side: Side; size: Lots; ref
 /** Ends a stranger's approval of the signer's own address as an API wallet, so that it can be paid. It needs no account. */
 export const freeKey = (own: Address): Action => ({ kind: "grant_key", key: own, until: 0 });
 
+/** Refuses to pay less than nothing. */
+export function payment(amount: Micros): Micros {
+  if (amount < 0n) throw new HalyardError("bad_amount", "the amount must be above 0");
+  return amount;
+}
+
 /** Whether an order may outlive the block that takes it. */
 export const mayWait = (order: Order) =>
   order.trigger !== undefined || order.schedule !== undefined || (order.timeInForce !== "ioc" && order.timeInForce !== "fok");
@@ -170,15 +176,15 @@ function write(w: Writer, a: Action): Writer {
       return w.uint(15).uint((a.onlyWhatIsLeft ? 1 : 0) | (selfTrade << 1) | (a.acrossOwner ? 8 : 0));
     }
     case "deposit":
-      w.uint(16).uint(a.number).address(a.to).int(a.amount).uint(a.attestations.length, MAX_ATTESTATIONS);
+      w.uint(16).uint(a.number).address(a.to).int(payment(a.amount)).uint(a.attestations.length, MAX_ATTESTATIONS);
       for (const { custodian, signature } of a.attestations) w.uint(custodian, 0xff).raw(signature, 64);
       return w;
     case "withdraw":
-      return w.uint(17).int(a.amount).text(a.destination, MAX_DESTINATION_BYTES);
+      return w.uint(17).int(payment(a.amount)).text(a.destination, MAX_DESTINATION_BYTES);
     case "transfer":
-      return w.uint(18).address(a.to).int(a.amount);
+      return w.uint(18).address(a.to).int(payment(a.amount));
     case "open_subaccount":
-      return w.uint(19).uint(a.number, MAX_UINT16).int(a.amount);
+      return w.uint(19).uint(a.number, MAX_UINT16).int(payment(a.amount));
     case "grant_key":
       return w.uint(20).address(a.key).int(a.until);
     case "revoke_key":

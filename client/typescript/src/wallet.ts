@@ -4,7 +4,7 @@
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { type Action, MAX_DESTINATION_BYTES } from "./action.js";
+import { type Action, MAX_DESTINATION_BYTES, payment } from "./action.js";
 import { HalyardError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import type { Envelope } from "./signer.js";
@@ -54,7 +54,7 @@ function requestFor(action: WalletAction, network: string, nonce: number): Reque
     const members: Member[] = [
       chain,
       { name: "destination", type: "string", value: isTransfer ? parseAddress(action.to) : action.destination },
-      { name: "amount", type: "string", value: formatMicros(action.amount) },
+      { name: "amount", type: "string", value: formatMicros(payment(action.amount)) },
       { name: "time", type: "uint64", value: nonce },
     ];
     const name = `HyperliquidTransaction:${isTransfer ? "UsdSend" : "Withdraw"}`;

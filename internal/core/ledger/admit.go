@@ -122,7 +122,12 @@ func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Tim
 		}
 	case envelope.Decree:
 		return s.admitDecree(a.Account.Decree, height, now)
+	case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount:
+		return a.CheckAmount()
 	case envelope.Deposit:
+		if err := a.CheckAmount(); err != nil {
+			return err
+		}
 		if s.DepositCredited(a.Account.Number) {
 			return refusal.Errorf(refusal.Replayed, "deposit %d has been credited already", a.Account.Number)
 		}
