@@ -60,10 +60,17 @@ export default function subaccounts() {
     for (const client of [stranger, ownersBot]) {
       const taking = client.subAccountTransfer({ subAccountUser: first, isDeposit: false, usd: 100 * USD });
       await refused(taking, hl.ApiRequestError, /is not a subaccount of the signer/);
-      await refused(client.order(bid, { vaultAddress: first }), hl.ApiRequestError, /approve one under the name "sub:N"/);
     }
+    await refused(stranger.order(bid, { vaultAddress: first }), hl.ApiRequestError, /approve one under the name "sub:N"/);
     await refused(ownersBot.createSubAccount({ name: "mine" }), hl.ApiRequestError, /Only the owner's own key/);
     assert.equal(await worth(first), "950.0");
+  });
+
+  it("trades by the owner's API wallet, until that is removed", async () => {
+    await ownersBot.order(bid, { vaultAddress: first });
+    assert.equal((await info.openOrders({ user: first })).length, 2);
+    await owner.approveAgent({ agentAddress: `0x${"0".repeat(40)}`, agentName: "bot" });
+    assert.equal((await info.openOrders({ user: first })).length, 1);
   });
 
   it("gives money back to an owner who had put all of it there", async () => {

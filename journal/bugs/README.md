@@ -143,6 +143,7 @@
 - [Bug 1617: a split replacement that got `unknown_outcome` ended as `nonce_too_old`](fixed/api/bug-1617-split-replacement-called-too-old.md)
 - [Bug 1657: a connection beyond an address's limit gets no 429](fixed/api/bug-1657-no-429-for-a-connection.md)
 - [Bug 1662: a repeated send's "insufficient funds" was taken for proof that nothing was sent](fixed/api/bug-1662-want-of-funds-after-a-repeat.md)
+- [Bug 1880: a payment of a negative amount was called received](fixed/api/bug-1880-negative-payment-is-received.md)
 
 ## fixed/bridge
 

@@ -64,6 +64,7 @@
 - [Listing, changing and settling markets](ledger/changing-markets.md)
 - [Fee tiers, and adopting a key's stops](ledger/fee-tiers.md)
 - [Funding and fast makers](ledger/funding-and-fast-makers.md)
+- [Funding on the hour](ledger/funding-on-the-hour.md)
 - [A pool is paid its deficit and no more](ledger/haircut-surplus.md)
 - [The ledger's state as an immutable value](ledger/ledger-state.md)
 - [Liquidation that cannot fail](ledger/liquidation.md)
@@ -73,6 +74,7 @@
 - [Rules of risk that cannot be robbed](ledger/risk-rules.md)
 - [A shorter crash](ledger/shorter-crash.md)
 - [API wallets that sign in the same millisecond](ledger/wallet-slots.md)
+- [An owner's API wallets trade its subaccounts](ledger/wallets-of-subaccounts.md)
 
 ## matching
 

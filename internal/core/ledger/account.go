@@ -47,6 +47,7 @@ type Key struct {
 	Address unit.Address
 	Until   unit.Time // the first time at which it no longer works
 	Name    string    // of an API wallet
+	Shared  bool      // it is an owner's API wallet that trades the subaccounts too, or a subaccount's copy of one
 }
 
 // owns reports whether signer has full control of the account at address.
@@ -215,7 +216,7 @@ func readAccount(r *wire.Reader) *Account {
 	a.subaccounts = readSubaccountNames(r)
 	a.spent = wire.Int[unit.Time](r)
 	positions := wire.List[margin.Position](r, genesis.MaxMarkets)
-	a.keys = wire.List[Key](r, MaxKeys)
+	a.keys = wire.List[Key](r, 2*MaxKeys) // its own and its owner's
 	if len(r.Rest()) > 0 {
 		a.calledFor = wire.Int[unit.Time](r)
 	}
@@ -232,13 +233,20 @@ func readAccount(r *wire.Reader) *Account {
 	return a
 }
 
-// Append encodes k.
+// Append encodes k. A key's Until is above zero, so its sign can say Shared, and keys from before protocol 4 keep their bytes.
 func (k *Key) Append(b []byte) []byte {
-	return wire.AppendBytes(wire.AppendInt(append(b, k.Address[:]...), k.Until), k.Name)
+	until := k.Until
+	if k.Shared {
+		until = -until
+	}
+	return wire.AppendBytes(wire.AppendInt(append(b, k.Address[:]...), until), k.Name)
 }
 
 // Read decodes k.
 func (k *Key) Read(r *wire.Reader) {
 	r.Fill(k.Address[:])
 	k.Until, k.Name = wire.Int[unit.Time](r), string(r.Bytes(eip712.MaxText))
+	if k.Until < 0 {
+		k.Until, k.Shared = -k.Until, true
+	}
 }

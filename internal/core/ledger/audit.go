@@ -19,6 +19,9 @@ func (s *State) Audit() error {
 		if !s.unsettled && s.anyBankrupt(a) {
 			return fmt.Errorf("account %v has a pool with less than nothing", address)
 		}
+		if err := s.auditSharedWallets(address, a); err != nil {
+			return err
+		}
 		exposed := false
 		for _, p := range a.positions {
 			long[p.Market] += max(p.Size, 0)

@@ -276,7 +276,7 @@ func (d *Draft) accountEdits() []addressedAccount {
 		edits[shard.Of(edit.address)] = grow.Append(edits[shard.Of(edit.address)], edit)
 	}
 	for _, t := range d.emptied {
-		if t.account.empty() {
+		if t.account.empty() && !t.walletsServeSubaccounts() {
 			d.setWallets(t, nil)
 			d.reserveKey(t)
 			closed[t] = true

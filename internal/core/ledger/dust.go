@@ -44,7 +44,9 @@ func (t *Trader) dust() bool { return t.Equity() < t.draft.rules.DustBelow() }
 func (d *Draft) stripDust(parties []*Trader) {
 	for _, t := range parties {
 		if t.dust() {
-			d.setWallets(t, nil)
+			if !t.walletsServeSubaccounts() {
+				d.setWallets(t, nil)
+			}
 			a := t.edit()
 			a.subaccounts = nil
 			held := slices.DeleteFunc(a.positions, func(p margin.Position) bool { return p.Size == 0 })

@@ -16,22 +16,23 @@ import (
 // SlotOf is the slot in which signer's requests act for an account.
 func (s *State) SlotOf(signer, account unit.Address) envelope.Slot {
 	w, _ := s.wallets.Get(signer[:])
-	return w.slotFor(account)
+	a, _ := s.Account(account)
+	return w.slotFor(signer, account, a)
 }
 
-func (w binding) slotFor(account unit.Address) envelope.Slot {
-	if w.account != account {
+func (w binding) slotFor(signer, address unit.Address, a *Account) envelope.Slot {
+	if w.account != address && !a.inherits(signer) {
 		return envelope.NoSlot
 	}
 	return w.slot
 }
 
 // hasInSlot reports whether a request of w's key is in the slot where it counts. The zero binding is that of a key with none.
-func (w binding) hasInSlot(seal *envelope.Seal) bool {
+func (w binding) hasInSlot(seal *envelope.Seal, a *Account) bool {
 	if !seal.Request.TakesSlot() {
 		return true
 	}
-	slot := w.slotFor(seal.Account)
+	slot := w.slotFor(seal.Signer, seal.Account, a)
 	return seal.Request.Slot == slot && (slot == envelope.NoSlot || seal.Nonce >= w.slotSince)
 }
 

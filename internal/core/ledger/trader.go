@@ -114,7 +114,7 @@ func (a *Account) nextKeyExpiry(now unit.Time) (next unit.Time) {
 	return next
 }
 
-// setKeys replaces the account's keys, and notes it if a live one has gone.
+// setKeys replaces the account's keys, with its subaccounts' copies, and notes it if a live one has gone.
 func (t *Trader) setKeys(keys []Key) {
 	for _, old := range t.account.keys {
 		stays := slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address })
@@ -122,7 +122,13 @@ func (t *Trader) setKeys(keys []Key) {
 			t.draft.lostKeys = append(t.draft.lostKeys, t.address)
 		}
 	}
+	shares := !t.account.isSubaccount() && (slices.ContainsFunc(t.account.keys, isShared) || slices.ContainsFunc(keys, isShared))
 	t.edit().keys = keys
+	if shares {
+		for sub := range t.subaccounts() {
+			t.shareWalletsWith(sub)
+		}
+	}
 }
 
 // TakeLostKeys returns the accounts that have lost a live key since it was last called.

@@ -156,6 +156,7 @@ func (d *Draft) openSubaccount(t *Trader, n uint16, amount unit.Micros) refusal.
 		return code
 	}
 	d.Trader(address).edit().owner = t.address
+	t.shareWalletsWith(d.Trader(address))
 	return refusal.None
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -71,7 +72,7 @@ func isFor(seal *envelope.Seal, account *Account, wallets bindings) bool {
 	_, named := seal.Request.Names(signer)
 	w, bound := wallets.Get(signer[:])
 	switch {
-	case !w.hasInSlot(seal):
+	case !w.hasInSlot(seal, account):
 		return false
 	case named:
 		return true
@@ -92,14 +93,21 @@ func (s *State) AccountOf(signer unit.Address) (unit.Address, bool) {
 }
 
 // IsFirstUse reports whether a seal is that of an API wallet which has not been used,
-// and acts for the account that approved it. The wallet may be an ed25519 key, as the trading screen's is.
+// and acts for the account that approved it or for a subaccount of that. The wallet may be an ed25519 key, as the trading screen's is.
 func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
 	if seal.Signer == seal.Account {
 		return false
 	}
 	signer := seal.Signer // a copy, so that the seal stays off the heap
 	w, bound := d.wallets.Get(signer[:])
-	return bound && !w.used && w.account == seal.Account && isFor(seal, nil, d.wallets)
+	if !bound || w.used {
+		return false
+	}
+	if w.account == seal.Account {
+		return isFor(seal, nil, d.wallets)
+	}
+	sub := d.Trader(seal.Account)
+	return sub != nil && sub.account.inherits(signer) && isFor(seal, sub.account, d.wallets)
 }
 
 // UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it
@@ -194,12 +202,13 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		return refusal.KeyNotAllowed
 	case a.Until <= d.time:
 		return refusal.Expired
-	case len(kept) == MaxKeys:
+	case t.account.countOwn(kept) == MaxKeys:
 		return refusal.TooManyKeys
 	case t.dust():
 		return refusal.InsufficientFunds
 	}
-	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name}))
+	isShared := d.protocol >= genesis.Protocol4 && !t.account.isSubaccount()
+	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name, isShared}))
 	if inForce {
 		return refusal.None
 	}

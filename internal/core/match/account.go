@@ -1,6 +1,8 @@
 package match
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -125,7 +127,7 @@ func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 	if r.room.actions == 0 {
 		return refusal.BlockFull
 	}
-	if x.Action.Kind == envelope.GrantKey && !x.IsRevocation() && (t.holdsOrdersOfLostKey || r.hasLapsedKey(t)) {
+	if x.Action.Kind == envelope.GrantKey && !x.IsRevocation() && r.mayReviveOrders(t, x) {
 		return refusal.BlockFull // granting that key again would bring its orders back to life
 	}
 	code := r.draft.Act(x)
@@ -144,6 +146,18 @@ func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 		r.trader(account).keysChanged = true
 	}
 	return refusal.None
+}
+
+// mayReviveOrders reports whether an account that a grant reaches still has orders of a key that it has lost.
+// It takes up the subaccounts that an approval reaches, so that the block also watches the new key's expiry for them.
+func (r *accountActor) mayReviveOrders(t *trader, x *envelope.Excerpt) bool {
+	reached := []*trader{t}
+	if x.Request != nil && r.hasProtocol4() && r.funds(t) != nil {
+		for _, address := range t.funds.Subaccounts() {
+			reached = append(reached, r.trader(address))
+		}
+	}
+	return slices.ContainsFunc(reached, func(t *trader) bool { return t.holdsOrdersOfLostKey || r.hasLapsedKey(t) })
 }
 
 // messenger returns the trader for a sender that has no account, or nil if it is not heard.

@@ -195,6 +195,8 @@ func (r *frame) isProtocol1() bool { return r.draft.Protocol() < genesis.Protoco
 // hasProtocol3 reports whether the block has the corrections of that protocol.
 func (r *frame) hasProtocol3() bool { return r.draft.Protocol() >= genesis.Protocol3 }
 
+func (r *frame) hasProtocol4() bool { return r.draft.Protocol() >= genesis.Protocol4 }
+
 func (r *frame) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
 
 // crosses reports whether an order at that price would meet a resting one.

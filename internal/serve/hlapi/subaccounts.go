@@ -21,7 +21,8 @@ func subaccountHint(e *envelope.Envelope, code refusal.Code) string {
 	case code == refusal.UnknownAccount && e.Account != e.Signer:
 		return ". A subaccount opens with its first subAccountTransfer"
 	case code == refusal.KeyNotAllowed && e.Request.Vault != nil:
-		return `. An API wallet trades for one account: approve one under the name "sub:N" for subaccount number N`
+		return `. An API wallet trades its owner's subaccounts if it was approved under protocol 4 or later. ` +
+			`Approve it again, or approve one under the name "sub:N" for subaccount number N`
 	}
 	return ""
 }
