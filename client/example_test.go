@@ -33,10 +33,10 @@ func Example() {
 	btc, _ := g.MarketNamed("BTC")
 	price, _ := g.Markets[btc].ParsePrice("64000")
 	size, _ := g.Markets[btc].ParseSize("0.01")
-	tickets, err := c.Send(ctx, client.Place(envelope.Order{Market: btc, Side: unit.Buy, Price: price, Size: size}))
+	tickets, err := c.SendAsync(ctx, client.Place(envelope.Order{Market: btc, Side: unit.Buy, Price: price, Size: size}))
 	check(err)
 	quote := tickets[0]
-	_, err = c.Send(ctx, client.Cancel(quote.ID))
+	_, err = c.SendAsync(ctx, client.Cancel(quote.ID))
 	check(err)
 
 	end, err := quote.Wait(ctx)

@@ -207,6 +207,8 @@ type validator struct {
 	// A session sends blocks in runs of this many, or else singly. It shows each update to tamperUpdate.
 	run          int
 	tamperUpdate func(*pb.SessionUpdate)
+	// Unless this is nil, a session heeds tags, and answers a request with a cancel only once it is closed.
+	cancelsAssured chan struct{}
 
 	calls    atomic.Int64 // sessions are not counted
 	sessions atomic.Int64
@@ -264,7 +266,22 @@ func (v *validator) session(w http.ResponseWriter, r *http.Request) {
 				return
 			}
 			response, _ := v.Submit(ctx, connect.NewRequest(request))
-			send(&pb.SessionUpdate{Receipts: []*pb.SubmitResponse{response.Msg}})
+			update := &pb.SessionUpdate{Receipts: []*pb.SubmitResponse{response.Msg}}
+			if v.cancelsAssured != nil {
+				response.Msg.Tag = request.Tag
+			}
+			hasCancel := func(raw []byte) bool { return must(envelope.Decode(raw)).HasCancel() }
+			if v.cancelsAssured == nil || !slices.ContainsFunc(request.Envelopes, hasCancel) {
+				send(update)
+				continue
+			}
+			go func() {
+				select {
+				case <-v.cancelsAssured:
+					send(update)
+				case <-ctx.Done():
+				}
+			}()
 		}
 	}()
 

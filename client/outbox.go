@@ -172,6 +172,12 @@ func (o *outbox) wasLeftOut(p *parcel) bool {
 	return !p.awaitedBy.IsZero() && o.lastCut.Clock().After(p.awaitedBy.Add(-o.config.Patience))
 }
 
+// isBackup reports whether a parcel that is due is most likely still on its way: a validator has received it,
+// and the block that should take it has yet to come. One that such a block has left out must not wait again.
+func (o *outbox) isBackup(p *parcel) bool {
+	return !p.awaitedBy.IsZero() && !o.lastCut.Clock().After(p.awaitedBy)
+}
+
 // take returns the parcels to offer now, and the time at which to call it again at the latest.
 func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 	if len(o.parcels) > 0 { // A client with no key has no signer.

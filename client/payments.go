@@ -3,7 +3,6 @@ package client
 // A withdrawal to an address waits for queries, which a halt leaves unanswered. This file keeps that from the rest of its Send.
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -55,10 +54,8 @@ func (c *Client) sendWithWithdrawals(ctx context.Context, actions []envelope.Act
 		// The reason is not wrapped, since it is no validator's word on the actions that were sent.
 		cause := fmt.Errorf("the payments beside it were not sent: %v", err)
 		err = &UnknownError{Ticket: prompt[0], Cause: cause}
-		return merge(waits, prompt, checked), cmp.Or(c.awaitHandover(ctx, prompt), err)
 	}
-	tickets := merge(waits, prompt, checked)
-	return tickets, c.awaitHandover(ctx, tickets)
+	return merge(waits, prompt, checked), err
 }
 
 // merge puts tickets back in the order of their actions.

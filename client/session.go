@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -12,18 +11,13 @@ import (
 	"sync"
 
 	"github.com/coder/websocket"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // maxBlocksAhead is how many blocks a session may prove before it gives their statements.
 const maxBlocksAhead = 64
-
-// errNoSession means that a request was not sent, because the session never opened or had already ended.
-var errNoSession = errors.New("the session is not open")
 
 // socketClient speaks HTTP/1.1 alone, as a WebSocket's handshake must. It keeps no connection of its own.
 var socketClient = &http.Client{Transport: &http.Transport{DisableCompression: true}}
@@ -37,10 +31,11 @@ type session struct {
 	ended  chan struct{}
 	socket *websocket.Conn
 
-	sending sync.Mutex // keeps the requests in the order of awaited
-
-	mu      sync.Mutex
-	awaited []chan *halyardv1.SubmitResponse // one for each request without a receipt, oldest first
+	mu        sync.Mutex
+	lastTag   uint64
+	awaited   []*request // those without an answer, oldest first
+	unsent    []*request // the last of those
+	isWriting bool
 }
 
 // followSession opens a session with a validator, and yields the account's outcomes from sub.From on,
@@ -135,65 +130,6 @@ func (s *session) receive() (*halyardv1.SessionUpdate, error) {
 		return nil, badProof("a session's update: %v", err)
 	}
 	return update, nil
-}
-
-// deliver hands receipts to the oldest requests that await them.
-func (s *session) deliver(responses []*halyardv1.SubmitResponse) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(responses) > len(s.awaited) {
-		return badProof("%d answers to %d requests", len(responses), len(s.awaited))
-	}
-	for i, response := range responses {
-		s.awaited[i] <- response
-	}
-	s.awaited = slices.Delete(s.awaited, 0, len(responses))
-	return nil
-}
-
-// submit is Conn.Submit over the session. It waits for the session to open.
-func (s *session) submit(ctx context.Context, envelopes []*envelope.Envelope) (Receipts, error) {
-	select {
-	case <-s.opened:
-	case <-ctx.Done():
-		return Receipts{}, ctx.Err()
-	}
-	if s.socket == nil || isClosed(s.ended) {
-		return Receipts{}, errNoSession
-	}
-	answer, err := s.send(ctx, envelopes)
-	if err != nil {
-		return Receipts{}, err
-	}
-	select {
-	case response := <-answer:
-		return receiptsFor(envelopes, response)
-	case <-ctx.Done():
-		return Receipts{}, ctx.Err()
-	case <-s.ended:
-	}
-	if len(answer) > 0 { // it came just before the end
-		return receiptsFor(envelopes, <-answer)
-	}
-	return Receipts{}, errStreamEnded
-}
-
-func (s *session) send(ctx context.Context, envelopes []*envelope.Envelope) (chan *halyardv1.SubmitResponse, error) {
-	data, err := proto.Marshal(submitRequest(envelopes))
-	if err != nil {
-		return nil, err
-	}
-	answer := make(chan *halyardv1.SubmitResponse, 1)
-	s.sending.Lock()
-	defer s.sending.Unlock()
-	s.mu.Lock()
-	s.awaited = append(s.awaited, answer)
-	s.mu.Unlock()
-	if err := s.socket.Write(ctx, websocket.MessageBinary, data); err != nil {
-		s.close() // or later receipts would go to the wrong requests
-		return nil, err
-	}
-	return answer, nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -194,7 +194,8 @@ func TestARequestThatIsNotAnsweredEndsTheSession(t *testing.T) {
 	e, _ := c.signer.Sign(CancelAll())
 	brief, cancel := context.WithTimeout(t.Context(), hasty)
 	defer cancel()
-	if _, err := c.submit(brief, first.conn, []*envelope.Envelope{e}); err == nil {
+	p := &parcel{envelope: e, tried: []int{0}}
+	if c.begin(offer{parcels: []*parcel{p}})(brief); p.failure == nil {
 		t.Error("there was a receipt")
 	}
 	select {

@@ -97,7 +97,7 @@ func (d *desk) followFills(ctx context.Context, from unit.Height) error {
 	return nil
 }
 
-// quote sends one round, and waits for no block. It leaves out a side that could pass
+// quote sends one round, and waits for no receipt or block. It leaves out a side that could pass
 // its limit if every round that is not yet accounted for were to fill in full.
 func (d *desk) quote(ctx context.Context) error {
 	prices, err := d.client.CurrentIndex(ctx) // it is proved, so no validator can choose our prices
@@ -126,10 +126,7 @@ func (d *desk) quote(ctx context.Context) error {
 		d.quoted += len(ladder)
 		actions = append(actions, client.Quote(unit.Market(market), ladder...)...)
 	}
-	// A Send that is interrupted withdraws its orders, and their tickets then stay open until they are too old to commit.
-	sending, cancel := context.WithTimeout(context.WithoutCancel(ctx), switchTimeout)
-	defer cancel()
-	tickets, err := d.client.Send(sending, actions...)
+	tickets, err := d.client.SendAsync(ctx, actions...)
 	if len(tickets) > 0 {
 		d.rounds = append(d.rounds, tickets)
 		d.sent++

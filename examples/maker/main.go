@@ -185,7 +185,7 @@ func (m *maker) quote(ctx context.Context) error {
 			actions = append(actions, client.Place(envelope.Order{Market: m.market, Side: side, Price: price, Size: m.size, TimeInForce: envelope.PostOnly, ClientID: name}))
 		}
 	}
-	tickets, err := m.client.Send(ctx, actions...)
+	tickets, err := m.client.SendAsync(ctx, actions...)
 	if err != nil {
 		return err
 	}

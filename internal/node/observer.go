@@ -355,7 +355,7 @@ func (s observerSource) AnswerBook(ctx context.Context, kind mesh.Kind, request 
 	return s.upstreams.Relay(ctx, kind, request)
 }
 
-func (s observerSource) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
+func (s observerSource) Admit(ctx context.Context, envelopes []gate.Arrival) []error {
 	return s.port.AdmitForwarded(ctx, envelopes)
 }
 

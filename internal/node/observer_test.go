@@ -154,7 +154,7 @@ func (l *liar) AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) [
 	return l.book(kind, answer)
 }
 
-func (l *liar) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
+func (l *liar) Admit(ctx context.Context, envelopes []gate.Arrival) []error {
 	if l.drops {
 		return make([]error, len(envelopes))
 	}

@@ -35,7 +35,7 @@ type verdictLiar struct {
 	lie *atomic.Pointer[verdictLie]
 }
 
-func (l verdictLiar) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
+func (l verdictLiar) Admit(ctx context.Context, envelopes []gate.Arrival) []error {
 	lie := l.lie.Load()
 	if lie == nil {
 		return l.Source.Admit(ctx, envelopes)

@@ -82,11 +82,11 @@ func (s served) TrailsFor() time.Duration { return s.census.TrailsFor(time.Now()
 
 var _ gate.Keeper = served{}
 
-func (s served) Keep(e *envelope.Envelope) (bool, error) {
+func (s served) Keep(e *envelope.Envelope, isBacklog bool) (bool, error) {
 	if err := s.checkLaneStaysOpen(); err != nil {
 		return false, err
 	}
-	return s.gossip.Keep(e)
+	return s.gossip.Keep(e, isBacklog)
 }
 
 var _ gate.Appraiser = served{}

@@ -105,7 +105,7 @@ func (s validatorSource) AnswerBook(ctx context.Context, kind mesh.Kind, request
 	return s.recovery.AnswerGet(request)
 }
 
-func (s validatorSource) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
+func (s validatorSource) Admit(ctx context.Context, envelopes []gate.Arrival) []error {
 	return s.port.AdmitForwarded(ctx, envelopes)
 }
 

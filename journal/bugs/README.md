@@ -15,7 +15,6 @@
 - [Bug 131: a witness that verifies late lets a taker pass an old cancel](open/bug-131-late-witness.md)
 - [Bug 135: Cancels of open orders were refused once they had grown old on the way](open/bug-135-late-cancels.md)
 - [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
-- [Bug 253: a validator let an account's later envelopes overtake one that it held](open/bug-253-held-envelope-is-overtaken.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
 - [Bug 808: a restore from a copy of a running validator drops every resting order](open/bug-808-a-torn-copy-drops-the-book.md)
 - [Bug 828: a deposit to an API wallet that was never used is credited to it](open/bug-828-deposit-to-an-unused-api-wallet.md)
@@ -144,6 +143,7 @@
 - [Bug 1657: a connection beyond an address's limit gets no 429](fixed/api/bug-1657-no-429-for-a-connection.md)
 - [Bug 1662: a repeated send's "insufficient funds" was taken for proof that nothing was sent](fixed/api/bug-1662-want-of-funds-after-a-repeat.md)
 - [Bug 1880: a payment of a negative amount was called received](fixed/api/bug-1880-negative-payment-is-received.md)
+- [Bug 1940: in an overload, cancels waited for seconds behind their senders' orders](fixed/api/bug-1940-cancels-behind-their-senders-orders.md)
 
 ## fixed/bridge
 
@@ -437,6 +437,7 @@
 - [Bug 233: a validator's own threads could make its host count as starved](fixed/ordering/bug-233-flood-looks-like-starvation.md)
 - [Bug 234: an honest proposer was passed over for a careful cut that it took as a row ended](fixed/ordering/bug-234-careful-cut-after-a-row.md)
 - [Bug 252: after a crash loop in a halt, cancels were called received and then waited a block for each restart](fixed/ordering/bug-252-crash-loop-delays-cancels.md)
+- [Bug 253: a validator let an account's later envelopes overtake one that it held](fixed/ordering/bug-253-held-envelope-is-overtaken.md)
 - [Bug 256: on a starved host, dials piled up until none could finish](fixed/ordering/bug-256-dials-pile-up.md)
 - [Bug 633: after a short stall, a TWAP's slice took quotes whose cancels were waiting](fixed/ordering/bug-633-slices-passed-cancels.md)
 - [Bug 681: a proposer panics if its early cut has a lane that gossip lacks](fixed/ordering/bug-681-early-cut-with-a-new-lane.md)
@@ -474,6 +475,7 @@
 - [Bug 1670: after a restart of all, every validator objected to the only cut that there was](fixed/ordering/bug-1670-all-object-and-none-can-carry.md)
 - [Bug 1671: a restarted validator objected to a cut from before the cancel](fixed/ordering/bug-1671-restart-objects-to-an-early-cut.md)
 - [Bug 1674: an advert called a cancel saved that had only been taken over](fixed/ordering/bug-1674-taken-over-but-unsaved.md)
+- [Bug 1941: a validator with no book took orders that a reset then voided](fixed/ordering/bug-1941-orders-taken-before-a-reset.md)
 
 ## fixed/recovery
 

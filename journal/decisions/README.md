@@ -110,10 +110,11 @@
 ## ordering
 
 - [When a cancel is called received](ordering/assured-cancels.md)
+- [The sender says which copy is a backup](ordering/backups.md)
 - [Useful cancels without a current book, and short halts](ordering/cancels-without-a-book.md)
 - [The cost of a message and of a fill](ordering/cheaper-messages.md)
 - [Why trading collapsed under faults](ordering/collapse-under-faults.md)
-- [Carrying each envelope once](ordering/copies.md)
+- [Carrying each envelope once](ordering/copies.md) (replaced)
 - [Orders take a detour round a bad connection](ordering/detours.md)
 - [Falling behind should make the work lighter](ordering/falling-behind.md)
 - [Repairing lanes without fetching everything twice](ordering/gossip-repair.md)

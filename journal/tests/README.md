@@ -9,3 +9,4 @@
 - [Flaky Go tests](flaky-go-tests.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
+- [Tests that changed with backups and the streams' pipeline](submitting-orders.md)

@@ -119,6 +119,9 @@ type Envelope struct {
 	// actions sets it, and a block then carries out the cancels alone.
 	CancelsOnly bool
 
+	// IsBackup is neither signed nor gossiped. The sender has told the node that another has the envelope too.
+	IsBackup bool
+
 	// NeedsProtocol2 is true if it has a slot, a salt, or an action that protocol 1 found malformed.
 	NeedsProtocol2 bool
 }

@@ -174,7 +174,14 @@ func (x *Refusal) GetHeight() uint64 {
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each in its canonical encoding. At most 4096, and 4 MiB in all.
-	Envelopes     [][]byte `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	Envelopes [][]byte `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// On a stream or a session, a request with a tag is answered as soon as its
+	// own receipts are ready, and the response has the same tag. Requests without
+	// one are answered in the order sent.
+	Tag uint64 `protobuf:"varint,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Another node has been sent these envelopes. This one holds back those
+	// without a cancel, and carries them only if the other fails to.
+	Backup        bool `protobuf:"varint,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +223,20 @@ func (x *SubmitRequest) GetEnvelopes() [][]byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each envelope, in order.
@@ -224,7 +245,9 @@ type SubmitResponse struct {
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// The validator has lately committed blocks later than the others, so another
 	// would serve you sooner. This is only advice, and the receipts stand.
-	Slow          bool `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
+	// That of the request. Earlier releases give none, and answer all in order.
+	Tag           uint64 `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +301,13 @@ func (x *SubmitResponse) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *SubmitResponse) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
 }
 
 // Receipt says "received" or why not. An envelope is taken or refused whole.
@@ -338,7 +368,7 @@ func (x *Receipt) GetRefusal() *Refusal {
 // fills and outcomes. docs/api/streams.md describes it.
 type SessionUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each SubmitRequest, in order.
+	// One for each SubmitRequest.
 	Receipts []*SubmitResponse `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The blocks of the next heights. Only the last has a commit: each of the
 	// others is proved by its hash in the header that follows it.
@@ -8337,13 +8367,16 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x1b\n" +
 	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\x12\x16\n" +
-	"\x06height\x18\x05 \x01(\x04R\x06height\"-\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\"W\n" +
 	"\rSubmitRequest\x12\x1c\n" +
-	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"m\n" +
+	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\bR\x06backup\"\x7f\n" +
 	"\x0eSubmitResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.halyard.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04slow\x18\x03 \x01(\bR\x04slow\"T\n" +
+	"\x04slow\x18\x03 \x01(\bR\x04slow\x12\x10\n" +
+	"\x03tag\x18\x04 \x01(\x04R\x03tag\"T\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\bR\breceived\x12-\n" +
 	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"\x92\x02\n" +

@@ -207,9 +207,12 @@ export class Conn {
     return { all: provedCharters(asOf, proof), asOf, height: Number(height) };
   }
 
-  /** Gives, for each envelope, its refusal, or undefined if the validator says that it has received it. */
-  async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
-    return this.refusalsIn(await this.api.submit({ envelopes: envelopes.map((e) => e.bytes) }, { signal }), envelopes);
+  /**
+   * Gives, for each envelope, its refusal, or undefined if the validator says that it has received it.
+   * A backup is of envelopes that another validator has been sent. This one carries them only if that one fails to.
+   */
+  async submit(envelopes: Envelope[], signal: AbortSignal, backup = false): Promise<(Refusal | undefined)[]> {
+    return this.refusalsIn(await this.api.submit({ envelopes: envelopes.map((e) => e.bytes), backup }, { signal }), envelopes);
   }
 
   /** Reads the validator's answer to those envelopes. */

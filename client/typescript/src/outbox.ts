@@ -222,6 +222,14 @@ export class Outbox {
     return p.awaitedBy !== undefined && this.#lastCut > p.awaitedBy - this.options.patience;
   }
 
+  /**
+   * Whether a parcel that is due is most likely still on its way: a validator has received it, and the block that should
+   * take it has yet to come. One that such a block has left out must not wait again.
+   */
+  isBackup(p: Parcel): boolean {
+    return p.awaitedBy !== undefined && this.#lastCut <= p.awaitedBy;
+  }
+
   /** The parcels to offer now, and the time at which to ask again at the latest. */
   take(now: Time): { due: Parcel[]; next: Time } {
     this.renumberPostdated(now);

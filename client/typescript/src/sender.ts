@@ -70,6 +70,23 @@ function checkDeadlineOf(action: Action, now: Time): void {
     throw malformed(`a deadline is in microseconds since 1970, and ${action.deadline} is long past; use timeOf(Date.now() + ms)`);
 }
 
+const endsOrders = ({ envelope }: Parcel) => envelope.actions.some((a) => isCancel(a) || (a.kind === "place" && a.replaces));
+
+/**
+ * Cuts parcels into requests. A response waits for all of its receipts, and those of cancels take long.
+ * So where requests keep their order, they are also cut wherever envelopes that end orders meet others.
+ */
+function requestsOf(parcels: Parcel[], keepOrder: boolean): Parcel[][] {
+  const requests: Parcel[][] = [];
+  for (const parcel of parcels) {
+    const last = requests.at(-1);
+    const fits = last && last.length < MAX_ENVELOPES && (!keepOrder || endsOrders(last[0]!) === endsOrders(parcel));
+    if (fits) last.push(parcel);
+    else requests.push([parcel]);
+  }
+  return requests;
+}
+
 export interface SenderOptions {
   rules: Rules;
   lifetimeMs: number;
@@ -222,19 +239,20 @@ export class Sender {
     }
     for (const [conn, due] of byValidator) {
       const parcels = this.#outbox.withEarlierLinks(due, pool.conns.indexOf(conn), now);
-      for (let i = 0; i < parcels.length; i += MAX_ENVELOPES) void this.#offer(conn, parcels.slice(i, i + MAX_ENVELOPES));
+      // Any validator but the session's, such as one that is asked for a second opinion, gets a call of its own.
+      const session = this.#session?.conn === conn && !pool.sessionIsBusy ? this.#session : undefined;
+      for (const request of requestsOf(parcels, session?.isOpen ?? false)) void this.#offer(conn, session ?? conn, request);
     }
   }
 
   /** Hands parcels to one validator, and tells the outbox what it said. */
-  async #offer(conn: Conn, parcels: Parcel[]): Promise<void> {
+  async #offer(conn: Conn, way: Conn | Session, parcels: Parcel[]): Promise<void> {
     const { pool } = this;
     const envelopes = parcels.map((p) => p.envelope);
     const { failures } = parcels[0]!;
-    // Any validator but the session's, such as one that is asked for a second opinion, gets a call of its own.
-    const way = this.#session?.conn === conn && !pool.sessionIsBusy ? this.#session : conn;
+    const backup = parcels.every((p) => this.#outbox.isBackup(p));
     const answers: unknown[] = await pool
-      .attempt((signal) => way.submit(envelopes, signal), pool.patienceMsAfter(failures))
+      .attempt((signal) => way.submit(envelopes, signal, backup), pool.patienceMsAfter(failures))
       .catch((error) => parcels.map(() => error));
     if (pool.ended) return;
     for (const [i, parcel] of parcels.entries()) this.#outbox.answered(parcel, answers[i], pool.now());

@@ -30,8 +30,9 @@ export interface Settled extends Outcomes {
 export class Session {
   /** Gives undefined if the session could not be opened. */
   readonly #socket = new Verdict<SessionSocket | undefined>();
-  /** One for each request without a receipt, oldest first. */
-  readonly #awaited: Verdict<SubmitResponse>[] = [];
+  /** One for each request without a receipt, by its tag, oldest first. */
+  readonly #awaited = new Map<bigint, Verdict<SubmitResponse>>();
+  #lastTag = 0n;
   /** Blocks that are proved, and await their statements. */
   readonly #unsettled: Fills[] = [];
   #life?: Scope;
@@ -69,14 +70,22 @@ export class Session {
       this.#life.end();
       this.#ended = true;
       this.#socket.give(undefined);
-      for (const answer of this.#awaited) answer.fail(new Error("the session ended before its answer"));
+      for (const answer of this.#awaited.values()) answer.fail(new Error("the session ended before its answer"));
     }
   }
 
-  /** Is `Conn.submit` over the session. If the session does not open, or has ended, it makes that call instead. */
-  async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
+  /** Whether a request would leave at once. */
+  get isOpen(): boolean {
+    return this.#socket.given && !this.#ended;
+  }
+
+  /**
+   * Is `Conn.submit` over the session, where requests leave in the order of the calls and may be answered in any.
+   * If the session does not open, or has ended, it makes that call instead.
+   */
+  async submit(envelopes: Envelope[], signal: AbortSignal, backup = false): Promise<(Refusal | undefined)[]> {
     try {
-      return await this.#submit(envelopes, signal);
+      return await this.#submit(envelopes, signal, backup);
     } catch (error) {
       // The envelopes go to another validator now, and their outcomes should not wait for this one.
       if (signal.aborted) this.leave(new Error("it did not answer a request"));
@@ -89,19 +98,26 @@ export class Session {
     this.#life?.end(reason);
   }
 
-  async #submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
+  async #submit(envelopes: Envelope[], signal: AbortSignal, backup: boolean): Promise<(Refusal | undefined)[]> {
     const socket = await unlessAborted(this.#socket.promise, signal);
-    if (!socket || this.#ended) return this.conn.submit(envelopes, signal);
+    if (!socket || this.#ended) return this.conn.submit(envelopes, signal, backup);
     const answer = new Verdict<SubmitResponse>();
-    socket.send(envelopes.map((e) => e.bytes));
-    this.#awaited.push(answer);
+    const tag = ++this.#lastTag;
+    const raws = envelopes.map((e) => e.bytes);
+    socket.send(raws, { tag, backup });
+    this.#awaited.set(tag, answer);
     return this.conn.refusalsIn(await unlessAborted(answer.promise, signal), envelopes);
   }
 
+  /** Hands each response to the request with its tag. A node that gives no tags answers the oldest. */
   #deliver(responses: SubmitResponse[]): void {
-    if (responses.length > this.#awaited.length)
-      throw badProof(`${responses.length} answers to ${this.#awaited.length} requests`);
-    for (const response of responses) this.#awaited.shift()!.give(response);
+    for (const response of responses) {
+      const tag = response.tag || (this.#awaited.keys().next().value ?? 0n);
+      const answer = this.#awaited.get(tag);
+      if (!answer) throw badProof("an answer came to no request");
+      this.#awaited.delete(tag);
+      answer.give(response);
+    }
   }
 
   /** Checks that blocks are the next ones committed, and that their fills are in them. */

@@ -11,7 +11,7 @@ const costOf = (message: Uint8Array) => message.length + 256;
 
 /** An open session, as docs/api/streams.md describes it. */
 export interface SessionSocket {
-  send(envelopes: Uint8Array[]): void;
+  send(envelopes: Uint8Array[], options?: { tag?: bigint; backup?: boolean }): void;
   /** Ends by throwing the reason. */
   updates: AsyncIterable<SessionUpdate>;
 }
@@ -82,7 +82,8 @@ export const openWebSocket: OpenSocket = async (url, signal) => {
     }
   }
   return {
-    send: (envelopes) => socket.send(toBinary(SubmitRequestSchema, create(SubmitRequestSchema, { envelopes }))),
+    send: (envelopes, options) =>
+      socket.send(toBinary(SubmitRequestSchema, create(SubmitRequestSchema, { envelopes, ...options }))),
     updates: updates(),
   };
 };

@@ -60,7 +60,7 @@ export const tamperingSessions =
         yield update;
       }
     }
-    return { send: (envelopes) => socket.send(swallow ? [] : envelopes), updates: tampered() };
+    return { send: (envelopes, options) => socket.send(swallow ? [] : envelopes, options), updates: tampered() };
   };
 
 /** Has each answer or page of the named calls changed in place, or held up, on its way to the client. */

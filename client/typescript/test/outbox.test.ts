@@ -392,3 +392,20 @@ test("a clock that falls far behind still cancels an order at once", async () =>
   r.commit({ ...under(first!), status: "done" });
   await assert.rejects(all!.final, { code: "no_outcome" });
 });
+
+test("a resend is a backup only while the first may be on its way", () => {
+  for (const [cutAfter, want] of [
+    [SECOND, true],
+    [3 * SECOND, false],
+  ] as const) {
+    const r = new Rehearsal();
+    r.send(order);
+    const sent = r.now;
+    r.run(4.5, receiving);
+    r.outbox.noteBlock(sent + cutAfter, r.now);
+    assert.deepEqual(
+      r.outbox.take(r.now).due.map((p) => r.outbox.isBackup(p)),
+      [want],
+    );
+  }
+});

@@ -23,9 +23,8 @@ const (
 	heard     marks = 1 << 0 // another lane carries it
 	committed marks = 1 << 2 // a committed block has taken it
 	carried   marks = 1 << 4 // this lane carries it
-	onStandby marks = 1 << 6 // it is held, because another lane is relied on to carry it
+	onStandby marks = 1 << 6 // it is a backup, and is held
 
-	onTrial   marks = 1 << 8 // it is held, to learn whether another lane gets the account's envelopes
 	keptEarly marks = 1 << 9 // its cancels are kept until their orders appear
 
 	queued  marks = 1 << 10 // its cancels have been let in, and wait for their turn unless they are carried
@@ -33,8 +32,6 @@ const (
 	// fallsShort says that it has gone without its placements, and that one of its replacements may do nothing then.
 	fallsShort marks = 1 << 12
 	unheeded   marks = 1 << 13 // the first block to take it may have left a cancel undone
-
-	heldMarks = onStandby | onStandby<<1 | onTrial
 
 	// An entry keeps its marks in the bits of the fingerprint that its bucket already implies.
 	markBits = copyBuckets - 1

@@ -16,9 +16,8 @@
 // and orders are opened only as fast as placements are admitted. Those that set
 // a switch or a protection are urgent too, at a bounded rate (safeguards.go).
 //
-// Bots often send each envelope to several validators. One without a cancel that another
-// lane carries, or is expected to carry, is held back: this validator stands by,
-// and carries it only if the other fails to (standby.go).
+// A bot may send an envelope to further validators as a backup. One without a cancel
+// is held back, and carried only if no other lane gets it into a block (standby.go).
 //
 // Most cancels that are kept are never carried, so their signatures may be
 // left unchecked until they are (kept.go).

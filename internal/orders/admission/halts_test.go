@@ -222,13 +222,15 @@ func TestACancelThatIsShelvedWhileItsOrderIsOpenIsNotCalledReceived(t *testing.T
 
 func TestAStandbyDoesNotHoldACancelThatCanLapse(t *testing.T) {
 	r := newRig(t)
-	r.standBy()
+	r.total = 60 * rate
 	r.rest(1, 7)
 	r.haltWithRoom(rate)
-	if first := r.lapsing(1, cancel(7)); r.offer(first) != nil || !r.hasCarried(first) {
+	first, second := r.lapsing(1, cancel(7)), r.lapsing(1, cancel(7))
+	first.IsBackup, second.IsBackup = true, true
+	if r.offer(first) != nil || !r.hasCarried(first) {
 		t.Error("the first cancel was not carried")
 	}
-	if verdict := r.offer(r.lapsing(1, cancel(7))); !errors.Is(verdict, ErrCancelsShelved) {
+	if verdict := r.offer(second); !errors.Is(verdict, ErrCancelsShelved) {
 		t.Errorf("the second gets %v", verdict)
 	}
 }
@@ -236,12 +238,12 @@ func TestAStandbyDoesNotHoldACancelThatCanLapse(t *testing.T) {
 // The first cancel claims the order, but its key may be revoked before a block takes it.
 func TestAStandbyCarriesEveryCancelOfAnOpenOrderThatItCalledReceived(t *testing.T) {
 	r := newRig(t)
-	r.standBy()
+	r.total = 60 * rate
 	r.rest(1, 7)
 	r.haltWithRoom(rate)
 	var received []*envelope.Envelope
 	for range 1000 {
-		if e := r.envelope(1, cancel(7)); r.offer(e) == nil {
+		if e := r.backup(cancel(7)); r.offer(e) == nil {
 			received = append(received, e)
 		}
 	}
@@ -404,4 +406,37 @@ func TestAnEnvelopeIsNoReplayWhileOnlyItsCancelsAreCarried(t *testing.T) {
 	if verdict := r.offer(whole.WithoutPlacements()); refusal.CodeOf(verdict) != refusal.Replayed {
 		t.Errorf("once all of it is carried, it gets %v", verdict)
 	}
+}
+
+func TestAValidatorWithNoBookTakesOnlyCancelsWhileTradingIsStopped(t *testing.T) {
+	r := newRig(t)
+	takesOrders := func(when string, want bool) {
+		t.Helper()
+		for _, e := range []*envelope.Envelope{r.envelope(1, place), r.backup(place)} {
+			if verdict := r.offer(e); want && verdict != nil || !want && verdict != errNoBook {
+				t.Errorf("%s, an order gets %v", when, verdict)
+			}
+		}
+		if e := r.envelope(1, cancel(r.lastID)); r.offer(e) != nil || !r.hasCarried(e) {
+			t.Errorf("%s, a cancel is not carried", when)
+		}
+	}
+	stop := func(d unit.Time) {
+		r.halted = true
+		r.wait(d)
+	}
+	r.Queue = New(haltGap, nonceBehind)
+	r.SetTerms(Terms{Rate: rate, CutTime: r.now})
+	stop(tick)
+	takesOrders("just after a crash of all", false)
+
+	r.halted = false
+	r.wait(tick)
+	takesOrders("while others trade", true)
+
+	stop(maxSilence + tick)
+	takesOrders("once they have stopped", false)
+
+	r.Adopt(NewBook(), r.terms.CutTime, r.now)
+	takesOrders("with a book", true)
 }

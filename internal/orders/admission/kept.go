@@ -2,7 +2,7 @@ package admission
 
 // This file is about the envelopes that the Queue keeps but does not expect to carry. Nearly all early cancels come to
 // nothing, so their signatures need not be checked when they come. One is checked if and when the lane is about to
-// carry it. Copies on standby are checked at once, since later envelopes would overtake one that waited for its check.
+// carry it.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -31,8 +31,9 @@ func (s *shelf) remove(w waiting) { *s.countFor(w) -= len(w.Raw) }
 
 // Keep takes an envelope whose signature has not been checked, if the lane would only keep it
 // for now. It then returns what Offer would have. Otherwise it does nothing.
-func (q *Queue) Keep(e *envelope.Envelope, now unit.Time) (kept bool, verdict error) {
-	w := waiting{Envelope: e, since: now, unchecked: true}
+// With isBacklog the validator has no time for the envelope, unless it ends an open order.
+func (q *Queue) Keep(e *envelope.Envelope, isBacklog bool, now unit.Time) (kept bool, verdict error) {
+	w := waiting{Envelope: e, since: now, unchecked: true, isBacklog: isBacklog}
 	way, verdict := q.route(w, now)
 	if way != early {
 		return false, nil

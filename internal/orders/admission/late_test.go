@@ -18,7 +18,7 @@ func TestAClientIDIsForgottenWithItsLastOrder(t *testing.T) {
 		name := unit.ClientID{1, byte(i % names)}
 		return []block.Statement{{Outcomes: []block.Outcome{{ID: unit.ID(1 + i), ClientID: name, Status: status}}}}
 	}
-	q := New(0, 0, nonceBehind)
+	q := New(0, nonceBehind)
 	book := NewBook()
 	book.Add(unit.Address{}, 1, unit.ClientID{1, 0}, 0, false)
 	q.Adopt(book, unit.Second, unit.Second)

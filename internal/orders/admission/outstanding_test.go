@@ -10,7 +10,7 @@ import (
 // jump replaces the Queue with one that has no book, as a state sync does.
 func (r *rig) jump() {
 	cancels, cancelOnly := r.Outstanding(), r.terms.CancelOnly
-	r.Queue = New(0, haltGap, nonceBehind)
+	r.Queue = New(haltGap, nonceBehind)
 	r.SetTerms(Terms{Rate: rate, CutTime: r.now, CancelOnly: cancelOnly})
 	for _, c := range cancels {
 		r.Inherit(c, r.now)
@@ -54,7 +54,7 @@ func TestAnUncheckedCancelIsStillUncheckedAfterAStateSync(t *testing.T) {
 	r := newRig(t)
 	e := r.envelope(1, cancel(7))
 	r.terms.CancelOnly = true
-	if kept, _ := r.Keep(e, r.now); !kept {
+	if kept, _ := r.Keep(e, false, r.now); !kept {
 		t.Fatal("a cancel of an unseen order was not kept")
 	}
 	r.jump()

@@ -40,6 +40,10 @@ var (
 	errNoQuorum = refusal.Errorf(refusal.Overloaded,
 		"a third of the validators fell silent and may hold makers' cancels, so only cancels are taken until they are back")
 
+	errNoBook = refusal.Errorf(refusal.Overloaded,
+		"trading has stopped and this validator has no book, so a reset may void whatever is signed now; "+
+			"only cancels are taken until trading resumes")
+
 	errCancelOnly = refusal.Errorf(refusal.Overloaded,
 		"blocks are cancel-only until the cancels that are waiting have got through: send it again in a second")
 
@@ -80,7 +84,6 @@ func (t Terms) leftBehind() unit.Time {
 
 // A Queue holds envelopes on their way into the lane.
 type Queue struct {
-	self     unit.Validator
 	haltGap  unit.Time
 	terms    Terms
 	trouble  trouble
@@ -109,17 +112,16 @@ type waiting struct {
 	*envelope.Envelope
 	since     unit.Time // when it came
 	unchecked bool      // Its signature has not been checked, so it may only be kept.
-	isTrial   bool      // It was held to learn whether another lane gets the account's envelopes.
-	letDown   bool      // It was held, and the other lane failed, so it is not held again.
+	isBacklog bool      // It is refused room as in an overload.
+	letDown   bool      // It was held, and the other lane failed.
 	isOwed    bool      // An earlier Queue took it, and may have had it called received.
 	isFinal   bool      // A lane has carried it before, and nothing more of it may be shed.
 }
 
 // New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
 // HaltGap and nonceBehind are those of the genesis.
-func New(self unit.Validator, haltGap, nonceBehind unit.Time) *Queue {
+func New(haltGap, nonceBehind unit.Time) *Queue {
 	return &Queue{
-		self:       self,
 		haltGap:    haltGap,
 		trouble:    trouble{cameLate: map[unit.Address]bool{}},
 		allowance:  newAllowance(),
@@ -128,7 +130,7 @@ func New(self unit.Validator, haltGap, nonceBehind unit.Time) *Queue {
 		orders:     newOpenOrders(nonceBehind),
 		copies:     newCopies(),
 		urgent:     newTurns(),
-		standby:    newStandby(),
+		standby:    standby{lags: map[unit.Validator]unit.Time{}},
 	}
 }
 
@@ -152,11 +154,7 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	if way.entersTheLane() && q.Appraise(e) != EndsNothing {
 		q.trouble.noteUsefulCancel(e, now)
 	}
-	if q.isFitForTrial(w, way, now) {
-		q.beginTrial(w)
-	} else {
-		q.enter(w, way, now)
-	}
+	q.enter(w, way, now)
 	return verdict
 }
 
@@ -254,10 +252,6 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	if known.any((committed | carried).of(w.Envelope)) {
 		return nil
 	}
-	if known.any(heard.of(w.Envelope)) && !w.letDown && q.mayHold(w) {
-		q.hold(w)
-		return nil
-	}
 	q.copies.advance(w.Envelope, carried)
 	return w.Envelope
 }
@@ -269,7 +263,6 @@ func (q *Queue) Tick(now unit.Time) {
 	q.orders.forgive(now)
 	q.pace.update(q.terms, now)
 	q.noteTrouble(now)
-	q.standby.sweep(now)
 	q.reviewHeld(now)
 	q.reviewEarly(now)
 	q.reviewPremature(now)

@@ -40,7 +40,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, Queue: New(0, haltGap, nonceBehind), now: 1_000_000 * unit.Second}
+	r := &rig{T: t, Queue: New(haltGap, nonceBehind), now: 1_000_000 * unit.Second}
 	r.Adopt(NewBook(), r.now, r.now)
 	r.SetTerms(Terms{Rate: rate, CutTime: r.now})
 	r.wait(10 * unit.Second)
@@ -398,11 +398,11 @@ func TestAnUncheckedCancelIsCarriedOnlyAfterItsSignatureHasBeenChecked(t *testin
 	r := newRig(t)
 	order := r.envelope(1, place)
 	e := r.envelope(1, cancel(order.Nonce))
-	if kept, _ := r.Keep(e, r.now); kept {
+	if kept, _ := r.Keep(e, false, r.now); kept {
 		t.Fatal("a lane with room kept a cancel that it would have carried")
 	}
 	r.fill()
-	if kept, verdict := r.Keep(e, r.now); !kept || verdict != nil {
+	if kept, verdict := r.Keep(e, false, r.now); !kept || verdict != nil {
 		t.Fatalf("an early cancel got %v; kept: %t", verdict, kept)
 	}
 	r.wait(unit.Second)
@@ -426,7 +426,7 @@ func TestForgeriesCannotCrowdOutEarlyCancels(t *testing.T) {
 	r := newRig(t)
 	r.fill()
 	keep := func(e *envelope.Envelope) bool {
-		kept, _ := r.Keep(e, r.now)
+		kept, _ := r.Keep(e, false, r.now)
 		return kept
 	}
 	unchecked := r.envelope(1, cancel(7))
@@ -545,7 +545,7 @@ func TestARevocationPassesAFullQueueAndAHalt(t *testing.T) {
 
 func TestWithNoBookEveryCancelPasses(t *testing.T) {
 	r := newRig(t)
-	r.Queue = New(0, haltGap, nonceBehind)
+	r.Queue = New(haltGap, nonceBehind)
 	r.wait(unit.Second)
 	r.fill()
 	if err := r.offer(r.envelope(1, cancel(7))); err != nil {
@@ -781,7 +781,7 @@ func TestAValidatorWithNoCurrentBookDoubtsOnlyOrdersThatItMayHaveMissed(t *testi
 	for _, hasOldBook := range []bool{false, true} {
 		r := newRig(t)
 		if !hasOldBook {
-			r.Queue = New(0, haltGap, nonceBehind)
+			r.Queue = New(haltGap, nonceBehind)
 		}
 		r.halted = true // The test makes the blocks, and the book follows none.
 		older := r.envelope(1, place).Nonce

@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"cmp"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // followClock notices that the validator's clock has been set back. The Queue compares its times with those of cuts
 // and nonces, so it must use the wall clock, and a time that it noted while that was ahead would hold for as long.
@@ -9,6 +13,7 @@ func (q *Queue) followClock(now unit.Time) {
 		q.rewind(now)
 	}
 	q.lastTick = now
+	q.trouble.firstTick = cmp.Or(q.trouble.firstTick, now)
 }
 
 // rewind makes every time that the Queue remembers no later than now. That keeps each of its lists in order.
@@ -26,7 +31,7 @@ func (q *Queue) rewind(now unit.Time) {
 
 	t := &q.trouble
 	limit(&t.until, &t.cancelOnlyUntil, &t.haltedUntil, &t.quorumHeard, &t.silentUntil, &t.lastHaltCancel)
-	limit(&t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel)
+	limit(&t.firstTick, &t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel)
 	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.forgivenAt)
 
 	limitAll(q.ordinary.items)
@@ -44,13 +49,8 @@ func (q *Queue) rewind(now unit.Time) {
 	}
 
 	s := &q.standby
-	limit(&s.sweptAt, &s.lastHeard)
+	limit(&s.lastHeard)
+	limitAll(s.unheard.items)
 	limitAll(s.uncommitted.items)
-	for i := range s.unheard {
-		limit(&s.unheard[i].since)
-	}
-	for _, a := range s.accounts {
-		limit(&a.seenAt, &a.nextTrial)
-	}
 	clear(s.lags)
 }

@@ -47,11 +47,9 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 		return redundant, ErrPlacementsShed
 	case known.any(committed.of(w.Envelope)):
 		return redundant, errCommitted
-	case known.any((carried | onStandby).of(w.Envelope)):
+	case known.any(carried.of(w.Envelope)), w.IsBackup && known.any(onStandby.of(w.Envelope)):
 		return redundant, errHasIt
-	}
-	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
-	if othersCarryIt && q.mayHold(w) {
+	case q.mayHold(w, now):
 		return held, nil
 	}
 	return q.routeOwn(w, now)
@@ -82,7 +80,7 @@ func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
 	owesNothing := q.allowance.debt() <= 0 && q.window.debt() <= 0
 	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && owesNothing && !q.Overloaded()
-	if laneIsIdle && q.whyNoOrders(w, now) == nil {
+	if laneIsIdle && !w.isBacklog && q.whyNoOrders(w, now) == nil {
 		return false
 	}
 	// An earlier cancel's claim does not count against one that is owed: it is too late to tell the sender to try elsewhere.
@@ -96,7 +94,7 @@ func (q *Queue) whyNotWhole(w waiting, isUrgent bool, now unit.Time) error {
 	if whyNoOrders != nil && !protectsAccount(w.Envelope) {
 		return whyNoOrders
 	}
-	if !q.admits(w.Account, q.debtLimit(w, isUrgent)) {
+	if w.isBacklog || !q.admits(w.Account, q.debtLimit(w, isUrgent)) {
 		return ErrNoRoom
 	}
 	return nil
@@ -146,7 +144,7 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 	switch {
 	case isShelved && isNeeded:
 		return redundant, ErrCancelsShelved
-	case hasTheCancels && w.OnlyCancels():
+	case hasTheCancels && w.OnlyCancels() && !w.CancelsOnly:
 		return redundant, errHasIt
 	case hasTheCancels:
 		return redundant, ErrPlacementsShed
@@ -203,6 +201,8 @@ func (q *Queue) closed(now unit.Time) error {
 		return errNoQuorum
 	case q.terms.CancelOnly:
 		return errCancelOnly
+	case q.mayAwaitReset(now):
+		return errNoBook
 	}
 	return nil
 }

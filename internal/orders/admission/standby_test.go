@@ -9,29 +9,20 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// higherLane returns a lane that outranks the rig's for account 1.
-func higherLane() unit.Validator {
-	lane := unit.Validator(1)
-	for !outranks(lane, 0, account(1)) {
-		lane++
-	}
-	return lane
+// backup makes an envelope of account 1 that its sender has flagged.
+func (r *rig) backup(actions ...envelope.Action) *envelope.Envelope {
+	e := r.envelope(1, actions...)
+	e.IsBackup = true
+	return e
 }
 
-func (r *rig) hearHigherLane(e *envelope.Envelope) {
-	r.Heard(higherLane(), r.now, []*envelope.Envelope{e}, r.now)
-}
-
-// standBy shows the Queue that a higher lane gets account 1's envelopes too.
-func (r *rig) standBy() {
+// newRoomyRig is a rig whose network has room, and has just been heard.
+func newRoomyRig(t *testing.T) *rig {
+	r := newRig(t)
 	r.total = 60 * rate
 	r.wait(tick)
-	for range 2 {
-		e := r.envelope(1, place)
-		_ = r.offer(e)
-		r.hearHigherLane(e)
-		r.Committed([]*envelope.Envelope{e})
-	}
+	r.Heard(1, r.now, nil, r.now)
+	return r
 }
 
 func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
@@ -43,15 +34,13 @@ func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
 		{"shows it to this validator, and it never commits", true, false},
 		{"drops it", false, false},
 	} {
-		r := newRig(t)
-		r.standBy()
-		r.wait(patience)
-		e := r.envelope(1, place)
+		r := newRoomyRig(t)
+		e := r.backup(place)
 		if err := r.offer(e); err != nil || r.hasCarried(e) {
-			t.Fatalf("a copy got %v, and was carried: %t", err, r.hasCarried(e))
+			t.Fatalf("a backup got %v, and was carried: %t", err, r.hasCarried(e))
 		}
 		if r.wait(100 * unit.Millisecond); c.carries {
-			r.hearHigherLane(e)
+			r.hear(e)
 		}
 		if r.wait(500 * unit.Millisecond); c.committed {
 			r.Committed([]*envelope.Envelope{e})
@@ -59,38 +48,24 @@ func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
 		if r.wait(300 * unit.Millisecond); r.hasCarried(e) == c.committed {
 			t.Errorf("the other lane %s; this one carried it: %t", c.other, r.hasCarried(e))
 		}
-		next := r.envelope(1, place)
-		if _ = r.offer(next); r.hasCarried(next) == c.committed {
-			t.Errorf("the other lane %s; this one carried the next at once: %t", c.other, r.hasCarried(next))
-		}
 	}
 }
 
 func TestACancelIsNeverHeldForAnotherLane(t *testing.T) {
 	for name, prepare := range map[string]func(*rig, *envelope.Envelope){
-		"the validator stands by": func(r *rig, _ *envelope.Envelope) { r.standBy() },
-		"the other lane pretends to be slow": func(r *rig, _ *envelope.Envelope) {
-			r.standBy()
-			r.Heard(higherLane(), r.now-3600*unit.Second, nil, r.now)
-		},
+		"all is well":                        func(*rig, *envelope.Envelope) {},
+		"the other lane pretends to be slow": func(r *rig, _ *envelope.Envelope) { r.Heard(1, r.now-3600*unit.Second, nil, r.now) },
 		"the book cannot follow the blocks": func(r *rig, _ *envelope.Envelope) {
-			r.standBy()
 			r.halted = true
 			r.wait(2 * unit.Second)
 		},
-		"another lane has shown it": (*rig).hearHigherLane,
-		"a trial is due while blocks are cancel-only": func(r *rig, _ *envelope.Envelope) {
-			r.terms.CancelOnly = true
-			r.rest(1, 8)
-			sentToBoth := r.envelope(1, cancel(8))
-			_ = r.offer(sentToBoth)
-			r.hearHigherLane(sentToBoth)
-		},
+		"another lane has shown it": (*rig).hear,
+		"blocks are cancel-only":    func(r *rig, _ *envelope.Envelope) { r.terms.CancelOnly = true },
 	} {
 		for _, actions := range [][]envelope.Action{{cancel(7)}, {cancel(7), place}} {
-			r := newRig(t)
+			r := newRoomyRig(t)
 			r.rest(1, 7)
-			e := r.envelope(1, actions...)
+			e := r.backup(actions...)
 			prepare(r, e)
 			if verdict := r.offer(e); !r.hasCarried(e) {
 				t.Errorf("%s: an envelope of %d actions got %v, and was not carried at once", name, len(actions), verdict)
@@ -100,47 +75,39 @@ func TestACancelIsNeverHeldForAnotherLane(t *testing.T) {
 }
 
 func TestALaneThatPretendsToBeSlowCannotHoldAnOrderForLong(t *testing.T) {
-	r := newRig(t)
-	r.standBy()
-	e := r.envelope(1, place)
-	_ = r.offer(e)
-	for range (commitWait + 2*tick) / tick {
-		r.Heard(higherLane(), r.now-3600*unit.Second, nil, r.now)
-		r.wait(tick)
-	}
-	if !r.hasCarried(e) {
-		t.Error("blocks have passed the order by, and it is still held")
+	for honestLanes, longest := range map[unit.Validator]unit.Time{0: commitWait, 2: hearWait} {
+		r := newRoomyRig(t)
+		e := r.backup(place)
+		_ = r.offer(e)
+		for range (longest + 2*tick) / tick {
+			r.Heard(1, r.now-3600*unit.Second, nil, r.now)
+			for lane := range honestLanes {
+				r.Heard(2+lane, r.now, nil, r.now)
+			}
+			r.wait(tick)
+		}
+		if !r.hasCarried(e) {
+			t.Errorf("with %d honest lanes, the order is still held after %v", honestLanes, longest)
+		}
 	}
 }
 
 func TestALiarCannotMakeAValidatorStandByByEchoingIt(t *testing.T) {
-	r := newRig(t)
-	r.total = 60 * rate
-	var placements, delayed int
+	r := newRoomyRig(t)
 	for range 120 * unit.Second / tick {
-		before := len(r.carried)
 		r.wait(tick)
-		aCancel := r.envelope(1, cancel(7))
-		if r.offer(aCancel) != nil || !r.hasCarried(aCancel) {
-			t.Fatal("the account's cancel was held back")
-		}
-		order := r.envelope(1, place)
-		_ = r.offer(order)
-		placements++
-		if !r.hasCarried(order) {
-			delayed++
-		}
-		for _, e := range r.carried[before:] {
-			r.hearHigherLane(e)
+		for _, action := range []envelope.Action{cancel(7), place} {
+			e := r.envelope(1, action)
+			if r.offer(e) != nil || !r.hasCarried(e) {
+				t.Fatal("the account's envelope was held back")
+			}
+			r.hear(e)
 		}
 		r.carried = nil
 	}
-	if delayed > 10 {
-		t.Errorf("%d of %d placements were delayed", delayed, placements)
-	}
 }
 
-// Three validators get every envelope at the same moment, so none is ever first. Half way through,
+// Three validators get every envelope at the same moment, two of them as a backup. Half way through,
 // gossip, blocks and books all become slow. Only what is on its way just then may be carried twice.
 func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 	const accounts, slowAt, end = 40, 10 * unit.Second, 30 * unit.Second
@@ -151,8 +118,7 @@ func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 	}
 	for _, slowFromTheStart := range []bool{false, true} {
 		rigs := []*rig{newRig(t), newRig(t), newRig(t)}
-		for i, r := range rigs {
-			r.self = unit.Validator(i)
+		for _, r := range rigs {
 			r.halted = true // The test makes the blocks.
 		}
 		random := rand.New(rand.NewPCG(1, 2))
@@ -166,16 +132,19 @@ func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 			}
 			counts := elapsed > end/2
 			for range 10 {
-				e := rigs[0].envelope(random.IntN(accounts), place)
-				for _, r := range rigs {
-					_ = r.offer(e)
+				from := random.IntN(accounts)
+				e := rigs[0].envelope(from, place)
+				for i, r := range rigs {
+					flagged := *e
+					flagged.IsBackup = i != from%len(rigs)
+					_ = r.offer(&flagged)
 				}
 				if counts {
 					sent++
 				}
 			}
-			for _, r := range rigs {
-				sealed := batch{r.self, now, r.carried}
+			for i, r := range rigs {
+				sealed := batch{unit.Validator(i), now, r.carried}
 				unheard = append(unheard, sealed)
 				uncommitted = append(uncommitted, sealed)
 				if counts {
@@ -184,9 +153,9 @@ func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 				r.carried = nil
 			}
 			cutTime := now - delay - 500*unit.Millisecond
-			for _, r := range rigs {
+			for i, r := range rigs {
 				for _, b := range unheard {
-					if b.stamp <= now-delay && b.origin != r.self {
+					if b.stamp <= now-delay && b.origin != unit.Validator(i) {
 						r.Heard(b.origin, b.stamp, b.envelopes, now)
 					}
 				}

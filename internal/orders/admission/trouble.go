@@ -50,6 +50,8 @@ type trouble struct {
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
 	haltedUntil unit.Time
+	// firstTick is when the validator started.
+	firstTick unit.Time
 	// lastBlock is when this validator learnt of the newest block with a cut.
 	lastBlock unit.Time
 	// quorumHeard is the time since which a quorum has been heard from, or 0 if none ever has.
@@ -117,6 +119,15 @@ func (q *Queue) Halted(now unit.Time) bool {
 // It protects makers in a halt that is too short to make blocks cancel-only, and keeps the backlog of a longer one small.
 func (q *Queue) awaitsSilentValidators() bool {
 	return q.trouble.silentUntil != 0 && q.terms.CutTime < q.trouble.silentUntil+drainedAfter
+}
+
+// mayAwaitReset reports whether the validator has no book, and cannot see that others are trading. They may have none either.
+// Their blocks are then empty until the one that resets the book, which voids all that was signed before it.
+func (q *Queue) mayAwaitReset(now unit.Time) bool {
+	if q.orders.hasBook || q.haltGap == 0 {
+		return false
+	}
+	return q.terms.CutTime < q.trouble.firstTick || now-q.terms.CutTime > maxSilence
 }
 
 func (q *Queue) noteTrouble(now unit.Time) {

@@ -33,7 +33,8 @@ func (v *assuringValidator) LaneIsLate() bool { return v.isLate }
 
 // receipts is admit, once each verdict has waited for its assurance.
 func receipts(t *testing.T, g *Gate, raws ...[]byte) string {
-	verdicts, assurances, _ := g.Admit(trusted(t), raws)
+	all := g.Admit(trusted(t), arrivals(raws...))()
+	verdicts, assurances := all.Errors, all.Assurances
 	codes := make([]string, len(verdicts))
 	for i, verdict := range verdicts {
 		codes[i] = "received"
@@ -118,7 +119,8 @@ func TestACancelIsNotCalledReceivedIfItsKeyIsEnding(t *testing.T) {
 		setKey(envelope.GrantKey, time.Hour)
 		equal(t, "long before", receipts(t, g, cancel()), "received")
 
-		verdicts, assurances, _ := g.Admit(trusted(t), [][]byte{cancel()})
+		all := g.Admit(trusted(t), arrivals(cancel()))()
+		verdicts, assurances := all.Errors, all.Assurances
 		setKey(envelope.RevokeKey, 0)
 		equal(t, "revoked while its receipt waited", assurances[0].Qualify(t.Context(), verdicts[0]), error(errKeyIsEnding))
 	})

@@ -64,7 +64,7 @@ func (v view) check(c candidate, now unit.Time) error {
 		return ErrCatchingUp
 	}
 	if err != nil && laterBlockCanUndo(c.Envelope, err) {
-		return &provisional{error: err, height: v.height, envelope: Forwarded{Raw: c.Raw, CancelsOnly: c.CancelsOnly}}
+		return &provisional{error: err, height: v.height, envelope: Arrival{Raw: c.Raw, CancelsOnly: c.CancelsOnly}}
 	}
 	return err
 }

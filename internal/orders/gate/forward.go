@@ -65,28 +65,11 @@ func (g *Gate) forward(candidates []candidate) (await func()) {
 				*c.verdict = verdict
 			}
 			// An envelope is remembered only once a lane has all of it, so that any other can be sent again.
-			if !c.refused() {
+			if !c.refused() && !c.IsBackup {
 				g.recent.add(c.fingerprint)
 			}
 		}
 	}
-}
-
-// A Forwarded is an envelope as an observer passes it on.
-type Forwarded struct {
-	Raw         []byte
-	CancelsOnly bool // the observer has refused its placements
-}
-
-func (f Forwarded) decode() (*envelope.Envelope, error) {
-	e, err := envelope.Decode(f.Raw)
-	if err != nil || !f.CancelsOnly {
-		return e, err
-	}
-	if !e.HasCancel() {
-		return nil, refusal.Errorf(refusal.Malformed, "only its cancels are forwarded, but it has none")
-	}
-	return e.WithoutPlacements(), nil
 }
 
 // WithFullCredit is WithCaller for an observer that the operator has admitted. Thousands of accounts may move

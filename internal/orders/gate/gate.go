@@ -106,6 +106,7 @@ type candidate struct {
 	late        bool // older than the nonce window, which only a cancel survives
 	onlyCloses  bool // it has nothing but orders that would reduce positions at once
 	doubted     bool // its caller had no credit for it
+	isBacklog   bool // it has waited too long for its turn
 	verdict     *error
 	index       int // among the envelopes of its turn
 
@@ -174,49 +175,54 @@ func (c candidate) isAttested() bool {
 	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind.AnyoneMaySend() })
 }
 
-// Admit publishes what it can, in order, on the credit of ctx's connection. For each envelope it returns nil or the
-// reason why not, and what that verdict must wait for. It gives the height of the ledger that it judged by.
-// A refusal may be provisional: see Review.
-func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, []Assurance, unit.Height) {
-	v := g.view()
-	verdicts, assurances := g.admitInTurns(ctx, asWhole(raws), v)
-	return verdicts, assurances, v.height
+// Verdicts is what the gate has decided of some envelopes.
+type Verdicts struct {
+	Errors     []error     // for each, nil or the reason why it was not taken. A refusal may be provisional: see Review.
+	Assurances []Assurance // for each, what that verdict must wait for
+	Height     unit.Height // of the ledger that they were judged by
+}
+
+// Admit publishes what it can, in order, on the credit of ctx's connection. At an observer it does not wait for the
+// upstreams, so that the caller can go on to its next envelopes. Await does, and must be called exactly once.
+func (g *Gate) Admit(ctx context.Context, arrivals []Arrival) (await func() Verdicts) {
+	return g.admitInTurns(ctx, arrivals, g.view())
 }
 
 // AdmitCancels takes only the cancels, as a node that is behind does, even if this one has just caught up.
 // It is for envelopes whose sender is turned away, and gets no verdict.
-func (g *Gate) AdmitCancels(ctx context.Context, raws [][]byte) {
+func (g *Gate) AdmitCancels(ctx context.Context, arrivals []Arrival) {
 	v := view{closed: true}
 	v.state, v.height = g.node.Ledger()
-	g.admitInTurns(ctx, asWhole(raws), v)
-}
-
-func asWhole(raws [][]byte) []Forwarded {
-	whole := make([]Forwarded, len(raws))
-	for i, raw := range raws {
-		whole[i].Raw = raw
-	}
-	return whole
+	g.admitInTurns(ctx, arrivals, v)()
 }
 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
 // The observer's next envelopes wait for these verdicts, so it asks for the Standings of the cancels apart.
-func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) []error {
-	verdicts, _ := g.admitInTurns(ctx, raws, g.view())
-	return verdicts
+func (g *Gate) AdmitForwarded(ctx context.Context, arrivals []Arrival) []error {
+	givesWayAt := time.Now().Add(MaxBacklog)
+	for i := range arrivals {
+		arrivals[i].GivesWayAt = givesWayAt
+	}
+	return g.Admit(ctx, arrivals)().Errors
 }
 
-func (g *Gate) admitInTurns(ctx context.Context, raws []Forwarded, v view) ([]error, []Assurance) {
-	verdicts, assurances := make([]error, 0, len(raws)), make([]Assurance, 0, len(raws))
-	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
-		ruled, awaited := g.admit(ctx, turn, v)
-		verdicts, assurances = append(verdicts, ruled...), append(assurances, awaited...)
+func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (await func() Verdicts) {
+	all := Verdicts{Errors: make([]error, len(arrivals)), Assurances: make([]Assurance, len(arrivals)), Height: v.height}
+	var turns []func()
+	for first, size := 0, g.verifier.turnSize(); first < len(arrivals); first += size {
+		end := min(first+size, len(arrivals))
+		turns = append(turns, g.admit(ctx, arrivals[first:end], all.Errors[first:end], all.Assurances[first:end], v))
 	}
-	for i := range verdicts {
-		verdicts[i] = v.qualify(verdicts[i])
+	return func() Verdicts {
+		for _, awaitTurn := range turns {
+			awaitTurn()
+		}
+		for i, verdict := range all.Errors {
+			all.Errors[i] = v.qualify(verdict)
+		}
+		countVerdicts(all.Errors...)
+		return all
 	}
-	countVerdicts(verdicts...)
-	return verdicts, assurances
 }
 
 // TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
@@ -229,13 +235,14 @@ func keptCancels(verdict error) bool {
 	return TookCancels(verdict) || errors.Is(verdict, admission.ErrCancelsShelved)
 }
 
-func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) ([]error, []Assurance) {
+// admit takes one turn's envelopes. Their verdicts and assurances are filled in by the time that await returns.
+func (g *Gate) admit(ctx context.Context, arrivals []Arrival, verdicts []error, assurances []Assurance, v view) (await func()) {
 	state := v.state
 	from := callerOf(ctx)
 	now := unit.TimeOf(time.Now())
-	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
-	for i, raw := range raws {
-		e, err := raw.decode()
+	candidates := make([]candidate, 0, len(arrivals))
+	for i, arrival := range arrivals {
+		e, err := arrival.decode()
 		if err != nil {
 			verdicts[i] = err
 			continue
@@ -246,12 +253,14 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) ([]error, []
 			continue
 		}
 		c.index = i
+		c.isBacklog = arrival.isBacklog(now.Clock())
 		candidates = append(candidates, c)
 	}
 	all := slices.Clone(candidates)
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
 	candidates = g.siftLocked(candidates, g.checkNew)
+	candidates = shedBacklog(candidates)
 	ledgerCheck := func(attested bool) func(candidate) error {
 		return func(c candidate) error {
 			if c.isAttested() != attested {
@@ -277,12 +286,12 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) ([]error, []
 		from.settle(c)
 	}
 	awaitUpstreams := g.forward(staked)
-	awaitUpstreams()
-	assurances := make([]Assurance, len(raws))
-	for _, c := range all {
-		assurances[c.index] = g.assuranceOf(c, v)
+	return func() {
+		awaitUpstreams()
+		for _, c := range all {
+			assurances[c.index] = g.assuranceOf(c, v)
+		}
 	}
-	return verdicts, assurances
 }
 
 // checkRoom refuses what publish would, were the signature good, and so spares
@@ -359,7 +368,7 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 	if deposit, isLone := c.loneDeposit(); isLone {
 		g.charged.add(deposit)
 	}
-	if g.forwarder == nil && !v.closed {
+	if g.forwarder == nil && !v.closed && !c.IsBackup {
 		g.recent.add(c.fingerprint)
 	} else {
 		g.charged.add(c.key()) // It is not yet sure to reach a lane, so it can be sent again.

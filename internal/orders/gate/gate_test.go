@@ -84,7 +84,17 @@ func trusted(t testing.TB) context.Context {
 
 // admit gives each envelope's refusal code, or "received".
 func admit(from context.Context, g *Gate, raws ...[]byte) string {
-	verdicts, _, _ := g.Admit(from, raws)
+	return codesOf(g.Admit(from, arrivals(raws...))().Errors)
+}
+
+func arrivals(raws ...[]byte) (all []Arrival) {
+	for _, raw := range raws {
+		all = append(all, Arrival{Raw: raw})
+	}
+	return all
+}
+
+func codesOf(verdicts []error) string {
 	codes := make([]string, len(verdicts))
 	for i, err := range verdicts {
 		if codes[i] = refusal.CodeOf(err).String(); err == nil {
@@ -253,7 +263,7 @@ type keeper struct {
 	kept int
 }
 
-func (k *keeper) Keep(*envelope.Envelope) (bool, error) {
+func (k *keeper) Keep(*envelope.Envelope, bool) (bool, error) {
 	k.kept++
 	return true, nil
 }

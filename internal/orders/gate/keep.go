@@ -1,9 +1,11 @@
 package gate
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
 
@@ -21,7 +23,8 @@ const (
 type Keeper interface {
 	// Keep takes such an envelope before its signature has been checked, and gives the verdict that Publish
 	// would. It checks the signature itself if it ever carries the envelope. It leaves any other envelope alone.
-	Keep(*envelope.Envelope) (kept bool, verdict error)
+	// With isBacklog it decides as if it had no room for anything that can wait.
+	Keep(e *envelope.Envelope, isBacklog bool) (kept bool, verdict error)
 }
 
 // keep offers the node the candidates from a trusted connection, and returns those that it did not keep.
@@ -37,10 +40,12 @@ func (g *Gate) keep(from *caller, candidates []candidate) []candidate {
 	for _, c := range candidates {
 		kept := false
 		if rand.N(spotCheck) != 0 && g.mayBeKept(c, now) {
-			kept, *c.verdict = g.keeper.Keep(c.Envelope)
+			kept, *c.verdict = g.keeper.Keep(c.Envelope, c.isBacklog)
 		}
 		if !kept {
 			rest = append(rest, c)
+		} else if c.CancelsOnly {
+			*c.verdict = cmp.Or(*c.verdict, error(admission.ErrPlacementsShed))
 		}
 	}
 	return rest

@@ -43,7 +43,7 @@ func withLateRig(t *testing.T, test func(*testing.T, *lateRig)) {
 }
 
 func (r *lateRig) newQueue() *admission.Queue {
-	return admission.New(0, 0, r.state.Genesis().Rules.NonceBehind)
+	return admission.New(0, r.state.Genesis().Rules.NonceBehind)
 }
 
 // burstOf is how many cancels an account may send at once.
@@ -215,7 +215,7 @@ func TestATrailingValidatorTakesARefusedLateCancelOnceItIsSignedAgain(t *testing
 		r.nonce++
 		open := r.nonce
 		r.replayUnseen("poor")
-		equal(t, "the late cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "rate_limited")
+		equal(t, "the late cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "nonce_too_old")
 		r.nonce = unit.ID(unit.TimeOf(time.Now()))
 		equal(t, "the cancel, signed again", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
 	})
@@ -243,7 +243,7 @@ func TestReplaysFromAnotherAddressCannotKeepOutALateCancel(t *testing.T) {
 			r.nonce++
 			stranger := FromAddress(trusted(t), netip.MustParseAddr("192.0.2.1"))
 			admit(stranger, r.gate, r.signMany("poor", r.burstOf("poor")+2*doubtedBurst/reserveShares, cancelOf(r.nonce))...)
-			equal(t, "one more replay, with "+name, admit(stranger, r.gate, r.sign("poor", cancelOf(r.nonce)).Raw), "rate_limited")
+			equal(t, "one more replay, with "+name, admit(stranger, r.gate, r.sign("poor", cancelOf(r.nonce)).Raw), "nonce_too_old")
 			owner := connectionFrom(t, "192.0.2.2")
 			equal(t, "the owner's cancel, with "+name, admit(owner, r.gate, r.sign("poor", cancelOf(r.nonce)).Raw), "received")
 		})
@@ -251,7 +251,7 @@ func TestReplaysFromAnotherAddressCannotKeepOutALateCancel(t *testing.T) {
 }
 
 func TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks(t *testing.T) {
-	if knownbug.Open(t, 135, "the late cancel: got rate_limited") {
+	if knownbug.Open(t, 135, "the late cancel: got nonce_too_old") {
 		return
 	}
 	withLateRig(t, func(t *testing.T, r *lateRig) {

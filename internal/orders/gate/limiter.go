@@ -38,7 +38,9 @@ const (
 	limitedAccounts = 1 << 16
 )
 
-var errLate = refusal.Errorf(refusal.RateLimited, "too many old cancels are being resent; sign it again, with the time as its nonce")
+// errLate is not rate_limited, which would have its sender slow down and send the same bytes.
+var errLate = refusal.Errorf(refusal.NonceTooOld,
+	"the cancel is old, and this node has no room for more that may be replays; sign it again, with the time as its nonce")
 
 // limiter holds each account to the rate of actions that its equity earns, at
 // this validator. It keeps a flood out of the lane; the book enforces the limit

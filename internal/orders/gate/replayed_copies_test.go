@@ -39,7 +39,7 @@ func TestCopiesOfOneEnvelopeDoNotSpendAnAccountsAllowance(t *testing.T) {
 				node = observerOfAReplay{v, seen}
 			}
 			g := New(node)
-			g.Admit(connection(t), slices.Repeat([][]byte{seen.Raw}, 200))
+			admit(connection(t), g, slices.Repeat([][]byte{seen.Raw}, 200)...)
 			equal(t, "the owner's own cancels", admit(connection(t), g, signManyFor(v, "poor", many).Raw), "received")
 		})
 	}

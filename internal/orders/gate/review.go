@@ -21,7 +21,7 @@ var ErrWasBehind = refusal.Errorf(refusal.CatchingUp, "this node lacked a block 
 type provisional struct {
 	error
 	height   unit.Height
-	envelope Forwarded // not decoded, so that it holds no more memory than its request was charged for
+	envelope Arrival // not decoded, so that it holds no more memory than its request was charged for
 }
 
 func (p *provisional) Unwrap() error { return p.error }

@@ -18,10 +18,10 @@ const dueAtOnce = 256
 
 // Keep takes an envelope whose signature has not been checked, if this validator would not carry it for now.
 // The verdict is then that of Publish. The envelope must have no deposit, since attestations are not checked later.
-func (p *Publisher) Keep(e *envelope.Envelope) (kept bool, verdict error) {
+func (p *Publisher) Keep(e *envelope.Envelope, isBacklog bool) (kept bool, verdict error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.queue.Keep(e, unit.TimeOf(time.Now()))
+	return p.queue.Keep(e, isBacklog, unit.TimeOf(time.Now()))
 }
 
 func (p *Publisher) checkDueLoop(ctx context.Context) {

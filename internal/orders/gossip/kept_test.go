@@ -34,7 +34,7 @@ func TestAKeptForgeryNeverEntersTheLane(t *testing.T) {
 		g.queue.Adopt(admission.NewBook(), now+10*unit.Second, now)
 	})
 	for _, e := range []*envelope.Envelope{forged, good} {
-		if kept, _ := g.Keep(e); !kept {
+		if kept, _ := g.Keep(e, false); !kept {
 			t.Fatal("a cancel of an unseen order was not kept")
 		}
 	}

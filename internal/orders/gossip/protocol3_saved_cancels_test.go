@@ -57,6 +57,7 @@ func (p *savingPublisher) requireCarries(when string, want ...*envelope.Envelope
 func TestAReceivedCancelOutlivesPowerCutsOfAll(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := newSavingPublisher(t)
+		p.queue.Adopt(admission.NewBook(), p.terms.CutTime, unit.TimeOf(time.Now())) // or it would take no order
 		cancel, _ := p.cancel(1)
 		p.seal(lanetest.Orders(p.nonce, 1))
 		replacement, tip := p.seal(lanetest.ReplacementOfAGuard(p.nonce))

@@ -64,7 +64,7 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 		shortLog:     rate.NewLimiter(1, 1),
 		directUpload: rate.NewLimiter(rate.Limit(cfg.DirectRate), int(float64(cfg.DirectRate)*directBurst.Seconds())),
 		writer:       lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
-		queue:        admission.New(cfg.Self, cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
+		queue:        admission.New(cfg.Genesis.Rules.HaltGap, cfg.Genesis.Rules.NonceBehind),
 	}
 	p.writer.Sealer = cfg.Seal
 	p.seating.Store(cfg.Genesis)

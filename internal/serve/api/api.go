@@ -115,6 +115,7 @@ type exchange struct {
 	sharedReplays                        sharedTurns
 	stallTimeout, maxPause               time.Duration
 	messageTimeout, replayWait           time.Duration
+	maxBacklog                           time.Duration
 
 	patience patience
 }
@@ -129,6 +130,7 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 		queries: newTurns(maxQueries), searches: newTurns(maxSearches),
 		replays: newTurns(maxReplays), renders: newTurns(maxRenders), storeReads: newTurns(maxStoreReads),
 		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout, replayWait: replayWait,
+		maxBacklog: gate.MaxBacklog,
 	}
 	if node.CatchingUp() {
 		x.patience.exhaust(time.Now())

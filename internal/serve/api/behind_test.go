@@ -134,7 +134,7 @@ func TestAStreamThatIsTurnedAwayTakesNoOrder(t *testing.T) {
 	ended := make(chan error)
 	go func() {
 		ended <- x.admitAll(t.Context(), submitter{
-			meter: new(meter), readAhead: readAheadMessages, stopReading: func() { close(requests) },
+			meter: new(meter), stopReading: func() { close(requests) },
 			receive: func() (*pb.SubmitRequest, error) {
 				if request, isOpen := <-requests; isOpen {
 					return request, nil
@@ -211,7 +211,9 @@ func (v trailingValidator) Confirm(context.Context) (unit.Height, error) {
 
 func startTrailing(t *testing.T, confirm func() error) (v *validator, x *exchange) {
 	v = start(t, func(started *exchange, _ *http.Server) { x = started })
-	return v, newExchange(trailingValidator{v, confirm}, v.Archive)
+	x = newExchange(trailingValidator{v, confirm}, v.Archive)
+	x.maxBacklog = time.Hour // however slow the machine
+	return v, x
 }
 
 func submitTo(x *exchange, e *envelope.Envelope) string {
@@ -254,7 +256,7 @@ func TestAValidatorThatCannotConfirmItsHeightRefusesNothingByItsLedger(t *testin
 
 func TestAStreamTakesCancelsWhileItsRefusalsAreConfirmedTogether(t *testing.T) {
 	t.Parallel()
-	const unfunded = maxStreak - 1
+	const unfunded = 63
 	var confirmations atomic.Int64
 	quorum := make(chan struct{})
 	v, x := startTrailing(t, func() error {
@@ -272,7 +274,7 @@ func TestAStreamTakesCancelsWhileItsRefusalsAreConfirmedTogether(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() {
 		ended <- x.admitAll(t.Context(), submitter{
-			meter: new(meter), readAhead: 1, stopReading: func() {},
+			meter: new(meter), stopReading: func() {},
 			receive: func() (*pb.SubmitRequest, error) {
 				if len(sent) == 0 {
 					return nil, io.EOF
@@ -315,7 +317,7 @@ func TestAStreamDoesNotFillUpBehindARefusal(t *testing.T) {
 		return gate.ErrCatchingUp
 	})
 	ruleOn := func(raw []byte) ruling {
-		return x.answer(t.Context(), must(newSubmission(&pb.SubmitRequest{Envelopes: [][]byte{raw}})))[0]
+		return x.admit(t.Context(), must(newSubmission(&pb.SubmitRequest{Envelopes: [][]byte{raw}})))()[0]
 	}
 	owed := owedReceipts{exchange: x}
 	owed.add(ruleOn(v.sign("newcomer", cancelAll).Raw))
@@ -344,7 +346,7 @@ func TestAStreamTakesACancelBehindALargeRequestWithARefusal(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() {
 		ended <- x.admitAll(t.Context(), submitter{
-			meter: new(meter), readAhead: 1, stopReading: func() {},
+			meter: new(meter), stopReading: func() {},
 			receive: func() (*pb.SubmitRequest, error) {
 				if len(sent) == 0 {
 					return nil, io.EOF

@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -29,7 +30,7 @@ func TestChartersAreProvedByTheNewestBlockWithAHeader(t *testing.T) {
 		t.Fatal(err)
 	}
 	equal(t, "the height of the proof", asOf.Height, empty-1)
-	equal(t, "the protocol", charters.ProtocolAt(empty), 3)
+	equal(t, "the protocol", charters.ProtocolAt(empty), genesis.Newest)
 	proof := call(t, v.client().GetCharters, &pb.GetChartersRequest{}).Proof
 	for i := range proof {
 		if _, err := asOf.Charters(flip(proof, i)); !errors.Is(err, client.ErrBadProof) {

@@ -64,6 +64,7 @@ func startFrom(t testing.TB, g *genesis.Genesis, tune func(*exchange, *http.Serv
 
 func (v *validator) boot() {
 	x := newExchange(v, v.Archive)
+	x.maxBacklog = time.Hour // however slow the machine
 	v.server = NewServer(x.handler(slog.New(slog.DiscardHandler)))
 	if v.tune != nil {
 		v.tune(x, v.server)

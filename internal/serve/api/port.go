@@ -92,7 +92,7 @@ func (p *Port) Review(verdict error) error { return p.exchange.gate.Review(verdi
 
 // AdmitForwarded passes through the gate the envelopes that an observer forwards.
 // Its refusals are not reviewed, since an observer gives no upstream's refusal to a trader as final.
-func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Forwarded) []error {
+func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Arrival) []error {
 	p.exchange.awaitCurrent(ctx) // if it is not, the gate says so
 	return p.exchange.gate.AdmitForwarded(ctx, envelopes)
 }

@@ -16,12 +16,10 @@ import (
 	"github.com/coder/websocket"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -46,7 +44,7 @@ func TestReplayedOldCancelsDoNotSpendTheirAccountsAllowance(t *testing.T) {
 		nonce := unit.ID(time.Now().Add(-2*time.Hour).UnixMicro()) + unit.ID(i*envelope.MaxActions)
 		history = append(history, testkit.Sign(testkit.Key("poor"), nonce, cancels...).Raw)
 	}
-	if got := submit(t, c, history...); !strings.HasPrefix(got, "received") || !strings.Contains(got, "rate_limited") {
+	if got := submit(t, c, history...); !strings.HasPrefix(got, "received") || !strings.Contains(got, "nonce_too_old") {
 		t.Errorf("old cancels should pass, but not without limit: %s", got)
 	}
 	equal(t, "the owner's own", submit(t, c, v.sign("poor", cancels...).Raw), "received")
@@ -75,26 +73,6 @@ func TestARequestThatCannotBeReadHasARefusalCode(t *testing.T) {
 	}
 }
 
-func TestAStreamOfNothingButRefusalsIsSlowed(t *testing.T) {
-	v := start(t, nil)
-	stream, junk := v.client().SubmitStream(t.Context()), &pb.SubmitRequest{Envelopes: make([][]byte, maxStreak+1)}
-	began := time.Now()
-	for _, request := range []*pb.SubmitRequest{junk, {Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}}} {
-		if err := stream.Send(request); err != nil {
-			t.Fatal(err)
-		}
-		must(stream.Receive())
-	}
-	if took := time.Since(began); took < maxStreak*refusalPause {
-		t.Errorf("the message after the junk was answered in %v", took)
-	}
-	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
-
-	var s streak
-	s.count(append(slices.Repeat([]error{io.EOF}, 10*maxStreak), nil, io.EOF))
-	equal(t, "the pause once one is received", s.pause(), 0)
-}
-
 func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
@@ -105,23 +83,6 @@ func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
 	}
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)
 	equal(t, "connections", connectionLimit(), 128)
-}
-
-func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
-	var s streak
-	copies := slices.Repeat([]error{errBusy, refusal.Errorf(refusal.Replayed, "a copy")}, maxResent/2)
-	s.count(copies)
-	equal(t, "the pause after a resend", s.pause(), 0)
-	if s.count(append([]error{nil}, copies...)); s.pause() == 0 {
-		t.Error("an endless replay is not slowed")
-	}
-}
-
-func TestAStreamThatHasHadItsShareOfTheLaneIsNotExcused(t *testing.T) {
-	var s streak
-	if s.count(slices.Repeat([]error{admission.ErrNoRoom}, maxStreak+1)); s.pause() == 0 {
-		t.Error("a funded flood is not slowed")
-	}
 }
 
 // Streams and sessions have no time limit, and what has come of a message is held against the budget of bytes.

@@ -31,22 +31,27 @@ func (x *exchange) review(r *ruling, unconfirmed error) {
 	}
 }
 
-// maxOwedWeight bounds what may join the wait for one confirmation. It leaves a stream room to read on.
+// maxOwedWeight bounds what may join the wait for one confirmation.
 const maxOwedWeight = readAheadBytes / 2
 
-// owedReceipts is the rulings that a stream has not been sent yet, oldest first. They are sent in order, so
-// those behind a provisional one wait with it. One confirmation is in progress at a time, however much is refused.
+// owedReceipts is the rulings that a stream has not been sent yet, oldest first. Those behind a provisional one
+// wait with it, if they keep their place. One confirmation is in progress at a time, however much is refused.
 type owedReceipts struct {
 	exchange *exchange
 	rulings  []ruling
+	passing  []ruling // those that are final, and need not wait with the others
 
 	confirmed chan error // gets the result of the confirmation in progress; nil if there is none
 	covered   int        // how many of the rulings were made before that confirmation began
 	behind    int64      // the weight of the others
 }
 
-// add gives the confirmation up if so much waits for it that the stream could stop reading, and hold up a cancel.
+// add gives the confirmation up if too much waits for it.
 func (o *owedReceipts) add(r ruling) {
+	if !r.keepsItsPlace() && !r.isProvisional() {
+		o.passing = append(o.passing, r)
+		return
+	}
 	o.rulings = append(o.rulings, r)
 	if o.confirmed == nil {
 		return
@@ -59,16 +64,18 @@ func (o *owedReceipts) add(r ruling) {
 
 // takeFinal removes the rulings that can be sent now, and starts a confirmation if the rest lack one.
 func (o *owedReceipts) takeFinal(ctx context.Context) []ruling {
+	final := o.passing
+	o.passing = nil
 	if o.confirmed != nil {
-		return nil
+		return final
 	}
 	count := slices.IndexFunc(o.rulings, ruling.isProvisional)
 	if count < 0 {
-		final := o.rulings
+		final = append(final, o.rulings...)
 		o.rulings = nil
 		return final
 	}
-	final := o.rulings[:count]
+	final = append(final, o.rulings[:count]...)
 	o.rulings = slices.Clone(o.rulings[count:]) // so that the final ones can be collected
 	o.covered = len(o.rulings)
 	o.behind = 0

@@ -28,9 +28,6 @@ const (
 	updateBytes   = 512 << 10
 	// maxBlocksAhead bounds how far a session's blocks run ahead of its statements, as the client must keep them.
 	maxBlocksAhead = 64
-
-	// sessionReadAhead is readAheadMessages for a session. It is lower because there are thousands of those.
-	sessionReadAhead = 64
 )
 
 // A session is all that one account's client needs, over one connection: it takes envelopes, and gives their
@@ -101,8 +98,7 @@ func (x *exchange) serveSession(ctx context.Context, conn connect.StreamingHandl
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	client := submitter{
-		meter:     socket.meter,
-		readAhead: sessionReadAhead,
+		meter: socket.meter,
 		receive: func() (*pb.SubmitRequest, error) {
 			request := new(pb.SubmitRequest)
 			return request, conn.Receive(request)

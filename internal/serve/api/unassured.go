@@ -23,7 +23,7 @@ func (r ruling) assure(ctx context.Context) {
 	}
 }
 
-// unassuredReceipts is the rulings of a stream that wait for cancels: their own, or those of an earlier ruling.
+// unassuredReceipts is the rulings of a stream that wait for cancels: their own, or if they keep their place, an earlier ruling's.
 type unassuredReceipts struct {
 	lots [][]ruling // oldest first
 	size int        // toward maxUnassured
@@ -41,13 +41,18 @@ func countReceipts(lot []ruling) (size int) {
 
 // add takes the stream's next rulings, and returns those that should be sent now.
 func (u *unassuredReceipts) add(ctx context.Context, rulings []ruling) (due []ruling) {
-	needsNoWait := len(u.lots) == 0 && !slices.ContainsFunc(rulings, ruling.needsAssurance)
-	if needsNoWait || len(rulings) == 0 {
-		return rulings
+	var lot []ruling
+	for _, r := range rulings {
+		othersWait := len(u.lots) > 0 || len(lot) > 0
+		if !r.needsAssurance() && !(othersWait && r.keepsItsPlace()) {
+			due = append(due, r)
+			continue
+		}
+		r.envelopes = nil // They no longer count towards the stream's bytes.
+		lot = append(lot, r)
 	}
-	lot := slices.Clone(rulings)
-	for i := range lot {
-		lot[i].submission = submission{} // Its room is given back, so its bytes must go.
+	if len(lot) == 0 {
+		return due
 	}
 	u.lots = append(u.lots, lot)
 	u.size += countReceipts(lot)

@@ -45,7 +45,7 @@ func assureAfter(x *exchange, last unit.ID) {
 func streamAll(t *testing.T, x *exchange, requests ...[][]byte) string {
 	var receipts []*pb.Receipt
 	err := x.admitAll(t.Context(), submitter{
-		meter: new(meter), readAhead: 1, stopReading: func() {},
+		meter: new(meter), stopReading: func() {},
 		receive: func() (*pb.SubmitRequest, error) {
 			if len(requests) == 0 {
 				return nil, io.EOF
@@ -92,7 +92,7 @@ func TestAStreamGivesUpItsOldestWaitWhenTooManyReceiptsAreBehindIt(t *testing.T)
 	v, x := startTrailing(t, func() error { return nil })
 	assureAfter(x, 0)
 	var unassured unassuredReceipts
-	cancel := x.answer(t.Context(), submission{envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
+	cancel := x.admit(t.Context(), submission{envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})()
 	equal(t, "responses at first", len(unassured.add(t.Context(), cancel)), 0)
 	due := unassured.add(t.Context(), make([]ruling, maxUnassured))
 	equal(t, "responses once it is full", len(due), 1)

@@ -340,7 +340,7 @@ func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error 
 func askVerdicts(ctx context.Context, u *upstream, lot []*parcel) (verdicts, error) {
 	request := make(orders, len(lot))
 	for i, p := range lot {
-		request[i] = gate.Forwarded{Raw: p.Raw, CancelsOnly: p.CancelsOnly}
+		request[i] = gate.Arrival{Raw: p.Raw, CancelsOnly: p.CancelsOnly, IsBackup: p.IsBackup}
 	}
 	answer, err := u.call(ctx, ordersWait, "/orders", request.Append(nil), len(lot)*(maxDetailBytes+16))
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/big"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -163,15 +164,25 @@ func (m *Preview) Read(r *wire.Reader) {
 	m.Batches.Read(r)
 }
 
+// maxFlaggedOrders is how many envelopes of a call can be flagged as backups. The flags follow the envelopes, a bit each,
+// and must fit in wire.MaxGrowth for an upstream that does not know them. A later backup is simply carried.
+const maxFlaggedOrders = 8 * (wire.MaxGrowth - 2)
+
 // orders is the envelopes of one call to /orders.
-type orders []gate.Forwarded
+type orders []gate.Arrival
 
 func (m *orders) Append(b []byte) []byte {
 	b = wire.AppendUint(b, uint64(len(*m)))
 	for _, e := range *m {
 		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
 	}
-	return b
+	var backups big.Int
+	for i, e := range (*m)[:min(len(*m), maxFlaggedOrders)] {
+		if e.IsBackup {
+			backups.SetBit(&backups, i, 1)
+		}
+	}
+	return wire.AppendBytes(b, backups.Bytes())
 }
 
 func (m *orders) Read(r *wire.Reader) {
@@ -179,6 +190,13 @@ func (m *orders) Read(r *wire.Reader) {
 	for i := range *m {
 		(*m)[i].CancelsOnly = r.Bool()
 		(*m)[i].Raw = r.Bytes(envelope.MaxBytes)
+	}
+	if len(r.Rest()) == 0 {
+		return
+	}
+	backups := new(big.Int).SetBytes(r.Bytes(maxFlaggedOrders / 8))
+	for i := range *m {
+		(*m)[i].IsBackup = backups.Bit(i) == 1
 	}
 }
 

@@ -56,7 +56,7 @@ type Source interface {
 	// AnswerBook answers a message of mesh.KindWant, mesh.KindGet, mesh.KindGetHashes or mesh.KindAskVouch, or returns nil.
 	AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte
 	// Admit passes envelopes through the node's gate.
-	Admit(context.Context, []gate.Forwarded) []error
+	Admit(context.Context, []gate.Arrival) []error
 	// Standings is that of the node's gate.
 	Standings(context.Context, []unit.Fingerprint, time.Duration) []admission.Standing
 	// Confirm returns a read index that was taken after the call began.

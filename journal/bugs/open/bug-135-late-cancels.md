@@ -82,5 +82,7 @@ It costs the lane up to 1,000 more useless cancels a second.
 
 **That does not close the bug.** Replays from 32 addresses, or from the owner's own, still have the cancel refused, and so does a backlog beyond the share. The expected failure stays.
 
+The refusal is now `nonce_too_old`. With `rate_limited` a client slowed down and sent the same bytes again, where it should sign again.
+
 **No rule can close it.** A node without the book sees the same bytes whether an old cancel's order is open or has ended. So to refuse none of the first kind it must take all of the second, of which the past has no bound.
 They can come faster than any lane carries them, and memory is bounded. It must then drop some, or stop reading, which holds up the fresh cancels behind them. It can only choose whose to refuse.

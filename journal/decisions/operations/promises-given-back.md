@@ -15,7 +15,7 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 | W2 | The usual pace after lies (P47) | Back | It is three quarters if the liars have left, since each block then waits for the most distant vote ([bug 83](../../bugs/fixed/testing/bug-83-weak-checks.md)). The adversary holds it, and the lab still allows real hosts a quarter. "Restart as fast as before" is back too, with the margin that [its check](../testing/lab-recovers.md#what-as-fast-as-before-is) allows stated beside it |
 | W3 | Who counts as faulty (P39, P40) | Back in part | A newcomer with a true record no longer does. One with a lost record [still must](../testing/storm-excuses.md#what-cannot-be-given-back), and [bug 136](../../bugs/open/bug-136-second-height-in-doubt.md) is open. One with no book is lagging, which the brief counts among the f |
 | W4 | 20 s of cancel-only blocks (P53) | Bounded | [P52 owes each halt its own](../testing/storm-excuses.md#what-cannot-be-given-back) |
-| W5 | Envelopes keep their order (N80) | Open | [Bug 253](../../bugs/open/bug-253-held-envelope-is-overtaken.md) has two more attempts |
+| W5 | Envelopes keep their order (N80) | Open | [Bug 253](../../bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) has two more attempts |
 | W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](../../bugs/open/bug-116-crumbs-are-dropped.md) |
 | W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](../../bugs/open/bug-117-liars-and-two-lost-disks.md) |
 | W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](../../bugs/open/bug-130-liars-put-off-a-reset.md) |

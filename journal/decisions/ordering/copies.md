@@ -1,6 +1,6 @@
 # Carrying each envelope once
 
-Status: current.
+Status: replaced by [backups that their sender flags](backups.md). The late check of signatures is still current.
 
 ## The problem
 
@@ -30,7 +30,7 @@ Only the last was built. The others were set aside by reasoning.
 Each account ranks the lanes by a hash. A validator that sees a higher lane carry an envelope which it carried too holds back one more, on trial. If
 another lane carries that one, the trader really sends there, and the validator stands by. No step depends on timing, and ranks have no cycles.
 
-Since [bug 253](../../bugs/open/bug-253-held-envelope-is-overtaken.md), a trial is cut short by the account's next envelope, until it is clear that the copies go on.
+Since [bug 253](../../bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md), a trial is cut short by the account's next envelope, until it is clear that the copies go on.
 
 An echo cannot pass the trial, since the liar never gets the held envelope. A failed trial delays one envelope by about half a second, and the
 pause before the next doubles. Trials use envelopes without cancels, except while the network is full: an honest lane then sheds most others.

@@ -139,7 +139,7 @@ In one phase of `overload`, 12% of the fills were stale, though its checker foun
 ## The promises
 
 A promise that an open or partly fixed bug breaks is **broken**, whatever the runs showed. Unless its verdict names a run, it is broken by reading the known issues, and no run here showed it.
-Six such bugs are not in the table. No promise of the list speaks of the funding premium ([bug 145](../../bugs/fixed/ledger/bug-145-premium-held-at-the-cap.md)), or of the order of an account's envelopes ([bug 242](../../bugs/fixed/clients/bug-242-resent-out-of-order.md), [bug 253](../../bugs/open/bug-253-held-envelope-is-overtaken.md) and [bug 257](../../bugs/fixed/api/bug-257-order-overtakes-after-a-quick-restart.md)).
+Six such bugs are not in the table. No promise of the list speaks of the funding premium ([bug 145](../../bugs/fixed/ledger/bug-145-premium-held-at-the-cap.md)), or of the order of an account's envelopes ([bug 242](../../bugs/fixed/clients/bug-242-resent-out-of-order.md), [bug 253](../../bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) and [bug 257](../../bugs/fixed/api/bug-257-order-overtakes-after-a-quick-restart.md)).
 [Bug 233](../../bugs/fixed/ordering/bug-233-flood-looks-like-starvation.md) takes away a defence of P40, which is broken already. [Bug 83](../../bugs/fixed/testing/bug-83-weak-checks.md) is in a check.
 
 The fourth column is summed over both storms, the tangled orders, the probes and the cases of open bugs. The last gives the nearest rows of the audit and [the lab's checker](../../../docs/internals/lab-checks.md),

@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -47,10 +48,18 @@ type line struct {
 	wake chan struct{}
 
 	// Guarded by Player.mu.
-	queue         []*request
+	queue         []queued
+	inFlight      map[uint64][]*request // by tag
+	answers       uint64
 	subscriptions [feeds][]*subscription // oldest first
 	visits        [feeds][]*subscription // those of visitors
 	subscribed    int                    // how many it has ever had
+}
+
+// A queued is a request that waits on a line.
+type queued struct {
+	*request
+	isBackup bool
 }
 
 func (l *line) down() bool { return l.ctx.Err() != nil }
@@ -75,7 +84,7 @@ func (p *Player) connect(a *account, validators []int, now time.Time) {
 }
 
 func (p *Player) openLine(key lineKey) *line {
-	l := &line{lineKey: key, wake: make(chan struct{}, 1)}
+	l := &line{lineKey: key, wake: make(chan struct{}, 1), inFlight: map[uint64][]*request{}}
 	l.ctx, l.fail = context.WithCancelCause(p.ctx)
 	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialContext: l.dial}
 	transport.Protocols.SetUnencryptedHTTP2(true)
@@ -98,9 +107,9 @@ func (l *line) dial(_ context.Context, network, address string) (net.Conn, error
 //
 // An account that keeps failing over keeps coming back to the same lines. A request that still waits on one
 // is not queued again, since its own copies would fill the queue, and new requests would never be sent at all.
-func (l *line) enqueue(r *request) {
+func (l *line) enqueue(r *request, isBackup bool) {
 	if len(l.queue) < maxQueued && !slices.Contains(r.queuedOn, l) {
-		l.queue = append(l.queue, r)
+		l.queue = append(l.queue, queued{r, isBackup})
 		r.queuedOn = append(r.queuedOn, l)
 	}
 	select {
@@ -115,29 +124,52 @@ type submitStream = connect.BidiStreamForClient[halyardv1.SubmitRequest, halyard
 func (p *Player) serve(l *line) {
 	stream := l.api.SubmitStream(l.ctx)
 	defer stream.CloseRequest()
-	inFlight := make(chan []*request, maxInFlight)
+	room := make(chan struct{}, maxInFlight)
 	err := stream.Send(nil) // only opens the stream
-	p.workers.Go(func() { l.fail(p.receive(l, stream, inFlight)) })
-	for err == nil {
-		batch := p.dequeue(l)
-		if batch == nil {
+	p.workers.Go(func() { l.fail(p.receive(l, stream, room)) })
+	for tag := uint64(0); err == nil; {
+		waiting := p.dequeue(l)
+		if waiting == nil {
 			return
 		}
-		submission := &halyardv1.SubmitRequest{Envelopes: make([][]byte, len(batch))}
-		for i, r := range batch {
-			submission.Envelopes[i] = r.raw
+		for _, batch := range sortIntoSubmissions(waiting) {
+			select {
+			case room <- struct{}{}:
+			case <-l.ctx.Done():
+				return
+			}
+			tag++
+			submission := &halyardv1.SubmitRequest{Tag: tag, Backup: batch[0].isBackup}
+			requests := make([]*request, len(batch))
+			for i, e := range batch {
+				requests[i] = e.request
+				submission.Envelopes = append(submission.Envelopes, e.raw)
+			}
+			p.locked(func() { l.inFlight[tag] = requests })
+			err = cmp.Or(err, stream.Send(submission))
 		}
-		select {
-		case inFlight <- batch:
-		case <-l.ctx.Done():
-			return
-		}
-		err = stream.Send(submission)
-		if len(batch) < maxSubmission { // A pause after a full one would cap the line's rate, and a late lab would never catch up.
+		if len(waiting) < maxSubmission { // A pause after a full one would cap the line's rate, and a late lab would never catch up.
 			time.Sleep(p.submissionGap())
 		}
 	}
 	l.fail(fmt.Errorf("submit: %w", err))
+}
+
+// sortIntoSubmissions keeps orders apart from cancels, whose receipts take long, and from backups. The orders go first,
+// so that no cancel overtakes its own. A cancel is never held, so it needs no flag.
+func sortIntoSubmissions(waiting []queued) [][]queued {
+	var orders, backups, cancels []queued
+	for _, e := range waiting {
+		switch {
+		case e.endsOrders:
+			cancels = append(cancels, queued{request: e.request})
+		case e.isBackup:
+			backups = append(backups, e)
+		default:
+			orders = append(orders, e)
+		}
+	}
+	return slices.DeleteFunc([][]queued{orders, backups, cancels}, func(batch []queued) bool { return len(batch) == 0 })
 }
 
 // submissionGap is the pause between two submissions on a line. A submission every millisecond to
@@ -149,21 +181,22 @@ func (p *Player) submissionGap() time.Duration {
 	return min(max(pace, lateness/10), longestGap)
 }
 
-func (p *Player) receive(l *line, stream *submitStream, inFlight chan []*request) error {
+func (p *Player) receive(l *line, stream *submitStream, room <-chan struct{}) error {
 	for {
 		answer, err := stream.Receive()
 		if err != nil {
 			return fmt.Errorf("receipts: %w", err)
 		}
-		if err := p.takeReceipts(l, inFlight, answer); err != nil {
+		if err := p.takeReceipts(l, answer); err != nil {
 			p.Record.Add(&record.Forgery{At: now(), Validator: l.validator, Detail: err.Error()})
 			return err
 		}
+		<-room
 	}
 }
 
 // dequeue waits for the next submission's requests. It returns nil once l is down.
-func (p *Player) dequeue(l *line) (batch []*request) {
+func (p *Player) dequeue(l *line) (batch []queued) {
 	for {
 		p.locked(func() {
 			n := min(len(l.queue), maxSubmission)
@@ -183,14 +216,19 @@ func (p *Player) dequeue(l *line) (batch []*request) {
 	}
 }
 
-// takeReceipts matches an answer to the oldest submission in flight.
-func (p *Player) takeReceipts(l *line, inFlight chan []*request, answer *halyardv1.SubmitResponse) error {
+// takeInFlight removes the submission that an answer with that tag is to. A node that gives no tags answers in order.
+func (l *line) takeInFlight(tag uint64) []*request {
+	l.answers++
+	tag = cmp.Or(tag, l.answers)
+	defer delete(l.inFlight, tag)
+	return l.inFlight[tag]
+}
+
+func (p *Player) takeReceipts(l *line, answer *halyardv1.SubmitResponse) error {
 	receipts := answer.Receipts
 	var batch []*request
-	if len(inFlight) > 0 {
-		batch = <-inFlight
-	}
-	if len(receipts) != len(batch) {
+	p.locked(func() { batch = l.takeInFlight(answer.Tag) })
+	if len(batch) == 0 || len(receipts) != len(batch) {
 		return fmt.Errorf("%d receipts for %d envelopes", len(receipts), len(batch))
 	}
 	entry := &record.Receipts{At: now(), Validator: l.validator, Items: make([]record.Receipt, len(batch))}
@@ -200,15 +238,15 @@ func (p *Player) takeReceipts(l *line, inFlight chan []*request, answer *halyard
 			entry.Items[i].Refusal = codeOf(receipts[i].GetRefusal())
 		}
 	}
-	if slices.ContainsFunc(entry.Items, isRefusal) {
-		p.locked(func() {
-			for i, item := range entry.Items {
-				if isRefusal(item) {
-					p.refuse(batch[i], item.Refusal)
-				}
+	p.locked(func() {
+		for i, item := range entry.Items {
+			if isRefusal(item) {
+				p.refuse(batch[i], item.Refusal)
+			} else {
+				batch[i].receivedOn = l
 			}
-		})
-	}
+		}
+	})
 	p.Record.Add(entry)
 	if answer.Slow {
 		p.locked(func() { p.leaveSlow(l, batch, entry.Items) })

@@ -317,7 +317,7 @@ func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
 			t.Error("the account moved early")
 		}
 		r.tend(a, sent.Add(320*time.Millisecond))
-		if l := a.lines[0]; l.validator == 0 || !slices.Equal(l.queue, []*request{taker}) {
+		if l := a.lines[0]; l.validator == 0 || !slices.Equal(l.queue, []queued{{request: taker}}) {
 			t.Errorf("the account is at validator %d with %d requests queued", l.validator, len(l.queue))
 		}
 		a.lines[0].queue = nil

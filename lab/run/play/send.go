@@ -26,7 +26,7 @@ const (
 	retryDelay = 250 * time.Millisecond
 )
 
-// A request is a signed envelope on its way. It is immutable once sent, but for refused.
+// A request is a signed envelope on its way. It is immutable once sent, but for the last fields.
 type request struct {
 	number          uint64
 	account         *account
@@ -35,10 +35,12 @@ type request struct {
 	cancels         int // among the messages
 	scheduled, sent time.Time
 	raw             []byte
+	endsOrders      bool
 
 	// Guarded by Player.mu.
-	refused  bool
-	queuedOn []*line // where it waits to be sent
+	refused    bool
+	receivedOn *line   // the last on which it was
+	queuedOn   []*line // where it waits to be sent
 }
 
 // A signer signs for a fixed share of the accounts, and so keeps each one's order.
@@ -141,7 +143,9 @@ func (p *Player) sign(d *draft) (raw []byte) {
 		if d.key != 0 {
 			wallet = keyring.APIWallet(p.Workload.Seed, d.account.Number, d.key)
 		}
-		return p.composer.wrap(d, wallet.Sign(d.message.Digest())).Raw
+		e := p.composer.wrap(d, wallet.Sign(d.message.Digest()))
+		d.endsOrders = e.EndsOrders()
+		return e.Raw
 	}
 	key := d.account.ownKey(p.Workload.Seed)
 	if d.key != 0 {
@@ -154,6 +158,7 @@ func (p *Player) sign(d *draft) (raw []byte) {
 		e.Raw[bytes.Index(e.Raw, e.Signature[:])+len(e.Signature)/2] ^= 1
 	}
 	d.signed = e
+	d.endsOrders = e.EndsOrders()
 	return e.Raw
 }
 
@@ -210,9 +215,11 @@ func (a *account) validator() unit.Validator {
 	return a.lines[0].validator
 }
 
+// submit flags r as a backup on all lines but the first, and on that too if a validator that is still there has received it.
 func (a *account) submit(r *request) {
-	for _, l := range a.lines {
-		l.enqueue(r)
+	isOnItsWay := r.receivedOn != nil && !r.receivedOn.down()
+	for i, l := range a.lines {
+		l.enqueue(r, i > 0 || isOnItsWay)
 	}
 }
 
@@ -221,7 +228,7 @@ func (a *account) submit(r *request) {
 func (p *Player) refuse(r *request, code refusal.Code) {
 	preload := r.source == workload.FromPreload
 	if preload && code.Retryable() {
-		time.AfterFunc(retryDelay, func() { p.locked(func() { r.account.lines[0].enqueue(r) }) })
+		time.AfterFunc(retryDelay, func() { p.locked(func() { r.account.lines[0].enqueue(r, false) }) })
 		return
 	}
 	if !code.Retryable() {

@@ -131,7 +131,7 @@ type ExchangeClient interface {
 	// nothing: only a committed outcome says what became of an action.
 	Submit(context.Context, *connect.Request[halyardv1.SubmitRequest]) (*connect.Response[halyardv1.SubmitResponse], error)
 	// SubmitStream is Submit over one HTTP/2 stream. Each request gets one
-	// response, in order, and the sender need not wait for it.
+	// response, and the sender need not wait for it.
 	SubmitStream(context.Context) *connect.BidiStreamForClient[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
 	GetGenesis(context.Context, *connect.Request[halyardv1.GetGenesisRequest]) (*connect.Response[halyardv1.GetGenesisResponse], error)
 	GetStatus(context.Context, *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error)
@@ -698,7 +698,7 @@ type ExchangeHandler interface {
 	// nothing: only a committed outcome says what became of an action.
 	Submit(context.Context, *connect.Request[halyardv1.SubmitRequest]) (*connect.Response[halyardv1.SubmitResponse], error)
 	// SubmitStream is Submit over one HTTP/2 stream. Each request gets one
-	// response, in order, and the sender need not wait for it.
+	// response, and the sender need not wait for it.
 	SubmitStream(context.Context, *connect.BidiStream[halyardv1.SubmitRequest, halyardv1.SubmitResponse]) error
 	GetGenesis(context.Context, *connect.Request[halyardv1.GetGenesisRequest]) (*connect.Response[halyardv1.GetGenesisResponse], error)
 	GetStatus(context.Context, *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error)

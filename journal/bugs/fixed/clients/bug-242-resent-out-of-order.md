@@ -42,7 +42,7 @@ An order that a shunned upstream has dropped can now be placed late, where it wa
 
 In a second case, 12 accounts each sent an envelope every 150 ms while an upstream was cut off and then killed. Before the fix 3 accounts were out of order in one run, and after it none in three.
 
-If the batches of the upstream that was cut off arrive in the end, one later envelope of some accounts was still overtaken, before this fix and after it. That happened in the validator, and is [bug 253](../../open/bug-253-held-envelope-is-overtaken.md).
+If the batches of the upstream that was cut off arrive in the end, one later envelope of some accounts was still overtaken, before this fix and after it. That happened in the validator, and is [bug 253](../ordering/bug-253-held-envelope-is-overtaken.md).
 It sees that two lanes have carried the same envelope, and holds the account's next one back on trial (`admission/standby.go`). With trials turned off, every account was in order in four runs.
 
 ## Attempts to break the first fix

@@ -17,7 +17,7 @@ It is not `order_closed`, from which a bot would conclude that it has no stop, a
 - The clients' walk back through a chain is deleted. They send a validator the earlier links that it may lack, so that a failover breaks no chain.
   When one does break, they cancel the lost link of a quote, and so the quote before it. A guard stays.
 
-This also takes the harm out of [bug 253](../../open/bug-253-held-envelope-is-overtaken.md) for replacements: one that overtakes by a block is dropped. Envelopes can still overtake.
+This also takes the harm out of [bug 253](../ordering/bug-253-held-envelope-is-overtaken.md) for replacements: one that overtakes by a block is dropped. Envelopes can still overtake.
 
 **Other options.**
 

@@ -1,16 +1,16 @@
 # Bug 253: a validator let an account's later envelopes overtake one that it held
 
-**Status: open.** The case that needs no fault is fixed. Around a failover, or within 5 s of the first copies, an envelope can still be overtaken: see the last section.
+**Status: fixed.** The sender now says which copies are backups: see the last section. Across a failover no order can be kept, and the guarantees say so.
 
 ## How it showed
 
-A developer found it while fixing [bug 242](../fixed/clients/bug-242-resent-out-of-order.md). There were four validators and an observer of two of them, and each of 12 accounts set its leverage every 150 ms.
+A developer found it while fixing [bug 242](../clients/bug-242-resent-out-of-order.md). There were four validators and an observer of two of them, and each of 12 accounts set its leverage every 150 ms.
 One upstream was cut off for 7 s, and then its batches arrived. For 2 to 6 accounts in every run, one envelope committed about four blocks late, behind three to five later ones. Nothing was lost.
-[The API](../../../docs/api/submitting.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
+[The API](../../../../docs/api/submitting.md) says that the envelopes of one request or one stream enter the gossip in the order sent.
 
 ## Cause
 
-After the failover, two lanes had carried the same envelopes. A validator takes that as a sign that the trader [sends copies](../../decisions/ordering/copies.md), and holds the account's next envelope for about 450 ms, on trial,
+After the failover, two lanes had carried the same envelopes. A validator takes that as a sign that the trader [sends copies](../../../decisions/ordering/copies.md), and holds the account's next envelope for about 450 ms, on trial,
 to see whether the other lane carries that one too. Meanwhile it carried the account's later envelopes.
 
 ## The first fix
@@ -59,7 +59,7 @@ Liars, traders who send copies, and overloads were not tried on real nodes.
 ## The decision
 
 No transport can keep an order across a failover, since the lane that the trader left may commit its envelopes before or after the new lane's. So cutting trials short mended one case of many, and was removed. Its code is in db3998e8.
-[The API](../../../docs/api/submitting.md) now promises order only to an account that uses one healthy validator, and tells a bot to wait for an outcome on which its next action depends. No numbered promise spoke of order.
+[The API](../../../../docs/api/submitting.md) now promises order only to an account that uses one healthy validator, and tells a bot to wait for an outcome on which its next action depends. No numbered promise spoke of order.
 The lasting harm was to settings, and the book now lets the one that was signed last stand.
 
 Removing the code alone would have left a trap. One copy made a validator hold the account's next envelope, even minutes later, on a connection that had long been healthy. So a trial now begins only within 5 s of the last copy.
@@ -87,3 +87,13 @@ Both were built, and both make the expected failure pass. Each fails a test of a
 
 Neither cures the failover, and no rule for the present envelopes can. The new validator cannot tell an account that has an earlier envelope in a lane that is cut off from one that has none.
 It must serve the second, so it commits the later envelope. The earlier one can then only come late, or be dropped.
+
+## The fix
+
+Every attempt had kept the guess that a trader sends copies. Now the sender says so, and [only a flagged envelope is held](../../../decisions/ordering/backups.md). Trials, roles and ranks are gone.
+A liar's echo then delays nothing, and flagged copies are still carried once. Those were the faults of the two attempts.
+
+**The bound.** Unflagged envelopes on one stream to one honest validator enter its lane in the order sent, but for those with a cancel, which may go ahead.
+Between validators there is no order, by the argument above.
+
+`TestUnflaggedEnvelopesKeepTheirOrder` has the case of the expected failure among its twelve. `TestAResendThatAnotherLaneHasShownIsNotOvertaken` has the other way in which an envelope was held.

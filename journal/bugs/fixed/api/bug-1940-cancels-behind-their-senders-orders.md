@@ -1,0 +1,42 @@
+# Bug 1940: in an overload, cancels waited for seconds behind their senders' orders
+
+**Status: fixed.**
+
+## How it showed
+
+`overload-and-halt.toml` at scale 0.2, on four validators that shared four cores, had 1.1% of stale fills in its overload. All were of cancels with no receipt. 0.2.0 had none in its one run.
+
+## Two wrong guesses
+
+- **That receipts which wait for cancels fill the stream's window.** The lab may have 4,096 requests unanswered, and a stream 65,536 receipts. The most that waited was 49,000, and neither side stopped.
+- **That the pause after 64 refusals held the stream.** It can, and is mended too. But it took no time in the samples that were read.
+
+## Cause
+
+A build that logged each stream's times once a second showed it. A validator that is short of processor time checks about 3,000 envelopes a second of its busiest stream, since streams take equal turns.
+That stream brought more. It was admitted in the order sent, a lot took up to 4 s, and its oldest envelopes were 6 to 9 s old. Yet over half of its orders were accepted.
+The lane sheds by what it is offered and by its backlog, and cannot see a queue in front of the gate.
+
+## Fix
+
+A cancel could wait behind four things on its own stream, and now waits behind none for long.
+
+| It waited for | Now |
+|---|---|
+| The signature checks of earlier orders | An envelope that has waited 0.3 s is treated as in an overload (`gate/backlog.go`). Its orders are shed. Its cancels are checked if they end an open order, and otherwise kept unchecked |
+| The writing of receipts, and on a session of blocks | Receipts have a goroutine of their own (`api/pipeline.go`) |
+| At an observer, the upstream's verdict on the lot before | That goroutine waits for it |
+| A pause of 5 ms for each refused order beyond 64 in a row | One credit of 65,536 refusals, whatever their cause. That is what replays had already, and a call of `Submit` has no pause at all |
+
+None of this needs a new client. Receipts out of order came with it, but were not the cure.
+
+| Set aside, by reasoning | Why |
+|---|---|
+| Two queues, with cancels first | Over half of the envelopes have a cancel, most of orders that were shed, so that queue backs up too. And it would part a replacement from the order that it names when nothing is wrong |
+| Shed all streams' orders while any stream is late | One flood would then shut out everybody's orders |
+| A second socket for cancels | Released clients would gain nothing |
+
+## Tests
+
+`TestACancelDoesNotWaitLongBehindItsSendersOrders`, `TestACancelDoesNotWaitForTheClientToReadItsReceipts`, `TestACancelDoesNotWaitForAnUpstreamsVerdictOnEarlierOrders`,
+`TestACancelDoesNotPayForItsSendersRefusedOrders` and `TestABacklogCostsSignatureChecksOnlyForCancelsOfOpenOrders`.
