@@ -100,6 +100,7 @@ type Phase struct {
 	StaleFills        int           `json:"stale_fills"`
 	ExcusedStaleFills int           `json:"excused_stale_fills"`
 	UsefulCancels     UsefulCancels `json:"useful_cancels"`
+	Receipts          Receipts      `json:"receipts"`
 	CancelOnly        CancelOnly    `json:"cancel_only"`
 	// SettledPerS counts the messages whose clients learnt a committed outcome.
 	SettledPerS float64 `json:"settled_per_s"`
@@ -260,6 +261,7 @@ func (h *history) figures(index int, want ideal.Phase) Phase {
 		StaleFills:        t.staleFills,
 		ExcusedStaleFills: t.excusedFills,
 		UsefulCancels:     t.usefulCancels,
+		Receipts:          t.receipts.summary(),
 		CancelOnly:        h.cancelOnlyIn(phase),
 		LiquidationFills:  t.liquidationFills,
 		Misses:            t.misses,

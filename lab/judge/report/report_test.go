@@ -186,6 +186,21 @@ func TestCancelLatencyAndAcceptance(t *testing.T) {
 	s.equal("an unanswered cancel", phases[1].CancelMS.P50, never)
 }
 
+func TestReceiptsOfOrdersAndCancelsAreTimedApart(t *testing.T) {
+	s := newScript(t)
+	orders := []block.Party{s.quote(11_000), s.quote(11_001), s.quote(11_002)}
+	s.send(11_003, maker, envelope.Action{Kind: envelope.Place}, refusal.Overloaded)
+	s.send(12_000, maker, envelope.Action{Kind: envelope.Cancel, Target: orders[0].Order}, refusal.UnknownOutcome)
+	s.validator = 2
+	s.cancel(12_001, orders[1])
+	s.cancel(12_002, orders[2])
+
+	s.equal("receipts", s.phases()[0].Receipts, Receipts{
+		OrderMS: Latency{P50: 25, P99: 25, Max: 25, Count: 3}, CancelMS: Latency{P50: 25, P99: never, Max: never, Count: 3},
+		BusiestLane: 2, BusiestLaneMS: Latency{P50: 25, P99: 25, Max: 25, Count: 2},
+	})
+}
+
 func TestACancelThatIsSignedAgainCountsOnce(t *testing.T) {
 	s := newScript(t)
 	order := s.rest(1000)

@@ -53,6 +53,7 @@ func (p *Phase) summarise(b *strings.Builder) {
 	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump (ideal %d)",
 		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump, p.IdealMisses)
 	line("cancel ms", "%v", p.CancelMS)
+	line("receipts", "%v", p.Receipts)
 	for _, span := range p.Spans {
 		line("span", "%v", span)
 	}

@@ -17,6 +17,7 @@ type tally struct {
 	fillLatency, cancelLatency, lateness times
 	usefulCancels                        UsefulCancels
 	usefulLatency                        times
+	receipts                             receiptTimes
 	// The crossing IOCs that filled, and their total times to the cut and from it.
 	crossings      int64
 	toCut, fromCut time.Duration
@@ -89,6 +90,7 @@ func (h *history) count(a *account, i int) {
 	if m.accepted() {
 		t.accepted++
 	}
+	t.receipts.count(m)
 	if m.isCancel {
 		h.countCancel(t, a, i)
 	}
