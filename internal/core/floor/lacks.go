@@ -4,6 +4,7 @@ package floor
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -27,19 +28,18 @@ type Lack struct {
 // A Source is a validator, with the first and the last of its claims that have not been found here.
 type Source struct {
 	Validator       unit.Validator
-	Overdue, Newest block.Tip
+	First, Last block.Tip
 }
 
 // Lack is what has been awaited in a lane since before an instant.
 func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
 	c := &t.chains[origin]
-	var overdue []Source
-	for v := range unit.Validator(len(t.terms.Seats)) {
-		if s := t.voices[v].about(origin); s != nil && c.isBeyond(s.awaited.Tip) && s.awaitedSince < before {
-			overdue = append(overdue, Source{v, s.awaited.Tip, s.newest.Tip})
-		}
+	isOverdue := func(s *saying) bool { return c.isBeyond(s.awaited.Tip) && s.awaitedSince < before }
+	anyIsOverdue := false
+	for _, s := range t.sayings(origin) {
+		anyIsOverdue = anyIsOverdue || isOverdue(s)
 	}
-	if len(overdue) == 0 {
+	if !anyIsOverdue {
 		return Lack{}
 	}
 	enough := ThresholdsOf(t.terms.Seats).Pull
@@ -47,18 +47,30 @@ func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
 		Committed: c.committed, Held: cmp.Or(t.backedHere(origin, enough, claimedNumber), c.committed),
 		Limit: min(2*Quota(t.terms.Budget, origin, t.terms.Seats.Sitting()), lane.MaxBlockWork),
 	}
-	claimsMore := func(s *saying) bool { return s != nil && c.isBeyond(s.newest.Tip) && lack.Held.Before(s.newest.Tip) }
+	isMore := func(claim Claim) bool { return c.isBeyond(claim.Tip) && lack.Held.Before(claim.Tip) }
 	var ahead int64
-	for v, seat := range t.terms.Seats {
-		if claimsMore(t.voices[v].about(origin)) {
-			ahead += seat.Power
+	for v, s := range t.sayings(origin) {
+		if isMore(s.known) || isOverdue(s) && isMore(s.newest) {
+			ahead += t.terms.Seats[v].Power
 		}
 	}
 	lack.IsWide = ahead >= enough
-	for _, source := range overdue {
-		if s := t.voices[source.Validator].about(origin); claimsMore(s) && (lack.IsWide || s.newest.Floor > lack.Held.Number) {
-			lack.Sources = append(lack.Sources, source)
+	for v, s := range t.sayings(origin) {
+		insists := isOverdue(s) && s.newest.Floor > lack.Held.Number
+		if c.isBeyond(s.awaited.Tip) && isMore(s.newest) && (lack.IsWide || insists) {
+			lack.Sources = append(lack.Sources, Source{v, s.awaited.Tip, s.newest.Tip})
 		}
 	}
 	return lack
+}
+
+// sayings yields what the sitting validators have said of a lane.
+func (t *Tally) sayings(origin unit.Validator) iter.Seq2[unit.Validator, *saying] {
+	return func(yield func(unit.Validator, *saying) bool) {
+		for v := range unit.Validator(len(t.terms.Seats)) {
+			if s := t.voices[v].about(origin); s != nil && t.terms.Seats[v].Power > 0 && !yield(v, s) {
+				return
+			}
+		}
+	}
 }

@@ -187,7 +187,7 @@ func (s *schedule) calm() {
 			for _, origin := range s.origins {
 				for _, source := range s.validators[v].Lack(origin, s.now).Sources {
 					if slices.Contains(s.honest, int(source.Validator)) {
-						s.give(s.uncommitted(origin, source.Newest), v)
+						s.give(s.uncommitted(origin, source.Last), v)
 					}
 				}
 			}

@@ -40,6 +40,8 @@ type peer struct {
 	abandoned namedCut // the last of its cuts whose Read was given up
 
 	supply supply
+	// supplier is the last peer whose answer to a pull brought a batch of this one's lane.
+	supplier unit.Validator
 	// transit is how long after its stamp the newest batch of its lane was stored here.
 	transit unit.Time
 

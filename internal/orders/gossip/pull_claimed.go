@@ -3,7 +3,7 @@ package gossip
 // This file pulls what others claim, so that a proposer holds every batch on which a voter's floor can insist.
 //
 // An origin can keep a batch from the proposer, and nearly half of those who claim it may be liars that never serve.
-// So several are asked at once, and those that have failed to serve come last.
+// So several are asked at once: first the one that last served the lane, and last those that have failed to.
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 const (
 	// claimGrace is how long a claimed batch is left to come by itself. Its origin pushed it before anyone claimed it.
 	claimGrace = 100 * unit.Millisecond
-	// claimantsAsked is how many are asked at once for what a third of the power claims.
+	// claimantsAsked is how many are asked at once for what a third of the power claims. If all fail, twice as many are.
 	claimantsAsked = 3
 	// What too few claim may be a liar's invention, so one of them is asked, and only so often.
 	narrowPullInterval = unit.Second
@@ -37,7 +37,7 @@ type askedClaimant struct {
 	walk *lane.Walk
 }
 
-func (a askedClaimant) isUnanswered() bool { return !a.walk.Done() }
+func (a askedClaimant) isDone() bool { return a.walk.Done() }
 
 func (r *round) pullClaimed() {
 	if r.intake.parking || !r.charters.Load().haveFloors() {
@@ -55,7 +55,7 @@ func (r *round) pullClaimed() {
 
 func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 	p := &r.repair.pursuits[origin]
-	allFailed := len(p.asked) > 0 && !slices.ContainsFunc(p.asked, func(a askedClaimant) bool { return !a.isUnanswered() })
+	allFailed := len(p.asked) > 0 && !slices.ContainsFunc(p.asked, askedClaimant.isDone)
 	if allFailed && r.now < p.until {
 		return
 	}
@@ -67,18 +67,18 @@ func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 		}
 		defer r.store.Close(a.walk) // after the next have opened, which keep what has come so far
 	}
-	count := claimantsAsked
+	count := claimantsAsked << one(allFailed)
 	if !lack.IsWide {
 		if len(lack.Sources) == 0 || r.now < p.narrowUntil {
 			return
 		}
 		count, p.narrowUntil = 1, r.now+narrowPullInterval
 	}
-	for _, source := range r.bestClaimants(lack.Sources, count) {
+	for _, source := range r.bestClaimants(lack.Sources, r.peers[origin].supplier, count) {
 		// An answer begins with the newest batch. If the last was cut short, only a goal that stays put is ever reached.
-		goal := source.Newest
+		goal := source.Last
 		if allFailed {
-			goal = source.Overdue
+			goal = source.First
 		}
 		walk := r.store.Chase(lane.Want{Origin: origin, From: lack.Committed, To: goal}, lack.Limit)
 		for _, gap := range walk.AppendGaps(nil) {
@@ -91,16 +91,18 @@ func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 		}
 		p.asked = append(p.asked, askedClaimant{source.Validator, walk})
 	}
-	p.until = r.now + minPatience + r.latency
+	p.until = r.now + claimGrace + max(r.latency, promptLatency)
 }
 
 // bestClaimants draws so many of the sources. It leaves out those whose batch has come, and waits to be verified.
-func (r *round) bestClaimants(sources []floor.Source, count int) []floor.Source {
+func (r *round) bestClaimants(sources []floor.Source, supplier unit.Validator, count int) []floor.Source {
 	sources = slices.DeleteFunc(sources, func(s floor.Source) bool {
-		return !r.audible(s.Validator) || r.intake.inbox.find(s.Overdue.Hash) != nil
+		return !r.audible(s.Validator) || r.intake.inbox.find(s.First.Hash) != nil
 	})
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	mistrust := func(s floor.Source) int { return one(r.now < r.peers[s.Validator].mistrustedUntil) }
-	slices.SortStableFunc(sources, func(a, b floor.Source) int { return cmp.Compare(mistrust(a), mistrust(b)) })
+	rank := func(s floor.Source) int {
+		return 2*one(r.now < r.peers[s.Validator].mistrustedUntil) + one(s.Validator != supplier)
+	}
+	slices.SortStableFunc(sources, func(a, b floor.Source) int { return cmp.Compare(rank(a), rank(b)) })
 	return sources[:min(count, len(sources))]
 }

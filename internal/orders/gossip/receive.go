@@ -357,6 +357,7 @@ func (g *intake) accept(d *delivery, now unit.Time) {
 	}
 	if d.route == lane.Relayed {
 		g.complain(d.checked.Batch, now)
+		g.peers[d.checked.Origin].supplier = d.from
 		g.noteSupplied(d.from, d.checked.Batch)
 	}
 	g.noteTransit(d.checked.Batch)
