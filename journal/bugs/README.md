@@ -35,7 +35,6 @@
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
 - [Bug 1655: a node does not fetch again what its cold store has lost](open/bug-1655-lost-files-are-not-fetched.md)
 - [Bug 1656: a new disk fills slowly, or never, from peers with large blocks or very slow stores](open/bug-1656-large-blocks-from-a-slow-store.md)
-- [Bug 1672: with f down, one validator whose connections for orders are cut makes every market stale](open/bug-1672-one-cut-lane-makes-markets-stale.md)
 - [Bug 1673: a holder gives up on a received cancel after a restart](open/bug-1673-holders-give-up.md)
 - [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](open/bug-1710-slices-in-blocks-that-read-nothing.md)
 - [Bug 1711: the only validator with a book offers cuts that nobody can witness](open/bug-1711-a-lone-book-offers-a-cut.md)
@@ -474,6 +473,7 @@
 - [Bug 1641: a replacement beyond the message rate removed a stop, and placed none](fixed/ordering/bug-1641-stop-replaced-beyond-the-rate.md)
 - [Bug 1670: after a restart of all, every validator objected to the only cut that there was](fixed/ordering/bug-1670-all-object-and-none-can-carry.md)
 - [Bug 1671: a restarted validator objected to a cut from before the cancel](fixed/ordering/bug-1671-restart-objects-to-an-early-cut.md)
+- [Bug 1672: with f down, one validator whose connections for orders are cut makes every market stale](fixed/ordering/bug-1672-one-cut-lane-makes-markets-stale.md)
 - [Bug 1674: an advert called a cancel saved that had only been taken over](fixed/ordering/bug-1674-taken-over-but-unsaved.md)
 - [Bug 1941: a validator with no book took orders that a reset then voided](fixed/ordering/bug-1941-orders-taken-before-a-reset.md)
 

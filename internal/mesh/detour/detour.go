@@ -4,6 +4,9 @@
 // goes at its pace or stops. But a laggard that still votes may well be reached on its control port. So it asks each peer
 // whose orders come late to send them through that port's annex, and goes on asking until the usual way is prompt again.
 //
+// A validator whose own connections for orders are down to most peers takes the detour unasked. The others would
+// lack only its lane, which is no reason for them to ask, but with f faulty no index can do without its price reports.
+//
 // That cures only a fault of the connection. A validator that is short of bandwidth or processors lags either way.
 package detour
 
@@ -42,6 +45,9 @@ type Orders struct {
 	control, annex mesh.Network
 	logger         *slog.Logger
 	peers          [genesis.MaxValidators]peer
+
+	isCutOff        atomic.Bool // see watchOwnWay
+	lastReachedMost time.Time   // only Run uses this
 }
 
 type peer struct {
@@ -73,7 +79,9 @@ func (o *Orders) onRequest(from unit.Validator, r *request) {
 
 // Run asks for the detours that this validator needs, until ctx ends. It sends nothing while orders come in time.
 func (o *Orders) Run(ctx context.Context, need Need) error {
+	o.lastReachedMost = time.Now()
 	for round, detours := uint64(1), 0; ; round++ {
+		o.watchOwnWay()
 		lags := need.Lags()
 		before := detours
 		detours = o.ask(round, lags, lags && need.IsHeldUp())
@@ -89,6 +97,28 @@ func (o *Orders) Run(ctx context.Context, need Need) error {
 		if err := watch.Sleep(ctx, pause); err != nil {
 			return err
 		}
+	}
+}
+
+// watchOwnWay finds whether, for over two rounds, the usual way has reached under half of the peers that can be reached.
+func (o *Orders) watchOwnWay() {
+	reachable, reached := 0, 0
+	for id := range o.peers {
+		if o.control.Connected(id) {
+			reachable++
+			if o.Network.Connected(id) {
+				reached++
+			}
+		}
+	}
+	if 2*reached >= reachable {
+		o.lastReachedMost = time.Now()
+	}
+	isCutOff := time.Since(o.lastReachedMost) > 2*roundTime
+	if was := o.isCutOff.Swap(isCutOff); isCutOff && !was {
+		o.logger.Warn("most peers' orders ports cannot be reached, so orders are sent to their control ports", "reached", reached, "of", reachable)
+	} else if was && !isCutOff {
+		o.logger.Info("orders go to the peers' orders ports again")
 	}
 }
 
@@ -125,7 +155,7 @@ func (o *Orders) Handle(kind mesh.Kind, handler func(from int, msg []byte)) {
 
 // Send goes the usual way too until the annex, which dials only on demand, is known to get through.
 func (o *Orders) Send(to int, kind mesh.Kind, msg []byte) bool {
-	if o.isLeased(to) && o.annex.Send(to, kind, msg) && o.annex.Connected(to) {
+	if o.takesDetour(to) && o.annex.Send(to, kind, msg) && o.annex.Connected(to) {
 		return true
 	}
 	return o.Network.Send(to, kind, msg)
@@ -157,10 +187,14 @@ func (o *Orders) LastHeard(peer int) time.Time {
 }
 
 func (o *Orders) wayTo(peer int) mesh.Network {
-	if o.isLeased(peer) && o.annex.Connected(peer) {
+	if o.takesDetour(peer) && o.annex.Connected(peer) {
 		return o.annex
 	}
 	return o.Network
+}
+
+func (o *Orders) takesDetour(peer int) bool {
+	return o.isLeased(peer) || o.isCutOff.Load() && !o.Network.Connected(peer) && o.control.Connected(peer)
 }
 
 func (o *Orders) isLeased(peer int) bool {

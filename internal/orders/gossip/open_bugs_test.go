@@ -94,29 +94,6 @@ func TestALaggardThatIsCatchingUpAcceptsACutThatWaitsForIt(t *testing.T) {
 	})
 }
 
-// Of four, one is down and another's orders reach nobody. Its price reports are needed for an index.
-func TestADetourIsAskedForALaneWithoutWhichMarketsGoStale(t *testing.T) {
-	if knownbug.Open(t, 1672, "asks for no detour") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4) // The last is never heard from.
-		peer, cutOff := nodes[0], nodes[1]
-		cutOff.Report([]unit.Ticks{1})
-		unsent, _ := cutOff.sealWaiting(true)
-		named := cutOff.ownAdvert()
-		named.heads[1] = place{unsent[0].Incarnation, unsent[0].Number}
-		for range 20 {
-			time.Sleep(time.Second)
-			peer.onAdvert(1, new(named))
-			peer.onAdvert(2, new(nodes[2].ownAdvert()))
-		}
-		if !peer.Lags() {
-			t.Error("a validator that has lacked that lane for 20 s asks for no detour")
-		}
-	})
-}
-
 func TestAHolderObjectsForAsLongAsItsCancelIsLeftOut(t *testing.T) {
 	if knownbug.Open(t, 1673, "lets a taker pass") {
 		return
