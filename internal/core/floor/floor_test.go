@@ -217,7 +217,7 @@ func TestAValidatorThatIsAlwaysBehindStillRaisesItsFloor(t *testing.T) {
 		net.give(batches[:i-1], 3)
 		net.exchange(upTo(4)...)
 	}
-	require.GreaterOrEqual(t, net.validators[3].FloorsAt(net.now)[0].Number, batches[5].Number)
+	require.GreaterOrEqual(t, net.validators[3].FloorsAt(net.now)[0].Number, batches[7].Number)
 }
 
 func TestACutIsNamedOnlyByAThirdOfThePower(t *testing.T) {

@@ -27,14 +27,15 @@ type Lack struct {
 
 // A Source is a validator, with the first and the last of its claims that have not been found here.
 type Source struct {
-	Validator       unit.Validator
+	Validator   unit.Validator
 	First, Last block.Tip
 }
 
 // Lack is what has been awaited in a lane since before an instant.
 func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
 	c := &t.chains[origin]
-	isOverdue := func(s *saying) bool { return c.isBeyond(s.awaited.Tip) && s.awaitedSince < before }
+	isAwaited := func(s *saying) bool { return len(s.awaited) > 0 && c.isBeyond(s.awaited[0].Tip) }
+	isOverdue := func(s *saying) bool { return isAwaited(s) && s.awaited[0].since < before }
 	anyIsOverdue := false
 	for _, s := range t.sayings(origin) {
 		anyIsOverdue = anyIsOverdue || isOverdue(s)
@@ -57,8 +58,8 @@ func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
 	lack.IsWide = ahead >= enough
 	for v, s := range t.sayings(origin) {
 		insists := isOverdue(s) && s.newest.Floor > lack.Held.Number
-		if c.isBeyond(s.awaited.Tip) && isMore(s.newest) && (lack.IsWide || insists) {
-			lack.Sources = append(lack.Sources, Source{v, s.awaited.Tip, s.newest.Tip})
+		if isAwaited(s) && isMore(s.newest) && (lack.IsWide || insists) {
+			lack.Sources = append(lack.Sources, Source{v, s.awaited[0].Tip, s.newest.Tip})
 		}
 	}
 	return lack

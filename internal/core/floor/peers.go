@@ -26,10 +26,17 @@ type saying struct {
 	newest Claim
 	// known is the last whose batches were all found here.
 	known Claim
-	// awaited is the first since then, or zero. A validator whose batches come late would never know the newest.
-	awaited      Claim
-	awaitedSince Instant
+	// awaited are those since then, oldest first. A validator whose batches come late would never know the newest.
+	awaited []awaitedClaim
 }
+
+type awaitedClaim struct {
+	Claim
+	since Instant
+}
+
+// maxAwaited covers over a second of frames. Beyond it the last place goes to the newest claim.
+const maxAwaited = 64
 
 // about is nil if the validator's frames have no such lane.
 func (v *voice) about(origin unit.Validator) *saying {
@@ -61,14 +68,27 @@ func (t *Tally) resolve(origin unit.Validator, now Instant) {
 		switch {
 		case s == nil:
 		case s.newest == s.known || !c.isBeyond(s.newest.Tip):
-			s.awaited = Claim{}
+			s.awaited = nil
 		case t.isLinked(origin, s.newest.Tip):
-			s.known, s.awaited = s.newest, Claim{}
-		case t.isLinked(origin, s.awaited.Tip):
-			s.known, s.awaited, s.awaitedSince = s.awaited, s.newest, now
-		case !c.isBeyond(s.awaited.Tip):
-			s.awaited, s.awaitedSince = s.newest, now
+			s.known, s.awaited = s.newest, nil
+		default:
+			t.resolveAwaited(origin, s, now)
 		}
+	}
+}
+
+// resolveAwaited is for a saying whose newest claim is not known.
+func (t *Tally) resolveAwaited(origin unit.Validator, s *saying, now Instant) {
+	for ; len(s.awaited) > 0; s.awaited = s.awaited[1:] {
+		first := s.awaited[0].Claim
+		if t.isLinked(origin, first.Tip) {
+			s.known = first
+		} else if t.chains[origin].isBeyond(first.Tip) {
+			break
+		}
+	}
+	if n := len(s.awaited); n == 0 || s.awaited[n-1].Claim != s.newest {
+		s.awaited = append(s.awaited[:min(n, maxAwaited-1)], awaitedClaim{s.newest, now})
 	}
 }
 

@@ -86,7 +86,7 @@ func runFar(t *testing.T, size int, delay time.Duration, configure func(*Config,
 	for i := range size {
 		link := &farMesh{instantMesh: meshes[i], delay: delay, wire: make(chan func(), queued)}
 		cfg := Config{
-			Genesis: genesisOf(keys), Self: unit.Validator(i), Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
+			Genesis: genesisOf(keys), Self: unit.Validator(i), Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(), IsFirstRun: true,
 		}
 		configure(&cfg, link)
 		g := New(cfg)
@@ -275,7 +275,7 @@ func runRelayed(t *testing.T, drops ...mesh.Kind) []*Gossip {
 		meshes[i] = &instantMesh{self: i, all: meshes, handlers: map[mesh.Kind]func(int, []byte){}, inbox: make(chan func(), 1000)}
 		cfg := Config{
 			Genesis: testkit.Genesis(relayedSize, 1), Self: unit.Validator(i), Key: testkit.ValidatorKey(i),
-			Orders: meshes[i], Control: meshes[i], SealInterval: 10 * time.Millisecond, Cuts: cutlogtest.Empty(),
+			Orders: meshes[i], Control: meshes[i], SealInterval: 10 * time.Millisecond, Cuts: cutlogtest.Empty(), IsFirstRun: true,
 		}
 		if i == busyOrigin {
 			cfg.DirectRate = 1

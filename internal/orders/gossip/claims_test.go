@@ -269,7 +269,7 @@ func TestAProposerHoldsEveryFloorThatIsDueThoughItsOriginKeepsItBack(t *testing.
 			net.publish(origin, lanetest.Orders)
 			time.Sleep(50 * time.Millisecond)
 			due := net.seats[voter].FloorsAt(net.seats[voter].Now() - floor.Grace + floor.Instant(span(crossing)))[origin]
-			require.False(net, net.seats[proposer].Claimed(5)[origin].Before(due))
+			require.GreaterOrEqual(net, net.seats[proposer].Claimed(5)[origin].Number, due.Number)
 		}
 		require.NotZero(net, net.seats[voter].floorIn(origin))
 	})

@@ -44,7 +44,7 @@ func (r *round) pullClaimed() {
 		return
 	}
 	grace := claimGrace
-	if r.latency >= promptLatency {
+	if r.answersAreSlow() {
 		grace += r.latency
 	}
 	overdue := r.stopwatch.now() - floor.Instant(grace)
