@@ -43,11 +43,11 @@ groups:
           summary: The EVM node is down or behind, or its chain does not finalize.
 
       - alert: BridgeLowOnGas
-        expr: halyard_bridge_gas_ether < 0.1
+        expr: halyard_bridge_gas_ether < 0.1 or halyard_bridge_gas_ether < 2 * halyard_bridge_reserve_ether
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: The hot key may be unable to pay for a lock.
+          summary: The hot key is near its reserve for a lock, below which the program relays nothing.
 
       - alert: BridgeOutOfStep
         expr: halyard_bridge_out_of_step == 1

@@ -133,7 +133,7 @@ func Run(ctx context.Context, c Custodian) error {
 		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,
 		"backing": p.watchBacking, "signers": p.watchSigners, "numbers": p.checkNumbers, "scan": p.findOldCredits,
 		"queued": p.proveOrDeny, "refunds": p.proveRefunds, "deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
-		"audit": p.auditSettled,
+		"audit": p.auditSettled, "reserve": p.watchReserve,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
 	}

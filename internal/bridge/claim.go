@@ -36,7 +36,7 @@ func (p *program) claim(ctx context.Context, s *chainState) error {
 	if len(claimable) == 0 {
 		return cmp.Or(failure, err)
 	}
-	return p.transact(ctx, "claim", p.EVM.Claim(claimable))
+	return p.transactMost(ctx, "claim", len(claimable), func(size int) (evm.Call, error) { return p.EVM.Claim(claimable[:size]), nil })
 }
 
 // lineUp takes due payments in the order in which they fell due. The first that waits only for the cap keeps all later ones from

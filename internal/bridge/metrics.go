@@ -13,14 +13,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+const weiPerEther = 1e18
+
 // metrics are what deploy/bridge-alerts.yml watches.
 type metrics struct {
 	registry               *prometheus.Registry
 	succeeded              *prometheus.GaugeVec
 	failures, transactions *prometheus.CounterVec
 
-	locked, alarmed, unproved, shortfall, seated, gas, blockTime, finalTime       prometheus.Gauge
-	balance, room, unpaid, overdue, uncredited, depositWait, unbatched, outOfStep prometheus.Gauge
+	locked, alarmed, unproved, shortfall, seated, gas, reserve, blockTime, finalTime prometheus.Gauge
+	balance, room, unpaid, overdue, uncredited, depositWait, unbatched, outOfStep    prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -43,6 +45,7 @@ func newMetrics() *metrics {
 	m.seated = gauge("seated", "1 if the hot key is one of the contract's signers.")
 	m.outOfStep = gauge("out_of_step", "1 if the contract's signers are not the ledger's custodians, in their order.")
 	m.gas = gauge("gas_ether", "What the hot key has left for gas.")
+	m.reserve = gauge("reserve_ether", "What the hot key keeps for a lock at the going fee. With less, the program relays nothing.")
 	m.blockTime = gauge("block_time_seconds", "The time of the EVM node's latest block.")
 	m.finalTime = gauge("finalized_time_seconds", "The time of the EVM node's finalized block.")
 	m.balance = gauge("balance_usd", "The tokens in the contract.")
@@ -89,7 +92,6 @@ func (p *program) measure(ctx context.Context, s *chainState) error {
 	m.depositWait.Set(depositWait.Seconds())
 	m.unbatched.Set(float64(len(p.receipts.runFrom(v.LastWithdrawal, maxReceipts))))
 
-	const weiPerEther = 1e18
 	wei, err := p.EVM.Node.Wei(ctx, p.HotKey.Address())
 	if err != nil {
 		return err

@@ -92,16 +92,7 @@ func (p *program) batch(s span) *contract.Batch {
 	b := &contract.Batch{Era: s.Era, LastWithdrawal: s.LastWithdrawal, LastSettled: s.LastSettled}
 	b.Withdrawals = p.receipts.readyFrom(s.LastWithdrawal, min(s.Withdrawals, paymentsPerBatch))
 	b.Refunds = p.deposits.runFrom(s.LastSettled, min(s.Deposits, depositsPerBatch))
-	payments := len(b.Withdrawals)
-	for i, refund := range b.Refunds {
-		if refund {
-			if payments++; payments > paymentsPerBatch+refundsPerBatch {
-				b.Refunds = b.Refunds[:i]
-				break
-			}
-		}
-	}
-	return b
+	return cutTo(b, paymentsPerBatch+refundsPerBatch)
 }
 
 // sign signs a batch, if this custodian has proved all of it.
@@ -117,7 +108,7 @@ func (p *program) sign(s span) ([]byte, error) {
 	if len(b.Withdrawals) != s.Withdrawals || len(b.Refunds) != s.Deposits {
 		return nil, errNotProved
 	}
-	if p.leavesOutLate(b) {
+	if len(b.Withdrawals) < p.leastBatch(state.latest) && p.leavesOutLate(b) {
 		return nil, errTooShort
 	}
 	sig := p.HotKey.Sign(p.EVM.BatchDigest(b))
@@ -128,11 +119,19 @@ func (p *program) sign(s span) ([]byte, error) {
 // for several answers of its slowest validator, however short a turn is.
 const readingLag = 30 * time.Second
 
-// leavesOutLate reports whether a batch has room for a withdrawal that every custodian should have had ready some turns ago.
-// Anyone can ask for signatures, and could otherwise overtake each of the custodians' batches with a batch of one.
+// leavesOutLate reports whether a batch stops short of a withdrawal that every custodian should have had ready some turns ago.
 func (p *program) leavesOutLate(b *contract.Batch) bool {
 	next, ok := p.receipts.get(b.LastWithdrawal + uint64(len(b.Withdrawals)) + 1)
-	return ok && !next.awaitsReading && len(b.Withdrawals) < paymentsPerBatch && p.isLate(next.readyAt.Add(readingLag))
+	return ok && !next.awaitsReading && p.isLate(next.readyAt.Add(readingLag))
+}
+
+// leastBatch is how many withdrawals a batch must have if it leaves out a late one. Anyone can ask for signatures, and could
+// otherwise overtake each of the custodians' batches with a batch of one. A signer cannot know how many a peer's node will take,
+// so the number halves for as long as no batch is posted.
+func (p *program) leastBatch(v *contract.View) int {
+	const atFirst = 16
+	halvings := max(0, v.Time().Sub(v.PostedAt)/(lateTurns*p.Turn.Duration))
+	return max(1, atFirst>>halvings)
 }
 
 func (p *program) peerHandler(detour *detour) http.Handler {

@@ -11,7 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 )
 
-// These keep a transaction, with its margin, under Ethereum's limit of 2^24 gas.
+// These bound a batch and a claim. The chain's estimate of gas may make either smaller: see transactMost.
 const (
 	paymentsPerBatch, refundsPerBatch, depositsPerBatch = 160, 16, 512
 	paymentsPerClaim                                    = 128
@@ -21,9 +21,10 @@ const (
 // Such a batch only spares a program that restarts from proving old deposits again.
 const idleBatches = 60
 
-// lockReserve is the gas for which nothing but a lock may use the hot key's ether: that of a lock at fifty times the going fee.
-// Traders decide how much is relayed, and a thief among them must not be able to disarm the guard first.
-const lockReserve = 50 * 200_000
+// Nothing but a lock may use the ether that a lock needs at reserveMarkup times the going fee. Traders decide how much is relayed,
+// and a thief among them must not be able to disarm the guard first. A lock is counted as leastLockGas at least, since an order
+// can move the key to a later seat, which costs more to find.
+const reserveMarkup, leastLockGas = 50, 200_000
 
 // relay posts a batch and claims what is due, in this custodian's turn.
 func (p *program) relay(ctx context.Context) error {
@@ -43,20 +44,54 @@ func (p *program) post(ctx context.Context, committee contract.Committee) error 
 	if !p.isWorthPosting(b, v) {
 		return nil
 	}
-	quorum := p.gatherSignatures(ctx, committee, b)
-	if quorum == nil && len(b.Withdrawals) > 0 && len(b.Refunds) > 0 {
-		// Deposits that others cannot prove must not hold up withdrawals.
-		b.Refunds = nil
-		quorum = p.gatherSignatures(ctx, committee, b)
+	whole := b
+	err = p.transactMost(ctx, "post", sizeOf(whole), func(size int) (evm.Call, error) {
+		b = cutTo(whole, size)
+		quorum := p.gatherSignatures(ctx, committee, b)
+		if quorum == nil && len(b.Withdrawals) > 0 && len(b.Refunds) > 0 {
+			// Deposits that others cannot prove must not hold up withdrawals.
+			b.Refunds = nil
+			quorum = p.gatherSignatures(ctx, committee, b)
+		}
+		if quorum == nil {
+			return evm.Call{}, fmt.Errorf("too few custodians have signed the batch of %d after withdrawal %d and deposit %d", len(b.Withdrawals), b.LastWithdrawal, b.LastSettled)
+		}
+		return p.EVM.Post(b, quorum), nil
+	})
+	if err == nil {
+		p.Log.Info("posted a batch", "after", b.LastWithdrawal, "withdrawals", len(b.Withdrawals), "deposits", len(b.Refunds))
 	}
-	if quorum == nil {
-		return fmt.Errorf("too few custodians have signed the batch after withdrawal %d and deposit %d", b.LastWithdrawal, b.LastSettled)
+	return err
+}
+
+// depositsPerPayment is how many deposits a batch may settle for each unit of its size. Only a refund costs much gas.
+const depositsPerPayment = 3
+
+// sizeOf is the least size to which cutTo leaves a batch whole.
+func sizeOf(b *contract.Batch) int {
+	return max(len(b.Withdrawals)+countRefunds(b.Refunds), (len(b.Refunds)+depositsPerPayment-1)/depositsPerPayment)
+}
+
+func countRefunds(settled []bool) int {
+	return len(slices.DeleteFunc(slices.Clone(settled), func(isRefund bool) bool { return !isRefund }))
+}
+
+// cutTo is the start of a batch that has at most size payments. Withdrawals leave refunds the share that they have in a full batch.
+func cutTo(whole *contract.Batch, size int) *contract.Batch {
+	b := *whole
+	b.Refunds = b.Refunds[:min(len(b.Refunds), size*depositsPerPayment)]
+	kept := min(countRefunds(b.Refunds), size*refundsPerBatch/(paymentsPerBatch+refundsPerBatch))
+	b.Withdrawals = b.Withdrawals[:min(len(b.Withdrawals), size-kept)]
+	room := size - len(b.Withdrawals)
+	for i, isRefund := range b.Refunds {
+		if isRefund {
+			if room--; room < 0 {
+				b.Refunds = b.Refunds[:i]
+				break
+			}
+		}
 	}
-	if err := p.transact(ctx, "post", p.EVM.Post(b, quorum)); err != nil {
-		return err
-	}
-	p.Log.Info("posted a batch", "after", b.LastWithdrawal, "withdrawals", len(b.Withdrawals), "deposits", len(b.Refunds))
-	return nil
+	return &b
 }
 
 func (p *program) isWorthPosting(b *contract.Batch, v *contract.View) bool {
@@ -96,14 +131,58 @@ func (p *program) gatherSignatures(ctx context.Context, committee contract.Commi
 	return nil
 }
 
-// transact sends a call, and waits a while for it. The next call replaces a batch or a claim that is still waiting, and only a lock replaces a lock.
-func (p *program) transact(ctx context.Context, kind string, call evm.Call) error {
-	if !call.Urgent {
+// transactMost sends the call of some size, or else that of the largest smaller size that the chain takes and the key can afford.
+func (p *program) transactMost(ctx context.Context, kind string, size int, callOf func(size int) (evm.Call, error)) error {
+	reserve, err := p.reserveGas(ctx)
+	if err != nil {
+		return err
+	}
+	var tooLarge error
+	for {
+		call, err := callOf(size)
+		if err != nil {
+			return errors.Join(err, tooLarge)
+		}
 		if p.alarmed.Load() {
 			return errors.New("nothing is relayed while the contract holds a payment that the ledger does not bear out")
 		}
-		call.SpareGas = lockReserve
+		call.SpareGas, call.Divisible = reserve, size > 1
+		tooLarge = p.transact(ctx, kind, call)
+		share := evm.ShareToTry(tooLarge)
+		if share == 0 || size == 1 {
+			return tooLarge
+		}
+		size = max(1, int(share*float64(size)))
 	}
+}
+
+// reserveGas is the gas that the hot key must always be able to afford.
+func (p *program) reserveGas(ctx context.Context) (uint64, error) {
+	lock := p.EVM.Lock()
+	lock.From = new(p.HotKey.Address())
+	gas, err := p.EVM.Node.Gas(ctx, lock)
+	if evm.IsRevert(err) { // the key may not lock now, but an order can change that
+		err = nil
+	}
+	return reserveMarkup * max(gas, leastLockGas), err
+}
+
+// watchReserve exports what the reserve is worth, so that an alert comes before the program stops relaying.
+func (p *program) watchReserve(ctx context.Context) error {
+	gas, err := p.reserveGas(ctx)
+	if err != nil {
+		return err
+	}
+	wei, err := p.EVM.Node.Cost(ctx, gas)
+	if err == nil {
+		p.metrics.reserve.Set(wei / weiPerEther)
+		sleep(ctx, p.Turn.Duration)
+	}
+	return err
+}
+
+// transact sends a call, and waits a while for it. The next call replaces a batch or a claim that is still waiting, and only a lock replaces a lock.
+func (p *program) transact(ctx context.Context, kind string, call evm.Call) error {
 	sent, err := p.sender.Submit(ctx, call)
 	if err != nil {
 		return err

@@ -71,3 +71,38 @@ func TestADepositThatIsLongCrowdedOutIsRefunded(t *testing.T) {
 	require.False(t, p.isCrowdedOut(1, busy, now.Add(2*time.Hour)))
 	require.True(t, p.isCrowdedOut(1, busy, now.Add(3*time.Hour)))
 }
+
+func TestTheLongerNoBatchIsPostedTheSmallerOneIsSigned(t *testing.T) {
+	p, v := withWaitingWithdrawals()
+	for number := range uint64(paymentsPerBatch) {
+		p.receipts.proved[number+1] = p.receipts.proved[1]
+	}
+	for turns, least := range map[time.Duration]int{0: 16, 2: 16, 3: 8, 9: 2, 12: 1, 100_000: 1} {
+		v.PostedAt = v.Time().Add(-turns * p.Turn.Duration)
+		_, err := p.sign(span{Withdrawals: least})
+		require.NoError(t, err, turns)
+		_, err = p.sign(span{Withdrawals: least - 1})
+		require.Equal(t, errTooShort, err, turns)
+	}
+}
+
+func TestASmallerBatchIsOneThatPeersMakeToo(t *testing.T) {
+	for _, withdrawals := range []int{0, 1, 20, paymentsPerBatch} {
+		for _, refundEvery := range []int{1, 7, 1000} {
+			whole := &contract.Batch{Withdrawals: make([]contract.Withdrawal, withdrawals)}
+			for i := range depositsPerBatch {
+				whole.Refunds = append(whole.Refunds, i%refundEvery == refundEvery-1)
+			}
+			whole = cutTo(whole, paymentsPerBatch+refundsPerBatch)
+			require.Len(t, whole.Withdrawals, withdrawals)
+			require.Equal(t, whole, cutTo(whole, sizeOf(whole)))
+			for size := 1; size < sizeOf(whole); size++ {
+				b := cutTo(whole, size)
+				require.LessOrEqual(t, sizeOf(b), size)
+				require.Positive(t, sizeOf(b))
+				require.GreaterOrEqual(t, len(b.Withdrawals), min(withdrawals, size-size/11), "refunds must not crowd out withdrawals")
+				require.Equal(t, b, cutTo(b, paymentsPerBatch+refundsPerBatch))
+			}
+		}
+	}
+}

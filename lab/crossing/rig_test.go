@@ -53,6 +53,7 @@ type plan struct {
 	ledgerBlock                       unit.Time     // 0 for the default interval
 	notice                            unit.Height   // of a decree; 0 for the default
 	cuttable                          bool          // whether machines talk through links
+	gethPrice                         uint64        // of gas, in wei, for a chain on geth; 0 for anvil
 }
 
 // A rig is a network with a bridge. Its contract takes deposits from $1, so the ledger refuses some.
@@ -71,12 +72,13 @@ type rig struct {
 	providers  []*provider
 	firstKey   int // install gives program i the attestation key of custodian firstKey+i
 
-	chain    *anvil.Chain
-	contract contract.Contract
-	token    unit.Address
-	senders  map[string]*evm.Sender
-	wallet   *evm.Sender // rich in ether and tokens
-	mining   sync.Mutex  // held while a block is mined
+	chain     *anvil.Chain
+	giveEther func(*signature.WalletKey) (*evm.Sender, error)
+	contract  contract.Contract
+	token     unit.Address
+	senders   map[string]*evm.Sender
+	wallet    *evm.Sender // rich in ether and tokens
+	mining    sync.Mutex  // held while a block is mined
 }
 
 func newRig(t *testing.T, p plan) *rig {
@@ -87,7 +89,11 @@ func newRig(t *testing.T, p plan) *rig {
 	r := &rig{plan: p, T: t, dir: t.TempDir(), senders: map[string]*evm.Sender{}}
 	t.Cleanup(r.pool.Release)
 	r.startValidators()
-	r.startChain()
+	if p.gethPrice > 0 {
+		r.startGeth()
+	} else {
+		r.startAnvil()
+	}
 	r.placePrograms()
 	_, err := config.Directory{Endpoints: r.endpoints, Bridge: r.contract}.Write(r.dir)
 	must(t, err)
@@ -180,12 +186,13 @@ func steadyPrices(g *genesis.Genesis) []unit.Ticks {
 	return []unit.Ticks{unit.Ticks(g.Markets[0].Price / g.Markets[0].Tick)}
 }
 
-func (r *rig) startChain() {
+func (r *rig) startAnvil() {
 	var err error
 	r.chain, err = anvil.Start(r.Context(), os.Getenv("HALYARD_CONTRACTS"), r.port(), r.path("evm.log"),
 		"--auto-impersonate", "--gas-limit", "200000000")
 	must(r.T, err)
 	r.Cleanup(r.chain.Stop)
+	r.giveEther = func(key *signature.WalletKey) (*evm.Sender, error) { return r.chain.Fund(r.Context(), key) }
 	r.setBlockClock(r.blockClock)
 	r.every(blockTime, func() {
 		r.mining.Lock()
@@ -214,7 +221,7 @@ func (r *rig) sender(name string) *evm.Sender {
 	}
 	key := testkit.Wallet(name)
 	must(r.T, os.WriteFile(r.path(name+".key"), fmt.Appendf(nil, "0x%x\n", key[:]), 0o600))
-	s, err := r.chain.Fund(r.Context(), key)
+	s, err := r.giveEther(key)
 	must(r.T, err)
 	r.senders[name] = s
 	return s

@@ -15,9 +15,6 @@ import (
 // page is how many records one call reads, well within the gas that nodes allow a call.
 const page = 1000
 
-// claimGas is what the trial of a claim may use. With a sender's margin it is within Ethereum's limit of 2^24.
-const claimGas = 13_900_000
-
 // transferGas is the least that a claim leaves the token for one transfer.
 const transferGas = 400_000
 
@@ -198,7 +195,7 @@ func (v *View) tokenRefuses(ctx context.Context, to unit.Address, amount unit.Mi
 // Claimable lists those of the payments that a claim would pay or return now.
 func (v *View) Claimable(ctx context.Context, numbers []uint64) (claimable []uint64, err error) {
 	trial := v.contract.Claim(numbers)
-	trial.Gas = fmt.Sprintf("%#x", claimGas)
+	trial.Gas = fmt.Sprintf("%#x", evm.MaxEstimate)
 	closed, err := readList(ctx, v, trial, len(numbers), (*evm.Reader).Bool)
 	for i := range closed {
 		if closed[i] {

@@ -22,14 +22,23 @@ const (
 // fees are what a transaction offers for each unit of gas, in wei.
 type fees struct{ tip, maxFee uint64 }
 
-// A market is the going fees, and what a key has to pay them with.
+// A market is the going fees, the room in a block, and what a key has to pay them with.
 type market struct {
-	going   fees
-	wei     float64
-	mostWei float64 // the most that the key has been seen to hold
+	going             fees
+	baseFee, blockGas uint64 // of the latest block
+	wei               float64
+	mostWei           float64 // the most that the key has been seen to hold
 }
 
-func (n Node) market(ctx context.Context, payer unit.Address) (m market, _ error) {
+func (n Node) market(ctx context.Context, payer unit.Address) (market, error) {
+	m, err := n.goingFees(ctx)
+	if err == nil {
+		m.wei, err = n.Wei(ctx, payer)
+	}
+	return m, err
+}
+
+func (n Node) goingFees(ctx context.Context) (m market, _ error) {
 	head, err := n.Block(ctx, Latest)
 	if err != nil {
 		return m, err
@@ -37,9 +46,9 @@ func (n Node) market(ctx context.Context, payer unit.Address) (m market, _ error
 	if m.going.tip, err = n.Number(ctx, "eth_maxPriorityFeePerGas"); err != nil {
 		return m, err
 	}
-	m.going.maxFee = 2*head.BaseFee.Uint64() + m.going.tip
-	m.wei, err = n.Wei(ctx, payer)
-	return m, err
+	m.baseFee, m.blockGas = head.BaseFee.Uint64(), head.GasLimit.Uint64()
+	m.going.maxFee = 2*m.baseFee + m.going.tip
+	return m, nil
 }
 
 // offer prices a transaction. rival is the fees of the one that it must replace, if any.
@@ -55,11 +64,25 @@ func (m market) offer(tx *transaction, rival *fees) (fees, error) {
 		offer = fees{min(offer.tip, least), uint64(min(most, float64(max(offer.maxFee, least))))}
 	} else {
 		offer.maxFee = min(offer.maxFee, maxMarkup*m.going.maxFee)
-		reserve := max(float64(tx.call.SpareGas)*float64(m.going.maxFee), min(spareWei, m.mostWei/2))
-		if tx.call.SpareGas > 0 && m.wei < gas*float64(offer.maxFee)+reserve {
-			return offer, ErrLowOnEther
+		// A call that cannot be divided gives up some of its allowance for a rising fee, to stay within what nodes take.
+		if capped, nextBlock := feeCapWei/gas, m.baseFee+m.baseFee/8+offer.tip; !tx.call.Divisible && capped >= float64(nextBlock) {
+			offer.maxFee = uint64(min(capped, float64(offer.maxFee)))
+		}
+		if err := m.requireRoom(tx.call, tx.gas, offer.maxFee); err != nil {
+			return offer, err
 		}
 	}
 	offer.tip = min(offer.tip, offer.maxFee)
 	return offer, nil
+}
+
+// reserve is the wei that a call with so much SpareGas leaves its key.
+func (m market) reserve(spareGas uint64) float64 {
+	return max(float64(spareGas)*float64(m.going.maxFee), min(spareWei, m.mostWei/2))
+}
+
+// Cost is the wei that a key needs to offer the going fee for some gas.
+func (n Node) Cost(ctx context.Context, gas uint64) (float64, error) {
+	m, err := n.goingFees(ctx)
+	return float64(gas) * float64(m.going.maxFee), err
 }

@@ -183,10 +183,11 @@ const (
 
 // A Block is the part of a block's header that the bridge reads.
 type Block struct {
-	Hash    Data     `json:"hash"`
-	Number  Quantity `json:"number"`
-	Time    Quantity `json:"timestamp"`
-	BaseFee Quantity `json:"baseFeePerGas"`
+	Hash     Data     `json:"hash"`
+	Number   Quantity `json:"number"`
+	Time     Quantity `json:"timestamp"`
+	BaseFee  Quantity `json:"baseFeePerGas"`
+	GasLimit Quantity `json:"gasLimit"`
 }
 
 // Block fetches a block's header.
@@ -205,6 +206,8 @@ type Call struct {
 	Gas  string        `json:"gas,omitempty"` // in hex; the most that a Read may use
 	// SpareGas is how much more gas the sender must still be able to afford, at the going fee.
 	SpareGas uint64 `json:"-"`
+	// Divisible says that the caller can ask for less. The call then fails unsent if it is too large: see ShareToTry.
+	Divisible bool `json:"-"`
 	// Urgent makes the call take the place of whatever its key has waiting, and spend the key's last ether if it must.
 	Urgent bool `json:"-"`
 }

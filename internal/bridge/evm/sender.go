@@ -76,7 +76,7 @@ func (s *Sent) Doubt(err error) error {
 // Submit sends a call, if it would succeed now. It returns a Sent with any failure that comes after signing.
 func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 	call.From = new(s.Key.Address())
-	gas, err := s.Node.Number(ctx, "eth_estimateGas", call)
+	estimate, err := s.Node.estimate(ctx, call)
 	if err != nil {
 		return nil, err
 	}
@@ -84,10 +84,13 @@ func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 		s.turn.Lock()
 		defer s.turn.Unlock()
 	}
-	tx := transaction{chainID: s.ChainID, gas: gas + gas/5, call: call}
 	m, err := s.Node.market(ctx, *call.From)
 	if err != nil {
 		return nil, err
+	}
+	tx := transaction{chainID: s.ChainID, gas: m.gasLimit(estimate), call: call}
+	if call.Divisible {
+		tx.gas = withMargin(estimate)
 	}
 	if !call.Urgent {
 		s.mostWei = max(s.mostWei, m.wei)
@@ -111,15 +114,23 @@ func (s *Sender) Submit(ctx context.Context, call Call) (*Sent, error) {
 		if err = sent.send(ctx); err == nil {
 			s.hashes.note(s.Memo, taken, sent.Hash)
 		}
-		if err == nil || says(err, "insufficient funds") && !refusesRepeat(err) { // The first attempt may be what spent them.
+		if err == nil || isInvalid(err) && !refusesRepeat(err) { // The first attempt may be what spent the funds.
 			return sent, err
 		}
-		if isOutbid := says(err, "underpriced", "replacement"); !call.Urgent || !isOutbid || bids == maxBids {
+		if !call.Urgent || !isOutbid(err) || bids == maxBids {
 			return sent, sent.Doubt(err)
 		}
 		rival = &fees{tip: max(2*tx.tip, m.going.maxFee/maxMarkup), maxFee: tx.maxFee}
 	}
 }
+
+// isInvalid reports whether a node has refused a transaction for what it is, and so has not kept it.
+func isInvalid(err error) bool {
+	return says(err, "insufficient funds", "exceeds the configured cap", "exceeds block gas limit", "gas limit too high")
+}
+
+// isOutbid reports whether a node wants a higher fee. Erigon's words are "could not replace existing tx".
+func isOutbid(err error) bool { return says(err, "underpriced", "replace") }
 
 // place chooses a call's nonce. If it has to outbid a transaction that the node shows there, it returns that one's fees.
 func (s *Sender) place(ctx context.Context, call Call) (nonce uint64, rival *fees, _ error) {

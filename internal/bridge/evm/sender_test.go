@@ -152,3 +152,50 @@ func TestCheapGasDoesNotShrinkTheReserveToNothing(t *testing.T) {
 		require.Equal(t, c.isLow, errors.Is(err, ErrLowOnEther), "%+v: %v", c, err)
 	}
 }
+
+func TestNoCallOffersMoreThanNodesTakeIfItCanHelpIt(t *testing.T) {
+	const gwei, gas = 1e9, 40_000_000
+	m := market{going: fees{gwei, 2*15*gwei + gwei}, baseFee: 15 * gwei, blockGas: 60_000_000, wei: 100e18}
+	offer, err := m.offer(&transaction{gas: gas}, nil)
+	require.NoError(t, err)
+	require.Less(t, float64(offer.maxFee)*gas, 1e18, "a deployment offers less")
+	require.Greater(t, offer.maxFee, m.baseFee+offer.tip)
+
+	for _, c := range []struct {
+		m    market
+		most float64
+	}{
+		{m, maxGas},
+		{market{going: fees{gwei, 200 * gwei}, blockGas: m.blockGas, wei: m.wei}, 5_000_000},
+		{market{going: m.going, blockGas: 8_000_000, wei: m.wei}, 4_000_000},
+		{market{going: fees{gwei, 10 * gwei}, blockGas: m.blockGas, wei: 0.03e18}, 2_000_000},
+	} {
+		_, err = c.m.offer(&transaction{gas: gas, call: Call{Divisible: true, SpareGas: 1_000_000}}, nil)
+		require.InEpsilon(t, 0.9*c.most, ShareToTry(err)*gas, 0.02, err)
+	}
+	require.EqualValues(t, 60_000_000, m.gasLimit(55_000_000))
+	require.EqualValues(t, maxGas, m.gasLimit(16_000_000))
+}
+
+func TestALockOutbidsInEachNodesWordsAndARefusedFeeIsNotInDoubt(t *testing.T) {
+	for words, wantSends := range map[string]int64{
+		"replacement transaction underpriced": maxBids, "could not replace existing tx": maxBids,
+		"tx fee (1.08 ether) exceeds the configured cap (1.00 ether)": 1,
+	} {
+		var sends atomic.Int64
+		node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch body, _ := io.ReadAll(r.Body); {
+			case bytes.Contains(body, []byte("eth_getBlockByNumber")):
+				io.WriteString(w, `{"result":{"baseFeePerGas":"0x100"}}`)
+			case bytes.Contains(body, []byte("eth_sendRawTransaction")):
+				sends.Add(1)
+				fmt.Fprintf(w, `{"error":{"code":-32000,"message":%q}}`, words)
+			default:
+				io.WriteString(w, `{"result":"0x10000"}`)
+			}
+		})
+		_, err := (&Sender{Node: node, Key: &signature.WalletKey{1}}).Submit(t.Context(), Call{Urgent: true})
+		require.Equal(t, wantSends, sends.Load(), words)
+		require.Equal(t, wantSends > 1, errors.Is(err, ErrInDoubt), err)
+	}
+}
