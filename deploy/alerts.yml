@@ -31,7 +31,7 @@ groups:
           summary: The remote signer is not connected.
 
       - alert: HalyardChainHalted
-        expr: halyard_block_age_seconds > 15 and halyard_proven_height <= halyard_height
+        expr: halyard_block_age_seconds > 15 and halyard_proven_height <= halyard_height unless halyard_observer_serving
         for: 15s
         labels: {severity: page}
         annotations:
@@ -64,6 +64,27 @@ groups:
         annotations:
           summary: Some markets have no fresh index price.
 
+      - alert: HalyardNoPrices
+        expr: halyard_unpriced_markets > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: This validator reports no price for some markets.
+
+      - alert: HalyardClockWrong
+        expr: halyard_clock_wrong == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The validator is not ready, since its clock is wrong.
+
+      - alert: HalyardObserverNotServing
+        expr: halyard_observer_serving == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The observer does not serve traders.
+
       - alert: HalyardDiskFilling
         expr: >-
           halyard_disk_free_bytes < 0.1 * halyard_disk_size_bytes
@@ -72,6 +93,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The data disk is over 90% full, or will be full within a day.
+
+      - alert: HalyardLastUpstream
+        expr: halyard_observer_upstreams_up < 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The observer has no upstream to spare.
+
+      - alert: HalyardPriceSourceFailing
+        expr: halyard_price_source_up == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A price source is failing.
 
       - alert: HalyardStoreFailing
         expr: halyard_store_failing == 1 or increase(halyard_store_failures_total[10m]) > 0

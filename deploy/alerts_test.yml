@@ -68,6 +68,10 @@ tests:
       - {series: 'halyard_block_age_seconds{job="halyard", instance="ill"}', values: '20+30x60'}
       - {series: 'halyard_proven_height{job="halyard", instance="ill"}', values: '100x60'}
       - {series: 'halyard_height{job="halyard", instance="ill"}', values: '100x60'}
+      - {series: 'halyard_block_age_seconds{job="halyard", instance="observer"}', values: '20+30x60'}
+      - {series: 'halyard_proven_height{job="halyard", instance="observer"}', values: '100x60'}
+      - {series: 'halyard_height{job="halyard", instance="observer"}', values: '100x60'}
+      - {series: 'halyard_observer_serving{job="halyard", instance="observer"}', values: '0x60'}
     alert_rule_test:
       - {eval_time: 0s, alertname: HalyardChainHalted, exp_alerts: []}
       - eval_time: 30m
@@ -129,6 +133,45 @@ tests:
           - exp_labels: {severity: page, job: halyard, instance: ill}
             exp_annotations: {summary: "Some markets have no fresh index price."}
 
+  - name: HalyardNoPrices
+    interval: 30s
+    input_series:
+      - {series: 'halyard_unpriced_markets{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_unpriced_markets{job="halyard", instance="ill"}', values: '3x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardNoPrices, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardNoPrices
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "This validator reports no price for some markets."}
+
+  - name: HalyardClockWrong
+    interval: 30s
+    input_series:
+      - {series: 'halyard_clock_wrong{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_clock_wrong{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardClockWrong, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardClockWrong
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator is not ready, since its clock is wrong."}
+
+  - name: HalyardObserverNotServing
+    interval: 30s
+    input_series:
+      - {series: 'halyard_observer_serving{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_observer_serving{job="halyard", instance="ill"}', values: '0x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardObserverNotServing, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardObserverNotServing
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The observer does not serve traders."}
+
   - name: HalyardDiskFilling
     interval: 30s
     input_series:
@@ -143,6 +186,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: halyard, instance: ill}
             exp_annotations: {summary: "The data disk is over 90% full, or will be full within a day."}
+
+  - name: HalyardLastUpstream
+    interval: 30s
+    input_series:
+      - {series: 'halyard_observer_upstreams_up{job="halyard", instance="well"}', values: '2x60'}
+      - {series: 'halyard_observer_upstreams_up{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardLastUpstream, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardLastUpstream
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "The observer has no upstream to spare."}
+
+  - name: HalyardPriceSourceFailing
+    interval: 30s
+    input_series:
+      - {series: 'halyard_price_source_up{job="halyard", instance="well", source="okx"}', values: '1x60'}
+      - {series: 'halyard_price_source_up{job="halyard", instance="ill", source="okx"}', values: '0x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardPriceSourceFailing, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardPriceSourceFailing
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill, source: okx}
+            exp_annotations: {summary: "A price source is failing."}
 
   - name: HalyardStoreFailing
     interval: 30s

@@ -5,8 +5,19 @@ global:
 
 rule_files:
   - alerts.yml
+  - bridge-alerts.yml
+
+# Alerts reach people only through an Alertmanager. Route severity "page" to whoever is on call.
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ["127.0.0.1:9093"]
 
 scrape_configs:
   - job_name: halyard # alerts.yml and the dashboard use this name
     static_configs:
       - targets: ["127.0.0.1:8081"]
+  # A custodian adds its program:
+  # - job_name: halyard-bridge
+  #   static_configs:
+  #     - targets: ["127.0.0.1:8091"]

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -121,7 +122,8 @@ func TestADeployedValidator(t *testing.T) {
 	u.fails("status --home "+home, "not_ready: the validator is not running")
 
 	first := issue(t, home, time.Hour)
-	stop := u.spawn(u.command("node --home " + home))
+	validator := u.command("node --home " + home)
+	stop := u.spawn(validator)
 	u.run("status --home %s --wait ready --timeout %v", home, patience)
 	u.isNotTakenForAnother(settings.Listen.Admin, "")
 	u.isNotTakenForAnother(settings.Listen.Admin, "--chain-id "+chainOf(t, home))
@@ -143,10 +145,17 @@ func TestADeployedValidator(t *testing.T) {
 		t.Errorf("an order over TLS: %v: %s", err, out)
 	}
 
+	u.awaitStatus(home, "its prices", func(r *health.Report) bool { return r.Prices != nil })
 	metrics := get(admin+"/metrics", first)
 	named := read(t, deployDir+"dashboard.json") + read(t, deployDir+"alerts.yml")
 	for _, name := range regexp.MustCompile(`\b(halyard|process|go)_\w+`).FindAllString(named, -1) {
-		if !strings.Contains(metrics, "\n"+name+" ") && !strings.Contains(metrics, "\n"+name+"{") {
+		exported := metrics
+		if strings.HasPrefix(name, "halyard_observer_") {
+			exported = observersMetrics()
+		} else if strings.HasPrefix(name, "halyard_bridge_") {
+			continue // lab/crossing holds these against a running program
+		}
+		if !strings.Contains(exported, "\n"+name+" ") && !strings.Contains(exported, "\n"+name+"{") {
 			t.Errorf("deploy/ names %s, which is not exported", name)
 		}
 	}
@@ -162,6 +171,7 @@ func TestADeployedValidator(t *testing.T) {
 		t.Errorf("with a broken key file: %s", got)
 	}
 	second := issue(t, home, 2*time.Hour)
+	must(t, validator.Process.Signal(syscall.SIGHUP)) // as hooks that renew a certificate do
 	u.await("the new certificate", func() bool { return strings.Contains(get(public+"/healthz", second), "200 alive") })
 	u.awaitStatus(home, "its expiry", func(r *health.Report) bool { return r.Machine.CertificateExpires.Equal(second.NotAfter) })
 
@@ -174,6 +184,13 @@ func TestADeployedValidator(t *testing.T) {
 			t.Errorf("this is not JSON: %s", line)
 		}
 	}
+}
+
+func observersMetrics() string {
+	w := httptest.NewRecorder()
+	report := func() health.Report { return health.Report{Observer: new(health.Observer)} }
+	health.Handler(report, http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	return w.Body.String()
 }
 
 // isNotTakenForAnother makes a home that names the admin port of a running validator, and asks for that home's status.

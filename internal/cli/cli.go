@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -24,9 +25,22 @@ import (
 // Main runs the command line and exits. The first interrupt ends the command's
 // context, and a second kills the process.
 func Main() {
-	ctx, restore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if isService(os.Args[1:]) {
+		// Hooks send a service SIGHUP to have it read its files again. A node does that unasked, and none of them may stop for it.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	} else {
+		stops = append(stops, syscall.SIGHUP)
+	}
+	ctx, restore := signal.NotifyContext(context.Background(), stops...)
 	context.AfterFunc(ctx, restore)
 	os.Exit(Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// isService reports whether the arguments name a command that runs until it is stopped, and that others depend on.
+func isService(args []string) bool {
+	cmd, _, err := rootCommand().Find(args)
+	return err == nil && slices.Contains([]string{"halyard node", "halyard signer", "halyard bridge run"}, cmd.CommandPath())
 }
 
 // These exit statuses keep a script from repeating an action. Status 1 says that nothing has been done.

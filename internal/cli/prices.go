@@ -67,6 +67,7 @@ running it takes those of the genesis, and before "halyard join" the default one
 A source that does not count is marked:
   none     it has not quoted the coin
   old      the time on its quote is over 10 s from this machine's
+  frozen   its book has not moved for a minute, or for 10 s while two others have moved away
   empty    its book lacks a side, or is crossed
   wide     its spread is over max_spread
   no-usdt  it is in USDT, and too few sources agree on the price of that

@@ -130,6 +130,7 @@ type node struct {
 
 	awaited atomic.Pointer[engine.Turn] // the turn whose block is awaited
 	census  *census.Census
+	prices  atomic.Pointer[feed.Summary]
 
 	readIndex *readindex.Poller
 
@@ -316,7 +317,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error {
 		prices := feed.Config{
 			Settings: n.Settings.Prices.Settings, Interval: n.Settings.Prices.Interval.Duration,
-			Genesis: n.Genesis, Logger: n.Logger, Reload: n.ReloadPrices,
+			Genesis: n.Genesis, Logger: n.Logger, Reload: n.ReloadPrices, Watch: n.prices.Store,
 			Terms: func() *genesis.Genesis { return n.voter.Head.Load().State.Charters().Newest() },
 		}
 		return feed.Run(ctx, prices, n.gossip.Report)

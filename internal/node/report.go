@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/node/room"
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -55,6 +56,7 @@ func (n *node) readiness() health.Report {
 	r.Network.Validators, r.Network.Peers, r.Traffic.ReceivedBytes = seats.Sitting(), status.Peers, status.ReceivedBytes
 	r.Traffic.SentBytes = status.SentBytes
 	r.Backfill = n.describeBackfill()
+	r.Machine.ClockIsWrong = n.census.ClockIsWrong()
 	return r
 }
 
@@ -98,6 +100,7 @@ func (n *node) report() health.Report {
 }
 
 func (n *node) reportOwnLane(r *health.Report, state *ledger.State) {
+	r.Prices = n.prices.Load()
 	stats := n.gossip.Stats()
 	r.Traffic.Vouched = stats.Vouched
 	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
@@ -133,13 +136,22 @@ func (n *node) tally(network *health.Network, view census.View) {
 		}
 	}
 	// A closed connection shows a validator that has just stopped before its silence does.
+	stays := func(v int) bool {
+		return v < len(view.Members) && view.Members[v].State != census.Down && v != int(n.self) && n.control.Connected(v)
+	}
 	isOther := func(v int) bool {
-		return v < len(view.Members) && view.Members[v].State == census.Up && !view.Members[v].IsFetchingPast && v != int(n.self) && n.control.Connected(v)
+		if !stays(v) {
+			return false
+		}
+		m := &view.Members[v]
+		hasWrongClock := m.ClockDiffers && !n.census.ClockIsWrong()
+		return m.State == census.Up && !m.IsFetchingPast && !hasWrongClock
 	}
 	if n.observer == nil {
 		head := n.voter.Head.Load()
 		network.OthersPower = powerOf(validators, isOther)
 		network.NeededFrom = firstWithoutQuorum(head.State.Charters(), head.Height, isOther)
+		network.NeededFor = feed.StaleWithout(head.State.Terms(), head.State.LatestReports(), head.State.Time(), stays)
 	}
 }
 

@@ -80,6 +80,10 @@ func (s served) IsSlow() bool { return s.census.IsSlow(time.Now()) }
 
 func (s served) TrailsFor() time.Duration { return s.census.TrailsFor(time.Now()) }
 
+var _ gate.Timekeeper = served{}
+
+func (s served) ClockIsWrong() bool { return s.census.ClockIsWrong() }
+
 var _ gate.Keeper = served{}
 
 func (s served) Keep(e *envelope.Envelope, isBacklog bool) (bool, error) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -229,11 +230,10 @@ func TestTheProgramsFollowTheContractOnceEveryFounderIsReplaced(t *testing.T) {
 		t.Errorf("the payee has %v", got)
 	}
 
-	alerts, err := os.ReadFile("../../deploy/bridge-alerts.yml")
-	must(t, err)
-	for _, name := range regexp.MustCompile(`halyard_bridge_\w+`).FindAllString(string(alerts), -1) {
+	named := string(slices.Concat(readFile(t, "../../deploy/bridge-alerts.yml"), readFile(t, "../../deploy/dashboard.json")))
+	for _, name := range regexp.MustCompile(`halyard_bridge_\w+`).FindAllString(named, -1) {
 		if !strings.Contains(r.metrics(0), "# TYPE "+name+" ") {
-			t.Errorf("the alerts name %s, which is not exported", name)
+			t.Errorf("deploy/ names %s, which is not exported", name)
 		}
 	}
 }

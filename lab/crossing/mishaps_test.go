@@ -155,9 +155,11 @@ func TestNoContractIsDeployedThatCountsAFutureWithdrawalAsPaid(t *testing.T) {
 	}
 }
 
-func (r *rig) read(name string) []byte {
-	text, err := os.ReadFile(r.path(name))
-	must(r.T, err)
+func (r *rig) read(name string) []byte { return readFile(r.T, r.path(name)) }
+
+func readFile(t *testing.T, path string) []byte {
+	text, err := os.ReadFile(path)
+	must(t, err)
 	return text
 }
 

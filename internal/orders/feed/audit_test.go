@@ -10,7 +10,7 @@ import (
 func TestAuditOneWrongSourceOfThreeIsOutvotedWhenAnotherIsQuiet(t *testing.T) {
 	sources, start := make([]Heard, 3), time.Unix(0, 0)
 	post := func(source int, price float64, after time.Duration) {
-		sources[source].quotes = map[string]quote{"BTC": {price, price, start.Add(after)}}
+		sources[source].quotes = map[string]quote{"BTC": {bid: price, ask: price, at: start.Add(after)}}
 	}
 	reported := func(after time.Duration) float64 {
 		return judge(sources, DefaultSettings(), testGenesis, start.Add(after)).Markets[0].Price

@@ -1,7 +1,8 @@
 // Package feed reads index prices from the outside world for one validator.
 //
 // A source's price is the middle of its best bid and ask, dated by the source's own
-// clock, and converted to dollars if it is in USDT. The validator reports a market's
+// clock, and converted to dollars if it is in USDT. A new date is not enough: a book that has stopped moving is frozen.
+// The validator reports a market's
 // price only if enough sources are fresh and agree, and otherwise reports 0. A missing
 // price makes a market stale at worst, while a wrong one liquidates people.
 //
@@ -121,6 +122,8 @@ type Config struct {
 	Reload func() (Settings, error)
 	// Terms, if set, gives the newest, so that a market is priced from the moment that its listing commits.
 	Terms func() *genesis.Genesis
+	// Watch, if set, is told how the sources do each interval, once they have had time to answer.
+	Watch func(*Summary)
 }
 
 // reloadEvery is in intervals.
@@ -152,6 +155,9 @@ func Run(ctx context.Context, c Config, report func([]unit.Ticks)) error {
 		begun = begun || warmedUp || slices.Max(prices) > 0
 		if begun {
 			report(prices)
+		}
+		if c.Watch != nil && (begun || len(survey.Sources) == 0) {
+			c.Watch(new(survey.Summary()))
 		}
 		if unpriced := survey.Unpriced(); warmedUp && len(unpriced) > 0 {
 			warning.Do(func() { c.Logger.Warn("too few price sources agree; see halyard prices check", "markets", unpriced) })
@@ -270,7 +276,9 @@ func (f *feed) followSettings(ctx context.Context) {
 				f.config.Logger.Warn("the price settings cannot be reloaded, so the old ones stay", "err", err)
 			})
 		}
-		if changed {
+		if changed && len(settings.Sources) == 0 {
+			f.config.Logger.Warn("the price settings were reloaded, and have no source, so this validator reports no price")
+		} else if changed {
 			f.config.Logger.Info("the price settings were reloaded", "sources", len(settings.Sources))
 		}
 	}

@@ -137,7 +137,7 @@ func TestSettingsAreReloadedUnlessTheyAreWrong(t *testing.T) {
 
 func TestWhichQuotesCount(t *testing.T) {
 	now := time.Now()
-	at := func(price float64) quote { return quote{price, price, now} }
+	at := func(price float64) quote { return quote{bid: price, ask: price, at: now} }
 	for name, c := range map[string]struct {
 		quotes []quote
 		want   float64
@@ -147,13 +147,13 @@ func TestWhichQuotesCount(t *testing.T) {
 		"one of three differs":  {[]quote{at(100), at(100), at(103)}, 0},
 		"two camps":             {[]quote{at(100), at(100), at(100), at(110), at(110), at(110)}, 0},
 		"three are not most":    {[]quote{at(1), at(2), at(100), at(100), at(100), at(200), at(300)}, 0},
-		"a spread at the limit": {[]quote{at(100), at(100), {99.5, 100.5, now}}, 100},
-		"a wider spread":        {[]quote{at(100), at(100), {99.4, 100.6, now}}, 0},
-		"a crossed book":        {[]quote{at(100), at(100), {100.1, 99.9, now}}, 0},
-		"just fresh":            {[]quote{at(100), at(100), {100, 100, now.Add(-MaxAge)}}, 100},
-		"just too old":          {[]quote{at(100), at(100), {100, 100, now.Add(-MaxAge - 1)}}, 0},
-		"from the future":       {[]quote{at(100), at(100), {100, 100, now.Add(time.Hour)}}, 0},
-		"undated":               {[]quote{at(100), at(100), {100, 100, time.Time{}}}, 0},
+		"a spread at the limit": {[]quote{at(100), at(100), {bid: 99.5, ask: 100.5, at: now}}, 100},
+		"a wider spread":        {[]quote{at(100), at(100), {bid: 99.4, ask: 100.6, at: now}}, 0},
+		"a crossed book":        {[]quote{at(100), at(100), {bid: 100.1, ask: 99.9, at: now}}, 0},
+		"just fresh":            {[]quote{at(100), at(100), {bid: 100, ask: 100, at: now.Add(-MaxAge)}}, 100},
+		"just too old":          {[]quote{at(100), at(100), {bid: 100, ask: 100, at: now.Add(-MaxAge - 1)}}, 0},
+		"from the future":       {[]quote{at(100), at(100), {bid: 100, ask: 100, at: now.Add(time.Hour)}}, 0},
+		"undated":               {[]quote{at(100), at(100), {bid: 100, ask: 100, at: time.Time{}}}, 0},
 	} {
 		var sources []Heard
 		for _, q := range c.quotes {

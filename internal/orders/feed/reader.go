@@ -45,6 +45,8 @@ type reader struct {
 	// Only run's goroutine uses these.
 	outageLogged bool
 	keepsUntil   time.Time // a polled connection is given up then, unless it brings a fresh price
+	// streamed has the coins that the present connection has quoted, if it sends every change.
+	streamed map[string]bool
 
 	mu         sync.Mutex
 	quotes     map[string]quote
@@ -62,7 +64,7 @@ func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
 func (r *reader) heard() Heard {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Heard{Name: r.name, Failure: r.failure, Complaints: slices.Clone(r.complaints), inUSDT: r.inUSDT(), quotes: maps.Clone(r.quotes)}
+	return Heard{Name: r.name, Failure: r.failure, Complaints: slices.Clone(r.complaints), inUSDT: r.inUSDT(), isBook: r.BidField != r.AskField, quotes: maps.Clone(r.quotes)}
 }
 
 func (r *reader) run(ctx context.Context) {
@@ -119,12 +121,24 @@ func (r *reader) take(message []byte) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
+	var newest time.Time
 	for coin, q := range quotes {
 		// A venue may answer from several caches, so a later answer can be older. But a quote that is
 		// dated too far ahead to count must not keep out those that would.
-		if held := r.quotes[coin]; !q.at.Before(held.at) || held.at.Sub(now) > MaxAge {
-			r.quotes[coin] = q
+		held := r.quotes[coin]
+		if q.at.Before(held.at) && held.at.Sub(now) <= MaxAge {
+			continue
 		}
+		r.quotes[coin] = q.after(held)
+		if r.streamed != nil {
+			r.streamed[coin] = true
+		}
+		if q.at.After(newest) && q.at.Sub(now) <= MaxAge {
+			newest = q.at
+		}
+	}
+	for coin := range r.streamed {
+		r.quotes[coin] = r.quotes[coin].renewed(newest)
 	}
 	r.failure = nil
 	return true, nil
@@ -185,6 +199,9 @@ func (r *reader) stream(ctx context.Context) error {
 		return err
 	}
 	defer conn.CloseNow()
+	if r.SendsEveryChange {
+		r.streamed = map[string]bool{}
+	}
 	conn.SetReadLimit(maxMessageBytes)
 	go func() { // apart from the reading, since it takes seconds
 		if err := r.subscribe(ctx, conn); err != nil {

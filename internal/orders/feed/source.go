@@ -29,6 +29,9 @@ type Source struct {
 	Subscribe string `toml:"subscribe,omitempty"`
 	// Topic is what to subscribe to for a symbol, with {symbol} or {lowercase} for it.
 	Topic string `toml:"topic,omitempty"`
+	// SendsEveryChange says that a stream is silent about a coin only while its best bid and ask stand.
+	// Each quote is then as fresh as the newest on its connection.
+	SendsEveryChange bool `toml:"sends_every_change,omitempty"`
 
 	SymbolField string `toml:"symbol_field,omitempty"`
 	// BidField and AskField may be the same, for a source that has only one price.
@@ -50,7 +53,7 @@ type Source struct {
 var presets = map[string]Source{
 	"halyard": {SymbolField: "symbol", BidField: "price", AskField: "price", TimeField: "time"},
 	"binance": {
-		URL:       "wss://stream.binance.com:9443/ws",
+		URL:       "wss://stream.binance.com/ws",
 		Subscribe: `{"method":"SUBSCRIBE","params":{topics},"id":1}`, Topic: "{lowercase}@ticker",
 		Symbol: "{market}USDT", Currency: usdt,
 		SymbolField: "s", BidField: "b", AskField: "a", TimeField: "E",
@@ -73,10 +76,11 @@ var presets = map[string]Source{
 		SymbolField: "i", BidField: "b", AskField: "k", TimeField: "t",
 	},
 	"kraken": {
-		URL:         "wss://ws.kraken.com/v2",
-		Subscribe:   `{"method":"subscribe","params":{"channel":"ticker","event_trigger":"bbo","symbol":{topics}}}`,
-		Symbol:      "{market}/USD",
-		SymbolField: "symbol", BidField: "bid", AskField: "ask", TimeField: "timestamp",
+		URL:              "wss://ws.kraken.com/v2",
+		Subscribe:        `{"method":"subscribe","params":{"channel":"ticker","event_trigger":"bbo","symbol":{topics}}}`,
+		SendsEveryChange: true,
+		Symbol:           "{market}/USD",
+		SymbolField:      "symbol", BidField: "bid", AskField: "ask", TimeField: "timestamp",
 	},
 	"okx": {
 		URL:    "https://www.okx.com/api/v5/market/tickers?instType=SPOT",
@@ -109,6 +113,7 @@ func (s Source) resolve(g *genesis.Genesis) (*format, error) {
 	s.URL = cmp.Or(s.URL, preset.URL)
 	s.Subscribe = cmp.Or(s.Subscribe, preset.Subscribe)
 	s.Topic = cmp.Or(s.Topic, preset.Topic, "{symbol}")
+	s.SendsEveryChange = s.SendsEveryChange || preset.SendsEveryChange && s.Subscribe == preset.Subscribe
 	s.SymbolField = cmp.Or(s.SymbolField, preset.SymbolField)
 	s.BidField = cmp.Or(s.BidField, preset.BidField)
 	s.AskField = cmp.Or(s.AskField, preset.AskField)

@@ -9,11 +9,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	// MaxAge is how long a quote counts after the time that its source gave it.
-	MaxAge = 10 * time.Second
-	// maxUSDTAge is longer, since venues send a quote when it changes, and that of USDT seldom does.
-	maxUSDTAge = time.Minute
+// MaxAge is how long a quote counts after the time that its source gave it.
+const MaxAge = 10 * time.Second
+
+// A shelfLife is how long a quote counts: after its source last vouched for it, and after its book last moved.
+// Some venues put a new time on an old book, so only the second ends a quote that is frozen.
+type shelfLife struct{ sinceVouched, sinceMoved time.Duration }
+
+var (
+	coinLife = shelfLife{MaxAge, time.Minute}
+	usdtLife = shelfLife{time.Minute, time.Hour} // its book seldom moves
 )
 
 // usdt stands beside the markets' names wherever a source's prices are kept by name.
@@ -22,7 +27,25 @@ const usdt = "USDT"
 // A quote is a source's best bid and ask, in its own currency. Either is 0 if it is missing.
 type quote struct {
 	bid, ask float64
-	at       time.Time
+	at       time.Time // as the source has dated it
+	// still is for how long before that the book had stood so, and stands for how long after it the source has vouched for it.
+	still, stands time.Duration
+}
+
+// after is q as the successor of a quote.
+func (q quote) after(held quote) quote {
+	if q.bid == held.bid && q.ask == held.ask && !held.at.IsZero() && !q.at.Before(held.at) {
+		q.still = held.still + q.at.Sub(held.at)
+	}
+	return q
+}
+
+// renewed is q, which its source says has stood until some time.
+func (q quote) renewed(until time.Time) quote {
+	if !q.at.IsZero() {
+		q.stands = max(q.stands, until.Sub(q.at))
+	}
+	return q
 }
 
 // Heard is the latest from one source.
@@ -33,6 +56,7 @@ type Heard struct {
 	Complaints []string
 
 	inUSDT bool
+	isBook bool             // or else it gives one price, which may rightly stay the same
 	quotes map[string]quote // by Halyard's name for the coin
 }
 
@@ -56,6 +80,8 @@ type Verdict struct {
 type Opinion struct {
 	Price   float64 // 0 if it has none
 	Problem Problem // empty if it agrees
+
+	isStill bool // it has not moved for MaxAge
 }
 
 // A Problem says why a source did not count.
@@ -65,6 +91,7 @@ type Problem string
 const (
 	NoQuote Problem = "none"    // the source has not quoted the coin
 	Old     Problem = "old"     // its quote's own time is too far from ours
+	Frozen  Problem = "frozen"  // its book has not moved for too long, or while others have
 	Empty   Problem = "empty"   // its book lacks a side, as after a delisting, or is crossed
 	Wide    Problem = "wide"    // its spread is over the limit
 	NoUSDT  Problem = "no-usdt" // its quote is in USDT, for which there is no price
@@ -74,10 +101,10 @@ const (
 // judge works out every price. It reads no clock and does no I/O.
 func judge(sources []Heard, s Settings, g *genesis.Genesis, now time.Time) *Survey {
 	survey := &Survey{Sources: sources}
-	verdict := func(name string, maxAge time.Duration) Verdict {
+	verdict := func(name string, life shelfLife) Verdict {
 		v := Verdict{Name: name}
 		for _, source := range sources {
-			opinion := source.opinion(name, now, maxAge, s.MaxSpread)
+			opinion := source.opinion(name, now, life, s.MaxSpread)
 			if source.inUSDT && opinion.Problem == "" {
 				opinion = inDollars(opinion, survey.USDT.Price)
 			}
@@ -86,29 +113,31 @@ func judge(sources []Heard, s Settings, g *genesis.Genesis, now time.Time) *Surv
 		v.decide(s)
 		return v
 	}
-	survey.USDT = verdict(usdt, maxUSDTAge)
+	survey.USDT = verdict(usdt, usdtLife)
 	for i := range g.Markets {
-		v := verdict(g.Markets[i].Name, MaxAge)
+		v := verdict(g.Markets[i].Name, coinLife)
 		v.settled = g.Markets[i].IsSettled()
 		survey.Markets = append(survey.Markets, v)
 	}
 	return survey
 }
 
-func (h *Heard) opinion(name string, now time.Time, maxAge time.Duration, maxSpread float64) Opinion {
+func (h *Heard) opinion(name string, now time.Time, life shelfLife, maxSpread float64) Opinion {
 	q, quoted := h.quotes[name]
-	middle := (q.bid + q.ask) / 2
+	middle, sinceMoved := (q.bid+q.ask)/2, now.Sub(q.at.Add(-q.still))
 	switch {
 	case !quoted:
 		return Opinion{Problem: NoQuote}
-	case now.Sub(q.at).Abs() > maxAge: // a time in the future must not keep a frozen quote alive either
+	case now.Sub(q.at.Add(q.stands)).Abs() > life.sinceVouched: // a time in the future must not keep a frozen quote alive either
 		return Opinion{Problem: Old}
 	case q.bid == 0 || q.ask < q.bid:
 		return Opinion{Problem: Empty}
 	case q.ask-q.bid > maxSpread*middle:
 		return Opinion{Problem: Wide}
+	case h.isBook && sinceMoved > life.sinceMoved:
+		return Opinion{Problem: Frozen}
 	}
-	return Opinion{Price: middle}
+	return Opinion{Price: middle, isStill: sinceMoved > MaxAge}
 }
 
 // inDollars never assumes that USDT is worth a dollar: its price is most likely to be missing when it is not.
@@ -116,12 +145,38 @@ func inDollars(o Opinion, usdtPrice float64) Opinion {
 	if usdtPrice == 0 {
 		return Opinion{Problem: NoUSDT}
 	}
-	return Opinion{Price: o.Price * usdtPrice}
+	o.Price *= usdtPrice
+	return o
+}
+
+// markFrozen marks each still source that two moving ones have left behind, by a share of its price. Frozen sources could
+// otherwise drag the median, or outvote those that work. It takes two, so that no one venue can silence the rest.
+func (v *Verdict) markFrozen(share float64) {
+	for i := range v.Opinions {
+		still := &v.Opinions[i]
+		if still.Problem != "" || !still.isStill {
+			continue
+		}
+		var above, below int
+		for _, o := range v.Opinions {
+			switch {
+			case o.Problem != "" || o.isStill:
+			case o.Price > still.Price*(1+share):
+				above++
+			case o.Price < still.Price*(1-share):
+				below++
+			}
+		}
+		if max(above, below) >= 2 {
+			still.Problem = Frozen
+		}
+	}
 }
 
 // decide marks the outliers, and sets the price if enough sources are left. They must also
 // be a majority, so that two camps of sources give no price rather than that of either.
 func (v *Verdict) decide(s Settings) {
+	v.markFrozen(s.Tolerance / 4)
 	all := v.counted()
 	if len(all) == 0 {
 		return

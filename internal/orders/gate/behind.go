@@ -34,13 +34,15 @@ type view struct {
 	current bool
 	closed  bool
 
-	laneIsLate bool // takers could pass a cancel that is published now
+	laneIsLate   bool // takers could pass a cancel that is published now
+	clockIsWrong bool
 }
 
 func (g *Gate) view() view {
 	v := view{current: !g.node.CatchingUp()}
 	v.closed = !v.current && g.Closed()
 	v.laneIsLate = g.assurer != nil && g.assurer.LaneIsLate()
+	v.clockIsWrong = g.clockIsWrong()
 	v.state, v.height = g.node.Ledger()
 	return v
 }
@@ -62,6 +64,9 @@ func (v view) check(c candidate, now unit.Time) error {
 	err := v.state.Admit(c.Envelope, v.height, now)
 	if err != nil && !v.current {
 		return ErrCatchingUp
+	}
+	if v.clockIsWrong && restsOnClock(err) {
+		return errWrongClock
 	}
 	if err != nil && laterBlockCanUndo(c.Envelope, err) {
 		return &provisional{error: err, height: v.height, envelope: Arrival{Raw: c.Raw, CancelsOnly: c.CancelsOnly}}

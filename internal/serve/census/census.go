@@ -54,6 +54,8 @@ type Census struct {
 	outcomes atomic.Uint64
 	trailed  atomic.Pointer[spell] // the newest, or nil
 
+	wrongClock atomic.Bool
+
 	mu      sync.Mutex
 	reports []report // by validator
 	samples []sample // the last rateWindow+1
@@ -67,6 +69,8 @@ type report struct {
 	// ours is how high this validator's ledger was then. A bulletin ages, and
 	// judged against a later height its sender would seem to lag.
 	ours unit.Height
+	// lateSince is when the sender's clock began to seem behind this one. It is zero if that has always been so.
+	lateSince time.Time
 }
 
 type sample struct {
@@ -130,7 +134,10 @@ func (c *Census) hear(from unit.Validator, b Bulletin, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	seats := c.makeRoom()
-	c.reports[from] = report{b, now, ours}
+	r := report{Bulletin: b, heard: now, ours: ours}
+	r.followClock(&c.reports[from])
+	c.reports[from] = r
+	c.wrongClock.Store(clockIsWrong(seats, c.reports, now))
 	c.noteIfTrailing(seats, now)
 }
 

@@ -57,6 +57,7 @@ type Member struct {
 	Agreement        Agreement
 	Heard            time.Time // zero if never
 	Lied, PassedOver bool
+	ClockDiffers     bool // from this validator's, beyond ClockTolerance
 }
 
 // A View is the network at one moment.
@@ -84,7 +85,7 @@ func (c *Census) View(now time.Time) View {
 	view.ClockAhead = clockAhead(reports, now)
 	books := booksAfter(view.Blocks)
 	for v, r := range reports {
-		m := Member{Bulletin: r.Bulletin, State: r.state(now, c.cfg.Pace), Agreement: Unknown, Heard: r.heard}
+		m := Member{Bulletin: r.Bulletin, State: r.state(now, c.cfg.Pace), Agreement: Unknown, Heard: r.heard, ClockDiffers: r.clockSide() != 0}
 		m.Lied, m.PassedOver = c.cfg.Judge(unit.Validator(v))
 		if committed, known := books[r.BookHeight]; known && r.HasBook && m.State != Down {
 			if m.Agreement = Differs; committed == r.Book {
@@ -113,7 +114,7 @@ func clockAhead(reports []report, now time.Time) time.Duration {
 	var all []time.Duration
 	for _, r := range reports {
 		if now.Sub(r.heard) <= bulletinLife {
-			all = append(all, r.heard.Sub(r.Clock.Clock()))
+			all = append(all, r.ahead())
 		}
 	}
 	if slices.Sort(all); len(all) == 0 {

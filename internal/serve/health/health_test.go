@@ -1,11 +1,16 @@
 package health
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
 )
 
 func TestWordsProbesAndMetricsAgree(t *testing.T) {
@@ -51,5 +56,27 @@ func TestAHaltIsSuspectedOnlyOnceBlocksAreMissed(t *testing.T) {
 		if strings.Contains(r.String(), "may have halted") != want {
 			t.Errorf("%v after the start:\n%s", age, &r)
 		}
+	}
+}
+
+func TestAFailingSourceAndAWrongClockShowInWordsProbesAndMetrics(t *testing.T) {
+	r := Report{Started: true, Ledger: Ledger{Voting: true, Current: true}, Book: Book{Held: true}}
+	r.Prices = &feed.Summary{
+		Sources: []feed.SourceSummary{{Name: "kraken", Markets: 1}, {Name: "okx", Trouble: "it answered 451"}},
+		Markets: []feed.MarketSummary{{Name: "BTC", Agreeing: 1}},
+	}
+	require.Empty(t, r.WhyNotReady(), "it serves traders as well with no prices")
+	r.Machine.ClockIsWrong = true
+	get := func(path string) string {
+		w := httptest.NewRecorder()
+		Handler(func() Report { return r }, http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		return fmt.Sprint(w.Code, " ", w.Body)
+	}
+	require.Contains(t, get("/readyz"), "503 not ready: its clock")
+	for _, want := range []string{"reports 0 of 1 markets, and 1 of its 2 sources work", "okx is failing: it answered 451", "no price for BTC", "its clock"} {
+		require.Contains(t, r.String(), want)
+	}
+	for _, want := range []string{`price_source_up{source="okx"} 0`, `price_source_up{source="kraken"} 1`, `price_sources_agreeing{market="BTC"} 1`, "unpriced_markets 1", "clock_wrong 1"} {
+		require.Contains(t, get("/metrics"), "\nhalyard_"+want+"\n")
 	}
 }

@@ -28,7 +28,7 @@ func Handler(report func() Report, next http.Handler) http.Handler {
 // Probes serves /healthz and /readyz, and leaves other paths to next.
 //
 // A validator is healthy whenever it answers: it stops by itself if a part of it
-// fails, and a restart would only lose its book. It is ready if it is witnessing,
+// fails, and a restart would only lose its book. It is ready if it is witnessing and its clock is right,
 // and an observer is ready if its ledger and its book are current.
 func Probes(report func() Report, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

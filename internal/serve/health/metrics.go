@@ -61,6 +61,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.traffic(r.Traffic)
 		out.storage(r.Storage)
 	}
+	if r.Prices != nil {
+		out.prices(r.Prices)
+	}
 }
 
 type exporter chan<- prometheus.Metric
@@ -92,6 +95,7 @@ func (e exporter) machine(m Machine) {
 	e.gauge("disk_size_bytes", "The size of that disk.", float64(m.DiskBytes))
 	e.gauge("damaged_folders", "How many data/damaged-* folders there are.", float64(m.DamagedFolders))
 	e.gauge("clock_ahead_seconds", "This clock less the median peer's, plus the way from that peer.", m.ClockAhead.Seconds())
+	e.gauge("clock_wrong", "1 if this validator is not ready, since its clock is too far from most of its peers'.", oneIf(m.ClockIsWrong))
 	if !m.CertificateExpires.IsZero() {
 		e.gauge("certificate_expiry_timestamp_seconds", "When the API's TLS certificate expires.", float64(m.CertificateExpires.Unix()))
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -38,6 +39,8 @@ type Report struct {
 	Machine  Machine  `json:"machine"`
 	Storage  Storage  `json:"storage"`
 	Traffic  Traffic  `json:"traffic"`
+	// Prices is nil for an observer, and until the sources have had time to answer.
+	Prices *feed.Summary `json:"prices,omitempty"`
 }
 
 // Ledger is all that decides whether the validator votes.
@@ -105,10 +108,12 @@ type Network struct {
 	EmptyBlocks int   `json:"recent_empty_blocks"`
 	QuorumPower int64 `json:"quorum_power"`
 	VotingPower int64 `json:"voting_power"`
-	// OthersPower is that of the others that vote, have a current book, and have all of the past that can be had.
+	// OthersPower is that of the others that vote, have a current book and a right clock, and have all of the past that can be had.
 	OthersPower int64 `json:"others_power"`
 	// NeededFrom is where a pending charter begins under which those others are too few, or 0.
 	NeededFrom unit.Height `json:"needed_from,omitempty"`
+	// NeededFor names the markets that would go stale without this validator's reports.
+	NeededFor []string `json:"needed_for,omitempty"`
 }
 
 // Machine is what the operator provides.
@@ -119,6 +124,7 @@ type Machine struct {
 	DamagedFolders int    `json:"damaged_folders"`
 	// ClockAhead is against the median peer, and includes the way from it.
 	ClockAhead         time.Duration `json:"clock_ahead_ns"`
+	ClockIsWrong       bool          `json:"clock_is_wrong,omitempty"`
 	CertificateExpires time.Time     `json:"certificate_expires,omitzero"`
 }
 
@@ -152,21 +158,43 @@ func (r *Report) Witnessing() bool {
 	return census.Witnessing(r.Ledger.Voting, r.Book.Held, r.Book.Height, r.Ledger.Height, r.Pace)
 }
 
-// WhyNotReady is empty if a validator is witnessing, or an observer is serving.
+// WhyNotReady is empty if a validator is witnessing with a right clock, or an observer is serving.
 func (r *Report) WhyNotReady() string {
 	if r.Observer != nil {
 		return r.whyNotServing()
 	}
-	return cmp.Or(r.WhyNotVoting(), r.WhyNotWitnessing())
+	return cmp.Or(r.whyClockIsWrong(), r.WhyNotVoting(), r.WhyNotWitnessing())
+}
+
+func (r *Report) whyClockIsWrong() string {
+	if !r.Machine.ClockIsWrong {
+		return ""
+	}
+	return fmt.Sprintf("its clock is over %v from most of its peers': mend NTP, or the links if they are that slow", census.ClockTolerance)
 }
 
 func (r *Report) bookKeepsUp() bool {
 	return r.Book.Held && !census.Trails(r.Book.Height, r.Ledger.Height, r.Pace)
 }
 
-// CanBeSpared reports whether the others could decide and witness blocks without it.
+// CanBeSpared reports whether the others could decide and witness blocks without it, and keep every index that is fresh so.
 func (r *Report) CanBeSpared() bool {
-	return r.Observer != nil || r.Started && r.Network.OthersPower >= r.Network.QuorumPower && r.Network.NeededFrom == 0
+	n := r.Network
+	return r.Observer != nil || r.Started && n.OthersPower >= n.QuorumPower && n.NeededFrom == 0 && len(n.NeededFor) == 0
+}
+
+func (r *Report) describeSparing() string {
+	n := r.Network
+	power := fmt.Sprintf("the others that are up and whole have a power of %d, and a block needs %d", n.OthersPower, n.QuorumPower)
+	switch {
+	case r.CanBeSpared():
+		return "yes: " + power
+	case n.NeededFrom != 0:
+		return fmt.Sprintf("no: the others that are up and whole are too few under the charter that begins at block %d", n.NeededFrom)
+	case n.OthersPower < n.QuorumPower:
+		return "no: " + power
+	}
+	return "no: too few of the others report a price for " + some(n.NeededFor)
 }
 
 // WhyNotVoting is empty if it is.
@@ -263,14 +291,11 @@ func (r *Report) String() string {
 	line("Disk:", "%s", r.describeStorage())
 	line("Network:", "of %d validators, %d up, %d lagging, %d catching up, %d down",
 		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
-	verdict := "no"
-	if r.CanBeSpared() {
-		verdict = "yes"
+	if r.Prices != nil {
+		line("Prices:", "%s", describePrices(r.Prices))
 	}
-	if n.NeededFrom != 0 {
-		line("May stop:", "no: the others that are up and whole are too few under the charter that begins at block %d", n.NeededFrom)
-	} else if r.Observer == nil {
-		line("May stop:", "%s: the others that are up and whole have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
+	if r.Observer == nil {
+		line("May stop:", "%s", r.describeSparing())
 	}
 	if r.Downstreams > 0 {
 		line("Observers:", "%d follow this node", r.Downstreams)
@@ -299,6 +324,7 @@ func (r *Report) warnings() (all []string) {
 		}
 	}
 	n := r.Network
+	warn(r.Machine.ClockIsWrong, "%s", r.whyClockIsWrong())
 	warn(r.whyUpgrade() != "", "%s", r.whyUpgrade())
 	warn(n.VotingPower < n.QuorumPower && r.Ledger.Age > haltAfter, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
 	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
@@ -308,6 +334,9 @@ func (r *Report) warnings() (all []string) {
 	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)
 	warn(len(n.Versions) > 1, "the network runs %d versions", len(n.Versions))
 	warn(r.Ledger.StaleMarkets > 0, "markets with no fresh index price: %d", r.Ledger.StaleMarkets)
+	if r.Prices != nil {
+		warnOfPrices(r.Prices, warn)
+	}
 	for _, lack := range r.Backfill.Gone {
 		warn(true, "no peer has some of the %s that this node would keep; the newest is number %d", lack.Part, lack.Number)
 	}

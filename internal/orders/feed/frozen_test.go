@@ -1,0 +1,133 @@
+package feed
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+)
+
+// A panel is a reader for each venue, to which a test hands messages in the venue's dialect.
+type panel struct {
+	t       *testing.T
+	readers map[string]*reader
+}
+
+func newPanel(t *testing.T) *panel {
+	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) // a simulated clock begins before any time that a venue may give
+	p := &panel{t: t, readers: map[string]*reader{}}
+	for _, name := range Venues() {
+		format, err := Source{Preset: name}.resolve(testGenesis)
+		require.NoError(t, err)
+		p.readers[name] = newReader(format, time.Second, slog.New(slog.DiscardHandler))
+	}
+	return p
+}
+
+func tickerOf(venue, coin string, middle float64, at time.Time) []byte {
+	return fmt.Appendf(nil, dialects[venue].ticker, coin, middle*0.999, middle*1.001, dialects[venue].stamp(at))
+}
+
+func (p *panel) quote(coin string, middle float64, venues ...string) {
+	for _, name := range venues {
+		_, err := p.readers[name].take(tickerOf(name, coin, middle, time.Now()))
+		require.NoError(p.t, err)
+	}
+}
+
+func (p *panel) bitcoin() float64 {
+	var heard []Heard
+	for _, r := range p.readers {
+		heard = append(heard, r.heard())
+	}
+	return judge(heard, DefaultSettings(), testGenesis, time.Now()).Markets[0].Price
+}
+
+func TestBooksThatStandStillUnderNewDatesDoNotHoldThePrice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPanel(t)
+		for second := range 12 {
+			p.quote("BTC", 60_000, "bitstamp", "cryptocom")
+			p.quote("BTC", 60_000+100*float64(second), "kraken", "coinbase")
+			time.Sleep(time.Second)
+		}
+		require.Zero(t, p.bitcoin(), "the two that work are too few, and the frozen ones are 1.8% behind")
+
+		p.quote(usdt, 1, "bitstamp", "cryptocom", "kraken")
+		p.quote("BTC", 61_100, "okx")
+		require.InDelta(t, 61_100, p.bitcoin(), 1)
+	})
+}
+
+func TestAQuietMarketKeepsItsPriceForAMinuteWhateverOneVenueSays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPanel(t)
+		for second := range 70 {
+			p.quote("BTC", 60_000, "bitstamp", "cryptocom", "kraken")
+			p.quote("BTC", 70_000+float64(second), "coinbase")
+			if second <= 60 {
+				require.InDelta(t, 60_000, p.bitcoin(), 1, second)
+			} else {
+				require.Zero(t, p.bitcoin(), second)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// Kraken quoted USDT five minutes ago, and has since spoken only of another coin. Coinbase is down.
+func TestOneVenuesOutageTakesNoOtherAway(t *testing.T) {
+	venues, settings := openVenues(t)
+	venues["coinbase"].change(func() { venues["coinbase"].blocked = true })
+	for _, name := range []string{"bitstamp", "kraken"} {
+		venues[name].set("ETH", 0)
+	}
+	for i := range settings.Sources {
+		if settings.Sources[i].Preset != "kraken" {
+			continue
+		}
+		settings.Sources[i].URL = serve(t, "ws", func(w http.ResponseWriter, r *http.Request) {
+			conn, err := websocket.Accept(w, r, nil)
+			if err != nil {
+				return
+			}
+			defer conn.CloseNow()
+			err = conn.Write(r.Context(), websocket.MessageText, tickerOf("kraken", usdt, 1, time.Now().Add(-5*time.Minute)))
+			for ; err == nil; time.Sleep(testInterval) {
+				err = conn.Write(r.Context(), websocket.MessageText, tickerOf("kraken", "BTC", 60_000, time.Now()))
+			}
+		})
+	}
+	follow(t, Config{Settings: settings})(btc, eth)
+}
+
+func TestAStreamVouchesOnlyForWhatItsPresentConnectionHasSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPanel(t)
+		kraken := p.readers["kraken"]
+		problem := func() Problem {
+			heard := kraken.heard()
+			return heard.opinion("ETH", time.Now(), coinLife, 0.01).Problem
+		}
+		kraken.streamed = map[string]bool{}
+		p.quote("ETH", 3000, "kraken")
+		time.Sleep(2 * MaxAge)
+		require.Equal(t, Old, problem())
+		p.quote("BTC", 60_000, "kraken")
+		require.Empty(t, problem())
+
+		_, err := kraken.take(tickerOf("kraken", "ETH", 3100, time.Now().Add(-time.Second)))
+		require.NoError(t, err)
+		require.InDelta(t, 3100, kraken.quotes["ETH"].bid, 4, "a change that is dated before another coin's still counts")
+
+		kraken.streamed = map[string]bool{} // as after a new dial
+		time.Sleep(2 * MaxAge)
+		p.quote("BTC", 60_001, "kraken")
+		require.Equal(t, Old, problem())
+	})
+}
