@@ -94,7 +94,7 @@ async function misleadObserver(custodian, withdrawal, { name, swaps, withheld, i
   const observer = new Validator(validator.binary, custodian.folder, `misled-${k}`, validator.port + 150 + 2 * k);
   const [api, admin] = [0, 1].map((i) => `127.0.0.1:${observer.port + i}`);
   observer.flags = ["--genesis", custodian.at("genesis.json"), "--api", api, "--admin", admin];
-  observer.flags.push("--upstream", await upstream.start());
+  observer.flags.push("--upstream", `any@${await upstream.start()}`);
   const formatMarker = fs.readdirSync(validator.data).find((file) => file.startsWith("format-"));
   for (const file of isInformed ? [formatMarker, "archive/seats"] : [])
     fs.cpSync(path.join(validator.data, file), path.join(observer.data, file), { recursive: true });

@@ -10,7 +10,7 @@ import (
 // The operator types the guide as root, and each user has marks of its own. This process has those of the service's user.
 func TestTheGuideEnrolsWithARecordThatTheServiceTrusts(t *testing.T) {
 	m := newGuide(t, 1).machine("ana", "PORT=8080", "PRICES="+steadyPrices(t), signrecord.RuntimeDirVariable+"="+localmarks.OtherUsersFolder)
-	m.follow("enrol")
+	m.enrol()
 
 	record, err := signrecord.Read(m.path("home/"+signrecord.FileName), "guide-1")
 	must(t, err)

@@ -21,7 +21,7 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 	enrol := func(name string) *machine {
 		m := g.machine(name, fmt.Sprint("PORT=", g.apiPort+machines*portsEach), "PRICES="+prices)
 		machines++
-		m.follow("enrol")
+		m.enrol()
 		return m
 	}
 	bank := g.machine("bank")
@@ -48,7 +48,8 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 	if founders.Wait(); t.Failed() {
 		t.FailNow()
 	}
-	clerk.do("cp ../ana/home/upgrade.json ../ana/home/config.toml halyard-net; cp -r halyard-net ../bank")
+	ana.follow("give the addresses")
+	clerk.do("cp ../ana/home/upgrade.json ../ana/halyard-net/config.toml halyard-net; cp -r halyard-net ../bank")
 	load := startTrading(g.user, clerk.path("halyard-net"), custodian)
 	followTheCustodyGuide(bank)
 
@@ -63,7 +64,7 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 		clerk.do("rm -f decree.json")
 		shows(clerk.follow(step), says)
 		for _, m := range signers {
-			clerk.env = append(clerk.env, "OPERATOR_KEY="+m.path("home/operator.key"))
+			clerk.env = append(clerk.env, "OPERATOR_KEY="+m.path("operator.key"))
 			clerk.follow("sign for a seat")
 		}
 		g.await("the others to hear that all vote", func() bool {
@@ -93,7 +94,7 @@ func TestTheGuideToChangingValidators(t *testing.T) {
 		enact("retire a validator", "There are then 4 validators", cy, di, eve, anaAgain)
 		ben.follow("destroy the keys")
 	})
-	refusal, _ := clerk.shell("halyard decree sign decree.json --key ../ana/home/operator.key --genesis halyard-net/genesis.json")
+	refusal, _ := clerk.shell("halyard decree sign decree.json --key ../ana/operator.key --genesis halyard-net/genesis.json")
 	shows(refusal, "is not an operator's key")
 
 	// Two move at once, so neither can dial the other until it has read the new address. With

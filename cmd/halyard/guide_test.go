@@ -117,6 +117,13 @@ func (m *machine) follow(step string) string {
 	return m.do(strings.ReplaceAll(m.steps[step], "--timeout 1h", fmt.Sprint("--timeout ", patience)))
 }
 
+// enrol takes the machine's working folder, which is outside its home, for the offline machine.
+func (m *machine) enrol() {
+	m.t.Helper()
+	m.env = append(m.env, "OPERATOR="+strings.TrimSpace(m.follow("make an operator key")))
+	m.follow("enrol")
+}
+
 // Four operators found a network, and three start it. While it trades the fourth
 // joins, another loses its disk, and then each upgrades in turn.
 func TestTheOperatingGuide(t *testing.T) {
@@ -131,7 +138,7 @@ func TestTheOperatingGuide(t *testing.T) {
 	var operators []*machine
 	for i, name := range []string{"ana", "ben", "cy", "di"} {
 		m := g.machine(name, fmt.Sprint("PORT=", g.apiPort+i*portsEach), "PRICES="+prices)
-		m.follow("enrol")
+		m.enrol()
 		organiser.do(fmt.Sprintf("mkdir -p cards; cp '%s' cards/%s.json", m.path("home/card.json"), name))
 		operators = append(operators, m)
 	}

@@ -49,7 +49,7 @@ The validator takes five ports from --port up: the traders' API, the admin API
 	flags.IntVar(&f.port, "port", 8080, "the first of its ports")
 	flags.StringVar(&f.API, "public-url", "", "where traders reach it (default: http://HOST:PORT)")
 	flags.StringVar(&f.signer, "signer", "", "listen for a remote signer at this `ADDRESS`, tcp://HOST:PORT or unix:///PATH")
-	flags.StringVar(&f.operatorKey, "operator-key", "", "the public `KEY` that halyard upgrade key printed on an offline machine (default: make one here)")
+	flags.StringVar(&f.operatorKey, "operator-key", "", "the public `KEY` that halyard upgrade key printed on an offline machine (default: make one beside the home folder)")
 	f.prices.define(cmd)
 	return cmd
 }
@@ -85,7 +85,7 @@ func (f *enrolFlags) run(out io.Writer) error {
 	fmt.Fprintln(out, "Publish the card itself only when every operator has published a hash.")
 	fmt.Fprintln(out, "Back up the .key files: they cannot be replaced.")
 	if f.operatorKey == "" {
-		fmt.Fprintf(out, "Move %s to an offline machine. It signs decrees, and the validator does not use it.\n", config.OperatorKeyFile)
+		fmt.Fprintf(out, "Move %s to an offline machine. It signs decrees, and the validator does not use it.\n", config.OperatorKeyBeside(f.home))
 	}
 	return nil
 }
@@ -148,7 +148,7 @@ that your keys are among them. Then copy in the genesis, and list the peers in
 config.toml. Its other settings are kept; comments of your own are not.
 
 With --newcomer, join a network that is running, for a decree to seat you. The folder
-needs genesis.json, upgrade.json, and a sitting validator's config.toml or cards.json.
+needs genesis.json, upgrade.json, and cards.json or what "halyard addresses" prints.
 The proof of who sits is fetched from the nodes in its network.json.`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -158,6 +158,8 @@ The proof of who sits is fetched from the nodes in its network.json.`,
 			join := config.Join
 			if isNewcomer {
 				join = config.JoinAsNewcomer
+			} else if err := checkStepsIn(assembled); err != nil {
+				return err
 			}
 			h, err := join(home, assembled, hash)
 			if err != nil {
@@ -175,6 +177,18 @@ The proof of who sits is fetched from the nodes in its network.json.`,
 	cmd.Flags().StringVar(&hash, "hash", "", "the genesis's hash, from the other operators")
 	cmd.Flags().BoolVar(&isNewcomer, "newcomer", false, "your keys are not in the genesis: a decree will seat them")
 	return cmd
+}
+
+// checkStepsIn is checkSteps for an assembled folder. It leaves any other fault of that to config.Join.
+func checkStepsIn(assembled string) error {
+	g, err := config.ReadGenesis(filepath.Join(assembled, config.GenesisFile))
+	if err != nil {
+		return nil
+	}
+	if _, err := config.LoadUpgrade(assembled, g); err == nil && !config.IsHeldToDecrees(g) {
+		return nil
+	}
+	return checkSteps(g)
 }
 
 func fetchSeats(cmd *cobra.Command, newcomer *config.Home, network string) error {

@@ -19,21 +19,27 @@ import (
 // globalRoundTrip is that of validators on three continents.
 const globalRoundTrip = 150 * time.Millisecond
 
+// leastWithdrawalFloor only lets the last small balance leave. A larger one would let a thief empty a young venue at once.
+const leastWithdrawalFloor = "10"
+
 // genesisFlags describe a new network but for its validators, to both `halyard init` and `halyard genesis`.
 type genesisFlags struct {
-	dir, chainID      string
-	custodians, funds []string
-	threshold         int
-	roundTrip         time.Duration
-	stockDomains      bool
-	mainnetReplay     bool
+	dir, chainID               string
+	custodians, funds          []string
+	threshold                  int
+	insurance, withdrawalFloor string
+	roundTrip                  time.Duration
+	stockDomains               bool
+	mainnetReplay              bool
 }
 
 func (f *genesisFlags) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
-	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
+	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit; over half (default: the least such)")
+	flags.StringVar(&f.insurance, "insurance", "0", "the `USD` with which the insurance fund starts; the custodians must be given as much")
+	flags.StringVar(&f.withdrawalFloor, "withdrawal-floor", leastWithdrawalFloor, "the `USD` that may leave in an hour even if that is over a tenth of all the money")
 	flags.DurationVar(&f.roundTrip, "round-trip", globalRoundTrip,
 		"the ping within which a typical validator reaches two thirds of the others, such as 2ms in one city; it sets the block interval for good")
 	// This lets Hyperliquid's bots trade here with their testnet setting; there is no gain to measure. It is off
@@ -52,7 +58,10 @@ func (f *genesisFlags) warn(out io.Writer, g *genesis.Genesis) {
 		fmt.Fprint(out, "\n"+replayWarning(g))
 	}
 	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
-		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
+		fmt.Fprintln(out, "Nobody can hold money on this network until a decree names custodians: it was made without --fund or --custodians.")
+	}
+	for _, note := range g.Omissions() {
+		fmt.Fprintln(out, note)
 	}
 }
 
@@ -72,6 +81,12 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 		Markets:    config.DefaultMarkets(),
 		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold, Founding: rand.Text()},
 		Accounts:   accounts,
+	}
+	if g.Insurance, err = unit.ParseMicros(f.insurance); err != nil {
+		return nil, fmt.Errorf("%w: --insurance: %w", usage.Err, err)
+	}
+	if g.Rules.WithdrawalFloor, err = unit.ParseMicros(f.withdrawalFloor); err != nil {
+		return nil, fmt.Errorf("%w: --withdrawal-floor: %w", usage.Err, err)
 	}
 	if g.ChainID == "" {
 		g.ChainID = config.RandomChainID("halyard")

@@ -23,7 +23,7 @@ type observerFlags struct {
 func (f *observerFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.genesis, "genesis", "", "be an observer of the network with this genesis `FILE`")
-	flags.StringSliceVar(&f.upstreams, "upstream", nil, "with --genesis, a follow port as `[KEY@]HOST:PORT`; may be repeated")
+	flags.StringSliceVar(&f.upstreams, "upstream", nil, "with --genesis, a follow port as `[KEY@]HOST:PORT`, where only a validator's needs no key; may be repeated")
 	flags.StringSliceVar(&f.seeds, "seed", nil, "with --genesis, a follow port from which to look for upstreams, as `[KEY@]HOST:PORT`; may be repeated")
 	flags.StringVar(&f.api, "api", "", "with --genesis, set listen.api (at first :8080)")
 	flags.StringVar(&f.admin, "admin", "", "with --genesis, set listen.admin (at first 127.0.0.1:8081)")

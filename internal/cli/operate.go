@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
@@ -30,7 +31,7 @@ var errNotReady = errors.New("not_ready")
 
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
-		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), pricesCommand(),
+		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), addressesCommand(), pricesCommand(),
 		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), reclaimCommand(), upgradeCommand(),
 	}
 }
@@ -65,6 +66,7 @@ func checkCommand() *cobra.Command {
 				return err
 			}
 			describeHome(cmd.OutOrStdout(), home)
+			warnOfHome(cmd.ErrOrStderr(), home)
 			return nil
 		},
 	}
@@ -75,6 +77,9 @@ func checkCommand() *cobra.Command {
 
 func checkGenesis(cmd *cobra.Command, path string) error {
 	g, err := config.ReadNewGenesis(path)
+	if err == nil {
+		err = cmp.Or(charter.CheckFounding(g), checkSteps(g))
+	}
 	if err != nil {
 		if running, laxErr := config.ReadGenesis(path); laxErr == nil {
 			return fmt.Errorf("%w\nA network that already runs on this file keeps it, with the hash %v", err, running.Hash())
@@ -190,6 +195,7 @@ func (s ownStatus) run(ctx context.Context, out io.Writer, asJSON bool) error {
 		err = json.NewEncoder(out).Encode(report)
 	} else {
 		_, err = fmt.Fprint(out, report)
+		warnOfOperatorKeys(out, s.home)
 	}
 	return cmp.Or(err, s.shortfall(report))
 }

@@ -111,7 +111,10 @@ func (s *sites) directory() config.Directory {
 	for _, l := range s.public() {
 		d.Endpoints = append(d.Endpoints, "http://"+l.API)
 	}
-	for _, l := range s.public() {
+	for i, l := range s.public() {
+		if i < len(s.admitted) {
+			l.Follow = s.admitted[i].String() + "@" + l.Follow
+		}
 		d.Follow = append(d.Follow, l.Follow)
 	}
 	return d

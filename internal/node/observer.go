@@ -38,6 +38,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -171,8 +172,12 @@ func (o *observer) openUpstreams() error {
 	if err != nil {
 		return err
 	}
-	if o.upstreams, err = follow.NewUpstreams(o.Genesis, o.Key, addresses, o.Logger); err != nil || len(seeds) == 0 {
+	if o.upstreams, err = follow.NewUpstreams(o.Genesis, o.Key, addresses, o.Logger); err != nil {
 		return err
+	}
+	o.upstreams.Seats = func() genesis.Validators { return o.seats.Charters().Newest().Validators }
+	if len(seeds) == 0 {
+		return nil
 	}
 	tree := follow.Tree{Seeds: seeds, IsFollowed: func() bool { return o.downstreams() > 0 }}
 	if o.followPort != nil && o.Settings.Follow.Strangers > 0 {

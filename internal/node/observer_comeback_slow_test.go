@@ -85,6 +85,7 @@ func TestNewObserversGetTheFinishedOrdersOfThePast(t *testing.T) {
 	hub, edge := n.observerOf(0), n.observerOf(1)
 	hub.Settings.Listen.Follow, n.configs[1].Settings.Listen.Follow = n.configs[1].Settings.Listen.Follow, ""
 	hub.Settings.Follow.Strangers = 1
+	edge.Settings.Follow.Upstreams = []string{"any@" + hub.Settings.Listen.Follow}
 	hub.Settings.StateSyncAfter, edge.Settings.StateSyncAfter = 16, 16
 	n.start(0, 1, 2, 3)
 	n.ready(0, 1, 2, 3)

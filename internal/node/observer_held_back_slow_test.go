@@ -114,7 +114,7 @@ func TestAnUpstreamThatPadsItsLedgerCannotKeepAnObserverFromStarting(t *testing.
 			server.StartTLS()
 			t.Cleanup(server.Close)
 
-			cfg, _ := n.observerConfig(t, server.Listener.Addr().String(), n.honest)
+			cfg, _ := n.observerConfig(t, "any@"+server.Listener.Addr().String(), n.honest)
 			cfg.Settings.StateSyncAfter = 16
 			observer, _ := launch(t, cfg)
 			requireServingWithin(t, n, observer, 40*time.Second)

@@ -204,7 +204,7 @@ func (n *observedNetwork) observe(t *testing.T, l *liar, jumpAfter uint64) (haly
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg, log := n.observerConfig(t, port.Addr().String(), n.honest)
+	cfg, log := n.observerConfig(t, "any@"+port.Addr().String(), n.honest)
 	cfg.Settings.StateSyncAfter = jumpAfter
 	l.Source = n.lender
 	server := follow.NewServer(follow.ServerConfig{

@@ -70,7 +70,7 @@ func TestOneUpstreamThatDripsAFalseLedgerDoesNotHoldUpAnObserver(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			cfg, _ := n.observerConfig(t, port.Addr().String(), n.honest)
+			cfg, _ := n.observerConfig(t, "any@"+port.Addr().String(), n.honest)
 			cfg.Settings.StateSyncAfter = 2
 			server := follow.NewServer(follow.ServerConfig{
 				Genesis: n.genesis, Key: config.NewKey(), Source: n.lender, Archive: n.lender.archive, Logger: cfg.Logger,

@@ -56,7 +56,7 @@ func TestCustodiansThatAreValidatorsLeaveTheContractWithTheirSeats(t *testing.T)
 		awaitCharter()
 		r.halyard(0, "", "status --home %s --wait ready --timeout %v", heir.dir, patience)
 		r.validators[i].kill()
-		r.validators[i], r.endpoints[i], generations[i], operators[i] = heir, api, "heir", filepath.Join(heir.dir, "operator.key")
+		r.validators[i], r.endpoints[i], generations[i], operators[i] = heir, api, "heir", config.OperatorKeyBeside(heir.dir)
 		_, err := config.Directory{Endpoints: r.endpoints, Bridge: r.contract}.Write(r.dir)
 		must(t, err)
 	}

@@ -102,6 +102,10 @@ func (cs Changes) amend(terms *genesis.Genesis) error {
 	if err != nil {
 		return err
 	}
+	return a.amend(terms)
+}
+
+func (a *Amendment) amend(terms *genesis.Genesis) error {
 	for _, c := range a.clauses() {
 		if c.isEmpty() {
 			continue

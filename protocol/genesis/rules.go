@@ -61,7 +61,7 @@ type Rules struct {
 	MarginNotice unit.Time `json:"margin_notice_us,omitzero"`
 }
 
-// DefaultRules suit a public network.
+// DefaultRules suit a public network, but for WithdrawalFloor, which suits a test network. The commands that found a real one lower it.
 func DefaultRules() Rules {
 	return Rules{
 		BlockInterval: UsualInterval,

@@ -58,15 +58,28 @@ func (vs Validators) validate(c *checker) { vs.validateFrom(c, 0) }
 func (vs Validators) CheckFrom(first int) error {
 	return check(func(c *checker) {
 		for i := first; i < len(vs); i++ {
-			v := &vs[i]
-			c.require(nameSyntax.MatchString(v.Name) && (v.Region == "" || nameSyntax.MatchString(v.Region)),
-				"the name and region of %q must be 1 to 48 letters, digits, dots or dashes", v.Name)
-			isTaken := slices.ContainsFunc(vs[:i], func(other Validator) bool { return other.Name == v.Name })
-			c.require(!isTaken, "the name %q has been used: a new seat needs a new one", v.Name)
-			v.Contact.validate(c)
+			vs.validateName(c, i)
+			vs[i].Contact.validate(c)
 		}
 		vs.validateFrom(c, first)
 	})
+}
+
+// CheckNames is the part of CheckFrom that Validate leaves out, since the first releases founded networks without it.
+func (vs Validators) CheckNames() error {
+	return check(func(c *checker) {
+		for i := range vs {
+			vs.validateName(c, i)
+		}
+	})
+}
+
+func (vs Validators) validateName(c *checker, i int) {
+	v := &vs[i]
+	c.require(nameSyntax.MatchString(v.Name) && (v.Region == "" || nameSyntax.MatchString(v.Region)),
+		"the name and region of %q must be 1 to 48 letters, digits, dots or dashes", v.Name)
+	isTaken := slices.ContainsFunc(vs[:i], func(other Validator) bool { return other.Name == v.Name })
+	c.require(!isTaken, "the name %q has been used: a new seat needs a new one", v.Name)
 }
 
 func (at *Contact) validate(c *checker) {

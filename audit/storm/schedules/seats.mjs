@@ -54,7 +54,7 @@ async function changeSeats(n, { v, home }, { seat, leaver }) {
   fs.writeFileSync(changes, JSON.stringify({ change_seats: { add: seat && [seat], retire: leaver && [leaver.name] } }));
   const height = await enact(n, `--changes ${changes}`, { seat, leaver: leaver?.key, node: v.index });
   const operatorKey = path.join(path.dirname(v.home), "operator-keys", `${path.basename(v.home)}.key`);
-  seat ? fs.copyFileSync(path.join(home, "operator.key"), operatorKey) : fs.rmSync(operatorKey);
+  seat ? fs.copyFileSync(`${home}-operator.key`, operatorKey) : fs.rmSync(operatorKey);
   while (n.chain.newest < height - 1) await sleep(10);
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -27,7 +28,7 @@ const cardsFile = "cards.json"
 const joinedFile = "joined"
 
 // Enrol makes a home folder with new keys, their card, and a config with no peers yet.
-// Unless the claims name an operator key, it makes that too.
+// Unless the claims name an operator key, it makes that too, in the file that OperatorKeyBeside names.
 func Enrol(dir string, claims Claims, c Config) (Card, error) {
 	consensus, node := NewKey(), NewKey()
 	var operator ed25519.PrivateKey
@@ -46,8 +47,8 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 		return card, err
 	}
 	if operator != nil {
-		if err := WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
-			return card, err
+		if err := WriteKey(OperatorKeyBeside(dir), operator); err != nil {
+			return card, fmt.Errorf("%w: no operator key can be made beside the home folder: %w. Make it offline with halyard upgrade key, and give --operator-key", ErrInvalid, err)
 		}
 	}
 	return card, errors.Join(
@@ -64,7 +65,7 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	for i := range cards {
 		g.Validators = append(g.Validators, cards[i].validator(1))
 	}
-	invalid := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), g.Validators.CheckFounders())
+	invalid := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), charter.CheckFounding(g))
 	if err := cmp.Or(invalid, refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
 		return nil, err
 	}
@@ -131,12 +132,27 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFounded(g); err != nil {
+		return nil, err
+	}
 	h := &Home{Dir: dir, Genesis: g}
 	if h.Config, err = ReadConfig(dir); err != nil {
 		return nil, err
 	}
 	h.Config.Peers = peersOf(cards)
 	return h.join(founding)
+}
+
+// IsHeldToDecrees reports whether a network's founders all had a release that refuses what a decree would.
+// An earlier network may be running on such a genesis, and its nodes must start, also on new disks.
+func IsHeldToDecrees(g *genesis.Genesis) bool { return g.Upgrade.Protocol() >= genesis.Protocol4 }
+
+// checkFounded is for a genesis that has its upgrade, and may have been edited since it was made.
+func checkFounded(g *genesis.Genesis) error {
+	if !IsHeldToDecrees(g) {
+		return nil
+	}
+	return charter.CheckFounding(g)
 }
 
 func peersOf(cards []Card) (peers []Peer) {

@@ -74,6 +74,9 @@ func Load(dir string) (h *Home, err error) {
 		if _, err := ReadNewGenesis(filepath.Join(dir, GenesisFile)); err != nil {
 			return nil, err
 		}
+		if err := checkFounded(h.Genesis); err != nil {
+			return nil, err
+		}
 	}
 	return h, nil
 }

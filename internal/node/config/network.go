@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -52,7 +53,7 @@ func Found(dir string, g *genesis.Genesis, configs []Config) error {
 			Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), NodeKey: signature.KeyOf(nodeKeys[i]), Power: 1,
 		})
 	}
-	if err := cmp.Or(g.Validate(), g.Validators.CheckFounders()); err != nil {
+	if err := cmp.Or(g.Validate(), charter.CheckFounding(g)); err != nil {
 		return err
 	}
 	for _, c := range configs {

@@ -96,7 +96,7 @@ func (h *Home) takeAddresses(network string) error {
 	}
 	var cards []Card
 	if err := readJSON(filepath.Join(network, cardsFile), &cards); err != nil {
-		return fmt.Errorf("%w (or put a sitting validator's %s there)", err, ConfigFile)
+		return fmt.Errorf("%w (or put what halyard addresses prints at a sitting validator there, as %s)", err, ConfigFile)
 	}
 	h.Config.Peers = peersOf(cards)
 	return nil

@@ -23,7 +23,7 @@ type Follow struct {
 	// Upstreams make the node an observer, which serves traders with no seat in the genesis: 7,000 of them on under
 	// two cores. There are none by default, since a node with any does not vote. Set them to add capacity for traders.
 	// See journal/decisions/api/observers.md.
-	Upstreams []string `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas HOST:PORT, or as KEY@HOST:PORT to insist on its node key."`
+	Upstreams []string `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas KEY@HOST:PORT with its node key. HOST:PORT takes any validator's key, and any@HOST:PORT any key."`
 	// Seeds make the node an observer that finds two upstreams by itself, and replaces them when they fail. So a few
 	// follow ports can carry any number of observers. There are none by default, since the upstreams that it finds are
 	// strangers', and see its traders' orders. Set them if no operator admits you. See journal/decisions/api/observer-tree.md.
@@ -55,6 +55,9 @@ func (f Follow) Admission() follow.Admission {
 func (f Follow) Addresses() (upstreams, seeds []follow.Address, err error) {
 	upstreams, badUpstream := parseAddresses("follow.upstreams", f.Upstreams)
 	seeds, badSeed := parseAddresses("follow.seeds", f.Seeds)
+	for i := range seeds { // A seed is any node of the tree, and leads to strangers in any case.
+		seeds[i].IsValidator = false
+	}
 	return upstreams, seeds, errors.Join(badUpstream, badSeed)
 }
 

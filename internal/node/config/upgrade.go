@@ -15,7 +15,7 @@ import (
 const (
 	// UpgradeFile is beside the genesis, in every home folder. Package upgrade describes it.
 	UpgradeFile = "upgrade.json"
-	// OperatorKeyFile is where Enrol leaves the key that signs decrees, for the operator to take offline.
+	// OperatorKeyFile ends the name of a file with the key that signs decrees. Earlier releases left one in the home folder.
 	OperatorKeyFile = "operator.key"
 	// OperatorKeysFolder is where Found leaves them, outside the home folders that are copied to the hosts.
 	OperatorKeysFolder = "operator-keys"
@@ -23,6 +23,14 @@ const (
 
 // ErrNotUpgraded says that a home folder is of the first release, and its operator has not agreed to the upgrade.
 var ErrNotUpgraded = errors.New("not_upgraded")
+
+// OperatorKeyBeside is where Enrol leaves an operator key, for the operator to take offline. No copy of the home folder dir has it.
+func OperatorKeyBeside(dir string) string {
+	if whole, err := filepath.Abs(dir); err == nil {
+		dir = whole
+	}
+	return dir + "-" + OperatorKeyFile
+}
 
 // OperatorKeyOf is the file of a validator's operator key, in a folder written by Found.
 func OperatorKeyOf(dir string, validator int) string {

@@ -205,7 +205,7 @@ func (n *network) observer(name string, upstream *member) *member {
 
 func (n *network) newObserver(name string, upstream *member) *member {
 	m := n.newMember(name)
-	m.settings.Follow.Upstreams = []string{upstream.settings.Listen.Follow}
+	m.settings.Follow.Upstreams = []string{"any@" + upstream.settings.Listen.Follow} // It may be an observer, or newer than the genesis.
 	require.NoError(n.t, os.CopyFS(m.home, os.DirFS(n.founding())))
 	require.NoError(n.t, config.WriteKey(filepath.Join(m.home, config.NodeKeyFile), config.NewKey()))
 	require.NoError(n.t, config.WriteConfig(m.home, m.settings))

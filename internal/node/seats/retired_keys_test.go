@@ -71,7 +71,9 @@ func TestRetiredKeysFoolNobodyWhoHasSeenThemRetire(t *testing.T) {
 	founder, heir := n.members[0], n.newcomer()
 	pruner := n.newObserver("pruner", founder)
 	pruner.configure(prune)
-	pruner.configure(func(c *config.Config) { c.Follow.Upstreams = append(c.Follow.Upstreams, heir.settings.Listen.Follow) })
+	pruner.configure(func(c *config.Config) {
+		c.Follow.Upstreams = append(c.Follow.Upstreams, "any@"+heir.settings.Listen.Follow)
+	})
 	pruner.start()
 	heir.start()
 	twin := founder.twin()

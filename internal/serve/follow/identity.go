@@ -12,31 +12,47 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// An Address says where an upstream's follow port is. It is written HOST:PORT, or KEY@HOST:PORT.
+// An Address says where an upstream's follow port is. It is written HOST:PORT for a validator, and else KEY@HOST:PORT or any@HOST:PORT.
 type Address struct {
 	HostPort string
-	// Key is the upstream's node key. If it is zero, any will do: no answer of the observer's depends on who its
-	// upstream is, but whoever sits between them could then see orders early, or drop them.
+	// Key is the upstream's node key. If it is zero and IsValidator is false, any will do: no answer of the observer's depends
+	// on who its upstream is, but whoever sits between them could then see orders early, or drop them.
 	Key unit.Key
+	// IsValidator says that the upstream must have the node key of a seat.
+	IsValidator bool
 }
 
 // ParseAddress reads an Address.
 func ParseAddress(text string) (a Address, err error) {
-	a.HostPort = text
-	if key, hostPort, pinned := strings.Cut(text, "@"); pinned {
-		a.HostPort = hostPort
+	key, hostPort, hasKey := strings.Cut(text, "@")
+	if !hasKey {
+		hostPort = text
+	} else if key != "any" {
 		if err := a.Key.UnmarshalText([]byte(key)); err != nil {
 			return a, fmt.Errorf("the key in %q: %w", text, err)
 		}
 	}
+	a.HostPort, a.IsValidator = hostPort, !hasKey
 	host, port, _ := net.SplitHostPort(a.HostPort) // both are empty on error
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" {
 		return a, fmt.Errorf("%q is not HOST:PORT or KEY@HOST:PORT", text)
 	}
 	return a, nil
+}
+
+// check refuses a key that the node at a may not have. The seats are all that the observer knows.
+func (a *Address) check(shown unit.Key, seats genesis.Validators) error {
+	if a.Key != (unit.Key{}) && a.Key != shown {
+		return fmt.Errorf("its key is %v, not %v", shown, a.Key)
+	}
+	if _, isSeated := seats.Find(shown); a.IsValidator && !isSeated {
+		return fmt.Errorf("its key is that of no validator known here: if its operator confirms the key, write the upstream as %v@%s", shown, a.HostPort)
+	}
+	return nil
 }
 
 // tlsConfig serves both ends. As in package mesh, a certificate is only a wrapper for a node key:

@@ -292,6 +292,9 @@ var (
 // Upstreams is all the nodes that an observer may follow. It takes blocks from one of them at a time,
 // and forwards orders to all that are up. It is safe for concurrent use.
 type Upstreams struct {
+	// Seats lists every known seat. It gives the founders, unless it is replaced before any upstream is dialled.
+	Seats func() genesis.Validators
+
 	all      []*upstream
 	logger   *slog.Logger
 	received atomic.Uint64
@@ -313,6 +316,7 @@ func NewUpstreams(
 	g *genesis.Genesis, key ed25519.PrivateKey, addresses []Address, logger *slog.Logger,
 ) (*Upstreams, error) {
 	ups := &Upstreams{logger: logger, key: key, self: signature.KeyOf(key), greeting: greetingOf(g), source: watch.New[*upstream](nil)}
+	ups.Seats = func() genesis.Validators { return g.Validators }
 	ups.seedWarnings.Interval = time.Minute
 	for i, address := range addresses {
 		u, err := ups.newUpstream(address, errUntried)
@@ -330,12 +334,7 @@ func (ups *Upstreams) newUpstream(address Address, trouble error) (*upstream, er
 	u := &upstream{greeting: ups.greeting, received: &ups.received, trouble: trouble, nearest: ups.nearest, doubted: make(chan struct{}, 1)}
 	u.asks = make(chan struct{}, 1)
 	u.address.Store(&address)
-	config, err := tlsConfig(ups.key, func(shown unit.Key) error {
-		if wanted := u.address.Load().Key; wanted != (unit.Key{}) && wanted != shown {
-			return fmt.Errorf("its key is %v, not %v", shown, wanted)
-		}
-		return nil
-	})
+	config, err := tlsConfig(ups.key, func(shown unit.Key) error { return u.address.Load().check(shown, ups.Seats()) })
 	// HTTP/1 gives each call in progress a connection of its own, so that a download cannot hold up a cancel.
 	transport := &http.Transport{
 		DialContext:            (&net.Dialer{Timeout: dialTimeout}).DialContext,
