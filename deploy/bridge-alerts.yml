@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: The hot key is not one of the contract's signers.
 
+      - alert: BridgeWithdrawalsFree
+        expr: halyard_bridge_withdrawal_fee_usd == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Withdrawals cost their senders nothing, so a flood of them can spend the custodians' ether.
+
       - alert: BridgeStepFails
         expr: time() - halyard_bridge_step_time_seconds > 600
         labels: {severity: ticket}

@@ -14,6 +14,7 @@ tests:
       - {series: halyard_bridge_gas_ether, values: 1x90}
       - {series: halyard_bridge_reserve_ether, values: 0.45x90}
       - {series: halyard_bridge_seated, values: 1x90}
+      - {series: halyard_bridge_withdrawal_fee_usd, values: 1x90}
       - {series: halyard_bridge_step_time_seconds, values: 0+60x90}
       - {series: halyard_bridge_deposit_wait_seconds, values: 10x90}
     promql_expr_test:
@@ -30,10 +31,11 @@ tests:
       - {series: halyard_bridge_block_time_seconds, values: 0x90}
       - {series: halyard_bridge_gas_ether, values: 0x90}
       - {series: halyard_bridge_seated, values: 0x90}
+      - {series: halyard_bridge_withdrawal_fee_usd, values: 0x90}
       - {series: halyard_bridge_step_time_seconds, values: 0x90}
       - {series: halyard_bridge_deposit_wait_seconds, values: 0+60x90}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 10}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 11}]}
 
   - name: gas is dear
     interval: 1m

@@ -38,14 +38,14 @@ func (p *program) creditDeposits(ctx context.Context) error {
 		return nil
 	}
 	failure := errors.Join(p.findCredits(ctx), p.findLateCredits(ctx)) // one validator's bad history must stop nothing else
-	inForce, err := p.ledger.charterInForce(ctx)
+	inForce, protocol, err := p.ledger.charterInForce(ctx)
 	if err != nil {
 		return err
 	}
 	p.inForce.Store(inForce)
 	custodians := inForce.Custodians
-	failure = errors.Join(failure, p.vet(ctx))
-	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool { return !d.isVetted })
+	failure = errors.Join(failure, p.vet(ctx, protocol))
+	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool { return d.clearance != cleared && !d.refused })
 	if p.hasTurn(slices.Index(custodians.Keys, signature.KeyOf(p.Key)), len(custodians.Keys)) {
 		due = slices.DeleteFunc(due, func(d deposit) bool { return time.Since(d.tried) < p.Turn.Duration })
 	} else {
@@ -74,7 +74,7 @@ func (p *program) findCredits(ctx context.Context) error {
 	if err := p.ledger.Credits(ctx, RefundAccount, 1, p.deposits.awaits, p.deposits.credited); err != nil {
 		return err
 	}
-	return p.seek(ctx, p.ledger, p.deposits.where(p.mayBeCredited), 1)
+	return p.seek(ctx, p.ledger, p.deposits.where(func(d *deposit) bool { return p.mayBeCredited(d) && !d.isHeld() }), 1)
 }
 
 // proveRefunds looks for the credits of the queued refunds, so that the guard need not wait for a round of crediting.
@@ -183,6 +183,7 @@ func (p *program) send(ctx context.Context, custodians genesis.Custodians, list 
 // minimum. It has the one number that the contract leaves out. No tokens back it, and nobody can spend it.
 func (p *program) opening() (d deposit) {
 	d.Number, d.Account, d.Amount = p.terms.DepositBase, RefundAccount, p.inForce.Load().Rules.MinDeposit
+	d.clearance = cleared
 	return d
 }
 
@@ -269,7 +270,7 @@ func (p *program) gatherAttestations(ctx context.Context, custodians genesis.Cus
 	}
 	for i, d := range list {
 		to, set := RefundAccount, refund[i]
-		if len(set) < custodians.Threshold && !d.isToOwnWallet {
+		if len(set) < custodians.Threshold && d.clearance == cleared {
 			to, set = d.Account, own[i]
 		}
 		if len(set) < custodians.Threshold {

@@ -18,17 +18,18 @@ const maxDeposits = 1 << 17
 type deposit struct {
 	contract.Deposit
 	// Until isFinal, a reorganisation may give its number to another. It is then guarded and counted, but not attested.
-	isFinal       bool
-	credit        *Credit // nil until it is proved
-	refused       bool    // the ledger would not credit its account, so this custodian attests its refund
-	isVetted      bool    // isToOwnWallet is known
-	isToOwnWallet bool    // its account is an API wallet of its payer, so this custodian sends only its refund
-	alerted       bool    // it is miscredited, and the contract has been locked since
-	seen          time.Time
-	provedAt      time.Time // when its credit was
-	turnedAway    time.Time // since when validators have been too busy to take it, or zero
-	tried         time.Time // when this program last sent it
-	sought        time.Time // when this program last looked for its credit
+	isFinal    bool
+	credit     *Credit // nil until it is proved
+	refused    bool    // the ledger would not credit its account, or it has been turned back, so this custodian attests its refund
+	clearance  clearance
+	alerted    bool // it is miscredited, and the contract has been locked since
+	seen       time.Time
+	vettedAt   time.Time
+	heldUntil  time.Time // by the EVM chain's clock, or zero if it has never been held
+	provedAt   time.Time // when its credit was
+	turnedAway time.Time // since when validators have been too busy to take it, or zero
+	tried      time.Time // when this program last sent it
+	sought     time.Time // when this program last looked for its credit
 }
 
 func (d *deposit) refunded() bool { return d.credit != nil && d.credit.Account == RefundAccount }

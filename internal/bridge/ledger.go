@@ -45,12 +45,12 @@ func NewLedger(config client.Config) (*Ledger, error) {
 }
 
 // charterInForce has the proved custodians and rules. Unlike Terms it asks nothing about margins, so its markets may have old ones.
-func (l *Ledger) charterInForce(ctx context.Context) (*genesis.Genesis, error) {
+func (l *Ledger) charterInForce(ctx context.Context) (*genesis.Genesis, genesis.Protocol, error) {
 	charters, asOf, err := l.Charters(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return charters.TermsAt(asOf.Height + 1), nil
+	return charters.TermsAt(asOf.Height + 1), charters.ProtocolAt(asOf.Height + 1), nil
 }
 
 // through is a Ledger that asks another validator first, for when one may be hiding something.

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,10 +20,11 @@ const weiPerEther = 1e18
 type metrics struct {
 	registry               *prometheus.Registry
 	succeeded              *prometheus.GaugeVec
+	withdrawalFee          *prometheus.GaugeVec // with no label, so that it is absent until it is known
 	failures, transactions *prometheus.CounterVec
 
-	locked, alarmed, unproved, shortfall, seated, gas, reserve, blockTime, finalTime prometheus.Gauge
-	balance, room, unpaid, overdue, uncredited, depositWait, unbatched, outOfStep    prometheus.Gauge
+	locked, alarmed, unproved, shortfall, seated, gas, reserve, blockTime, finalTime    prometheus.Gauge
+	balance, room, unpaid, overdue, uncredited, held, depositWait, unbatched, outOfStep prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -36,6 +38,7 @@ func newMetrics() *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
 	}
 	m.succeeded = factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "step_time_seconds", Help: "When each loop last ran without a failure."}, []string{"loop"})
+	m.withdrawalFee = factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "withdrawal_fee_usd", Help: "What the ledger charges for a withdrawal."}, nil)
 	m.failures = counters("failures_total", "loop", "Steps that failed.")
 	m.transactions = counters("transactions_total", "call", "Transactions sent.")
 	m.locked = gauge("locked", "1 if the contract is locked.")
@@ -53,6 +56,7 @@ func newMetrics() *metrics {
 	m.unpaid = gauge("unpaid_usd", "The payments that are queued in the contract.")
 	m.overdue = gauge("overdue_seconds", "How long ago the oldest unpaid withdrawal fell due.")
 	m.uncredited = gauge("uncredited_deposits", "Final deposits that the ledger has not been proved to credit.")
+	m.held = gauge("held_deposits", "Other deposits, which wait for the key of an API wallet to free itself.")
 	m.depositWait = gauge("deposit_wait_seconds", "How long this program has known of the oldest of those.")
 	m.unbatched = gauge("unbatched_withdrawals", "Proved withdrawals that are in no batch.")
 	return m
@@ -84,7 +88,9 @@ func (p *program) measure(ctx context.Context, s *chainState) error {
 	}
 	m.unpaid.Set(unpaid)
 	m.overdue.Set(overdue.Seconds())
-	uncredited := p.deposits.uncredited()
+	waiting := p.deposits.uncredited()
+	uncredited := slices.DeleteFunc(waiting, func(d deposit) bool { return d.isHeld() })
+	m.held.Set(float64(len(waiting) - len(uncredited)))
 	if len(uncredited) > 0 {
 		depositWait = time.Since(uncredited[0].seen)
 	}

@@ -40,7 +40,7 @@ var (
 	errTooShort  = errors.New("that batch leaves out withdrawals that wait")
 )
 
-// An attestation has no signatures for a deposit that the custodian does not hold as final.
+// An attestation has no signatures for a deposit that the custodian does not have as final, or has not cleared.
 type attestation struct {
 	Credit []byte `json:"credit,omitempty"`
 	Refund []byte `json:"refund,omitempty"`
@@ -60,15 +60,14 @@ func (p *program) attest(numbers []uint64) (attestations, error) {
 	answer := attestations{signature.KeyOf(p.Key), make([]attestation, len(numbers))}
 	for i, number := range numbers {
 		d, _ := p.deposits.get(number)
-		ok := d.isFinal
 		if number == p.terms.DepositBase {
-			d, ok = p.opening(), true
+			d = p.opening()
 		}
 		sign := func(to unit.Address) []byte {
 			sig := signature.Sign(p.Key, p.depositMessage(&d, to))
 			return sig[:]
 		}
-		if ok {
+		if d.clearance == cleared {
 			answer.Attestations[i].Credit = sign(d.Account)
 		}
 		if d.refused {

@@ -2,13 +2,10 @@ package bridge
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
-	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -47,25 +44,4 @@ func (p *program) isCrowdedOut(number uint64, err error, now time.Time) bool {
 		waited = now.Sub(d.turnedAway)
 	})
 	return waited > crowdedTurns*p.Turn.Duration
-}
-
-// vet finds deposits to an API wallet of the payer's own account. The ledger would credit one that has never been used, since
-// its approval may be a stranger's. Only the bridge knows the payer. A validator's word will do, as a refund loses nothing.
-func (p *program) vet(ctx context.Context) error {
-	payers := map[unit.Address]*halyardv1.GetAccountResponse{}
-	for _, d := range p.deposits.where(func(d *deposit) bool { return d.isFinal && d.credit == nil && !d.isVetted }) {
-		if _, isKnown := payers[d.Sender]; !isKnown && d.Sender != d.Account && d.Sender != (unit.Address{}) {
-			if len(payers) == depositsPerRound {
-				break
-			}
-			payer, err := p.ledger.Holdings(ctx, d.Sender)
-			if err != nil && refusal.CodeOf(err) != refusal.UnknownAccount && !p.isLate(d.seen) {
-				return err
-			}
-			payers[d.Sender] = payer
-		}
-		isOwn := slices.ContainsFunc(payers[d.Sender].GetKeys(), func(key *halyardv1.Key) bool { return Payee(key.Address) == d.Account })
-		p.deposits.edit(d.Number, func(d *deposit) { d.isVetted, d.isToOwnWallet, d.refused = true, isOwn, isOwn })
-	}
-	return nil
 }

@@ -134,3 +134,26 @@ func TestANewcomerIsGivenOnlyTheAddressesOfAConfig(t *testing.T) {
 	require.Equal(t, own.Peers, given.Peers)
 	require.Equal(t, own.Addresses, given.Addresses)
 }
+
+func TestAFoundingCanSetTheFeeOnWithdrawals(t *testing.T) {
+	t.Chdir(t.TempDir())
+	says(t, true, "", "enrol --home ana --chain-id c --name ana --host 127.0.0.1")
+	says(t, false, "below the least deposit", "genesis --dir net --chain-id c --withdrawal-fee 10 ana/card.json")
+	says(t, true, "", "genesis --dir net --chain-id c --withdrawal-fee 1.5 ana/card.json")
+	says(t, true, "A withdrawal costs 1.5 USD", "join --home ana --network net --hash %v", editGenesis(t, "net", func(*genesis.Genesis) {}).Hash())
+	home, err := config.Load("ana")
+	require.NoError(t, err)
+	state := ledger.New(home.Genesis)
+	require.Equal(t, 3*unit.USD/2, state.Terms().WithdrawalFee)
+
+	// A client has only the genesis, whose file has no new field.
+	published, err := config.ReadGenesis("net/genesis.json")
+	require.NoError(t, err)
+	charters, err := state.Charters().Bind(published)
+	require.NoError(t, err)
+	require.Equal(t, 3*unit.USD/2, charters.TermsAt(1).WithdrawalFee)
+
+	free := home.Genesis.Upgrade
+	free.WithdrawalFee = 0
+	require.NotEqual(t, free.Hash(), home.Genesis.Upgrade.Hash(), "nodes that differ on it must refuse each other")
+}

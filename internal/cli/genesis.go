@@ -24,13 +24,13 @@ const leastWithdrawalFloor = "10"
 
 // genesisFlags describe a new network but for its validators, to both `halyard init` and `halyard genesis`.
 type genesisFlags struct {
-	dir, chainID               string
-	custodians, funds          []string
-	threshold                  int
-	insurance, withdrawalFloor string
-	roundTrip                  time.Duration
-	stockDomains               bool
-	mainnetReplay              bool
+	dir, chainID                              string
+	custodians, funds                         []string
+	threshold                                 int
+	insurance, withdrawalFloor, withdrawalFee string
+	roundTrip                                 time.Duration
+	stockDomains                              bool
+	mainnetReplay                             bool
 }
 
 func (f *genesisFlags) define(cmd *cobra.Command) {
@@ -39,6 +39,7 @@ func (f *genesisFlags) define(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit; over half (default: the least such)")
 	flags.StringVar(&f.insurance, "insurance", "0", "the `USD` with which the insurance fund starts; the custodians must be given as much")
+	flags.StringVar(&f.withdrawalFee, "withdrawal-fee", "0", "the `USD` that each withdrawal costs; a network with a bridge needs one, to cover its gas")
 	flags.StringVar(&f.withdrawalFloor, "withdrawal-floor", leastWithdrawalFloor, "the `USD` that may leave in an hour even if that is over a tenth of all the money")
 	flags.DurationVar(&f.roundTrip, "round-trip", globalRoundTrip,
 		"the ping within which a typical validator reaches two thirds of the others, such as 2ms in one city; it sets the block interval for good")
@@ -60,8 +61,8 @@ func (f *genesisFlags) warn(out io.Writer, g *genesis.Genesis) {
 	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
 		fmt.Fprintln(out, "Nobody can hold money on this network until a decree names custodians: it was made without --fund or --custodians.")
 	}
-	for _, note := range g.Omissions() {
-		fmt.Fprintln(out, note)
+	if g.Insurance == 0 {
+		fmt.Fprintln(out, "The insurance fund starts empty, so until fees have filled it, winners pay for any bankruptcy. --insurance fills it.")
 	}
 }
 
@@ -87,6 +88,9 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 	}
 	if g.Rules.WithdrawalFloor, err = unit.ParseMicros(f.withdrawalFloor); err != nil {
 		return nil, fmt.Errorf("%w: --withdrawal-floor: %w", usage.Err, err)
+	}
+	if g.Upgrade.WithdrawalFee, err = unit.ParseMicros(f.withdrawalFee); err != nil {
+		return nil, fmt.Errorf("%w: --withdrawal-fee: %w", usage.Err, err)
 	}
 	if g.ChainID == "" {
 		g.ChainID = config.RandomChainID("halyard")

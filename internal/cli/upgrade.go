@@ -284,6 +284,9 @@ func printUpgrade(out io.Writer, f *upgrade.File) error {
 
 func describeUpgrade(out io.Writer, terms genesis.Upgrade) {
 	fmt.Fprintf(out, "Protocol %d begins at block %d (upgrade %v).\n", terms.Protocol(), terms.Height, terms.Hash())
+	if terms.WithdrawalFee != 0 {
+		fmt.Fprintf(out, "A withdrawal costs %v USD, until a decree changes that.\n", terms.WithdrawalFee)
+	}
 }
 
 func describeDraft(out io.Writer, g *genesis.Genesis, draft *upgrade.File) {

@@ -297,6 +297,11 @@ func (r *rig) succeeds(result client.Result, err error) bool {
 func (r *rig) useAPIWallet(owner, agent *signature.WalletKey) { r.approveAPIWallet(owner, agent)() }
 
 func (r *rig) approveAPIWallet(owner, agent *signature.WalletKey) (use func()) {
+	useBy := r.approveAddress(owner, agent.Address())
+	return func() { useBy(agent) }
+}
+
+func (r *rig) approveAddress(owner *signature.WalletKey, address unit.Address) (useBy func(agent *signature.WalletKey)) {
 	conn, err := client.NewConn(r.endpoints[0], client.NewVerifier(r.genesis))
 	must(r.T, err)
 	r.Cleanup(conn.Close)
@@ -312,8 +317,8 @@ func (r *rig) approveAPIWallet(owner, agent *signature.WalletKey) (use func()) {
 			return false
 		})
 	}
-	act(owner, client.GrantKey(agent.Address(), time.Now().Add(time.Hour).Truncate(time.Second)), func(a *halyardv1.GetAccountResponse) bool { return len(a.Keys) > 0 })
-	return func() {
+	act(owner, client.GrantKey(address, time.Now().Add(time.Hour).Truncate(time.Second)), func(a *halyardv1.GetAccountResponse) bool { return len(a.Keys) > 0 })
+	return func(agent *signature.WalletKey) {
 		act(agent, client.SetLeverage(0, 3, false), func(a *halyardv1.GetAccountResponse) bool { return len(a.Positions) > 0 })
 	}
 }

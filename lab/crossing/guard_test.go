@@ -310,5 +310,5 @@ func TestALostAnswerIsNotReportedAsNothingDone(t *testing.T) {
 		}
 		return false
 	})
-	r.halyard(3, "may have been mined", "bridge deploy %s %v 1000 committee.json --wallet wallet.key --evm http://%s", bridgeCode(), r.token, gateway.serve(t))
+	r.halyard(3, "may have been mined", "bridge deploy %s %v 1000 committee.json --free-withdrawals --wallet wallet.key --evm http://%s", bridgeCode(), r.token, gateway.serve(t))
 }

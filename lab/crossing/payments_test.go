@@ -43,7 +43,7 @@ func (r *rig) fund(dollars int) {
 func (r *rig) deploy(cap int, flags string) {
 	text, _ := json.Marshal(r.committee("founder"))
 	must(r.T, os.WriteFile(r.path("committee.json"), text, 0o600))
-	deployed := r.halyard(0, "", "bridge deploy %s %v %d committee.json --evm %s --wallet wallet.key --json %s", bridgeCode(), r.token, cap, r.chain.Node, flags)
+	deployed := r.halyard(0, "", "bridge deploy %s %v %d committee.json --evm %s --wallet wallet.key --free-withdrawals --json %s", bridgeCode(), r.token, cap, r.chain.Node, flags)
 	must(r.T, json.Unmarshal([]byte(deployed), &r.contract))
 	r.announce()
 }

@@ -53,7 +53,8 @@ type plan struct {
 	ledgerBlock                       unit.Time     // 0 for the default interval
 	notice                            unit.Height   // of a decree; 0 for the default
 	cuttable                          bool          // whether machines talk through links
-	gethPrice                         uint64        // of gas, in wei, for a chain on geth; 0 for anvil
+	withdrawalFee                     unit.Micros
+	gethPrice                         uint64 // of gas, in wei, for a chain on geth; 0 for anvil
 }
 
 // A rig is a network with a bridge. Its contract takes deposits from $1, so the ledger refuses some.
@@ -143,7 +144,7 @@ func (r *rig) startValidators() {
 	g := &genesis.Genesis{ChainID: "crossing", Time: time.Now().UTC().Truncate(time.Second), Rules: genesis.DefaultRules(), Markets: config.DefaultMarkets()[:1]}
 	g.EIP712, g.Custodians.Threshold = genesis.StockDomains(g.ChainID), r.threshold
 	g.Rules.BlockInterval = cmp.Or(r.ledgerBlock, g.Rules.BlockInterval)
-	g.Rules.DecreeNotice = r.notice
+	g.Rules.DecreeNotice, g.Upgrade.WithdrawalFee = r.notice, r.withdrawalFee
 	for i := range r.custodians {
 		g.Custodians.Keys = append(g.Custodians.Keys, signature.KeyOf(testkit.CustodianKey(i)))
 	}

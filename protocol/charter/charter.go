@@ -1,7 +1,7 @@
 // Package charter is the part of a network that its operators can change, and the decrees by which they change it.
 //
 // The genesis is charter 0. Charter 1 begins protocol 2, or a later one in a new network, and names the operators' keys.
-// Each later charter is made by a Decree. The ledger keeps them all, so the terms of any height can be looked up,
+// Each later charter is made by a Decree, but for one that sets a fee at the founding. The ledger keeps them all, so the terms of any height can be looked up,
 // and a block.CharterProof shows them to a client.
 //
 // A charter is stored as the Changes in which it differs from the one before. Any release can read a list of terms
@@ -39,9 +39,10 @@ type Charter struct {
 // It is immutable.
 type History []Charter
 
-// Founding is the History of a network that has had no decree.
+// Founding is the History of a network that has had no decree. A fee at the founding is a third charter, which
+// also begins with the first block: clients that know only the genesis take no terms from the first two.
 func Founding(g *genesis.Genesis) History {
-	return History{
+	h := History{
 		OfGenesis: {Changes: Changes{ProtocolTerm(genesis.Protocol1)}, terms: g.Founding()},
 		OfUpgrade: {
 			Height:  max(g.Upgrade.Height, 1),
@@ -49,6 +50,12 @@ func Founding(g *genesis.Genesis) History {
 			terms:   g.Founding(),
 		},
 	}
+	if fee := g.Upgrade.WithdrawalFee; fee != 0 {
+		terms := g.Founding().Amendable()
+		terms.WithdrawalFee = fee
+		h = append(h, Charter{Height: 1, Changes: foundingFee(g).Changes(), terms: terms})
+	}
+	return h
 }
 
 // Last is the number of the newest charter, whether or not it is pending.

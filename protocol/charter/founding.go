@@ -8,10 +8,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
-// CheckFounding refuses a valid genesis whose markets, custodians or seats no decree could have set. It runs the decrees'
+// CheckFounding refuses a valid genesis whose markets, custodians, fee or seats no decree could have set. It runs the decrees'
 // own clauses, so the two cannot drift apart. It is no part of reading a genesis: a network that was founded without it must still open.
 func CheckFounding(g *genesis.Genesis) error {
-	var a Amendment
+	a := foundingFee(g)
 	for _, m := range g.Markets {
 		a.Listings = append(a.Listings, Listing(m))
 	}
@@ -22,4 +22,8 @@ func CheckFounding(g *genesis.Genesis) error {
 		return fmt.Errorf("%w: %w", genesis.ErrInvalid, err)
 	}
 	return err
+}
+
+func foundingFee(g *genesis.Genesis) *Amendment {
+	return &Amendment{Fees: FeeChanges{Withdrawal: new(g.Upgrade.WithdrawalFee)}}
 }

@@ -29,7 +29,7 @@ type Genesis struct {
 	// Upgrade comes from a file of its own, and is no part of this one or of its hash.
 	Upgrade Upgrade `json:"-"`
 
-	// Only a decree sets these. WithdrawalFee goes to the treasury, on top of each withdrawal.
+	// Only a charter sets these. WithdrawalFee goes to the treasury, on top of each withdrawal.
 	FeeTiers      FeeTiers    `json:"-"`
 	WithdrawalFee unit.Micros `json:"-"`
 

@@ -32,6 +32,8 @@ type Upgrade struct {
 	// Operators has, for each of the genesis's validators, the offline key with which its operator signs decrees.
 	// A seat whose key is zero or missing cannot sign one.
 	Operators []unit.Key
+	// WithdrawalFee is that with which a network of protocol 4 or later is founded. A charter of its own sets it.
+	WithdrawalFee unit.Micros
 }
 
 // Protocol is the one that begins at u's height. Only a decree begins a later one.

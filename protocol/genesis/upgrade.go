@@ -17,5 +17,8 @@ func (u *Upgrade) Hash() unit.Hash {
 	if u.Protocol() > Protocol2 {
 		terms = wire.AppendUint(terms, u.Protocol())
 	}
+	if u.WithdrawalFee != 0 {
+		terms = wire.AppendInt(terms, u.WithdrawalFee)
+	}
 	return unit.Sum(terms)
 }

@@ -17,6 +17,7 @@ import (
 
 func bridgeDeployCommand() *cobra.Command {
 	var node, walletFile string
+	var mayBeFree bool
 	terms := contract.Terms{}
 	cmd := define(&cobra.Command{
 		Use: "deploy CODE TOKEN CAP COMMITTEE", Short: "Deploy a network's contract",
@@ -37,7 +38,7 @@ as many more each day. COMMITTEE is a file like
 		if err := readStrictly(args[3], &committee); err != nil {
 			return err
 		}
-		if err := s.provePaid(ctx, terms.LastWithdrawal); err != nil {
+		if err := s.checkLedger(ctx, terms.LastWithdrawal, mayBeFree); err != nil {
 			return err
 		}
 		ctx, cancel := s.withTimeout(ctx)
@@ -72,18 +73,21 @@ as many more each day. COMMITTEE is a file like
 	flags.StringVar(&walletFile, "wallet", "", "the `FILE` of the Ethereum key that pays for gas; it gains no power")
 	flags.DurationVar(&terms.DisputePeriod, "dispute", time.Hour, "how long each payment waits, during which a custodian can lock")
 	flags.Uint64Var(&terms.LastWithdrawal, "paid", 0, "the last withdrawal that was paid before this contract; a validator must prove that it exists")
+	// This lets a network pay its traders' gas; there is no gain to measure. It is off because a flood of withdrawals then costs
+	// only the custodians. Turn it on for a test network. See journal/bugs/fixed/bridge/bug-919-stranger-holds-up-the-bridge.md.
+	flags.BoolVar(&mayBeFree, "free-withdrawals", false, "deploy though the ledger charges nothing for a withdrawal, whose gas the custodians pay")
 	return cmd
 }
 
-// provePaid makes sure that the ledger has the withdrawal that --paid names. Only then does a deployment need validators.
-func (s *session) provePaid(ctx context.Context, paid uint64) error {
-	if paid == 0 {
+// checkLedger makes sure that the ledger has the withdrawal that --paid names, and charges for withdrawals unless they may be free.
+func (s *session) checkLedger(ctx context.Context, paid uint64, mayBeFree bool) error {
+	if paid == 0 && mayBeFree {
 		return nil
 	}
 	if s.genesisFlag != "" && s.viaFlag == "" {
 		beside := session{networkFlag: s.genesisDir}
 		if err := beside.loadNetwork(); err != nil {
-			return fmt.Errorf("%w: --paid is checked against the ledger: give --network in place of --genesis, or a validator's URL as --via", usage.Err)
+			return fmt.Errorf("%w: --paid and the fee on withdrawals are checked against the ledger: give --network in place of --genesis, or a validator's URL as --via", usage.Err)
 		}
 		s.directory = beside.directory
 	}
@@ -91,6 +95,11 @@ func (s *session) provePaid(ctx context.Context, paid uint64) error {
 		if err := bridge.CheckLastWithdrawal(ctx, s.client, paid); err != nil {
 			return fmt.Errorf("%w: --paid: %w. So nothing was deployed", errBridge, err)
 		}
-		return nil
+		charters, _, err := s.client.Charters(ctx)
+		if err == nil && charters.Newest().WithdrawalFee == 0 && !mayBeFree {
+			return fmt.Errorf("%w: withdrawals are free, so a flood of them would spend the custodians' ether, and nothing was deployed. "+
+				"Set a fee with halyard decree draft --withdrawal-fee, or give --free-withdrawals", errBridge)
+		}
+		return err
 	})
 }

@@ -156,6 +156,10 @@ func (c *crossing) lookAtDeposit(ctx context.Context, v *contract.View, number u
 		}
 	}
 	if number > final.LastSettled {
+		if approval, err := c.ledger.Approval(ctx, list[0].Account); err == nil && bridge.IsHeld(approval) && list[0].Sender != list[0].Account {
+			return arrival{}, c.waitFor("the key of %v to free itself, since %s has approved it as an API wallet. "+
+				"If it is yours, run `halyard apikey free`. Otherwise the deposit goes back within a day", list[0].Account, Printable(approval.Holder))
+		}
 		return arrival{}, c.waitFor("the custodians to credit deposit %d", number)
 	}
 	// Its credit is older than the validators' history, but the batch that settled it tells where it went.

@@ -34,8 +34,8 @@ func (s *State) ProveCharters() *block.CharterProof {
 // CheckUpgrade returns an error if the chain has recorded another upgrade than the one that came with the genesis.
 func (s *State) CheckUpgrade() error {
 	given := charter.Founding(s.genesis)
-	if recorded := s.charters[:len(given)]; recorded.Hash() != given.Hash() {
-		const text = "the chain began protocol 2 at height %d, and this node's upgrade has another height or other operators: copy upgrade.json from a validator"
+	if recorded := s.charters[:min(len(given), len(s.charters))]; recorded.Hash() != given.Hash() {
+		const text = "the chain began protocol 2 at height %d, and this node's upgrade has another height, fee or operators: copy upgrade.json from a validator"
 		return fmt.Errorf(text, recorded[charter.OfUpgrade].Height)
 	}
 	return nil

@@ -79,13 +79,13 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	return cards, errors.Join(writeJSON(filepath.Join(dir, cardsFile), cards), writeNetwork(dir, g, founding))
 }
 
-// foundingOf makes the upgrade file that the cards amount to, and sets g.Upgrade by it.
+// foundingOf makes the upgrade file that the cards and g's founding fee amount to, and sets g.Upgrade by it.
 func foundingOf(g *genesis.Genesis, cards []Card) (founding *upgrade.File, err error) {
 	var founders []upgrade.Seat
 	for _, card := range cards {
 		founders = append(founders, upgrade.Seat{Key: card.Key, Entry: card.Entry})
 	}
-	founding = upgrade.Founding(g.ChainID, founders)
+	founding = upgrade.Founding(g.ChainID, founders).WithFee(g.Upgrade.WithdrawalFee)
 	g.Upgrade, err = founding.Verify(g)
 	return founding, err
 }
@@ -112,7 +112,7 @@ func checkCards(g *genesis.Genesis, cards []Card) error {
 }
 
 // Join completes an enrolled home folder from the folder that Assemble wrote. It
-// trusts nothing there but a genesis with that hash, and writes nothing otherwise.
+// trusts nothing there but a genesis with that hash and a fee that a decree could set, and writes nothing otherwise.
 func Join(dir, assembled, hash string) (*Home, error) {
 	g, err := ReadNewGenesis(filepath.Join(assembled, GenesisFile))
 	if err != nil {
@@ -128,6 +128,11 @@ func Join(dir, assembled, hash string) (*Home, error) {
 	if err := checkCards(g, cards); err != nil {
 		return nil, err
 	}
+	assembledUpgrade, err := ReadUpgrade(filepath.Join(assembled, UpgradeFile))
+	if err != nil {
+		return nil, err
+	}
+	g.Upgrade.WithdrawalFee = assembledUpgrade.WithdrawalFee
 	founding, err := foundingOf(g, cards)
 	if err != nil {
 		return nil, err

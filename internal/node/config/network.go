@@ -64,7 +64,7 @@ func Found(dir string, g *genesis.Genesis, configs []Config) error {
 	if err := refuseExisting(paths...); err != nil {
 		return err
 	}
-	founding := upgrade.Founding(g.ChainID, founders)
+	founding := upgrade.Founding(g.ChainID, founders).WithFee(g.Upgrade.WithdrawalFee)
 	terms, err := founding.Verify(g)
 	if err != nil {
 		return err

@@ -26,8 +26,9 @@ import (
 
 // The versions of the file's layout.
 const (
-	Version      = 2
-	firstVersion = 1 // still that of a file whose entries name no protocol
+	Version       = 3
+	secondVersion = 2 // still that of a file with no fee
+	firstVersion  = 1 // still that of a file whose entries name no protocol
 )
 
 // FoundingHeight is the Height of a network that has never had protocol 1.
@@ -42,6 +43,8 @@ type File struct {
 	ChainID string      `json:"chain_id"`
 	Height  unit.Height `json:"height"`
 	Seats   []Seat      `json:"seats"`
+	// WithdrawalFee is only for a new network. No entry signs it: its founders compare the hash, and nodes with different ones refuse each other.
+	WithdrawalFee unit.Micros `json:"withdrawal_fee,omitempty"`
 }
 
 // An Entry is a validator's word on which key its operator signs decrees with.
@@ -85,6 +88,14 @@ func Founder(chainID string, consensus ed25519.PrivateKey, operator unit.Key) Se
 func Founding(chainID string, founders []Seat) *File {
 	f := &File{Version: firstVersion, ChainID: chainID, Height: FoundingHeight, Seats: founders}
 	if slices.ContainsFunc(founders, func(s Seat) bool { return s.Protocol != 0 }) {
+		f.Version = secondVersion
+	}
+	return f
+}
+
+// WithFee has a new network charge for withdrawals from its first block. It returns f.
+func (f *File) WithFee(fee unit.Micros) *File {
+	if f.WithdrawalFee = fee; fee != 0 {
 		f.Version = Version
 	}
 	return f
@@ -107,7 +118,7 @@ func Draft(g *genesis.Genesis, height unit.Height, entries []*File) (*File, erro
 
 // Terms is what the file proposes. It checks the entries, and not whether enough seats have signed.
 func (f *File) Terms(g *genesis.Genesis) (genesis.Upgrade, error) {
-	terms := genesis.Upgrade{Height: f.Height, Operators: make([]unit.Key, len(g.Validators))}
+	terms := genesis.Upgrade{Height: f.Height, Operators: make([]unit.Key, len(g.Validators)), WithdrawalFee: f.WithdrawalFee}
 	if f.ChainID != g.ChainID {
 		return terms, fmt.Errorf("%w: it is for the network %q, not %q", ErrInvalid, f.ChainID, g.ChainID)
 	}
@@ -128,6 +139,9 @@ func (f *File) Terms(g *genesis.Genesis) (genesis.Upgrade, error) {
 		if offered := max(seat.Protocol, genesis.Protocol2); terms.Founding == 0 || offered < terms.Founding {
 			terms.Founding = offered
 		}
+	}
+	if terms.WithdrawalFee != 0 && terms.Protocol() < genesis.Protocol4 {
+		return terms, fmt.Errorf("%w: only a founding whose cards all have protocol 4 can set a fee", ErrInvalid)
 	}
 	needed := g.Validators.Quorum() // or no decree could ever pass
 	if f.Height == FoundingHeight {

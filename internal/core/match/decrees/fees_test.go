@@ -6,7 +6,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -124,12 +123,11 @@ func TestUnsafeFeesAreRefused(t *testing.T) {
 }
 
 func TestAFloodOfWithdrawalsCostsItsSender(t *testing.T) {
-	if knownbug.Open(t, 919, "cost nothing") {
-		return
-	}
-	c := newChain(t, governed(1))
+	g := governed(1)
+	g.Upgrade.WithdrawalFee = unit.USD
+	c := newChain(t, g)
 	c.expect("ana", pay(envelope.Withdraw, unit.Address{}, 1), refusal.None)
-	if c.state.Funds().Treasury == 0 {
-		t.Error("before any decree, a withdrawal of a millionth of a dollar cost nothing")
+	if c.state.Funds().Treasury != unit.USD {
+		t.Errorf("before any decree, a withdrawal of a millionth of a dollar cost %v", c.state.Funds().Treasury)
 	}
 }
