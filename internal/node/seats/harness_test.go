@@ -334,7 +334,7 @@ func (n *network) change(leaver, newcomer *member) unit.Height {
 	}
 	d := &charter.Decree{Genesis: n.genesis.Hash(), Amends: n.charters.Last(), Expires: unit.TimeOf(time.Now().Add(time.Hour)), Changes: a.Changes()}
 	for _, m := range n.sitting()[:n.charters.Newest().Validators.Quorum()] {
-		key, err := config.ReadKey(filepath.Join(m.home, config.OperatorKeyFile))
+		key, err := config.ReadKey(config.OperatorKeyBeside(m.home))
 		require.NoError(n.t, err)
 		d.Sign(testkit.ChainID, unit.Validator(slices.Index(n.members, m)), key)
 	}
