@@ -252,6 +252,8 @@ export async function makeNetwork({
     `http://127.0.0.1:${port}/`,
     "--min-sources",
     "1",
+    "--withdrawal-floor", // so that the checks of withdrawals do not meet the hourly limit
+    "5000000",
     "--custodians",
     custodian,
     ...funds.flatMap(([address, dollars]) => ["--fund", `0x${address}=${dollars}`]),

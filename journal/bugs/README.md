@@ -17,9 +17,7 @@
 - [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
 - [Bug 808: a restore from a copy of a running validator drops every resting order](open/bug-808-a-torn-copy-drops-the-book.md)
-- [Bug 828: a deposit to an API wallet that was never used is credited to it](open/bug-828-deposit-to-an-unused-api-wallet.md)
 - [Bug 916: a copy's old blocks could be believed on their commits alone](open/bug-916-a-copys-past-on-commits-alone.md)
-- [Bug 919: a stranger can hold up the bridge](open/bug-919-stranger-holds-up-the-bridge.md)
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
 - [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
 - [Bug 928: the first height of a large fault can take seconds](open/bug-928-first-height-of-a-fault.md)
@@ -31,7 +29,6 @@
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
 - [Bug 1012: the last copy of the book is refused if it needs a leaver's signature](open/bug-1012-last-copy-that-a-leaver-signed.md)
 - [Bug 1251: fills stop for 18 s if f crash just as a third get their orders again](open/bug-1251-crash-as-a-cut-off-ends.md)
-- [Bug 1464: Hyperliquid's clients cannot learn every tick and lot](open/bug-1464-steps-that-stock-clients-cannot-learn.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
 - [Bug 1655: a node does not fetch again what its cold store has lost](open/bug-1655-lost-files-are-not-fetched.md)
 - [Bug 1656: a new disk fills slowly, or never, from peers with large blocks or very slow stores](open/bug-1656-large-blocks-from-a-slow-store.md)
@@ -136,6 +133,7 @@
 - [Bug 1452: a pruning node cut its lists at one gap, and refused them for good at another](fixed/api/bug-1452-lists-cut-at-a-gap.md)
 - [Bug 1460: a socket that follows only its fills, at a node with a gap, misses most of them](fixed/api/bug-1460-gapped-feed-loses-most-fills.md)
 - [Bug 1463: subscriptions behind slow snapshots go unanswered until a stock client forgets them](fixed/api/bug-1463-slow-snapshots-lose-feeds.md)
+- [Bug 1464: Hyperliquid's clients cannot learn every tick and lot](fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md)
 - [Bug 1615: a snapshot of a market's orders showed them after its settlement](fixed/api/bug-1615-snapshot-of-a-settled-market.md)
 - [Bug 1616: `ListTrades` called a bankruptcy in a settled market a settlement](fixed/api/bug-1616-bankruptcy-called-a-settlement.md)
 - [Bug 1617: a split replacement that got `unknown_outcome` ended as `nonce_too_old`](fixed/api/bug-1617-split-replacement-called-too-old.md)
@@ -158,8 +156,10 @@
 - [Bug 822: in a long queue the newest withdrawals are paid, and the oldest starve](fixed/bridge/bug-822-newest-payments-starve-the-oldest.md)
 - [Bug 823: a recipient that the token blocks holds up others](fixed/bridge/bug-823-blocked-payee-holds-up-others.md)
 - [Bug 824: after a void, paid withdrawals count as owed](fixed/bridge/bug-824-void-counts-paid-as-owed.md)
+- [Bug 828: a deposit to an API wallet that was never used is credited to it](fixed/bridge/bug-828-deposit-to-an-unused-api-wallet.md)
 - [Bug 917: the bridge's guard can fail to lock](fixed/bridge/bug-917-guard-fails-to-lock.md)
 - [Bug 918: honest custodians lock the bridge for no cause](fixed/bridge/bug-918-locks-without-cause.md)
+- [Bug 919: a stranger can hold up the bridge](fixed/bridge/bug-919-stranger-holds-up-the-bridge.md)
 - [Bug 1001: a credit that is older than the validators' history is never found](fixed/bridge/bug-1001-credits-older-than-history.md)
 - [Bug 1003: one lying validator makes an honest custodian lock the bridge](fixed/bridge/bug-1003-one-liar-makes-the-bridge-lock.md)
 - [Bug 1006: a bridge's command exits with 1 although its transaction is mined](fixed/bridge/bug-1006-mined-transaction-exits-1.md)
@@ -184,6 +184,7 @@
 - [Bug 1612: a few liars could decide the bridge's polls](fixed/bridge/bug-1612-a-few-liars-win-a-poll.md)
 - [Bug 1613: one validator's history could hide a refund that a forged batch left out](fixed/bridge/bug-1613-one-history-hides-a-refund.md)
 - [Bug 1680: one slow validator stopped the bridge's batches](fixed/bridge/bug-1680-slow-validator-stops-batches.md)
+- [Bug 1900: batches are sized for gas prices that Ethereum replaces](fixed/bridge/bug-1900-batches-sized-for-old-gas.md)
 
 ## fixed/clients
 
@@ -403,6 +404,12 @@
 - [Bug 1472: a network that was founded by the guide did not begin](fixed/operations/bug-1472-enrolled-as-root.md)
 - [Bug 1618: a polled price source that gave only old times kept its connection](fixed/operations/bug-1618-frozen-polled-source.md)
 - [Bug 1650: `--wait spare` counted validators whose cold stores had lost files](fixed/operations/bug-1650-spare-counts-lost-files.md)
+- [Bug 1901: `May stop` approves a stop that makes every market stale](fixed/operations/bug-1901-may-stop-ignores-prices.md)
+- [Bug 1902: a quiet book is dropped, and a frozen one counts for ever](fixed/operations/bug-1902-quiet-and-frozen-books.md)
+- [Bug 1903: a validator whose clock is wrong is ready, and blames nonces](fixed/operations/bug-1903-wrong-clock-is-ready.md)
+- [Bug 1904: SIGHUP stops a service for good, and observers page for the wrong thing](fixed/operations/bug-1904-sighup-and-observers-alerts.md)
+- [Bug 1905: a founding takes what a decree refuses](fixed/operations/bug-1905-a-founding-takes-what-a-decree-refuses.md)
+- [Bug 1906: notes stand in for safe defaults](fixed/operations/bug-1906-notes-in-place-of-safe-defaults.md)
 
 ## fixed/ordering
 

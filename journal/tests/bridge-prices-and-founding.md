@@ -12,3 +12,4 @@ These await a review by someone who did not change them.
 | The guides' tests, `lab/crossing` and the storm's changes of seats | They find the operator key outside the home, and give a newcomer `halyard addresses` | They follow the new guide |
 | `TestADeployedValidator` | It also sends SIGHUP. It looks for an observer's metrics in an observer's report, and leaves the bridge's to `lab/crossing` | Every name in `deploy/` is still held against an exporter |
 | `feed`'s tables | Quotes name their fields | No value changed |
+| The storm's founding | It gives `--withdrawal-floor 5000000` | That was the default, so its workload is as it was |

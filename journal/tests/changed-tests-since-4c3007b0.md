@@ -233,7 +233,7 @@ No list ends at a gap any more ([bug 1452](../bugs/fixed/api/bug-1452-lists-cut-
 | Test | Change |
 |---|---|
 | `TestAFeedThatSpansAGapIsRefusedAndCostsNoOther` | It required a socket to close while a feed with a gap still gave it news, which was [bug 1460](../bugs/fixed/api/bug-1460-gapped-feed-loses-most-fills.md). It now requires the close once the socket gets no news |
-| The test of the guide to decrees | It expects the tick of the guide's new example ([bug 1464](../bugs/open/bug-1464-steps-that-stock-clients-cannot-learn.md)) |
+| The test of the guide to decrees | It expects the tick of the guide's new example ([bug 1464](../bugs/fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md)) |
 
 ## The review since d50411d3
 
@@ -309,7 +309,7 @@ Three new rules excuse lateness only if one thread of the test was late too. Tha
 | The expected failure of [bug 1090](../bugs/fixed/ledger/bug-1090-two-wallet-requests-one-envelope.md) | It compared two approvals, which still make one envelope. `wallet-payments.test.ts` compares two payments, and their tickets too |
 | "actions that a wallet is asked to sign in one millisecond have nonces of their own" | It is given the charters, for which a payment now asks |
 | `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain |
-| `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list their market with a tick of 0.000001, since 0.001 is now refused ([bug 1464](../bugs/open/bug-1464-steps-that-stock-clients-cannot-learn.md)) |
+| `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list their market with a tick of 0.000001, since 0.001 is now refused ([bug 1464](../bugs/fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md)) |
 | `TestAKeyThatMayNotListStopsAGoAheadThatDoesNotGiveTheStoreUp` | Under its earlier name it required any `--give-up` to pass an unread store, which was [bug 1502](../bugs/fixed/recovery/bug-1502-any-give-up-covered-the-store.md). It now requires a refusal, and that `--give-up-store` passes |
 
 ## The changes for bugs 1512, 1610 and 1611
@@ -344,7 +344,7 @@ This is the project's own check, by one who wrote none of the changes from 94425
 | The expected failure of [bug 1090](../bugs/fixed/ledger/bug-1090-two-wallet-requests-one-envelope.md) | It compared two approvals. `wallet-payments.test.ts` compares two payments, and their tickets too | Stricter for payments. **The old case was dropped, and not fixed:** two equal approvals still make one envelope, but one does all that two would. Before protocol 3 two equal payments make one too |
 | "actions that a wallet is asked to sign in one millisecond have nonces of their own" | It is given the charters, for which a payment now asks | As strict: only set-up |
 | `web/test/wallet.spec.ts` | It requires a salt after the withdrawal's chain | As strict: the pattern is anchored |
-| `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list a tick of 0.000001, since 0.001 is now refused ([bug 1464](../bugs/open/bug-1464-steps-that-stock-clients-cannot-learn.md)) | The same assertions. These three no longer trade a coarse tick, which a market of 0.2.0 may have |
+| `compat/test/listing.js`, `web/test/decrees.spec.ts`, the storm's decrees | They list a tick of 0.000001, since 0.001 is now refused ([bug 1464](../bugs/fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md)) | The same assertions. These three no longer trade a coarse tick, which a market of 0.2.0 may have |
 | `TestEveryNetworkThatCanBeFoundedCanPassADecree` | 360 founders must be refused ([bug 1471](../bugs/fixed/operations/bug-1471-too-many-founders-for-a-decree.md)) | As strict as its name, and exact: 359 must pass, and 360 must really be unable to. `founding_test.go` holds founding to that check |
 | `TestAKeyThatMayNotListStopsAGoAheadThatDoesNotGiveTheStoreUp` | It required any `--give-up` to pass an unread store, which was [bug 1502](../bugs/fixed/recovery/bug-1502-any-give-up-covered-the-store.md) | Stricter: that is now refused, and each old refusal stays |
 | The tests of bug 1510 | Only new ones | No existing test changed |

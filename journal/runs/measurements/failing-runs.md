@@ -86,6 +86,6 @@ We also tried the first guess, a slow match. Nineteen simulated validators were 
 The 74 cases that showed the bugs of 4c3007b0 were each run once more, with their controls, on the product of c7c14bc3. 66 passed unchanged. The other eight passed as adapted copies, and only so.
 
 - Five expect a chain to go on with no operator, and [gain go-aheads](../../decisions/consensus/who-sits.md#the-scripts-that-first-showed-these-bugs). Unchanged, four cannot be set up, and `seats/02` fails because its chain waits. It replaced no block.
-- `clients/03`, `money/01` and `money/03` list a market whose lot `decree draft` [now refuses](../../bugs/open/bug-1464-steps-that-stock-clients-cannot-learn.md). The copies keep the tick, and take the lot that goes with it: 0.0001 in the first, and 0.001 in the others, whose sizes in lots are a thousand times as large.
+- `clients/03`, `money/01` and `money/03` list a market whose lot `decree draft` [now refuses](../../bugs/fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md). The copies keep the tick, and take the lot that goes with it: 0.0001 in the first, and 0.001 in the others, whose sizes in lots are a thousand times as large.
 
 On that product the fault test on 60 validators ran three times, and passed each: with its own seed, 4, and the new seeds 203489 and 670302.

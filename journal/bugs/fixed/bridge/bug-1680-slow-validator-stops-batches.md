@@ -14,7 +14,7 @@ A peer with fewer than the poster could not sign. One with more would not, since
 | Allow for the length of the signer's own reading | A validator may be slow for some programs only. The quick ones would still refuse the slow ones' batches |
 | End a reading without its stragglers | Liars answer first, and would have more of the median |
 
-**Cost.** A stranger's short batches can put a withdrawal off for 30 s and one reading more than before ([bug 919](../../open/bug-919-stranger-holds-up-the-bridge.md)).
+**Cost.** A stranger's short batches can put a withdrawal off for 30 s and one reading more than before ([bug 919](bug-919-stranger-holds-up-the-bridge.md)).
 A poster that is ahead of too many peers still loses its turn. Programs that are over 30 s and three turns apart would still refuse each other, until withdrawals pause or 160 wait.
 
 **Test.** `TestTheBatchOfAProgramWhoseReadingsAreSlowIsSignedForAWhile`.

@@ -2,7 +2,7 @@
 
 **Status: fixed.** Found by the test of the bridge. The guide said without exception that it is refunded. The money is not lost: it opens an account that the wallet's key can spend.
 
-**Cause.** The ledger means it. A wallet does not sign its own approval, so a stranger can approve anyone's address, and a payment ends an approval that was never used ([bug 27](../fixed/ledger/bug-27-orders-in-a-strangers-account.md)).
+**Cause.** The ledger means it. A wallet does not sign its own approval, so a stranger can approve anyone's address, and a payment ends an approval that was never used ([bug 27](../ledger/bug-27-orders-in-a-strangers-account.md)).
 
 **A first fix.** The bridge knows the payer. If the address is a wallet of the payer's own account, the programs now refund it. That costs a call for each payer who deposits for another address.
 `TestADepositToThePayersOwnUnusedAPIWalletGoesBack` shows it.
