@@ -18,6 +18,8 @@ var (
 	addressLike = regexp.MustCompile(`^(0[xX]\w*|[[:xdigit:]]{40})$`)
 	// Some chains' addresses are 32 bytes long, and have no checksum.
 	longAddress = regexp.MustCompile(`^0x[[:xdigit:]]{64}$`)
+	// Chains keep such addresses for burning tokens and for built-in contracts. No search could find a key with so many zeros.
+	keyless = regexp.MustCompile(`^0x(dead)?0{28}`)
 	// unseen is what a paste can bring along at either end, and nobody sees.
 	unseen = regexp.MustCompile(`^[\p{Z}\p{Cc}\p{Cf}]+|[\p{Z}\p{Cc}\p{Cf}]+$`)
 )
@@ -49,6 +51,9 @@ func CheckDestination(text string) error {
 	address, err := ParsePayee(text)
 	if bytes.HasPrefix(address[:], []byte(fundPrefix)) {
 		return refusal.Errorf(refusal.Malformed, "%s is one of the exchange's funds, which only a transfer or a deposit can reach", text)
+	}
+	if err == nil && keyless.MatchString(address.String()) {
+		return refusal.Errorf(refusal.Malformed, "nobody has the key to %s, so the money would be lost", text)
 	}
 	return err
 }

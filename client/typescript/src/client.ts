@@ -4,6 +4,7 @@ import { type AccountState, readAccount } from "./account.js";
 import type { Action } from "./action.js";
 import type { Block, Cursor, Fill, IndexPrice, Withdrawal } from "./block.js";
 import { type Book, readBook } from "./book.js";
+import { packPayment, type Payment, type SignedPayment, unpackPayment } from "./carry.js";
 import { type Charters, termsUnder } from "./charter.js";
 import { Conn, fetchTransport } from "./conn.js";
 import { badProof, Behind, HalyardError } from "./errors.js";
@@ -19,7 +20,7 @@ import { sendChecked } from "./payments.js";
 import { type Failover, Pool } from "./pool.js";
 import { type Queries, queriesOf } from "./query.js";
 import { outcomeSource, Sender } from "./sender.js";
-import { type Key, Signer } from "./signer.js";
+import { type Envelope, type Key, Signer } from "./signer.js";
 import { type OpenSocket, openWebSocket } from "./socket.js";
 import { type Fills, Filter, type Outcomes, type Prices, readBlocks, readFills, readPrices } from "./stream.js";
 import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
@@ -219,13 +220,43 @@ export class Client {
    * of this call, so the wallet's owner has the genesis's `nonce_behind_us` in which to confirm it.
    */
   async sendWithWallet(wallet: Wallet, action: WalletAction): Promise<Ticket> {
+    return this.#acting().sendSigned(await this.#signWithWallet(wallet, action));
+  }
+
+  /**
+   * Signs a payment with the client's key, or with the account's wallet, and sends nothing. Save the result and then `carry`
+   * it: a program that is stopped at any moment can then learn how the payment ended, and need never sign it twice.
+   */
+  async signPayment(payment: Payment, wallet?: Wallet): Promise<SignedPayment> {
+    const sender = this.#acting();
+    const { height } = await this.lastBlock();
+    if (wallet) {
+      if (payment.kind === "move_margin") throw new HalyardError("bad_request", "margin is moved with the client's key");
+      return packPayment(await this.#signWithWallet(wallet, payment), payment, height);
+    }
+    if (payment.kind === "withdraw") await this.checkWithdrawal(payment.destination);
+    return packPayment(sender.sign(payment), payment, height);
+  }
+
+  /**
+   * Sends a signed payment, and follows it from the block after its signing. Any client of the account may do that, at any
+   * time and any number of times. Once validators no longer keep those blocks' outcomes, the ticket ends with `no_outcome`.
+   */
+  carry(signed: SignedPayment): Ticket {
+    if (signed.account !== this.account) throw new HalyardError("bad_request", "the payment is another account's");
+    return this.#acting().carry(unpackPayment(signed), signed.after);
+  }
+
+  async #signWithWallet(wallet: Wallet, action: WalletAction): Promise<Envelope> {
     const sender = this.#acting();
     checkPayeeOf(action);
     if (action.kind === "withdraw") await this.checkWithdrawal(action.destination, { ownerIsWallet: true });
     const isPayment = action.kind === "withdraw" || action.kind === "transfer";
     const isSalted = isPayment && (await this.#hasProtocol3());
     const nonce = sender.reserveMillisecond();
-    return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, nonce, isSalted));
+    const envelope = await signWithWallet(this.genesis, wallet, this.account!, action, nonce, isSalted);
+    sender.checkFresh(envelope);
+    return envelope;
   }
 
   /** It takes "no" only from a recent block, since a liar could prove the charters of an old one. */

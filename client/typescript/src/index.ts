@@ -15,6 +15,7 @@ export {
 export type { Block, Cursor, Fill, Header, IndexPrice, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
+export type { Payment, SignedPayment } from "./carry.js";
 export { causeOf, type Changes, type Charter, type Charters, type Seat, seatsOf } from "./charter.js";
 export { type Abortable, Client, type Config, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";

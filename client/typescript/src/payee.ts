@@ -12,6 +12,8 @@ const ADDRESS_LIKE = /^(0x\w*|[0-9a-f]{40})$/i;
 const LONG_ADDRESS = /^0x[0-9a-fA-F]{64}$/;
 /** What a paste can bring along at either end, and nobody sees. */
 const UNSEEN = /^[\p{Z}\p{Cc}\p{Cf}]+|[\p{Z}\p{Cc}\p{Cf}]+$/gu;
+/** Chains keep such addresses for burning tokens and for built-in contracts. No search could find a key with so many zeros. */
+const KEYLESS = /^0x(dead)?0{28}/;
 /** It begins the addresses of the insurance fund and the treasury. */
 const FUND_PREFIX = `0x${bytesToHex(utf8ToBytes("halyard/"))}`;
 
@@ -38,8 +40,10 @@ export function parsePayee(text: string): Address {
  */
 export function checkDestination(text: string): void {
   if (!ADDRESS_LIKE.test(text.replace(UNSEEN, "")) || LONG_ADDRESS.test(text)) return;
-  if (parsePayee(text).startsWith(FUND_PREFIX))
+  const payee = parsePayee(text);
+  if (payee.startsWith(FUND_PREFIX))
     throw malformed("that is one of the exchange's funds, which only a transfer or a deposit can reach");
+  if (KEYLESS.test(payee)) throw malformed("nobody has the key to that address, so the money would be lost");
 }
 
 /** Refuses a payment that would surely be lost. */

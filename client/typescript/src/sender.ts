@@ -160,12 +160,32 @@ export class Sender {
   async sendSigned(envelope: Envelope): Promise<Ticket> {
     await this.track();
     this.pool.throwIfEnded();
-    const now = this.pool.now();
-    const { nonceBehind } = this.options.rules;
-    if (now - envelope.nonce > nonceBehind)
-      throw new HalyardError("nonce_too_old", `it must be signed within ${nonceBehind / 1e6} s of being asked for; try again`);
-    const [ticket] = this.#outbox.add(envelope, now);
+    this.checkFresh(envelope);
+    const [ticket] = this.#outbox.add(envelope, this.pool.now());
     this.#dispatch();
+    return ticket!;
+  }
+
+  /** Refuses an envelope that took so long to sign that no block would take it. */
+  checkFresh({ nonce }: Envelope): void {
+    const { nonceBehind } = this.options.rules;
+    if (this.pool.now() - nonce > nonceBehind)
+      throw new HalyardError("nonce_too_old", `it must be signed within ${nonceBehind / 1e6} s of being asked for; try again`);
+  }
+
+  /** Signs one action, and does not send it. */
+  sign(action: Action): Envelope {
+    this.checkForm([action]);
+    return this.signer.signUnique([action], this.pool.now());
+  }
+
+  /** Sends an envelope that any block above a height may have taken already. Going back so far takes a session of its own. */
+  carry(envelope: Envelope, after: number): Ticket {
+    this.pool.throwIfEnded();
+    const carrier = new Sender(this.pool, this.signer, this.options);
+    const [ticket] = carrier.#outbox.add(envelope, this.pool.now());
+    void carrier.#settle(after + 1, 1);
+    carrier.#dispatch();
     return ticket!;
   }
 
@@ -320,7 +340,7 @@ export class Sender {
       for (const listener of this.#fillListeners) queueMicrotask(() => listener(news));
   }
 
-  async #settle(from: number): Promise<void> {
+  async #settle(from: number, idleBlocks = IDLE_BLOCKS): Promise<void> {
     const source = sessionSource((conn, from, signal) => this.#readSession(conn, from, signal));
     try {
       for await (const { fills, ...block } of follow(this.pool, source, from)) {
@@ -331,7 +351,7 @@ export class Sender {
           for (const listener of this.#outcomeListeners) queueMicrotask(() => listener(news));
         const listeners = this.#outcomeListeners.size + this.#fillListeners.size;
         this.#idleBlocks = this.#tickets.idle && listeners === 0 ? this.#idleBlocks + 1 : 0;
-        if (this.#idleBlocks >= IDLE_BLOCKS) return (this.#tracking = undefined);
+        if (this.#idleBlocks >= idleBlocks) return (this.#tracking = undefined);
       }
     } catch (error) {
       this.pool.end(error);
