@@ -104,6 +104,17 @@ func (u *user) isTurnedAway(line, code string) {
 	}
 }
 
+// isProvedRefused runs an order that validators refuse at their gates. The command must give their word, with a block's proof.
+func (u *user) isProvedRefused(line, code string) {
+	u.t.Helper()
+	cmd := u.command(line)
+	out, _ := cmd.CombinedOutput()
+	said := regexp.MustCompile(`not_taken: as of height \d+, order \d+ has not traded, and never can; a validator said ` + code + ":")
+	if cmd.ProcessState.ExitCode() != 1 || !said.Match(out) {
+		u.t.Errorf("halyard %s printed %q, want a proved refusal and the word %s", line, out, code)
+	}
+}
+
 func (u *user) await(what string, done func() bool) {
 	u.t.Helper()
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(50 * time.Millisecond) {

@@ -238,8 +238,8 @@ func TestMistakesGetStableCodes(t *testing.T) {
 	} {
 		u.fails(line, code)
 	}
-	u.isTurnedAway("order buy 0.00001 BTC", "below_minimum")
-	u.isTurnedAway("order buy 100 BTC", "insufficient_margin")
+	u.isProvedRefused("order buy 0.00001 BTC", "below_minimum")
+	u.isProvedRefused("order buy 100 BTC", "insufficient_margin")
 	u.isTurnedAway("order buy 1 SOL --account alice/2", "unknown_account")
 	u.says("account", `WITHDRAWABLE\n10000.00 [^\n]*\n\nNo positions`)
 

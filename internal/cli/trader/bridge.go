@@ -176,15 +176,20 @@ func depositThroughBridge(ctx context.Context, c *crossing, args []string) error
 }
 
 func bridgeWithdrawCommand() *cobra.Command {
-	return defineCrossing(&cobra.Command{
+	var isWallet bool
+	cmd := defineCrossing(&cobra.Command{
 		Use: "withdraw USD [ADDRESS]", Short: "Withdraw to an address, and wait until it holds the tokens",
 		Long: `Debit the account, and show each step until the contract has paid. The custodians pay the
 gas, and go on if this command is stopped. In place of an amount, "all" takes whatever may leave.`,
 		Example: "  halyard bridge withdraw 100 0x70997970C51812dc3A010C7d01b50e0d17dc79C8", Args: usage.Arguments(1, 2),
-	}, needsSigner, "is paid, in place of an address", withdrawThroughBridge)
+	}, needsSigner, "is paid, in place of an address", func(ctx context.Context, c *crossing, args []string) error {
+		return withdrawThroughBridge(ctx, c, args, isWallet)
+	})
+	addIsWalletFlag(cmd, &isWallet)
+	return cmd
 }
 
-func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) error {
+func withdrawThroughBridge(ctx context.Context, c *crossing, args []string, isWallet bool) error {
 	amount, err := parseWithdrawal(args[0])
 	if err != nil {
 		return err
@@ -198,7 +203,7 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 		if err != nil {
 			return err
 		}
-		to = wallet.Key.Address()
+		to, isWallet = wallet.Key.Address(), true
 	}
 	switch {
 	case to == unit.Address{}:
@@ -211,7 +216,7 @@ func withdrawThroughBridge(ctx context.Context, c *crossing, args []string) erro
 	if err := c.checkCap(ctx, amount); err != nil {
 		return err
 	}
-	if err := c.checkBridgePayee(ctx, to); err != nil {
+	if err := c.checkBridgePayee(ctx, to, isWallet); err != nil {
 		return err
 	}
 	if err := bridge.CheckLastWithdrawal(ctx, c.ledger.Client, c.view.LastWithdrawal); errors.Is(err, bridge.ErrNumbersSkipped) {

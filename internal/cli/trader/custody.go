@@ -137,6 +137,7 @@ const outUsage = "the `FILE` for the receipt (default: withdrawal-ID.json)"
 
 func withdrawCommand() *cobra.Command {
 	var path string
+	var isWallet bool
 	cmd := define(&cobra.Command{
 		Use: "withdraw USD DESTINATION", Short: "Take money off the exchange, and get a receipt",
 		Long: `Debit the account, and save a receipt on which a custodian pays. Halyard itself pays
@@ -160,7 +161,7 @@ If the network has a fee on withdrawals, that is taken on top.`,
 			return fmt.Errorf("%w: this network pays through a bridge, so the destination must be an address on its chain", usage.Err)
 		}
 		if s.hasBridge() {
-			if err := s.checkBridgePayee(ctx, bridge.Payee(args[1])); err != nil {
+			if err := s.checkBridgePayee(ctx, bridge.Payee(args[1]), isWallet); err != nil {
 				return err
 			}
 		}
@@ -174,6 +175,7 @@ If the network has a fee on withdrawals, that is taken on top.`,
 		return nil
 	})
 	cmd.Flags().StringVar(&path, "out", "", outUsage)
+	addIsWalletFlag(cmd, &isWallet)
 	return cmd
 }
 

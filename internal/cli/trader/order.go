@@ -112,7 +112,7 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 	}
 	tickets = tickets[len(tickets)-len(actions):]
 	ticket := tickets[0]
-	result, err := awaitFirst(ctx, ticket)
+	result, err := s.awaitOrder(ctx, ticket)
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,29 @@ func awaitFirst(ctx context.Context, t *client.Ticket) (client.Result, error) {
 	return await(ctx, t, t.First)
 }
 
+// awaitOrder is awaitFirst for an order, whose refusal it makes definite. A cancel that comes before its order ends that for good,
+// and the next block proves it. A replacement is left in doubt, since a cancel of it would end its old order too.
+func (s *session) awaitOrder(ctx context.Context, t *client.Ticket) (client.Result, error) {
+	word := turnedAway(ctx, t)
+	if o := &t.Action.Order; word == nil || o.Replaces != 0 || o.Link == envelope.PositionExit {
+		return awaitFirst(ctx, t)
+	}
+	inDoubt := &client.UnknownError{Ticket: t, Cause: word}
+	cancels, err := s.sendAll(ctx, client.Cancel(t.ID))
+	if err != nil || turnedAway(ctx, cancels[0]) != nil {
+		return client.Result{}, inDoubt
+	}
+	result, err := t.Wait(ctx)
+	if err != nil {
+		return result, inDoubt
+	}
+	if result.Filled == 0 && !result.MayHaveFilledMore && (result.Status == block.Cancelled || result.Inferred) {
+		return result, fmt.Errorf("%w: as of height %d, order %d has not traded, and never can; a validator said %v",
+			errNotTaken, result.Height, t.ID, word)
+	}
+	return result, nil
+}
+
 // awaitPayment is awaitFirst for an action that must not be repeated in doubt. It shows a refusal
 // at once, but goes on until a block proves that the action was done, or that it never can be.
 func (s *session) awaitPayment(ctx context.Context, t *client.Ticket) (client.Result, error) {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -59,8 +61,9 @@ func isInKeyFolder(address unit.Address) bool {
 	})
 }
 
-// checkBridgePayee refuses an address from which nobody could spend tokens on the bridge's chain.
-func (s *session) checkBridgePayee(ctx context.Context, to unit.Address) error {
+// checkBridgePayee refuses an address from which nobody could spend tokens on the bridge's chain. An account's address does not
+// show whether its key is a wallet's or was made for Halyard, so it is paid only on the user's word that it is a wallet's.
+func (s *session) checkBridgePayee(ctx context.Context, to unit.Address, isWallet bool) error {
 	if to == s.directory.Bridge.Address {
 		return fmt.Errorf("%w: %v is the bridge's own contract: give the address of a wallet", usage.Err, to)
 	}
@@ -70,5 +73,22 @@ func (s *session) checkBridgePayee(ctx context.Context, to unit.Address) error {
 	if isInKeyFolder(to) {
 		return fmt.Errorf("%w: %v is one of your Halyard keys: give the address of a wallet", usage.Err, to)
 	}
+	holdings, err := s.client.Holdings(ctx, to)
+	switch {
+	case refusal.CodeOf(err) == refusal.UnknownAccount:
+		return nil
+	case err != nil:
+		return err
+	case holdings.Owner != holdings.Account:
+		return fmt.Errorf("%w: %v is a subaccount, which only a transfer can reach", usage.Err, to)
+	case !isWallet:
+		return fmt.Errorf("%w: %v is a Halyard account: pay it with `halyard transfer`, or add --is-wallet if it is a wallet's address too", usage.Err, to)
+	}
 	return nil
+}
+
+// addIsWalletFlag lets a withdrawal pay the address of a Halyard account; there is no gain to measure. It is off because tokens that
+// are paid to a key made for Halyard are lost. Turn it on for a wallet that also trades. See journal/bugs/fixed/screen/bug-1921-withdrawal-to-nobody.md.
+func addIsWalletFlag(cmd *cobra.Command, isWallet *bool) {
+	cmd.Flags().BoolVar(isWallet, "is-wallet", false, "allow the address of a Halyard account, which you know to be a wallet's")
 }
