@@ -593,6 +593,11 @@
 - [Bug 852: the screen shows a shrunk order as filled at its old size, and gives false reasons and estimates](fixed/screen/bug-852-false-words-on-the-screen.md)
 - [Bug 1147: the screen withdraws to the address of the trader's own subaccount](fixed/screen/bug-1147-screen-pays-a-subaccount.md)
 - [Bug 1237: the screen waits for ever if the wallet cancels the approval](fixed/screen/bug-1237-screen-waits-for-a-cancelled-approval.md)
+- [Bug 1920: the screen pays twice after a reload](fixed/screen/bug-1920-paid-twice-after-a-reload.md)
+- [Bug 1921: a withdrawal goes to an address that nobody can spend from](fixed/screen/bug-1921-withdrawal-to-nobody.md)
+- [Bug 1922: an edit ends the order that it cannot change](fixed/screen/bug-1922-edit-loses-the-order.md)
+- [Bug 1923: a refused order is called unknown for 30 s](fixed/screen/bug-1923-refusal-called-unknown.md)
+- [Bug 1924: the screen promises a payment, hides a liquidation and takes a mistyped key](fixed/screen/bug-1924-screen-misleads.md)
 
 ## fixed/storage
 

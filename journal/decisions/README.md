@@ -147,6 +147,8 @@
 
 ## screen
 
+- [A refusal is made definite by a cancel](screen/definite-refusals.md)
+- [A payment is saved before it leaves](screen/payments-in-flight.md)
 - [A trading screen that stays responsive, and checks its fills](screen/web-screen.md)
 - [From a wallet to a withdrawal](screen/web-wallet.md)
 

@@ -2,6 +2,8 @@
 
 import type { Block } from "@halyard-exchange/client";
 import { type SubmitEvent, useRef } from "react";
+import { ForcedFills } from "./account/ForcedFills";
+import { useSecondsHalted, WHY_HALTED } from "./data/halt";
 import { useExchange, useHead } from "./data/live";
 import { usePhone } from "./data/phone";
 import type { Answer } from "./data/poll";
@@ -10,12 +12,10 @@ import { useSession } from "./data/session";
 import { OwnValidatorBanner } from "./OwnValidator";
 import { fixed } from "./parts/format";
 import { useShortcut } from "./parts/shortcut";
+import { Payments } from "./payments/Payments";
 import sail from "./sail.svg";
 import { AccountButton } from "./wallet/AccountButton";
 import { whyMoneyWaits } from "./wallet/standing";
-
-/** With no block for this long, the screen is not live. */
-const STALE_SECONDS = 6;
 
 /** Each icon is a path in a square of 24. Only a phone shows them. */
 const PAGES = [
@@ -30,7 +30,7 @@ export function Header({ page }: { page: string }) {
   const phone = usePhone();
   const head = useHead();
   const exchange = useExchange().data;
-  const trouble = troubleOf(head, clock());
+  const trouble = troubleOf(head, useSecondsHalted());
   const pause = exchange && whyMoneyWaits(exchange, clock());
   return (
     <>
@@ -59,35 +59,38 @@ export function Header({ page }: { page: string }) {
         </a>
         <AccountButton />
       </header>
-      {trouble && (
-        <p className="banner" role="alert">
-          <b>{trouble.title}</b> {trouble.text}
-        </p>
-      )}
-      {!head.problem && <OwnValidatorBanner />}
-      {pause && (
-        <p className="banner mild" role="status">
-          <b>{pause.title}</b> {pause.text}
-        </p>
-      )}
+      <div className="banners">
+        {trouble && (
+          <p className="banner" role="alert">
+            <b>{trouble.title}</b> {trouble.text}
+          </p>
+        )}
+        {!isDisconnected(head) && <OwnValidatorBanner />}
+        {pause && (
+          <p className="banner mild" role="status">
+            <b>{pause.title}</b> {pause.text}
+          </p>
+        )}
+        <ForcedFills />
+        <Payments />
+      </div>
     </>
   );
 }
 
-function troubleOf({ data, problem }: Answer<Block>, now: number): { title: string; text: string } | undefined {
+/** Validators that say that they cannot confirm their newest block are within reach. */
+const isDisconnected = ({ problem }: Answer<Block>) => problem !== undefined && problem.code !== "catching_up";
+
+function troubleOf(head: Answer<Block>, secondsHalted: number | undefined): { title: string; text: string } | undefined {
+  const { data, problem } = head;
   if (problem?.code === "fork")
     return { title: "Stop trading.", text: `The validators have signed two different blocks. ${problem.text}` };
-  if (problem)
+  if (problem && isDisconnected(head))
     return {
       title: "Disconnected.",
       text: `${problem.text} What you see is out of date, and open orders can still fill. Reconnecting…`,
     };
-  const age = data ? (now - data.time / 1000) / 1000 : 0;
-  if (age > STALE_SECONDS)
-    return {
-      title: `No new block for ${fixed(age)} s.`,
-      text: "Nothing trades until over two thirds of the validators are voting.",
-    };
+  if (secondsHalted) return { title: `No new block for ${fixed(secondsHalted)} s.`, text: WHY_HALTED };
   if (data?.header?.cancelOnly)
     return {
       title: "Blocks are cancel-only",

@@ -2,6 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
+import { type Action, Client, fetchGenesis, Key } from "@halyard-exchange/client";
 import { type Devnet as Running, startDevnet } from "@halyard-exchange/client/devnet";
 import { test as base, expect, type Page } from "@playwright/test";
 
@@ -33,6 +34,15 @@ export class Devnet {
   halyard = (command: string) =>
     execFileSync(BINARY, command.split(" "), { encoding: "utf8", env: { ...process.env, HALYARD_HOME: this.running.home } });
 
+  /** Makes a funded account for the command, and gives its address. */
+  newAccount(name: string, dollars: number) {
+    this.halyard(`keys new ${name}`);
+    this.halyard(`faucet ${dollars} ${name}`);
+    return this.halyard(`keys show ${name}`).trim();
+  }
+
+  equityOf = (address: string) => (JSON.parse(this.halyard(`account ${address} --json`)) as { equity: string }).equity;
+
   signal(validator: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT") {
     const home = new RegExp(`^ *(\\d+) +${this.running.pid} .*validator-0*${validator} `, "m");
     const pid = home.exec(
@@ -63,10 +73,38 @@ export const test = base.extend<{ bots: boolean; devnet: Devnet; complaints: str
   },
 });
 
+/** Its tests have one devnet between them, with no bots. So each makes its own accounts, and leaves the validators running. */
+export const sharing = base.extend<object, { devnet: Devnet }>({
+  devnet: [
+    async ({}, use) => {
+      const devnet = await Devnet.start(["--decree-notice", "16", "--no-bots"]);
+      await use(devnet);
+      await devnet.stop();
+    },
+    { scope: "worker", timeout: 180_000 },
+  ],
+});
+
 export async function fund(page: Page, url: string) {
   await page.goto(url);
   await page.getByRole("button", { name: "Create a test account" }).click();
   await expect(fact(page, "Equity")).toHaveText("$10,000.00");
+}
+
+export async function withClient<T>(devnet: Devnet, key: Key | undefined, use: (client: Client) => Promise<T>): Promise<T> {
+  const client = new Client({ genesis: await fetchGenesis(devnet.url()), endpoints: [devnet.url()], key });
+  return use(client).finally(() => client.close());
+}
+
+/** Acts with a key from outside the browser, and waits for the outcomes. */
+export const actAs = (devnet: Devnet, key: Key, actions: Action[]) =>
+  withClient(devnet, key, async (client) => {
+    for (const ticket of await client.send(...actions)) expect((await ticket.first).reason).toBe("");
+  });
+
+export async function browserKey(page: Page): Promise<Key> {
+  const login = await page.evaluate(() => Object.entries(localStorage).find(([name]) => name.startsWith("halyard.key."))![1]);
+  return Key.fromSeed((JSON.parse(login) as { seed: string }).seed);
 }
 
 /** Fills in the form, and does not send it. */
@@ -83,6 +121,8 @@ export async function place(page: Page, side: "Buy" | "Sell", size: string, pric
   await page.getByRole("button", { name: `${side} BTC` }).click();
 }
 
+export const dialogButton = (page: Page) => page.getByRole("dialog").locator("button.primary");
+export const payments = (page: Page) => page.getByRole("status", { name: "Payment" });
 export const fact = (page: Page, label: string) => page.locator(`dt:text-is("${label}") + dd`);
 export const newest = (page: Page) => page.getByRole("list", { name: "Activity" }).getByRole("listitem").first();
 export const rows = (page: Page, table: string) => page.getByRole("table", { name: table }).locator("tbody tr");

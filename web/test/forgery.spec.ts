@@ -40,7 +40,7 @@ const editing =
   };
 
 const history = (edit: (fills: api.AccountFill[]) => void): Lies => ({
-  ListAccountFills: editing(api.ListAccountFillsResponseSchema, ({ fills }) => edit(fills)),
+  ListAccountFills: editing(api.ListAccountFillsResponseSchema, ({ fills }) => fills.length > 0 && edit(fills)),
 });
 
 /** Hides the honest validators from the page. */

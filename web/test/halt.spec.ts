@@ -16,7 +16,12 @@ test("a page that is loaded in a halt can cancel, though only one validator is l
   for (const v of [1, 2, 3]) devnet.signal(v, "SIGSTOP");
   try {
     await expect(() => expect(devnet.halyard("status --via 0 --json")).toMatch(/"voting": *false/)).toPass();
+    await page.getByRole("button", { name: "Withdraw", exact: true }).click();
+    await expect(page.getByRole("dialog")).toContainText("No blocks are coming.");
     await page.reload();
+    // The banner comes with the page, and does not wait for a block's proof.
+    await expect(page.getByRole("banner")).toBeVisible();
+    expect(await page.getByRole("alert").allInnerTexts()).toEqual([expect.stringContaining("No new block")]);
     await showTable(page, "Open orders");
     await expect(page.getByText("Cannot load open orders.")).toBeVisible({ timeout: 30_000 });
     await page.getByRole("button", { name: "Cancel all orders" }).click();

@@ -2,9 +2,9 @@
 
 import { readFileSync } from "node:fs";
 import { toBinary } from "@bufbuild/protobuf";
-import { type Action, api, Client, fetchGenesis, Key } from "@halyard-exchange/client";
+import { type Action, api, fetchGenesis } from "@halyard-exchange/client";
 import { expect, type Page } from "@playwright/test";
-import { type Devnet, draft, fact, fund, newest, place, rows, showTable, test } from "./devnet";
+import { actAs, browserKey, draft, fact, fund, newest, place, rows, showTable, test, withClient } from "./devnet";
 
 test.use({ bots: false, timezoneId: "UTC" });
 
@@ -12,22 +12,6 @@ const USD = 1_000_000n;
 const field = (page: Page, name: string) => page.getByRole("textbox", { name, exact: true }).last();
 const button = (page: Page, name: string) => page.getByRole("button", { name, exact: true });
 const times = <T>(count: number, make: (i: number) => T) => Array.from({ length: count }, (_, i) => make(i));
-
-async function withClient<T>(devnet: Devnet, key: Key | undefined, use: (client: Client) => Promise<T>): Promise<T> {
-  const client = new Client({ genesis: await fetchGenesis(devnet.url()), endpoints: [devnet.url()], key });
-  return use(client).finally(() => client.close());
-}
-
-/** Acts with a key from outside the browser, and waits for the outcomes. */
-const actAs = (devnet: Devnet, key: Key, actions: Action[]) =>
-  withClient(devnet, key, async (client) => {
-    for (const ticket of await client.send(...actions)) expect((await ticket.first).reason).toBe("");
-  });
-
-async function browserKey(page: Page): Promise<Key> {
-  const login = await page.evaluate(() => Object.entries(localStorage).find(([name]) => name.startsWith("halyard.key."))![1]);
-  return Key.fromSeed((JSON.parse(login) as { seed: string }).seed);
-}
 
 /** The lines of the table's export. */
 async function exported(page: Page): Promise<string[]> {

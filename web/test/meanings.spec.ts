@@ -68,7 +68,7 @@ test("orders mean what they say", async ({ page, devnet }) => {
     await confirm.click();
     await expect(dialog).toBeHidden();
     devnet.halyard("order sell 0.02 BTC --price 64000");
-    await expect.soft(entries.filter({ hasText: "Buy 0.50000" })).toContainText(/Shrunk, then filled\s*0\.02000 filled/);
+    await expect.soft(entries.filter({ hasText: /^Buy 0\.02000/ })).toContainText(/Shrunk, then filled\s*0\.02000 filled/);
     await expect(page.getByText("No open orders.")).toBeVisible();
   });
 

@@ -4,7 +4,7 @@ import { subaccount } from "@halyard-exchange/client";
 import { expect } from "@playwright/test";
 import { Contract, id, toBeHex, type TransactionRequest, Wallet } from "ethers";
 import { button, chainOf, field, test, USD } from "./bridged";
-import { fact, rows } from "./devnet";
+import { fact, payments, rows, showTable } from "./devnet";
 import { TestWallet } from "./wallet";
 
 const calls = (signature: string, calldata: TransactionRequest["data"]) => calldata!.startsWith(id(signature).slice(0, 10));
@@ -18,7 +18,7 @@ function shifting(signature: string, word: number, by: bigint) {
       : answer;
 }
 
-test("no mishap loses a payment or tells a false story of it", async ({ page, devnet }) => {
+test("no mishap loses a payment or tells a false story of it", async ({ page, browser, devnet }) => {
   test.slow(); // it waits for the finality of a dozen transactions
   const { bridge, node, key, token, tokens } = await chainOf(devnet);
   const before = await tokens();
@@ -85,6 +85,7 @@ test("no mishap loses a payment or tells a false story of it", async ({ page, de
     await expect(dialog).toContainText("Your wallet was asked to deposit $100.00");
     await send(prompt!);
     await expect(dialog).toContainText("Credited $100.00.");
+    await expect(payments(page)).toContainText("Deposit $100.00: Credited $100.00.");
     await button(page, "Make another deposit").click();
   });
 
@@ -153,6 +154,8 @@ test("no mishap loses a payment or tells a false story of it", async ({ page, de
       expect(() => devnet.halyard(`${command} 25 ${quoter}`)).toThrow("trading keys");
       expect(() => devnet.halyard(`${command} 25 ${bridge}`)).toThrow("own contract");
       for (const own of ownAddresses) expect(() => devnet.halyard(`${command} 25 ${own}`)).toThrow("Halyard address");
+      expect(() => devnet.halyard(`${command} 25 ${wallet.address}`)).toThrow("--is-wallet");
+      expect(() => devnet.halyard(`${command} 25 0x${"dead".padStart(40, "0")}`)).toThrow("nobody has the key");
     }
     expect(() => devnet.halyard(`bridge withdraw 25 ${token}`)).toThrow("own contract");
     expect(() => devnet.halyard("transfer 25 quoter")).toThrow("trading keys");
@@ -181,6 +184,22 @@ test("no mishap loses a payment or tells a false story of it", async ({ page, de
     await button(page, "Dismiss").click();
     await page.goto(`${devnet.url()}/#/receipt/1`);
     await expect(page.getByText("it has gone back to your account")).toBeVisible({ timeout: 60_000 });
+  });
+
+  await test.step("its return is not listed as a plain deposit, and a browser with no wallet promises nothing", async () => {
+    const alice = `${devnet.url()}/#/account/${devnet.halyard("keys show alice").trim()}`;
+    const walletless = await browser.newPage();
+    await walletless.goto(`${devnet.url()}/#/receipt/1`);
+    await expect.soft(walletless.getByText("It is unknown here whether this is paid")).toBeVisible();
+    for (const [tab, name] of [
+      [page, "Returned withdrawal"],
+      [walletless, "Deposit, or receipt 1 returned"],
+    ] as const) {
+      await tab.goto(alice);
+      await showTable(tab, "Transfers");
+      await expect(rows(tab, "transfers")).toHaveText([new RegExp(`^${name}\\+`), /^Withdrawal/, /^Deposit\+/]);
+    }
+    await walletless.close();
   });
   await page.close();
   node.destroy();

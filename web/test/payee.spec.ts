@@ -1,14 +1,17 @@
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { button, field } from "./bridged";
-import { test } from "./devnet";
-
-test.use({ bots: false });
+import { sharing as test } from "./devnet";
 
 test("Withdraw refuses the owner, its subaccounts, and the trading keys of each", async ({ page, devnet }) => {
   const address = (name: string) => devnet.halyard(`keys show ${name}`).trim();
   const [bot, stranger] = [`0x${"12".repeat(20)}`, `0x${"34".repeat(20)}`];
-  for (const command of ["keys new ana", "faucet 1000 ana", "subaccount open 7 100", `apikey grant ${bot} --account ana/7`])
+  for (const command of [
+    "keys new ana",
+    "faucet 1000 ana",
+    "subaccount open 7 100 --key ana",
+    `apikey grant ${bot} --key ana --account ana/7`,
+  ])
     devnet.halyard(command);
   await page.goto(devnet.url());
   await page.getByRole("button", { name: "Connect wallet" }).click();
@@ -25,6 +28,7 @@ test("Withdraw refuses the owner, its subaccounts, and the trading keys of each"
     [address("ana/65535")]: "your subaccounts",
   })) {
     await field(page, "Pay to").fill(stranger);
+    await page.getByRole("checkbox", { name: "I have checked" }).check();
     await expect(button(page, "Withdraw")).toBeEnabled();
     await field(page, "Pay to").fill(payee);
     await expect(page.getByRole("dialog")).toContainText(why);

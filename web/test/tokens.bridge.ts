@@ -28,6 +28,9 @@ test("a wallet deposits, trades, withdraws and holds its tokens again", async ({
     wallet.declines = true;
     await refused("5000", "User rejected the request.");
     wallet.declines = false;
+    await field(page, "Tokens").fill("five");
+    await expect(page.getByRole("dialog")).toContainText("is not a number");
+    await field(page, "Tokens").fill("5000");
   });
 
   await test.step("it deposits", async () => {

@@ -42,9 +42,7 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
     await draft(page, "Buy", "100");
     await expect(page.getByText("Not enough margin for this size.")).toBeVisible();
     await page.keyboard.press("Enter");
-    await expect(newest(page)).toContainText(
-      /Unknown.*A validator said: The order needs .* of margin.*Action \d+ may have happened/,
-    );
+    await expect(newest(page)).toContainText(/Refused.*A validator said: The order needs .* of margin.*✓ Block/);
     await draft(page, "Buy", "0.01", "70000");
     await page.getByRole("combobox", { name: "Time in force" }).selectOption("Post-only");
     await page.getByRole("button", { name: "Buy BTC" }).click();
@@ -102,7 +100,7 @@ test("in a halt an order shows as sent, and does not trade on the quotes that th
   await expect(page.getByRole("alert")).toContainText("No new block");
   // A later one gets no receipt. The sizes of the position below show that it never trades.
   await place(page, "Buy", "0.004", "70000");
-  await expect(newest(page)).toContainText(/Buy 0.00400.*(Refused|Unknown)/);
+  await expect(newest(page)).toContainText(/Buy 0.00400.*(Turned away|Unknown)/);
   await expect(early).toContainText("Sent");
   // In a halt no validator can confirm that it is current, so each refuses the page's questions. Chromium logs that.
   const refused = (line: string) => line.includes("status of 503");

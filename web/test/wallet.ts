@@ -21,6 +21,8 @@ export class TestWallet {
   readonly signed: TypedData[] = [];
   /** Whether its owner turns down what it is asked to sign. */
   declines = false;
+  /** How long its owner takes over a signature. */
+  think = async () => {};
   /** Sends a transaction that the page asks for, and gives the hash that the page is told. */
   send = async (request: TransactionRequest) => (await this.key.sendTransaction(request)).hash;
   /** Changes what its node answers to a call of a contract. */
@@ -76,6 +78,7 @@ export class TestWallet {
     if (signer?.toLowerCase() !== this.address) return { error: { code: 4100, message: "not this wallet's account" } };
     if (data.domain.chainId !== this.#chainId) return { error: { code: -32602, message: "not the active chain" } };
     if (this.declines) return { error: { code: 4001, message: "User rejected the request." } };
+    await this.think();
     this.signed.push(data);
     const { domain, types, primaryType, message } = data;
     return { result: await this.key.signTypedData(domain, { [primaryType]: types[primaryType]! }, message) };

@@ -1,7 +1,5 @@
 import { expect } from "@playwright/test";
-import { fund, test } from "./devnet";
-
-test.use({ bots: false });
+import { fund, sharing as test } from "./devnet";
 
 // An exact amount would leave a gift of one micro behind, and be refused for that.
 test("a withdrawal of all takes the whole balance", async ({ page, devnet }) => {

@@ -12,26 +12,31 @@ import {
 } from "@halyard-exchange/client";
 import { useState } from "react";
 import { act, type Step } from "../data/activity";
-import { useProvedIndex } from "../data/live";
-import { FAST, ONCE, usePoll } from "../data/poll";
+import { useHead } from "../data/live";
+import { ONCE, usePoll } from "../data/poll";
+import { explain } from "../data/problem";
 import { useSession } from "../data/session";
 import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Field } from "../parts/Field";
-import { money, priceOf, sizeOf } from "../parts/format";
+import { money, priceOf, sizeOf, words } from "../parts/format";
 import { attempt, figure, sizeInCoins } from "../parts/typed";
 import { useDepth } from "../trade/Book";
-import { wouldBeDropped } from "../trade/depth";
 import { checkExit, indexAtEntry, opposite, type TriggerKind } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
+import { checkPlaceable } from "../trade/placeable";
 import { checkSize } from "../trade/plan";
-import { useWaitingExits } from "./account";
+import { useSetting } from "../trade/setting";
+import { useOrdersIn } from "./account";
+import { type Lost, PutBack } from "./PutBack";
 
 /** Stops, exits and TWAPs have terms that a price and a size do not cover. */
 export const isEditable = (order: api.OpenOrder) => !order.trigger && !order.schedule;
 
 /** The first protocol that has shrinks and moves. */
 const AMENDING_PROTOCOL = 2;
+/** How deep into the book a new price is followed. */
+const LEVELS = 100;
 
 const NOTES = {
   shrink: "The order keeps its place in the queue.",
@@ -40,23 +45,30 @@ const NOTES = {
 };
 type Way = keyof typeof NOTES;
 
-/** The safest way to give an order that price and that size in all. */
+/** The safest way to give an order that price and that size in all. A reduce-only order can be neither shrunk nor moved. */
 function wayOf(market: Market, order: api.OpenOrder, price: Ticks, size: Lots, canAmend: boolean): Way {
-  if (!canAmend || size > market.parseSize(order.size)) return "replace";
-  const isProtected = order.reduceOnly || order.link !== "";
-  return price === market.parsePrice(order.price) && !isProtected ? "shrink" : "move";
+  if (!canAmend || order.reduceOnly || size > market.parseSize(order.size)) return "replace";
+  return price === market.parsePrice(order.price) && order.link === "" ? "shrink" : "move";
 }
 
-function stepsOf(market: Market, way: Way, replacement: Order, filled: Lots): Step[] {
+function stepOf(market: Market, way: Way, replacement: Order, filled: Lots): Step {
   const { side, size, price, replaces } = replacement;
-  const what = `Change to ${side} ${way === "replace" ? "" : "up to "}${sizeOf(market, size)} ${market.name} at ${priceOf(market, price)}`;
-  if (way === "shrink") return [{ what, action: { kind: "shrink", order: replaces!, size: size + filled } }];
-  if (way === "replace") return [{ what, action: replacement }];
+  const terms = (size: Lots) => `${sizeOf(market, size)} ${market.name} at ${priceOf(market, price)}`;
+  const what = `Change to ${side} ${way === "replace" ? "" : "up to "}${terms(size)}`;
+  if (way === "replace") return { what, action: replacement };
+  if (way === "shrink") {
+    const action = { kind: "shrink", order: replaces!, size: size + filled } as const;
+    return { what, action, renames: `${words(side)} ${terms(action.size)}` };
+  }
   const [options, action] = move(replaces!, replacement);
-  return [
-    { what: `Move only what is left of the ${side}`, action: options },
-    { what, action },
-  ];
+  return { what, options, action };
+}
+
+/** What becomes of an entry's exits, if it has any. */
+function noteOnExits(market: Market, exits: api.OpenOrder[]): string {
+  if (!exits[0]) return "";
+  const size = exits[0].wholePosition ? "the whole position" : `up to ${sizeOf(market, exits[0].size)} ${market.name}`;
+  return ` Its exits keep their prices, and close ${size}. Until the new order has filled in full, they guard nothing that has filled.`;
 }
 
 /** Throws if an entry's new price is past one of its exits, which keep their own. */
@@ -69,14 +81,12 @@ function checkExits(market: Market, { side, price }: Order, exits: api.OpenOrder
 
 export function EditOrderDialog({ market, order }: { market: Market; order: api.OpenOrder }) {
   const { client, genesis } = useSession();
-  const index = useProvedIndex(market);
-  const depth = useDepth(market, 1).data;
+  const title = `Edit your ${order.side} of ${market.name}`;
+  const setting = useSetting(market, useDepth(market, LEVELS).data);
+  const index = setting?.index;
+  const isCancelOnly = Boolean(useHead().data?.header?.cancelOnly);
   // It may fill or end while the dialog is open.
-  const latest = usePoll(
-    FAST,
-    (client, options) => client.query.getOpenOrders({ account: client.account, afterId: order.id - 1n, limit: 1 }, options),
-    [order],
-  );
+  const open = useOrdersIn(market);
   const canAmend = usePoll(
     ONCE,
     async (client, options) => {
@@ -85,15 +95,14 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
     },
     [],
   ).data;
-  const exits = useWaitingExits(order);
-  const problem = latest.problem ?? exits.problem;
-  const now = latest.data?.orders.find(({ id }) => id === order.id);
+  const now = open.data?.find(({ id }) => id === order.id);
+  const exits = open.data?.filter(({ waiting, bracket }) => waiting && bracket === order.bracket) ?? [];
   const filled = market.parseSize((now ?? order).filled);
   const [priceText, setPrice] = useState(order.price);
   const [sizeText, setSize] = useState(order.size);
 
-  const { value: replacement, mistake } = attempt((): Order | undefined => {
-    if (latest.data && !now) throw new Error("The order has ended.");
+  const { value: change, mistake } = attempt((): { replacement: Order; way: Way } | undefined => {
+    if (open.data && !now) throw new Error(`The order has ended${order.link === "entry" ? ", and no exits wait for it" : ""}.`);
     const price = figure("Price", priceText, (text) => market.parsePrice(text));
     const size = sizeInCoins(market, sizeText);
     if (!price || !size || (price === market.parsePrice(order.price) && size === market.parseSize(order.size))) return undefined;
@@ -111,24 +120,35 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
       replaces: Number(order.id),
     };
     checkSize(genesis.rules, market, replacement, index);
-    if (index && price !== market.parsePrice(order.price)) checkExits(market, replacement, exits.data ?? [], index);
-    if (depth && wouldBeDropped(depth, replacement))
-      throw new Error("The order is post-only, and this price would trade at once.");
-    return replacement;
+    if (!setting || !now || canAmend === undefined) return undefined;
+    if (price !== market.parsePrice(order.price)) checkExits(market, replacement, exits, setting.index);
+    const way = wayOf(market, now, price, size, canAmend);
+    if (way !== "shrink") checkPlaceable(setting, replacement, open.data!, isCancelOnly);
+    return { replacement, way };
   });
+  const { replacement, way } = change ?? {};
   const { isMeant, question } = useFarPriceCheck(replacement, index);
-  const way =
-    replacement && canAmend !== undefined
-      ? wayOf(market, now ?? order, replacement.price, replacement.size + filled, canAmend)
-      : undefined;
-  const send = () => act(client, ...stepsOf(market, way!, replacement!, filled));
+  const [lost, setLost] = useState<Lost>();
+  const send = async () => {
+    const entries = await act(client, stepOf(market, way!, replacement!, filled));
+    const { droppedAfterCancel: reason } = entries[0]!;
+    setLost(reason ? { order: now!, exits, why: explain(reason) } : undefined);
+    return entries;
+  };
+  if (lost && open.data && !now) {
+    return (
+      <Dialog title={title}>
+        <PutBack market={market} {...lost} />
+      </Dialog>
+    );
+  }
   return (
-    <Dialog title={`Edit your ${order.side} of ${market.name}`}>
+    <Dialog title={title}>
       <SendForm
         label="Change the order"
         sending={sendingOf(client, `edit ${order.id}`)}
-        send={way && now && exits.data && !problem && index && isMeant ? send : undefined}
-        warning={problem?.text ?? mistake}
+        send={way && !open.problem && isMeant ? send : undefined}
+        warning={open.problem?.text ?? mistake}
       >
         <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />
         {question}
@@ -144,7 +164,7 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
         {way && (
           <p className="note">
             {NOTES[way]}
-            {order.link === "entry" && " Its exits keep their prices and sizes, and guard only what the new order fills."}
+            {noteOnExits(market, exits)}
           </p>
         )}
       </SendForm>

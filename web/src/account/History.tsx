@@ -1,6 +1,6 @@
 // An account's past orders, funding and transfers.
 
-import type { Address, api } from "@halyard-exchange/client";
+import { type Address, type api, parseMicros } from "@halyard-exchange/client";
 import { useState } from "react";
 import { SLOW, STEADY } from "../data/poll";
 import { explain } from "../data/problem";
@@ -9,10 +9,11 @@ import { AccountLink } from "../parts/AccountLink";
 import { openDialog } from "../parts/Dialog";
 import { Check } from "../parts/Field";
 import { asText } from "../parts/files";
-import { dateTime, isoTime, percent, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { dateTime, exactly, isoTime, percent, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { ReceiptDialog } from "../wallet/Receipt";
 import { ORDER_HEADINGS, OrderCells } from "./OpenOrders";
 import { type History, MAX_PAGE_ROWS, Paged } from "./Paged";
+import { isWithdrawal, kindOf, useNameOfDeposit } from "./transfers";
 
 const ORDERS: History<api.Order> = {
   what: "past orders",
@@ -103,8 +104,6 @@ const gainOf = ({ to, amount }: api.Transfer, account: Address) => (to === accou
 const otherOf = ({ kind, from, to }: api.Transfer, account: Address) =>
   (to === account ? from : to) || (kind === "transfer" ? `0x${"0".repeat(40)}` : "");
 
-const isWithdrawal = ({ kind }: api.Transfer) => kind === "withdrawal";
-
 const TRANSFERS: History<api.Transfer> = {
   what: "transfers",
   empty: "No money has moved yet.",
@@ -117,7 +116,7 @@ const TRANSFERS: History<api.Transfer> = {
   columns: {
     time: (transfer) => isoTime(transfer.time),
     block: (transfer) => transfer.height,
-    kind: (transfer) => transfer.kind,
+    kind: kindOf,
     amount: gainOf,
     other_account: otherOf,
     destination: (transfer) => asText(transfer.destination),
@@ -136,6 +135,8 @@ const WITHDRAWALS: History<api.Transfer> = {
   },
 };
 
+const DepositName = ({ deposit }: { deposit: api.Transfer }) => useNameOfDeposit(deposit);
+
 export function Transfers({ address }: { address: Address }) {
   const [onlyWithdrawals, setOnlyWithdrawals] = useState(false);
   return (
@@ -148,9 +149,11 @@ export function Transfers({ address }: { address: Address }) {
         const [amount, other] = [gainOf(transfer, address), otherOf(transfer, address)];
         const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
         return (
-          <tr key={`${transfer.height} ${transfer.from} ${transfer.id}`}>
-            <td className="left">{words(transfer.kind)}</td>
-            <td className={tone(amount)}>{signed(usd(amount))}</td>
+          <tr key={`${transfer.height} ${transfer.from} ${transfer.id} ${transfer.kind} ${transfer.number}`}>
+            <td className="left">{transfer.kind === "deposit" ? <DepositName deposit={transfer} /> : words(kindOf(transfer))}</td>
+            <td className={tone(amount)}>
+              {signed(`${amount.startsWith("-") ? "−" : ""}${exactly(parseMicros(transfer.amount))}`)}
+            </td>
             <td className="left long">{other ? <AccountLink address={other} /> : transfer.destination || "Custodians"}</td>
             <td className="left">{dateTime(transfer.time)}</td>
             <td>{isWithdrawal(transfer) && <button onClick={() => openDialog(receipt)}>Receipt {transfer.number}</button>}</td>

@@ -80,6 +80,10 @@ export function Paged<T>({ history, address, tools, children }: Props<T>) {
       }}
     />
   );
+  const daysInName = () => {
+    const today = new Date(clock()).toLocaleDateString("sv"); // Swedish dates are those of ISO 8601.
+    return `${days.from && `${days.from}-`}to-${days.to && days.to < today ? days.to : today}`;
+  };
   const note = [file.note, gapsInWords(page.data?.coverage?.gaps)].filter(Boolean).join(" ");
   return (
     <>
@@ -88,6 +92,7 @@ export function Paged<T>({ history, address, tools, children }: Props<T>) {
           {day("from", "First day")}–{day("to", "Last day")}
         </div>
         {tools}
+        <small>Kept for 30 days by default</small>
         <div className="row">
           <button disabled={cursors.length === 0} onClick={() => setCursors(cursors.slice(0, -1))}>
             Newer
@@ -96,7 +101,10 @@ export function Paged<T>({ history, address, tools, children }: Props<T>) {
           <button disabled={!next?.length} onClick={() => setCursors([...cursors, next!])}>
             Older
           </button>
-          <button disabled={isBackwards && !file.busy} onClick={file.busy ? file.stop : () => file.start(client, span())}>
+          <button
+            disabled={isBackwards && !file.busy}
+            onClick={file.busy ? file.stop : () => file.start(client, span(), daysInName())}
+          >
             {file.busy ? "Stop the export" : "Export CSV"}
           </button>
         </div>
@@ -125,7 +133,7 @@ function useExport<T>(history: History<T>, account: Address) {
   const stop = () => running.current?.abort();
   useEffect(() => stop, [history, account]);
 
-  const start = async (client: Client, span: Span) => {
+  const start = async (client: Client, span: Span, days: string) => {
     const { signal } = (running.current = new AbortController());
     const columns = Object.values(history.columns);
     const parts = [BYTE_ORDER_MARK, csvLine(Object.keys(history.columns))];
@@ -140,7 +148,7 @@ function useExport<T>(history: History<T>, account: Address) {
         count += items.length;
         setState({ busy: true, note: `Exporting: ${fixed(count)} so far…` });
       }
-      const name = `${history.what.replaceAll(" ", "-")}-${account}${gaps.length > 0 ? "-incomplete" : ""}.csv`;
+      const name = `${history.what.replaceAll(" ", "-")}-${account}-${days}${gaps.length > 0 ? "-incomplete" : ""}.csv`;
       download(name, "text/csv", parts);
       setState({
         note: `Rows exported: ${fixed(count)}.${gaps.length > 0 ? ` The file is incomplete. ${gapsInWords(gaps)}` : ""}`,

@@ -20,9 +20,10 @@ import { Choice } from "../parts/Choice";
 import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Field, Shares } from "../parts/Field";
-import { available, money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { available, exactly, money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { Pending } from "../parts/Table";
 import { attempt, figure, sizeInCoins } from "../parts/typed";
+import { PayForm } from "../payments/PayForm";
 import { ExitFields } from "../trade/ExitFields";
 import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit, readTrigger } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
@@ -208,7 +209,7 @@ function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder
 }
 
 function Margin({ market, position }: Props) {
-  const { client, genesis } = useSession();
+  const { genesis } = useSession();
   const [way, setWay] = useState<"add" | "remove">("add");
   const [text, setText] = useState("");
   const terms = termsOf({ rules: genesis.rules, market, state: useExchange().data?.markets[market.index] });
@@ -219,16 +220,12 @@ function Margin({ market, position }: Props) {
   const change = way === "add" ? amount : -amount;
   const after = { ...stake.position, margin: stake.position.margin + change };
   const liquidation = liquidationPrice(terms, after);
-  const send = () =>
-    act(client, {
-      what: `${words(way)} ${money(amount)} of ${market.name} margin`,
-      action: { kind: "move_margin", market: market.index, amount: change },
-    });
+  const what = `${words(way)} ${exactly(amount)} of ${market.name} margin`;
   return (
-    <SendForm
+    <PayForm
+      kind={`margin ${market.name}`}
       label={`${words(way)} margin`}
-      sending={sendingOf(client, `margin ${market.name}`)}
-      send={amount ? send : undefined}
+      draft={amount ? { what, payment: { kind: "move_margin", market: market.index, amount: change } } : undefined}
       warning={mistake}
     >
       <Choice label="Direction" className="switch" options={["add", "remove"]} value={way} onChange={setWay} show={words} />
@@ -238,6 +235,6 @@ function Margin({ market, position }: Props) {
         <Fact label="Margin">{`${usd(position.margin)} → ${money(after.margin)}`}</Fact>
         <Fact label="Liquidation after">{liquidation ? priceOf(market, liquidation) : "None"}</Fact>
       </Facts>
-    </SendForm>
+    </PayForm>
   );
 }

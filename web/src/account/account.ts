@@ -1,21 +1,18 @@
-import { type Address, type api, type Market, Refusal, type Side } from "@halyard-exchange/client";
-import { type Answer, STEADY, usePoll } from "../data/poll";
+import { type Abortable, type Address, type api, type Client, type Market, Refusal, type Side } from "@halyard-exchange/client";
+import { type Answer, FAST, STEADY, usePoll } from "../data/poll";
 
-/** Its data is null if there is no such account, or no address to ask about. */
-export function useAccount(address: Address | undefined): Answer<api.GetAccountResponse | null> {
-  return usePoll(
-    STEADY,
-    async (client, options) => {
-      try {
-        return address ? await client.query.getAccount({ account: address }, options) : null;
-      } catch (error) {
-        if (error instanceof Refusal && error.code === "unknown_account") return null;
-        throw error;
-      }
-    },
-    [address],
-  );
+/** Gives null if there is no such account, or no address to ask about. */
+export async function accountAt(client: Client, address: Address | undefined, options: Abortable) {
+  try {
+    return address ? await client.query.getAccount({ account: address }, options) : null;
+  } catch (error) {
+    if (error instanceof Refusal && error.code === "unknown_account") return null;
+    throw error;
+  }
 }
+
+export const useAccount = (address: Address | undefined): Answer<api.GetAccountResponse | null> =>
+  usePoll(STEADY, (client, options) => accountAt(client, address, options), [address]);
 
 export const openPositions = (account: api.GetAccountResponse | null) => account?.positions.filter((p) => p.size !== "0") ?? [];
 
@@ -50,22 +47,21 @@ export function useOrdersCovering(
   return page?.nextAfterId ? undefined : page?.orders;
 }
 
-/** The exits that wait for an order to fill. */
-export function useWaitingExits(entry: api.OpenOrder): Answer<api.OpenOrder[]> {
+/** All of this browser's account's open orders in a market. */
+export function useOrdersIn({ name }: Market): Answer<api.OpenOrder[]> {
   return usePoll(
-    STEADY,
+    FAST,
     async (client, options) => {
-      const exits: api.OpenOrder[] = [];
-      if (entry.link !== "entry") return exits;
+      const orders: api.OpenOrder[] = [];
       let afterId = 0n;
       do {
-        const page = await client.query.getOpenOrders({ account: client.account, market: entry.market, afterId }, options);
-        exits.push(...page.orders.filter((order) => order.waiting && order.bracket === entry.bracket));
+        const page = await client.query.getOpenOrders({ account: client.account, market: name, afterId }, options);
+        orders.push(...page.orders);
         afterId = page.nextAfterId;
       } while (afterId);
-      return exits;
+      return orders;
     },
-    [entry],
+    [name],
   );
 }
 

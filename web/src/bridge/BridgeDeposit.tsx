@@ -1,17 +1,17 @@
 // A deposit of tokens from a wallet, and its steps until the ledger has credited it.
 
-import { type Abortable, type Address, type Client, parseMicros, type Wallet } from "@halyard-exchange/client";
-import { type SubmitEvent, useEffect, useState } from "react";
-import { STEADY, usePoll } from "../data/poll";
+import { type Address, type Wallet } from "@halyard-exchange/client";
+import { type SubmitEvent, useState } from "react";
 import { wasDeclined } from "../data/problem";
 import { useSession } from "../data/session";
 import { Store, useStore } from "../data/store";
 import { Fact, Facts } from "../parts/Facts";
 import { Field, Warning } from "../parts/Field";
-import { dateTime, money } from "../parts/format";
-import { attempt, figure } from "../parts/typed";
+import { dateTime, exactly, money } from "../parts/format";
+import { attempt, dollars } from "../parts/typed";
+import { type Progress, Slot, usePayment } from "../payments/kept";
 import { accountsOf, checkOffered } from "../wallet/wallets";
-import { marksOf, type Progress, progressOf, useAttempt } from "./attempt";
+import { marksOf } from "./attempt";
 import { checkNextDeposit } from "./credit";
 import { messageOf, Steps, useContract } from "./Steps";
 
@@ -32,24 +32,16 @@ export function BridgeDeposit() {
   const session = useSession();
   const { client, bridge, login } = session;
   const { wallet, contract } = useContract() ?? {};
-  const [latest, save] = useAttempt(client);
+  const slot = new Slot(client, "deposit");
+  const { payment: latest, progress: sent } = usePayment(slot);
   const [text, setText] = useState("");
   const asked = useStore(asking);
-  const look = async (client: Client, options: Abortable) =>
-    contract && latest && !latest.ending
-      ? progressOf(contract, client, latest, options).catch((error: unknown): Progress => ({ at: 1, text: messageOf(error) }))
-      : undefined;
-  const found = usePoll(STEADY, look, [contract, latest]).data;
-  useEffect(() => {
-    if (found?.isOver) save({ ...latest, ending: found });
-  }, [found]);
-  const sent = latest?.ending ?? found;
   // A deposit that had ended before this dialog saw it on its way is past, and gives way to the form.
   const [wasWatched, setWasWatched] = useState(false);
-  if (!wasWatched && (asked.progress || (sent && !sent.isOver)) && !latest?.ending) setWasWatched(true);
+  if (!wasWatched && (asked.progress || sent) && !latest?.ending) setWasWatched(true);
   const isPast = sent?.isOver && !wasWatched;
   const ownWallet = login?.wallet ? client.account : undefined;
-  const { value: amount, mistake } = attempt(() => figure("Amount", text, parseMicros));
+  const { value: amount, mistake } = attempt(() => dollars(text));
   if (!wallet || !contract) return <p>To deposit tokens, open this page in a browser that has an Ethereum wallet.</p>;
 
   const submit = async (event: SubmitEvent) => {
@@ -70,12 +62,13 @@ export function BridgeDeposit() {
       const marks = await marksOf(contract, bridge!.contract, client, deposit);
       await payerIn(wallet, sender); // it may have changed account while the approval was mined
       asking.set({ progress: { at: 1, text: "Confirm the deposit in your wallet." } });
-      save({ marks });
+      const kept = slot.begin({ what: `Deposit ${exactly(amount)}`, marks });
       const hash = await contract.deposit(deposit).catch((error: unknown) => {
-        if (wasDeclined(error)) save(null); // after any other failure, it may have been sent
+        if (wasDeclined(error)) slot.forget(kept); // after any other failure, it may have been sent
         throw error;
       });
-      save({ marks, hash, nonce: await contract.nonceOf(hash) });
+      slot.amend(kept, { hash });
+      slot.amend(kept, { nonce: await contract.nonceOf(hash) });
       setText("");
       asking.set({});
     } catch (error) {
@@ -83,26 +76,36 @@ export function BridgeDeposit() {
     }
   };
   const startAfresh = () => {
-    save(null);
+    // One that is not yet mined could be taken for the next, so only one that is goes on being followed.
+    const isMined = latest && !latest.ending && !sent?.isInDoubt && (sent?.at ?? 0) > 1;
+    if (isMined) new Slot(client, `deposit ${latest.serial}`).begin(latest);
+    if (latest) slot.forget(latest);
+    asking.set({});
+  };
+  const type = (text: string) => {
+    setText(text);
     asking.set({});
   };
   const shown = asked.progress ?? (latest && !isPast ? (sent ?? { at: 1, text: "Looking for your deposit…" }) : undefined);
   if (shown) {
     return (
       <div className="stack">
-        <Steps names={NAMES} at={shown.at}>
+        <Steps names={NAMES} at={shown.at ?? 1}>
           {shown.text}
         </Steps>
         <Warning>{!latest?.hash && shown.at === 1 && asked.failure}</Warning>
         {!asked.progress && !shown.isOver && <p className="note">It goes on if you close this page.</p>}
-        {!asked.progress && <button onClick={startAfresh}>Make another deposit</button>}
+        {!asked.progress && sent && (
+          <button onClick={startAfresh}>{sent.isInDoubt ? "Stop following it, and make another" : "Make another deposit"}</button>
+        )}
       </div>
     );
   }
   return (
     <form className="stack" onSubmit={(event) => void submit(event)} autoComplete="off">
-      <Field label="Tokens" unit="USD" value={text} onChange={setText} />
+      <Field label="Tokens" unit="USD" value={text} onChange={type} />
       <Facts>
+        <Fact label="You send">{amount ? exactly(amount) : "–"}</Fact>
         <Fact label="Paid by">{ownWallet ? <code>{ownWallet}</code> : "The account in use in your wallet"}</Fact>
         <Fact label="Credited to">
           <code>{client.account}</code>

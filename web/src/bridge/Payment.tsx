@@ -8,6 +8,7 @@ import { isCredited } from "./credit";
 import { messageOf, Steps, useContract, WAITING_FOR_FINALITY } from "./Steps";
 
 const NAMES = ["Debited", "Signed", "Dispute period", "Paid"];
+const UNKNOWN = "It is unknown here whether this is paid, on its way, or returned to the account.";
 
 /** Whether a payment is that of a withdrawal, and does not only share its number. A destination that is no address pays zero. */
 function pays({ account, to, amount }: { account: string; to: string; amount: bigint }, withdrawal: Withdrawal): boolean {
@@ -53,9 +54,10 @@ export function Payment({ withdrawal }: { withdrawal: Withdrawal }) {
   const look = async (client: Client, options: Abortable) =>
     contract && progress(contract, client, withdrawal, options).catch((error: unknown) => ({ failure: messageOf(error) }));
   const now = usePoll(STEADY, look, [contract, withdrawal]).data;
-  if (!contract) return <p className="note">The bridge will pay it. With a wallet in this browser, this would show each step.</p>;
+  if (!contract)
+    return <p className="note">{UNKNOWN} Only the bridge's chain can say, and this browser has no wallet to ask it.</p>;
   if (!now) return null;
-  if ("failure" in now) return <Warning>{`The bridge will pay it, but its steps cannot be shown. ${now.failure}`}</Warning>;
+  if ("failure" in now) return <Warning>{`${UNKNOWN} ${now.failure}`}</Warning>;
   return (
     <Steps names={NAMES} at={now.at}>
       {now.text}

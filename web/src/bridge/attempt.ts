@@ -2,11 +2,13 @@
 // without its hash, which a reload loses and a wallet changes when it speeds a transaction up.
 
 import type { Abortable, Address, Client } from "@halyard-exchange/client";
-import { useMemo, useSyncExternalStore } from "react";
+import { useEffect } from "react";
+import { STEADY, usePoll } from "../data/poll";
 import { money } from "../parts/format";
+import { type Kept, type Progress, report, type Slot } from "../payments/kept";
 import type { BlockTag, Contract, Deposit } from "./contract";
 import { isCredited, type NumberedDeposit } from "./credit";
-import { WAITING_FOR_FINALITY } from "./Steps";
+import { messageOf, useContract, WAITING_FOR_FINALITY } from "./Steps";
 
 /** What tells a deposit from all others in the contract's list. Its big numbers are text, for JSON. */
 interface Marks {
@@ -27,36 +29,19 @@ export interface Attempt {
   marks?: Marks;
   hash?: string;
   nonce?: number;
-  /** How it ended, once that is known. */
-  ending?: Progress;
-}
-
-export interface Progress {
-  at: number;
-  text: string;
-  isOver?: boolean;
 }
 
 const UNFINAL = { at: 2, text: WAITING_FOR_FINALITY };
+const NO_WALLET = { at: 1, text: "This browser has no wallet through which to follow it.", isInDoubt: true };
 
-function onStorage(listener: () => void) {
-  addEventListener("storage", listener);
-  return () => removeEventListener("storage", listener);
-}
-
-/** Like `useState`, for an account's latest attempt. Every dialog and tab has the same. */
-export function useAttempt({ genesis, account }: Client): [Attempt | null, (attempt: Attempt | null) => void] {
-  const key = `halyard.saved.deposit.${genesis.hash}.${account}`;
-  const text = useSyncExternalStore(onStorage, () => localStorage.getItem(key));
-  const attempt = useMemo(() => {
-    const saved = JSON.parse(text ?? "null") as Attempt | string | null;
-    return typeof saved === "string" ? { hash: saved } : saved;
-  }, [text]);
-  const save = (attempt: Attempt | null) => {
-    localStorage.setItem(key, JSON.stringify(attempt));
-    dispatchEvent(new StorageEvent("storage", { key })); // the browser tells only the other tabs
-  };
-  return [attempt, save];
+/** Reports the progress of a saved deposit until it ends. */
+export function useDepositFollower(slot: Slot, deposit: Kept) {
+  const contract = useContract()?.contract;
+  const failed = (error: unknown): Progress => ({ at: 1, text: messageOf(error), isInDoubt: true });
+  const look = async (client: Client, options: Abortable) =>
+    contract ? progressOf(contract, client, deposit, options).catch(failed) : NO_WALLET;
+  const found = usePoll(STEADY, look, [contract, deposit]).data;
+  useEffect(() => found && report(slot, deposit, found), [found]);
 }
 
 /** Reads the marks of a deposit that is about to be sent to the contract at `address`. */
@@ -70,7 +55,7 @@ export async function marksOf(contract: Contract, address: Address, client: Clie
   return { contract: address, sender, amount: String(amount), after: String(after), twins, height, time };
 }
 
-export async function progressOf(
+async function progressOf(
   current: Contract,
   client: Client,
   { marks, hash, nonce }: Attempt,
@@ -78,7 +63,7 @@ export async function progressOf(
 ): Promise<Progress> {
   const contract = marks ? current.at(marks.contract) : current;
   const own = { account: client.account!, above: marks?.height ?? 0 };
-  const unmined = { at: 1, text: "Waiting for the transaction to be mined." };
+  const unmined = { at: 1, text: "Waiting for the transaction to be mined.", isInDoubt: true };
   const mined = hash ? await contract.depositIn(hash) : undefined;
   if (mined?.hasFailed) return { at: 1, text: "The transaction failed, and took no tokens.", isOver: mined.isFinal };
   if (mined && !mined.isFinal) return UNFINAL;
@@ -99,6 +84,7 @@ export async function progressOf(
   return {
     at: 1,
     text: `Your wallet was asked to deposit ${money(deposit.amount)}, and may have sent that or may yet. Look there before you make another.`,
+    isInDoubt: true,
   };
 }
 
@@ -114,6 +100,7 @@ async function progressOnceFinal(
     if (isBack) return { at: 0, text: "The ledger refused the deposit. The tokens are back in your wallet.", isOver: true };
     return { at: 3, text: "The ledger refused the deposit. It is being refunded to your wallet." };
   }
-  if (await isCredited(contract, client, deposit, options)) return { at: 3, text: `Credited ${money(amount)}.`, isOver: true };
+  if (await isCredited(contract, client, deposit, options))
+    return { at: 3, text: `Credited ${money(amount)}.`, isOver: true, isPaid: true };
   return { at: 3, text: `The custodians are crediting deposit ${number}.` };
 }

@@ -173,6 +173,13 @@ export class Contract {
     return numbers;
   }
 
+  /** Whether a deposit is a withdrawal that could not be paid. The contract gives those no sender. */
+  async isReturn(number: bigint, account: Address, amount: bigint): Promise<boolean> {
+    const [, , ...words] = await this.#read(this.site.contract, calldata("deposits", number, 1n));
+    if (words[0] !== BigInt(account) || words[1] !== amount) throw new Error(`This bridge did not make deposit ${number}.`);
+    return words[2] === 0n;
+  }
+
   /** A withdrawal's payment, or a deposit's refund. */
   async payment(number: bigint, at: BlockTag = "latest") {
     const [listOffset, listLength] = [32n, 1n];

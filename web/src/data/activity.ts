@@ -5,6 +5,7 @@ import {
   type Client,
   type ID,
   type Market,
+  type Options,
   Refusal,
   type Result,
   type Rules,
@@ -14,7 +15,7 @@ import {
 import { sizeOf, words } from "../parts/format";
 import { INDEX_IS_OLD, isOldIndex } from "./age";
 import { refresh } from "./poll";
-import { explainWithLimit, problemOf } from "./problem";
+import { explain, explainWithLimit, problemOf } from "./problem";
 import { Store } from "./store";
 
 const MAX_ENTRIES = 30;
@@ -26,6 +27,8 @@ const FILLED_BEFORE_CANCEL = "Part of the order had filled.";
 interface Progress {
   /** It is certain that the action has changed nothing, and never will. */
   didNothing?: boolean;
+  /** Why a replacement was dropped with nothing filled, if its cancel may have run all the same. */
+  droppedAfterCancel?: string;
   stage: string;
   tone: "waiting" | "good" | "bad" | "plain";
   detail?: string;
@@ -46,21 +49,33 @@ export interface Entry extends Progress {
 export interface Step {
   what: string;
   action: Action;
+  /** They are signed just before the action, and have no entry of their own. */
+  options?: Options;
+  /** For a shrink: what the list calls its order afterwards. */
+  renames?: string;
   /** If an index gave the action its price or size, when that index came. */
   indexCameAt?: number;
 }
 
 export const activity = new Store<Entry[]>([]);
 let entries = 0;
+/** The replacements that this tab has sent, by their old orders. */
+const heirs = new Map<ID, Ticket>();
 
 /** Sends actions under one signature, and resolves when blocks have settled each, or never can. It never rejects: the entries tell. */
-export function act(client: Client, ...steps: Step[]): Promise<Entry[]> {
+export async function act(client: Client, ...steps: Step[]): Promise<Entry[]> {
   const names = steps.map((step) => step.what);
-  return follow(client, names, "Sending", () => {
+  const own = await follow(client, names, "Sending", async () => {
     const restsOnOldIndex = ({ indexCameAt }: Step) => indexCameAt !== undefined && isOldIndex(indexCameAt);
     if (steps.some(restsOnOldIndex)) throw new Error(INDEX_IS_OLD);
-    return client.send(...steps.map((step) => step.action));
+    const tickets = await client.send(...steps.flatMap(({ options, action }) => (options ? [options, action] : [action])));
+    return tickets.filter(({ action }) => action.kind !== "options");
   });
+  for (const [i, { action, renames }] of steps.entries()) {
+    if (action.kind !== "shrink" || !renames || own[i]!.tone !== "good") continue;
+    activity.set(activity.get().map((entry) => (entry.id === action.order ? { ...entry, what: renames } : entry)));
+  }
+  return own;
 }
 
 /** Is `act` for any way of sending. `send` gives a ticket for each name, and until it does they show as `stage`. */
@@ -69,7 +84,8 @@ export async function follow(client: Client, names: string[], stage: string, sen
   activity.set([...own, ...activity.get()].slice(0, MAX_ENTRIES));
 
   const show = (i: number, progress: Progress, id?: ID) => {
-    const { key, what, height } = own[i]!;
+    const { key, height } = own[i]!;
+    const { what } = activity.get().find((entry) => entry.key === key) ?? own[i]!;
     // A receipt, which is one validator's word, never displaces an outcome.
     if (height && !progress.height) return;
     own[i] = { key, what, id, since: performance.now(), ...progress };
@@ -78,6 +94,8 @@ export async function follow(client: Client, names: string[], stage: string, sen
   try {
     const tickets = await send();
     const entry = tickets.find(({ action }) => action.kind === "place" && action.link === "entry");
+    for (const ticket of tickets)
+      if (ticket.action.kind === "place" && ticket.action.replaces) heirs.set(ticket.action.replaces, ticket);
     await Promise.all(tickets.map((ticket, i) => track(client, ticket, entry, (progress) => show(i, progress, ticket.id))));
   } catch (error) {
     for (const i of own.keys()) show(i, { stage: "Not sent", tone: "bad", didNothing: true, detail: problemOf(error).text });
@@ -95,35 +113,69 @@ function track(client: Client, ticket: Ticket, entry: Ticket | undefined, show: 
     show({ stage: "Unknown", tone, detail: `${why} Action ${ticket.id} may have happened, or may yet, so do not repeat it.` });
   const settle = (result: Result) => {
     const progress = describe(result, client.terms.rules, market, wasShrunk(action, result));
+    if (word && !wasPlaced && wasForestalled(result)) {
+      show({ stage: "Refused", tone: "bad", didNothing: true, detail: `No block took it. ${word}`, height: result.height });
+      return;
+    }
     wasPlaced ||= result.status !== "dropped";
     const failed = result.status === "dropped" || result.status === "refused";
     progress.didNothing = failed && result.filled === 0n && !result.mayHaveFilledMore && !mayHaveCancelled(action, result);
     if (!wasPlaced && mayHaveCancelled(action, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
+    if (!wasPlaced && result.filled === 0n && mayHaveCancelled(action, result)) progress.droppedAfterCancel = result.reason;
     const cancelledOrder = action.kind === "cancel" && result.status === "cancelled" ? action.order : undefined;
     if (cancelledOrder && result.filled > 0n) progress.detail = `${FILLED_BEFORE_CANCEL} ${progress.detail}`;
     // Once time has borne a refusal out, its reason says more than that no block took the action.
     const wasNeverTaken = result.inferred && !result.mayHaveFilledMore;
     show(word && wasNeverTaken ? { ...progress, stage: "Refused", tone: "bad", detail: `No block took it. ${word}` } : progress);
-    // The cancel's entry says all that its order's would, unless that has a filled size to give.
-    if (cancelledOrder && result.filled === 0n) activity.set(activity.get().filter((entry) => entry.id !== cancelledOrder));
-    const warnOfUnguarded = ({ filled }: Result) => {
+    // The entry of a cancel or a replacement says all that its order's would, unless that has a filled size to give.
+    const superseded = result.reason === "replaced" && heirs.has(ticket.id) ? ticket.id : cancelledOrder;
+    if (superseded && result.filled === 0n) activity.set(activity.get().filter((entry) => entry.id !== superseded));
+    const warnOfUnguarded = (filled: bigint) => {
       if (!market || filled === 0n) return;
       const detail = `Its order ended after ${sizeOf(market, filled)} ${market.name} had filled. That is now without this exit.`;
       show({ ...progress, tone: "bad", detail });
     };
-    if (result.reason === "entry_unfilled") entry?.final.then(warnOfUnguarded, () => {});
+    if (result.reason === "entry_unfilled") filledWithHeirs(entry).then(warnOfUnguarded, () => {});
     refresh();
   };
   ticket.receipt.then(
     () => show({ stage: "Sent", tone: "waiting", detail: "Waiting for a block." }),
     (error) => {
-      if (error instanceof Refusal) word = `A validator said: ${problemOf(error).text}`;
-      unknown(word ?? problemOf(error).text, "waiting");
+      if (!(error instanceof Refusal)) return unknown(problemOf(error).text, "waiting");
+      word = `A validator said: ${problemOf(error).text}`;
+      // The validator's own words advise what to send instead, which is safe only once a block has borne them out.
+      const doubt = () => unknown(`Validators turned it away. ${explain(error.code)}`, "waiting");
+      if (!canBeForestalled(action)) return doubt();
+      show({ stage: "Turned away", tone: "waiting", detail: "Making sure that no block can take it." });
+      forestall(client, ticket, entry).catch(doubt);
     },
   );
   const first = ticket.first.then(settle, (error) => unknown(problemOf(error).text, "bad"));
   void first.then(() => ticket.final).then(settle, () => {});
   return first;
+}
+
+/** A replacement is not, since a cancel of it would end its old order too. */
+const canBeForestalled = (action: Action) => action.kind === "place" && !action.replaces && action.link !== "position_exit";
+
+const wasForestalled = ({ status, reason, filled }: Result) => status === "cancelled" && reason === "" && filled === 0n;
+
+/**
+ * Makes a refusal definite. No number of refusals is, since one liar can pass the order on. But a cancel that comes before its
+ * order ends it for good, and the next block proves that. An exit is cancelled only if its entry has come to nothing.
+ */
+async function forestall(client: Client, { id, action }: Ticket, entry: Ticket | undefined) {
+  const isExit = action.kind === "place" && action.link === "entry_exit";
+  if (isExit && (await entry!.final).filled > 0n) return;
+  const [cancel] = await client.send({ kind: "cancel", order: id });
+  await cancel.receipt;
+}
+
+/** How much an order has filled, with the replacements that this tab has sent for it. */
+async function filledWithHeirs(order: Ticket | undefined): Promise<bigint> {
+  if (!order) return 0n;
+  const { filled, reason } = await order.final;
+  return filled + (reason === "replaced" ? await filledWithHeirs(heirs.get(order.id)) : 0n);
 }
 
 /** A block runs a replacement's cancel first, and that stands even if the new order is then dropped. */
@@ -149,6 +201,7 @@ function describe(
     .join(" ");
   // A ticket does not tell when an exit that waited for its entry is armed, so one word serves for both.
   if (status === "waiting" || status === "armed") return { stage: "Placed", tone: "plain", height };
+  if (status === "cancelled" && reason === "replaced") return { stage: "Replaced", tone: "plain", detail, height };
   if (isShrunk) return { stage: "Shrunk, then filled", tone: "good", detail, height };
   if (NO_LONGER_NEEDED.includes(reason)) return { stage: "Ended", tone: "plain", detail, height };
   if (status === "dropped" || status === "refused")

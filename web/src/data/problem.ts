@@ -10,6 +10,7 @@ export interface Problem {
 /** The reasons that a trader at this screen is likely to meet. docs/api/refusals.md has them all. */
 const REASONS: Record<string, string> = {
   unreachable: "No validator is answering.",
+  catching_up: "No validator can confirm that it is up to date.",
   insufficient_margin: "Not enough margin.",
   insufficient_funds: "That is more than the account has free.",
   rate_limited: "The account is sending too fast. Wait a few seconds.",
@@ -30,6 +31,7 @@ const REASONS: Record<string, string> = {
   entry_unfilled: "The order that it was attached to did not fill in full. This exit does not guard any part that did.",
   exit_refused: "One of its exits could not be placed.",
   outside_band: "Too far from the index price.",
+  replaced: "A later one took its place.",
   self_trade: "A newer order of yours met it.",
   order_closed: "The order had already ended.",
   nonce_too_old: "No block took it in time, and none can now.",
@@ -73,6 +75,6 @@ export function problemOf(error: unknown): Problem {
       ? problemOf(cause)
       : { code: error.code, text: explain(error.code) };
   }
-  if (error.code === "placements_shed") return { code: error.code, text: explain(error.code) };
+  if (["placements_shed", "catching_up"].includes(error.code)) return { code: error.code, text: explain(error.code) };
   return { code: error.code, text: `${error.detail.charAt(0).toUpperCase()}${error.detail.slice(1)}.` };
 }

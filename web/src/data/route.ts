@@ -4,7 +4,10 @@ import { Store, useStore } from "./store";
 
 const read = () => location.hash.split("/").slice(1);
 const route = new Store(read());
-addEventListener("hashchange", () => route.set(read()));
+addEventListener("hashchange", () => {
+  if (read()[0] !== route.get()[0]) scrollTo(0, 0);
+  route.set(read());
+});
 
 export const useRoute = () => useStore(route);
 
@@ -22,9 +25,12 @@ export const link = {
 
 /** The page for a block's height, a fill's "height.sequence", "receipt" and its number, or an address. */
 export function search(text: string): string | undefined {
-  if (/^0x[0-9a-f]{40}$/i.test(text)) return link.account(text.toLowerCase());
-  const [, receipt] = /^receipt\D*([1-9]\d{0,14})$/i.exec(text) ?? [];
+  const [, address] = /^(?:0x)?([0-9a-f]{40})$/i.exec(text) ?? [];
+  if (address) return link.account(`0x${address.toLowerCase()}`);
+  // A comma marks thousands only before exactly three digits.
+  const plain = text.replace(/(?<=\d),(?=\d{3}(?!\d))/g, "");
+  const [, receipt] = /^receipt\D*([1-9]\d{0,14})$/i.exec(plain) ?? [];
   if (receipt) return link.receipt(receipt);
-  const [, height, sequence] = /^0*([1-9]\d{0,14})(?:[./ ](\d{1,9}))?$/.exec(text.replaceAll(",", "")) ?? [];
+  const [, height, sequence] = /^(?:✓? *block|fill)?[ #]*0*([1-9]\d{0,14})(?:[.,/ ] *(\d{1,9}))?$/i.exec(plain) ?? [];
   return height && (sequence ? link.fill(height, sequence) : link.block(height));
 }

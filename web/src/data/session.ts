@@ -29,14 +29,16 @@ export interface Site {
   bridge?: BridgeSite;
   /** Milliseconds since the epoch. Orders are refused if it is seconds from the validators' clocks. */
   clock: () => number;
+  /** The time of its newest block as the page loaded. In a halt, to prove a block takes seconds. */
+  blockTimeAtLoad: number;
 }
 
 export async function loadSite(): Promise<Site> {
   const { validators = "", faucet, bridge } = document.querySelector<HTMLElement>("meta[name=site]")!.dataset;
   const endpoints = [...new Set([location.origin, ...validators.split(" ").filter(Boolean)])];
   const genesis = await fetchGenesis(location.origin);
-  const [terms, clock] = await Promise.all([firstTerms(genesis, endpoints), correctedClock(genesis)]);
-  return { genesis: terms, endpoints, faucet: faucet === "true", bridge: readBridge(bridge), clock };
+  const [terms, times] = await Promise.all([firstTerms(genesis, endpoints), correctedClock(genesis)]);
+  return { genesis: terms, endpoints, faucet: faucet === "true", bridge: readBridge(bridge), ...times };
 }
 
 /** If no validator proves the charters soon, the page starts with the founding markets and goes on asking. */
@@ -53,30 +55,31 @@ function readBridge(text = ""): BridgeSite | undefined {
   return contract ? { chainId: Number(chainId), contract: parseAddress(contract) } : undefined;
 }
 
-/** How far the serving validator's clock is ahead of the browser's, or 0 if that is little. */
-async function measureSkewMs(genesis: Genesis): Promise<number> {
+/** How far the serving validator's clock is ahead of the browser's, or 0 if that is little, and its newest block's time. */
+async function readTimes(genesis: Genesis): Promise<{ skewMs: number; blockTime: number }> {
   const client = new Client({ genesis, endpoints: [location.origin] });
   const status = await client.query.getStatus({}).finally(() => client.close());
   const skew = Number(status.clock) / 1000 - Date.now();
-  return Math.abs(skew) < CLOCK_TOLERANCE_MS ? 0 : skew;
+  return { skewMs: Math.abs(skew) < CLOCK_TOLERANCE_MS ? 0 : skew, blockTime: Number(status.time) };
 }
 
 /** The browser's clock, corrected. The correction is measured again whenever that clock steps, as when it is put right. */
-async function correctedClock(genesis: Genesis): Promise<() => number> {
+async function correctedClock(genesis: Genesis): Promise<Pick<Site, "clock" | "blockTimeAtLoad">> {
   const setting = () => Date.now() - performance.now(); // it changes only when the clock steps, or after a sleep
   let measuredAt = setting();
-  let skew = await measureSkewMs(genesis);
+  const first = await readTimes(genesis);
+  let skew = first.skewMs;
   setInterval(async () => {
     const now = setting();
     if (Math.abs(now - measuredAt) < CLOCK_TOLERANCE_MS) return;
     try {
-      skew = await measureSkewMs(genesis);
+      skew = (await readTimes(genesis)).skewMs;
       measuredAt = now;
     } catch {
       // The validator did not answer, and the next tick asks again.
     }
   }, CLOCK_CHECK_MS);
-  return () => Date.now() + skew;
+  return { clock: () => Date.now() + skew, blockTimeAtLoad: first.blockTime };
 }
 
 /** The hashes that the genesis must have: the first that this browser saw here, and any in the link. */

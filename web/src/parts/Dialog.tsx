@@ -12,6 +12,9 @@ export const openDialog = (dialog: ReactNode) => shown.set(dialog);
 export const closeDialog = () => shown.set(undefined);
 export const OpenDialog = () => useStore(shown);
 
+// Back leaves the page that the dialog was opened over.
+addEventListener("hashchange", closeDialog);
+
 export function Dialog({ title, children }: { title: string; children: ReactNode }) {
   const element = useRef<HTMLDialogElement>(null);
   useEffect(() => {
@@ -105,11 +108,11 @@ export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting fo
     if (onDone) onDone(entries);
     else if (sending.isShown) closeDialog(); // otherwise it was dismissed, and another may be open by now
   };
-  const idleWarning = state.endedInDoubt ? state.failure : (warning ?? state.failure);
   return (
     <form className="stack" onSubmit={submit} autoComplete="off">
       {state.busy && wasBusyAtOpening ? <p className="notice">Still on its way: {own[0]?.what ?? "the last one"}.</p> : children}
-      <Warning>{state.busy ? inDoubt && `${inDoubt.stage}. ${inDoubt.detail}` : idleWarning}</Warning>
+      <Warning>{state.busy ? inDoubt && `${inDoubt.stage}. ${inDoubt.detail}` : state.failure}</Warning>
+      <Warning>{!state.busy && !state.endedInDoubt && warning}</Warning>
       <button className="primary" disabled={!canSend}>
         {state.busy ? busyLabel : label}
       </button>

@@ -69,5 +69,8 @@ export const cents = (micros: bigint) => formatMicros(micros - (micros % 10_000n
 
 export const money = (micros: bigint) => usd(formatMicros(micros));
 
+/** An amount that is paid. It has cents, and any smaller part that it has. */
+export const exactly = (micros: bigint) => usd(formatMicros(micros), Math.max(2, decimalsOf(formatMicros(micros))));
+
 /** An amount that is available. It is rounded down, so that it can be typed as it is shown. */
 export const available = (micros: bigint) => usd(cents(micros));

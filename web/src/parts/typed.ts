@@ -1,6 +1,6 @@
 // Reading what a trader has typed.
 
-import type { Lots, Market } from "@halyard-exchange/client";
+import { type Lots, type Market, type Micros, parseMicros } from "@halyard-exchange/client";
 import { problemOf } from "../data/problem";
 
 /** Digits in groups of three, with one kind of mark between them. */
@@ -51,6 +51,16 @@ export function optionalFigure(name: string, text: string, parse: Parse): bigint
   const value = read(name, text, parse);
   if (value === 0n) throw new Error(`${name} cannot be 0. For none, leave it empty.`);
   return value;
+}
+
+/** Reads an amount of money. Nobody writes two and a half dollars as "2.500", and many write thousands so. */
+export function dollars(text: string): Micros {
+  const [, doubtful] = /^[\s$]*([1-9]\d{0,2}\.\d\d0)[\s$]*$/.exec(text.normalize("NFKC")) ?? [];
+  if (doubtful)
+    throw new Error(
+      `Amount: “${doubtful}” can be read in two ways. For thousands, leave the point out. For cents, drop the last 0.`,
+    );
+  return figure("Amount", text, parseMicros);
 }
 
 /** Reads a size in a market's coin. With a dollar sign it could mean coins or dollars, so that is a mistake. */

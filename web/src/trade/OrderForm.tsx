@@ -2,6 +2,7 @@ import { formatMicros, type Market, type Side, type TimeInForce } from "@halyard
 import { type Ref, type SubmitEvent, useImperativeHandle, useRef } from "react";
 import { act, type Step } from "../data/activity";
 import { useHead } from "../data/live";
+import { useSaved } from "../data/saved";
 import { orderLifetimeMs, useSession } from "../data/session";
 import { Store, useStore } from "../data/store";
 import { Choice } from "../parts/Choice";
@@ -19,6 +20,7 @@ import {
   type Draft,
   readSize,
   readTerms,
+  sizeInOtherUnit,
   SLICE_SECONDS,
   SLICE_SLIPPAGE,
   stepsOf,
@@ -89,8 +91,10 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
   const side = useStore(chosenSide);
   const kept = draftOf(market);
   const typed = useStore(kept);
-  const draft = { ...typed, side };
-  const edit: Edit = (change) => kept.set({ ...kept.get(), ...change });
+  // The unit that was chosen last serves every market, but never changes the meaning of a size that is already typed.
+  const [prefersDollars, preferDollars] = useSaved("dollars", false);
+  const draft = { ...typed, side, inDollars: typed.size ? typed.inDollars : prefersDollars };
+  const edit: Edit = (change) => kept.set({ ...kept.get(), inDollars: draft.inDollars, ...change });
 
   const sizeField = useRef<HTMLInputElement>(null);
   const begin = (side: Side) => () => {
@@ -110,8 +114,10 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
     const timeInForce = type === "scale" && draft.timeInForce !== "post_only" ? "limit" : draft.timeInForce;
     edit({ type, timeInForce, price: draft.price || (best ? market.formatPrice(best) : "") });
   };
-  const chooseUnit = (inDollars: boolean) =>
-    edit({ inDollars, size: intent ? writeSize(setting!, inDollars, terms, intent.size) : "" });
+  const chooseUnit = (inDollars: boolean) => {
+    preferDollars(inDollars);
+    edit({ inDollars, size: sizeInOtherUnit(setting, draft, terms) });
+  };
   const chooseShare = (share: bigint) =>
     edit({ size: writeSize(setting!, draft.inDollars, terms, (maxSize(setting!, terms!) * share) / 100n) });
   const send = (event: SubmitEvent) => {

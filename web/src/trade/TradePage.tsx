@@ -1,19 +1,19 @@
 import type { Market, Side } from "@halyard-exchange/client";
-import { useEffect, useMemo, useRef } from "react";
+import { useEffect, useRef } from "react";
 import { type OpenOrdersPage, useOpenOrders, useOrdersCovering } from "../account/account";
 import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
 import { Activity } from "../Activity";
 import { Chart } from "../chart/Chart";
-import { useIndexCameAt, useIndexIsOld, useOwnAccount, useProvedIndex } from "../data/live";
+import { useOwnAccount } from "../data/live";
 import { usePhone } from "../data/phone";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { MoneyButtons } from "../wallet/Money";
 import { Book, useBook } from "./Book";
-import { MarketList, type Quote, takesOrders, Ticker, useQuotes } from "./Markets";
+import { MarketList, takesOrders, Ticker, useQuotes } from "./Markets";
 import { chosenSide, OrderForm, type OrderFormHandle } from "./OrderForm";
-import { stakeOf } from "./plan";
+import { useSetting } from "./setting";
 
 const LAST_MARKET = "halyard.market";
 
@@ -72,7 +72,7 @@ export function TradePage({ name, chartFirst }: { name: string; chartFirst: bool
       {!phone && <MarketList quotes={quotes} current={market} />}
       <Ticker market={market} quote={quote} linkTo={link.trade} />
       {!phone && chart}
-      <Desk key={`desk ${market.name}`} market={market} quotes={quotes.data} orders={orders.data} />
+      <Desk key={`desk ${market.name}`} market={market} orders={orders.data} />
       <Holdings address={client.account} account={account} orders={orders} />
     </main>
   );
@@ -100,23 +100,13 @@ function BookAlone(props: Props) {
 }
 
 /** The book, and the form whose estimates rest on it. */
-function Desk({ market, orders, quotes }: Props & { quotes?: Quote[] }) {
-  const quote = quotes?.[market.index];
-  const { rules } = useSession().genesis;
+function Desk({ market, orders }: Props) {
   const phone = usePhone();
   const account = useOwnAccount();
-  const index = useProvedIndex(market);
-  const indexIsOld = useIndexIsOld();
-  const indexCameAt = useIndexCameAt();
   const form = useRef<OrderFormHandle>(null);
   const book = useBook(market);
-  const { depth } = book;
   const own = useOwnOrders({ market, orders });
-  const known = account.data !== undefined;
-  const stake = useMemo(() => {
-    const staleMarkets = (quotes ?? []).filter(({ state }) => state.stale).map(({ market }) => market);
-    return index && known ? stakeOf(market, account.data ?? undefined, index, staleMarkets) : undefined;
-  }, [market, index, account, quotes]);
+  const setting = useSetting(market, book.depth.data);
   return (
     <>
       <Book market={market} book={book} own={own} onPick={(price) => form.current?.setPrice(price)} />
@@ -126,14 +116,7 @@ function Desk({ market, orders, quotes }: Props & { quotes?: Quote[] }) {
             {market.name} is about to be settled at {market.formatPrice(market.settlementPrice)}. Positions can only be reduced.
           </p>
         )}
-        <OrderForm
-          market={market}
-          setting={
-            stake &&
-            depth.data && { rules, market, state: quote?.state, stake, index: index!, indexIsOld, indexCameAt, depth: depth.data }
-          }
-          ref={form}
-        />
+        <OrderForm market={market} setting={setting} ref={form} />
         {!phone && <Activity />}
         {account.data && (
           <div className="stack funds">

@@ -5,7 +5,7 @@ import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exc
 import type { Step } from "../data/activity";
 import { INDEX_IS_OLD } from "../data/age";
 import { cents, priceOf, sizeOf, usd, words } from "../parts/format";
-import { figure, optionalFigure, sizeInCoins } from "../parts/typed";
+import { attempt, figure, optionalFigure, sizeInCoins } from "../parts/typed";
 import { type ExitPrices, firesAt, indexAtEntry, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
 import { checkSize, type Intent, orderOf, rungsOf, type Setting } from "./plan";
@@ -112,11 +112,19 @@ export function writeSize(setting: Setting, inDollars: boolean, terms: Omit<Inte
   return inDollars ? cents(roundedUp) : setting.market.formatSize(size);
 }
 
+/** The size field's text once its unit has changed. What cannot be read stays, and dollars stay marked as dollars. */
+export function sizeInOtherUnit(setting: Setting | undefined, draft: Draft, terms: Omit<Intent, "size"> | undefined): string {
+  const size = setting && attempt(() => readSize(setting, draft, terms)).value;
+  if (size) return writeSize(setting, !draft.inDollars, terms, size);
+  return draft.inDollars && draft.size.trim() && !draft.size.includes("$") ? `$${draft.size}` : draft.size;
+}
+
 export function stepsOf(setting: Setting, draft: Draft, intent: Intent): Step[] {
   const restsOnIndex = draft.type === "market" || (draft.type === "twap" && draft.inDollars);
   if (restsOnIndex && setting.indexIsOld) throw new Error(INDEX_IS_OLD);
   const steps = stepsOfType(setting, draft, intent);
-  for (const { action } of steps) if (action.kind === "place") checkSize(setting.rules, setting.market, action, setting.index);
+  for (const { action } of steps)
+    if (action.kind === "place") checkSize(setting.rules, setting.market, action, setting.index, intent.scale);
   return restsOnIndex ? steps.map((step) => ({ ...step, indexCameAt: setting.indexCameAt })) : steps;
 }
 

@@ -130,8 +130,8 @@ export function orderOf(setting: Setting, { side, size, limit, reduceOnly }: Int
   return { ...marketOrder({ market: market.index, side, size, reference, slippage: SLIPPAGE }), reduceOnly };
 }
 
-/** Throws if no block could take an order of this size. A TWAP's slices are valued at the index. */
-export function checkSize(rules: Rules, market: Market, order: Order, index: Ticks | undefined) {
+/** Throws if no block could take an order of this size. A TWAP's slices are valued at the index. `scale` is that of which it is part. */
+export function checkSize(rules: Rules, market: Market, order: Order, index: Ticks | undefined, scale?: Scale) {
   const { price, size, reduceOnly, schedule } = order;
   const least = money(rules.minOrderValue);
   const isTooSmall = (price: Ticks, size: Lots) => !reduceOnly && market.notional(price, size) < rules.minOrderValue;
@@ -149,6 +149,7 @@ export function checkSize(rules: Rules, market: Market, order: Order, index: Tic
   if (!isTooSmall(price, size)) return;
   if (index && isFarBelow(order, index) && !isTooSmall(index, size))
     throw new Error(`Price: ${priceOf(market, price)} is far below the index, and leaves the order worth less than ${least}.`);
+  if (scale) throw new Error(`Size: Each of the ${scale.rungs} orders must be worth at least ${least}. Trade more, or in fewer.`);
   throw new Error(`Size: An order must be worth at least ${least}.`);
 }
 

@@ -1,6 +1,6 @@
 // Money comes in through the network's custodians, or their bridge. On a devnet the faucet is the one custodian.
 
-import { type Address, type Client, formatMicros, Key, parseMicros } from "@halyard-exchange/client";
+import { type Address, type Client, formatMicros, Key } from "@halyard-exchange/client";
 import { type SubmitEvent, useState } from "react";
 import { BridgeDeposit } from "../bridge/BridgeDeposit";
 import { refresh } from "../data/poll";
@@ -10,7 +10,7 @@ import { Copy } from "../parts/Copy";
 import { closeDialog, Dialog } from "../parts/Dialog";
 import { Field, Warning } from "../parts/Field";
 import { money, usd } from "../parts/format";
-import { attempt, figure } from "../parts/typed";
+import { attempt, dollars } from "../parts/typed";
 
 const GRANT_USD = "10000";
 const GRANT_POLL_MS = 100;
@@ -67,7 +67,7 @@ export function TestAccount() {
 export function Deposit({ onDone }: { onDone?: () => void }) {
   const { client, genesis, faucet, bridge } = useSession();
   const [text, setText] = useState(GRANT_USD);
-  const { value: amount, mistake } = attempt(() => figure("Amount", text, parseMicros));
+  const { value: amount, mistake } = attempt(() => dollars(text));
   const { busy, failure, ask } = useFaucet();
   const submit = (event: SubmitEvent) => {
     event.preventDefault();

@@ -1,7 +1,8 @@
 // The keys that may trade for the account: this browser's, other browsers' and bots'.
 
-import { type api, parseAddress, timeOf } from "@halyard-exchange/client";
+import { type api, timeOf } from "@halyard-exchange/client";
 import { useState } from "react";
+import { useAccount } from "../account/account";
 import { useOwnAccount } from "../data/live";
 import { narrow } from "../data/poll";
 import { useSession } from "../data/session";
@@ -11,6 +12,7 @@ import { Field } from "../parts/Field";
 import { shortHex } from "../parts/format";
 import { Table } from "../parts/Table";
 import { attempt } from "../parts/typed";
+import { readKey } from "./payee";
 import { useOwner, useStanding } from "./standing";
 
 const DAY_MS = 86_400_000;
@@ -67,12 +69,15 @@ function RevokeDialog({ target }: { target: api.Key }) {
 function AddKeyDialog() {
   const { login, clock } = useSession();
   const { actAsOwner, busyLabel } = useOwner();
-  const keys = useOwnAccount().data?.keys ?? [];
+  const account = useOwnAccount().data;
+  const keys = account?.keys ?? [];
   const [name, setName] = useState("");
   const [address, setAddress] = useState("");
   const [life, setLife] = useState<Life>("180 days");
-  const { value: key, mistake } = attempt(() => address.trim() && parseAddress(address.trim()));
+  const { value: key, mistake } = attempt(() => (account && address.trim() ? readKey(address.trim(), account) : undefined));
   const hasNames = login?.wallet !== undefined;
+  const isAccount = Boolean(useAccount(hasNames ? key : undefined).data);
+  const refusal = mistake ?? (isAccount ? "That address has an account of its own. Make a new key for the bot." : undefined);
   const replaces = hasNames && keys.some((other) => other.name === name.trim());
   const add = () => {
     const days = LIVES[life];
@@ -84,8 +89,8 @@ function AddKeyDialog() {
       <SendForm
         label="Add the key"
         busyLabel={busyLabel}
-        send={key ? add : undefined}
-        warning={mistake ?? (replaces ? "This replaces the key of that name, and ends its orders." : undefined)}
+        send={key && !refusal ? add : undefined}
+        warning={refusal ?? (replaces ? "This replaces the key of that name, and ends its orders." : undefined)}
       >
         <p>Make a key where your bot runs, and give its address here. Its secret never has to leave that machine.</p>
         {hasNames && <Field label="Name" placeholder="My bot" value={name} onChange={setName} />}

@@ -1,20 +1,21 @@
 // Withdrawals and transfers, which only the account's owner can sign.
 
-import { type Address, formatMicros, parseMicros } from "@halyard-exchange/client";
+import { type Address, type api, formatMicros, parseMicros, type Rules } from "@halyard-exchange/client";
 import { useState } from "react";
-import { useAccount } from "../account/account";
+import { openPositions, useAccount } from "../account/account";
 import { useBridgeTerms } from "../bridge/terms";
 import { useExchange, useOwnAccount } from "../data/live";
 import { useSession } from "../data/session";
-import { Dialog, openDialog, SendForm, sendingOf } from "../parts/Dialog";
+import { Dialog, openDialog } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Check, Field, Shares } from "../parts/Field";
-import { available, cents, money, shortHex } from "../parts/format";
-import { attempt, figure } from "../parts/typed";
+import { available, cents, exactly, money, shortHex } from "../parts/format";
+import { attempt, dollars } from "../parts/typed";
+import { PayForm } from "../payments/PayForm";
 import { DepositDialog } from "./Deposit";
-import { readBridgePayee, readDestination, readPayee, useClearance } from "./payee";
+import { addressIn, FUNDS, readBridgePayee, readDestination, readPayee, useClearance } from "./payee";
 import { ReceiptDialog } from "./Receipt";
-import { useOwner, useStanding, whyMoneyWaits } from "./standing";
+import { useStanding, whyMoneyWaits } from "./standing";
 
 export function MoneyButtons() {
   const { isOwner } = useStanding();
@@ -45,53 +46,80 @@ export function Amount({ most, value, onChange }: { most: bigint; value: string;
 }
 
 export function readAmount(text: string, most: bigint): bigint {
-  const amount = figure("Amount", text, parseMicros);
+  const amount = dollars(text);
   if (amount > most) throw new Error(`At most ${available(most)} is available.`);
   return amount;
+}
+
+/** Reads an amount that is to leave the account, with a fee on top. */
+function readOutgoing(text: string, most: bigint, fee: bigint, account: api.GetAccountResponse | null | undefined, rules: Rules) {
+  const amount = readAmount(text, most);
+  const left = parseMicros(account?.equity ?? "0") - amount - fee;
+  const empties = left === 0n && openPositions(account ?? null).length === 0;
+  if (amount && left < rules.minDeposit && !empties)
+    throw new Error(`An account must keep ${money(rules.minDeposit)}, unless it has no positions and is emptied.`);
+  return amount;
+}
+
+/** A box to tick before paying an address that may lose the money. A tick counts only for the address that it was given for. */
+function useConfirmation(address: Address | undefined, doubt: string | undefined) {
+  const [confirmed, setConfirmed] = useState<Address>();
+  const isTicked = confirmed === address;
+  const question = address && doubt && (
+    <>
+      <p className="warning">{doubt}</p>
+      <Check label="I have checked the address" checked={isTicked} onChange={(on) => setConfirmed(on ? address : undefined)} />
+    </>
+  );
+  return { isMeant: !question || isTicked, question };
 }
 
 /** This amount takes all that may leave when its block comes, so a stranger's gift cannot spoil it. */
 const ALL_WITHDRAWABLE = 2n ** 63n - 1n;
 
 function WithdrawDialog() {
-  const { client, login, clock, bridge } = useSession();
-  const { actAsOwner, busyLabel } = useOwner();
+  const { client, login, clock, bridge, genesis } = useSession();
   const account = useOwnAccount().data;
   const exchange = useExchange().data;
+  const ownWallet = login?.wallet ? client.account : undefined;
   const [text, setText] = useState("");
-  const [destination, setDestination] = useState(login?.wallet ? client.account! : "");
+  const [destination, setDestination] = useState(ownWallet ?? "");
 
   const most = parseMicros(account?.withdrawable ?? "0");
   const fee = parseMicros(exchange?.withdrawalFee || "0");
-  const { value: amount, mistake } = attempt(() => (text.trim() === "all" ? ALL_WITHDRAWABLE : readAmount(text, most)));
+  const isAll = text.trim() === "all";
+  const { value: amount, mistake } = attempt(() =>
+    isAll ? ALL_WITHDRAWABLE : readOutgoing(text, most, fee, account, genesis.rules),
+  );
   const terms = useBridgeTerms();
   const { value: payee, mistake: badPayee } = attempt(() => {
     const typed = destination.trim();
     if (!bridge) return readDestination(typed);
     if (!typed || !terms) return undefined;
     if (terms.obstacle) throw new Error(terms.obstacle);
-    const leaving = amount === ALL_WITHDRAWABLE ? most : amount;
+    const leaving = isAll ? most : amount;
     if (leaving && terms.cap && leaving > terms.cap) throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
     if (!account) return undefined; // Until it is read, "all" may be above the cap.
     return readBridgePayee(typed, [bridge.contract, terms.token]);
   });
-  const clearance = useClearance(payee, Boolean(login?.wallet));
+  const clearance = useClearance(payee, Boolean(ownWallet));
+  // An address does not show whether its key is a wallet's or was made for Halyard, so only the user can vouch for it.
+  const address = clearance && !clearance.mistake ? addressIn(payee!) : undefined;
+  const doubt = clearance?.hasAccount
+    ? "This address is a Halyard account. Unless it is a wallet's too, the money is lost. To pay that account, use Transfer."
+    : "Give only the address of a wallet. Money that is paid to a trading key, or to any key that was made for Halyard, is lost.";
+  const { isMeant, question } = useConfirmation(address, address === ownWallet ? undefined : doubt);
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
-  const withdraw = () =>
-    actAsOwner(`Withdraw ${amount === ALL_WITHDRAWABLE ? "everything" : money(amount!)}`, {
-      kind: "withdraw",
-      amount: amount!,
-      destination: payee!,
-    });
+  const isReady = amount && clearance && !clearance.mistake && isMeant;
+  const what = () => `Withdraw ${isAll ? "everything" : exactly(amount!)} to ${address ? shortHex(address) : payee}`;
   return (
     <Dialog title="Withdraw">
-      <SendForm
+      <PayForm
+        kind="withdraw"
         label="Withdraw"
-        busyLabel={busyLabel}
-        sending={sendingOf(client, "withdraw")}
-        send={amount && clearance && !clearance.mistake ? withdraw : undefined}
-        onDone={([entry]) => openDialog(<ReceiptDialog account={client.account!} id={entry!.id!} />)}
+        draft={isReady ? { what: what(), payment: { kind: "withdraw", amount, destination: payee! } } : undefined}
+        onDone={(id) => openDialog(<ReceiptDialog account={client.account!} id={id} />)}
         warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee ?? clearance?.mistake)}
       >
         <Amount most={most} value={text} onChange={setText} />
@@ -103,69 +131,75 @@ function WithdrawDialog() {
         />
         <Facts>
           <Fact label="Available to withdraw">{available(most)}</Fact>
-          {fee > 0n && <Fact label="Fee, on top">{money(fee)}</Fact>}
+          <Fact label="You send">{isAll ? "All that is free" : amount ? exactly(amount) : "–"}</Fact>
+          {fee > 0n && <Fact label="Fee, on top">{exactly(fee)}</Fact>}
           <Fact label="Paid to">
             <code>{destination.trim() || "–"}</code>
           </Fact>
         </Facts>
-        <p className="note">The exchange debits your account and issues a receipt. The custodians pay whom the receipt names.</p>
+        {question}
+        {payee && !clearance && <p className="note">Checking whom it pays…</p>}
+        <p className="note">
+          A withdrawal cannot be undone. The exchange debits your account and issues a receipt, and the custodians pay whom that
+          names.
+        </p>
         <p className="note">To take whatever is free when the block comes, type “all”. A wallet shows that as nine trillion.</p>
-      </SendForm>
+      </PayForm>
     </Dialog>
   );
 }
 
 function TransferDialog() {
-  const { client } = useSession();
-  const { actAsOwner, busyLabel } = useOwner();
+  const { client, genesis } = useSession();
   const account = useOwnAccount().data;
   const [text, setText] = useState("");
   const [payee, setPayee] = useState("");
   const most = parseMicros(account?.transferable ?? "0");
-  const { value: amount, mistake: badAmount } = attempt(() => readAmount(text, most));
   const { value: to, mistake: badAddress } = attempt(() =>
     payee.trim() ? readPayee(payee.trim(), client.account, account?.keys ?? []) : undefined,
   );
   const receiver = useAccount(to);
-  const [confirmed, setConfirmed] = useState<Address>();
-  const isUnknown = receiver.data === null || Boolean(receiver.problem && !receiver.data);
-  const isPayable = to && (receiver.data || confirmed === to);
-  const transfer = () =>
-    actAsOwner(`Transfer ${money(amount!)} to ${shortHex(to!)}`, { kind: "transfer", to: to!, amount: amount! });
+  const fund = to && FUNDS[to];
+  const { value: amount, mistake: badAmount } = attempt(() => {
+    const amount = readOutgoing(text, most, 0n, account, genesis.rules);
+    const opensAccount = to && !fund && (receiver.data === null || receiver.data?.equity === "0");
+    if (amount && opensAccount && amount < genesis.rules.minDeposit)
+      throw new Error(`A transfer that opens an account must be at least ${money(genesis.rules.minDeposit)}.`);
+    return amount;
+  });
+  const { isMeant, question } = useConfirmation(to, fund ? `This is a gift to the ${fund}.` : doubtOf(receiver));
+  const isReady = amount && to && isMeant && (receiver.data !== undefined || receiver.problem);
   return (
     <Dialog title="Transfer">
-      <SendForm
+      <PayForm
+        kind="transfer"
         label="Transfer"
-        busyLabel={busyLabel}
-        sending={sendingOf(client, "transfer")}
-        send={amount && isPayable ? transfer : undefined}
+        draft={
+          isReady
+            ? { what: `Transfer ${exactly(amount)} to ${shortHex(to)}`, payment: { kind: "transfer", to, amount } }
+            : undefined
+        }
         warning={badAmount ?? badAddress}
       >
         <Amount most={most} value={text} onChange={setText} />
         <Field label="To" placeholder="0x…" value={payee} onChange={setPayee} />
         <Facts>
           <Fact label="Available to transfer">{available(most)}</Fact>
+          <Fact label="You send">{amount ? exactly(amount) : "–"}</Fact>
           <Fact label="Paid to">
             <code>{to || "–"}</code>
           </Fact>
         </Facts>
-        {to && isUnknown && (
-          <>
-            <p className="warning">
-              {receiver.data === null
-                ? "There is no account at this address yet."
-                : "No validator can say whether this address has an account."}{" "}
-              If it is mistyped, the money is lost.
-            </p>
-            <Check
-              label="I have checked the address"
-              checked={confirmed === to}
-              onChange={(checked) => setConfirmed(checked ? to : undefined)}
-            />
-          </>
-        )}
+        {question}
         <p className="note">It goes to another Halyard account in the next block, and cannot be taken back.</p>
-      </SendForm>
+      </PayForm>
     </Dialog>
   );
+}
+
+/** Why a transfer to that receiver may be a slip. */
+function doubtOf({ data, problem }: ReturnType<typeof useAccount>): string | undefined {
+  const risk = "If it is mistyped, the money is lost.";
+  if (data === null) return `There is no account at this address yet. ${risk}`;
+  return problem && !data ? `No validator can say whether this address has an account. ${risk}` : undefined;
 }

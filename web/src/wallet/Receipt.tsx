@@ -8,7 +8,7 @@ import { useSession } from "../data/session";
 import { closeDialog, Dialog } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { download } from "../parts/files";
-import { fixed, money } from "../parts/format";
+import { exactly, fixed } from "../parts/format";
 import { Pending } from "../parts/Table";
 
 interface Props {
@@ -51,7 +51,7 @@ function Receipt({ account, id }: Props) {
     <div className="stack">
       <Facts>
         <Fact label="Receipt">No. {withdrawal.number}</Fact>
-        <Fact label="Amount">{money(withdrawal.amount)}</Fact>
+        <Fact label="Amount">{exactly(withdrawal.amount)}</Fact>
         <Fact label="Pay to">
           <code>{withdrawal.destination}</code>
         </Fact>

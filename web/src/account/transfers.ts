@@ -1,0 +1,31 @@
+// What the ledger lists under one name, and a trader knows as two things: fees among transfers, and returns among deposits.
+
+import { type Abortable, type api, type Client, parseMicros } from "@halyard-exchange/client";
+import { useContract } from "../bridge/Steps";
+import { ONCE, usePoll } from "../data/poll";
+import { useSession } from "../data/session";
+import { TREASURY } from "../wallet/payee";
+
+export const isWithdrawal = ({ kind }: api.Transfer) => kind === "withdrawal";
+
+/** A fee is listed as a transfer to the treasury. Nobody signed it, so it has no ID. */
+export const kindOf = ({ kind, to, id }: api.Transfer) =>
+  kind === "transfer" && to === TREASURY && id === 0n ? "withdrawal_fee" : kind;
+
+/**
+ * What to call a deposit. A bridge gives back a withdrawal that it cannot pay as a deposit, and only its contract knows which
+ * those are. Without a wallet to ask that, any deposit of the amount of an earlier withdrawal may be one.
+ */
+export function useNameOfDeposit({ to, number, amount, time }: api.Transfer): string {
+  const { bridge } = useSession();
+  const contract = useContract()?.contract;
+  const name = async (client: Client, options: Abortable) => {
+    if (!bridge) return "Deposit";
+    const isReturn = await contract?.isReturn(number, to, parseMicros(amount)).catch(() => undefined);
+    if (isReturn !== undefined) return isReturn ? "Returned withdrawal" : "Deposit";
+    const { transfers } = await client.query.listTransfers({ account: to, range: { to: time, limit: 1000 } }, options);
+    const twin = transfers.find((earlier) => isWithdrawal(earlier) && earlier.amount === amount);
+    return twin ? `Deposit, or receipt ${twin.number} returned` : "Deposit";
+  };
+  return usePoll(ONCE, name, [contract, number]).data ?? "Deposit";
+}
