@@ -5,6 +5,9 @@ import (
 	"testing"
 )
 
+// noNode stands in for the commands of a step that need a running validator.
+const noNode = "systemctl() { :; }; halyard() { :; }\n"
+
 // Bug 245. Going back is interrupted after each of its lines in turn, and is then run again from the start.
 func TestTheGuidesRollbackCanBeRepeated(t *testing.T) {
 	m := newGuide(t, 1).machine("ana")

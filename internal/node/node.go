@@ -53,6 +53,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -111,6 +112,7 @@ type node struct {
 	archive   *archive.Archive
 	saver     *archive.Saver
 	history   *history.Index
+	saved     *savedbook.Store
 	voter     *voter.Voter
 	gossip    *gossip.Gossip
 	replica   *replica.Replica
@@ -134,6 +136,8 @@ type node struct {
 
 	readIndex *readindex.Poller
 
+	isBackingUp atomic.Bool
+
 	// See later_blocks.go.
 	// heededCopies has the copies that a validator in doubt opened at its start, each with what it could not check, if anything.
 	heededCopies map[dataFolder]string
@@ -155,7 +159,7 @@ type node struct {
 // Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cmp.Or(CheckFormat(cfg.Dir), CheckGenesis(cfg.Dir, cfg.Genesis), cfg.openColdStore()); err != nil {
+	if err := cmp.Or(dataFolder(cfg.Dir).checkRestored(), CheckFormat(cfg.Dir), CheckGenesis(cfg.Dir, cfg.Genesis), cfg.openColdStore()); err != nil {
 		return err
 	}
 	if cfg.Settings.IsObserver() {

@@ -131,7 +131,11 @@ func (n *node) servePublic(ctx context.Context, group *errgroup.Group, handler h
 // disk until it closes. Other calls wait for it to start.
 func (n *node) serveAdmin() {
 	rest := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if running, err := n.running.Await(r.Context(), func(s *served) bool { return s != nil }); err == nil {
+		switch running, err := n.running.Await(r.Context(), func(s *served) bool { return s != nil }); {
+		case err != nil:
+		case r.URL.Path == backupPath:
+			n.serveBackup(w, r, running)
+		default:
 			running.admin.ServeHTTP(w, r)
 		}
 	})

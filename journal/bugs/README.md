@@ -16,7 +16,6 @@
 - [Bug 135: Cancels of open orders were refused once they had grown old on the way](open/bug-135-late-cancels.md)
 - [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
-- [Bug 808: a restore from a copy of a running validator drops every resting order](open/bug-808-a-torn-copy-drops-the-book.md)
 - [Bug 916: a copy's old blocks could be believed on their commits alone](open/bug-916-a-copys-past-on-commits-alone.md)
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
 - [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
@@ -533,6 +532,7 @@
 - [Bug 801: founders that went back to before a decree reverted fills](fixed/recovery/bug-801-restored-founders-go-on.md)
 - [Bug 802: a snapshot from before a move was trusted, and the chain forked](fixed/recovery/bug-802-snapshot-from-before-a-move.md)
 - [Bug 807: a node said that it was whole before its history was](fixed/recovery/bug-807-ready-before-its-history.md)
+- [Bug 808: a restore from a copy of a running validator drops every resting order](fixed/recovery/bug-808-a-torn-copy-drops-the-book.md)
 - [Bug 809: a torn copy's newest blocks were given up in silence](fixed/recovery/bug-809-a-torn-copys-newest-blocks.md)
 - [Bug 860: once the other founders had left, a wiped validator or a newcomer never caught up](fixed/recovery/bug-860-no-founder-left-to-ask.md)
 - [Bug 861: the chain stayed halted if only a newcomer had the blocks](fixed/recovery/bug-861-only-a-newcomer-has-the-blocks.md)

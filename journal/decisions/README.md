@@ -134,6 +134,7 @@
 
 ## recovery
 
+- [A backup from a running node](recovery/backup-and-restore.md)
 - [Getting a lost book back](recovery/book-recovery.md)
 - [What a restart needs that CometBFT does not give](recovery/consensus-restarts.md)
 - [Coming back on an old, damaged or empty disk](recovery/lost-disks.md)

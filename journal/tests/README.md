@@ -2,6 +2,7 @@
 
 `go run ./lab/journal` writes this index.
 
+- [Tests that changed with backups and the log of batches](backups-and-disks.md)
 - [Tests that changed with the bridge's gas, prices and founding](bridge-prices-and-founding.md)
 - [Tests that were changed between 4c3007b0 and a55afadd](changed-tests-since-4c3007b0.md)
 - [Tests that were changed between db3998e8 and 4c3007b0](changed-tests-since-db3998e8.md)

@@ -9,6 +9,7 @@ package background
 // journal/decisions/storage/votes-and-bulk-writes.md has the measurements.
 
 import (
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,28 @@ const (
 
 // steppers counts the files that are in a step, or in the rest after one.
 var steppers atomic.Int64
+
+// restAfter leaves the disk alone after a use that took so long, beside so many others. Together they take about half of its time.
+func restAfter(took time.Duration, others int64) {
+	time.Sleep(min(took*time.Duration(2*others+1), longestDiskRest))
+}
+
+// A Reader reads files in bulk, one after another. It belongs to one goroutine at a time.
+type Reader struct {
+	From io.Reader
+
+	took time.Duration // since the last rest
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	began := time.Now()
+	n, err := r.From.Read(p)
+	if r.took += time.Since(began); r.took >= nap {
+		restAfter(r.took, steppers.Load())
+		r.took = 0
+	}
+	return n, err
+}
 
 // File returns f as a bulk file: each StepBytes that are written to it go to the disk before any more are taken.
 // That does not make them durable. Only one goroutine at a time may write or sync it.
@@ -62,18 +85,17 @@ func (f *bulkFile) writeInSteps(p []byte, offset int64, write func([]byte, int64
 	return written, err
 }
 
-// step writes out what is dirty, and rests. All bulk files together take about half of the disk's time.
+// step writes out what is dirty, and rests.
 func (f *bulkFile) step() error {
-	sharers := steppers.Add(1)
+	others, began := steppers.Add(1)-1, time.Now()
 	defer steppers.Add(-1)
-	began := time.Now()
 	// Where it can, SyncTo spares the file system's journal. It then only begins the writing, and the next call waits for that.
 	isDone, err := f.SyncTo(f.end)
 	if err == nil && !isDone {
 		_, err = f.SyncTo(f.end)
 	}
 	f.dirty = 0
-	time.Sleep(min(time.Since(began)*time.Duration(2*sharers-1), longestDiskRest))
+	restAfter(time.Since(began), others)
 	return err
 }
 

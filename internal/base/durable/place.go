@@ -62,6 +62,18 @@ func contentsOf(disk vfs.FS, dir string) ([]string, error) {
 	}), err
 }
 
+// Empty deletes p's contents.
+func (p Place) Empty() error {
+	if !p.isFixed() {
+		return p.FS.RemoveAll(p.Path)
+	}
+	old, err := contentsOf(p.FS, p.Path)
+	for _, one := range old {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(p.Path, one)))
+	}
+	return err
+}
+
 // MoveTo gives the contents a name that is free, and leaves p empty.
 func (p Place) MoveTo(name string) error {
 	if !p.isFixed() {
@@ -118,10 +130,7 @@ func (p Place) ReplaceWith(name string) error {
 			return err
 		}
 	}
-	old, err := contentsOf(p.FS, p.Path)
-	for _, one := range old {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(p.Path, one)))
-	}
+	err := p.Empty()
 	if err == nil {
 		err = Rename(aside, filepath.Join(p.Path, unsettledDir))
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -57,7 +56,7 @@ func TestTheLastBookIsRebuiltThoughItsAnchorIsNewerThanItsLedger(t *testing.T) {
 	})
 }
 
-// earlyCuts were copied before the last block was made, and so were those beside the blocks.
+// earlyCuts were copied before the last block was made.
 type earlyCuts struct{ Cuts }
 
 func (c earlyCuts) LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error) {
@@ -67,15 +66,14 @@ func (c earlyCuts) LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.
 	return c.Cuts.LoadBetween(height, from, to)
 }
 
-func TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders(t *testing.T) {
-	if knownbug.Open(t, 808, "every resting order is dropped") {
-		return
-	}
+// This is the bound of bug 808: no backup is like this, but a plain copy of a running node's folders may be.
+func TestATornCopyThatLacksABlocksBatchesEndsInAResetAndNoWrongBook(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := newSiege(t)
 		s.keepOwnAnchor()
 		s.cfg.Anchors.cuts = earlyCuts{s.cfg.Anchors.cuts}
 		s.run()
-		require.False(t, s.consented.Load(), "every resting order is dropped")
+		require.True(t, s.consented.Load())
+		require.False(t, s.hasBook())
 	})
 }

@@ -6,7 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Freeze keeps every cut that the log has or is given, until thaw is called.
@@ -46,8 +47,13 @@ func (l *Log) Lend(open func(path string, length int64) error) error {
 	return err
 }
 
-// Inspect opens the log in dir only to be read.
-func Inspect(disk vfs.FS, dir string) (*Log, error) { return scan(disk, dir) }
+// Has reports whether any batches have been saved for that cut and height.
+func (l *Log) Has(height unit.Height, cut block.Cut) bool {
+	label := labelOf(height, cut)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.cutsAt(height), func(r *record) bool { return r.label == label })
+}
 
 // Absorb takes the cuts after the checkpoint that this log lacks from the log in dir, if there is one, and deletes that.
 // Call it before any cut is saved or committed.

@@ -86,6 +86,10 @@ func (d *disk) change(do func() error) error {
 // Create syncs the folder before it makes a marker there. Pebble syncs only afterwards, so a power cut could keep a
 // marker and lose the manifest that it names, which leaves a database that cannot be opened.
 func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.isOfCheckpoint(path) {
+		f, err := d.FS.Create(path, category)
+		return background.File(f), err
+	}
 	if strings.HasPrefix(d.PathBase(path), "marker.") {
 		if err := durable.SyncDirOn(d, d.PathDir(path)); err != nil {
 			return nil, err

@@ -57,6 +57,9 @@ func Open(dir string, o Options) (*DB, error) {
 		if err := checkMarkers(files, dir); err != nil || o.ReadOnly {
 			return err
 		}
+		if err := files.RemoveAll(files.PathJoin(dir, checkpointDir)); err != nil { // A crash may have left one.
+			return err
+		}
 		return checkSynced(files, dir)
 	}
 	var err error

@@ -69,7 +69,7 @@ func TestALossOfPowerAtAnyMomentLeavesACheckpointWithItsOwnBase(t *testing.T) {
 		}
 	}
 	names, _ := disk.List("/book")
-	if slices.Sort(names); last.Height != 2 || !slices.Equal(names, []string{last.Base.name(), checkpointName, cutsName}) {
+	if slices.Sort(names); last.Height != 2 || !slices.Equal(names, []string{last.Base.name(), checkpointName, CutsName}) {
 		t.Errorf("the checkpoint is of height %d, and the folder has %v", last.Height, names)
 	}
 }

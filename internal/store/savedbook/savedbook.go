@@ -28,7 +28,7 @@ import (
 // The names in a saved book's folder.
 const (
 	checkpointName = "checkpoint"
-	cutsName       = "cuts"
+	CutsName       = "cuts"
 )
 
 // A Label says of which moment a checkpoint is.
@@ -57,7 +57,7 @@ type Store struct {
 func Open(disk vfs.FS, dir string) (*Store, error) {
 	s := &Store{disk: disk, dir: dir}
 	var err error
-	if s.Cuts, err = cutlog.Open(disk, s.path(cutsName)); err != nil {
+	if s.Cuts, err = cutlog.Open(disk, s.path(CutsName)); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(s.removeDrafts(), durable.SyncDirOn(disk, disk.PathDir(dir))); err != nil {

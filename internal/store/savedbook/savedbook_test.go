@@ -143,7 +143,7 @@ func TestAStartDeletesUnfinishedDrafts(t *testing.T) {
 		t.Fatal(err)
 	}
 	open(t, disk)
-	if names, err := disk.List("/book"); !slices.Equal(names, []string{cutsName}) {
+	if names, err := disk.List("/book"); !slices.Equal(names, []string{CutsName}) {
 		t.Errorf("the folder has %v: %v", names, err)
 	}
 }

@@ -35,7 +35,7 @@ The checker could miss such a fill if its quote came to rest late. It now judges
 These are the three workloads in which every saved book is lost. Nearly all those cancels were sent between that loss and the end of the reset, or named an order that the reset had dropped. A reset gives no outcomes,
 so the report took the orders for open. None of those orders filled. The few that are left, and five in `drawn-4` and seven in `overload`, came during faults or an overload, and were answered truly: the node could not [assure them](../../decisions/ordering/assured-cancels.md). The target still counts them.
 
-Most of the fall is not a fix to cancels. Validators now [rebuild the book from their own anchors](../../bugs/open/bug-808-a-torn-copy-drops-the-book.md), so these runs have no reset.
+Most of the fall is not a fix to cancels. Validators now [rebuild the book from their own anchors](../../bugs/fixed/recovery/bug-808-a-torn-copy-drops-the-book.md), so these runs have no reset.
 
 **`rate_limited` on starved hosts was not reproduced.** `overload` on two cores had none, before or now, though cancels waited over 30 s. The gate gives a cancel that code in two cases: its account sends over twice its rate,
 or it is older than the nonce window. Cancels in those runs took up to 33 s at the median, so we take it for what is left of [bug 135](../../bugs/open/bug-135-late-cancels.md), which is open.

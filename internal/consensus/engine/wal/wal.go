@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -81,7 +82,7 @@ func (l *Log) Prepare() (all, salvaged Past, err error) {
 		// CometBFT writes no mark for a height reached by a jump, nor if it crashed
 		// just after storing a block. Without one it would replay nothing after the
 		// next crash. Such a log holds nothing about the open height.
-		if err := os.RemoveAll(l.dir()); err != nil {
+		if err := l.place().Empty(); err != nil {
 			return Past{}, Past{}, err
 		}
 		return l.past, salvaged, l.begin()
@@ -134,10 +135,10 @@ func (l *Log) setAside(why error) error {
 		return fmt.Errorf("saving this validator's votes: %w", err)
 	}
 	aside := l.beside(AsideDir)
-	if err := os.RemoveAll(aside); err != nil {
+	if err := l.place().Discard(aside); err != nil {
 		return err
 	}
-	if err := os.Rename(l.dir(), aside); err != nil {
+	if err := l.place().MoveTo(aside); err != nil {
 		return err
 	}
 	l.Logger.Error("the write-ahead log cannot be replayed: going on without it",
@@ -169,5 +170,8 @@ func (l *Log) saveSalvage() error {
 }
 
 func (l *Log) dir() string { return filepath.Dir(l.Path) }
+
+// place is the log's folder, which an operator may have made a link or a mount, to give the log a volume of its own.
+func (l *Log) place() durable.Place { return durable.Place{FS: vfs.Default, Path: l.dir()} }
 
 func (l *Log) beside(name string) string { return filepath.Join(filepath.Dir(l.dir()), name) }

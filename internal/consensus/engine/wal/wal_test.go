@@ -83,3 +83,24 @@ func TestDamagedSalvageDoesNotStopAStart(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(dir, salvageFile), []byte("garbage"), 0o600))
 	prepare(t, dir, 6)
 }
+
+func TestALogThatHasAVolumeOfItsOwnStaysThere(t *testing.T) {
+	dir, volume := t.TempDir(), t.TempDir()
+	l := &Log{Path: filepath.Join(dir, "wal", "wal"), Height: 5, Logger: slog.New(slog.DiscardHandler)}
+	if err := os.Symlink(volume, l.dir()); err != nil {
+		t.Fatal(err)
+	}
+	prepare := func() error { _, _, err := l.Prepare(); return err }
+	setAside := func() error { return l.SetAside(errNeverFinishes) }
+	for i, step := range []func() error{prepare, setAside, setAside, prepare} {
+		if err := step(); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := os.Stat(filepath.Join(volume, "wal")); err != nil {
+			t.Fatalf("after step %d: %v", i, err)
+		}
+	}
+	if names, _ := os.ReadDir(volume); len(names) != 2 {
+		t.Errorf("the volume has %v, and should have the log and the last that was set aside", names)
+	}
+}

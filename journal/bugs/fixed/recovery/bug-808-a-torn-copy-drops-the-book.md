@@ -1,6 +1,8 @@
 # Bug 808: a restore from a copy of a running validator drops every resting order
 
-**Status: open.** The cases that were seen now pass, and a copy that lacks the batches altogether is left. The test of restores saw it in 8 tries of 9, with a copy whose parts were 45 or 90 blocks apart, as the only disk left.
+**Status: fixed.** [`halyard backup`](../../../decisions/recovery/backup-and-restore.md) takes a consistent copy of a running node, and the twins are gone. A plain copy of a running node's folders is a stated limit, for the reason below, and `halyard restore` says so before it replaces anything.
+
+The rest of this entry is as it stood before that. The test of restores saw it in 8 tries of 9, with a copy whose parts were 45 or 90 blocks apart, as the only disk left.
 
 **The cause.** A book can follow a block only with its batches, and those lay in another folder than the blocks.
 
@@ -29,7 +31,12 @@ And if they are in one file, it can read the book at any earlier time, so all ba
 That leaves one gap, on a second reading. The newest batches could be written into the engine's database with each block, and deleted after 1,024 blocks. A copy in any order would then have them, though not one whose folders are further apart.
 It would put about 12 MB/s at the peak, by the arithmetic above, through the synced write that commits a block, and through that database's compactions. It was not built: a stop, a snapshot or a sorted copy already keeps the book.
 
-**Nor can the book go on without them.** To go back to its height would revert fills. Keeping the orders of the accounts that those blocks did not touch was [tried, and failed](bug-117-liars-and-two-lost-disks.md#dropping-only-the-accounts-that-were-touched).
+**Nor can the book go on without them.** To go back to its height would revert fills. Keeping the orders of the accounts that those blocks did not touch was [tried, and failed](../../open/bug-117-liars-and-two-lost-disks.md#dropping-only-the-accounts-that-were-touched).
 
 **The tests.** `TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder`, `TestAnOlderLogTakesTheCutsAfterItsCheckpointFromItsTwin`, `TestTheLastBookIsRebuiltFromItsOwnAnchor` and `TestTheLastBookIsRebuiltThoughItsAnchorIsNewerThanItsLedger`.
 The expected failure is `TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders`, in which no file has the last block's batches.
+
+## The tests now
+
+`TestABackupThatIsTakenUnderLoadRestoresEveryRestingOrder` has the fix. `TestATornCopyThatLacksABlocksBatchesEndsInAResetAndNoWrongBook` and `TestARestoreSaysWhatSurvivesAndKeepsWhatTheDiskHad` have the bound.
+`TestALogOfTheLastReleaseTakesWhatItLacksFromItsTwin` and `TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder` show that old copies still restore.

@@ -1,0 +1,295 @@
+package node
+
+// This file takes a backup of a node's data.
+//
+// A running node opens its own files in an order that leaves them fit to start from, and sends them through its admin
+// port. A stopped node's files are read as they lie.
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/node/room"
+	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	backupPath = "/backup"
+	// dataMember is the folder of a backup that has the node's data.
+	dataMember = "data"
+	// bookPatience is how long a backup waits for the book to follow its newest block.
+	bookPatience = time.Minute
+)
+
+// stores are the folders of a data folder that are in use. Each may be a link or a mount.
+var stores = []string{archiveDir, engineDir, bookDir, historyDir, historyDir + history.VolumesSuffix, "evidence"}
+
+// ErrRunning says that a node has its data open.
+var ErrRunning = errors.New("the node is running")
+
+// Backup writes a backup of a node's data to w, whether or not the node is running, and verifies what it has written.
+// Unless withoutBook is set, a running node gives only a backup from which every resting order can be restored.
+func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*backup.Manifest, error) {
+	data := dataFolder(cfg.Dir)
+	if data.place(archiveDir).IsEmpty() {
+		return nil, fmt.Errorf("%s has no blocks to back up", data)
+	}
+	if err := errors.Join(data.checkRestored(), CheckGenesis(cfg.Dir, cfg.Genesis)); err != nil {
+		return nil, err
+	}
+	var source io.ReadCloser
+	unlock, err := data.lock()
+	if errors.Is(err, ErrRunning) {
+		source, err = cfg.askForBackup(ctx, withoutBook)
+	} else if err == nil {
+		defer unlock()
+		source, err = data.asBackup(cfg.newManifest())
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	defer context.AfterFunc(ctx, func() { source.Close() })()
+	return backup.Verify(io.TeeReader(source, w))
+}
+
+// lock keeps a node from opening the data. It fails with ErrRunning if one has.
+func (d dataFolder) lock() (unlock func(), err error) {
+	path := d.path(archiveDir, "ledger", "LOCK")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return func() {}, nil
+	}
+	held, err := vfs.Default.Lock(path)
+	if _, cannotOpen := errors.AsType[*fs.PathError](err); cannotOpen {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRunning, err)
+	}
+	return func() { _ = held.Close() }, nil // The lock ends with the process anyway.
+}
+
+// asBackup reads a data folder that no node has open.
+func (d dataFolder) asBackup(m *backup.Manifest) (io.ReadCloser, error) {
+	files := backup.NewSet()
+	if err := files.AddFolder(dataMember, string(d), d.isLeftOut); err != nil {
+		files.Close()
+		return nil, err
+	}
+	r, w := io.Pipe()
+	go func() {
+		defer files.Close()
+		w.CloseWithError(files.Write(w, m))
+	}()
+	return r, nil
+}
+
+// isLeftOut reports whether a backup goes without the file or folder of that name. It has no record of signatures, and
+// nothing that has been set aside or is unfinished. Nor has it a lock, which a process loses by closing any copy of it.
+func (d dataFolder) isLeftOut(name string) bool {
+	base := path.Base(name)
+	if path.Dir(name) == dataMember && !slices.Contains(stores, base) {
+		if info, err := os.Stat(d.path(base)); err != nil || info.IsDir() {
+			return true
+		}
+	}
+	isNoData := base == "LOCK" || base == "lost+found" || base == room.ReserveFile || strings.HasPrefix(base, goAheadPrefix)
+	return isNoData || isRecord(base) || strings.HasPrefix(base, durable.AsidePrefix) || strings.Contains(base, durable.DraftMark)
+}
+
+// isRecord reports whether a file is a record of signatures, or goes with one.
+func isRecord(base string) bool { return strings.HasPrefix(base, signrecord.FileName) }
+
+func (c *Config) newManifest() *backup.Manifest {
+	storeID, _ := os.ReadFile(dataFolder(c.Dir).path("store-id")) // There is none without a cold store.
+	return &backup.Manifest{
+		Release: c.Version, Taken: time.Now().UTC().Truncate(time.Second), ChainID: c.Genesis.ChainID, Genesis: c.Genesis.Hash().String(),
+		NodeKey: signature.KeyOf(c.Key).String(), ColdStore: strings.TrimSpace(string(storeID)), Stores: map[string]backup.Head{},
+	}
+}
+
+// backupToken shows that a caller can read the node's key. The admin port may be open to a monitoring network.
+func (c *Config) backupToken() string {
+	mac := hmac.New(sha256.New, c.Key.Seed())
+	mac.Write([]byte("halyard/backup"))
+	return "Bearer " + hex.EncodeToString(mac.Sum(nil))
+}
+
+func (c *Config) askForBackup(ctx context.Context, withoutBook bool) (io.ReadCloser, error) {
+	url := fmt.Sprintf("http://%s%s?without-book=%t", c.Settings.Listen.Admin, backupPath, withoutBook)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", c.backupToken())
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("the node has its data open, but does not answer at listen.admin: %w", err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, errors.New("the running node is of a release that gives no backups: upgrade it, or stop it for this one")
+	}
+	why, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // Any part of it will do.
+	return nil, fmt.Errorf("the node gives no backup: %s", strings.TrimSpace(string(why)))
+}
+
+func (n *node) serveBackup(w http.ResponseWriter, r *http.Request, running *served) {
+	if !hmac.Equal([]byte(r.Header.Get("Authorization")), []byte(n.backupToken())) {
+		http.Error(w, "only halyard backup, run on this node's own home, may ask for one", http.StatusForbidden)
+		return
+	}
+	if !n.isBackingUp.CompareAndSwap(false, true) {
+		http.Error(w, "another is being taken", http.StatusConflict)
+		return
+	}
+	defer n.isBackingUp.Store(false)
+	call := http.NewResponseController(w)
+	_ = errors.Join(call.SetReadDeadline(time.Time{}), call.SetWriteDeadline(time.Time{})) // A deadline that stays can only fail it.
+	files, m := backup.NewSet(), n.newManifest()
+	defer files.Close()
+	if err := n.gatherBackup(r.Context(), running, files, m, r.FormValue("without-book") == "true"); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if err := files.Write(w, m); err != nil { // The caller finds no manifest.
+		n.Logger.Warn("a backup was not finished", "err", err)
+		return
+	}
+	n.Logger.Info("gave a backup", "height", m.Stores[archiveDir].Height, "bytes", m.Bytes())
+}
+
+// gatherBackup opens the stores' files, each store before those that it depends on: the book's checkpoint and the
+// history, the ledger, the blocks, and last the batches from that checkpoint to the newest of those blocks.
+func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.Set, m *backup.Manifest, withoutBook bool) error {
+	data := dataFolder(n.Dir)
+	member := func(file string) string {
+		within, _ := filepath.Rel(n.Dir, file) // Every store's path begins with Dir.
+		return path.Join(dataMember, within)
+	}
+	allBut := func(folders ...string) func(string) bool {
+		return func(name string) bool {
+			return data.isLeftOut(name) || slices.Contains(folders, strings.TrimPrefix(name, dataMember+"/"))
+		}
+	}
+	keep := func(dir, checkpoint string) error {
+		return files.AddFolder(member(dir), checkpoint, func(string) bool { return false })
+	}
+	// A volume may be deleted just after a database's checkpoint, or begun just before it. So the rest are opened twice.
+	addTheRest := func() error {
+		return files.AddFolder(dataMember, n.Dir, allBut(bookDir, engineDir, historyDir, archiveDir+"/ledger", archiveDir+"/outcomes"))
+	}
+
+	defer n.saved.Cuts.Freeze()()
+	label := n.saved.Label()
+	if !withoutBook {
+		if label == nil || !n.replica.Position.Load().HasBook {
+			return errors.New("it has no book just now, so no resting order would survive: try again, or add --without-book")
+		}
+		m.Stores[bookDir] = backup.Head{Height: label.Height, Ledger: label.Ledger.String()}
+		if err := files.AddMoment(member(data.path(bookDir)), data.path(bookDir), allBut(path.Join(bookDir, savedbook.CutsName))); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(addTheRest(), n.history.Checkpoint(keep)); err != nil {
+		return err
+	}
+	head := n.voter.Head.Load()
+	m.Stores[archiveDir] = backup.Head{Height: head.Height, Ledger: head.State.Root().String()}
+	if err := errors.Join(n.saver.SaveThrough(n.archive.Height()), n.saver.SaveThrough(head.Height), n.archive.Checkpoint(keep), addTheRest()); err != nil {
+		return err
+	}
+	newest := n.archive.Height()
+	if running.consensus != nil {
+		atMost, err := running.consensus.Checkpoint(keep)
+		if err != nil {
+			return err
+		}
+		newest, m.Stores[engineDir] = max(newest, unit.Height(atMost)), m.Stores[archiveDir]
+	}
+	if withoutBook {
+		return nil
+	}
+	if err := n.awaitBatches(ctx, label, newest); err != nil {
+		return fmt.Errorf("its book has not followed block %d, so no resting order would survive (%w): try again, or add --without-book", newest, err)
+	}
+	return n.saved.Cuts.Lend(func(file string, length int64) error { return files.AddStart(member(file), file, length) })
+}
+
+// awaitBatches returns once the cut log has the batches that lead from a checkpoint to a height.
+func (n *node) awaitBatches(ctx context.Context, from *savedbook.Label, to unit.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, bookPatience)
+	defer cancel()
+	if _, err := n.replica.Position.Await(ctx, func(p replica.Position) bool { return p.HasBook && p.Height >= to }); err != nil {
+		return err
+	}
+	head, err := n.voter.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= to })
+	if err != nil {
+		return err
+	}
+	if err := n.saver.SaveThrough(head.Height); err != nil {
+		return err
+	}
+	steps, _, err := n.archive.StepsBetween(from.Height, from.Ledger, unit.Hash{}) // Later ones may have been saved by now.
+	if err != nil {
+		return err
+	}
+	if len(steps) == 0 && head.State.Root() != from.Ledger {
+		return errors.New("the book was reset meanwhile")
+	}
+	last := from.Cut
+	for _, s := range slices.DeleteFunc(steps, func(s archive.Step) bool { return s.Header.Height > to }) {
+		// An observer's newest cut may still be on its way to the disk. A book that was fetched has skipped some for good.
+		for readsAny(last, s.Cut) && !n.saved.Cuts.Has(s.Header.Height, s.Cut) {
+			if err := watch.Sleep(ctx, 10*time.Millisecond); err != nil {
+				return err
+			}
+		}
+		last = s.Cut
+	}
+	return nil
+}
+
+// readsAny reports whether there is a batch between two cuts.
+func readsAny(from, to block.Cut) bool {
+	_, err := lane.Link(from, to, nil)
+	return err != nil
+}
+
+// CheckStopped fails with ErrRunning if a node has a data folder open.
+func CheckStopped(dir string) error {
+	unlock, err := dataFolder(dir).lock()
+	if err == nil {
+		unlock()
+	}
+	return err
+}

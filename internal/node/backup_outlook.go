@@ -1,0 +1,232 @@
+package node
+
+// This file finds out, with no peer's help, what a node could start from in an unpacked backup.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/savedbook"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An Outlook says what survives in a backup. A fault says why that part does not.
+type Outlook struct {
+	Manifest *backup.Manifest // nil for a plain copy
+	// NeedsUpgrade says that it is of the first release. Nothing else has then been checked.
+	NeedsUpgrade bool
+
+	// Height is the newest block that a commit proves. OwnHeight is the newest that the node has now, or 0 if it is running.
+	Height, OwnHeight unit.Height
+	LedgerHeight      unit.Height
+	LedgerFault       error
+	EngineFault       error // nil too if it has no engine
+
+	// RestingOrders are those after Height. The saved book is whole, and so are the batches that lead from it to that block.
+	RestingOrders uint64
+	BookFault     error
+
+	HasHistory bool
+}
+
+// An inspection reads one unpacked backup.
+type inspection struct {
+	Outlook
+	cfg     *Config
+	folder  dataFolder
+	commits *engine.Commits
+
+	archive *archive.Archive // nil unless its ledger is whole
+	root    unit.Hash        // of that ledger
+	blocks  *storage.Copy    // nil unless its newest block is proved
+}
+
+// inspect fails if the backup is of no use, or is not what its manifest says.
+func (c *Config) inspect(folder dataFolder, m *backup.Manifest) (Outlook, error) {
+	if m != nil && m.Genesis == "" { // It was made up for a folder.
+		m = nil
+	}
+	i := &inspection{Outlook: Outlook{Manifest: m, HasHistory: folder.has(historyDir)}, cfg: c, folder: folder}
+	if folder.place(archiveDir).IsEmpty() && folder.place(engineDir).IsEmpty() {
+		return Outlook{}, fmt.Errorf("%w: it has no data/archive or data/engine (a backup of keys takes --keys)", backup.ErrBad)
+	}
+	if err := CheckGenesis(string(folder), c.Genesis); err != nil {
+		return Outlook{}, err
+	}
+	if err := CheckFormat(string(folder)); errors.Is(err, config.ErrNotUpgraded) {
+		return Outlook{NeedsUpgrade: true}, nil
+	} else if err != nil {
+		return Outlook{}, err
+	}
+	seats, err := seating.Open(folder.path(archiveDir, seatsFile), c.Genesis, c.Logger)
+	if err != nil {
+		return Outlook{}, err
+	}
+	i.commits = engine.CommitsUnder(seats.Charters)
+	defer i.close()
+	if i.LedgerFault = i.checkLedger(); errors.Is(i.LedgerFault, archive.ErrOtherGenesis) {
+		return Outlook{}, i.LedgerFault
+	}
+	if folder.has(engineDir) {
+		i.EngineFault = i.checkEngine()
+	}
+	if i.Height == 0 {
+		return Outlook{}, fmt.Errorf("%w: it has no block that this network's validators have signed: %w", backup.ErrBad, errors.Join(i.LedgerFault, i.EngineFault))
+	}
+	i.BookFault = i.checkBook()
+	return i.Outlook, i.checkManifest()
+}
+
+func (i *inspection) close() {
+	if i.archive != nil {
+		_ = i.archive.Close() // Nothing was written to either.
+	}
+	if i.blocks != nil {
+		_ = i.blocks.Close()
+	}
+}
+
+func (i *inspection) checkLedger() error {
+	stored, err := archive.OpenCopy(i.folder.path(archiveDir), nil)
+	if err != nil {
+		return err
+	}
+	state, err := stored.ReadLedger(i.cfg.Genesis)
+	if err != nil {
+		return errors.Join(err, stored.Close())
+	}
+	i.archive, i.root, i.LedgerHeight = stored, state.Root(), stored.Height()
+	record, err := stored.Block(i.LedgerHeight)
+	if err == nil {
+		err = checkLedger(i.commits, record, i.root)
+	}
+	if err == nil {
+		i.Height = i.LedgerHeight
+	}
+	return err
+}
+
+func (i *inspection) checkEngine() error {
+	blocks, err := storage.OpenCopy(i.folder.path(engineDir))
+	if err != nil {
+		return err
+	}
+	commit, err := blocks.NewestCommit()
+	if err == nil {
+		_, _, err = i.commits.Verify(commit)
+	}
+	if err != nil {
+		return errors.Join(err, blocks.Close())
+	}
+	oldest, newest := blocks.Heights()
+	i.blocks, i.Height = blocks, max(i.Height, unit.Height(newest))
+	if unit.Height(newest) < i.LedgerHeight || unit.Height(oldest) > i.LedgerHeight+1 {
+		return fmt.Errorf("it has blocks %d to %d, and the ledger is of block %d", oldest, newest, i.LedgerHeight)
+	}
+	return nil
+}
+
+func (i *inspection) checkBook() error {
+	if !i.folder.has(bookDir) {
+		return errors.New("it has no book")
+	}
+	saved, err := savedbook.Open(vfs.Default, i.folder.path(bookDir))
+	if err != nil {
+		return err
+	}
+	defer saved.Cuts.Close()
+	label := saved.Label()
+	switch {
+	case label == nil:
+		return errors.New("its book has no checkpoint that can be read")
+	case label.Height > i.Height:
+		return fmt.Errorf("its book is of block %d, which is later than its blocks", label.Height)
+	}
+	if err := i.folder.absorbTwins(saved); err != nil {
+		return err
+	}
+	_, err = saved.Read(i.cfg.Genesis, label.Ledger, func(base, book io.Reader) error {
+		matcher, err := match.RestoreListing(i.cfg.Genesis, base, book, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
+		if err == nil {
+			i.RestingOrders = matcher.Summary().Orders
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	steps, err := i.stepsAfter(label)
+	if err != nil {
+		return err
+	}
+	root, cut := label.Ledger, label.Cut
+	for _, s := range steps {
+		if s.Header.Parent != root || s.Header.Reset {
+			return fmt.Errorf("block %d does not follow from its book", s.Header.Height)
+		}
+		if _, err := saved.Cuts.LoadBetween(s.Header.Height, cut, s.Cut); err != nil {
+			return fmt.Errorf("it lacks orders of block %d: %w", s.Header.Height, err)
+		}
+		root, cut, i.RestingOrders = s.Header.Ledger, s.Cut, s.Header.Book.Orders
+	}
+	return nil
+}
+
+// stepsAfter lists the blocks that are not empty, from the book's checkpoint to the newest.
+func (i *inspection) stepsAfter(label *savedbook.Label) (steps []archive.Step, err error) {
+	reached := label.Height
+	if i.archive != nil && i.LedgerHeight >= reached {
+		var isWhole bool
+		if steps, isWhole, err = i.archive.StepsBetween(reached, label.Ledger, i.root); !isWhole {
+			return nil, errors.Join(errors.New("its blocks do not lead from its book to its ledger"), err)
+		}
+		reached = i.LedgerHeight
+	}
+	for height := reached + 1; height <= i.Height; height++ {
+		txs, err := i.blocks.Txs(uint64(height))
+		if err != nil {
+			return nil, fmt.Errorf("block %d: %w", height, err)
+		}
+		if b, err := block.Decode(txs); err != nil {
+			return nil, fmt.Errorf("block %d: %w", height, err)
+		} else if b != nil {
+			steps = append(steps, archive.Step{Header: b.Header, Cut: b.Body.Cut})
+		}
+	}
+	return steps, nil
+}
+
+// checkManifest requires each store to reach as far as the node said.
+func (i *inspection) checkManifest() error {
+	if i.Manifest == nil {
+		return nil
+	}
+	for store, reached := range map[string]unit.Height{archiveDir: i.LedgerHeight, engineDir: i.Height} {
+		if want := i.Manifest.Stores[store].Height; reached < want {
+			return fmt.Errorf("%w: its %s reaches block %d, and its manifest says %d: %w", backup.ErrBad, store, reached, want, errors.Join(i.LedgerFault, i.EngineFault))
+		}
+	}
+	return nil
+}
+
+// newestHeight is that of the newest block in a data folder, as far as that can be read.
+func (d dataFolder) newestHeight() unit.Height {
+	height, _ := archive.SavedHeight(d.path(archiveDir)) // A store that cannot be read shows no block.
+	if blocks, err := storage.OpenCopy(d.path(engineDir)); err == nil {
+		defer blocks.Close()
+		_, newest := blocks.Heights()
+		return max(height, unit.Height(newest))
+	}
+	return height
+}

@@ -1,0 +1,250 @@
+package node
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// churn has ana place and cancel quotes far from the touch, at every validator, so that each block reads batches.
+func (n *comebackNetwork) churn() (stop func()) {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		var last unit.ID
+		for v := 0; watch.Sleep(ctx, 10*time.Millisecond) == nil; v++ {
+			quote := testkit.Place(envelope.Order{Side: unit.Sell, Price: 101_000, Size: 100, Expiry: 100_000})
+			e := testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), quote, envelope.Action{Kind: envelope.Cancel, Target: last + 1})
+			last = e.Nonce - 1
+			sending.Go(func() { // It is only load, and the receipt of a cancel takes a while.
+				_, _ = comebackAsk(n.apis[v%len(n.apis)].Submit, &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}})
+			})
+		}
+	})
+	return func() { cancel(); sending.Wait() }
+}
+
+func takeBackup(t *testing.T, cfg Config) (file string) {
+	var written bytes.Buffer
+	_, err := Backup(t.Context(), cfg, false, &written)
+	require.NoError(t, err)
+	file = filepath.Join(t.TempDir(), "backup.tar")
+	require.NoError(t, os.WriteFile(file, written.Bytes(), 0o600))
+	return file
+}
+
+func restoreBackup(t *testing.T, cfg Config, source string) *Restore {
+	r, err := PrepareRestore(t.Context(), cfg, source, false)
+	require.NoError(t, err)
+	defer r.Close()
+	_, err = r.Install()
+	require.NoError(t, err)
+	return r
+}
+
+// Bug 808. The backup is all that is left of the network.
+func TestABackupThatIsTakenUnderLoadRestoresEveryRestingOrder(t *testing.T) {
+	for name, c := range map[string]struct {
+		ofObserver bool
+		restoredOn []int
+	}{
+		"a validator's":                       {restoredOn: []int{0}},
+		"a validator's, on another validator": {restoredOn: []int{2}},
+		"an observer's":                       {ofObserver: true, restoredOn: everyValidator},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const quotes = 3
+			n := newComebackNetwork(t)
+			observer, source := n.observerOf(0), n.configs[0]
+			n.start(everyValidator...)
+			observed, stopObserver := launch(t, observer)
+			n.ready(everyValidator...)
+			stopLoad := n.churn()
+			var placedBy uint64
+			for range quotes {
+				n.pass(0, 25) // There is a checkpoint every 64 blocks.
+				placedBy = n.do(0, "ana", comebackQuote(), "resting").Height
+			}
+			if c.ofObserver {
+				source = observer
+				await(t, "the observer's book", observed.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.BookHeight >= placedBy })
+			}
+			file := takeBackup(t, source)
+			stopLoad()
+			stopObserver()
+			n.stop(everyValidator...)
+
+			n.wipe(everyValidator...)
+			for _, v := range c.restoredOn {
+				r := restoreBackup(t, n.configs[v], file)
+				require.NoError(t, r.BookFault)
+				require.True(t, r.TakesBook)
+				require.GreaterOrEqual(t, r.RestingOrders, uint64(quotes))
+				require.GreaterOrEqual(t, r.Height, unit.Height(placedBy))
+				require.NoFileExists(t, n.configs[v].RecordPath())
+			}
+			n.start(everyValidator...)
+			for _, cfg := range n.configs {
+				goAheadWhenAsked(t, cfg)
+			}
+			n.ready(everyValidator...)
+			take := testkit.Place(envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1000, Expiry: 100_000})
+			require.EqualValues(t, quotes*100, n.do(1, "bo", take, "resting").FilledLots)
+		})
+	}
+}
+
+// rewrite copies a tar file. edit may change a member, or return false to leave it out.
+func rewrite(t *testing.T, file string, edit func(name string, contents []byte) bool) string {
+	whole, err := os.ReadFile(file)
+	require.NoError(t, err)
+	var edited bytes.Buffer
+	in, out := tar.NewReader(bytes.NewReader(whole)), tar.NewWriter(&edited)
+	for header, err := in.Next(); err == nil; header, err = in.Next() {
+		contents, err := io.ReadAll(in)
+		require.NoError(t, err)
+		if edit(header.Name, contents) {
+			require.NoError(t, out.WriteHeader(header))
+			_, err = out.Write(contents)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, out.Close())
+	file = filepath.Join(t.TempDir(), "edited.tar")
+	require.NoError(t, os.WriteFile(file, edited.Bytes(), 0o600))
+	return file
+}
+
+func TestARestoreSaysWhatSurvivesAndKeepsWhatTheDiskHad(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.start(everyValidator...)
+	n.ready(everyValidator...)
+	n.do(0, "ana", comebackQuote(), "resting")
+	cfg := n.configs[0]
+	file := takeBackup(t, cfg)
+
+	unsigned, err := http.Post("http://"+cfg.Settings.Listen.Admin+backupPath, "", nil)
+	require.NoError(t, err)
+	require.NoError(t, unsigned.Body.Close())
+	require.Equal(t, http.StatusForbidden, unsigned.StatusCode, "whoever can reach the admin port is given a backup")
+	checked, err := PrepareRestore(t.Context(), cfg, file, false)
+	require.NoError(t, err, "a backup cannot be checked beside a running node")
+	_, err = checked.Install()
+	require.ErrorIs(t, err, ErrRunning)
+	checked.Close()
+	n.pass(0, 5)
+	n.stop(everyValidator...)
+	had := dataFolder(cfg.Dir).newestHeight()
+
+	prepare := func(cfg Config, source string) (Outlook, error) {
+		r, err := PrepareRestore(t.Context(), cfg, source, false)
+		if err != nil {
+			return Outlook{}, err
+		}
+		defer r.Close()
+		return r.Outlook, nil
+	}
+	isPlain := func(name string) bool { return strings.HasPrefix(name, dataMember+"/") }
+	outlook, err := prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) }))
+	require.NoError(t, err)
+	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, OwnHeight: had, RestingOrders: 1, HasHistory: true}, outlook)
+
+	outlook, err = prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) && !strings.Contains(name, "/cuts/") }))
+	require.NoError(t, err)
+	require.ErrorContains(t, outlook.BookFault, "it lacks orders of block", "a torn copy")
+
+	_, err = prepare(cfg, rewrite(t, file, func(name string, contents []byte) bool {
+		if strings.HasSuffix(name, "book/checkpoint") {
+			contents[0]++
+		}
+		return true
+	}))
+	require.ErrorIs(t, err, backup.ErrBad)
+
+	foreign := cfg
+	foreign.Genesis = testkit.Genesis(5, 1, "ana")
+	_, err = prepare(foreign, file)
+	require.ErrorContains(t, err, "genesis")
+	require.Equal(t, had, dataFolder(cfg.Dir).newestHeight(), "a restore that was not installed changed the data")
+
+	// The stopped node's own folder has a record of signatures that a start would trust.
+	require.FileExists(t, cfg.RecordPath())
+	for name, source := range map[string]string{"a backup": file, "a stopped node's backup": takeBackup(t, cfg), "a folder": n.backUp(0)} {
+		for _, link := range []string{"", archiveDir, bookDir} {
+			target, disk := cfg, t.TempDir()
+			target.Dir = n.backUp(0)
+			data := dataFolder(target.Dir)
+			if link != "" {
+				require.NoError(t, os.Rename(data.path(link), filepath.Join(disk, link)))
+				require.NoError(t, os.Symlink(filepath.Join(disk, link), data.path(link)))
+			}
+			r := restoreBackup(t, target, source)
+			require.NoError(t, r.BookFault, name)
+			require.Equal(t, r.Height, data.newestHeight(), name)
+			require.NoFileExists(t, data.path(engineDir, signrecord.FileName), name)
+			require.Len(t, data.copies(), 1, name)
+			require.Equal(t, had, data.copies()[0].newestHeight(), "%s: what the disk had is lost", name)
+			if link != "" {
+				require.FileExists(t, filepath.Join(disk, link, formatMarker), "%s: the store has left its disk", name)
+			}
+			outlook, err := prepare(target, takeBackup(t, target))
+			require.NoError(t, err)
+			require.EqualValues(t, 1, outlook.RestingOrders, "%s: a backup does not follow a link", name)
+		}
+	}
+
+	for name, lost := range map[string][]string{"a whole disk": nil, "no archive": {archiveDir}, "no blocks": {archiveDir, engineDir}} {
+		target := cfg
+		target.Dir = n.backUp(0)
+		data := dataFolder(target.Dir)
+		for _, store := range lost {
+			require.NoError(t, os.RemoveAll(data.path(store)))
+		}
+		hadEngine := data.has(engineDir)
+		r, err := PrepareRestore(t.Context(), target, file, true)
+		require.NoError(t, err, name)
+		_, err = r.Install()
+		require.NoError(t, err, name)
+		r.Close()
+		require.Equal(t, !hadEngine, r.TakesBook, "%s: a book is replaced only if the disk's blocks are older", name)
+		require.Equal(t, hadEngine, data.has(engineDir), name)
+		require.NoError(t, CheckFormat(target.Dir), name)
+		require.Len(t, data.replaced(), 1, "%s: the next start would trust the archive", name)
+	}
+
+	if os.Geteuid() == 0 { // Nobody else can give files away.
+		const user = 12345
+		target, disk := cfg, t.TempDir()
+		target.Dir = filepath.Join(t.TempDir(), "data")
+		require.NoError(t, errors.Join(os.Symlink(disk, target.Dir), os.Chown(filepath.Dir(target.Dir), user, user)))
+		restoreBackup(t, target, file)
+		info, err := os.Stat(filepath.Join(disk, bookDir, "checkpoint"))
+		require.NoError(t, err)
+		require.EqualValues(t, user, info.Sys().(*syscall.Stat_t).Uid, "the node could not read what root has restored")
+	}
+
+	require.NoError(t, os.WriteFile(filepath.Join(cfg.Dir, unfinishedFile), nil, 0o600))
+	require.ErrorContains(t, Run(t.Context(), cfg), "run halyard restore again")
+	restoreBackup(t, cfg, file)
+	require.NoError(t, dataFolder(cfg.Dir).checkRestored())
+}

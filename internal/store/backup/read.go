@@ -1,0 +1,187 @@
+package backup
+
+// This file reads a backup, or a plain tar.
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/base/background"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+)
+
+// Verify reads a backup to its end, and returns its manifest if every file is as that says.
+func Verify(r io.Reader) (*Manifest, error) {
+	m, err := Unpack(r, func(string) (string, error) { return "", nil })
+	if m == nil && err == nil {
+		err = fmt.Errorf("%w: it has no manifest", ErrBad)
+	}
+	return m, err
+}
+
+// Unpack is Verify, and also writes each file durably to the path that place gives for its name, unless that is empty.
+// The names are clean, and never lead out of a folder. Nothing that it has written may be used after an error.
+//
+// It also unpacks a plain tar, compressed by gzip or not. The manifest is then nil.
+func Unpack(r io.Reader, place func(name string) (path string, err error)) (*Manifest, error) {
+	in, err := uncompressed(r)
+	if err != nil {
+		return nil, err
+	}
+	u := unpacker{place: place, found: map[string]File{}, folders: map[string]bool{}}
+	members := tar.NewReader(in)
+	for {
+		header, err := members.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: it is no whole tar file: %w", ErrBad, err)
+		}
+		if err := u.take(header, members); errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, fmt.Errorf("%w: it ends in the middle of %s", ErrBad, header.Name)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if _, err := io.Copy(io.Discard, in); err != nil { // The checksum of gzip comes last.
+		return nil, fmt.Errorf("%w: %w", ErrBad, err)
+	}
+	if err := u.check(); err != nil {
+		return nil, err
+	}
+	for folder := range u.folders {
+		if err := durable.SyncDir(folder); err != nil {
+			return nil, err
+		}
+	}
+	return u.manifest, nil
+}
+
+func uncompressed(r io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(r, 256<<10)
+	if start, _ := buffered.Peek(2); !bytes.Equal(start, []byte{0x1f, 0x8b}) { // An error comes again with the next read.
+		return buffered, nil
+	}
+	return gzip.NewReader(buffered)
+}
+
+type unpacker struct {
+	place    func(name string) (string, error)
+	found    map[string]File
+	folders  map[string]bool // that have new names
+	isBackup bool
+	manifest *Manifest
+}
+
+func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
+	name := path.Clean(header.Name)
+	switch {
+	case header.Typeflag == tar.TypeDir, header.Typeflag == tar.TypeXGlobalHeader:
+		return nil
+	case !filepath.IsLocal(name):
+		return fmt.Errorf("%w: its member %q leads out of the folder", ErrBad, header.Name)
+	case name == firstName:
+		u.isBackup = true
+		return nil
+	case name == manifestName:
+		const maxManifestBytes = 256 << 20
+		u.manifest = new(Manifest)
+		if err := json.NewDecoder(io.LimitReader(contents, maxManifestBytes)).Decode(u.manifest); err != nil {
+			return fmt.Errorf("%w: its manifest: %w", ErrBad, err)
+		}
+		return nil
+	}
+	to, err := u.place(name)
+	if err != nil {
+		return err
+	}
+	switch {
+	case header.Typeflag == tar.TypeLink && to != "":
+		return u.copyEarlier(name, to, path.Clean(header.Linkname))
+	case header.Typeflag == tar.TypeReg, header.Typeflag == tar.TypeGNUSparse:
+		return u.write(name, to, contents)
+	case to != "":
+		return fmt.Errorf("%w: its member %s is a link or a device, and not a file (tar -h follows links)", ErrBad, name)
+	}
+	return nil
+}
+
+// copyEarlier takes a hard link, which is how tar stores a file that it has met under another name.
+func (u *unpacker) copyEarlier(name, to, earlier string) error {
+	var from string
+	if _, isFound := u.found[earlier]; isFound {
+		from, _ = u.place(earlier) // It did not fail before.
+	}
+	file, err := os.Open(from)
+	if err != nil {
+		return fmt.Errorf("%w: its member %s is a link to %s, which has not been unpacked", ErrBad, name, earlier)
+	}
+	defer file.Close()
+	return u.write(name, to, file)
+}
+
+func (u *unpacker) write(name, to string, contents io.Reader) (err error) {
+	sum := sha256.New()
+	var out io.Writer = sum
+	if to != "" {
+		var file vfs.File
+		if file, err = u.create(to); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+		out = io.MultiWriter(sum, file)
+	}
+	length, err := io.Copy(out, contents)
+	u.found[name] = File{Name: name, Bytes: length, SHA256: hex.EncodeToString(sum.Sum(nil))}
+	return err
+}
+
+func (u *unpacker) create(path string) (vfs.File, error) {
+	const private fs.FileMode = 0o600
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	u.folders[filepath.Dir(path)] = true
+	if err := os.WriteFile(path, nil, private); err != nil {
+		return nil, err
+	}
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return background.File(file), err
+}
+
+func (u *unpacker) check() error {
+	m := u.manifest
+	switch {
+	case m == nil && u.isBackup:
+		return fmt.Errorf("%w: it was cut short, and has no manifest", ErrBad)
+	case len(u.found) == 0:
+		return fmt.Errorf("%w: it has no files", ErrBad)
+	case m == nil:
+		return nil
+	case m.Version != Version:
+		return fmt.Errorf("other_format: the backup has version %d, and this release reads version %d; use the release that wrote it, %s", m.Version, Version, m.Release)
+	}
+	for _, want := range m.Files {
+		if u.found[want.Name] != want {
+			return fmt.Errorf("%w: %s is damaged or missing", ErrBad, want.Name)
+		}
+	}
+	if len(u.found) != len(m.Files) {
+		return fmt.Errorf("%w: it has %d files, and its manifest lists %d", ErrBad, len(u.found), len(m.Files))
+	}
+	return nil
+}
