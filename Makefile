@@ -15,8 +15,6 @@ COMMIT ?= $(shell git describe --always --abbrev=40 --exclude '*' --dirty=+modif
 export HALYARD_RUNTIME_DIR := runtime
 
 JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-# A test that runs a network in real time needs about four cores. This many run at once.
-NETWORKS = $(shell echo $$(($(JOBS) < 8 ? 2 : $(JOBS) / 4)))
 SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
@@ -25,19 +23,6 @@ VALIDATORS ?= 60
 BLOCKS ?= 100000
 FIRST_RELEASE = out/db3998e8
 SECOND_RELEASE = out/4c3007b0
-
-# The tests of these packages run whole networks in real time. The slowest is first.
-NETWORK_PACKAGES = cmd/halyard-lab lab/judge/planted internal/consensus/engine cmd/halyard internal/node internal/node/seats internal/orders/gossip
-NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
-# These keep every core busy for minutes, and would starve the tests that have deadlines.
-COMPUTING_PACKAGES = $(filter-out %/internal/core/match,$(shell $(GO) list ./lab/sim/thief ./internal/core/... ./internal/store/history ./internal/store/kv ./internal/node/recorded))
-OTHER_PACKAGES = $(filter-out $(COMPUTING_PACKAGES) $(shell $(GO) list ./internal/core/match $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
-
-# The tests in files named *_slow_test.go take long, or need cores to themselves. "make regressions" runs them, and "make test" does not.
-LIST_SLOW_TESTS = grep -ro --exclude-dir=node_modules --include='*_slow_test.go' '^func Test[A-Za-z0-9_]*' . | sed 's|/[^/]*:func | |' | sort
-# In these a validator must catch up with a chain that runs flat out. It cannot on cores that other networks keep full.
-GUIDE_TESTS = TestTheOperatingGuide|TestTheGuideToChangingValidators
-SKIP_SLOW = -skip '^($(GUIDE_TESTS)|$(shell $(LIST_SLOW_TESTS) | cut -d ' ' -f 2 | paste -s -d '|' -))$$'
 
 # What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
 TIDILY = TMPDIR=$$(mktemp -d) && export TMPDIR && trap 'rm -rf "$$TMPDIR"' EXIT && trap 'exit 130' INT TERM HUP &&
@@ -52,7 +37,7 @@ HAVE_NODE := $(shell command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); if (major * 100 + +minor >= 2019) console.log("yes")')
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: release test-release contracts test-bridge $(NETWORK_TESTS) test-long test-guides test-book test-book-race test-thefts test-sim test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: release test-release contracts test-bridge modules simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -87,62 +72,25 @@ web: $(WEB_APP) ## Build the trading screen, for the next go build to embed
 $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.config.ts $(shell find web/src)
 	cd web && npm run build
 
-test: lint ## Lint, run every test under the race detector, the book's model at full length, and short runs of the simulator and the adversary
-	@echo $(GO) test -race ...
-	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(COMPUTING_PACKAGES)
-	@$(GO) test -race -timeout 20m -p $(NETWORKS) $(SKIP_SLOW) $(OTHER_PACKAGES)
-	@$(MAKE) --no-print-directory test-internal/consensus/engine
-	@$(MAKE) --no-print-directory test-internal/orders/gossip
-	@$(MAKE) --no-print-directory test-guides
-	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
+test: go ## Lint, and run every test but the fault test, side by side; RUN='regexp' picks jobs by name
+	@$(MAKE) --no-print-directory -j 8 modules node-packages web contracts
+	@$(GO) run ./lab/pool -cores $(JOBS) -run '$(value RUN)' $(ARGS)
 
-# Each of these gets eight cores, or else the machine to itself. The tests of the engine, of gossip and of the guides always get the machine.
-test-long: $(firstword $(NETWORK_TESTS)) test-node test-book-race test-bridge $(filter-out test-internal/consensus/engine test-internal/orders/gossip,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
+modules:
+	@$(GO) mod download
 
-$(NETWORK_TESTS): test-%:
-	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 -parallel $(NETWORKS) $(SKIP_SLOW) ./$*
-
-test-guides:
-	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 -run '^($(GUIDE_TESTS))$$' ./cmd/halyard
-
-test-thefts: build
-	@$(TIDILY) HALYARD=$(CURDIR)/bin/halyard $(GO) test -count 1 -run TestAuditOnFourValidators ./internal/devnet
-
-test-book:
-	@$(GO) test $(SKIP_SLOW) ./internal/core/match
-
-# This takes minutes on two cores, so it runs beside the networks.
-test-book-race:
-	@$(GO) test -race -timeout 20m $(SKIP_SLOW) ./internal/core/match
-
-test-sim: SIM = $(MAKE) --no-print-directory sim JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
-test-sim:
-	+@$(SIM) SEEDS=40 ARGS=-twice
-	+@$(SIM) SEEDS=20 ARGS='-twice -eip712'
-
-test-adversary:
-	+@$(MAKE) --no-print-directory adversary SEEDS=14 JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
-	@bin/halyard-adversary -extra=halts -seeds 3 -jobs $$(($(JOBS) < 3 ? $(JOBS) : 3))
-	@bin/halyard-adversary -extra=seats -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
-	@bin/halyard-adversary -extra=decrees -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
-	@bin/halyard-adversary -extra=forgotten -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
-	@bin/halyard-adversary -extra=doubles -validators 4 -seeds 1
-	@bin/halyard-adversary -extra=framing -validators 7 -seeds 2 -jobs $$(($(JOBS) < 2 ? $(JOBS) : 2))
-	@bin/halyard-adversary -row=10 -spoil -seeds 7 -jobs $$(($(JOBS) < 4 ? $(JOBS) : 4))
-	@bin/halyard-adversary -row=28 -first 7 -seeds 1
-	@bin/halyard-adversary -extra=starved -validators 9 -seeds 4 -jobs $$(($(JOBS) < 4 ? $(JOBS) : 4))
+simulators:
+	@$(BUILD_ADVERSARY) -o bin/halyard-adversary
+	@$(BUILD_SIM)
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	@$(TIDILY) $(call NPM_RUN,test)
 
-test-bridge: build contracts ## Test the bridge on a real EVM node: its contract, a browser's wallet, and 10,000 payments through faults
-	@cd contracts && npm run test:contract
-	@$(TIDILY) (cd web && npm run test:bridge) & browser=$$!; \
-		($(TIDILY) HALYARD=$(CURDIR)/bin/halyard HALYARD_CONTRACTS=$(CURDIR)/contracts $(GO) test -count 1 -timeout 15m ./lab/crossing $(ARGS)); \
-		status=$$?; wait $$browser && exit $$status
+test-bridge: ## Test the bridge on a real EVM node: its contract, a browser's wallet, and 10,000 payments through faults
+	@$(MAKE) --no-print-directory test RUN=^bridge
 
-regressions: build ## Run the slow tests of past and open bugs, each in a process of its own with four cores
-	@$(TIDILY) $(LIST_SLOW_TESTS) | HALYARD=$(CURDIR)/bin/halyard GO=$(GO) xargs -r -n 2 -P $$((($(JOBS) + 3) / 4)) lab/regression.sh
+regressions: ## Run only the slow tests of past and open bugs
+	@$(MAKE) --no-print-directory test RUN=^slow
 
 ways: build node-packages ## Time a fill through each client and API; pass flags in ARGS
 	@cd client/typescript && npx tsc -p test
@@ -207,11 +155,15 @@ thief: go ## Have a gang of accounts try to steal for BLOCKS blocks, with new se
 planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
 	@$(TIDILY) $(GO) test ./lab/judge/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
 
-lint: go node-packages ## Check formatting and types, and run go vet and staticcheck
+lint: lint-go lint-node ## Check formatting and types, and run go vet and staticcheck
+
+lint-go: go
 	@unformatted=$$($(SOURCES) -name '*.go' -exec "$$($(GO) env GOROOT)/bin/gofmt" -l {} +) && test -z "$$unformatted" || \
 		{ echo "These need gofmt: $$unformatted"; exit 1; }
 	$(GO) vet ./...
 	$(GO) run $(STATICCHECK) ./...
+
+lint-node: node-packages
 	$(call NPM_RUN,lint)
 
 generate: client/typescript/node_modules/.installed ## After a change in proto/, rewrite the Go and TypeScript made from it; needs buf (see buf.gen.yaml)
@@ -229,7 +181,7 @@ $(TS_CLIENT): client/typescript/node_modules/.installed $(shell find client/type
 	cd client/typescript && npm run build
 
 clean: ## Remove the binaries, and the record of "make faults"
-	rm -rf bin dist out/faults web/dist/app client/typescript/dist contracts/out
+	rm -rf bin dist out/faults out/tests web/dist/app client/typescript/dist contracts/out
 
 go:
 	@command -v $(GO) >/dev/null || { echo "Halyard needs Go 1.21 or later: https://go.dev/dl/"; exit 1; }

@@ -47,7 +47,7 @@ func runAlone(t *testing.T) (output string, failed bool) {
 	for name := range strings.SplitSeq(t.Name(), "/") {
 		levels = append(levels, "^"+regexp.QuoteMeta(name)+"$")
 	}
-	arguments := []string{"-test.run", strings.Join(levels, "/")}
+	arguments := []string{"-test.v", "-test.run", strings.Join(levels, "/")}
 	if deadline, ok := t.Deadline(); ok {
 		arguments = append(arguments, "-test.timeout", time.Until(deadline).String())
 	}

@@ -70,6 +70,11 @@ func build(command, out, plant, patch string, stock, tests bool) error {
 			return err
 		}
 	}
+	if tests {
+		if err := files.makeTestsSimulated(root, command); err != nil {
+			return err
+		}
+	}
 	overlay, err := files.write(dir)
 	if err != nil {
 		return err

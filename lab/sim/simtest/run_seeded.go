@@ -30,8 +30,22 @@ const (
 // start is after the genesis of internal/testkit. A bubble begins in 2000.
 var start = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+func init() {
+	if os.Getenv(WholeTestVariable) != "" {
+		testing.SimulatedTest = Run
+	}
+}
+
+// isSimulating is true once the simulation has begun.
+var isSimulating bool
+
 // Run runs body in a simulation, and then ends the process, since some of CometBFT's goroutines never return.
 func Run(t *testing.T, body func(*testing.T)) {
+	if isSimulating {
+		body(t)
+		return
+	}
+	isSimulating = true
 	loopback := new(simnet.Network).NewHost(netip.AddrFrom4([4]byte{127, 0, 0, 1}), distance)
 	lastPort := 1024 // far below those that internal/devnet/ports gives out
 	net.SimulatedListen = func(address string) (net.Listener, error) {

@@ -30,8 +30,11 @@ func Run(t *testing.T, body func(*testing.T)) {
 	}
 }
 
-// build compiles the tests of the package in the working directory, and returns the binary's path.
+// build compiles the tests of the package in the working directory, unless that has been done, and returns the binary's path.
 func build(t *testing.T) string {
+	if binary := os.Getenv(BinaryVariable); binary != "" {
+		return binary
+	}
 	here, err := os.Getwd()
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,46 @@
+package main
+
+import "strings"
+
+// This file lists the jobs that are not Go tests.
+
+func lints() []job {
+	return []job{script("lint go", "make lint-go"), script("lint node", "make lint-node")}
+}
+
+// simulations are short runs of the simulator and the adversary.
+func simulations() (jobs []job) {
+	for _, run := range []string{
+		"sim -seeds 40 -twice",
+		"sim -seeds 20 -twice -eip712",
+		"adversary -seeds 14",
+		"adversary -extra=halts -seeds 3",
+		"adversary -extra=seats -seeds 2",
+		"adversary -extra=decrees -seeds 2",
+		"adversary -extra=forgotten -seeds 2",
+		"adversary -extra=doubles -validators 4 -seeds 1",
+		"adversary -extra=framing -validators 7 -seeds 2",
+		"adversary -row=10 -spoil -seeds 7",
+		"adversary -row=28 -first 7 -seeds 1",
+		"adversary -extra=starved -validators 9 -seeds 4",
+	} {
+		jobs = append(jobs, job{name: run, command: strings.Fields("bin/halyard-" + run + " -jobs 4")})
+	}
+	return jobs
+}
+
+// programs are the tests in other languages, which drive real processes.
+func programs() []job {
+	jobs := []job{
+		script("node client/typescript", "npm --prefix client/typescript test"),
+		script("node compat", "npm --prefix compat test"),
+		script("node web", "npm --prefix web test"),
+		script("bridge contracts", "npm --prefix contracts run test:contract"),
+		script("bridge web", "npm --prefix web run test:bridge"),
+		script("storm", "node audit/storm/storm.mjs --schedule within --seed 1 --observers 1 --seconds 60"),
+	}
+	for i := range jobs {
+		jobs[i].isTimed = true
+	}
+	return jobs
+}
