@@ -88,14 +88,18 @@ func atIdlePriority() []string {
 	return []string{"nice", "-n", "19"}
 }
 
-// remarkable matches the lines that are worth seeing even of a job that passed.
-var remarkable = regexp.MustCompile(`(?m)^.*(expected failure, bug|NOT RUN).*\n`)
+var (
+	// remarkable matches the lines that are worth seeing even of a job that passed.
+	remarkable = regexp.MustCompile(`(?m)^.*(expected failure, bug|NOT RUN).*\n`)
+	// routine matches the lines that are not worth seeing even of one that failed.
+	routine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS).*\n`)
+)
 
 func (r result) print(now time.Duration) {
 	remarks := remarkable.FindAll(r.output, -1)
 	switch {
 	case r.err != nil:
-		fmt.Printf("%s\n%4.0fs FAIL %s (%v, after %.0f s)\n", r.output, now.Seconds(), r.name, r.err, r.wall.Seconds())
+		fmt.Printf("%s\n%4.0fs FAIL %s (%v, after %.0f s)\n", routine.ReplaceAll(r.output, nil), now.Seconds(), r.name, r.err, r.wall.Seconds())
 	case r.wall >= noteworthy || remarks != nil:
 		fmt.Printf("%4.0fs ok   %s (%.0f s, and %.0f of CPU)\n%s", now.Seconds(), r.name, r.wall.Seconds(), r.cpu.Seconds(), slices.Concat(remarks...))
 	}

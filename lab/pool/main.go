@@ -84,7 +84,7 @@ func stage(ctx context.Context, name string, jobs []job, known costs, cores int)
 	})
 	fmt.Printf("== %s: %d jobs took %v, and %v of CPU\n", name, len(results), time.Since(began).Round(time.Second), cpu.Round(time.Second))
 	if failures != nil {
-		failures = append(failures, errors.New("To run a job again: make test RUN='its name'"))
+		failures = append(failures, errors.New("to run a job again: make test RUN='its name'"))
 	}
 	return results, errors.Join(append(failures, ctx.Err())...)
 }
