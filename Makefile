@@ -23,6 +23,7 @@ VALIDATORS ?= 60
 BLOCKS ?= 100000
 FIRST_RELEASE = out/db3998e8
 SECOND_RELEASE = out/4c3007b0
+GETH_VERSION = v1.17.12
 
 # What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
 TIDILY = TMPDIR=$$(mktemp -d) && export TMPDIR && trap 'rm -rf "$$TMPDIR"' EXIT && trap 'exit 130' INT TERM HUP &&
@@ -37,7 +38,7 @@ HAVE_NODE := $(shell command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); if (major * 100 + +minor >= 2019) console.log("yes")')
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: release test-release contracts test-bridge modules simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
+.PHONY: release test-release contracts test-bridge modules geth simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -78,6 +79,10 @@ test: go ## Lint, and run every test but the fault test, side by side; RUN='rege
 
 modules:
 	@$(GO) mod download
+
+geth: ## Build out/geth/bin/geth, on which the bridge is tested beside anvil
+	@$(GO) version -m out/geth/bin/geth 2>/dev/null | grep -qF $(GETH_VERSION) || \
+		GOBIN=$(CURDIR)/out/geth/bin $(GO) install github.com/ethereum/go-ethereum/cmd/geth@$(GETH_VERSION)
 
 simulators:
 	@$(BUILD_ADVERSARY) -o bin/halyard-adversary

@@ -176,6 +176,7 @@
 - [Every order type under faults](testing/lab-variety.md)
 - [The ledger against a model of its document](testing/ledger-model.md)
 - [Liars, and what they found](testing/liars.md)
+- [One pool for all tests](testing/one-pool.md)
 - [Can the history checker fail?](testing/planted-bugs.md)
 - [A simulator that runs the real code and repeats itself](testing/simulator.md)
 - [The storm's excuses](testing/storm-excuses.md)

@@ -9,6 +9,7 @@
 - [Tests that were changed up to db3998e8](changed-tests.md)
 - [Why the engine's tests timed out on a busy machine](engine-tests-under-load.md)
 - [Flaky Go tests](flaky-go-tests.md)
+- [Tests that moved to simulated time](moved-to-simulated-time.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)

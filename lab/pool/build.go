@@ -26,6 +26,7 @@ func (s *suite) builds() []job {
 		script("build with the race detector", s.compile(race, func(*testPackage) bool { return true })...),
 		script("build", append([]string{"make build"}, s.compile(plain, needsPlain)...)...),
 		script("build for simulated time", append([]string{"make simulators"}, s.compileSeeded()...)...),
+		script("build geth", "make geth"),
 	}
 }
 

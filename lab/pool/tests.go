@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -66,6 +67,7 @@ func (s *suite) plainRuns() []job {
 	thefts.env = append(thefts.env, s.halyard())
 	crossing := s.find("lab/crossing").job(plain, "bridge lab/crossing")
 	crossing.env = append(crossing.env, s.halyard(), "HALYARD_CONTRACTS="+filepath.Join(s.root, "contracts"))
+	crossing.env = append(crossing.env, "PATH="+filepath.Join(s.root, "out/geth/bin")+string(filepath.ListSeparator)+os.Getenv("PATH"))
 	return []job{book, thefts, crossing}
 }
 
