@@ -154,7 +154,9 @@ type modeChain struct {
 	Mode
 	now     unit.Time
 	reports []*block.Report
+	blocks  unit.Height
 
+	hasPauses bool
 	unsettled int       // how many validators say so
 	reportAge unit.Time // of all reports, at their cut
 }
@@ -175,7 +177,13 @@ func (c *modeChain) block(after unit.Time, reporting, backedUp int) bool {
 		c.reports[v] = &block.Report{Validator: unit.Validator(v), Time: c.now - c.reportAge, Load: load}
 		carried = append(carried, *c.reports[v])
 	}
-	c.Mode = c.Next(&g, c.reports, carried, nil, last, c.now)
+	c.blocks++
+	step := Step{Terms: &g, Height: c.blocks, Last: last, Now: c.now, Reports: c.reports, Carried: carried}
+	if c.hasPauses {
+		c.Mode = c.Next(step)
+	} else {
+		c.Mode = c.NextByReports(step, nil)
+	}
 	return c.CancelOnly
 }
 

@@ -1,8 +1,6 @@
 package budget
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -10,9 +8,14 @@ import (
 )
 
 const (
-	// resumeGrace is how long validators have, after a halt, to read the cancels that
-	// waited in their sockets and to say whether those are backed up.
-	resumeGrace = unit.Second
+	// After a halt, blocks are cancel-only for one part in pauseShare of the gap, within these bounds. Validators read
+	// the cancels that waited in their sockets meanwhile. The shortest outlasts the grace that voters give to a floor.
+	pauseShare    = 4
+	shortestPause = 1250 * unit.Millisecond
+	longestPause  = 10 * unit.Second
+
+	// A block that follows stalledBlocks empty ones, and a gap of over longestSlowGap, is cancel-only.
+	stalledBlocks = 3
 
 	// FreshReportAge is how much older than a cut a report may be, and still show that the gap before the cut was no halt.
 	FreshReportAge = 2 * unit.Second
@@ -24,10 +27,6 @@ const (
 	// part in spellShare of all time. Whoever keeps them backed up, trading goes on.
 	maxSpell   = 20 * unit.Second
 	spellShare = 10
-
-	// loneBacklogTime is how long after a halt blocks wait for lanes that are backed up, if those are under
-	// a third. One of them may be a liar's, so that is less than maxSpell.
-	loneBacklogTime = 10 * unit.Second
 
 	// MaxSilence is how long a validator goes on taking orders while it has no cut, and hears no quorum.
 	// After a longer gap between cuts, makers may have been able to cancel their quotes but not to place new ones.
@@ -43,10 +42,11 @@ const (
 type Mode struct {
 	CancelOnly bool
 
-	// resumed is the time of the first block after a halt, until its cancels are taken to be through.
-	resumed unit.Time
-	// quorumWasLost says that this halt was no mere row of liars' turns: an honest validator was out of touch in it.
-	quorumWasLost bool
+	// pausedUntil is when the pause after the last halt ends.
+	pausedUntil unit.Time
+	// height is that of the block, or 0 before there were pauses.
+	height unit.Height
+	resumption
 	// lastGap is the time of the last block that came more than the halt gap after the one before, or 0.
 	lastGap unit.Time
 	// spellsUntil is when the cancel-only time so far will have been made up for by trading.
@@ -59,73 +59,89 @@ type Mode struct {
 // cancel-only ones, or after a gap of over MaxSilence. Makers could not quote meanwhile, so the book may still be empty.
 func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.reopeningUntil }
 
-// Next is the mode of a block that has the time now, and follows one of the time last.
-// Reports holds each validator's recent report, or nil if it has none. Carried holds those that are in this block.
-// Read lists the validators of whose lanes this block reads anything.
-func (m Mode) Next(
-	g *genesis.Genesis, reports []*block.Report, carried []block.Report, read []unit.Validator, last, now unit.Time,
-) Mode {
-	isFirstBlock := last == unit.TimeOf(g.Time)
-	isLongGap := g.Rules.HaltGap > 0 && now-last > g.Rules.HaltGap && !isFirstBlock
-	mayBeSlow := m.MayBeSlow(last) && now-last <= longestSlowGap
-	isHalt := isLongGap && !(mayBeSlow && cancelsHaveFlowed(g, carried, now))
+// A Step is what the mode of a block depends on, besides the mode of the last block with a cut.
+type Step struct {
+	Terms     *genesis.Genesis
+	Height    unit.Height
+	Last, Now unit.Time       // the times of the two cuts
+	Reports   []*block.Report // each validator's recent one, or nil
+	Carried   []block.Report  // those that are in this block
+}
+
+func (s Step) gap() unit.Time     { return s.Now - s.Last }
+func (s Step) isFirstBlock() bool { return s.Last == unit.TimeOf(s.Terms.Time) }
+
+// exceeds reports whether the gap is longer than limit, in a network that heeds gaps.
+func (s Step) exceeds(limit unit.Time) bool {
+	return s.Terms.Rules.HaltGap > 0 && s.gap() > limit && !s.isFirstBlock()
+}
+
+func (s Step) isLongGap() bool { return s.exceeds(s.Terms.Rules.HaltGap) }
+
+// powerReporting is the power of the validators whose recent reports say something.
+func (s Step) powerReporting(says func(*block.Report) bool) (power int64) {
+	for i, report := range s.Reports {
+		if report != nil && says(report) {
+			power += s.Terms.Validators[i].Power
+		}
+	}
+	return power
+}
+
+func isBackedUp(report *block.Report) bool { return report.Load.BackedUp }
+
+// Next is the mode of the next block with a cut. A halt begins a pause, whose length depends on the gap alone.
+//
+// Voters do not hold a cancel-only block to their floors. So if floors ever refuse every cut, the gap grows until
+// blocks are cancel-only, and those read what the floors ask for. The rule for a long stall sees to that in any network.
+func (m Mode) Next(s Step) Mode {
+	isHalt := m.noteGap(s)
 	if isHalt {
-		m.resumed = now
+		m.pausedUntil = max(m.pausedUntil, s.Now+min(max(s.gap()/pauseShare, shortestPause), longestPause))
 	}
-	if isLongGap {
-		m.lastGap = now
+	isLongStall := m.height != 0 && s.Height > m.height+stalledBlocks && s.gap() > longestSlowGap
+	if m.resumed != 0 { // The last halt came under the rules before pauses, and was not over.
+		m.pausedUntil = max(m.pausedUntil, m.resumed+longestPause)
 	}
-	var heardSinceHalt, backedUp, unsettled int64
-	for i, report := range reports {
-		if report != nil && report.Time >= m.resumed+resumeGrace {
-			heardSinceHalt += g.Validators[i].Power
-		}
-		if report != nil && report.Load.BackedUp {
-			backedUp += g.Validators[i].Power
-		}
-		if report != nil && report.Load.Unsettled {
-			unsettled += g.Validators[i].Power
-		}
-	}
-	if unsettled >= g.Validators.OneHonest() {
-		m.quorumWasLost = true
-	}
-	hasBacklog := backedUp > 0 || m.readsSealedBacklog(reports, read)
-	awaitsBacklog := m.quorumWasLost && hasBacklog && now-m.resumed < loneBacklogTime
-	// Liars are too few to withhold a quorum's word, or to say that a quorum was lost.
-	isOver := heardSinceHalt >= g.Validators.Quorum() && !awaitsBacklog
-	if isOver || now-m.resumed > maxSpell {
-		m.resumed = 0
-		m.quorumWasLost = false
-	}
-	spell := now - last
-	if isHalt || isFirstBlock {
-		spell = min(spell, blockTime) // A halt must not use up the protection that is needed after it.
-	}
-	spellsUntil := max(m.spellsUntil, now) + spellShare*spell
-	limit := now + spellShare*maxSpell
-	// One slow block can cost more than the allowance has left. It may still begin a spell, which later trading makes up for.
-	mayBorrow := isLongGap && !m.CancelOnly && m.spellsUntil+spellShare*blockTime <= limit
-	protecting := backedUp >= g.Validators.OneHonest() && (spellsUntil <= limit || mayBorrow)
-	if protecting {
-		m.spellsUntil = spellsUntil
-	} else if awaitsBacklog {
-		// That wait uses up the allowance too, or a full spell could follow it with no trading in between.
-		m.spellsUntil = max(m.spellsUntil, min(spellsUntil, limit))
-	}
-	wasCancelOnly := m.CancelOnly
-	m.CancelOnly = protecting || m.resumed != 0
-	mayHaveShedQuotes := g.Rules.HaltGap > 0 && now-last > MaxSilence && !isFirstBlock
-	if (wasCancelOnly || mayHaveShedQuotes) && !m.CancelOnly {
-		m.reopeningUntil = now + reopeningTime
-	}
+	isPaused := s.Now < m.pausedUntil || isLongStall
+	m.height = s.Height
+	m.resumption = resumption{}
+	m.settle(s, isHalt, isPaused, isPaused)
 	return m
 }
 
-// readsSealedBacklog reports whether a block reads a lane without coming to a report from after the halt. The lane may then hold
-// more cancels from the halt. Its validator cannot say so in time, because a report goes behind all that it has sealed.
-func (m Mode) readsSealedBacklog(reports []*block.Report, read []unit.Validator) bool {
-	return slices.ContainsFunc(read, func(v unit.Validator) bool { return reports[v] == nil || reports[v].Time < m.resumed })
+// noteGap reports whether the gap before a block was a halt.
+func (m *Mode) noteGap(s Step) (isHalt bool) {
+	if !s.isLongGap() {
+		return false
+	}
+	mayBeSlow := m.MayBeSlow(s.Last) && s.gap() <= longestSlowGap
+	m.lastGap = s.Now
+	return !mayBeSlow || !cancelsHaveFlowed(s.Terms, s.Carried, s.Now)
+}
+
+// settle decides whether the block is cancel-only, for a pause or for a spell of backed-up cancels.
+// A pause that is charged uses up the allowance for spells, so that a full one cannot follow it at once.
+func (m *Mode) settle(s Step, isHalt, isPaused, isCharged bool) {
+	spell := s.gap()
+	if isHalt || s.isFirstBlock() {
+		spell = min(spell, blockTime) // A halt must not use up the protection that is needed after it.
+	}
+	spellsUntil := max(m.spellsUntil, s.Now) + spellShare*spell
+	limit := s.Now + spellShare*maxSpell
+	// One slow block can cost more than the allowance has left. It may still begin a spell, which later trading makes up for.
+	mayBorrow := s.isLongGap() && !m.CancelOnly && m.spellsUntil+spellShare*blockTime <= limit
+	protecting := s.powerReporting(isBackedUp) >= s.Terms.Validators.OneHonest() && (spellsUntil <= limit || mayBorrow)
+	if protecting {
+		m.spellsUntil = spellsUntil
+	} else if isCharged {
+		m.spellsUntil = max(m.spellsUntil, min(spellsUntil, limit))
+	}
+	wasCancelOnly := m.CancelOnly
+	m.CancelOnly = protecting || isPaused
+	if (wasCancelOnly || s.exceeds(MaxSilence)) && !m.CancelOnly {
+		m.reopeningUntil = s.Now + reopeningTime
+	}
 }
 
 // MayBeSlow reports whether a long gap that begins at that time could count as a slow block, and not as a halt.
@@ -149,8 +165,11 @@ func cancelsHaveFlowed(g *genesis.Genesis, carried []block.Report, now unit.Time
 	return settled >= g.Validators.Quorum()
 }
 
-// Append encodes m.
-func (m Mode) Append(b []byte) []byte {
+// Append encodes m, in the layout that has pauses or in the one before.
+func (m Mode) Append(b []byte, hasPauses bool) []byte {
+	if hasPauses {
+		b = wire.AppendUint(wire.AppendInt(b, m.pausedUntil), m.height)
+	}
 	b = wire.AppendBool(b, m.CancelOnly)
 	b = wire.AppendInt(b, m.resumed)
 	b = wire.AppendBool(b, m.quorumWasLost)
@@ -160,8 +179,11 @@ func (m Mode) Append(b []byte) []byte {
 }
 
 // ReadMode decodes a Mode.
-func ReadMode(r *wire.Reader) Mode {
+func ReadMode(r *wire.Reader, hasPauses bool) Mode {
 	var m Mode
+	if hasPauses {
+		m.pausedUntil, m.height = wire.Int[unit.Time](r), wire.Uint[unit.Height](r)
+	}
 	m.CancelOnly = r.Bool()
 	m.resumed = wire.Int[unit.Time](r)
 	m.quorumWasLost = r.Bool()

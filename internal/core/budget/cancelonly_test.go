@@ -18,7 +18,7 @@ func cancelOnlyAfterAHalt(t *testing.T, unsettled int, backlog unit.Time) unit.T
 	c.block(15*unit.Second, validators, 1)
 	resumed := c.now
 	for c.CancelOnly {
-		if reloaded := ReadMode(wire.NewReader(c.Append(nil))); reloaded != c.Mode {
+		if reloaded := ReadMode(wire.NewReader(c.Append(nil, false)), false); reloaded != c.Mode {
 			t.Fatalf("the mode %+v is read back as %+v", c.Mode, reloaded)
 		}
 		since := c.now + interval - resumed

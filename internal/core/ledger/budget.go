@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -11,6 +12,9 @@ import (
 
 // Budget is how much work each lane may bring to the next block.
 func (h *head) Budget() budget.Budget { return h.budget }
+
+// hasFloors reports whether voters hold the cuts of this protocol to their floors, so that no rule here need guard a received cancel.
+func (h *head) hasFloors() bool { return floor.Binds(h.protocol) }
 
 // CancelOnly reports whether nothing may take liquidity in this block.
 func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
@@ -24,12 +28,12 @@ func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
 // sliceReportAge is how old the reports may be that let a reopening block take slices.
 const sliceReportAge = unit.Second
 
-// SlicesWait reports whether this block leaves the slices of TWAPs to a later one.
+// SlicesWait reports whether this block leaves the slices of TWAPs to a later one. With floors it never does.
 //
 // The first cuts after a stall may read none of its cancels. No taker can pass those, since a cut that reads a fresh batch
 // must read the old ones too. A slice goes by the clock alone, so it waits for a fresh report that is surely honest.
 func (d *Draft) SlicesWait() bool {
-	if d.protocol < genesis.Protocol2 || !d.Reopening() {
+	if d.protocol < genesis.Protocol2 || d.hasFloors() || !d.Reopening() {
 		return false
 	}
 	var power int64
@@ -65,7 +69,15 @@ func (d *Draft) recentReports() []*block.Report {
 
 // chooseMode decides, from the reports and the cut, whether the block is cancel-only.
 func (d *Draft) chooseMode() {
-	d.mode = d.mode.Next(d.charters.WithAllSeats(d.charter), d.recentReports(), d.body.Reports, d.lanesRead(), d.parent.time, d.time)
+	step := budget.Step{
+		Terms: d.charters.WithAllSeats(d.charter), Height: d.height, Last: d.parent.time, Now: d.time,
+		Reports: d.recentReports(), Carried: d.body.Reports,
+	}
+	if d.hasFloors() {
+		d.mode = d.mode.Next(step)
+	} else {
+		d.mode = d.mode.NextByReports(step, d.lanesRead())
+	}
 }
 
 // lanesRead lists the validators in whose lanes the block's cut has moved on.

@@ -227,7 +227,7 @@ func (h *head) append(b []byte) []byte {
 	if h.protocol >= genesis.Protocol4 {
 		b = wire.AppendInt(b, h.protocol4From)
 	}
-	b = h.mode.Append(h.budget.Append(b))
+	b = h.mode.Append(h.budget.Append(b), h.hasFloors())
 	for i := range h.markets {
 		b = h.markets[i].append(b)
 	}
@@ -267,7 +267,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 		h.protocol4From = wire.Int[unit.Time](r)
 	}
 	h.budget = budget.Read(r, lanes)
-	h.mode = budget.ReadMode(r)
+	h.mode = budget.ReadMode(r, h.hasFloors())
 	h.markets = make([]market, len(g.Markets))
 	for i := range h.markets {
 		h.markets[i].read(r, &g.Markets[i])

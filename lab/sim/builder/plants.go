@@ -20,7 +20,7 @@ var plants = map[string][]edit{
 	// The ledger and its disk.
 	"fees-vanish":          {{"internal/core/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
 	"save-is-not-synced":   {{"internal/store/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
-	"cancel-only-for-35-s": {{"internal/core/budget/cancelonly.go", "protecting || m.resumed != 0\n", "protecting || m.resumed != 0 || now < unit.TimeOf(g.Time)+35*unit.Second\n"}},
+	"cancel-only-for-35-s": {{"internal/core/budget/cancelonly.go", "protecting || isPaused\n", "protecting || isPaused || s.Now < unit.TimeOf(s.Terms.Time)+35*unit.Second\n"}},
 	"verdict-is-reused":    {{"internal/orders/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
 	"f-witnesses-suffice":  {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
