@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
@@ -41,6 +42,9 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 		return b.Txs()
 	}
 	if a.givesUpOnCuts(unit.Height(height), round) {
+		if a.lacksWitnesses() { // No round has had to fail first, so nothing else keeps these blocks to the pace.
+			_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration())
+		}
 		return nil
 	}
 	// The last third of the engine's wait is left for the block to travel.
@@ -61,11 +65,30 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 }
 
 // givesUpOnCuts reports whether a proposer offers an empty block, which needs no witness and has no date. It does if
-// cuts seem to be why the height fails, or else once every validator has had a round.
+// too few could witness a cut, if cuts seem to be why the height fails, or else once every validator has had a round.
 func (a *app) givesUpOnCuts(height unit.Height, round int32) bool {
 	const spareRounds = 4
 	sinceLastBlock := time.Since(a.started) - time.Duration(a.lastApplied.Load())
-	return monitor{a.node}.outlook(height).CutsSeemToFail(sinceLastBlock) || int(round) >= a.sitting().Sitting()+spareRounds
+	seemToFail := monitor{a.node}.outlook(height).CutsSeemToFail(sinceLastBlock)
+	return a.lacksWitnesses() || seemToFail || int(round) >= a.sitting().Sitting()+spareRounds
+}
+
+// lacksWitnesses reports whether so few validators claim a book that no cut could be backed. Liars cannot make that so,
+// since the honest books would be enough without theirs. It waits for a stall, in which every peer's advert has come.
+func (a *app) lacksWitnesses() bool {
+	const stall = 3 * time.Second
+	head, sitting := a.voter.Head.Load(), a.sitting()
+	isNewNetwork := head.State.Time() == unit.TimeOf(a.Genesis.Time) && head.Height < rota.Lookahead // whose books are at height 0
+	if isNewNetwork || min(time.Since(head.State.Time().Clock()), time.Since(a.started)) < stall {
+		return false
+	}
+	var power int64
+	for v := range unit.Validator(len(sitting)) {
+		if v == a.self || a.gossip.BookHeight(v) > 0 {
+			power += sitting[v].Power
+		}
+	}
+	return power < sitting.OneHonest()
 }
 
 func (a *app) Check(height uint64, txs [][]byte) error {
@@ -114,6 +137,11 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 	}
 	<-ctx.Done()
 	return false
+}
+
+// isFair reports whether a block reaches this validator's floors. It returns false only when ctx has ended.
+func (n *node) isFair(ctx context.Context, offer engine.Offer) bool {
+	return n.witness.AwaitFair(ctx, offer.Round, offer.Proposer, offer.Txs)
 }
 
 // checkAhead begins to check a block that this validator cannot witness, while it waits for the prevotes of those who can.

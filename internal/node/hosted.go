@@ -26,7 +26,9 @@ type Hosted struct {
 	Monitor engine.Monitor
 	Absent  func(validator int) bool
 	Backs   func(ctx context.Context, txs [][]byte) bool
-	// Saves and Premature are as in engine.Config.
+	// These are as in engine.Config.
+	Fair      func(ctx context.Context, offer engine.Offer) bool
+	Waiver    func(height uint64) int64
 	Saves     func(ctx context.Context, txs [][]byte) bool
 	Premature func(txs [][]byte) bool
 
@@ -52,6 +54,7 @@ func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, 
 	}
 	return &Hosted{
 		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs, Saves: n.witness.AwaitSaved, Premature: premature,
+		Fair: n.isFair, Waiver: n.witness.Waiver,
 		Archive: n.archive, Saver: n.saver, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
 	}, nil
 }

@@ -6,15 +6,11 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // The others wait over 3 s for a cut that they cannot witness, and would vote for an empty block at once.
 func TestTheOnlyValidatorWithABookOffersAnEmptyBlockAfterAHalt(t *testing.T) {
-	if knownbug.Open(t, 1711, "offers a cut that no peer can witness") {
-		return
-	}
 	const validators, head, round, halt = 4, 361, 2, 17 * time.Second
 	m := hostedMonitor(t, validators)
 	m.voter.Head.Store(voter.Head{Height: head, State: m.voter.Head.Load().State})

@@ -169,6 +169,29 @@ func (e *engine) propose(r *round, timeout time.Duration) *proposal {
 	return p
 }
 
+// watchFloors is the engine's rule for the floors: a round's block reaches this validator's, or nearly a quorum has
+// voted for it. The first call of isFair begins the wait, which lasts until ctx ends.
+func (e *engine) watchFloors(ctx context.Context, r *round, proposer *machine) (isFair func() bool) {
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	var begun bool
+	var fair atomic.Bool
+	return func() bool {
+		p := r.proposal
+		offer := consensus.Offer{Round: int32(r.number), Proposer: int(proposer.id), Txs: p.txs}
+		ayes := e.world.power(func(m *machine) bool { return p.ayes[m.id] })
+		isOwnAndNew := p.author == e.id && p != e.chain.earlier
+		if e.liar != nil || isOwnAndNew || fair.Load() || ayes >= e.Waiver(uint64(r.height)) || !begun && e.Fair(ended, offer) {
+			return true
+		}
+		if !begun {
+			begun = true
+			go func() { fair.Store(e.Fair(ctx, offer)) }()
+		}
+		return false
+	}
+}
+
 // mayVoteFor is the engine's rule for a block that has no certificate: this validator has witnessed it, or a
 // third of the power has voted for it. No block gets a vote while it is dated too far ahead, unless it has a quorum's.
 func (e *engine) mayVoteFor(p *proposal) bool {
@@ -214,9 +237,9 @@ func (e *engine) watchSaving(ctx context.Context, r *round) (isSafe func() bool)
 func (e *engine) awaitProposal(r *round, proposer *machine) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	isSafe := e.watchSaving(ctx, r)
+	isFair, isSafe := e.watchFloors(ctx, r, proposer), e.watchSaving(ctx, r)
 	arrived := func() bool {
-		return r.proposal != nil && proposer.side == e.side && e.mayVoteFor(r.proposal) && isSafe()
+		return r.proposal != nil && proposer.side == e.side && isFair() && e.mayVoteFor(r.proposal) && isSafe()
 	}
 	wait := rota.Wait{Timeout: e.turn(r.number).Timeout, MaxUnable: e.settings.ProposeTimeout.Duration}
 	validators := e.genesis.Validators

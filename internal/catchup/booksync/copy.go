@@ -32,7 +32,7 @@ import (
 const (
 	maxCertificateBytes = 128 << 10
 	maxLedgerBytes      = statesync.MaxLedgerChunks * transfer.ChunkBytes
-	maxBatchesBytes     = bytesPerWork * int64(lane.MaxBlockWork)
+	maxBatchesBytes     = bytesPerWork * int64(lane.HardBlockWork)
 )
 
 const (
@@ -270,7 +270,7 @@ func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, st
 func batchesIn(section []byte, from, to block.Cut) ([]*lane.Batch, error) {
 	var raws [][]byte
 	list := wire.NewReader(section)
-	for len(list.Rest()) > 0 && list.Err() == nil && len(raws) < int(lane.MaxBlockWork) {
+	for len(list.Rest()) > 0 && list.Err() == nil && len(raws) < int(lane.HardBlockWork) {
 		raws = append(raws, list.Bytes(len(section)))
 	}
 	if err := list.Close(); err != nil {

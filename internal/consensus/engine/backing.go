@@ -31,13 +31,13 @@ type backed struct {
 	rules intake.Rules
 }
 
-func (b *backed) await(ctx context.Context, txs [][]byte) bool {
-	for b.cfg.Premature(txs) {
+func (b *backed) await(ctx context.Context, held *heldProposal) bool {
+	for b.cfg.Premature(held.txs) {
 		if watch.Sleep(ctx, proposalPoll) != nil {
 			return false
 		}
 	}
-	return b.cfg.Backs(ctx, txs)
+	return b.cfg.Backs(ctx, held.txs)
 }
 
 func (b *backed) isShownBy(votes *cstypes.HeightVoteSet, held *heldProposal) bool {

@@ -60,6 +60,7 @@ func (e *Engine) onIdle() {
 	}
 	e.noteStep(round)
 	e.noteCollecting()
+	e.unfair.review(round)
 	e.unbacked.review(round)
 	e.unsaved.review(round)
 }
@@ -96,6 +97,7 @@ func (e *Engine) beginRound(timeout comet.Timeout) {
 	comet.SetProposer(e.state, e.addresses[e.schedule.proposer(at)])
 	e.seen.open(at.height, comet.RoundState(e.state).Votes)
 	e.locks.beginRound(at)
+	e.showLostProof()
 	e.blocks.BeginRound(at.height, at.round)
 	e.exit.Store(newExit(timeout))
 	e.announceTurn(at)

@@ -146,6 +146,10 @@ type Config struct {
 	// TwoHonest is the power whose prevotes show that instead, while the founders sit. See saved.go.
 	Saves     func(ctx context.Context, txs [][]byte) bool
 	TwoHonest int64
+	// Fair, if set, is like Backs, but reports whether a block keeps the promises that this validator has made.
+	// Waiver gives the power whose prevotes show that instead, among the validators of a height. See fairness.go.
+	Fair   func(ctx context.Context, offer Offer) bool
+	Waiver func(height uint64) int64
 	// Premature, if set, reports that a block is dated too far ahead of this validator's clock. It is called from
 	// several goroutines and must not block. See backing.go.
 	Premature func(txs [][]byte) bool
@@ -183,6 +187,10 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Saves == nil {
 		c.Saves = func(context.Context, [][]byte) bool { return true }
+	}
+	if c.Fair == nil {
+		c.Fair = func(context.Context, Offer) bool { return true }
+		c.Waiver = func(uint64) int64 { return 0 }
 	}
 	if c.Premature == nil {
 		c.Premature = func([][]byte) bool { return false }

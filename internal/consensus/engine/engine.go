@@ -105,6 +105,7 @@ type Engine struct {
 	schedule   *schedule
 	exit       atomic.Pointer[exit] // from the newest round
 	waiting    atomic.Pointer[wait] // the newest wait for a proposal, which ends any earlier one
+	unfair     *hold
 	unbacked   *hold
 	unsaved    *hold
 	offered    atomic.Pointer[position] // of the last proposal whose block has come
@@ -112,6 +113,7 @@ type Engine struct {
 	done       lastNotice // this validator's own
 	candidates *candidates
 	locks      *locks
+	proof      *lockProof
 	stores     *storage.Stores
 	signer     *signer
 	meter      *meter
@@ -224,9 +226,10 @@ func (e *Engine) assemble(state sm.State, conns proxy.AppConns) error {
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
 	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.Blocks)
 	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.Blocks, &mempool.NopMempool{}, pool)
-	e.locks = e.newLocks()
+	e.locks, e.proof = e.newLocks(), openLockProof(e.cfg.Record)
 	e.unsaved = e.newHold(&saved{e.cfg, e.rules()}, func(p *types.Proposal, _ [][]byte) { comet.QueueProposal(e.state, p) })
 	e.unbacked = e.newHold(&backed{e.cfg, e.rules()}, e.unsaved.offer)
+	e.unfair = e.newHold(&fair{e.cfg, e.rules(), e.schedule, e.cfg.Waiver(uint64(state.LastBlockHeight + 1))}, e.unbacked.offer)
 	e.blocks = e.newBlockIntake()
 	e.votes = intake.NewVotes(e.rules())
 	e.laterVotes = intake.NewLaterVotes(e.rules())

@@ -7,12 +7,15 @@ import (
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 )
 
-// A condition is something that must be true of a block before this validator prevotes for it. See backing.go and saved.go.
+// A condition is something that must be true of a block before this validator prevotes for it.
+// See fairness.go, backing.go and saved.go.
 type condition interface {
 	// await reports whether this validator knows it to be true, or comes to before ctx ends.
-	await(ctx context.Context, txs [][]byte) bool
+	await(ctx context.Context, held *heldProposal) bool
 	// isShownBy reports whether the others' prevotes show it to be true.
 	isShownBy(votes *cstypes.HeightVoteSet, held *heldProposal) bool
 }
@@ -36,13 +39,23 @@ type heldProposal struct {
 	end context.CancelCauseFunc
 }
 
+// hasPrevotes reports whether so much power has prevoted for the block in one round, the proposal's or an earlier.
+func (p *heldProposal) hasPrevotes(power int64, rules intake.Rules, votes *cstypes.HeightVoteSet) bool {
+	for round := p.Round; round >= 0; round-- {
+		if rules.PrevotingPower(p.BlockID.Hash, votes, round) >= power {
+			return true
+		}
+	}
+	return false
+}
+
 var errEndorsed = errors.New("enough of the power has prevoted for it")
 
 // offer passes a proposal on at once if it can, and otherwise waits in the background.
 func (h *hold) offer(proposal *types.Proposal, txs [][]byte) {
 	ended, cancel := context.WithCancel(h.ctx)
 	cancel()
-	if h.until.await(ended, txs) {
+	if h.until.await(ended, &heldProposal{Proposal: proposal, txs: txs}) {
 		h.then(proposal, txs)
 		return
 	}
@@ -59,7 +72,7 @@ func (h *hold) offer(proposal *types.Proposal, txs [][]byte) {
 	}
 	go func() {
 		defer end(nil)
-		isMet := h.until.await(ctx, txs)
+		isMet := h.until.await(ctx, held)
 		h.held.CompareAndSwap(held, nil)
 		if isMet || errors.Is(context.Cause(ctx), errEndorsed) {
 			h.then(proposal, txs)

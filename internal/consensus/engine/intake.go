@@ -35,7 +35,7 @@ func (e *Engine) newBlockIntake() *intake.Blocks {
 	return intake.NewBlocks(e.rules(), intake.Outlets{
 		Proposal: func(proposal *types.Proposal, txs [][]byte) {
 			e.offered.Store(&position{proposal.Height, proposal.Round})
-			e.unbacked.offer(proposal, txs)
+			e.unfair.offer(proposal, txs)
 		},
 		Part: func(height int64, part *types.Part) {
 			comet.QueuePart(e.state, height, part)

@@ -7,14 +7,7 @@ package engine
 // it only while a later commit replaces it, and then a quorum has the earlier block.
 
 import (
-	"os"
-
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"github.com/halyard-exchange/halyard/internal/base/durable"
-	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 const lastCommitSuffix = ".commit"
@@ -24,16 +17,7 @@ func (e *Engine) keepCommit(commit *types.Commit) {
 	if commit.Height < e.signer.recorded().Last().Height {
 		return
 	}
-	encoded, _ := commit.ToProto().Marshal() // It came from the store.
-	sum := unit.Sum(encoded)
-	path, contents := e.cfg.Record+lastCommitSuffix, wire.AppendBytes(sum[:], encoded)
-	_, err := os.Stat(path)
-	if err == nil {
-		err = durable.Overwrite(path, contents, 0) // The end of a longer commit may stay, and is not read.
-	} else {
-		err = durable.WriteFile(path, contents, 0o600)
-	}
-	if err != nil {
+	if err := votesFile(e.cfg.Record + lastCommitSuffix).overwrite(commit.ToProto()); err != nil {
 		e.cfg.Logger.Debug("keeping the newest commit", "err", err)
 	}
 }
@@ -57,14 +41,6 @@ func (e *Engine) lostPrecommits(height int64) (votes []*types.Vote) {
 
 // keptCommit returns nil if the file is missing or torn.
 func (e *Engine) keptCommit() *types.Commit {
-	saved, _ := os.ReadFile(e.cfg.Record + lastCommitSuffix)
-	r := wire.NewReader(saved)
-	var sum unit.Hash
-	r.Fill(sum[:])
-	var message cmtproto.Commit
-	if encoded := r.Bytes(len(saved)); unit.Sum(encoded) != sum || message.Unmarshal(encoded) != nil {
-		return nil
-	}
-	commit, _ := types.CommitFromProto(&message) // It was whole when it was kept.
+	commit, _ := types.CommitFromProto(votesFile(e.cfg.Record + lastCommitSuffix).read()) // It was whole when it was kept.
 	return commit
 }

@@ -292,3 +292,49 @@ func TestALockThatOnlyALiarHoldsDoesNotHaltTheChain(t *testing.T) {
 	l.dismissLiar()
 	l.expectDecided(block.hash)
 }
+
+// The victim has lost only its data. By the time that it is back, every validator objects to the block on which it is
+// locked. Only the prevotes that it has saved can waive that, and the liar whose vote is among them has left.
+func TestALockWhosePrevotesWentWithTheLogDoesNotHaltTheChain(t *testing.T) {
+	for name, isRemote := range map[string]bool{"own key": false, "remote signer": true} {
+		t.Run(name, func(t *testing.T) {
+			var helps, objects atomic.Bool
+			helps.Store(true)
+			l := newLockStage(t, func(s *stage) {
+				for _, v := range s.honest {
+					s.configs[v].Tap = func(inner p2p.Reactor) p2p.Reactor { return unhelpful{inner, &helps} }
+					s.configs[v].Waiver = func(uint64) int64 { return 3 }
+					s.configs[v].Fair = func(ctx context.Context, offer Offer) bool {
+						if !objects.Load() || string(offer.Txs[0]) != "locked" {
+							return true
+						}
+						<-ctx.Done()
+						return false
+					}
+					if isRemote {
+						s.configs[v].Remote = &forgetful{key: testKey(v)}
+					}
+				}
+			})
+			helps.Store(false)
+			time.Sleep(lease)
+
+			shown := l.others[0]
+			block := l.draft(l.liar, []byte("locked"))
+			l.send(l.liar, []int{shown, l.victim}, l.offer(0, -1, block)...)
+			l.prevote(0, block.id(), l.victim)
+			await(t, "the victim's precommit", func() bool {
+				return l.engines[l.victim].signer.recorded().Lock.GetHeight() == l.height
+			})
+			for _, v := range l.others {
+				l.awaitCounted(v, shown, l.victim)
+			}
+			l.dismissLiar()
+			l.engines[l.victim].Stop()
+			helps.Store(true)
+			objects.Store(true)
+			l.restartWithEmptyVictim(true)
+			l.expectDecided(block.hash)
+		})
+	}
+}

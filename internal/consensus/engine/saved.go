@@ -19,13 +19,10 @@ type saved struct {
 	rules intake.Rules
 }
 
-func (s *saved) await(ctx context.Context, txs [][]byte) bool { return s.cfg.Saves(ctx, txs) }
+func (s *saved) await(ctx context.Context, held *heldProposal) bool {
+	return s.cfg.Saves(ctx, held.txs)
+}
 
 func (s *saved) isShownBy(votes *cstypes.HeightVoteSet, held *heldProposal) bool {
-	for round := held.Round; round >= 0; round-- {
-		if s.rules.PrevotingPower(held.BlockID.Hash, votes, round) >= s.cfg.TwoHonest {
-			return true
-		}
-	}
-	return false
+	return held.hasPrevotes(s.cfg.TwoHonest, s.rules, votes)
 }

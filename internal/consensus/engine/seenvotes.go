@@ -297,8 +297,12 @@ func (s *seenVotes) showLock(lock *cmtproto.Vote, height int64) *cmtproto.Commit
 	if lock == nil || lock.Height != height {
 		return nil
 	}
-	shown := &cmtproto.Commit{Height: height, Round: lock.Round, BlockID: lock.BlockID}
-	ballots := s.counted(height)
+	return polkaFor(lock, s.counted(height))
+}
+
+// polkaFor is the prevotes behind a precommit in the form of a commit, as far as they are among ballots, which may be nil.
+func polkaFor(lock *cmtproto.Vote, ballots *cstypes.HeightVoteSet) *cmtproto.Commit {
+	shown := &cmtproto.Commit{Height: lock.Height, Round: lock.Round, BlockID: lock.BlockID}
 	if ballots == nil {
 		return shown
 	}

@@ -67,7 +67,7 @@ type pollNeeds struct {
 	checkCommit func(*cmtproto.Commit) (*types.Commit, error)
 	// isPolka reports whether the signatures are a quorum's prevotes for the block.
 	isPolka func(*cmtproto.Commit) bool
-	// forward sends every peer such prevotes.
+	// forward saves such prevotes, and sends them to every peer.
 	forward func(*cmtproto.Commit)
 	// lock returns this validator's last precommit for a block, or nil.
 	lock func() *cmtproto.Vote

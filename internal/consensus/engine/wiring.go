@@ -4,6 +4,7 @@ package engine
 // can be read and tested without the rest.
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -21,7 +22,8 @@ func (e *Engine) signerNeeds() signerNeeds {
 		mayPropose: func(at position) bool { return !e.isOver.Load() && e.poll.mayPropose(at) },
 		beforeVote: func(vote *cmtproto.Vote) error {
 			e.sendOwnBlock()
-			return e.syncLogFor(vote)
+			awaitProof := e.keepProofOf(vote)
+			return errors.Join(e.syncLogFor(vote), awaitProof())
 		},
 		afterVote: func(vote *cmtproto.Vote) { e.direct.sendVote(*vote) },
 		withheld:  e.withheld,
@@ -37,7 +39,10 @@ func (e *Engine) pollNeeds() pollNeeds {
 		seen:        e.seen,
 		checkCommit: e.commits.checkCommit,
 		isPolka:     e.commits.isPolka,
-		forward:     func(shown *cmtproto.Commit) { e.locks.forwardShownPolka(shown) },
+		forward: func(shown *cmtproto.Commit) {
+			_ = e.keepProof(shown) // The engine has failed otherwise.
+			e.locks.forwardShownPolka(shown)
+		},
 		lock:        func() *cmtproto.Vote { return e.signer.recorded().Lock },
 		replayed:    e.running.Load,
 		reachable:   e.reachable,

@@ -30,8 +30,11 @@ type Work = unit.Work
 
 // All validators must agree on these.
 const (
-	MaxBlockWork Work = 1 << 19 // between two cuts
-	MaxBatchWork Work = 1 << 11
+	// MaxBlockWork is the most that a proposer chooses to read between two cuts, and what the lanes' quotas are shares of.
+	MaxBlockWork Work = 1 << 19
+	// HardBlockWork is the most that any cut may read. It has room for the floors of every lane.
+	HardBlockWork Work = 2 * MaxBlockWork
+	MaxBatchWork  Work = 1 << 11
 
 	emptyBatchWork Work = 8
 

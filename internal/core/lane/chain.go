@@ -57,7 +57,7 @@ func Link(from, to block.Cut, raws [][]byte) ([]*Batch, error) {
 			return nil, fmt.Errorf("batch %d of lane %d is not one that the cut names", b.Number, b.Origin)
 		}
 		work += b.Work()
-		if work > MaxBlockWork {
+		if work > HardBlockWork {
 			return nil, ErrTooLarge
 		}
 		origin = int(b.Origin)

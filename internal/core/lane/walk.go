@@ -73,10 +73,10 @@ func (s *Store) begin(w *Walk, from, to block.Cut) {
 		if to[i].Incarnation == from[i].Incarnation {
 			count -= from[i].Number
 		}
-		batches += min(count, uint64(MaxBlockWork))
+		batches += min(count, uint64(HardBlockWork))
 		w.trails = append(w.trails, &trail{walk: w, origin: unit.Validator(i), from: from[i], to: to[i], next: to[i]})
 	}
-	if !w.committed && batches > uint64(MaxBlockWork/emptyBatchWork) {
+	if !w.committed && batches > uint64(HardBlockWork/emptyBatchWork) {
 		w.err = ErrTooLarge
 		return
 	}
@@ -116,7 +116,7 @@ func (s *Store) advance(t *trail) {
 			continue
 		}
 		e.walks++
-		if w.work > MaxBlockWork {
+		if w.work > HardBlockWork {
 			w.err = ErrTooLarge
 		}
 	}

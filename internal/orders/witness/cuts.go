@@ -7,18 +7,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
+	// A proposer reads what could have been a floor for owedAfter. The rest of the grace is for its cut to reach the voters.
+	owedAfter = floor.Grace / 2
+
 	// maxShrink bounds how often empty blocks halve the size of a cut.
 	maxShrink = 4
-
-	// In a stall of at least longStall, every emptyBlocksPerRenewal-th block is given a cut that reads nothing.
-	longStall             = 5 * time.Second
-	emptyBlocksPerRenewal = maxShrink + 2
 
 	// After doubtVotersAfter failed turns, a cut no longer counts on those who have voted lately to save its batches.
 	// Rounds of caught liars do not count: they fail whoever votes, and a cut at a laggard's pace can prolong a halt.
@@ -42,59 +43,74 @@ func (o Outlook) CutsSeemToFail(sinceLastBlock time.Duration) bool {
 	return sinceLastBlock >= 2*longFailure || o.Unexplained > 1 && sinceLastBlock >= longFailure
 }
 
-// isDueForRenewal reports whether an honest proposer may follow head with a cut that reads nothing.
-func isDueForRenewal(head voter.Head) bool {
-	stalled := time.Since(head.State.Time().Clock()) >= longStall
-	return stalled && (head.Idle+1)%emptyBlocksPerRenewal == 0
-}
-
 // cutAfter is the cut that this validator proposes after head.
+//
+// Any cut that reaches the floors gets the votes, so the rest of this choice bears only on speed. Beyond its base a cut
+// reads what is here, oldest first. After two failed turns, every other cut is its base alone, which liars cannot spoil.
 func (s *Service) cutAfter(head voter.Head) block.Cut {
-	from := head.State.NextCut()
-	start := s.Lanes.StartAfter(from)
-	cut := slices.Clone(s.cutFrom(head, start))
+	if !hasFloors(head) {
+		return s.levelCutAfter(head)
+	}
+	from, credits, outlook := head.State.NextCut(), head.State.Budget().Credits(), s.Outlook(head.Height+1)
+	failed := head.Idle + outlook.FailedRounds
+	isFallback := failed > 0 && failed%2 == 0
+
+	held := s.onlyHeld(head, from, credits, outlook)
+	waitsForLaggards := !slices.Equal(held, credits) && !isFallback
+	owed := s.owed(head, waitsForLaggards)
+	base := s.Lanes.BaseOf(from, held, owed)
+	if isFallback && base.Total() > 0 {
+		return base.Cut
+	}
+
+	left := make(lane.Credits, len(held))
+	for origin := range min(len(held), len(from)) {
+		left[origin] = max(held[origin]-base.Work[origin], 0)
+	}
+	if outlook.MustBeCareful {
+		left = s.Lanes.OnlySpread(base.Cut, left)
+	}
+	room := s.room(head) - base.Total()
+	if head.Idle <= 1 {
+		room = max(room, base.Level)
+	}
+	cut := slices.Clone(s.Lanes.Choose(base.Cut, left, min(room, lane.HardBlockWork-base.Total())))
+
+	// A block reads one run of a lane, so the next run waits until what is owed of this one has committed.
 	for origin := range cut {
-		if cut[origin] == start[origin] { // A cut passes over nothing in a lane that it does not read.
-			cut[origin] = from[origin]
+		if owed.IsBeyond(origin, from[origin]) && cut[origin].Incarnation != from[origin].Incarnation {
+			cut[origin] = base.Cut[origin]
 		}
 	}
 	return cut
 }
 
-// cutFrom is the cut after head that reads the lanes from those places on.
-func (s *Service) cutFrom(head voter.Head, from block.Cut) block.Cut {
-	outlook := s.Outlook(head.Height + 1)
-	credits := s.credits(head, from, outlook)
-	switch failed := head.Idle + outlook.FailedRounds; {
-	case isDueForRenewal(head) && !outlook.MayBeUnderAttack:
-		// A cut that reads nothing is always level, and its block gives the lanes new credit.
-		// In an attack the empty blocks may all be liars', who could so make the first honest turn useless.
-		return from
-	case failed > 0 && failed%2 == 0:
-		// The fallback is not held to one block's part of the budget. After a partition, or on starved hosts, witnesses
-		// may have got a backlog in such different orders that no part of it is level for enough of them.
-		return s.Lanes.Fallback(from, credits, lane.MaxBlockWork)
+// owed is what voters may insist on by the time that they hear of a cut which is taken now.
+//
+// Liars may claim to others what they do not claim here, so any batch that has enough honest claims for a floor is
+// owed. Laggards need not have those. So a cut that waits for laggards goes by this validator's own floors alone.
+func (s *Service) owed(head voter.Head, waitsForLaggards bool) lane.Owed {
+	owed := lane.Owed{Floors: s.Lanes.FloorsAt(s.Lanes.Now() - owedAfter), HeldFor: unit.Time(owedAfter)}
+	if !waitsForLaggards {
+		validators := head.State.Charters().TermsAt(head.Height + 1).Validators
+		mostFaulty := validators.OneHonest() - 1
+		owed.Claimed = s.Lanes.Claimed(floor.ThresholdsOf(validators).Floor - mostFaulty)
 	}
-	// One empty block is most often a faulty proposer's, and leaves a backlog that needs a large cut. More may mean that
-	// the backlog is too large to witness, and it must not feed itself.
-	room := s.Lanes.CutWork(head.State.Budget()) >> min(max(head.Idle-1, 0), maxShrink)
-	return s.Lanes.Choose(from, credits, room)
+	return owed
 }
 
-// credits is how much of each lane this validator's cut may read.
-//
-// A block needs its batches saved by f+2 voters (saved.go). If fewer keep up with gossip, the cut stops at what a laggard
-// holds too, so that trading goes on at its pace. A careful cut reads only what the witnesses have already, or liars
-// could spoil one honest cut after another with batches that they give to its proposer alone.
-func (s *Service) credits(head voter.Head, from block.Cut, outlook Outlook) lane.Credits {
+// room is the most work that a cut should have. One empty block is most often a faulty proposer's, and leaves a backlog
+// that needs a large cut. More may mean that the backlog is too large to witness, and it must not feed itself.
+func (s *Service) room(head voter.Head) lane.Work {
+	return s.Lanes.CutWork(head.State.Budget()) >> min(max(head.Idle-1, 0), maxShrink)
+}
+
+// onlyHeld lowers the credits if the cut must wait for laggards. A block needs its batches saved by f+2 voters (saved.go).
+// If fewer keep up with gossip, the cut stops at what a laggard holds too, so that trading goes on at its pace.
+func (s *Service) onlyHeld(head voter.Head, from block.Cut, credits lane.Credits, outlook Outlook) lane.Credits {
 	voters := outlook.Voters
 	if head.Idle+outlook.Unexplained >= doubtVotersAfter {
 		voters = nil
 	}
-	lagLimit := firstLagLimit << min(head.Idle, maxLagDoublings)
-	credits := s.Lanes.OnlyHeld(from, head.State.Budget().Credits(), voters, lagLimit)
-	if outlook.MustBeCareful {
-		return s.Lanes.OnlySpread(from, credits)
-	}
-	return credits
+	return s.Lanes.OnlyHeld(from, credits, voters, firstLagLimit<<min(head.Idle, maxLagDoublings))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,9 +40,6 @@ const (
 // errAbstain says that a witness cannot tell, or it was not asked properly.
 var errAbstain = errors.New("abstaining")
 
-// errPassesAssured refuses a level cut, since a witness gives its word too (saved.go). Only the match shows whether the block trades.
-var errPassesAssured = errors.New("the cut leaves out cancels that may have been called received before a restart")
-
 // desk serves one proposer, one question at a time. A new question replaces
 // the one in hand, so a peer can queue no work.
 type desk struct {
@@ -51,6 +47,7 @@ type desk struct {
 	proposer   unit.Validator
 	inbox      *watch.Value[*question]    // the newest
 	firstMatch atomic.Pointer[timedMatch] // of the proposer's latest turn
+	heard      atomic.Pointer[hearing]
 
 	turn      turn // only serve uses these
 	questions int
@@ -61,6 +58,7 @@ type desk struct {
 type question struct {
 	*Request
 	asked  unit.Time
+	name   unit.Hash                  // see floors.go
 	answer func(*match.Result, error) // is called once at most, and must not block
 }
 
@@ -75,7 +73,7 @@ func newDesk(s *Service, proposer unit.Validator) *desk {
 
 // ask gives the desk a request. No answer comes if a later request replaces it before it is taken up.
 func (d *desk) ask(request *Request, answer func(*match.Result, error)) {
-	d.inbox.Store(&question{request, unit.TimeOf(time.Now()), answer})
+	d.inbox.Store(&question{request, unit.TimeOf(time.Now()), d.hear(request), answer})
 }
 
 func (d *desk) serve(ctx context.Context, turns Turns) error {
@@ -98,8 +96,8 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 
 // ready waits until this validator can work on a block, checks that the
 // proposer is entitled to ask, and returns what the block would follow.
-func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool) {
-	if d.Genesis.IsProtocol1(s.Height) || !d.awaitBook(ctx) || !d.awaitTurn(ctx, turns, s.Height) {
+func (d *desk) ready(ctx context.Context, turns Turns, q *question) (voter.Head, bool) {
+	if d.Genesis.IsProtocol1(q.Height) || !d.awaitBook(ctx) || !d.awaitTurn(ctx, turns, q.Height) {
 		return voter.Head{}, false
 	}
 	var now turn
@@ -111,7 +109,8 @@ func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool
 	if d.questions++; d.questions > maxQuestions {
 		return voter.Head{}, false
 	}
-	return d.parentOf(ctx, s)
+	d.Lanes.Name(q.name)
+	return d.parentOf(ctx, q.slot)
 }
 
 // awaitBook reports whether this validator has a book, or gets one before ctx ends. If most are fetching theirs, the
@@ -143,7 +142,7 @@ func (d *desk) awaitTurn(ctx context.Context, turns Turns, height unit.Height) b
 
 func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	milestone.Asked.Passed(q.Time)
-	head, ok := d.ready(ctx, turns, q.slot)
+	head, ok := d.ready(ctx, turns, q)
 	if !ok {
 		q.answer(nil, errAbstain)
 		return
@@ -170,22 +169,13 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	}
 }
 
-// refuse logs why a cut was not witnessed. If it was not level, the next round's proposer is sent what it left out.
+// refuse logs why a cut was not witnessed.
 func (d *desk) refuse(ctx context.Context, head voter.Head, q *Request, why error) {
 	if errors.Is(why, errAbstain) || errors.Is(why, replica.ErrMoved) {
 		return
 	}
 	d.Logger.Info("refused to witness", "height", q.Height, "proposer", d.proposer, "why", why)
-	for errors.Is(why, lane.ErrNotLevel) && d.Head.Load().Height < q.Height {
-		if proposers := d.Outlook(q.Height).Proposers; proposers != nil {
-			next := proposers[(slices.Index(proposers, int(d.proposer))+1)%len(proposers)]
-			d.Lanes.Remind(unit.Validator(next), head.State.Cut(), q.Cut, head.State.Budget().Credits())
-			return
-		}
-		if watch.Sleep(ctx, turnPoll) != nil {
-			return
-		}
-	}
+	d.remindIfNotLevel(ctx, head, q, why)
 }
 
 // prepareNext begins the block after a block that has only been witnessed, if
@@ -221,7 +211,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 		return nil, 0, errors.New("the cut comes too soon after the last")
 	case q.Time > q.asked+maxAhead || q.Time < q.asked-maxBehind:
 		return nil, 0, fmt.Errorf("the cut's time is %v from this clock", (q.Time - q.asked).Duration())
-	case d.restart.forbids(head.State, q.Time):
+	case d.restartForbids(head, q.Time):
 		return nil, 0, errAbstain
 	}
 	from := head.State.Cut()
@@ -233,7 +223,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 		return nil, 0, err
 	}
 	milestone.Read.Passed(q.Time)
-	if err := d.judge(from, q.Cut, head.State.Budget().Credits()); err != nil {
+	if err := d.judge(head, q.Cut); err != nil {
 		return nil, 0, err
 	}
 	d.matches++
@@ -246,7 +236,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	matched, err := d.Replica.Try(q.Parent, replica.InputOf(q.Height, q.Time, q.Cut, span))
 	resumeGossip()
 	took := time.Since(began)
-	if err == nil && !matched.Header.CancelOnly && d.Lanes.PassesAssured(from, q.Cut, head.State.Budget().Credits()) {
+	if err == nil && d.passesAssured(head, &matched.Header, q.Cut) {
 		err = errPassesAssured
 	}
 	if err == nil {
@@ -272,14 +262,14 @@ func (d *desk) claimCores(turns Turns, height unit.Height) (release func()) {
 	return d.Lanes.GiveWay()
 }
 
-// judge checks that a cut is level. Nothing ever waives that check: a cut that
-// could leave out old cancels would let liars take the quotes that they name.
-func (d *desk) judge(from, to block.Cut, credits lane.Credits) error {
-	err := d.Lanes.Judge(from, to, credits)
-	if err == nil {
-		return nil
+// judge checks what no voter can: that a cut's batches have been verified here, and that their lanes have credit for them.
+func (d *desk) judge(head voter.Head, to block.Cut) error {
+	if !hasFloors(head) {
+		return d.judgeLevel(head.State.Cut(), to, head.State.Budget().Credits())
 	}
-	if errors.Is(err, lane.ErrUnverified) || d.Lanes.Behind() {
+	oneHonest := head.State.Charters().TermsAt(head.Height + 1).Validators.OneHonest()
+	err := d.Lanes.CheckCredit(head.State.Cut(), to, head.State.Budget().Credits(), d.Lanes.Claimed(oneHonest))
+	if errors.Is(err, lane.ErrUnverified) {
 		return errAbstain
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -58,7 +59,7 @@ func (s *Service) Prepare(expected voter.Head) {
 		defer release()
 		defer s.Lanes.Hurry()()
 		s.awaitCutTime(ctx, expected)
-		if !s.Lanes.Behind() { // Otherwise every book would match a cut that is not level, and the turn is likely to be declined.
+		if !s.Lanes.Behind() { // Otherwise every book would match a cut that is short, and the turn is likely to be declined.
 			e.txs, e.cutTime, _ = s.makeBlock(ctx, expected) // Propose tries again, and says why it fails.
 		}
 	}()
@@ -103,8 +104,9 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 	if err := s.awaitEarliest(ctx, head); err != nil {
 		return nil, 0, fmt.Errorf("no cut is due yet: %w", err)
 	}
+	taken := s.Lanes.Now()
 	q := s.orphanedRequest(slotAfter(head))
-	if q == nil {
+	if q == nil || s.checkFloors(head, q.Cut, false, taken+floor.Grace-owedAfter) != nil {
 		cut := s.cutAfter(head)
 		q = &Request{slot: slotAfter(head), Time: max(unit.TimeOf(time.Now()), head.Earliest()), Cut: cut}
 	}
@@ -119,6 +121,10 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 	})
 	select {
 	case own := <-matched:
+		// The engine holds back only the proposals of others. Only the match shows whether the block is cancel-only.
+		if err := s.checkFloors(head, q.Cut, own.Header.CancelOnly, taken); err != nil {
+			return nil, 0, err
+		}
 		return block.Txs(&own.Header, own.EncodedBody, nil), q.Time, nil
 	case err := <-refused:
 		return nil, 0, err
@@ -127,10 +133,10 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 	}
 }
 
-// awaitEarliest waits out the block interval, and the halt that follows a restart (restart.go).
+// awaitEarliest waits out the block interval, and the halt that follows a restart (protocol3_restart.go).
 func (s *Service) awaitEarliest(ctx context.Context, head voter.Head) error {
 	err := watch.Sleep(ctx, time.Until(head.Earliest().Clock()))
-	for s.restart.followClock(); err == nil && s.restart.forbids(head.State, unit.TimeOf(time.Now())); {
+	for s.restart.followClock(); err == nil && s.restartForbids(head, unit.TimeOf(time.Now())); {
 		err = watch.Sleep(ctx, turnPoll)
 	}
 	return err

@@ -6,9 +6,6 @@ package witness
 // proposes or prevotes for a block only if it has saved the batches itself, or if f+2 others have given their word
 // by their prevotes (see package engine). The first two honest validators to do so cannot have
 // had the word of so many, so each has saved them. That needs no book, and a witness has done it already.
-//
-// Nor does a validator give its word for a block whose takers pass a cancel that may have been called received. Those who
-// lack such a cancel may be enough to witness a block, but are too few to save one.
 
 import (
 	"context"
@@ -118,7 +115,7 @@ func (s *Service) save(ctx context.Context, wish saving) {
 		if err != nil {
 			return
 		}
-		if !b.Header.CancelOnly && s.Lanes.PassesAssured(from, b.Body.Cut, parent.State.Budget().Credits()) {
+		if s.passesAssured(parent, &b.Header, b.Body.Cut) {
 			s.Logger.Info("withholding a prevote, since the cut leaves out old cancels that may have been called received", "height", b.Header.Height)
 			return
 		}

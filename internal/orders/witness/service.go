@@ -3,13 +3,14 @@
 // The proposer names a cut, and proposes its own match of it. A block needs one honest witness, so that below its cut
 // priority held and every cancel was honoured. Voters can check neither from the block alone. So each validator whose
 // book is current matches the cut too, and prevotes once its own match agrees, or f+1 others have prevoted; see
-// package engine. A block also needs its batches on two honest disks; see saved.go.
+// package engine. A block also needs its batches on two honest disks; see saved.go. And its cut must reach the
+// voters' floors, so that no taker passes a cancel that was called received; see floors.go.
 //
 // The cut for a block is taken while the block before is still being voted on, on the guess that it will commit. A
 // header names its parent, so if the guess is wrong the block is worthless, and another cut is taken. The cut is timed
 // so that the block is ready just as its parent commits (timing.go).
 //
-// The judgements made here (clocks, whether a cut is level, whose turn it is) are local, and may differ between honest
+// The judgements made here (clocks, floors, whose turn it is) are local, and may differ between honest
 // validators. That can cost a round. It cannot stop blocks, since an empty one needs no witness.
 package witness
 
@@ -24,6 +25,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/budget"
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -38,19 +40,18 @@ import (
 
 // Lanes chooses, reads and judges cuts; see package gossip.
 type Lanes interface {
-	StartAfter(from block.Cut) block.Cut
+	floor.View
+	LevelLanes
+	BaseOf(from block.Cut, credits lane.Credits, owed lane.Owed) lane.Base
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	CutWork(budget.Budget) lane.Work
-	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
 	OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	GiveWay() (resume func())
 	Hurry() (relax func())
 	Behind() bool
-	Judge(from, to block.Cut, credits lane.Credits) error
-	PassesAssured(from, to block.Cut, credits lane.Credits) bool
-	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
+	CheckCredit(from, to block.Cut, credits lane.Credits, claimed block.Cut) error
 	Save(height unit.Height, from, to block.Cut) (wait func() error)
 	Spread(from, to block.Cut)
 }
@@ -71,7 +72,8 @@ type Outlook struct {
 	Unexplained int
 	// MayBeUnderAttack says that turns have just been wasted, and that liars may be all that is wrong.
 	MayBeUnderAttack bool
-	// MustBeCareful says that this validator's cut must be one that liars cannot spoil.
+	// MustBeCareful says that this validator's cut must read only what the witnesses have already. Liars could
+	// otherwise spoil one honest cut after another, with batches that they give to its proposer alone.
 	MustBeCareful bool
 	// Voters says of each validator whether it has prevoted for blocks lately, and has not been caught lying. It is nil if that is not known.
 	Voters []bool
@@ -163,7 +165,7 @@ func (s *Service) seatedDesks() []*desk {
 // CouldWitness reports whether this validator could begin at once on a cut that was taken now.
 func (s *Service) CouldWitness() bool {
 	head, now := s.Head.Load(), unit.TimeOf(time.Now())
-	isDue := now >= head.Earliest() && !s.restart.forbids(head.State, now)
+	isDue := now >= head.Earliest() && !s.restartForbids(head, now)
 	bookIsCurrent := s.Replica.Position.Load().HasBook && s.Replica.Lag() == 0
 	return isDue && bookIsCurrent && !s.Lanes.Behind()
 }

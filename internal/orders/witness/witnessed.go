@@ -11,8 +11,7 @@ import (
 // with a few cuts each. To forget one costs only a wait for the others' prevotes.
 const keptHeaders = 16
 
-// noteWitnessed remembers a header that this validator's own book gave, for a cut that it has verified, found level
-// and saved.
+// noteWitnessed remembers a header that this validator's own book gave, for a cut that it has verified and saved.
 func (s *Service) noteWitnessed(header unit.Hash) {
 	s.noting.Lock()
 	defer s.noting.Unlock()

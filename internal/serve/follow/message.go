@@ -27,7 +27,7 @@ const (
 	maxBatchBytes = int(lane.MaxBatchWork) * lane.BytesPerWork
 	maxBatches    = 1 << 16
 	// maxFrameBytes holds the largest block, and the batches of the largest cut.
-	maxFrameBytes  = int(lane.MaxBlockWork)*lane.BytesPerWork + 1<<20
+	maxFrameBytes  = int(lane.HardBlockWork)*lane.BytesPerWork + 1<<20
 	maxCommitBytes = 1 << 20
 	// maxOrderBytes bounds the envelopes of one call to /orders, and maxDetailBytes the words of one refusal.
 	maxOrderBytes  = 4 << 20

@@ -24,7 +24,8 @@ func TestEveryEditStillApplies(t *testing.T) {
 		t.Error("the engine's sizes:", err)
 	}
 	patches, _ := filepath.Glob("../adversary/testdata/*.patch") // fails only for a bad pattern
-	for _, patch := range append(patches, "../adversary/testdata/extra/forgotten-seats.patch", "../../../audit/storm/testdata/trusted-snapshot.patch") {
+	inFolders, _ := filepath.Glob("../adversary/testdata/*/*.patch")
+	for _, patch := range append(append(patches, inFolders...), "../../../audit/storm/testdata/trusted-snapshot.patch") {
 		edits, err := readPatch(patch)
 		if err == nil {
 			err = (sources{}).apply(filepath.Join("..", "..", ".."), edits)

@@ -1,6 +1,6 @@
 package witness
 
-// This file sees that trading resumes with cancel-only blocks after validators have restarted together.
+// Until floors bind, this file sees that trading resumes with cancel-only blocks after validators have restarted together.
 //
 // Their books are back from their disks within a second or two. But they have forgotten the gossip that had not
 // committed, so they cannot tell that a cut leaves out cancels which a surviving validator holds. So until the chain
@@ -13,6 +13,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -44,6 +45,11 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	// Among slow blocks, reports from before the restart could make the gap pass for another of those.
 	mayPassForSlow := parent.NextGapMayBeSlow() && cutTime <= unit.Time(r.startedAt.Load())+budget.FreshReportAge
 	return !isFirstCut && !chainWentOn && (!isHalt || mayPassForSlow)
+}
+
+// restartForbids is forbids for the block after head. Floors outlive a restart, so it forbids nothing where they bind.
+func (s *Service) restartForbids(head voter.Head, cutTime unit.Time) bool {
+	return !hasFloors(head) && s.restart.forbids(head.State, cutTime)
 }
 
 // witnessed notes that this validator has witnessed a cut of that time.
