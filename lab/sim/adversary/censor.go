@@ -1,8 +1,11 @@
 package main
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -13,6 +16,8 @@ import (
 type censorship struct {
 	lanes []*machine
 	stall time.Duration // before the cut is chosen, so that more is left out of it
+	// skipsRuns has a cut pass over the rest of such a lane's run, once a later one has begun.
+	skipsRuns bool
 }
 
 // A censor stands between a liar's witness round and its lanes.
@@ -32,9 +37,36 @@ func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
 // Judge passes any cut, so that liars match and vote for each other's.
 func (censor) Judge(_, _ block.Cut, _ lane.Credits) error { return nil }
 
+// heedsFloors reports whether the liar behaves as far as floors go. Otherwise it proposes and votes for cuts below them.
+func (c censor) heedsFloors() bool {
+	isWasting := c.plot.row != nil && c.plot.row.waste != framing
+	return !isWasting && (c.plot.act == nil || c.plot.act.censors == nil)
+}
+
+func (c censor) FloorsAt(then floor.Instant) block.Cut {
+	if !c.heedsFloors() {
+		return nil
+	}
+	return c.Lanes.FloorsAt(then)
+}
+
+func (c censor) Claimed(power int64) block.Cut {
+	if !c.heedsFloors() {
+		return nil
+	}
+	return c.Lanes.Claimed(power)
+}
+
+func (c censor) PassesAssured(from, to block.Cut, credits lane.Credits) bool {
+	return !c.plot.siege.isOn() && c.Lanes.PassesAssured(from, to, credits)
+}
+
 func (c censor) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	if c.plot.row != nil && c.plot.row.waste != framing {
 		return from
+	}
+	if c.plot.siege.isOn() {
+		return c.Choose(from, credits, room)
 	}
 	return c.Lanes.Fallback(from, credits, room)
 }
@@ -53,6 +85,13 @@ func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) blo
 	for _, m := range a.censors.lanes {
 		if int(m.id) < len(cut) { // A newcomer has no lane until its decree commits.
 			cut[m.id] = from[m.id]
+		}
+		if a.censors.skipsRuns {
+			pastRun := slices.Clone(from)
+			pastRun[m.id].Number = math.MaxUint64
+			if tip := c.Lanes.Choose(pastRun, credits, room)[m.id]; tip != pastRun[m.id] {
+				cut[m.id] = tip
+			}
 		}
 	}
 	c.plot.count("cuts censored")

@@ -25,7 +25,7 @@ import (
 
 const (
 	// longestHidden is how long after all honest validators took a cancel an order may be signed that still
-	// fills its quote. The promise is 1.25 s by a witness's arrival times, and the rest is for the journey.
+	// fills its quote. That needs no receipt, and leaves time for the journey; received.go has the rule for receipts.
 	longestHidden = 2500 * time.Millisecond
 	// mostPostdated is how far ahead of the true time a committed cut may be.
 	mostPostdated = 5 * time.Second
@@ -46,6 +46,9 @@ type judge struct {
 	receipts   map[unit.ID][]receipt  // by quote
 	checked    map[*forge.Kind]int
 	locks      map[*machine]lock
+
+	sentCancels map[unit.ID]*sentCancel // by quote
+	twaps       []unit.ID               // the sniper's
 
 	lastBlock   time.Time
 	lastCut     time.Time
@@ -74,6 +77,7 @@ func newJudge(w *world) *judge {
 		world: w, Checker: checker.New(w.genesis, log), blockIDs: make([]cmtproto.BlockID, 1), lastBlock: time.Now(),
 		cutsBy: map[*machine]int{}, signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]heldCancel{},
 		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{}, receipts: map[unit.ID][]receipt{},
+		sentCancels: map[unit.ID]*sentCancel{},
 	}
 }
 
@@ -134,6 +138,7 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 		j.fail("block %d is dated %v ahead, though a third of the clocks are right", header.Height, ahead)
 	}
 	for _, fill := range b.Fills {
+		j.checkReceivedCancels(header, fill)
 		j.checkHaltsCancels(header.Height, fill)
 		j.checkHiddenCancels(header.Height, fill)
 	}

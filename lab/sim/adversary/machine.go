@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cometbft/cometbft/p2p"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -207,15 +209,31 @@ func (p *process) restoreRecord(disk string) {
 // loseDisk gives a machine that is down an empty disk, or its backup. If it keeps its record of signatures, it has
 // lost only the data folder, and not the folder with its keys.
 func (m *machine) loseDisk(wiped, keepsRecord bool) {
+	lost := m.disk
 	m.disk = m.newFolder()
 	if !wiped {
 		m.disk = m.copyDisk(m.backup)
 	}
 	m.amnesiac = true
-	if !keepsRecord {
+	m.judge.lostDisk(m)
+	if keepsRecord {
+		m.keepLockProof(lost)
+	} else {
 		m.record = nil
 		m.lostRecordAt = append(m.lostRecordAt, m.judge.Height())
 		m.noteKeptVotes()
+	}
+}
+
+// keepLockProof takes the prevotes that lie beside the record from a disk that has lost only its data.
+func (m *machine) keepLockProof(lost string) {
+	const suffix = ".prevotes"
+	proof, err := os.ReadFile(recordOn(lost) + suffix)
+	if err == nil {
+		err = errors.Join(os.MkdirAll(m.disk, 0o700), durable.WriteFile(recordOn(m.disk)+suffix, proof, 0o600))
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		m.fail("keeping the prevotes behind %v's lock: %v", m, err)
 	}
 }
 

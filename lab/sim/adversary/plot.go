@@ -75,7 +75,7 @@ func (p *plot) beginAct() {
 	p.act = a
 	p.note("a new act; backs all: %v, keeps stories: %v, mutes: %v", a.backsAll, a.keepsStories, a.mutes)
 	if dice.Chance(0.2) {
-		a.censors = &censorship{dice.OneOf(honest, honest, a.sides[0]), dice.OneOf(0, dice.Between(0, 2*time.Second))}
+		a.censors = &censorship{lanes: dice.OneOf(honest, honest, a.sides[0]), stall: dice.OneOf(0, dice.Between(0, 2*time.Second))}
 		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)
 	}
 	for range dice.Between(1, 8) {

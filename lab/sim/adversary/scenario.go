@@ -70,6 +70,10 @@ func (w *world) corrupt(justOne bool) {
 			candidates[i] = w.machines[turns[(first+i)%len(turns)]]
 		}
 	}
+	w.corruptFirst(candidates, justOne)
+}
+
+func (w *world) corruptFirst(candidates []*machine, justOne bool) {
 	room := w.f()
 	for _, m := range candidates {
 		if m.power <= room && !(justOne && len(w.liars()) > 0) {

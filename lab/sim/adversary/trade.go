@@ -21,7 +21,9 @@ func (w *world) startTraders() {
 	go w.traders.MovePrices(func() bool { return false })
 	go w.reportPrices()
 	go w.tradeAtRandom()
-	go w.quote()
+	if w.siege == nil { // Each siege has a quote of its own.
+		go w.quote()
+	}
 	go w.snipe()
 }
 
@@ -36,7 +38,7 @@ func (w *world) reportPrices() {
 	for ; ; time.Sleep(reportEvery / time.Duration(len(w.machines))) {
 		for _, m := range dice.Shuffled(w.machines)[:2] {
 			if parts := m.running(); parts != nil && w.row == nil {
-				restore := useClock(m.clockError)
+				restore := useClock(func() int64 { return m.clockError() - int64(w.reportAge) })
 				parts.Gossip.Report(w.traders.Prices())
 				restore()
 			}
@@ -60,7 +62,7 @@ func (w *world) quote() {
 		var takers []*process
 		for _, m := range w.honest() {
 			taker := m.process
-			if w.submit(m, cancel) {
+			if w.sendCancel(m, offer.Nonce, cancel) {
 				takers = append(takers, taker)
 				w.judge.receipts[offer.Nonce] = append(w.judge.receipts[offer.Nonce], receipt{unit.TimeOf(time.Now()), taker})
 			}

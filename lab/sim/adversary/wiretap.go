@@ -24,6 +24,9 @@ func (w *world) pass(from, to *machine, packet forge.Packet, blocks *forge.Assem
 	if err != nil {
 		w.fail("%v sent a message that the adversary does not know: %v", from, err)
 	}
+	if w.siege.stopsProposal(from, m) {
+		return
+	}
 	if from.liar {
 		w.plot.sending(from, to, m, blocks)
 		return
@@ -34,6 +37,10 @@ func (w *world) pass(from, to *machine, packet forge.Packet, blocks *forge.Assem
 	}
 	if to.liar && packet.Link == forge.Consensus {
 		w.plot.hearing(to, from, m, blocks)
+	}
+	if to == w.lateVoter && m.Proposes() {
+		time.AfterFunc(voterLag, func() { from.transmit(to, packet) })
+		return
 	}
 	from.transmit(to, packet)
 }
@@ -84,6 +91,9 @@ func (t meshTap) Send(to int, kind mesh.Kind, data []byte) bool {
 	if !p.alive() || to == int(p.id) || to < 0 || to >= len(p.machines) {
 		return t.Network.Send(to, kind, data)
 	}
+	if p.siege.isOn() && p.siege.stopsProposal(p.machine, t.identify(kind, data)) {
+		return true
+	}
 	if p.drip != nil {
 		data = p.drip.alter(p.machine, p.machines[to], t.identify(kind, data), kind)
 		if data == nil {
@@ -112,12 +122,19 @@ func (t meshTap) Handle(kind mesh.Kind, handle func(from int, data []byte)) {
 		if sender := p.machines[from]; p.liar && !sender.liar {
 			p.plot.hearing(p.machine, sender, t.identify(kind, bytes.Clone(data)), nil)
 		}
-		if t.link == forge.Orders && p.lags() {
+		handleLate := func(lag time.Duration) {
 			held := bytes.Clone(data)
-			time.AfterFunc(gossipLag, func() { handle(from, held) })
-			return
+			time.AfterFunc(lag, func() { handle(from, held) })
 		}
-		handle(from, data)
+		switch {
+		case t.link == forge.Orders && p.siege.isOn() && p.siege.hides(p.machine, t.identify(kind, data)):
+		case t.link == forge.Orders && p.lags():
+			handleLate(gossipLag)
+		case kind == mesh.KindRequest && p.machine == p.lateVoter:
+			handleLate(voterLag)
+		default:
+			handle(from, data)
+		}
 	})
 }
 

@@ -29,6 +29,7 @@ import (
 
 // A world is one seed's network of validators.
 type world struct {
+	seed      uint64
 	genesis   *genesis.Genesis
 	settings  config.Config
 	network   simnet.Network
@@ -40,7 +41,10 @@ type world struct {
 	drip      *drip       // or nil
 	row       *row        // or nil
 	slowness  slowness    // or nil
+	siege     *siege      // or nil
 	laggards  []*machine
+	lateVoter *machine        // or nil
+	reportAge time.Duration   // of price reports as they are sent
 	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
 	traders   *traders.Traders
@@ -71,6 +75,9 @@ func newWorld(validators int, hasHalts bool) *world {
 	}
 	if *extra == "forgotten" {
 		w.genesis.Upgrade.Founding = genesis.Newest - 1
+	}
+	if *founding != 0 {
+		w.genesis.Upgrade.Founding = genesis.Protocol(*founding)
 	}
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
@@ -141,6 +148,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
+	"siege": (*world).runSiege, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
 	"deserted": (*world).runDeserted, "doubles": (*world).runDoubleVotes,
 	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
 	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
@@ -158,7 +166,9 @@ func scenarioOf(seed uint64) scenario {
 
 func runSeed(seed uint64) seeds.Result {
 	s := scenarioOf(seed)
-	return newWorld(s.validators, hasHalts(seed)).run(s.play)
+	w := newWorld(s.validators, hasHalts(seed))
+	w.seed = seed
+	return w.run(s.play)
 }
 
 // hasHalts reports whether a seed's genesis has the usual halt gap, as in every second round of the lineup.

@@ -30,3 +30,11 @@ func (t *Traders) atQuotedPrice(side unit.Side, timeInForce envelope.TimeInForce
 		Price: t.index[quoteMarket], Expiry: t.checker.Height() + quoteLife,
 	})
 }
+
+// SnipeSlowly is a TWAP of the sniper's, which takes one lot of any quote every second for longer than a seed lasts.
+func (t *Traders) SnipeSlowly() *envelope.Envelope {
+	const slices = 600
+	action := t.atQuotedPrice(unit.Buy, envelope.IOC, slices)
+	action.Order.SetSchedule(envelope.Schedule{Slices: slices, Seconds: 1, Slippage: 10_000})
+	return t.sign(sniper, action)
+}

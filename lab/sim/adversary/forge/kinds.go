@@ -74,6 +74,7 @@ var (
 	Push    = meshKind[batch](Orders, mesh.KindPush, 12)
 	Relay   = meshKind[batch](Orders, mesh.KindRelay, 6)
 	Forward = meshKind[batch](Orders, mesh.KindForward, 3)
+	Entrust = meshKind[entrusted](Orders, mesh.KindEntrust, 3)
 	Pull    = meshKind[pull](Control, mesh.KindPull, 2)
 	Request = meshKind[request](Control, mesh.KindRequest, 8)
 	Vote    = consensusKind[cmtcons.Vote]("vote", consensus.VoteChannel, 20)
@@ -105,8 +106,7 @@ var ConsensusKinds = []*Kind{
 
 // LaneKinds spread the orders, and have a cut of them witnessed.
 var LaneKinds = []*Kind{
-	Push, Relay, Forward, Pull, Request,
-	meshKind[entrusted](Orders, mesh.KindEntrust, 3),
+	Push, Relay, Forward, Pull, Request, Entrust,
 	meshKind[place](Control, mesh.KindMissed, 1),
 	meshKind[served](Orders, mesh.KindServed, 1),
 	meshKind[forks](Control, mesh.KindForks, 3),
@@ -166,6 +166,12 @@ func KnowsChannel(channel byte) bool {
 type Message struct {
 	Kind *Kind
 	Data []byte
+}
+
+// Proposes reports whether m announces a cut, or is a proposal or a piece of its block.
+func (m Message) Proposes() bool {
+	id := m.Kind.id
+	return m.Kind == Request || m.Kind.link == Consensus && (id == consensus.DataChannel || id == relayChannel || id == sketchChannel)
 }
 
 // Identify finds the kind of a packet that an honest validator sent.
