@@ -101,7 +101,7 @@ func TestWhatIsNotClaimed(t *testing.T) {
 	claimOf := func(net *network, batches []*lane.Checked) block.Tip {
 		net.give(batches, 1)
 		net.exchange(1)
-		return net.frame(1).Claims[0].Tip
+		return net.frame(1).claimIn(0)
 	}
 	t.Run("beyond an equal share", func(t *testing.T) {
 		net := newNetwork(t, equalSeats(60))
@@ -223,7 +223,9 @@ func TestAValidatorThatIsAlwaysBehindStillRaisesItsFloor(t *testing.T) {
 func TestACutIsNamedOnlyByAThirdOfThePower(t *testing.T) {
 	net := newNetwork(t, equalSeats(7))
 	cut := unit.Sum([]byte("cut"))
+	net.give(net.stretch(0, 1, 8), upTo(7)...)
 	for v := 1; v <= 4; v++ {
+		net.validators[v].Review(0)
 		net.validators[v].Name(cut)
 		net.validators[0].Hear(unit.Validator(v), net.frame(v), Instant(v))
 		net.validators[0].Hear(unit.Validator(v), net.frame(v), 100)
@@ -233,9 +235,25 @@ func TestACutIsNamedOnlyByAThirdOfThePower(t *testing.T) {
 	}
 }
 
+func TestAFrameHasOnlyWhatIsNewUnlessItIsWhole(t *testing.T) {
+	net := newNetwork(t, equalSeats(4))
+	v := net.validators[0]
+	for origin := range unit.Validator(4) {
+		batches, name := net.stretch(origin, 1, 8), unit.Hash{byte(origin)}
+		net.give(batches, 0)
+		v.Name(name)
+		v.Review(0)
+		require.Equal(t, &Frame{Names: []unit.Hash{name}, Claims: []Claim{{Origin: origin, Tip: last(batches)}}}, v.Frame(false))
+		require.Nil(t, v.Frame(false))
+	}
+	whole := v.Frame(true)
+	require.Len(t, whole.Claims, 4)
+	require.Len(t, whole.Names, maxNames)
+}
+
 func FuzzFrame(f *testing.F) {
 	tip := block.Tip{Incarnation: 1, Number: 3}
-	f.Add((&Frame{Charter: 1, Names: make([]unit.Hash, 2), Claims: []Claim{{}, {tip, 2}, {}, {}, {tip, 0}}}).Append(nil))
+	f.Add((&Frame{Charter: 1, Names: make([]unit.Hash, 2), Claims: []Claim{{1, tip, 2}, {4, tip, 0}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		frame, err := wire.Decode[Frame](raw)
 		if err != nil {

@@ -11,17 +11,18 @@ import (
 // maxNames is how many cuts a Frame names: those of the open height and the next, and one that lost a round.
 const maxNames = 3
 
-// A Frame is all that a validator claims. It is the same for every peer, and replaces the last, so any may be lost.
+// A Frame tells every peer alike what is new in its sender's claims. Now and then one repeats them all, so any may be lost.
 type Frame struct {
 	Charter charter.Number // the newest that its sender knows
 	Names   []unit.Hash    // of the last cuts that its sender has heard of
-	Claims  []Claim        // by lane
+	Claims  []Claim
 }
 
 // A Claim says that its sender holds a batch and the uncommitted ones before it, and has found them sound.
-// The zero Claim claims nothing.
+// It stands until the next in its lane.
 type Claim struct {
-	Tip block.Tip
+	Origin unit.Validator
+	Tip    block.Tip
 	// Floor is the number of the batch among those at which the sender's floor is on its disk, or 0.
 	Floor uint64
 }
@@ -45,21 +46,14 @@ func (f *Frame) Read(r *wire.Reader) {
 	f.Claims = wire.List[Claim](r, genesis.MaxValidators)
 }
 
-// Append encodes c. Most lanes of a quiet network have no claim, so that takes one byte.
+// Append encodes c.
 func (c *Claim) Append(b []byte) []byte {
-	if *c == (Claim{}) {
-		return wire.AppendBool(b, false)
-	}
-	return wire.AppendUint(c.Tip.Append(wire.AppendBool(b, true)), c.Floor)
+	return wire.AppendUint(c.Tip.Append(wire.AppendUint(b, c.Origin)), c.Floor)
 }
 
 // Read decodes c.
 func (c *Claim) Read(r *wire.Reader) {
-	if !r.Bool() {
-		return
-	}
+	c.Origin = wire.UpTo[unit.Validator](r, genesis.MaxValidators-1)
 	c.Tip.Read(r)
-	if c.Floor = wire.UpTo(r, c.Tip.Number); c.Tip.Number == 0 {
-		r.Fail("a claim names no batch")
-	}
+	c.Floor = wire.UpTo(r, c.Tip.Number)
 }

@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -110,11 +111,22 @@ func (net *network) save(i int) {
 	v.Saved(floors)
 }
 
-// frame is a validator's, as its peers would decode it.
-func (net *network) frame(v int) *Frame {
-	f, err := wire.Decode[Frame](net.validators[v].Frame().Append(nil))
+// frame is a validator's whole one, as its peers would decode it.
+func (net *network) frame(v int) *Frame { return net.decoded(net.validators[v].Frame(true)) }
+
+func (net *network) decoded(sent *Frame) *Frame {
+	f, err := wire.Decode[Frame](cmp.Or(sent, new(Frame)).Append(nil))
 	require.NoError(net.tb, err)
 	return f
+}
+
+func (f *Frame) claimIn(origin unit.Validator) block.Tip {
+	for _, claim := range f.Claims {
+		if claim.Origin == origin {
+			return claim.Tip
+		}
+	}
+	return block.Tip{}
 }
 
 // exchange has some validators review, save and tell each other, until there is no more to say.

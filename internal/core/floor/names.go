@@ -22,7 +22,8 @@ type naming struct {
 // Name is that of View.
 func (t *Tally) Name(cut unit.Hash) {
 	if !slices.Contains(t.names, cut) {
-		t.names = append(t.names[max(len(t.names)+1-maxNames, 0):], cut)
+		dropped := max(len(t.names)+1-maxNames, 0)
+		t.names, t.toldNames = append(t.names[dropped:], cut), max(t.toldNames-dropped, 0)
 	}
 }
 

@@ -38,7 +38,7 @@ type awaitedClaim struct {
 // maxAwaited covers over a second of frames. Beyond it the last place goes to the newest claim.
 const maxAwaited = 64
 
-// about is nil if the validator's frames have no such lane.
+// about may be nil if the validator has claimed nothing in the lane.
 func (v *voice) about(origin unit.Validator) *saying {
 	if int(origin) >= len(v.said) {
 		return nil
@@ -53,9 +53,9 @@ func (t *Tally) Hear(from unit.Validator, f *Frame, now Instant) {
 	}
 	v := &t.voices[from]
 	v.charter = f.Charter
-	v.said = append(v.said, make([]saying, max(len(f.Claims)-len(v.said), 0))...)
-	for origin, claim := range f.Claims {
-		v.said[origin].newest = claim
+	for _, claim := range f.Claims {
+		v.said = append(v.said, make([]saying, max(int(claim.Origin)+1-len(v.said), 0))...)
+		v.said[claim.Origin].newest = claim
 	}
 	v.noteNames(f.Names, now)
 }

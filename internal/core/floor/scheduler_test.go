@@ -119,11 +119,11 @@ func (s *schedule) step() {
 
 // lie has every liar tell a validator that it has saved a floor at one batch of each lane.
 func (s *schedule) lie(to int) {
-	f := &Frame{Claims: make([]Claim, len(s.validators))}
+	f := new(Frame)
 	for _, origin := range s.origins {
 		if made := s.made[origin]; len(made) > 0 {
 			tip := recent(s, made, 3).Tip()
-			f.Claims[origin] = Claim{tip, tip.Number}
+			f.Claims = append(f.Claims, Claim{origin, tip, tip.Number})
 		}
 	}
 	for _, liar := range s.liars {
@@ -134,11 +134,11 @@ func (s *schedule) lie(to int) {
 // review also checks that enough honest validators have claimed each floor to have it pulled.
 func (s *schedule) review(v int) {
 	s.validators[v].Review(s.now)
-	f := s.frame(v)
+	f := s.decoded(s.validators[v].Frame(s.random.IntN(4) == 0))
 	s.frames = append(s.frames, sent{v, f})
 	floors := s.validators[v].FloorsAt(s.now)
 	for _, origin := range s.origins {
-		for _, b := range s.uncommitted(origin, f.Claims[origin].Tip) {
+		for _, b := range s.uncommitted(origin, f.claimIn(origin)) {
 			if s.claimed[b.Hash] == nil {
 				s.claimed[b.Hash] = map[int]bool{}
 			}

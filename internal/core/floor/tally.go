@@ -40,6 +40,9 @@ type Tally struct {
 	chains [genesis.MaxValidators]chain
 	voices [genesis.MaxValidators]voice // this validator's among them
 	names  []unit.Hash                  // see View.Name
+
+	toldClaims [genesis.MaxValidators]Claim
+	toldNames  int // so many of the names have been in a frame
 }
 
 // NewTally claims nothing until it has Terms.
@@ -71,12 +74,12 @@ func (t *Tally) Committed(terms Terms) {
 	t.speak()
 }
 
-// Review claims what has been stored, and raises the floors. It reports whether it has done either.
-func (t *Tally) Review(now Instant) (claimed, floored bool) {
+// Review claims what has been stored, and raises the floors. It reports whether any has risen.
+func (t *Tally) Review(now Instant) (floored bool) {
 	sitting, enough := t.terms.Seats.Sitting(), ThresholdsOf(t.terms.Seats).Floor
 	for origin := range t.lanes() {
 		limit := min(Quota(t.terms.Budget, origin, sitting), t.terms.Budget.LaneOf(origin).Credit)
-		claimed = t.claim(origin, limit) || claimed
+		t.claim(origin, limit)
 	}
 	t.speak()
 	for origin := range t.lanes() {
@@ -85,14 +88,14 @@ func (t *Tally) Review(now Instant) (claimed, floored bool) {
 			floored = c.raiseFloor(t.backed(origin, t.terms.Seats, enough, claimedNumber, c.has), now) || floored
 		}
 	}
-	return claimed, floored
+	return floored
 }
 
-// claim lengthens a lane's chain up to so much work, and reports whether it has grown.
-func (t *Tally) claim(origin unit.Validator, limit lane.Work) (grew bool) {
+// claim lengthens a lane's chain up to so much work.
+func (t *Tally) claim(origin unit.Validator, limit lane.Work) {
 	c := &t.chains[origin]
 	if c.isAhead() {
-		return false
+		return
 	}
 	tip, room := c.committed, limit-c.work()
 	if len(c.links) > 0 {
@@ -105,9 +108,8 @@ func (t *Tally) claim(origin unit.Validator, limit lane.Work) (grew bool) {
 		}
 		t.store.SetPinned(b.Batch, true)
 		c.links = append(c.links, link{Batch: b.Batch})
-		tip, room, grew = b.Tip(), room-b.Work(), true
+		tip, room = b.Tip(), room-b.Work()
 	}
-	return grew
 }
 
 // FloorsAt is that of View.
@@ -176,18 +178,27 @@ func (t *Tally) speak() {
 	own.charter, own.said = t.terms.Newest, own.said[:0]
 	for origin := range t.lanes() {
 		c := &t.chains[origin]
-		claim := Claim{Tip: c.tipAt(len(c.links)), Floor: c.tipAt(c.saved).Number}
+		claim := Claim{Origin: origin, Tip: c.tipAt(len(c.links)), Floor: c.tipAt(c.saved).Number}
 		own.said = append(own.said, saying{newest: claim, known: claim})
 	}
 }
 
-// Frame is what to tell the peers.
-func (t *Tally) Frame() *Frame {
+// Frame is what to tell the peers: the claims and names that no frame has had, or else all. It is nil if there is no such claim.
+func (t *Tally) Frame(isWhole bool) *Frame {
 	own := &t.voices[t.self]
-	f := &Frame{Charter: own.charter, Names: slices.Clone(t.names), Claims: make([]Claim, len(own.said))}
+	f := &Frame{Charter: own.charter}
 	for origin, s := range own.said {
-		f.Claims[origin] = s.newest
+		if s.newest.Tip != (block.Tip{}) && (isWhole || s.newest != t.toldClaims[origin]) {
+			f.Claims, t.toldClaims[origin] = append(f.Claims, s.newest), s.newest
+		}
 	}
+	if len(f.Claims) == 0 {
+		return nil
+	}
+	if isWhole {
+		t.toldNames = 0
+	}
+	f.Names, t.toldNames = slices.Clone(t.names[t.toldNames:]), len(t.names)
 	return f
 }
 

@@ -23,8 +23,11 @@ import (
 )
 
 const (
-	// repeatClaims is how often claims that have not changed are sent again, in case a frame was lost.
-	repeatClaims = 300 * time.Millisecond
+	// Only a cancel waits for claims. So they are made promptly for hurryFor after a batch with one, and otherwise once
+	// in each claimBeat. Every beat of a hurry repeats all the claims, and at other times every calmBeats-th does.
+	hurryFor  = unit.Second
+	claimBeat = 250 * time.Millisecond
+	calmBeats = 4
 	// A frame waits up to syncWait for the floors that have just risen to be saved, so that it can tell of them too.
 	syncWait = 5 * time.Millisecond
 )
@@ -44,7 +47,6 @@ type claimer struct {
 
 	// Guarded by mu.
 	isRestored bool
-	hasNews    bool      // the frame has changed since it was last sent
 	received   block.Tip // the last that the Publisher was told of
 }
 
@@ -92,12 +94,27 @@ func (g *claimer) onClaims(from unit.Validator, f *floor.Frame) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.tally.Hear(from, f, g.Now())
-	if int(g.cfg.Self) < len(f.Claims) {
-		if own := f.Claims[g.cfg.Self]; g.received.Before(block.Tip{Incarnation: own.Tip.Incarnation, Number: own.Floor}) {
-			g.giveReceipts()
-		}
+	raisesOwnLane := func(c floor.Claim) bool {
+		return c.Origin == g.cfg.Self && g.received.Before(block.Tip{Incarnation: c.Tip.Incarnation, Number: c.Floor})
 	}
-	g.claimWake.raise()
+	if slices.ContainsFunc(f.Claims, raisesOwnLane) {
+		g.giveReceipts()
+	}
+	g.wakeClaims()
+}
+
+// noteForClaims follows each verified batch. It needs the lock.
+func (g *holdings) noteForClaims(b lane.Checked) {
+	if hasCancel(b) {
+		g.claimsHurryUntil = g.now() + hurryFor
+	}
+}
+
+// wakeClaims follows whatever may raise a claim or a floor. It needs the lock.
+func (g *holdings) wakeClaims() {
+	if g.now() < g.claimsHurryUntil {
+		g.claimWake.raise()
+	}
 }
 
 // giveReceipts needs the lock.
@@ -122,7 +139,7 @@ func (g *claimer) commitClaims(state Ledger) {
 		Seats: known.Terms(known.next).Validators, NewestSeats: known.Newest().Validators,
 	})
 	g.cfg.Cuts.Release(func(origin unit.Validator, tip block.Tip) bool { return !g.tally.Needs(origin, tip) })
-	g.claimWake.raise()
+	g.wakeClaims()
 }
 
 // restoreFloors reads back what the last run saved beyond a cut.
@@ -142,15 +159,15 @@ func (g *claimer) restoreFloors(committed block.Cut) {
 }
 
 func (g *claimer) claimLoop(ctx context.Context) {
-	repeat := time.NewTimer(repeatClaims)
-	defer repeat.Stop()
-	for ctx.Err() == nil {
-		isRepeat := false
+	beat := time.NewTicker(claimBeat)
+	defer beat.Stop()
+	for beats := 0; ctx.Err() == nil; {
+		isBeat := false
 		select {
 		case <-g.claimWake:
-		case <-repeat.C:
-			isRepeat = true
-			repeat.Reset(repeatClaims)
+		case <-beat.C:
+			isBeat = true
+			beats++
 		case <-ctx.Done():
 			return
 		}
@@ -158,24 +175,21 @@ func (g *claimer) claimLoop(ctx context.Context) {
 			continue
 		}
 		next := time.Now().Add(claimInterval(g.seats().Sitting()))
-		if rose := g.reviewClaims(); rose || isRepeat { // What failed to be saved is tried again.
+		rose, isHurried := g.reviewClaims()
+		if rose || isBeat { // What failed to be saved is tried again.
 			g.awaitSync()
 		}
-		if frame := g.frameToSend(isRepeat); frame != nil {
-			g.cfg.Orders.Broadcast(mesh.KindClaims, frame.Append(nil))
-			repeat.Reset(repeatClaims)
-		}
+		g.sendClaims(isBeat && (isHurried || beats%calmBeats == 0))
 		_ = watch.Sleep(ctx, time.Until(next))
 	}
 }
 
-func (g *claimer) reviewClaims() (floorsRose bool) {
+func (g *claimer) reviewClaims() (floorsRose, isHurried bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	claimed, floorsRose := g.tally.Review(g.Now())
-	g.hasNews = g.hasNews || claimed
+	floorsRose = g.tally.Review(g.Now())
 	g.giveReceipts()
-	return floorsRose
+	return floorsRose, g.now() < g.claimsHurryUntil
 }
 
 // awaitSync has the floors saved, and waits a moment for that.
@@ -188,19 +202,13 @@ func (g *claimer) awaitSync() {
 	}
 }
 
-// frameToSend is nil if the peers need none.
-func (g *claimer) frameToSend(isRepeat bool) *floor.Frame {
+func (g *claimer) sendClaims(isWhole bool) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if !g.hasNews && !isRepeat {
-		return nil
+	frame := g.tally.Frame(isWhole)
+	g.mu.Unlock()
+	if frame != nil {
+		g.cfg.Orders.Broadcast(mesh.KindClaims, frame.Append(nil))
 	}
-	g.hasNews = false
-	frame := g.tally.Frame()
-	if !slices.ContainsFunc(frame.Claims, func(c floor.Claim) bool { return c != floor.Claim{} }) {
-		return nil
-	}
-	return frame
 }
 
 func (g *claimer) saveFloorsLoop(ctx context.Context) {
@@ -228,8 +236,7 @@ func (g *claimer) saveFloors() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.tally.Saved(floors)
-	g.hasNews = true
 	g.giveReceipts()
-	g.claimWake.raise()
+	g.wakeClaims()
 	return nil
 }

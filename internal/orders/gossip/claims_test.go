@@ -242,7 +242,7 @@ func TestAReceivedCancelOutlivesAPowerCutAndItsOrigin(t *testing.T) {
 
 		net.lose(func(_, _ int, kind mesh.Kind) bool { return kind == mesh.KindAdvert })
 		net.start(3)
-		time.Sleep(time.Second)
+		time.Sleep((calmBeats + 4) * claimBeat)
 		require.Equal(net, cancelled, net.seats[3].Floored(1)[0], "a proposer has not fetched the floor of its only holder")
 	})
 }
@@ -253,12 +253,17 @@ func TestALostFrameIsSentAgain(t *testing.T) {
 		e := net.publish(0, lanetest.Cancels)
 		require.False(net, net.awaitReceipt(0, e, time.Second))
 		net.loses.Store(nil)
-		require.True(net, net.awaitReceipt(0, e, time.Second))
+		require.True(net, net.awaitReceipt(0, e, (calmBeats+3)*claimBeat))
 	})
 }
 
 // The origin and as many others as may lie claim the batches, and serve none. No advert gets through.
 func TestAProposerHoldsEveryFloorThatIsDueThoughItsOriginKeepsItBack(t *testing.T) {
+	keepBatchesFromAProposer(t, lanetest.Cancels)
+	keepBatchesFromAProposer(t, lanetest.Orders)
+}
+
+func keepBatchesFromAProposer(t *testing.T, sign func(unit.ID, int) *envelope.Envelope) {
 	const size, proposer, voter, origin = 13, 0, 1, 12
 	inFloorNetwork(t, size, genesis.Protocol4, func(net *floorNetwork) {
 		net.lose(func(from, to int, kind mesh.Kind) bool {
@@ -266,7 +271,7 @@ func TestAProposerHoldsEveryFloorThatIsDueThoughItsOriginKeepsItBack(t *testing.
 			return kind == mesh.KindAdvert || isLiar && to == proposer && kind != mesh.KindClaims
 		})
 		for range 100 {
-			net.publish(origin, lanetest.Orders)
+			net.publish(origin, sign)
 			time.Sleep(50 * time.Millisecond)
 			due := net.seats[voter].FloorsAt(net.seats[voter].Now() - floor.Grace + floor.Instant(span(crossing)))[origin]
 			require.GreaterOrEqual(net, net.seats[proposer].Claimed(5)[origin].Number, due.Number)
@@ -282,6 +287,18 @@ func TestNothingIsPulledThatComesByItself(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		require.Zero(net, net.sent[mesh.KindRelay].Load())
+	})
+}
+
+func TestWithNoCancelsClaimsAreMadeOnlyOnTheBeat(t *testing.T) {
+	inFloorNetwork(t, 4, genesis.Protocol4, func(net *floorNetwork) {
+		before, began := net.sent[mesh.KindClaims].Load(), time.Now()
+		for i := range 300 {
+			net.publish(i%4, lanetest.Orders)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.LessOrEqual(net, net.sent[mesh.KindClaims].Load()-before, 4*4*int64(1+time.Since(began)/claimBeat))
+		require.NotZero(net, net.seats[0].floorIn(1))
 	})
 }
 

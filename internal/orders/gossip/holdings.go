@@ -27,6 +27,8 @@ type holdings struct {
 	peers   []peer
 	readers []*reader
 	stats   Stats
+
+	claimsHurryUntil unit.Time // see claims.go
 }
 
 // A reader is a call of Read that is waiting.
@@ -56,7 +58,7 @@ func (g *holdings) firstNamed(cut block.Cut) unit.Time {
 
 // wakeReaders must follow every addition to the store.
 func (g *holdings) wakeReaders() {
-	g.claimWake.raise()
+	g.wakeClaims()
 	for _, r := range g.readers {
 		if r.walk.Done() {
 			r.done.raise()

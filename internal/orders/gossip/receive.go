@@ -329,6 +329,7 @@ func (g *intake) accept(d *delivery, now unit.Time) {
 		g.onAnswered(d.from, d.served.sent, now)
 		return
 	}
+	g.noteForClaims(d.checked)
 	if d.route == lane.Own {
 		g.store.Add(d.checked, lane.Own, now)
 		g.noteTransit(d.checked.Batch)
