@@ -111,10 +111,11 @@ func checkForm(txs [][]byte) error {
 	return err
 }
 
-// premature reports whether a block's cut is dated too far ahead of this validator's clock for it to get a prevote.
-func premature(txs [][]byte) bool {
+// isUntimely reports whether a block's cut is dated too far from this validator's clock for it to get a prevote.
+func (n *node) isUntimely(txs [][]byte) bool {
 	header := headerOf(txs)
-	return !header.Reset && witness.IsPremature(header.Time)
+	hasCut := len(txs) > 0 && !header.Reset
+	return hasCut && (witness.IsPremature(header.Time) || n.witness.HasExpired(header.Time, header.Height))
 }
 
 // backs reports whether this validator needs no other's prevote for a block. It needs them if the cut is early or outdated, or

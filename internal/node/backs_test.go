@@ -28,7 +28,7 @@ func TestACertificateIsNotEnoughForACutThatIsFarFromTheClock(t *testing.T) {
 		state := ledger.New(cfg.Genesis)
 		r := match.New(cfg.Genesis).Run(state, match.Input{Height: 1, Time: unit.TimeOf(time.Now().Add(off)), Cut: state.Cut()})
 		txs := testkit.Certify(cfg.Genesis, r.Header, r.Body).Txs()
-		if got := !v.Premature(txs) && v.Backs(ended, txs); got != enough {
+		if got := !v.Untimely(txs) && v.Backs(ended, txs); got != enough {
 			t.Errorf("that a certified cut which is %v from the clock gets a prevote is %v", off, got)
 		}
 	}

@@ -27,10 +27,10 @@ type Hosted struct {
 	Absent  func(validator int) bool
 	Backs   func(ctx context.Context, txs [][]byte) bool
 	// These are as in engine.Config.
-	Fair      func(ctx context.Context, offer engine.Offer) bool
-	Waiver    func(height uint64) int64
-	Saves     func(ctx context.Context, txs [][]byte) bool
-	Premature func(txs [][]byte) bool
+	Fair     func(ctx context.Context, offer engine.Offer) bool
+	Waiver   func(height uint64) int64
+	Saves    func(ctx context.Context, txs [][]byte) bool
+	Untimely func(txs [][]byte) bool
 
 	Archive *archive.Archive
 	Saver   *archive.Saver
@@ -53,7 +53,7 @@ func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, 
 		return nil, err
 	}
 	return &Hosted{
-		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs, Saves: n.witness.AwaitSaved, Premature: premature,
+		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs, Saves: n.witness.AwaitSaved, Untimely: n.isUntimely,
 		Fair: n.isFair, Waiver: n.witness.Waiver,
 		Archive: n.archive, Saver: n.saver, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
 	}, nil

@@ -140,6 +140,7 @@
 - [Bug 1662: a repeated send's "insufficient funds" was taken for proof that nothing was sent](fixed/api/bug-1662-want-of-funds-after-a-repeat.md)
 - [Bug 1880: a payment of a negative amount was called received](fixed/api/bug-1880-negative-payment-is-received.md)
 - [Bug 1940: in an overload, cancels waited for seconds behind their senders' orders](fixed/api/bug-1940-cancels-behind-their-senders-orders.md)
+- [Bug 1942: an observer called cancels received on the word of an upstream of 0.2.0](fixed/api/bug-1942-an-upstream-of-the-second-release.md)
 
 ## fixed/bridge
 
@@ -286,6 +287,8 @@
 - [Bug 1205: liars and laggards pass for witnesses, and the chain forks](fixed/consensus/bug-1205-liars-pass-for-witnesses.md)
 - [Bug 1602: a validator could sign at a height without having kept the commit before it](fixed/consensus/bug-1602-last-commit-not-kept.md)
 - [Bug 1653: a signer that hung was dropped after 5 s, and not 2](fixed/consensus/bug-1653-hung-signer.md)
+- [Bug 1943: a key that moved under 0.2.0 could leave a trusted record behind](fixed/consensus/bug-1943-marks-of-the-second-release.md)
+- [Bug 1944: orders filled long after their deadlines, in a block from before a halt](fixed/consensus/bug-1944-an-old-block-after-a-halt.md)
 
 ## fixed/ledger
 

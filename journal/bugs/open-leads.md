@@ -8,7 +8,6 @@ The project's own testers left these. None has a number yet.
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
-| The fixes to cancels | An observer behind 0.2.0 can be told that a protected order's split replacement is assured | By reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The measure of costs | Among 60 validators on one disk, [the fill's p99 was 1.8 s and more](../runs/measurements/cost-of-the-fixes.md), where 0.2.0 gave 0.7 to 1.1 s. The syncs of bugs 1470 and 1602 may make a busy host hurt more. Time both under the same load on the disk | Two runs of six, those with the busiest host. The other four gave 0.8 to 0.9 s |
 | | A receipt's median p99 at the peak [rose from 0.6 s to over 0.8 s](../runs/measurements/cost-of-the-fixes.md) after 944255f9. Which fix did it is not known | In two series, one on a quiet host |
@@ -16,7 +15,7 @@ The project's own testers left these. None has a number yet.
 | | Three validators took about 9 s each to rebuild the book from a copy of two chunks and 105 blocks, where 83 blocks had taken 0.4 s. `matchAgain` waits for a durable write after each block, and the disk was busy | Once; the cause by reading |
 | | The storm's `mayDoubt` excuses a leaver's `catching_up`, but not the `unknown_outcome` that its observer must make of it. With that excused too, the record of seed 503693 passes P51. The storm is unchanged, so `seats` with an observer can fail so again. It also holds P40 to 15 s where the promise allows 30 | Once, traced |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
-| | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. A key that moves to another folder under 0.2.0 may leave its old folder trusted | By reading |
+| | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
 | | In an overload 28 received envelopes had no outcome. One may have been a move | Not traced |
 | The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |

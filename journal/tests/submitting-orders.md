@@ -14,3 +14,5 @@ Nobody but their author has reviewed these yet.
 | The harness of `api` | A stream's orders give way only after an hour | So a busy machine sheds none. The tests in `pipeline_test.go` have the true time |
 | `TestARequestThatIsNotAnsweredEndsTheSession` | It calls `begin`, where `submit` is gone | The same assertions |
 | `TestAReceivedCancelOutlivesPowerCutsOfAll` | Its validator has a book at first | Without one it now refuses the order that the test puts between its cancels |
+| `TestAnEarlierReleasesMarkCountsUnlessTheKeyMayHaveMoved`, `TestAnUpgradeAfterGoingBackKeepsTheRecord` | Now `TestNoMarkOfTheSecondReleaseIsTrusted` and `TestAnUpgradeAfterGoingBackToTheSecondReleaseDoubtsTheRecord` | They require doubt where they allowed trust |
+| `TestTheStatusOfAnEarlierReleaseIsRead` | Replaced by `TestAnUpstreamOfTheSecondReleaseIsGivenNothingUntilItIsUpgraded` | That status is still read, and now refused |

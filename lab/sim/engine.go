@@ -198,7 +198,7 @@ func (e *engine) mayVoteFor(p *proposal) bool {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	ayes := e.world.power(func(m *machine) bool { return p.ayes[m.id] })
-	if e.liar == nil && e.Premature(p.txs) {
+	if e.liar == nil && e.Untimely(p.txs) {
 		return ayes >= e.genesis.Validators.Quorum()
 	}
 	if e.liar != nil || e.Backs(ended, p.txs) {

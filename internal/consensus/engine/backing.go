@@ -5,8 +5,8 @@ package engine
 // has prevoted for it. One of those is honest, so by induction some honest validator backs it.
 //
 // A block's date needs more than one honest validator, since a clock can be wrong and the ledger's time never goes
-// back. So a validator does not prevote for a block that Config.Premature finds too far ahead, unless a quorum has
-// prevoted for it. Any block on which somebody is locked has such a quorum.
+// back. And f+1 prevotes may be from before a halt. So a validator does not prevote for a block that Config.Untimely
+// finds too far from its clock, unless a quorum has prevoted for it. Any block on which somebody is locked has such a quorum.
 //
 // CometBFT would prevote at once, so a peer's proposal is kept from it until those rules are met.
 // A proposal that is held is like one that has not yet arrived, so validators that differ over it can lose a round and
@@ -32,7 +32,7 @@ type backed struct {
 }
 
 func (b *backed) await(ctx context.Context, held *heldProposal) bool {
-	for b.cfg.Premature(held.txs) {
+	for b.cfg.Untimely(held.txs) {
 		if watch.Sleep(ctx, proposalPoll) != nil {
 			return false
 		}
@@ -41,7 +41,7 @@ func (b *backed) await(ctx context.Context, held *heldProposal) bool {
 }
 
 func (b *backed) isShownBy(votes *cstypes.HeightVoteSet, held *heldProposal) bool {
-	return b.rules.Endorsed(held.BlockID.Hash, votes, held.Round) && (!b.cfg.Premature(held.txs) || hasPolka(held.Proposal, votes))
+	return b.rules.Endorsed(held.BlockID.Hash, votes, held.Round) && (!b.cfg.Untimely(held.txs) || hasPolka(held.Proposal, votes))
 }
 
 // hasPolka reports whether a quorum has prevoted for a proposal's block, in its round or an earlier one.

@@ -68,7 +68,7 @@ func TestABlockThatIsDatedAheadNeedsAQuorumOfClocks(t *testing.T) {
 			w.apps[3].blockBytes = postdatedBytes
 			for v := range w.configs {
 				w.configs[v].ProposeTimeout = time.Second
-				w.configs[v].Premature = func(txs [][]byte) bool { return v < c.rightClocks && len(txs[1]) == postdatedBytes }
+				w.configs[v].Untimely = func(txs [][]byte) bool { return v < c.rightClocks && len(txs[1]) == postdatedBytes }
 			}
 			w.start(w.all()...)
 			w.awaitTurnsForAll()

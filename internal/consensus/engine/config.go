@@ -150,9 +150,9 @@ type Config struct {
 	// Waiver gives the power whose prevotes show that instead, among the validators of a height. See fairness.go.
 	Fair   func(ctx context.Context, offer Offer) bool
 	Waiver func(height uint64) int64
-	// Premature, if set, reports that a block is dated too far ahead of this validator's clock. It is called from
+	// Untimely, if set, reports that a block is dated too far from this validator's clock. It is called from
 	// several goroutines and must not block. See backing.go.
-	Premature func(txs [][]byte) bool
+	Untimely func(txs [][]byte) bool
 	// CheckForm, if set, returns an error for txs that no honest validator would propose in any state. It is given
 	// the blocks of failed rounds, and may be called while the App is.
 	CheckForm func(txs [][]byte) error
@@ -192,8 +192,8 @@ func (c Config) withDefaults() Config {
 		c.Fair = func(context.Context, Offer) bool { return true }
 		c.Waiver = func(uint64) int64 { return 0 }
 	}
-	if c.Premature == nil {
-		c.Premature = func([][]byte) bool { return false }
+	if c.Untimely == nil {
+		c.Untimely = func([][]byte) bool { return false }
 	}
 	if c.CheckForm == nil {
 		c.CheckForm = func([][]byte) error { return nil }

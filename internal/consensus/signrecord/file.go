@@ -37,6 +37,8 @@ type File struct {
 	found   string // the digest of the version that was read
 	keyMark mark   // empty until UseWith
 
+	isVouched bool // marked rests on an operator's word
+
 	// opened is the identity of the file that was read, if there was one.
 	opened string
 	// made is the identity of the file, if this process has made it, and writes is how often it has been written over.
@@ -301,7 +303,7 @@ func (f *File) write(record Record) error {
 	if err != nil {
 		return err
 	}
-	if err := f.install(digest(text), record.Last(), func() error { return durable.Overwrite(f.path, contents, int64(index)*pageBytes) }); err != nil {
+	if err := f.install(digest(text), func() error { return durable.Overwrite(f.path, contents, int64(index)*pageBytes) }); err != nil {
 		return err
 	}
 	f.writes = write
@@ -326,7 +328,7 @@ func (f *File) replace(record Record) error {
 	if err := errors.Join(err, draft.Close()); err != nil {
 		return err
 	}
-	if err := f.install(version, record.Last(), func() error { return durable.Rename(draftPath, f.path) }); err != nil {
+	if err := f.install(version, func() error { return durable.Rename(draftPath, f.path) }); err != nil {
 		return err
 	}
 	f.made, f.writes = identity, 0
@@ -335,9 +337,9 @@ func (f *File) replace(record Record) error {
 
 // install has put make a version durable. The mark names both versions meanwhile, so that a kill is never taken
 // for a rollback. It names only the new one before that one's signature can leave.
-func (f *File) install(version string, last Step, put func() error) error {
+func (f *File) install(version string, put func() error) error {
 	if f.marked != "" {
-		if err := f.setMarks(last, f.marked, version); err != nil {
+		if err := f.setMarks(f.marked, version); err != nil {
 			return err
 		}
 	}
@@ -345,7 +347,7 @@ func (f *File) install(version string, last Step, put func() error) error {
 		return err
 	}
 	f.marked = version
-	return f.setMarks(last, version)
+	return f.setMarks(version)
 }
 
 // fill writes a record to both pages of a draft, and syncs it. It returns the draft's identity and the record's digest.

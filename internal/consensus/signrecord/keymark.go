@@ -36,38 +36,19 @@ func (f *File) checkKeyMark() error {
 	}
 	digests := f.keyMark.read()
 	switch hasSigned := f.record.Last() != (Step{}); {
-	case f.Loss == nil && f.hasSignedSince(digests) && folderMark.isNewest():
-		// The key went back to a release that keeps only the folder's mark.
 	case len(digests) > 0 && !slices.Contains(digests, f.found) && (f.Loss == nil || isLikeReboot(f.Loss)):
 		f.lose(errRolledBack)
-	case len(digests) == 0 && f.Loss == nil && hasSigned && !folderMark.isNewest():
+	case len(digests) == 0 && f.Loss == nil && hasSigned && !(f.isVouched && folderMark.isNewest()):
+		// 0.2.0 kept only folders' marks, which do not say whose they are.
 		f.lose(errMayHaveMoved)
 	}
 	if f.marked == "" {
 		return nil
 	}
-	return f.setKeyMark(f.record.Last(), f.marked)
+	return f.keyMark.set(f.marked)
 }
 
-// stepWord begins a key's mark, and has the last step that the key signed.
-const stepWord = "step/%d/%d/%d"
-
-func (f *File) setKeyMark(last Step, digests ...string) error {
-	return f.keyMark.set(append([]string{fmt.Sprintf(stepWord, last.Height, last.Round, last.phase)}, digests...)...)
-}
-
-// hasSignedSince reports whether a key's mark names a signature, and the record has a later one.
-func (f *File) hasSignedSince(words []string) bool {
-	if len(words) == 0 {
-		return false
-	}
-	var marked Step
-	_, err := fmt.Sscanf(words[0], stepWord, &marked.Height, &marked.Round, &marked.phase)
-	return err == nil && marked != (Step{}) && f.record.Last().After(marked)
-}
-
-// isNewest reports whether no folder's mark has been written since this one. An earlier release kept only those, and
-// they do not say whose they are, so any later one may be the same key's.
+// isNewest reports whether no folder's mark has been written since this one. Any later one may be the same key's.
 func (m mark) isNewest() bool {
 	own, err := os.Stat(string(m))
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
@@ -54,17 +53,15 @@ func TestANodeAndItsSignerMayShareAMachine(t *testing.T) {
 	check(t, use(t, node, Node).Loss)
 }
 
-// Without UseWith, a record leaves only its folder's mark, as the release before did.
-func TestAnEarlierReleasesMarkCountsUnlessTheKeyMayHaveMoved(t *testing.T) {
+// Without UseWith, a record leaves only its folder's mark, as 0.2.0 did. That does not say whose it is. Here the key has moved,
+// and then the old folder has been started once more, so that its mark is the newest.
+func TestNoMarkOfTheSecondReleaseIsTrusted(t *testing.T) {
 	old, moved := twoHomes(t)
-	check(t, voteAt(open(t, old), 5))
-	earlier := time.Now().Add(-time.Minute)
-	check(t, os.Chtimes(string(markFor(t, old)), earlier, earlier))
-	check(t, voteAt(open(t, moved), 6))
-	if f := use(t, old, Node); f.Record().ForgotTo != Unknown {
-		t.Errorf("it believes %+v", f.Record())
+	check(t, voteAt(open(t, moved), 9))
+	check(t, voteAt(open(t, old), 6))
+	if f := use(t, old, Node); f.Loss != errMayHaveMoved || f.Record().ForgotTo != Unknown {
+		t.Errorf("the loss is %v, and it believes %+v", f.Loss, f.Record())
 	}
-	check(t, use(t, moved, Node).Loss)
 }
 
 func TestAWriterStopsIfAnotherHasReplacedItsRecord(t *testing.T) {
@@ -79,11 +76,13 @@ func TestAWriterStopsIfAnotherHasReplacedItsRecord(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeAfterGoingBackKeepsTheRecord(t *testing.T) {
+func TestAnUpgradeAfterGoingBackToTheSecondReleaseDoubtsTheRecord(t *testing.T) {
 	path, _ := twoHomes(t)
 	check(t, voteAt(use(t, path, Node), 5))
 	check(t, voteAt(open(t, path), 6))
-	check(t, use(t, path, Node).Loss)
+	if loss := use(t, path, Node).Loss; loss == nil {
+		t.Error("it is trusted")
+	}
 }
 
 func TestGoingBackDoesNotRedeemARecordThatAMoveLeftBehind(t *testing.T) {

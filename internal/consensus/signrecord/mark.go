@@ -29,7 +29,7 @@ const RuntimeDirVariable = "HALYARD_RUNTIME_DIR"
 
 const (
 	sharedMemory = "/dev/shm"
-	// markBytes has room for the boot, a step and two digests.
+	// markBytes has room for the boot and two digests, and for the step that an earlier release put before them.
 	markBytes = 256
 	// vouchedWord is in a mark that rests on an operator's word, and not on a write.
 	vouchedWord = "vouched"
@@ -42,7 +42,7 @@ var (
 	errUnvouched  = errors.New("the first release wrote it, and `halyard upgrade agree --vouch` has not vouched for it since this machine started")
 	errRolledBack = errors.New("this machine has written a newer one, so it is from a snapshot")
 
-	errMayHaveMoved = errors.New("an earlier release wrote it, and some key has since signed from another folder of this machine")
+	errMayHaveMoved = errors.New("an earlier release wrote it, and the key may since have signed from another folder of this machine")
 
 	// thisBoot begins every mark, so that none outlives a reboot even if its folder does.
 	thisBoot = sync.OnceValue(func() string { return "boot-" + strings.TrimSpace(bootID()) })
@@ -99,7 +99,7 @@ func (f *File) checkMark(text []byte) error {
 	_, origin, _ := decode(text) // The caller has checked it.
 	switch digests := m.read(); {
 	case slices.Contains(digests, digest(text)):
-		f.marked = digest(text)
+		f.marked, f.isVouched = digest(text), !origin.Marked
 	case len(digests) > 0:
 		f.Loss = errRolledBack
 	case !origin.Marked:
@@ -122,9 +122,9 @@ func markOf(record string) (mark, error) {
 }
 
 // setMarks sets the folder's mark, and the key's once that is known.
-func (f *File) setMarks(last Step, digests ...string) error {
+func (f *File) setMarks(digests ...string) error {
 	if f.keyMark != "" {
-		if err := f.setKeyMark(last, digests...); err != nil {
+		if err := f.keyMark.set(digests...); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,18 @@ func IsPremature(cut unit.Time) bool {
 	return cut > unit.TimeOf(time.Now())+maxPostdating
 }
 
+// HasExpired reports whether a cut of that time is too old for any prevote that a quorum has not given before. Over a third may
+// have prevoted for it just as a halt began, and its orders would otherwise fill when that ends, long after their deadlines.
+//
+// No honest turn takes so long, even by the measure of a voter that does not match. The rule lapses once every validator has had
+// a round: one may be locked on the block, and the quorum's prevotes that would show that may be lost.
+func (s *Service) HasExpired(cut unit.Time, height unit.Height) bool {
+	if time.Since(cut.Clock()) <= cutLife+2*s.matchLimit() {
+		return false
+	}
+	return s.Outlook(height).FailedRounds < len(s.seatedDesks())
+}
+
 // AwaitDate reports whether a cut of that time may begin a vote before ctx ends. After a wasted turn it may not until
 // its time has come. The next turn begins an interval after that time, so each liar could otherwise put it off.
 func (s *Service) AwaitDate(ctx context.Context, cut unit.Time, height unit.Height) bool {

@@ -279,8 +279,9 @@ type Status struct {
 	Tier      uint8 // 0 for a validator: see tree.go
 	Bulletins []census.Relayed
 	// TakesNoOrders says that the node is a validator that is leaving, or an observer that has only such upstreams.
-	// An earlier release does not send it.
 	TakesNoOrders bool
+
+	isTooOld bool // It lacked TakesNoOrders, as that of 0.2.0 does.
 }
 
 // Append encodes m.
@@ -298,5 +299,6 @@ func (m *Status) Read(r *wire.Reader) {
 	m.Height = wire.Uint[unit.Height](r)
 	m.Tier = wire.Uint[uint8](r)
 	m.Bulletins = wire.List[census.Relayed](r, genesis.MaxValidators)
-	m.TakesNoOrders = len(r.Rest()) > 0 && r.Bool()
+	m.isTooOld = len(r.Rest()) == 0
+	m.TakesNoOrders = !m.isTooOld && r.Bool()
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // A member is a node's two ends of the link, with no chain behind them.
@@ -192,13 +191,6 @@ func TestAnUpstreamThatKeepsRefusingIsClosedUnlessTheChainHasHalted(t *testing.T
 		u.noteOrdersAnswer(nil)
 		require.Equal(t, good, u.standing())
 	}
-}
-
-func TestTheStatusOfAnEarlierReleaseIsRead(t *testing.T) {
-	encoded := (&Status{Current: true, Height: 7, TakesNoOrders: true}).Append(nil)
-	status, err := wire.DecodeMessage[Status](encoded[:len(encoded)-1])
-	require.NoError(t, err)
-	require.True(t, status.Current && !status.TakesNoOrders)
 }
 
 func TestAParentThatReturnsWithANewKeyIsFollowedAgain(t *testing.T) {

@@ -70,6 +70,7 @@ type upstream struct {
 	doubted chan struct{} // has its poller ask at once
 	asks    chan struct{} // says that it has a question: see lend.go
 
+	isTooOld  atomic.Bool          // by its last status
 	tier      atomic.Uint32        // as it last claimed
 	height    atomic.Uint64        // likewise
 	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
@@ -92,6 +93,9 @@ func (u *upstream) open(ctx context.Context, path string, request []byte) (*http
 	address := u.address.Load().HostPort
 	if address == "" {
 		return nil, errVacant
+	}
+	if u.isTooOld.Load() && path != "/status" {
+		return nil, errTooOld
 	}
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(request))
 	if err != nil {
@@ -404,6 +408,10 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	if err == nil {
 		u.height.Store(uint64(status.Height))
 		u.noteSaysClosed(status.TakesNoOrders)
+		u.isTooOld.Store(status.isTooOld)
+	}
+	if err == nil && status.isTooOld {
+		err = errTooOld
 	}
 	if err == nil && !status.Current {
 		err = errBehind

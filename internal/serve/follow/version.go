@@ -2,6 +2,7 @@ package follow
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -19,6 +20,9 @@ const (
 	genesisHeader = "Halyard-Genesis-Hash"
 	upgradeHeader = "Halyard-Upgrade"
 )
+
+// errTooOld is for an upstream that cannot say what becomes of a cancel, and calls one received on its own word.
+var errTooOld = errors.New("it runs 0.2.0, which this release does not follow; upgrade it")
 
 // A greeting is what both ends of a link must share.
 type greeting struct{ genesis, upgrade string }
