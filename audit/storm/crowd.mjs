@@ -404,7 +404,7 @@ export class Crowd {
     const draw = (style, through) => {
       const order = {
         ...this.order(WALLETS, pick([0, 1]), style, through, between(100, 1500), 1),
-        expiry: style === IOC ? now() + 10.1e6 : 2 ** 53 - 1,
+        expiry: style === IOC ? now() + 330.1e6 : 2 ** 53 - 1,
       };
       const item = {
         a: WALLETS,

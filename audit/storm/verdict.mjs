@@ -111,6 +111,8 @@ export function report({ cases, broken, figures, excuses }) {
 
 // HOLD is how long a trigger that has fallen due trades only near the index, and stays armed if it cannot.
 const HOLD = 5e6;
+// An order in a request may be so much older than the nonce window.
+const COUNTER_LAG_US = 300e6;
 
 const isReached = (o, index) => ((o.trigger === STOP) === (o.side === 0) ? index >= o.triggerPrice : index <= o.triggerPrice);
 
@@ -462,7 +464,8 @@ function replay(j) {
       if (o.envelope) {
         if (r.fingerprint) check(31, o.envelope === r.fingerprint, "fingerprint", where);
         check(a.kind === "place" ? 33 : 21, first, "taken twice", where);
-        if (!isCancel(a)) check(26, a.id >= time - rules.nonce_behind_us && a.id > floorID, "too late", where);
+        const window = rules.nonce_behind_us + (r.body && a.kind === "place" ? COUNTER_LAG_US : 0);
+        if (!isCancel(a)) check(26, a.id >= time - window && a.id > floorID, "too late", where);
       }
       if (a.kind !== "place") continue;
       check(19, !a.end && o.filled <= totalOf(a), "ended twice, or a false total", where);

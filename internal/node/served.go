@@ -155,6 +155,10 @@ func (s shared) Depth(m unit.Market, levels int) (bids, asks []block.Level, heig
 
 func (s shared) Mirrors() *mirror.Set { return s.replica.Mirrors }
 
+func (s shared) HasForgotten(account unit.Address, id unit.ID) bool {
+	return s.replica.HasForgotten(account, id)
+}
+
 func (s shared) OwesOutcome(account unit.Address) bool { return s.replica.OwesOutcome(account) }
 
 func (s shared) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {

@@ -122,6 +122,9 @@ type Envelope struct {
 	// IsBackup is neither signed nor gossiped. The sender has told the node that another has the envelope too.
 	IsBackup bool
 
+	// Signed is not signed either, and no block depends on it. A node sets it if it has a better guess than the nonce at when the envelope was made.
+	Signed unit.Time
+
 	// NeedsProtocol2 is true if it has a slot, a salt, or an action that protocol 1 found malformed.
 	NeedsProtocol2 bool
 }
@@ -162,6 +165,9 @@ func signWith(
 	}
 	return Decode(raw)
 }
+
+// SignedAt is the best guess at when e was made.
+func (e *Envelope) SignedAt() unit.Time { return max(e.Signed, e.Nonce.Time()) }
 
 // ID is that of action i.
 func (e *Envelope) ID(i int) unit.ID { return e.Nonce + unit.ID(i) }

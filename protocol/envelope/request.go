@@ -163,6 +163,12 @@ func (q *Request) IDs() (first, last unit.ID) {
 	return first, first + idsPerNonce - 1
 }
 
+// Trades reports whether q places, modifies or cancels orders, or sets leverage. It moves no money,
+// and nothing in its meaning counts from its nonce, as a TWAP's slices do.
+func (q *Request) Trades() bool {
+	return q.Type.Places() && q.Type != eip712.TWAPOrder || q.Type.Cancels() || q.Type == eip712.UpdateLeverage
+}
+
 // Encoding is that of the whole envelope, and so identifies the request.
 func (q *Request) Encoding() string { return q.raw }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// ImmediateLifetime is how long after its nonce a request's IOC order may fill.
-// Until then, whoever holds it back has a free option.
+// ImmediateLifetime is how long after its nonce a request's IOC order may fill. Until then, whoever holds it back
+// has a free option. From protocol 4 a block may extend that, for a wallet that counts its nonces.
 const ImmediateLifetime = 10 * unit.Second
 
 // validUntil ends an API wallet's name, before the time at which it expires.

@@ -61,6 +61,10 @@ type Rules struct {
 	MarginNotice unit.Time `json:"margin_notice_us,omitzero"`
 }
 
+// CounterLag is how far behind the clock Hyperliquid's Rust SDK lets its nonces fall. From protocol 4,
+// an EIP-712 request to trade may be so much older than NonceBehind.
+const CounterLag = 300 * unit.Second
+
 // DefaultRules suit a public network, but for WithdrawalFloor, which suits a test network. The commands that found a real one lower it.
 func DefaultRules() Rules {
 	return Rules{

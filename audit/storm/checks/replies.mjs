@@ -15,6 +15,8 @@ export function replies(j, r, t, tell) {
     { answer } = t,
     height = answer.height,
     said = () => `${tell()}; the reply was ${JSON.stringify(answer).slice(0, 400)}`;
+  // A node that has missed an order's block answers from a later book.
+  const missedABlock = j.faulty(t.node, t.sentAt - 30_000, t.doneAt ?? Infinity);
   const earlier = r.actions.some(
     (a) => j.tookEffect(a) && (a.done[0] ?? a.outcomes[0]?.height ?? a.fills[0].height) <= j.heightAt(t.sentAt),
   );
@@ -60,7 +62,7 @@ export function replies(j, r, t, tell) {
     } else if (s.resting)
       check(
         83,
-        s.resting.oid === a.id && (a.since === height || j.blocks[height - 1].dark) && !(a.end?.height <= height),
+        s.resting.oid === a.id && (a.since === height || (a.since < height && missedABlock) || j.blocks[height - 1].dark) && !(a.end?.height <= height),
         "resting",
         said,
       );

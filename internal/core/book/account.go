@@ -137,22 +137,20 @@ func (b *Book) detach(r ref) {
 	}
 }
 
-// Forget raises the horizon. IDs below it count as used from now on, so their
+// Forget raises the common horizon. Unless a hold keeps them, IDs below it count as used from now on, so their
 // records and the marks that only they could meet are let go.
 func (b *Book) Forget(horizon unit.ID) {
+	last := b.horizon
 	b.horizon = max(b.horizon, horizon)
-	b.Crew.Each(shard.Count, func(i int) {
-		b.marks[i].forget(b.horizon)
-		b.memos[i].forget(b.horizon)
-	})
+	b.Crew.Each(shard.Count, func(i int) { b.forgetNotes(i, last) })
 }
 
-// Horizon is the lowest ID of which the book knows whether it was used.
+// Horizon is the lowest ID of which the book knows, for every account, whether it was used. See also HorizonOf.
 func (b *Book) Horizon() unit.ID { return b.horizon }
 
 // Used reports whether the account has used id, or may have.
 func (b *Book) Used(a *Account, id unit.ID) bool {
-	if id < b.horizon {
+	if b.isForgotten(a.address, id) {
 		return true
 	}
 	_, found := a.ids.get(id)
@@ -164,8 +162,11 @@ func (b *Book) UsedAtLeast(a *Account, n int) bool {
 	return n <= a.ids.len && n <= a.ids.countFrom(b.horizon)
 }
 
+// MayHaveUsed is false if the book remembers fewer than n IDs of the account. It only spares a count.
+func (a *Account) MayHaveUsed(n int) bool { return n <= a.ids.len }
+
 // UsedBetween counts the IDs from first to last that the account has used.
-// The first must be at or above the horizon.
+// The first must be at or above its horizon.
 func (b *Book) UsedBetween(a *Account, first, last unit.ID) int {
 	return a.ids.countFrom(first) - a.ids.countFrom(last+1)
 }
@@ -173,7 +174,7 @@ func (b *Book) UsedBetween(a *Account, first, last unit.ID) int {
 // Use records an ID that is not yet Used.
 func (b *Book) Use(a *Account, id unit.ID) {
 	if a.ids.len >= a.ids.compactAt {
-		a.ids.compact(b.committed.horizon)
+		a.ids.compact(b.committed.horizonOf(a.address))
 	}
 	a.ids.set(entry{id: id})
 	b.remember(a, mix(a.hash, uint64(id)))
@@ -223,17 +224,17 @@ const tidyPerCommit = 256 / shard.Count
 
 // tidy gives back the memory of accounts that have gone quiet. Nothing that a
 // caller can observe depends on how far it has got.
-func (t *accounts) tidy(horizon unit.ID, committedChanges uint64) {
+func (t *accounts) tidy(committed *head, committedChanges uint64) {
 	for range min(len(t.slots), tidyPerCommit+2*t.made) {
 		t.cursor = (t.cursor + 1) % len(t.slots)
 		a := t.slots[t.cursor]
 		switch {
-		case a == nil || a.ids.last >= horizon || a.lastChange > committedChanges:
+		case a == nil || a.lastChange > committedChanges || !committed.isForgotten(a.address, a.ids.last):
 		case a.open == 0:
 			delete(t.byAddress, a.address)
 			t.slots[a.slot/shard.Count], t.vacant = nil, append(t.vacant, a.slot)
 		case a.ids.len > 2*int(a.open):
-			a.ids.compact(horizon)
+			a.ids.compact(committed.horizonOf(a.address))
 		}
 	}
 	t.made = 0

@@ -194,8 +194,9 @@ func (c *Checkpoint) writeNotes(out *frameWriter) {
 
 func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals uint64) {
 	previous, named := unit.ID(0), false
+	horizon := c.head.horizonOf(a.address)
 	for e := range c.readingAhead(&a.ids, baseArrivals) {
-		if e.order == 0 && e.id < c.head.horizon {
+		if e.order == 0 && e.id < horizon {
 			continue // another validator may have forgotten it already
 		}
 		if !named {

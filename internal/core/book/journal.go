@@ -152,7 +152,7 @@ func (b *Book) commitSection(s *section, end sectionLengths) {
 	s.filings = dropFront(s.filings, end.filings)
 	s.filed -= end.changes
 	s.base += uint64(end.changes)
-	s.tidy(b.committed.horizon, s.base)
+	s.tidy(&b.committed, s.base)
 }
 
 func (b *Book) commitLadder(d *ladder, end ladderLengths) {

@@ -257,10 +257,13 @@ func (b *Book) LimitPastNoops(a *Account, limit int, span unit.Time) {
 	}
 }
 
-// Mark raises an account's mark in a scope to id. A mark lasts until the horizon passes it.
+// Mark raises an account's mark in a scope to id. A mark lasts at least until the account's horizon passes it.
 func (b *Book) Mark(a *Account, scope Scope, id unit.ID) {
+	if b.isForgotten(a.address, id) {
+		return
+	}
 	for _, s := range []Scope{scope, Latest} {
-		if n := (note{a.address, s, id}); id >= b.horizon && id > b.Marked(a, s) {
+		if n := (note{a.address, s, id}); id > b.Marked(a, s) {
 			b.marks.set(n)
 			b.remember(a, n.mix())
 		}

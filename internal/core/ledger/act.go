@@ -20,7 +20,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if !x.Action.Kind.IsAccount() || x.Action.Account == nil {
 		return refusal.Malformed
 	}
-	if code := d.checkID(x.ID(), d.time, true); code != refusal.None {
+	if code := d.checkID(&x.Seal, x.ID(), d.time, true); code != refusal.None {
 		return code
 	}
 	if x.Lapsed(d.time) {
@@ -32,7 +32,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if needsOwnChain(d.genesis, d.Protocol(), x) || x.IsSalted() && d.Protocol() < genesis.Protocol3 {
 		return refusal.BadSignature
 	}
-	key := actedKey(x)
+	key := d.actedKey(x)
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed
 	}

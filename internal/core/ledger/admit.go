@@ -20,8 +20,8 @@ import (
 // Its other actions get their answers from a block.
 func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
 	s = s.AsOf(height + 1)
-	if last := e.ID(len(e.Actions) - 1); s.checkID(last, now, false) == refusal.NonceTooNew {
-		return s.explainID(refusal.NonceTooNew, last, now)
+	if last := e.ID(len(e.Actions) - 1); s.checkID(&e.Seal, last, now, false) == refusal.NonceTooNew {
+		return s.explainID(refusal.NonceTooNew, e, last, now)
 	}
 	if e.IsSalted() && s.ProtocolAt(height+1) < genesis.Protocol3 {
 		return refusal.Errorf(refusal.BadRequest, "a salt in the hyperliquidChain needs protocol 3, which this network has yet to begin")
@@ -51,8 +51,11 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 			actsAtAnyAge = actsAtAnyAge || !kind.SetsSafeguard()
 		}
 	}
-	if code := s.checkID(e.Nonce, now, true); code != refusal.None && !actsAtAnyAge {
-		return s.explainID(code, e.Nonce, now)
+	if code := s.checkID(&e.Seal, e.Nonce, now, true); code != refusal.None && !actsAtAnyAge {
+		return s.explainID(code, e, e.Nonce, now)
+	}
+	if !hasCancel && account != nil && e.Nonce < account.since && s.MayBeLate(&e.Seal) {
+		return refusal.Errorf(refusal.NonceTooOld, "the nonce is from before the account was opened: sign again with the time as the nonce")
 	}
 	if hasCancel {
 		return explainSigner(authorize(account, &s.wallets, &e.Seal, envelope.Cancel, now), e)
@@ -74,7 +77,7 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		if s.failsAlone(e, a, height+1, now) && hasViableAction() {
 			continue // A block drops it.
 		}
-		if err := s.admitAction(a, height+1, now); err != nil {
+		if err := s.admitAction(e, a, height+1, now); err != nil {
 			return err
 		}
 	}
@@ -109,11 +112,12 @@ func (s *State) admitTargets(e *envelope.Envelope, now unit.Time) error {
 	return nil
 }
 
-func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Time) error {
+func (s *State) admitAction(e *envelope.Envelope, a *envelope.Action, height unit.Height, now unit.Time) error {
 	switch a.Kind {
 	case envelope.Place:
-		if code := s.checkForm(&a.Order, height, now); code != refusal.None {
-			return &refusal.Error{Code: code, Detail: s.explainForm(code, &a.Order, height, now)}
+		o := s.withLatestExpiry(&e.Seal, &a.Order)
+		if code := s.checkForm(o, height, now); code != refusal.None {
+			return &refusal.Error{Code: code, Detail: s.explainForm(code, o, height, now)}
 		}
 		if a.Order.IsTWAP() && s.slicesAreTooSmall(&a.Order) {
 			const text = "each of a TWAP's %d slices must be at least a lot and, unless it is reduce-only, worth %v: " +
@@ -185,13 +189,13 @@ func explainSigner(code refusal.Code, e *envelope.Envelope) error {
 	return refusal.Errorf(code, "%v may not do this for %v: it is not the owner, and a trading key must be unexpired and can only trade", e.Signer, e.Account)
 }
 
-func (s *State) explainID(code refusal.Code, id unit.ID, now unit.Time) error {
+func (s *State) explainID(code refusal.Code, e *envelope.Envelope, id unit.ID, now unit.Time) error {
 	rules := &s.genesis.Rules
 	if code == refusal.BookReset {
 		return refusal.Errorf(code, "the book was reset: sign again with a nonce above %d", s.floor)
 	}
 	return refusal.Errorf(code, "nonce %d is not from %d to %d: use the time in microseconds, and check your clock",
-		id, now-rules.NonceBehind, now+rules.NonceAhead)
+		id, now-s.Window(&e.Seal), now+rules.NonceAhead)
 }
 
 func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.Height, now unit.Time) string {

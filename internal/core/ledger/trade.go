@@ -165,7 +165,7 @@ func (d *Draft) checkLeg(l *leg, x Order, size unit.Lots, arriving bool) refusal
 	if x.Ticket == nil {
 		x.Ticket = t.ticket(x.ID())
 	}
-	record, closed := x.Ticket.record(o.Expiry)
+	record, closed := x.Ticket.record(d.LatestExpiry(&x.Seal, o))
 	l.excerpt, l.ticket, l.orderRecord = x.Excerpt, x.Ticket, record
 	l.take(t, o.Market)
 	switch {
@@ -200,10 +200,10 @@ func (d *Draft) checkLive(t *Trader, x *envelope.Excerpt, arriving bool) refusal
 	case !t.Heeds(&x.Seal):
 		return refusal.KeyNotAllowed
 	}
-	if code := d.checkID(x.ID(), d.time, arriving); code != refusal.None {
+	if code := d.checkID(&x.Seal, x.ID(), d.time, arriving); code != refusal.None {
 		return code
 	}
-	if code := d.checkForm(o, d.height, d.time); code != refusal.None {
+	if code := d.checkForm(d.withLatestExpiry(&x.Seal, o), d.height, d.time); code != refusal.None {
 		return code
 	}
 	if o.HasTriggerPrice() && !d.markets[o.Market].mayHaveTriggered(o, x.ID().Time()-d.rules.NonceAhead) {

@@ -82,6 +82,9 @@ func (t *Trader) MayTrade(signer unit.Address) bool {
 	return t.account.mayTrade(t.address, signer, t.draft.time)
 }
 
+// HasKeys reports whether the account lists any trading key.
+func (t *Trader) HasKeys() bool { return len(t.account.keys) > 0 }
+
 // IsOwnedBy reports whether signer has full control of the account, as no trading key does.
 func (t *Trader) IsOwnedBy(signer unit.Address) bool { return t.account.owns(t.address, signer) }
 

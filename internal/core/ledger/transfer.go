@@ -220,6 +220,9 @@ func (d *Draft) receiver(address unit.Address) *Trader {
 	t := d.Trader(address)
 	if t == nil {
 		ownSince := d.freeUnusedWallet(address)
+		if d.protocol >= genesis.Protocol4 { // What it signed as a wallet that has been forgotten could still arrive.
+			ownSince = max(ownSince, d.horizon())
+		}
 		// If the address has had an account before, the table may cover any ID that has been valid so far.
 		unrecorded := d.firstIDAfter(d.time)
 		t = d.newTrader(address, &Account{plainFields: plainFields{since: d.horizon(), ownSince: ownSince, unrecorded: unrecorded}})

@@ -187,7 +187,7 @@ func (r *accountActor) act(e *envelope.Envelope, i int) {
 		return
 	}
 	x := e.Excerpt(i)
-	c := r.ids.claim(t, x.ID())
+	c := r.ids.claim(t, e, x.ID())
 	switch {
 	case x.IsRevocation():
 		r.revoke(t, e, &x, c)

@@ -215,7 +215,7 @@ func (r *canceller) leftOf(t *trader, id unit.ID) (left unit.Lots, isKnown bool)
 
 // acknowledgeOptions answers an action that has an order's options. They apply whatever has become of its ID.
 func (r *canceller) acknowledgeOptions(t *trader, e *envelope.Envelope, i int) {
-	if r.ids.claim(t, e.ID(i)).fresh() {
+	if r.ids.claim(t, e, e.ID(i)).fresh() {
 		r.answer(t, e, e.ID(i), refusal.None)
 	}
 }

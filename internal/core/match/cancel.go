@@ -35,7 +35,7 @@ func (r *canceller) cancelAt(d *desk) {
 		for i, e := range postings {
 			if senders[i] == nil {
 				unheeded = append(unheeded, e)
-			} else if !e.CancelsOnly {
+			} else if e = r.ids.noteRead(senders[i], e); !e.CancelsOnly {
 				r.noting(senders[i], e, r.cancelFrom)
 			}
 		}
@@ -54,7 +54,7 @@ func (r *canceller) cancelAt(d *desk) {
 		d.noteUnheeded(e.Envelope)
 		if t := r.formerSender(e.Envelope); t != nil {
 			r.switches.fireIfLapsed(t)
-			r.noting(t, e, r.cancelByLostKey)
+			r.noting(t, r.ids.noteRead(t, e), r.cancelByLostKey)
 		}
 	}
 }

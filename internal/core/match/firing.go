@@ -52,6 +52,7 @@ func (r *switchKeeper) fire(t *trader, scope book.Scope, deadline unit.Time) {
 		return
 	}
 	r.ids.mark(t, scope, unit.ID(deadline))
+	t.active = max(t.active, unit.ID(deadline))
 	t.kill(scope, unit.ID(deadline))
 }
 

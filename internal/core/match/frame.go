@@ -85,6 +85,7 @@ type desk struct {
 	traderRoom        grow.Slab[trader]
 	excerptRoom       grow.Slab[envelope.Excerpt] // see forecast.go
 	pathRoom          grow.Slab[unit.Hash]        // likewise
+	nonces            []walletNonce               // for moveHorizons
 	unheeded          []*envelope.Envelope        // see Result.Unheeded
 	ranOnce           map[signedAction]bool       // the settings and noops that this block has carried out
 	reports           []report
@@ -157,6 +158,7 @@ func (d *desk) empty() {
 	clear(d.inbox)
 	clear(d.traders)
 	clear(d.roster)
+	clear(d.nonces)
 	clear(d.placements)
 	clear(d.demands)
 	clear(d.lateMakers)
@@ -168,7 +170,7 @@ func (d *desk) empty() {
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
-		passedOver: d.passedOver, rested: grow.Reuse(d.rested),
+		passedOver: d.passedOver, rested: grow.Reuse(d.rested), nonces: grow.Reuse(d.nonces),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
 		demands: d.demands, lateMakers: d.lateMakers, scratch: d.scratch,
 		traderRoom: d.traderRoom, excerptRoom: d.excerptRoom, pathRoom: d.pathRoom,

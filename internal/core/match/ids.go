@@ -5,12 +5,14 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // An idKeeper sees to it that each ID of an account is used once, and within its message rate.
 type idKeeper struct {
 	*frame
+	late []*envelope.Envelope // the block's requests from before the nonce window
 }
 
 // A claim is the result of trying to use an ID. Each ID of an account can be
@@ -28,17 +30,23 @@ const (
 // fresh reports whether the ID was used just now, so that an outcome may bear it.
 func (c claim) fresh() bool { return c <= throttled }
 
-// claim uses an ID if it can.
+// claim uses an ID of e if it can.
 //
 // The book remembers IDs one by one only up to the account's message rate, which
 // so bounds its memory. Beyond that they are remembered until the block's end. The highest
 // few then get a mark each, and a single mark stands for every ID up to the highest of the rest.
-func (r *idKeeper) claim(t *trader, id unit.ID) claim {
-	if id > r.newest {
+func (r *idKeeper) claim(t *trader, e *envelope.Envelope, id unit.ID) claim {
+	switch {
+	case id > r.newest:
 		return early
+	case id < r.book.Horizon() && !r.draft.MayBeLate(&e.Seal) && !endsOrdersAtAnyAge(e.Actions[id-e.Nonce].Kind):
+		return stale
 	}
 	return r.claimTarget(t, id)
 }
+
+// endsOrdersAtAnyAge reports whether an action must leave its marks for as long as any order that it reaches can come.
+func endsOrdersAtAnyAge(kind envelope.Kind) bool { return kind.IsCancel() && !kind.SetsSafeguard() }
 
 // claimTarget is claim for the ID that a cancel names, which may be further ahead: see targetIsEarly.
 func (r *idKeeper) claimTarget(t *trader, id unit.ID) claim {
@@ -57,7 +65,7 @@ func (r *idKeeper) claimTarget(t *trader, id unit.ID) claim {
 // pastClaim says whether an ID is stale or repeated, without using it. It gives granted for one that is free.
 func (r *idKeeper) pastClaim(t *trader, id unit.ID) claim {
 	switch {
-	case id < r.book.Horizon() || id <= t.throttle:
+	case r.isForgotten(t, id) || id <= t.throttle:
 		return stale
 	case id <= t.lastExcess && r.book.Marked(t.Account, book.Excess(id)) != 0:
 		return repeated
@@ -78,8 +86,19 @@ func (r *idKeeper) isBeyondRate(t *trader, id unit.ID, c claim) bool {
 }
 
 // atRate reports whether a trader has used all the IDs that its message rate
-// allows in one nonce window.
-func (r *idKeeper) atRate(t *trader) bool { return r.book.UsedAtLeast(t.Account, r.idsInWindow(t)) }
+// allows in one nonce window, or in all the windows since its own horizon.
+func (r *idKeeper) atRate(t *trader) bool {
+	allowed := r.idsInWindow(t)
+	if !t.MayHaveUsed(allowed) {
+		return false
+	}
+	if r.book.UsedAtLeast(t.Account, allowed) {
+		return true
+	}
+	window, held := unit.ID(r.genesis.Rules.NonceBehind), r.book.Horizon()-r.horizonOf(t)
+	allowed *= 1 + int((held+window-1)/window)
+	return held > 0 && t.MayHaveUsed(allowed) && r.book.UsedBetween(t.Account, r.horizonOf(t), unit.MaxID) >= allowed
+}
 
 // idsInWindow is how many IDs that is.
 func (r *idKeeper) idsInWindow(t *trader) int {

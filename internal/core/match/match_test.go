@@ -22,9 +22,9 @@ import (
 // the model's order, and its outcomes, ledger and book. Meanwhile it is
 // given blocks that never commit, has blocks stacked, and is restored from
 // checkpoints. The first fifth of the traffic is really signed, and its blocks must pass a voter.
-// Four more seeds mix in EIP-712 requests, and two more have halts.
+// Four more seeds mix in EIP-712 requests, two more have halts, and in four more some wallets count their nonces.
 func TestAgreesWithModel(t *testing.T) {
-	const seeds, walletSeeds, haltSeeds = 10, 4, 2
+	const seeds, walletSeeds, haltSeeds, counterSeeds = 10, 4, 2, 4
 	const allActions = 1_000_000
 	actions := allActions
 	if raceDetector || testing.Short() {
@@ -33,12 +33,14 @@ func TestAgreesWithModel(t *testing.T) {
 	var mu sync.Mutex
 	seen := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
-		for seed := range uint64(seeds + walletSeeds + haltSeeds) {
+		for seed := range uint64(seeds + walletSeeds + haltSeeds + counterSeeds) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				c := newComparison(t, seed, seed >= seeds)
 				actions := actions
-				if seed >= seeds+walletSeeds {
+				if seed >= seeds+walletSeeds+haltSeeds {
+					c.traffic.addCounters()
+				} else if seed >= seeds+walletSeeds {
 					c.traffic.genesis.Rules.HaltGap = 2 * unit.Second
 					actions = allActions // In fewer, no stop both fills in part and waits for quotes.
 				}
@@ -68,6 +70,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped cancel_only", "waits for quotes", "held near the index", "taken from a reserve", "filled in part, and waits for quotes",
 		"modified twice by name", "cancelled order_closed",
 		"crumb dropped", "crumb met without a step", "setting overtaken", "gave way at the cap",
+		"late and new", "late and repeated", "late and stale", "IOC extended",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("the traffic never caused %q", what)

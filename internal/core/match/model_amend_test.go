@@ -24,7 +24,7 @@ func claimedAmong(orders []*modelOrder, a unit.Address, id unit.ID) *modelOrder 
 
 func (m *model) isUnused(a unit.Address, id unit.ID) bool {
 	p := m.person(a)
-	return id >= m.horizon && id > p.throttle && !slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
+	return id >= m.horizonOf(a) && id > p.throttle && !slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
 }
 
 func (m *model) heldSize(o *modelOrder) unit.Lots {
@@ -35,7 +35,7 @@ func (m *model) heldSize(o *modelOrder) unit.Lots {
 }
 
 func (m *model) hasGoodSize(o *modelOrder) bool {
-	code := m.draft.CheckOrder(m.draft.Trader(o.x.Account), o.x.ID(), &o.Order)
+	code := m.draft.CheckSignedOrder(m.draft.Trader(o.x.Account), &o.x.Seal, o.x.ID(), &o.Order)
 	return code != refusal.BadSize && code != refusal.BadPrice && code != refusal.UnknownMarket
 }
 

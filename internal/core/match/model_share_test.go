@@ -114,7 +114,7 @@ func (m *model) claimantOf(x *signed) (claimant, int64) {
 		return claimant{}, 0
 	}
 	revokes := m.draft.Trader(x.Account).Revokes(&x.Excerpt)
-	if !revokes && (x.ID() < m.horizon || slices.Contains(m.person(x.Account).used, x.ID())) {
+	if !revokes && (x.ID() < m.horizonOf(x.Account) || slices.Contains(m.person(x.Account).used, x.ID())) {
 		return claimant{}, 0
 	}
 	return claimant{account: x.Account, revocations: revokes}, m.dollars(x.Account)

@@ -117,6 +117,7 @@ type person struct {
 	deadline   unit.Time
 	shrunk     map[unit.ID]unit.Lots // the most that each order may fill
 	quoter
+	wallets
 }
 
 type wideCancel struct {
@@ -180,7 +181,10 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	}
 	m.draft.Fold(m.closedSpans())
 	m.settleExits()
+	m.reachBack(actions)
+	m.extendImmediate(actions)
 	m.actOnAccounts(actions)
+	heeded := slices.DeleteFunc(slices.Clone(actions), func(o *modelOrder) bool { return !m.authorised(&o.x) && !m.draft.Heeded(&o.x.Seal) })
 	for _, o := range actions {
 		if m.draft.IsFirstUse(&o.x.Seal) {
 			m.draft.UseWallet(o.x.Signer)
@@ -253,6 +257,7 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	m.closeBlock()
 	m.settleExits()
 	m.dropOrphans()
+	m.moveHorizons(heeded)
 
 	var statements []block.Statement
 	var first uint32
@@ -326,7 +331,8 @@ func (m *model) side(market unit.Market, side unit.Side) []*modelOrder {
 
 func (m *model) closedSpans() (closed block.Bits) {
 	for i, s := range m.draft.Spans() {
-		if !slices.ContainsFunc(m.orders, func(o *modelOrder) bool { return o.x.Account == s.Account && s.First <= o.x.ID() && o.x.ID() <= s.Last }) {
+		isInSpan := func(o *modelOrder) bool { return o.x.Account == s.Account && s.First <= o.x.ID() && o.x.ID() <= s.Last }
+		if s.Last < m.horizonOf(s.Account) && !slices.ContainsFunc(m.orders, isInSpan) {
 			closed.Set(i)
 		}
 	}
@@ -338,11 +344,19 @@ func (m *model) authorised(x *signed) bool {
 	return t != nil && t.Heeds(&x.Seal)
 }
 
-func (m *model) claim(a unit.Address, id unit.ID) claim {
-	if id.Time() > m.Time+m.genesis.Rules.NonceAhead {
+func (m *model) claim(x *signed) claim {
+	endsOrders := x.Action.Kind.IsCancel() && !x.Action.Kind.SetsSafeguard()
+	switch {
+	case x.ID().Time() > m.Time+m.genesis.Rules.NonceAhead:
 		return early
+	case x.ID() < m.horizon && !endsOrders && !m.mayBeLate(x):
+		return stale
 	}
-	return m.claimTarget(a, id)
+	c := m.claimTarget(x.Account, x.ID())
+	if x.ID() < m.horizon {
+		m.seen[[]string{granted: "late and new", throttled: "late and throttled", repeated: "late and repeated", stale: "late and stale"}[c]]++
+	}
+	return c
 }
 
 func (m *model) idsInWindow(a unit.Address) int {
@@ -355,13 +369,12 @@ func (m *model) idsInWindow(a unit.Address) int {
 
 func (m *model) claimTarget(a unit.Address, id unit.ID) claim {
 	p := m.person(a)
-	p.used = slices.DeleteFunc(p.used, func(id unit.ID) bool { return id < m.horizon })
 	switch {
-	case id < m.horizon || id <= p.throttle:
+	case id < m.horizonOf(a) || id <= p.throttle:
 		return stale
 	case slices.Contains(p.used, id) || slices.Contains(p.excess, id) || slices.Contains(p.pastExcess, id):
 		return repeated
-	case len(p.excess) > 0 || len(p.used) >= m.idsInWindow(a):
+	case len(p.excess) > 0 || m.isAtRate(a):
 		p.excess = append(p.excess, id)
 		return throttled
 	}
@@ -382,7 +395,7 @@ func (m *model) act(x *signed) {
 			m.room.strangers--
 		}
 	}
-	switch c := m.claim(x.Account, x.ID()); {
+	switch c := m.claim(x); {
 	case x.IsRevocation():
 		m.revoke(x, c)
 	case c == throttled, c == granted && slices.ContainsFunc(m.person(x.Account).pastExcess, func(id unit.ID) bool { return id > x.ID() }):
@@ -463,7 +476,7 @@ func (m *model) cancelByLostKey(o *modelOrder) {
 }
 
 func (m *model) isAwaitedBySplit(a unit.Address, id unit.ID) bool {
-	awaits := func(x *signed) bool { return x.Action.Order.Replaces == id && x.ID() >= m.horizon }
+	awaits := func(x *signed) bool { return x.Action.Order.Replaces == id && x.ID() >= m.horizonOf(a) }
 	return id != 0 && slices.ContainsFunc(m.person(a).split, awaits)
 }
 
@@ -487,7 +500,7 @@ func (m *model) cancelHeeded(o *modelOrder) {
 	if max(a.Target, a.Order.Replaces).Time() > m.Time+3*m.genesis.Rules.NonceAhead {
 		return
 	}
-	c := m.claim(x.Account, x.ID())
+	c := m.claim(x)
 	switch {
 	case c == early:
 	case a.Kind == envelope.Place && m.isTooLate(o, c) && m.replacesGuard(x):
@@ -566,7 +579,7 @@ func (m *model) mayOvertake(x *signed, c claim) bool {
 		return false
 	case target == 0:
 		return c != stale
-	case target < m.horizon:
+	case target < m.horizonOf(x.Account):
 		return false
 	}
 	isListed := func(o *modelOrder) bool { return o.claimed && o.x.ID() == target && o.x.Account == x.Account }
@@ -666,6 +679,7 @@ func (m *model) sweep() {
 		m.fireQuoteSwitch(a)
 		if p.deadline != 0 && p.deadline <= m.Time {
 			m.cancelWide(wideCancel{a, unit.ID(p.deadline), envelope.Action{Kind: envelope.CancelAll}, refusal.DeadMan}, granted)
+			m.noteActive(a, unit.ID(p.deadline))
 			p.deadline = 0
 		}
 	}
@@ -767,7 +781,7 @@ func weightOf(a unit.Address, orders []*modelOrder) (count int) {
 func (m *model) useID(o *modelOrder) (goesOn bool) {
 	c := granted
 	if !o.claimed {
-		c = m.claim(o.x.Account, o.x.ID())
+		c = m.claim(&o.x)
 	}
 	reaching := slices.DeleteFunc(slices.Clone(m.person(o.x.Account).cancels), func(w wideCancel) bool { return !w.reaches(o) })
 	switch {
@@ -794,7 +808,7 @@ func (m *model) useID(o *modelOrder) (goesOn bool) {
 func (m *model) passesBeyondRate(o *modelOrder) bool {
 	isMarketOrder := !o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && o.bracket == 0
 	isSecond := slices.ContainsFunc(m.beyondRate, func(first *modelOrder) bool { return first.x.Account == o.x.Account && first.Market == o.Market })
-	isValid := m.draft.CheckOrder(m.draft.Trader(o.x.Account), o.x.ID(), &o.Order) == refusal.None
+	isValid := m.draft.CheckSignedOrder(m.draft.Trader(o.x.Account), &o.x.Seal, o.x.ID(), &o.Order) == refusal.None
 	if !o.ReduceOnly || !isMarketOrder || isSecond || !isValid || m.tradable(o) == 0 {
 		return false
 	}
@@ -806,7 +820,7 @@ func (m *model) passesBeyondRate(o *modelOrder) bool {
 func (m *model) mayApprove(o *modelOrder) bool {
 	plain := o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && !o.ReduceOnly && o.bracket == 0
 	return plain &&
-		m.draft.CheckOrder(m.draft.Trader(o.x.Account), o.x.ID(), &o.Order) == refusal.None &&
+		m.draft.CheckSignedOrder(m.draft.Trader(o.x.Account), &o.x.Seal, o.x.ID(), &o.Order) == refusal.None &&
 		!m.draft.BeyondBand(o.Market, o.Side, o.Price) &&
 		m.surelyBacks(o, lotsLeft(beside(o, m.open())), m.draft.BandEdge(o.Market, o.Side))
 }
@@ -855,7 +869,7 @@ func (m *model) place(o *modelOrder) {
 func (m *model) enter(o *modelOrder, arm bool) refusal.Code {
 	t, code := m.draft.Trader(o.x.Account), refusal.UnknownAccount
 	if t != nil {
-		code = m.draft.CheckOrder(t, o.x.ID(), &o.Order)
+		code = m.draft.CheckSignedOrder(t, &o.x.Seal, o.x.ID(), &o.Order)
 	}
 	if code == refusal.Expired {
 		m.settle(o, block.Expired, refusal.None)
@@ -1183,7 +1197,12 @@ func (m *model) closeBlock() {
 			p.anyName = max(p.anyName, w.id)
 		}
 		p.excess, p.unmarked = nil, nil
-		p.cancels = slices.DeleteFunc(p.cancels, func(w wideCancel) bool { return w.id < m.horizon })
+		forgotten := m.horizon
+		if p.holds != nil || slices.ContainsFunc(randomWallets[:], func(w signer) bool { return w.address == a }) {
+			forgotten = m.longForgotten(a)
+		}
+		p.used = slices.DeleteFunc(p.used, func(id unit.ID) bool { return id < forgotten })
+		p.cancels = slices.DeleteFunc(p.cancels, func(w wideCancel) bool { return w.id < forgotten })
 	}
 }
 

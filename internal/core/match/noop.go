@@ -17,7 +17,7 @@ func (r *idKeeper) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
 	switch {
 	case c != granted:
 		return refusal.RateLimited // which only a throttled noop is told
-	case first < r.book.Horizon() || first <= max(t.throttle, t.lastExcess):
+	case r.isForgotten(t, first) || first <= max(t.throttle, t.lastExcess):
 		return refusal.NonceTooOld // the book cannot tell whether the nonce was used
 	case r.book.UsedBetween(t.Account, first, last) > 1: // the noop's own ID is one
 		return refusal.Replayed
@@ -25,7 +25,7 @@ func (r *idKeeper) noop(t *trader, e *envelope.Envelope, c claim) refusal.Code {
 		return refusal.RateLimited
 	}
 	r.mark(t, book.Voided(e.Signer, e.Request.Nonce), last)
-	r.book.MarkLasting(t.Account, book.PastNoop(e.Signer, e.Request.Nonce), last, r.noopMemory())
+	r.book.MarkLasting(t.Account, book.PastNoop(e.Signer, e.Request.Nonce), max(last, r.book.Horizon()), r.noopMemory())
 	if r.isProtocol1() {
 		r.book.LimitPastNoops(t.Account, noopsKept, r.noopMemory())
 	}
@@ -52,7 +52,7 @@ func (r *idKeeper) makeRoomForNoop(t *trader) bool {
 // oldestNeededNoop is the lowest ID of a modification that could name one of a trader's orders, whether open or still to come.
 // That may be below the order's own ID, since the two can have been signed by clocks at opposite ends of what a block allows.
 func (r *idKeeper) oldestNeededNoop(t *trader) unit.ID {
-	oldest := r.book.Horizon()
+	oldest := r.horizonOf(t)
 	for _, o := range t.Before(oldest) {
 		oldest = o.ID
 		break
@@ -70,7 +70,7 @@ func (r *idKeeper) voided(t *trader, e *envelope.Envelope) bool {
 	if e.Request == nil {
 		return false
 	}
-	if _, last := e.Request.IDs(); last < r.book.Horizon() {
+	if _, last := e.Request.IDs(); r.isForgotten(t, last) {
 		isVoid := r.book.Marked(t.Account, book.PastNoop(e.Signer, e.Request.Nonce)) != 0
 		mayBeVoid := last <= r.book.MarkedLasting(t.Account, book.OlderNoops, r.noopMemory())
 		return isVoid || mayBeVoid

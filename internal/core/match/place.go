@@ -48,7 +48,11 @@ type placement struct {
 }
 
 func (e posting) placement(t *trader, i int) placement {
-	return placement{trader: t, posting: e, index: i, id: e.ID(i), order: e.Actions[i].Order, source: e.Fingerprint}
+	p := placement{trader: t, posting: e, index: i, id: e.ID(i), order: e.Actions[i].Order, source: e.Fingerprint}
+	if e.extendedBy != nil {
+		p.order.Expiry = e.extendedBy.LatestExpiry(&e.Seal, &p.order)
+	}
+	return p
 }
 
 // excerpt is the order with its proof, which lasts until the next use of s.

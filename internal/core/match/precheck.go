@@ -91,7 +91,7 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 func (r *prechecker) useID(p *placement) {
 	c := granted
 	if !p.claimed {
-		c = r.ids.claim(p.trader, p.id)
+		c = r.ids.claim(p.trader, p.Envelope, p.id)
 	}
 	if c == granted && r.isClear(p) {
 		return
@@ -119,7 +119,7 @@ func (r *prechecker) mayApprove(p *placement) bool {
 	if !plain || !t.roomForAll {
 		return false
 	}
-	if r.draft.CheckOrder(t.funds, p.id, o) != refusal.None || r.draft.BeyondBand(o.Market, o.Side, o.Price) {
+	if r.draft.CheckSignedOrder(t.funds, &p.Seal, p.id, o) != refusal.None || r.draft.BeyondBand(o.Market, o.Side, o.Price) {
 		return false
 	}
 	return r.backsAmply(t, o.Market, o.Side, t.Resting(o.Market, o.Side).Untied+o.Size)

@@ -109,6 +109,7 @@ func (r *protector) pull(t *trader) {
 	r.hasPulled = true
 	limit := r.pauseLimit(unit.Time(r.memo(t, pauseKey)))
 	r.ids.mark(t, book.Pulled, limit)
+	t.active = max(t.active, limit)
 	if r.hasProtocol3() {
 		limit = r.pauseLimit(0) // A sweep that waits must not outlast a pause that is shortened.
 	}

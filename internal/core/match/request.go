@@ -29,7 +29,7 @@ func (r *canceller) takeRequest(t *trader, e posting) bool {
 // lapse turns away an action that has come after its request's expiresAfter.
 func (r *canceller) lapse(p placement) {
 	switch {
-	case !r.ids.claim(p.trader, p.id).fresh():
+	case !r.ids.claim(p.trader, p.Envelope, p.id).fresh():
 	case p.Actions[p.index].Kind == envelope.Place:
 		r.conclude(&p, block.Expired, refusal.None)
 	default:
@@ -137,7 +137,7 @@ func (r *canceller) refuseOrders(t *trader, e posting) {
 			r.cancelAction(t, e.Envelope, i)
 		case kind == envelope.Place && !replaces:
 			p := e.placement(t, i)
-			c := r.ids.claim(t, p.id)
+			c := r.ids.claim(t, p.Envelope, p.id)
 			if c.fresh() {
 				r.conclude(&p, block.Dropped, refusal.BlockFull)
 			}

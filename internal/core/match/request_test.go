@@ -68,6 +68,7 @@ func (t *traffic) request() *envelope.Envelope {
 				by = randomWallets[walletAccounts+(owner+t.IntN(8)/7)%walletAccounts]
 			}
 		}
+		t.count(m, owner, by)
 		var sig signature.Recoverable
 		if t.signed {
 			sig = by.key.Sign(m.Digest())
@@ -140,7 +141,7 @@ func (m *model) lapse(x *signed, o *modelOrder) bool {
 	if x.Request == nil || x.Request.ExpiresAfter == 0 || m.Time <= unit.Time(x.Request.ExpiresAfter)*unit.Millisecond {
 		return false
 	}
-	if fresh := m.claim(x.Account, x.ID()).fresh(); fresh && x.Action.Kind == envelope.Place {
+	if fresh := m.claim(x).fresh(); fresh && x.Action.Kind == envelope.Place {
 		m.settle(o, block.Expired, refusal.None)
 	} else if fresh {
 		m.answer(x, refusal.Expired)
@@ -153,7 +154,7 @@ func (m *model) noop(x *signed, c claim) refusal.Code {
 	switch {
 	case c == throttled:
 		return refusal.RateLimited
-	case first < m.horizon || first <= slices.Max(append([]unit.ID{p.throttle}, p.pastExcess...)):
+	case first < m.horizonOf(x.Account) || first <= slices.Max(append([]unit.ID{p.throttle}, p.pastExcess...)):
 		return refusal.NonceTooOld
 	case slices.ContainsFunc(p.used, func(id unit.ID) bool { return id != x.ID() && id/1000 == first/1000 }):
 		return refusal.Replayed
@@ -230,7 +231,7 @@ func (m *model) endsArrivingOrder(w wideCancel) bool {
 		return false
 	}
 	p, id := m.person(w.account), newest.x.ID()
-	isUsed := id < m.horizon || id <= p.throttle || slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
+	isUsed := id < m.horizonOf(w.account) || id <= p.throttle || slices.Contains(slices.Concat(p.used, p.excess, p.pastExcess), id)
 	return !isUsed && !p.hasCancelled(newest)
 }
 

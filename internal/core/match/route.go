@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
@@ -12,6 +13,8 @@ import (
 type posting struct {
 	*envelope.Envelope
 	position int
+	// extendedBy is the ledger that gives its IOC orders their latest expiry, or nil if they keep their own. See noteRead.
+	extendedBy *ledger.Draft
 }
 
 // route puts each envelope in the inbox of its account's desk. It returns those that have an account
@@ -20,7 +23,7 @@ type posting struct {
 func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelope) {
 	const envelopesPerTask = 1024
 	type stretch struct {
-		special       []*envelope.Envelope
+		special, late []*envelope.Envelope
 		placements    int
 		switchSetters []*envelope.Envelope
 	}
@@ -37,6 +40,9 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 				found.switchSetters = append(found.switchSetters, e)
 			}
 			found.placements += placements
+			if e.Request != nil && e.Nonce < r.book.Horizon() {
+				found.late = append(found.late, e)
+			}
 			if accountActions > 0 || e.Signer != e.Account {
 				found.special = append(found.special, e)
 			}
@@ -48,12 +54,13 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	for _, s := range stretches {
 		special = append(special, s.special...)
 		placements += s.placements
+		r.ids.late = append(r.ids.late, s.late...)
 		r.switches.setters = append(r.switches.setters, s.switchSetters...)
 	}
 	r.book.Reserve(placements)
 	r.draft.ExpectTraders(len(envelopes) / 2)
 	for position, i := range r.routes {
-		r.desks[i].inbox = grow.Append(r.desks[i].inbox, posting{envelopes[position], position})
+		r.desks[i].inbox = grow.Append(r.desks[i].inbox, posting{Envelope: envelopes[position], position: position})
 	}
 	return special
 }

@@ -100,7 +100,9 @@ func (r *run) openBlock(in Input) {
 // applyAccountActions deals the envelopes to the desks, and carries out those that move money or change keys and settings.
 func (r *run) applyAccountActions(in Input) {
 	r.accounts.custodiansChanged = r.draft.Charters().ChangesCustodians(in.Oldest, r.height)
-	r.accounts.actOnAccounts(r.route(in.Envelopes))
+	special := r.route(in.Envelopes)
+	r.ids.reachBack()
+	r.accounts.actOnAccounts(special)
 }
 
 // expireAndCancel ends all orders that must not trade in this block. So a cancel below the cut beats every fill of its block.
@@ -144,6 +146,7 @@ func (r *run) closeBlock() {
 	r.byShard(func(d *desk) {
 		r.exits.dropOrphans(d)
 		r.ids.closeThrottles(d)
+		r.ids.moveHorizons(d)
 		r.sweeper.deferSweeps(d)
 		r.switches.listLapsedOrders(d)
 	})

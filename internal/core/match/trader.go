@@ -20,6 +20,8 @@ type trader struct {
 	throttle       unit.ID   // IDs up to it count as used
 	lastExcess     unit.ID   // the highest ID that earlier blocks have marked as used beyond its rate
 	lastExcessName unit.ID   // the highest of its IDs in desk.excessNames
+	horizon        unit.ID   // or 0 until horizonOf is asked
+	active         unit.ID   // the highest ID that this block has used or cancelled, where a wallet may need to know: see late.go
 	overflow       []unit.ID // the IDs used beyond its rate in this block
 	sweep          *sweep    // nil unless some of its orders may be dead
 
@@ -123,7 +125,10 @@ func (r *frame) check(p *placement) refusal.Code {
 	if funds == nil {
 		return refusal.UnknownAccount
 	}
-	return r.draft.CheckOrder(funds, p.id, &p.order)
+	if p.Envelope == nil {
+		return r.draft.CheckOrder(funds, p.id, &p.order)
+	}
+	return r.draft.CheckSignedOrder(funds, &p.Seal, p.id, &p.order)
 }
 
 // backsAt reports whether a trader could surely fill lots that rest at that price or at worse ones.

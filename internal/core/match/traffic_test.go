@@ -33,8 +33,10 @@ type traffic struct {
 
 	stops, ahead [randomAccounts]unit.ID // see edge
 
-	exitsRest bool                 // its exits are likely to fire at once, and then to rest
-	sent      []*envelope.Envelope // recently, or held back
+	exitsRest bool                    // its exits are likely to fire at once, and then to rest
+	sent      []*envelope.Envelope    // recently, or held back
+	longAgo   []*envelope.Envelope    // see fromLongAgo
+	counters  map[unit.Address]uint64 // nil unless some wallets count their nonces
 	deposits  uint64
 	wallets   bool // some of it is EIP-712 requests
 	desks     bool // it has the actions of protocol 2
@@ -83,6 +85,10 @@ func (t *traffic) block(cut block.Cut) Input {
 	for range t.IntN(160) {
 		if t.oneIn(8) && len(t.sent) > 0 {
 			in.Envelopes = append(in.Envelopes, t.sent[t.IntN(len(t.sent))])
+			continue
+		}
+		if t.counters != nil && len(t.sent) > 0 && t.oneIn(10) {
+			in.Envelopes = append(in.Envelopes, t.fromLongAgo())
 			continue
 		}
 		e := t.envelope()

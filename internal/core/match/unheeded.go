@@ -43,7 +43,7 @@ type signedAction struct {
 func (r *canceller) claimCancel(t *trader, e *envelope.Envelope, id, target unit.ID) claim {
 	c := early
 	if !r.targetIsEarly(target) {
-		c = r.ids.claim(t, id)
+		c = r.ids.claim(t, e, id)
 	}
 	if c == early {
 		t.desk.noteUnheeded(e)

@@ -47,7 +47,7 @@ func (o *openOrders) effectOfWide(t target) Effect {
 	bookTrails := o.hasBook && o.mayHaveMissed(t)
 	bookMayLackOrders := !o.hasBook || o.fetchedTime > o.bookTime || o.isRemembered(t)
 	switch {
-	case bookTrails && !o.hasAllOrdersBelow(t.id):
+	case bookTrails && !o.hasAllOrdersBefore(t.signed):
 		return MayEndUnseenOrders
 	case o.hasOlderOrder(t):
 		return EndsAnOrder

@@ -98,6 +98,7 @@ type target struct {
 	scope key
 	// These say which orders a wide cancel reaches: those of its kind and market that are below its own ID.
 	id     unit.ID
+	signed unit.Time
 	kind   envelope.Kind
 	market unit.Market
 }
@@ -156,7 +157,7 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 		moment := unit.ID(e.Nonce.Time() / (100 * unit.Millisecond))
 		return target{
 			account: account, orders: orders, claim: orderKey(scope, moment),
-			scope: scope, id: e.ID(i), kind: kind, market: market,
+			scope: scope, id: e.ID(i), signed: e.SignedAt(), kind: kind, market: market,
 		}
 	}
 	if name, named := e.ReplacedName(i); named {
@@ -180,7 +181,7 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 
 func (o *openOrders) mayBeOpen(t target) bool {
 	switch {
-	case t.isWide() && o.hasAllOrdersBelow(t.id):
+	case t.isWide() && o.hasAllOrdersBefore(t.signed):
 		return o.hasOlderOrder(t)
 	case o.isRemembered(t):
 		return true
@@ -190,9 +191,9 @@ func (o *openOrders) mayBeOpen(t target) bool {
 	return o.mayHaveMissed(t)
 }
 
-// hasAllOrdersBelow reports whether an ID is so old that no block after the book's could place an order with a lower one.
-func (o *openOrders) hasAllOrdersBelow(id unit.ID) bool {
-	return o.hasBook && id.Time() < o.bookTime-o.nonceBehind
+// hasAllOrdersBefore reports whether a time is so long ago that an order signed before it is no longer likely to come.
+func (o *openOrders) hasAllOrdersBefore(signed unit.Time) bool {
+	return o.hasBook && signed < o.bookTime-o.nonceBehind
 }
 
 // isRemembered reports whether an order of t has lately been heard of, or its single order is in the book.

@@ -21,7 +21,7 @@ func (t target) isSafeguard() bool { return t.kind.SetsSafeguard() }
 func (q *Queue) setsSafeguard(e *envelope.Envelope) bool {
 	for i := range e.Actions {
 		if e.Actions[i].Kind.SetsSafeguard() {
-			return e.Nonce.Time() >= q.terms.CutTime-q.orders.nonceBehind
+			return e.SignedAt() >= q.terms.CutTime-q.orders.nonceBehind
 		}
 	}
 	return false

@@ -156,7 +156,7 @@ func (q *Queue) noteTrouble(now unit.Time) {
 // The time that they have waited here always counts. The time since they were signed counts only if
 // that was before the trouble had ended, since otherwise a trader whose clock is slow could never trade.
 func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
-	signed := w.Nonce.Time()
+	signed := w.SignedAt()
 	fromTrouble := signed <= t.until && now-signed > maxTroubleAge
 	fromCancelOnly := signed <= t.cancelOnlyUntil && now-signed > maxCancelOnlyAge
 	if !fromTrouble && !fromCancelOnly && now-w.since <= maxPlacementWait {
@@ -167,7 +167,7 @@ func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
 
 // noteUsefulCancel follows the coming of an envelope that cancels an open order.
 func (t *trouble) noteUsefulCancel(e *envelope.Envelope, now unit.Time) {
-	signed := e.Nonce.Time()
+	signed := e.SignedAt()
 	if signed <= t.haltedUntil {
 		t.lastHaltCancel = now
 	}

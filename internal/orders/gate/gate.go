@@ -77,6 +77,8 @@ type Gate struct {
 	// seen an envelope can send it again, so it is charged only once. It also has the deposits that have come alone.
 	charged *recent
 	limiter *limiter
+
+	counters counters
 }
 
 // New returns a Gate to node's lane. node.Ledger must already work.
@@ -86,6 +88,7 @@ func New(node Node) *Gate {
 	appraiser, _ := node.(Appraiser)
 	assurer, _ := node.(Assurer)
 	return &Gate{
+		counters:  newCounters(),
 		forwarder: forwarder,
 		keeper:    keeper,
 		appraiser: appraiser,
@@ -103,7 +106,7 @@ type candidate struct {
 	terms       *genesis.Genesis // by which it is judged
 	fingerprint fingerprint
 	cancels     int  // how much of its Weight
-	late        bool // older than the nonce window, which only a cancel survives
+	late        bool // older than the nonce window, which only a cancel or a request to trade survives
 	onlyCloses  bool // it has nothing but orders that would reduce positions at once
 	doubted     bool // its caller had no credit for it
 	isBacklog   bool // it has waited too long for its turn
@@ -111,6 +114,7 @@ type candidate struct {
 	index       int // among the envelopes of its turn
 
 	cancelsPaid, othersPaid bool // by an earlier copy
+	isCountersNext          bool // it may be late, and its wallet has sent no much higher nonce here: see counters.go
 	isNewDeposit            bool // it has nothing but one deposit, which no earlier envelope has brought
 }
 
@@ -343,7 +347,7 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 		return err
 	}
 	now := time.Now()
-	c = g.credit(c)
+	c = g.credit(g.counters.follow(c, v.state, unit.TimeOf(now)))
 	allowance, replaysSpendIt := g.allowanceFor(c, v.state, now)
 	if replaysSpendIt && !c.cancelsPaid && !allowance.coversCancels(c, now) {
 		c.cancelsPaid = g.lateReserve.pays(ctx, max(c.cancels, 1), now)

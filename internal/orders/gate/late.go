@@ -1,6 +1,6 @@
 package gate
 
-// This file says who pays for a cancel from before the nonce window. Its account's usual allowance
+// This file says who pays for a cancel or a request from before the nonce window. Its account's usual allowance
 // never does, because anyone can replay it.
 
 import (
@@ -35,6 +35,9 @@ type lateAllowances struct {
 	unseen *allowance
 	// unsure is for other cancels that may end orders, and may be replays.
 	unsure *allowance
+	// counted is as large as the usual one, and is for requests that go on from their wallet's last nonce here.
+	// Replays can spend it only at a node that the wallet does not use.
+	counted *allowance
 }
 
 // allowanceFor returns the allowance that a candidate is charged to. It also says whether that is an account's allowance
@@ -43,8 +46,13 @@ func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) (_ 
 	if !c.late {
 		return g.limiter.allowance(state, c.Account, now), false
 	}
+	if c.isCountersNext {
+		if counted := g.limiter.lateAllowances(state, c, now).counted; !c.HasCancel() || counted.coversCancels(c, now) {
+			return counted, false
+		}
+	}
 	shared := g.limiter.latecomers
-	if shared.coversCancels(c, now) {
+	if !c.HasCancel() || shared.coversCancels(c, now) {
 		return shared, false
 	}
 	effect := admission.MayEndUnseenOrders // An observer leaves it to its upstream to tell.
@@ -66,16 +74,18 @@ func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) (_ 
 func (l *limiter) lateAllowances(state *ledger.State, c candidate, now time.Time) *lateAllowances {
 	openOrders, perSecond, exists := state.Limits(c.Account)
 	if !exists {
-		return &lateAllowances{useful: l.latecomers, unseen: l.latecomers, unsure: l.latecomers}
+		return &lateAllowances{useful: l.latecomers, unseen: l.latecomers, unsure: l.latecomers, counted: l.latecomers}
 	}
 	a := l.allowance(state, c.Account, now)
 	if a.late == nil {
 		a.late = &lateAllowances{
 			useful: newAllowance(openOrders, perSecond), unseen: newAllowance(openOrders, perSecond), unsure: newAllowance(0, 0),
+			counted: newAllowance(openOrders, perSecond),
 		}
 		a.late.unsure.cancels = rate.NewLimiter(rate.Every(unsureInterval), unsureBurst)
 	}
 	a.late.useful.earn(openOrders, perSecond, now)
 	a.late.unseen.earn(openOrders, perSecond, now)
+	a.late.counted.earn(openOrders, perSecond, now)
 	return a.late
 }

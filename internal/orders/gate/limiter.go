@@ -148,7 +148,7 @@ func (a *allowance) check(c candidate, now time.Time) error {
 	cancels, others := c.charges()
 	tooManyCancels := a.cancels.TokensAt(now) < float64(cancels)
 	tooManyOthers := a.others.TokensAt(now) < float64(others) && !a.coversClose(c, now)
-	if c.late && (tooManyCancels || tooManyOthers) {
+	if c.late && !c.isCountersNext && (tooManyCancels || tooManyOthers) {
 		return errLate
 	}
 	if tooManyCancels {

@@ -216,6 +216,13 @@ func (r *Replica) OwesOutcome(account unit.Address) bool {
 	return r.matcher != nil && r.matcher.AccountHasLapsed(account)
 }
 
+// HasForgotten reports whether the committed book is sure to pass over a request with that ID.
+func (r *Replica) HasForgotten(account unit.Address, id unit.ID) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.matcher != nil && r.matcher.HasForgotten(account, id)
+}
+
 // OpenOrders is an account's orders in the committed book that can still fill, and its height.
 func (r *Replica) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
 	r.mu.RLock()

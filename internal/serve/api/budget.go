@@ -176,4 +176,7 @@ func (m *meter) Write(p []byte) (int, error) {
 	return m.ResponseWriter.Write(p)
 }
 
+// Unwrap lets a handler set its own deadlines.
+func (m *meter) Unwrap() http.ResponseWriter { return m.ResponseWriter }
+
 func (m *meter) Flush() { _ = m.controller.Flush() } // the next Write reports a failure

@@ -257,8 +257,10 @@ func (a *answers) miss(r *reader, height unit.Height) {
 		for _, t := range own {
 			if t.reader == r && t.after < height {
 				t.blind = true
-				a.remove(t)
-				close(t.done)
+				if !isHeld(t.Envelope) { // A later block may still place an order.
+					a.remove(t)
+					close(t.done)
+				}
 			}
 		}
 	}

@@ -88,13 +88,17 @@ func (s *Server) act(ctx context.Context, body []byte, early earliness, noRoom e
 	}
 	return func() (*success, error) {
 		err := ruling.Await()
+		wait := ctx
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
+		if e == nil || !isHeld(e) {
+			wait = ctx
+		}
 		err = s.review(ctx, err, signers, noRoom)
 		stranger, isStranger := errors.AsType[*hyperliquid.UnknownSignerError](err)
 		switch {
 		case inDoubt(err):
-			return s.awaitInDoubt(ctx, e, t, err)
+			return s.awaitInDoubt(wait, e, t, err)
 		case isStranger:
 			return nil, s.explainStranger(ctx, r, signers, stranger.Signer)
 		case err != nil:
@@ -105,7 +109,7 @@ func (s *Server) act(ctx context.Context, body []byte, early earliness, noRoom e
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then a rival is not acknowledged too
 			return s.acknowledge(e)
 		}
-		return s.await(ctx, t)
+		return s.await(wait, t)
 	}, ruling.Own
 }
 
@@ -187,18 +191,18 @@ func onlyCloses(r *hyperliquid.Request) bool {
 // inDoubt reports whether the gate cannot say if a request will reach a block.
 func inDoubt(verdict error) bool { return refusal.CodeOf(verdict) == refusal.UnknownOutcome }
 
-// awaitInDoubt leaves it to the blocks to say what became of such a request, if this node can expect to see them.
+// awaitInDoubt leaves it to the blocks to say what became of such a request. A cancel waits only if this node can expect to see them.
 func (s *Server) awaitInDoubt(ctx context.Context, e *envelope.Envelope, t *ticket, verdict error) (*success, error) {
 	doubt, _ := errors.AsType[*refusal.Error](verdict)
 	if t == nil {
 		return nil, unknown(e, doubt.Detail)
 	}
-	if s.checkCurrent() != nil {
+	if !isHeld(e) && s.checkCurrent() != nil {
 		s.answers.withdraw(t)
 		return nil, unknown(e, doubt.Detail)
 	}
 	reply, err := s.await(ctx, t)
-	if f, failed := errors.AsType[*failure](err); failed && f.Code == unknownOutcome {
+	if f, failed := errors.AsType[*failure](err); failed && f.Code == unknownOutcome && !isHeld(e) {
 		return nil, unknown(e, doubt.Detail)
 	}
 	return reply, err
@@ -213,19 +217,11 @@ func (s *Server) checkCurrent() error {
 }
 
 func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
-	replay := false
-	select {
-	case <-t.done:
-	case <-ctx.Done():
-	case <-time.After(s.times.suspect):
-		if replay = s.isReplay(ctx, t); !replay {
-			select {
-			case <-t.done:
-			case <-ctx.Done():
-			}
-		}
-	}
+	end := s.waitFor(ctx, t)
 	s.answers.withdraw(t)
+	if t.blind && end != gaveUp {
+		s.recoverResults(ctx, t)
+	}
 	switch {
 	case slices.ContainsFunc(t.results, func(r result) bool { return r.decided }):
 		s.answers.noteSpared(t)
@@ -235,14 +231,18 @@ func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
 			s.nameEndedStops(ctx, t.Account, reply)
 		}
 		return reply, err
+	case end == cannotCome:
+		return nil, s.explainShutOut(ctx, t)
 	case t.blind:
 		return nil, unknown(t.Envelope, "this validator lost its book while the request was on its way")
-	case replay && t.Request.Type.Modifies():
+	case end == wasReplay && t.Request.Type.Modifies():
 		f := duplicateModification(t.Nonce)
 		f.Response += oldOrderInDoubt
 		return nil, f
-	case replay:
+	case end == wasReplay:
 		return nil, duplicate(t.Nonce)
+	case isHeld(t.Envelope):
+		return nil, unknown(t.Envelope, "the request was sent on, and this validator is stopping")
 	}
 	return nil, unknown(t.Envelope, fmt.Sprintf("the request was sent on, and no block has decided it in %v", s.times.answer))
 }
@@ -339,11 +339,14 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 	if by != 0 {
 		return duplicate(e.Nonce)
 	}
-	text, rules := s.failureOf(err).Response, &s.genesis.Rules
+	text := s.failureOf(err).Response
+	state, _ := s.Node.Ledger()
 	namesLaterOrder := slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return max(a.Target, a.Order.Replaces) > e.Nonce })
-	if code == refusal.NonceTooOld || code == refusal.NonceTooNew && !namesLaterOrder { // which the gate explains in microseconds
+	window := state.Window(&e.Seal)
+	isOutOfWindow := code == refusal.NonceTooOld && e.Nonce.Time()+window < unit.TimeOf(time.Now())
+	if isOutOfWindow || code == refusal.NonceTooNew && !namesLaterOrder { // which the gate explains in microseconds
 		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
-			rules.NonceBehind.Duration(), rules.NonceAhead.Duration())
+			window.Duration(), s.genesis.Rules.NonceAhead.Duration())
 	}
 	text += subaccountHint(e, code)
 	if !isSure {

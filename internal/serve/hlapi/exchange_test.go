@@ -117,21 +117,9 @@ func (v *validator) holdsNothing() {
 	})
 }
 
-func TestWithNoBlockTheOutcomeIsUnknown(t *testing.T) {
-	v := newChain(t).serve(func(s *Server) { s.times.suspect, s.times.answer = time.Millisecond, 50*time.Millisecond })
-	order := v.sign(ana, buy(1, 990))
-	v.post("/exchange", order.json).is(http.StatusGatewayTimeout).has("status", "unknown", "response", "Outcome unknown…")
-	v.holdsNothing()
-	v.commit()
-	v.about(ana, "openOrders").has("0.oid", order.ID(0)) // so "failed" would have been a lie
-
-	v.dial().say(`{"method":"post","id":1,"request":{"type":"action","payload":%s}}`, v.sign(ana, cancel(order.ID(0))).json).
-		next().has("data.response.type", "action", "data.response.payload.status", "err", "data.response.payload.code", "unknown_outcome")
-}
-
-func TestAMissedBlockMakesTheOutcomeUnknown(t *testing.T) {
+func TestAMissedBlockMakesACancelsOutcomeUnknown(t *testing.T) {
 	v := newChain(t).serve()
-	answer := v.send(v.sign(ana, buy(1, 990)))
+	answer := v.send(v.sign(ana, cancel(v.rest(ana, buy(1, 990)).Nonce)))
 	v.Decide()
 	v.commit()
 	(<-answer).is(http.StatusGatewayTimeout).has("code", "unknown_outcome")
@@ -166,8 +154,10 @@ func TestARequestThatACancelOvertookIsNoReplay(t *testing.T) {
 	v := newChain(t).serve(func(s *Server) { s.times.suspect, s.times.answer = 0, 200*time.Millisecond })
 	orders := v.sign(ana, buy(1, 990), buy(1, 991))
 	v.rest(ana, cancel(orders.ID(0)))
-	v.post("/exchange", orders.json).has("code", "unknown_outcome") // not "this copy changed nothing"
+	answer := v.send(orders)
+	v.stall()
 	v.commit()
+	(<-answer).has(statusesAt+"1.resting.oid", orders.ID(1)) // not "this copy changed nothing"
 	v.about(ana, "openOrders").has("#", 1, "0.oid", orders.ID(1))
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -58,6 +59,7 @@ func FuzzSocket(f *testing.F) {
 		k.life, k.end = ctx, end
 		defer k.outbox.close()
 		defer v.server.feed.leave(k)
+		defer time.AfterFunc(time.Second/4, func() { end(nil) }).Stop() // An order's answer is held for a block.
 		k.handle(ctx, text)
 		k.work.Wait()
 		letters := k.outbox.take()

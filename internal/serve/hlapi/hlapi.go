@@ -43,6 +43,8 @@ type Node interface {
 	OpenOrders(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
 	// OwesOutcome reports whether an order of the account has expired in an empty block, and has had no outcome yet.
 	OwesOutcome(unit.Address) bool
+	// HasForgotten reports whether the committed book is sure to pass over a request with that ID.
+	HasForgotten(account unit.Address, id unit.ID) bool
 }
 
 // Config connects a Server.
@@ -75,7 +77,7 @@ type Server struct {
 
 // timeouts are fields so that tests need not sit them out.
 type timeouts struct {
-	answer  time.Duration // then the outcome is unknown; the clients give up at 10 s
+	answer  time.Duration // then the outcome is unknown, unless the answer is held; some clients give up at 10 s
 	suspect time.Duration // with no outcome by then, a request may be a replay
 	trail   time.Duration // how far the book or the history may trail the blocks
 	silence time.Duration // a validator whose newest block is older has lost touch
@@ -114,7 +116,7 @@ func New(cfg Config) *Server {
 			exchange = s.strictExchange
 		}
 		cfg.Port.Handle("POST "+prefix+"/info", s.post(s.info, statusOfInfo))
-		cfg.Port.Handle("POST "+prefix+"/exchange", s.post(exchange, statusOfAction))
+		cfg.Port.Handle("POST "+prefix+"/exchange", s.mayHold(s.post(exchange, statusOfAction)))
 		cfg.Port.HandleUpgrade("GET "+prefix+"/ws", s.upgrade(early))
 	}
 	return s
@@ -147,6 +149,24 @@ func (s *Server) post(call func(context.Context, []byte) (json.RawMessage, error
 		}
 		_, _ = w.Write(reply) // fails only if the caller has gone
 	})
+}
+
+// mayHold lifts the server's limit on the time until an answer is written, and puts one on the write itself.
+func (s *Server) mayHold(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // fails only if the connection has gone
+		next.ServeHTTP(heldWriter{w, s.times.stall}, r)
+	})
+}
+
+type heldWriter struct {
+	http.ResponseWriter
+	stall time.Duration
+}
+
+func (w heldWriter) Write(b []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.stall))
+	return w.ResponseWriter.Write(b)
 }
 
 func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {

@@ -39,14 +39,17 @@ func TestABugInTheFeedEndsItsSocketsAndNotTheValidator(t *testing.T) {
 
 // Terms that are too few stand for a bug. The history reads them too, and so meets it as well.
 func TestABugInReadingABlockCostsItsAnswersAndTheHistoryButNotTheValidator(t *testing.T) {
-	v := newChain(t).serve(func(s *Server) { s.Logger = slog.New(slog.DiscardHandler) })
-	answer := v.send(v.sign(ana, buy(1, 990, ioc)))
+	v := newChain(t).serve(impatient, func(s *Server) { s.Logger = slog.New(slog.DiscardHandler) })
+	lost := v.send(v.sign(ana, buy(1, 990, ioc)))
 	r := v.Decide()
 	v.Archive.PublishBook(r.Header.Height, r.Statements, []match.Terms{}, r.Depth)
-	(<-answer).has("code", unknownOutcome)
 	eventually(t, "the history refuses", func() bool { return v.about(ana, "userFills").status == http.StatusServiceUnavailable })
 
-	answer = v.send(v.sign(ana, buy(1, 990)))
+	answer := v.send(v.sign(ana, buy(1, 990)))
 	v.Commit()
 	(<-answer).has("status", "ok")
+
+	v.Pass(2 * hour)
+	v.Commit()
+	(<-lost).has("code", unknownOutcome)
 }

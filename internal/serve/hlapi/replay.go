@@ -42,29 +42,6 @@ type usage struct {
 	orders map[unit.ID]bool // those that placed an order
 }
 
-// isReplay reports whether all of t's IDs were used by blocks that have been read
-// for t, or came before it. If it was t's own doing, t then has its results.
-func (s *Server) isReplay(ctx context.Context, t *ticket) bool {
-	used := s.searchWithinRate(ctx, t.Envelope)
-	if used.by == 0 || !used.all {
-		return false
-	}
-	if used.by <= t.after {
-		return true
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() { // once t is done, blocks may no longer be read
-		select {
-		case <-t.done:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	_, err := t.reader.passed.Await(ctx, func(h unit.Height) bool { return h >= used.by })
-	return err == nil
-}
-
 // noteLostIDs completes the results of the orders that t's block passed over, if earlier orders had their IDs.
 // The others stay unknown: a cancel may have overtaken them, or the block may have been too early for them.
 func (s *Server) noteLostIDs(ctx context.Context, t *ticket) {

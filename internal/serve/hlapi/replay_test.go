@@ -307,8 +307,10 @@ func TestABatchThatLostOnlyItsFirstIDIsNotSaidToHaveChangedNothing(t *testing.T)
 	endsAtItsFirstID := func(r, other signed) bool { return r.ID(len(r.Actions)-1) == other.Nonce }
 	rival, batch := v.signTogether(v.request(buy(1, 980)), v.request(buy(1, 990), buy(1, 991)), endsAtItsFirstID)
 	v.commit(rival.Envelope)
-	v.post("/exchange", batch.json).has("code", "unknown_outcome")
+	answer := v.send(batch)
+	v.stall()
 	v.commit()
+	(<-answer).has(statusesAt+"1.resting.oid", batch.ID(1))
 	v.about(ana, "openOrders").has("#", 2, "0.oid", batch.ID(1))
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -50,16 +51,17 @@ var (
 // The reader never waits for a quorum or a block, since the next message may be a cancel.
 type socket struct {
 	*Server
-	early  earliness
-	conn   *websocket.Conn
-	cork   *api.Cork
-	outbox *outbox
-	life   context.Context
-	end    context.CancelCauseFunc
-	chat   *rate.Limiter
-	shed   *rate.Limiter
-	posts  *semaphore.Weighted
-	work   sync.WaitGroup
+	early      earliness
+	conn       *websocket.Conn
+	cork       *api.Cork
+	outbox     *outbox
+	life       context.Context
+	end        context.CancelCauseFunc
+	chat       *rate.Limiter
+	shed       *rate.Limiter
+	posts      *semaphore.Weighted
+	unanswered atomic.Int64 // the posted actions that wait for their answers, and keep it from being idle
+	work       sync.WaitGroup
 	// endSoon starts the one timer that a refused subscription sets.
 	endSoon sync.Once
 	// retrying starts retryGaps.
@@ -168,7 +170,9 @@ func (k *socket) write(ctx context.Context) error {
 		select {
 		case <-k.outbox.ready:
 		case <-idle.C:
-			return errIdle
+			if k.unanswered.Load() == 0 {
+				return errIdle
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -292,8 +296,10 @@ func (k *socket) postAction(ctx context.Context, c *command) *rate.Limiter {
 		}
 	}
 	if hasRoom {
+		k.unanswered.Add(1)
 		k.work.Go(k.contained(func() {
 			defer k.posts.Release(1)
+			defer k.unanswered.Add(-1)
 			answer()
 		}))
 	} else {

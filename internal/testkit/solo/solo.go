@@ -213,6 +213,13 @@ func (c *Chain) OwesOutcome(account unit.Address) bool {
 	return c.matcher.AccountHasLapsed(account)
 }
 
+// HasForgotten reports whether the book is sure to pass over a request with that ID.
+func (c *Chain) HasForgotten(account unit.Address, id unit.ID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.matcher.HasForgotten(account, id)
+}
+
 // SetPrices has the next blocks report these prices for the first markets.
 func (c *Chain) SetPrices(prices ...unit.Ticks) {
 	c.mu.Lock()

@@ -292,7 +292,7 @@ func (s *orders) fillSide(sequence int, f *block.Fill, party block.Party, side u
 		!(takes && o.timeInForce == envelope.PostOnly) && f.Maker.Account != f.Taker.Account) {
 		s.broke(WithinOrder, s.height, "fill %d, %+v, is not allowed by %v", sequence, *f, o)
 	}
-	if s.fails(NoDeadFill, !pastExpiry(o.expiry, s.height, s.time) && !(takes && o.lapsed(s.time)) &&
+	if s.fails(NoDeadFill, !pastExpiry(o.lastExpiry(s.Genesis), s.height, s.time) && !(takes && o.lapsed(s.time)) &&
 		o.id > s.floor && (o.cancelled == 0 || o.cancelled == s.height) &&
 		(o.ended == 0 || o.ended == s.height)) {
 		s.broke(NoDeadFill, s.height, "fill %d is of %v; cancelled at %d, ended at %d, reset up to ID %d",

@@ -72,6 +72,17 @@ func deadline(r *genesis.Rules, id unit.ID, expiresAfter unit.Time, o *envelope.
 	return unit.Height(end)
 }
 
+// counterLag is how much older than the nonce window a request may be, from protocol 4.
+const counterLag = 300 * unit.Second
+
+// lastExpiry is the latest that any block can give an order. A request's IOC order may fill for as long as it may arrive.
+func (o *order) lastExpiry(g *genesis.Genesis) unit.Height {
+	if !o.isRequestsIOC || g.Upgrade.Protocol() < genesis.Protocol4 {
+		return o.expiry
+	}
+	return unit.Height(unit.Time(o.id-o.id%1000) + min(g.Rules.NonceBehind+counterLag, requestLifetime(&g.Rules)))
+}
+
 // A request is what a wallet has proved to have signed. Whether it may sign for the account is for
 // the model of the keys to say.
 type request struct {

@@ -49,17 +49,18 @@ type order struct {
 	level *level // while it is in the model of the book
 	terms *terms // nil if it is a plain order
 
-	owner        uint32
-	sentTo       unit.Validator // first
-	market       unit.Market
-	side         unit.Side
-	timeInForce  envelope.TimeInForce
-	reduceOnly   bool
-	index, count uint8        // its place in its envelope
-	end          block.Status // if it has ended
-	wasReplaced  bool         // the cancel of a replacement has ended it
-	succeeded    bool         // a replacement has taken its place
-	wasWhole     bool         // it was signed for the whole position, and size is now what that came to
+	owner         uint32
+	sentTo        unit.Validator // first
+	market        unit.Market
+	side          unit.Side
+	timeInForce   envelope.TimeInForce
+	reduceOnly    bool
+	index, count  uint8        // its place in its envelope
+	end           block.Status // if it has ended
+	isRequestsIOC bool         // see lastExpiry
+	wasReplaced   bool         // the cancel of a replacement has ended it
+	succeeded     bool         // a replacement has taken its place
+	wasWhole      bool         // it was signed for the whole position, and size is now what that came to
 }
 
 // filed has an order's ID beside it, so that a search touches no other.
@@ -188,6 +189,7 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 		if e.Wallet {
 			o.expiry = deadline(rules, o.id, e.ExpiresAfter, &a.Order)
 			o.expiresAfter = e.ExpiresAfter
+			o.isRequestsIOC = o.timeInForce == envelope.IOC && a.Order.Trigger == envelope.NoTrigger
 		}
 		return modelled
 	case envelope.Cancel:

@@ -33,9 +33,23 @@ func (c *Checker) Signed(e *envelope.Envelope) {
 	c.envelopes[string(e.Raw)] = true
 	for i, a := range e.Actions {
 		if a.Kind == envelope.Place {
+			a.Order.Expiry = c.lastExpiry(e, &a.Order)
 			c.orders[e.ID(i)] = &order{Order: a.Order, account: e.Account}
 		}
 	}
+}
+
+// lastExpiry lets a request's IOC order fill for as long as the request may arrive, since its wallet may count its nonces.
+func (c *Checker) lastExpiry(e *envelope.Envelope, o *envelope.Order) unit.Height {
+	if e.Request == nil || o.TimeInForce != envelope.IOC || o.Trigger != envelope.NoTrigger {
+		return o.Expiry
+	}
+	rules := &c.genesis.Rules
+	end := unit.Time(e.Request.Nonce)*unit.Millisecond + min(rules.NonceBehind+300*unit.Second, rules.RequestLifetime())
+	if e.Request.ExpiresAfter != 0 {
+		end = min(end, unit.Time(e.Request.ExpiresAfter)*unit.Millisecond)
+	}
+	return unit.Height(end)
 }
 
 func (c *Checker) reset(height unit.Height) {

@@ -1,0 +1,110 @@
+package match
+
+// A request to trade may be far older than the nonce window, since its wallet may count its nonces: see ledger/late.go.
+// Such a request is treated as any other if its ID is not below its account's horizon. This file moves that horizon.
+//
+//   - Each request that a block reads raises its wallet's hold to a little below its nonce. So a counter is always ahead
+//     of its account's horizon, and a request that was held back is too old once its wallet has gone on without it.
+//   - A wallet with no hold gets one if the account has used and cancelled nothing from that nonce on.
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// grainsInWindow sets the steps in which holds move, so that a busy account seldom rewrites its marks.
+// A hold is one or two such steps below its wallet's highest nonce, which lets requests overtake each other.
+const grainsInWindow = 8
+
+func (r *frame) grain() unit.ID { return unit.ID(r.genesis.Rules.NonceBehind / grainsInWindow) }
+
+func (r *frame) holdFor(id unit.ID) unit.ID { return max(id/r.grain(), 1)*r.grain() - r.grain() }
+
+// horizonOf is a trader's horizon, which stands still from reachBack to the end of the block.
+func (r *frame) horizonOf(t *trader) unit.ID {
+	if t.horizon == 0 {
+		t.horizon = r.book.HorizonOf(t.Address())
+	}
+	return t.horizon
+}
+
+func (r *frame) isForgotten(t *trader, id unit.ID) bool {
+	return id < r.book.Horizon() && id < r.horizonOf(t)
+}
+
+// reachBack lowers the horizons that the block's requests are below, where the book has forgotten nothing in between.
+// It comes before the block uses any ID.
+func (r *idKeeper) reachBack() {
+	for _, e := range r.late {
+		if !r.draft.MayBeLate(&e.Seal) {
+			continue
+		}
+		t := r.sender(e)
+		if t == nil || !r.isForgotten(t, e.Nonce) {
+			continue
+		}
+		oldest := unit.ID(max(r.time-r.draft.Window(&e.Seal), 0))
+		if known := max(oldest, r.book.Active(t.Account)+1, r.draft.Floor()+1, r.draft.FirstLateID()); e.Nonce >= known {
+			r.book.Hold(t.Account, e.Signer, max(r.holdFor(e.Nonce), known))
+			t.horizon = 0
+		}
+	}
+}
+
+// A walletNonce is that of a request which a block has read.
+type walletNonce struct {
+	trader *trader
+	signer unit.Address
+	id     unit.ID
+}
+
+// noteRead is for each envelope whose signer the block heeds. It returns e with what its placements need to know.
+func (r *idKeeper) noteRead(t *trader, e posting) posting {
+	canHaveWallets := e.Request != nil || !t.funds.IsOwnedBy(e.Signer) || t.funds.HasKeys()
+	if !canHaveWallets || !r.hasProtocol4() {
+		return e
+	}
+	furthest := unit.ID(r.time + r.genesis.Rules.TargetAhead())
+	highest := e.ID(len(e.Actions) - 1)
+	for i := range e.Actions {
+		a := &e.Actions[i]
+		highest = max(highest, a.Target, a.Order.Replaces)
+		if a.Kind == envelope.GrantKey && e.Request == nil { // Nothing was noted while the account had no key.
+			highest = furthest
+		}
+	}
+	t.active = max(t.active, min(highest, furthest))
+	if e.Request == nil || e.Nonce > r.newest || r.isForgotten(t, e.Nonce) {
+		return e
+	}
+	t.desk.nonces = append(t.desk.nonces, walletNonce{t, e.Signer, e.Nonce})
+	mayHaveExpired := e.Request.Type.Places() && unit.Time(e.Request.Nonce)*unit.Millisecond+envelope.ImmediateLifetime < r.time
+	if mayHaveExpired && e.Nonce >= r.book.HoldOf(t.Account, e.Signer) {
+		e.extendedBy = r.draft
+	}
+	return e
+}
+
+// moveHorizons ends a block for one desk's accounts.
+func (r *idKeeper) moveHorizons(d *desk) {
+	if !r.hasProtocol4() {
+		return
+	}
+	for _, n := range d.nonces {
+		hold := r.holdFor(n.id)
+		if hold < r.book.Horizon() {
+			hold = max(hold, r.horizonOf(n.trader))
+		}
+		r.book.Hold(n.trader.Account, n.signer, hold)
+	}
+	for _, t := range d.roster {
+		if t.active != 0 {
+			r.book.NoteActive(t.Account, ((t.active+unit.ID(unit.Millisecond))/r.grain()+1)*r.grain()) // A mark can be just above its ID.
+		}
+	}
+}
+
+// HasForgotten reports whether the committed book is sure to pass over a request with that ID, however long its window.
+func (m *Matcher) HasForgotten(account unit.Address, id unit.ID) bool {
+	return m.book.HasForgotten(account, id)
+}

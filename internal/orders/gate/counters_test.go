@@ -1,0 +1,84 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A walletRig is a gate with the default nonce window, at which replays have spent what all latecomers share.
+type walletRig struct {
+	*validator
+	t    *testing.T
+	gate *Gate
+}
+
+func withWalletRig(t *testing.T, test func(*walletRig)) {
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(testkit.Start)) // The bubble begins in 2000, when no nonce was valid.
+		g := traders()
+		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Wallet("bot").Address(), Collateral: 1000 * unit.USD})
+		r := &walletRig{validator: &validator{state: ledger.New(g)}, t: t}
+		r.gate = New(r)
+		r.gate.limiter.latecomers.cancels, r.gate.limiter.latecomers.others = rate.NewLimiter(0, 0), rate.NewLimiter(0, 0)
+		test(r)
+	})
+}
+
+func (r *walletRig) send(nonce unit.Time, action envelope.Action) refusal.Code {
+	key := testkit.Wallet("bot")
+	e := testkit.Request(r.state.Genesis(), key, key.Address(), unit.ID(nonce), nil, action)
+	return refusal.CodeOf(r.gate.AdmitRecovered(trusted(r.t), func() (*envelope.Envelope, error) { return e, nil }).Await())
+}
+
+var walletsBuy = testkit.Place(envelope.Order{Side: unit.Buy, Size: 1, Price: 100_000})
+
+func TestACountersRequestsPassAndAreTakenToBeNew(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		nonce := unit.TimeOf(time.Now())
+		for i := range 290 {
+			action := []envelope.Action{walletsBuy, {Kind: envelope.Cancel, Target: 1}}[i%2]
+			require.Equal(r.t, refusal.None, r.send(nonce, action), "after %d s", i)
+			require.InDelta(r.t, int64(unit.TimeOf(time.Now())), int64(r.lane[i].SignedAt()), float64(unit.Millisecond))
+			nonce += unit.Millisecond
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAnOrderThatWasHeldUpIsNotTakenToBeNew(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		began := unit.TimeOf(time.Now())
+		r.send(began, walletsBuy)
+		time.Sleep(10 * time.Second)
+		r.send(began+50*unit.Millisecond, walletsBuy)
+		r.send(began+51*unit.Millisecond, walletsBuy)
+		require.Len(r.t, r.lane, 3)
+		for _, e := range r.lane {
+			require.Less(r.t, e.SignedAt(), began+unit.Second)
+		}
+	})
+}
+
+func TestReplaysOfOldOrdersSpendNoAllowanceOfTheirWallet(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		old := unit.TimeOf(time.Now()) - 200*unit.Second
+		counter := old + 10*unit.Second
+		require.Equal(r.t, refusal.None, r.send(counter, walletsBuy))
+		for i := range unit.Time(500) {
+			require.NotEqual(r.t, refusal.None, r.send(old+i*unit.Millisecond, walletsBuy))
+		}
+		require.Equal(r.t, refusal.None, r.send(counter+unit.Millisecond, walletsBuy))
+		require.Equal(r.t, refusal.None, r.send(unit.TimeOf(time.Now()), walletsBuy))
+	})
+}
