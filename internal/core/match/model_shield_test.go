@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -14,7 +15,7 @@ import (
 // inTheWay yields the makers that a taker meets, each with the steps that it takes, and drops the others.
 // The caller adds those up in met.
 func (m *model) inTheWay(o *modelOrder, makers []*modelOrder, met *int) iter.Seq2[*modelOrder, int] {
-	firstRoom, firstUnreserved := m.sureSteps(o, 0), m.unreserved()
+	firstRoom, firstUnreserved := m.sureSteps(o, 0), m.spareRoom(o)
 	least := m.room.roomToClear
 	if o.IsTWAP() {
 		least /= 2
@@ -40,7 +41,7 @@ func (m *model) inTheWay(o *modelOrder, makers []*modelOrder, met *int) iter.Seq
 			if isPressed && t != nil && m.room.crumbs > 0 && m.crumbs[o.x.Account] < t.MaxOpenOrders() && m.isCrumb(maker, o, firstRoom) {
 				m.room.crumbs--
 				m.crumbs[o.x.Account]++
-				if o.armed || m.unreserved() <= firstUnreserved/2 {
+				if o.armed && m.draft.Protocol() < genesis.Protocol4 || m.spareRoom(o) <= firstUnreserved/2 {
 					aside = append(aside, maker)
 					continue
 				}
@@ -71,6 +72,18 @@ func (m *model) sureSteps(o *modelOrder, met int) int {
 		return max(room, 0) + m.reserves[claimant{account: o.x.Account}]
 	}
 	return min(m.unreserved()+m.takersReserves[o.x.Account], m.room.steps-met)
+}
+
+// spareRoom is what neither a later phase nor another taker of that kind has a claim to.
+func (m *model) spareRoom(o *modelOrder) int {
+	if !o.armed {
+		return m.unreserved()
+	}
+	room := min(m.tradeRoom()-m.keptTrades, m.draft.RequestRoom()-m.keptRequests)
+	for _, reserve := range m.reserves {
+		room -= reserve
+	}
+	return max(room, 0)
 }
 
 // unreserved is the room that any placement may use.

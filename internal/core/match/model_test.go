@@ -1033,7 +1033,7 @@ func (m *model) trade(o *modelOrder, makers []*modelOrder) (met int, stop refusa
 		if steps+cost > m.room.steps && !o.armed {
 			return met, refusal.MatchLimit
 		}
-		if o.armed && !m.triggerStep(o) {
+		if o.armed && cost > 0 && !m.triggerStep(o) {
 			return met, refusal.BlockFull
 		}
 		if removes, stops := m.selfTrade(maker, o); removes || stops {

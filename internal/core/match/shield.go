@@ -19,7 +19,7 @@ import (
 // that the rest of the room would not fill the taker with orders of its size. And it is thinly backed, in that the
 // orders to use up that room could be kept with less equity than the taker has. Any other shield takes more money than that.
 //
-// To drop an order is the last resort. A placement's 2,048 steps are far fewer than the trades that a block holds,
+// To drop an order is the last resort. A taker's steps are far fewer than the trades that a block holds,
 // so it first fills crumbs beyond its steps, until it has used half of the block's room too.
 //
 // Nothing tells a shield from honest orders, and a rich trader can use half its room on a friend's orders at will.
@@ -70,10 +70,18 @@ func (k *arrival) treat(h book.Handle) treatment {
 	return setAside
 }
 
-// hasRoomToSpare reports whether the taker is a placement that has used under half of the unreserved room.
-// A trigger has none to spare, since its share already lets it use all the steps that the block has for it.
+// hasRoomToSpare reports whether the taker has used under half of the unreserved room. Before protocol 4 a trigger never has.
 func (k *arrival) hasRoomToSpare() bool {
-	return k.share == nil && k.walker.capacity.unreservedForPlacements() > k.firstUnreserved/2
+	return (k.share == nil || k.walker.hasProtocol4()) && k.unreserved() > k.firstUnreserved/2
+}
+
+// unreserved is the room for trades and requests that is kept for no taker of its kind, and for nothing later in the block.
+func (k *arrival) unreserved() int {
+	c := k.walker.capacity
+	if k.share == nil {
+		return c.unreservedForPlacements()
+	}
+	return max(min(c.unkeptTrades(), c.unkeptRequests())-c.ration.reserved, 0)
 }
 
 // isPressed reports whether the taker has used half its room. One that had little to begin with never is,

@@ -105,6 +105,35 @@ func TestATakerMeetsTinyOrdersBeforeAWorsePrice(t *testing.T) {
 	t.Run("the seller is richer", func(t *testing.T) { sell(t, 1_000_000) })
 }
 
+// A maker has $100,000 behind 14,080 bids of $10, which is more than half the steps of a stop or a slice. The block has room for them all.
+func TestStopsAndSlicesFillTinyOrdersWhileTheBlockHasRoom(t *testing.T) {
+	const tinyBids, best, worse = 110 * envelope.MaxActions, 100_000, 99_980
+	stop := envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: worse, Size: 60_000, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: best}
+	twap := envelope.Order{Side: unit.Sell, Price: 1, Size: 120_000, Expiry: 1000}
+	twap.SetSchedule(envelope.Schedule{Slices: 2, Seconds: 30, Slippage: 20_000})
+	for name, sale := range map[string]envelope.Order{"a stop": stop, "a slice": twap} {
+		for protocol, dropsSome := range map[genesis.Protocol]bool{genesis.Protocol3: true, genesis.Protocol4: false} {
+			t.Run(fmt.Sprint(name, " under protocol ", protocol), func(t *testing.T) {
+				g := testkit.Genesis(4, 1)
+				g.Upgrade.Founding = protocol
+				addAccount(g, "maker", 100_000, 0)
+				addAccount(g, "behind", 1_000_000, 0)
+				addAccount(g, "seller", 10_000_000, 0)
+				v := newVenue(t, g)
+				v.commit(v.placeMany("maker", envelope.Order{Price: best, Size: 1, Expiry: 1000}, tinyBids)...)
+				v.commit(v.sign("behind", testkit.Place(envelope.Order{Price: worse, Size: 60_000, Expiry: 1000})))
+				sold := map[unit.Ticks]unit.Lots{}
+				for _, fill := range v.commit(v.sign("seller", testkit.Place(sale))).Fills {
+					sold[fill.Price] += fill.Size
+				}
+				if sold[worse] == 0 || (sold[best] < tinyBids) != dropsSome {
+					t.Errorf("it sold %d lots to %d tiny bids, and %d at a worse price", sold[best], tinyBids, sold[worse])
+				}
+			})
+		}
+	}
+}
+
 // fillTheBlock has two accounts of $100,000 make more wash trades in M1 than a block has room for.
 func (v *venue) fillTheBlock() (envelopes []*envelope.Envelope) {
 	ask := envelope.Order{Market: 1, Side: unit.Sell, Price: 100_000, Size: 1, Expiry: v.height}

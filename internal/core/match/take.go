@@ -206,7 +206,7 @@ type arrival struct {
 	metCap  bool         // the cap on open interest has refused it a trade, and it has gone on
 
 	firstRoom       int // its room when its walk began
-	firstUnreserved int // and the placements' unreserved room then
+	firstUnreserved int // and the unreserved room then
 }
 
 func (k *arrival) wants(price unit.Ticks) bool {
@@ -297,7 +297,7 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 		share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled,
 	}
 	k.firstRoom = k.room(0)
-	k.firstUnreserved = r.capacity.unreservedForPlacements()
+	k.firstUnreserved = k.unreserved()
 	trades := r.room.trades
 	var mark ledger.Mark
 	if allOrNothing {

@@ -61,7 +61,8 @@ That is bug 63 at a higher price, and bug 63 keeps a trader from closing a posit
 So $328,000 of native orders, or $41,000 of orders that each have a small request of their own, keep any taker from that quote for a block, even if it has the whole block.
 No rule of matching thus keeps both P10 and today's prices of a shield. It is a choice between them, and the middle row is the best that was found for P10.
 
-**A lead.** Stops and slices still drop crumbs in a block that has room to fill them. The attempt filled those at no loss in the benchmark. That would make drops rarer, and not end them.
+**From protocol 4, stops and slices also fill crumbs without using their steps,** until they have used half of the unreserved room. That makes drops rarer, and does not end them.
+Of 14,080 tiny bids in a quiet block, a stop filled 13,311 and a slice 2,048. Now both fill all (`TestStopsAndSlicesFillTinyOrdersWhileTheBlockHasRoom`, which failed before). The six prices of a shield in the benchmark are unchanged, to the dollar.
 
 ## Cost
 
