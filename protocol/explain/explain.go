@@ -64,7 +64,7 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		is(envelope.NameSubaccount, refusal.InsufficientFunds):
 		return fmt.Sprintf("an account needs $%v for that; deposit first", rules.DustBelow())
 	case is(envelope.SetLeverage, refusal.InsufficientMargin):
-		return "a lower leverage needs more margin than is free; add margin, or reduce the position first"
+		return "a lower leverage needs more margin than the account could move or has free; deposit, or reduce the position first"
 	case is(envelope.MoveMargin, refusal.BadAmount):
 		return "margin moves only to or from an open isolated position, and the amount cannot be 0; open such a position first"
 	case is(envelope.MoveMargin, refusal.InsufficientFunds):

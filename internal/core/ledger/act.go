@@ -149,10 +149,19 @@ func (d *Draft) setLeverage(t *Trader, a *envelope.AccountAction) refusal.Code {
 	before := s.position.Health(&s.market.mark).Initial
 	s.position.Leverage, s.position.Isolated = a.Leverage, a.Isolated
 	if before.Less(s.position.Health(&s.market.mark).Initial) && s.health().Free().Negative() {
-		return refusal.InsufficientMargin
+		lacking := s.health().Free().Neg()
+		if !s.position.Isolated || !d.mayDraw(t, lacking) {
+			return refusal.InsufficientMargin
+		}
+		s.isolate(lacking)
 	}
 	s.store()
 	return refusal.None
+}
+
+// mayDraw reports whether a lower leverage may take so much from the cross pool for an isolated one, as a move of margin could.
+func (d *Draft) mayDraw(t *Trader, amount wide.Int) bool {
+	return d.protocol >= genesis.Protocol4 && !d.settling() && !d.crossIsStale(t.account) && !t.cross.Withdrawable().Less(amount)
 }
 
 func (d *Draft) moveMargin(t *Trader, m unit.Market, amount wide.Int) refusal.Code {

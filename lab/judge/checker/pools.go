@@ -9,6 +9,7 @@ package checker
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -105,6 +106,11 @@ func (l *accounts) setLeverage(h unit.Height, a *account, action *envelope.Accou
 	}
 	a.settings[m] = setting{action.Leverage, action.Isolated}
 	after := l.standing(l.pool(a.address, m))
+	lacking := after.initial - after.equity
+	if action.Isolated && after.initial > before.initial && lacking > 0 && l.charters.ProtocolAt(h) >= genesis.Protocol4 {
+		l.moveMargin(h, a, &envelope.AccountAction{Market: m, Amount: lacking})
+		after = l.standing(l.pool(a.address, m))
+	}
 
 	allowed := unit.Decimal(action.Leverage)*l.markets[m].InitialMargin <= unit.Million
 	backed := after.initial <= before.initial || after.equity >= after.initial

@@ -284,7 +284,13 @@ func (x *exchange) setLeverage(a *account, args *envelope.AccountAction) verdict
 	p.leverage, p.isolated = args.Leverage, args.Isolated
 	before, after := x.standing(a.poolOf(args.Market)), x.standing(b.poolOf(args.Market))
 	if p.size.sign() != 0 && before.initial.less(after.initial) && after.equity.less(after.initial) {
-		return "initial margin"
+		lacking := after.initial.sub(after.equity)
+		if !p.isolated || x.isSettling || x.mayLeave(a.cross(), lacking) != allowed {
+			return "initial margin"
+		}
+		b.cross().credit(lacking.neg())
+		b.poolOf(args.Market).credit(lacking)
+		x.seen.count(true, "action: a lower leverage draws margin")
 	}
 	*a = *b
 	return allowed
