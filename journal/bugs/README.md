@@ -139,6 +139,9 @@
 - [Bug 1657: a connection beyond an address's limit gets no 429](fixed/api/bug-1657-no-429-for-a-connection.md)
 - [Bug 1662: a repeated send's "insufficient funds" was taken for proof that nothing was sent](fixed/api/bug-1662-want-of-funds-after-a-repeat.md)
 - [Bug 1880: a payment of a negative amount was called received](fixed/api/bug-1880-negative-payment-is-received.md)
+- [Bug 1881: an order that was reported as failed rested afterwards](fixed/api/bug-1881-failed-order-rests.md)
+- [Bug 1882: account states held up every socket's feed](fixed/api/bug-1882-states-hold-up-the-feed.md)
+- [Bug 1883: subscribers of l4Book that came together never got a snapshot](fixed/api/bug-1883-snapshots-never-finish.md)
 - [Bug 1940: in an overload, cancels waited for seconds behind their senders' orders](fixed/api/bug-1940-cancels-behind-their-senders-orders.md)
 - [Bug 1942: an observer called cancels received on the word of an upstream of 0.2.0](fixed/api/bug-1942-an-upstream-of-the-second-release.md)
 
@@ -327,6 +330,7 @@
 - [Bug 1240: a decreed market whose symbol is taken leaves other decreed markets unpriced](fixed/ledger/bug-1240-decreed-market-takes-a-symbol.md)
 - [Bug 1640: after a halt, withdrawn margins began, and then rose with no notice](fixed/ledger/bug-1640-margins-rise-after-a-halt.md)
 - [Bug 1642: at the block that resets the book, nodes served the charter before](fixed/ledger/bug-1642-reset-serves-the-old-charter.md)
+- [Bug 1884: a lower isolated leverage was refused with $9,000 free](fixed/ledger/bug-1884-isolated-leverage-ignores-free-money.md)
 
 ## fixed/matching
 

@@ -121,6 +121,7 @@
 - [No lane blocks a cut, and the level check is never off](ordering/level-check-always-on.md)
 - [Choosing a cut that witnesses will find level](ordering/level-cuts.md)
 - [Telling a slow link from a dead one](ordering/mesh-links.md)
+- [Nonces that count](ordering/nonces-that-count.md)
 - [Past the limit](ordering/overload.md) (replaced)
 - [Bounding what peers can cost](ordering/peer-bounds.md)
 - [Saving witnessed cuts](ordering/saving-witnessed-cuts.md)

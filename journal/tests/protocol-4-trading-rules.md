@@ -13,3 +13,4 @@
 | The lab's checker, the simulator's, and the storm | A request's IOC order may fill for 330 s, and the storm lets a request's order arrive for that long | That is the new outer bound. The 10 s for a wallet that goes on is held by the matcher's model and `TestAWalletThatGoesOnLeavesItsHeldOrdersTheirShortLives` |
 | The storm's check of `resting` | A node that was struck may name a later block than the order's first | It answers from its book if it has missed that block. The order must still be open at the named height |
 | The storm's genesis | With funding off, it picks an interval whose next payment is half a day away | A day's interval would now fall due at midnight, in the middle of a run |
+| `match.TestAnExpiredModificationEndsAQuoteOnItsWayButNotAStop`, `TestAStopOnItsWayIsReplacedAfterAnEarlierReplacementHasExpired` | The wallet sends a later request first | That is now what lets its IOC expire after 10 s. What they require is unchanged |

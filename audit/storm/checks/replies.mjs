@@ -62,7 +62,9 @@ export function replies(j, r, t, tell) {
     } else if (s.resting)
       check(
         83,
-        s.resting.oid === a.id && (a.since === height || (a.since < height && missedABlock) || j.blocks[height - 1].dark) && !(a.end?.height <= height),
+        s.resting.oid === a.id &&
+          (a.since === height || (a.since < height && missedABlock) || j.blocks[height - 1].dark) &&
+          !(a.end?.height <= height),
         "resting",
         said,
       );

@@ -43,6 +43,7 @@ func (v walletVenue) holdBack(o envelope.Order, byName bool) (old, late *envelop
 	}
 	late = testkit.Request(v.g, testkit.Wallet("eve"), wallet("eve"), unit.ID(v.time+unit.Millisecond), name, testkit.Place(ioc))
 	v.time += envelope.ImmediateLifetime + unit.Second
+	v.commit(v.request("eve", cancelNamed(9))) // Her wallet goes on, and so is seen to sign by the clock.
 	return old, late
 }
 

@@ -44,8 +44,7 @@ type statuses struct {
 
 func (s *Server) exchange(early earliness) func(context.Context, []byte) (json.RawMessage, error) {
 	return func(ctx context.Context, body []byte) (json.RawMessage, error) {
-		await, _ := s.act(ctx, body, early, nil)
-		reply, err := await()
+		reply, err := s.actOverHTTP(ctx, body, early)
 		return encode(reply), err
 	}
 }
@@ -53,8 +52,7 @@ func (s *Server) exchange(early earliness) func(context.Context, []byte) (json.R
 // strictExchange is exchange for a client that reads each status as an enum with one key, as Hyperliquid's Rust SDK does.
 // With any key of Halyard's beside an error, it would fail on the whole answer, and so lose the oids of the orders that rest.
 func (s *Server) strictExchange(ctx context.Context, body []byte) (json.RawMessage, error) {
-	await, _ := s.act(ctx, body, neverEarly, nil)
-	reply, err := await()
+	reply, err := s.actOverHTTP(ctx, body, neverEarly)
 	if err != nil {
 		return nil, err
 	}
@@ -68,15 +66,32 @@ func (s *Server) strictExchange(ctx context.Context, body []byte) (json.RawMessa
 	return encode(reply), nil
 }
 
+func (s *Server) actOverHTTP(ctx context.Context, body []byte, early earliness) (*success, error) {
+	r, err := hyperliquid.ParseRequest(body)
+	if err == nil {
+		err = s.checkLive(ctx, r.Type)
+	}
+	if err != nil {
+		return nil, err
+	}
+	await, _ := s.actOn(ctx, r, early, nil)
+	return await()
+}
+
 // act puts a request into the gossip, if it may. It leaves all waiting to await,
 // which must be called. noRoom, if not nil, is why the request may not wait for a block.
 // The error returned is why the gate did not take all of the request.
 func (s *Server) act(ctx context.Context, body []byte, early earliness, noRoom error) (await func() (*success, error), _ error) {
-	deadline := time.Now().Add(s.times.answer)
 	r, err := hyperliquid.ParseRequest(body)
 	if err != nil {
 		return func() (*success, error) { return nil, err }, err
 	}
+	return s.actOn(ctx, r, early, noRoom)
+}
+
+// actOn is act for a request that has been parsed.
+func (s *Server) actOn(ctx context.Context, r *hyperliquid.Request, early earliness, noRoom error) (await func() (*success, error), _ error) {
+	deadline := time.Now().Add(s.times.answer)
 	if r.Type == eip712.ApproveBuilderFee {
 		return func() (*success, error) { return builderApproval(), nil }, errNotSent
 	}

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/base/contain"
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -27,8 +29,7 @@ const (
 	maxSubscriptions = 1 << 16
 )
 
-// accountsBudget is the time that one block spends on valuing accounts, whose cost
-// their owners choose. Those left over, at random, come in a later block.
+// accountsBudget bounds the time that one block spends on valuing accounts, whose cost their owners choose.
 const accountsBudget = 25 * time.Millisecond
 
 var (
@@ -49,6 +50,10 @@ type feed struct {
 	places, topicPlaces *api.Bound
 	sharedBytes         *semaphore.Weighted // of letters that go to several sockets
 
+	statesBudget time.Duration  // for accounts' states in each block, with their encoding
+	overflow     chan *audience // those that were left over: see overflow.go
+	snapshots    chan struct{}  // has a token for each snapshot of l4Book that is being written
+
 	mu            sync.Mutex
 	audiences     map[topic]*audience
 	subscriptions int
@@ -62,6 +67,8 @@ type audience struct {
 	members map[*socket]unit.Height // each gets the blocks after its height
 	repeat  bool                    // someone has joined, or has missed a state, since the last block
 
+	isPutOff atomic.Bool // its state is in the overflow, whose goroutine then owns slot
+
 	// These belong to the feed's goroutine.
 	slot unit.Time // the span of its channel's pace in which it last heard
 	best string    // the bid and ask that it last heard, as those are sent only when they change
@@ -71,6 +78,7 @@ func newFeed(s *Server) *feed {
 	return &feed{
 		Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{},
 		places: api.NewBound(maxSubscriptions), topicPlaces: api.NewBound(maxTopics), sharedBytes: semaphore.NewWeighted(maxSharedBytes),
+		overflow: make(chan *audience, maxTopics), snapshots: make(chan struct{}, cores.Count()),
 	}
 }
 
@@ -299,39 +307,48 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 		return
 	}
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
-	letters, budget := make([][]letter, len(audiences)), accountsBudget
+	letters, budget := make([][]letter, len(audiences)), f.statesBudget
 	failures := map[*audience]error{}
 	for i, a := range audiences {
 		var messages []any
 		var broken error
 		c := channels[a.topic.kind]
-		switch began := time.Now(); {
+		began, isOfAccount := time.Now(), c.events == nil && c.takes&aUser != 0
+		switch {
 		case a.topic.kind == l4Book:
 		case c.tellsOfEnds && record.Empty() && f.Node.OwesOutcome(a.topic.user):
 			broken = errFeedBroken
 		case c.events != nil:
 			messages, broken = f.events(a, happened)
-		case c.takes&aUser == 0:
-			messages, broken = f.show(a, record)
-		case budget > 0:
-			messages, broken = f.show(a, record)
-			budget -= time.Since(began)
+		case a.isPutOff.Load():
+		case isOfAccount && budget <= 0:
+			f.putOff(a, record)
+		case a.isDue(record):
+			messages, broken = f.showNow(a, record)
 		}
 		if broken != nil {
 			failures[a] = broken
 		}
-		for _, data := range messages {
-			l := f.publish(message(c.name, data), height)
-			if c.state != nil {
-				l.state = &shownState{a.topic, height, f.timeOf(record)}
-			}
-			letters[i] = append(letters[i], l)
+		if letters[i] = f.lettersOf(a, messages, record); isOfAccount && len(messages) > 0 {
+			budget -= time.Since(began)
 		}
 	}
 	f.deliver(audiences, letters, height)
 	for a, why := range failures {
 		f.evict(height, why, a)
 	}
+}
+
+func (f *feed) lettersOf(a *audience, messages []any, record *archive.Record) (letters []letter) {
+	c := channels[a.topic.kind]
+	for _, data := range messages {
+		l := f.publish(message(c.name, data), record.Height)
+		if c.state != nil {
+			l.state = &shownState{a.topic, record.Height, f.timeOf(record)}
+		}
+		letters = append(letters, l)
+	}
+	return letters
 }
 
 func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any, error) {
@@ -366,14 +383,19 @@ func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
 	return append(ofOrders, others...)
 }
 
-// show gives a topic's present state if that is due. Each replaces the last, so one may be left out.
+func (a *audience) slotOf(record *archive.Record) unit.Time {
+	return record.Time / max(1, channels[a.topic.kind].pace)
+}
+
+// isDue reports whether a block calls for a topic's state.
+func (a *audience) isDue(record *archive.Record) bool {
+	return a.slotOf(record) != a.slot || channels[a.topic.kind].takes&aUser != 0 && len(record.FillsOf(a.topic.user)) > 0
+}
+
+// showNow gives a topic's present state. Each replaces the last, so one may be left out.
 // It fails if later ones would be left out too.
-func (f *feed) show(a *audience, record *archive.Record) ([]any, error) {
+func (f *feed) showNow(a *audience, record *archive.Record) ([]any, error) {
 	c := channels[a.topic.kind]
-	slot := record.Time / max(1, c.pace)
-	if slot == a.slot && (c.takes&aUser == 0 || len(record.FillsOf(a.topic.user)) == 0) {
-		return nil, nil
-	}
 	p, err := f.now()
 	if err != nil || f.wasLeftLongAgo(record.Height) {
 		return nil, nil
@@ -384,7 +406,7 @@ func (f *feed) show(a *audience, record *archive.Record) ([]any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	a.slot = slot
+	a.slot = a.slotOf(record)
 	if b, ok := state.(*bbo); ok {
 		best := string(encode(b.Best))
 		if a.best == best {

@@ -67,6 +67,7 @@ type Server struct {
 	Logger *slog.Logger
 
 	answers *answers
+	pulse   pulse
 	feed    *feed
 	lookups *rate.Limiter // of orders whose request may be a replay
 
@@ -110,6 +111,7 @@ func New(cfg Config) *Server {
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.feed = newFeed(s)
+	s.feed.statesBudget = min(accountsBudget, s.genesis.Rules.BlockInterval.Duration()/10)
 	for prefix, early := range map[string]earliness{"": neverEarly, "/early": earlyOrders, "/early-all": earlyAll, "/strict": neverEarly} {
 		exchange := s.exchange(early)
 		if prefix == "/strict" {
@@ -129,6 +131,8 @@ func (s *Server) Run(ctx context.Context) error {
 	loops.Go(func() { s.answers.run(ctx, s.answers.orders, s.Logger) })
 	loops.Go(func() { s.answers.run(ctx, s.answers.others, s.Logger) })
 	loops.Go(func() { s.feed.run(ctx) })
+	loops.Go(func() { s.feed.runOverflow(ctx) })
+	loops.Go(func() { s.pulse.follow(ctx, s.Archive, s.genesis.Rules.BlockInterval.Duration()) })
 	loops.Wait()
 	return ctx.Err()
 }

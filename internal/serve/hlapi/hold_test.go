@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -116,4 +118,19 @@ func TestAnObserverThatLosesItsUpstreamHoldsTheAnswer(t *testing.T) {
 	v.Behind.Store(false)
 	v.commit(order.Envelope)
 	(<-answer).has(first+".resting.oid", order.Nonce)
+}
+
+// A stalledChain has lost its quorum, and has yet to notice.
+type stalledChain struct{ *chain }
+
+func (stalledChain) Confirm(context.Context) (unit.Height, error) { return 0, gate.ErrCatchingUp }
+
+func TestAnOrderIsNotSentIntoAStall(t *testing.T) {
+	stalled := stalledChain{newChain(t)}
+	v := stalled.serveAs(stalled)
+	eventually(t, "the server has seen a block", func() bool { v.commit(); return v.server.pulse.due.Load() != nil })
+	eventually(t, "the next is overdue", v.server.pulse.isOverdue)
+	v.post("/exchange", v.sign(ana, buy(1, 990)).json).is(http.StatusServiceUnavailable).has("code", "catching_up")
+	require.Zero(t, v.Gossiped())
+	v.trade(v.sign(ana, cancel(1))).has("status", "ok")
 }

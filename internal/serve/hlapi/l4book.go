@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -20,6 +22,8 @@ const (
 	l4Book = "l4Book"
 	// ordersPerFrame is how much of a snapshot is encoded at once.
 	ordersPerFrame = 200
+	// longestSnapshotTurn is how long a slow reader keeps others waiting for their snapshots.
+	longestSnapshotTurn = 2 * time.Second
 )
 
 type l4Order struct {
@@ -97,17 +101,39 @@ func (k *socket) relayOrders(ctx context.Context, t topic) (letter, error) {
 	k.feed.mu.Lock()
 	k.relays[t] = stop
 	k.feed.mu.Unlock()
+	endTurn, err := k.feed.awaitSnapshotTurn(ctx, longestSnapshotTurn)
+	if err != nil {
+		return letter{}, err
+	}
 	snapshot, updates, err := k.Port.FollowOrders(ctx, t.market)
 	if err != nil {
+		endTurn()
 		return letter{}, err
 	}
 	record, err := k.blockOf(snapshot.Height)
 	if err != nil {
+		endTurn()
 		return letter{}, errNoBook
 	}
 	r := &orderRelay{k, t, ctx, updates}
 	k.relaying.Go(k.contained(r.run))
-	return letter{write: func(w io.Writer) error { return r.writeSnapshot(w, snapshot, k.timeOf(record)) }}, nil
+	return letter{write: func(w io.Writer) error {
+		defer endTurn()
+		return r.writeSnapshot(w, snapshot, k.timeOf(record))
+	}}, nil
+}
+
+// awaitSnapshotTurn lets only a few snapshots be written at once, and each is taken when its turn comes. If a crowd's
+// were written side by side, all would finish late, behind more updates than a socket may have queued.
+func (f *feed) awaitSnapshotTurn(ctx context.Context, longest time.Duration) (end func(), _ error) {
+	select {
+	case f.snapshots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	end = sync.OnceFunc(func() { <-f.snapshots })
+	time.AfterFunc(longest, end)
+	return end, nil
 }
 
 // writeSnapshot encodes as it goes, since the message may be far larger than an outbox.

@@ -8,6 +8,10 @@ A node that missed a block, and an observer that lost its upstream, gave the sam
 **Fix.** The answer to an order or a payment is held until a block has decided it, or none can (`hlapi/hold.go`). None can once its window or its `expiresAfter` has passed, a reset has voided it, cancels have used its IDs,
 or its account's horizon has passed it for good. The history then says whether an earlier copy took effect. A node that has missed the order's block answers from its book.
 
+Holding alone leaves a client with no answer for as long as the stall lasts. A node cannot go by its own clock, since a block that was cut in time can commit any time later.
+The first run of the case's script showed that: it ends its stall only after the answer, and so waited for ever. But its order came 300 ms into the stall, and need never have been sent.
+So while a block is overdue, an order over HTTP first waits for that block or for a quorum's word, and is otherwise refused with nothing sent (`hlapi/pulse.go`). That delays only orders that come while a block is late, and at most until it comes. The delay was not measured.
+
 To drop the order at 8 s was the other way. It cannot be done: other validators have the signed request, and only the trader can sign its cancel.
 
 **What is left.**
