@@ -14,3 +14,4 @@
 | The storm's check of `resting` | A node that was struck may name a later block than the order's first | It answers from its book if it has missed that block. The order must still be open at the named height |
 | The storm's genesis | With funding off, it picks an interval whose next payment is half a day away | A day's interval would now fall due at midnight, in the middle of a run |
 | `match.TestAnExpiredModificationEndsAQuoteOnItsWayButNotAStop`, `TestAStopOnItsWayIsReplacedAfterAnEarlierReplacementHasExpired` | The wallet sends a later request first | That is now what lets its IOC expire after 10 s. What they require is unchanged |
+| `thief.TestAStopMayWaitOnceASmallShareIsUsed` | Its seed is played under protocol 3 too, and the wait is required there | Protocol 4's rules make another game of that seed, in which no stop waits. Both games must keep every promise |

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -177,11 +178,16 @@ func TestGamesThatOnceHeldATheft(t *testing.T) {
 	replayRecorded(t, 1306039, 1307233)
 }
 
-// In this game one stop uses its account's small reserve of steps, and its other stop waits (bug 227).
+// In this game one stop uses its account's small reserve of steps, and its other stop waits (bug 227). Protocol 4 makes another game of it.
 func TestAStopMayWaitOnceASmallShareIsUsed(t *testing.T) {
 	t.Parallel()
-	seen := playGames(t, 1799410000168, 1)
-	if seen["stop that waits after its account's share"] == 0 {
+	const seed = 1799410000168
+	playGames(t, seed, 1)
+	report, err := playUnder(genesis.Protocol3, seed)
+	if err != nil || len(report.Breaches) > 0 {
+		t.Fatal(report.Breaches, err)
+	}
+	if report.Seen["stop that waits after its account's share"] == 0 {
 		t.Error("no stop waited after its account's share")
 	}
 }
