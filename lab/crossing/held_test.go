@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -67,6 +68,28 @@ func TestAStrangersApprovalCostsANewcomerOneSignature(t *testing.T) {
 	require.True(t, r.succeeds(newcomer.Do(t.Context(), client.FreeKey(newcomer.Account()))))
 	r.halyard(0, "Credited 70", "bridge follow %d", r.view().LastDeposit)
 	r.awaitMetric(0, "held_deposits 4")
+}
+
+func TestAHeldDepositDoesNotKeepALaterRefundWaitingForADay(t *testing.T) {
+	r, stranger, bot := newSmallRig(t), testkit.Wallet("stranger"), testkit.Address("bot")
+	r.halyard(0, "Credited", "bridge deposit 100 %v --wallet wallet.key", stranger.Address())
+	r.approveAddress(stranger, bot)
+	r.setBlockClock(0)
+	r.send(r.wallet, r.view().Approve(plenty))
+	r.send(r.wallet, r.contract.Deposit(bot, 70*unit.USD))
+	r.send(r.wallet, r.contract.Deposit(testkit.Address("nobody"), 5*unit.USD))
+	r.await("the small one's refusal", func() bool { return r.equity(bridge.RefundAccount) == 15*unit.USD })
+
+	last, skipped := r.view().LastDeposit, time.Now()
+	r.await("both refunds", func() bool {
+		if time.Since(skipped) > patience/20 { // so the wait gives up before the chain's day is over
+			skipped = time.Now()
+			r.skip(time.Hour)
+		}
+		return r.view().LastSettled == last
+	})
+	require.Equal(t, 85*unit.USD, r.equity(bridge.RefundAccount))
+	require.False(t, r.view().Locked)
 }
 
 func TestAWalletThatPaysItsOwnAddressIsCreditedWhoeverHasApprovedIt(t *testing.T) {

@@ -24,7 +24,7 @@ func bridgeDeployCommand() *cobra.Command {
 		Long: `Deploy the compiled CODE for a TOKEN's address. At most CAP dollars can leave at once, and
 as many more each day. COMMITTEE is a file like
 {"threshold": 1, "signers": [{"hot": "0x...", "may_lock": true, "cold": "0x..."}]}.`,
-		Example: "  halyard bridge deploy contracts/out/Bridge.bin $USDC 5000000 committee.json \\\n    --genesis genesis.json --evm $RPC --wallet deployer.key",
+		Example: "  halyard bridge deploy contracts/out/Bridge.bin $USDC 500000 committee.json \\\n    --genesis genesis.json --evm $RPC --wallet deployer.key",
 		Args:    usage.Arguments(4, 4),
 	}, mayNeedNetwork, func(ctx context.Context, s *session, args []string) (err error) {
 		terms.Network, terms.MinDeposit = s.genesis.Hash(), s.genesis.Rules.MinDeposit

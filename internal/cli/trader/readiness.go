@@ -66,7 +66,7 @@ func protocolStatusOf(g *genesis.Genesis, views []statusView) (p protocolStatus)
 	for _, v := range network.GetValidators() {
 		seats = append(seats, genesis.Validator{Name: v.Name, Power: v.Power})
 	}
-	if next := readinessFor(p.current+1, seats, network); network != nil && (next.Power > 0 || p.pending != 0) {
+	if next := readinessFor(p.current+1, seats, network); network != nil && (next.Power > 0 || p.pending > p.current) {
 		p.next = &next
 	}
 	return p
@@ -74,8 +74,10 @@ func protocolStatusOf(g *genesis.Genesis, views []statusView) (p protocolStatus)
 
 func (p protocolStatus) String() string {
 	text := fmt.Sprintf("Protocol %d.", p.current)
-	if p.pending != 0 {
+	if p.pending > p.current {
 		text += fmt.Sprintf(" Protocol %d begins at height %d.", p.pending, p.pendingHeight)
+	} else if p.pending != 0 {
+		text += fmt.Sprintf(" A charter begins at height %d.", p.pendingHeight)
 	}
 	if p.next != nil {
 		text += " " + p.next.String()

@@ -34,7 +34,9 @@ func (p Protocols) readyPower(protocol genesis.Protocol) (total int64) {
 
 func (r *Report) describeProtocol() string {
 	text := fmt.Sprintf("%d; this binary has up to %d", r.Protocol, r.Newest)
-	if r.Pending != 0 {
+	if r.Pending == r.Protocol && r.Pending != 0 {
+		text += fmt.Sprintf("; a charter begins at block %d", r.PendingHeight)
+	} else if r.Pending != 0 {
 		text += fmt.Sprintf("; %d begins at block %d", r.Pending, r.PendingHeight)
 	}
 	if goal := r.goal(); goal > r.Protocol {

@@ -23,7 +23,7 @@ The program logged that the transaction "may have been mined", and tried the sam
 
 | Constant | Finding |
 |---|---|
-| The lock's reserve, 50 × 200,000 | A lock creates no state, but its cost grows with the key's seat. It is now estimated, with 200,000 as the least |
+| The lock's reserve, 50 × 200,000 | A lock creates no state, and costs 179,000 at the last of 60 seats. But its cost grows with the key's seat. It is now estimated, with 200,000 as the least |
 | `BridgeLowOnGas` at 0.1 ether | At 22 gwei the reserve is up to 0.44 ether, so relaying stopped with no alert. The alert now follows the reserve |
 | A margin of a fifth | It could take a deployment over the block's limit. It is now cut to that, and a call that cannot be divided lowers its fee cap to stay under one ether |
 | The trial of a claim, 13.9 million | Still right, since a trial that runs out is halved |

@@ -23,4 +23,4 @@ until the approval has ended, and refund it after a day. A held deposit gets no 
 
 **The bound.** A stranger can cost a newcomer one signature, which must come within an hour of finality. If the holder ends the approval while a deposit is held, that is credited to the key. The programs count the day from when they first saw it, so restarts prolong it.
 
-**Tests.** `TestADepositToAnothersUnusedAPIWalletGoesBackAfterADay`, `TestAStrangersApprovalCostsANewcomerOneSignature`, `TestAWalletThatPaysItsOwnAddressIsCreditedWhoeverHasApprovedIt`, and those in `vet_test.go`.
+**Tests.** `TestADepositToAnothersUnusedAPIWalletGoesBackAfterADay`, `TestAStrangersApprovalCostsANewcomerOneSignature`, `TestAWalletThatPaysItsOwnAddressIsCreditedWhoeverHasApprovedIt`, `TestAHeldDepositDoesNotKeepALaterRefundWaitingForADay`, and those in `vet_test.go`.

@@ -29,6 +29,6 @@ No trader's money is at stake, and [the reserve for a lock](bug-917-guard-fails-
 | `genesis.json` | Released clients refuse a new field |
 | A term of charter 1 | Released clients take no terms from it, and would show no fee |
 | A decree that the founding drafts | No better than today: it needs a round of offline signatures |
-| `upgrade.json`, from which nodes make a charter 2 that begins at height 1 | Chosen. Clients read it as they would a decree's |
+| `upgrade.json`, from which nodes make a charter 2 that begins at height 1 | Chosen. Clients read it as they would a decree's. The command of a55afadd withdrew from such a network, listed its charters, and its statement added up |
 
 **Tests.** `TestNoContractIsDeployedForFreeWithdrawalsUnlessAsked`, `TestAFoundingCanSetTheFeeOnWithdrawals`, `TestAFloodOfWithdrawalsCostsItsSender`.

@@ -8,6 +8,8 @@
 **Why both conditions.** The median alone lets f liars decide it for a validator that hears few others. More than f alone lets them do so with one slow link.
 A bulletin that a stall has held up looks like one from a slow clock. So that side counts only after it has lasted half a second of arrivals.
 
-**What is left.** Links that delay most bulletins by 2.5 s look the same as a fast clock, and the message says so. An observer does not judge its clock, since it has only its upstreams' word.
+**What is left.** Links that delay most bulletins by 2.5 s look the same as a fast clock, and the message says so. An observer has no such test, but one that was 8 s or 60 s off already answered `catching_up`.
+
+**On four validators under load,** a step of 60 s either way or of 7 s back made only that one unready, within 2.5 s. It was ready 3 s after the step back, and no order was refused for its nonce. A step of 2 s changed nothing.
 
 **Tests.** `TestAClockIsWrongOnlyOnTheWordOfMoreThanTheLiars`, `TestBulletinsThatAStallHeldUpSayNothingOfTheClock`, `TestAValidatorWithAWrongClockBlamesNoNonce`.

@@ -7,3 +7,5 @@ Other commands still stop, so that a devnet ends with its terminal. `TestADeploy
 
 **An observer** with no upstream fired `HalyardChainHalted` while the chain ran, and one with a last upstream fired nothing. The first is now for validators only, and observers have two alerts of their own.
 The dashboard has rows for prices, observers and the bridge. `alerts_test.yml` has each case.
+
+**`status`** also called any pending charter a new protocol, for which nobody was ready. `TestAPendingCharterIsNotCalledANewProtocol` shows the fix.
