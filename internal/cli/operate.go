@@ -32,7 +32,8 @@ var errNotReady = errors.New("not_ready")
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), addressesCommand(), pricesCommand(),
-		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), reclaimCommand(), backupCommand(), restoreCommand(), upgradeCommand(),
+		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), reclaimCommand(), adoptStoreCommand(),
+		backupCommand(), restoreCommand(), upgradeCommand(),
 	}
 }
 

@@ -128,6 +128,8 @@ type node struct {
 	jump      *statesync.Snapshot // where to start again, once the engine has stopped
 	evidence  *conduct.Evidence
 
+	wrongStore atomic.Pointer[error] // why the cold store is not known to be this node's, or nil
+
 	inherited []admission.Outstanding // the last life's cancels, until gossip has them
 
 	awaited atomic.Pointer[engine.Turn] // the turn whose block is awaited
@@ -312,7 +314,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.runSearches(ctx, consensus) })
-	group.Go(func() error { return n.markStore(ctx, consensus) })
+	group.Go(func() error { return n.watchStore(ctx, func() bool { return hasGoneBack(consensus.Engine()) }) })
 	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })

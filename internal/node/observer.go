@@ -224,6 +224,7 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.outcomes.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.fillPast(ctx, o.commits.Verify) })
 	group.Go(func() error { return o.upstreams.Lend(ctx, o.lend) })
+	group.Go(func() error { return o.watchStore(ctx, func() bool { return false }) })
 	group.Go(func() error { return o.surveyStore(ctx) })
 	group.Go(func() error { return o.offload(ctx, nil) })
 	group.Go(func() error { return o.census.Observe(ctx) })

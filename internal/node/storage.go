@@ -21,9 +21,11 @@ import (
 // openColdStore leaves c.coldStore nil if the settings name none.
 func (c *Config) openColdStore() error {
 	backend, err := c.Settings.Store.Backend()
-	if backend != nil {
-		c.coldStore = coldstore.New(backend, c.Logger)
+	if backend == nil {
+		return err
 	}
+	c.coldStore = coldstore.New(backend, c.Logger)
+	_, err = c.expectStore()
 	return err
 }
 
@@ -133,6 +135,9 @@ func (n *node) describeStorage() health.Storage {
 	s.Failures, s.SavedBytes, s.ReadBytes = status.Failures, status.SavedBytes, status.ReadBytes
 	if status.SaveError != nil {
 		s.SaveError = status.SaveError.Error()
+	}
+	if err := n.wrongStore.Load(); err != nil {
+		s.WrongStore = (*err).Error()
 	}
 	if status.ReadError != nil {
 		s.ReadError = status.ReadError.Error()

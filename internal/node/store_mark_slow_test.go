@@ -22,7 +22,7 @@ func runUntilMarked(t *testing.T, localBlocks uint64, files int) Config {
 	defer stop()
 	require.True(t, comebackWithin(2*time.Minute, func() bool {
 		stored, _ := filepath.Glob(filepath.Join(cfg.Settings.Store.Location, "blocks", "*.vol"))
-		return len(stored) >= files && dataFolder(cfg.Dir).has(markedStoreFile)
+		return len(stored) >= files && dataFolder(cfg.Dir).has(storeIDFile)
 	}))
 	return cfg
 }
@@ -77,7 +77,7 @@ func TestAStoreWithFilesNeedsTheMarkOnlyIfTheDiskRemembersIt(t *testing.T) {
 		cfg := runUntilMarked(t, 64, 2)
 		require.NoError(t, os.Remove(filepath.Join(cfg.Settings.Store.Location, "blocks", "mark")))
 		if isOfAnEarlierRelease {
-			require.NoError(t, os.Remove(filepath.Join(cfg.Dir, markedStoreFile)))
+			require.NoError(t, os.Remove(filepath.Join(cfg.Dir, storeIDFile)))
 			require.NoError(t, verdictInDoubt(t, cfg))
 		} else {
 			require.ErrorContains(t, verdictInDoubt(t, cfg), "half copied")
@@ -95,18 +95,4 @@ func TestACopyOfTheStoreThatHasOnlyItsMarkStopsAGoAhead(t *testing.T) {
 	require.NoError(t, os.Link(filepath.Join(cfg.Settings.Store.Location, "blocks", "mark"), filepath.Join(copied, "blocks", "mark")))
 	cfg.Record, cfg.Dir, cfg.Settings.Store.Location = cfg.RecordPath(), t.TempDir(), copied
 	require.Error(t, verdictInDoubt(t, cfg), "it reverts the stored blocks")
-}
-
-func TestAStoreThatIsReplacedWhileEmptyIsMarkedOnceFilesHaveMovedThere(t *testing.T) {
-	cfg := runUntilMarked(t, 100_000, 0)
-	blocks := filepath.Join(cfg.Settings.Store.Location, "blocks")
-	require.NoError(t, os.RemoveAll(blocks))
-	cfg.Settings.Store.LocalBlocks = 64
-	_, stop := launch(t, cfg)
-	require.True(t, comebackWithin(2*time.Minute, func() bool {
-		_, err := os.Stat(filepath.Join(blocks, "mark"))
-		return err == nil
-	}))
-	stop()
-	require.NoError(t, verdictInDoubt(t, cfg))
 }

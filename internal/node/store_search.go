@@ -129,7 +129,7 @@ func (n *node) searchStore(ctx context.Context, consensus *engine.Engine) (found
 		return storeFinding{unread: err}
 	}
 	// These come first, so that a store which is mounted meanwhile is not taken for an empty one.
-	found.unread = cmp.Or(n.checkStoreIsWhole(ctx), n.checkStoreIsMarked(ctx, store))
+	found.unread = cmp.Or(n.checkStoreIsWhole(ctx), n.checkStoreIsKnown(ctx, store))
 	newest, reaches, err := archive.NewestStored(ctx, dataFolder(n.Dir).path(searchDir), store, n.archive.MovedFiles()...)
 	found.unread = cmp.Or(err, found.unread)
 	isLater := newest != nil && newest.Height > n.voter.Head.Load().Height

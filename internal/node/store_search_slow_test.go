@@ -30,7 +30,7 @@ func TestAFailedSearchIsToldToTheOperatorAndThePeers(t *testing.T) {
 	cfgs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 100_000}
 	_, stopFirst := launch(t, cfgs[0])
 	_, stopSecond := launch(t, cfgs[1])
-	awaitLedger(t, cfgs[1], "a marked store", func(l health.Ledger) bool { return l.Height > 2 && dataFolder(cfgs[1].Dir).has(markedStoreFile) })
+	awaitLedger(t, cfgs[1], "a marked store", func(l health.Ledger) bool { return l.Height > 2 && dataFolder(cfgs[1].Dir).has(storeIDFile) })
 	stopFirst()
 	stopSecond()
 

@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,12 +11,13 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 )
 
 // withARecordLost starts a newcomer that has every block and nothing from the book. Its store lacks blocks 5 to 8 until putBack.
 func (l *loss) withARecordLost() (putBack func()) {
 	folder := l.t.TempDir()
-	l.options.Store = coldstore.New(coldstore.Folder(folder), slog.New(slog.DiscardHandler))
+	l.options.Store = coldtest.Adopt(coldstore.Folder(folder))
 	require.NoError(l.t, l.newcomer.Close())
 	l.newcomer = l.moveToStore(l.open(l.options), l.options, 5, 8)
 	files, err := filepath.Glob(folder + "/blocks/*")

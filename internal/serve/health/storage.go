@@ -27,6 +27,8 @@ type Storage struct {
 	Failures   uint64 `json:"failures"`
 	// LostFiles is how many the store was found not to give, in whole or in part, while it gave others.
 	LostFiles int `json:"lost_files,omitempty"`
+	// WrongStore says why the store is not known to be the one that the node has adopted. Nothing moves there meanwhile.
+	WrongStore string `json:"wrong_store,omitempty"`
 	// These are empty if the last such call to the store succeeded.
 	SaveError string `json:"save_error,omitempty"`
 	ReadError string `json:"read_error,omitempty"`
@@ -51,7 +53,9 @@ func (r *Report) describeStorage() string {
 }
 
 func (s Storage) warn(warn func(applies bool, format string, args ...any)) {
-	warn(s.SaveError != "", "old blocks stay on this disk, since the cold store fails to %s", s.SaveError)
+	warn(s.WrongStore != "", "old blocks stay on this disk, since the cold store is not recognised: %s. "+
+		"Bring it back, or run `halyard adopt-store` to use what is at store.location now", s.WrongStore)
+	warn(s.SaveError != "" && s.WrongStore == "", "old blocks stay on this disk, since the cold store fails to %s", s.SaveError)
 	warn(s.ReadError != "", "questions about old blocks are refused, since the cold store failed to %s", s.ReadError)
 	warn(s.LostFiles > 0, "files that the cold store has lost or damaged: %d", s.LostFiles)
 	warn(s.isCutOff(), "old blocks have moved to a cold store, and store.location no longer names it")
@@ -71,6 +75,6 @@ func (e exporter) storage(s Storage) {
 	e.send(prometheus.CounterValue, "store_bytes_total", moved, float64(s.SavedBytes), "call", "save")
 	e.send(prometheus.CounterValue, "store_bytes_total", moved, float64(s.ReadBytes), "call", "read")
 	e.send(prometheus.CounterValue, "store_failures_total", "Calls to the cold store that failed, ran out of time or gave wrong bytes.", float64(s.Failures))
-	e.gauge("store_failing", "1 if the last save in the cold store failed, or that is no longer named.",
-		oneIf(s.SaveError != "" || s.isCutOff()))
+	e.gauge("store_failing", "1 if the last save in the cold store failed, or that is not recognised or no longer named.",
+		oneIf(s.SaveError != "" || s.WrongStore != "" || s.isCutOff()))
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,12 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 )
 
 // storeOfTwoFiles has blocks 1 to 5 in one file, and 6 to 10 in the last.
 func storeOfTwoFiles(t *testing.T) (folder coldstore.Folder, last string) {
 	folder = coldstore.Folder(t.TempDir())
-	c := newChain(t, Options{FS: vfs.NewMem(), Store: coldstore.New(folder, slog.New(slog.DiscardHandler))})
+	c := newChain(t, Options{FS: vfs.NewMem(), Store: coldtest.Adopt(folder)})
 	for range 2 {
 		c.trade(5, true)
 		require.NoError(t, c.SyncBooks())
@@ -66,7 +66,7 @@ func TestADamagedLastFileIsNotTakenForAnEmptyStore(t *testing.T) {
 
 func TestASearchNeedNotReadTheArchivesOwnFiles(t *testing.T) {
 	folder := coldstore.Folder(t.TempDir())
-	c := newChain(t, Options{FS: vfs.NewMem(), Store: coldstore.New(folder, slog.New(slog.DiscardHandler))})
+	c := newChain(t, Options{FS: vfs.NewMem(), Store: coldtest.Adopt(folder)})
 	c.trade(5, true)
 	require.NoError(t, c.SyncBooks())
 	require.NoError(t, c.gatherSome(c.Height(), c.engineTxs))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,13 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestAColdStoreAloneGivesItsBlocksBack(t *testing.T) {
 	const old = 5
 	folder := coldstore.Folder(t.TempDir())
-	options := Options{FS: vfs.NewMem(), Store: coldstore.New(folder, slog.New(slog.DiscardHandler))}
+	options := Options{FS: vfs.NewMem(), Store: coldtest.Adopt(folder)}
 	c := newChain(t, options)
 	c.trade(old, true)
 	require.NoError(t, c.SyncBooks())
@@ -55,7 +55,7 @@ func reclaimedBlocks(t *testing.T, folder coldstore.Folder) (blocks [][]byte, da
 	newest, damaged, err := Reclaim(t.Context(), dir, folder)
 	require.NoError(t, err)
 	require.LessOrEqual(t, newest, unit.Height(10))
-	reclaimed, err := OpenCopy(dir, coldstore.New(folder, slog.New(slog.DiscardHandler)))
+	reclaimed, err := OpenCopy(dir, coldtest.Adopt(folder))
 	require.NoError(t, err)
 	defer reclaimed.Close()
 	for h := range uint64(10) {

@@ -1,12 +1,10 @@
 package archive
 
-// This file puts a mark among a cold store's blocks. It tells a store that is still empty from a folder that is no store.
+// This file puts a mark among a cold store's blocks. By it a validator that has lost its disk, and so the store's ID,
+// tells a store that is still empty from a folder that is no store.
 
 import (
 	"context"
-	"crypto/sha256"
-	"io"
-	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/volume"
@@ -20,9 +18,7 @@ const (
 
 // MarkStore returns nil once the store has the mark. All nodes write the same one.
 func MarkStore(ctx context.Context, store *coldstore.Store) error {
-	hash := sha256.Sum256([]byte(markText))
-	content := io.NewSectionReader(strings.NewReader(markText), 0, int64(len(markText)))
-	return store.Save(ctx, blocksClass+"/"+markFile, content, hash[:])
+	return store.PutLabel(ctx, blocksClass+"/"+markFile, markText)
 }
 
 // GlanceAtStore reports whether a store lists the mark, and any file of blocks.
@@ -33,4 +29,10 @@ func GlanceAtStore(ctx context.Context, store coldstore.Lister) (hasMark, hasBlo
 		hasBlocks = hasBlocks || volume.IsStoredName(file)
 	}
 	return hasMark, hasBlocks, err
+}
+
+// GivesMark reports whether a store gives the mark. It needs no right to list.
+func GivesMark(ctx context.Context, store *coldstore.Store) bool {
+	_, err := store.Read(ctx, blocksClass+"/"+markFile, 0, int64(len(markText)), func(b []byte) bool { return string(b) == markText })
+	return err == nil
 }

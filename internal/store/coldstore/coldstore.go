@@ -1,24 +1,23 @@
 // Package coldstore is the place, off a node's own disk, to which it moves its old volumes: a folder or an S3 bucket.
 //
-// Nothing that a store says is believed. A file counts as stored only once it has been read back whole, and whoever
-// reads a part of one checks that part against a hash that the node has kept. Nothing is ever deleted from a store.
+// Nothing that a store says is believed. A file counts as stored only once it has been read back whole from the
+// store that the node has adopted, and whoever reads a part of one checks that part against a hash that the node has kept.
+// Nothing is ever deleted from a store.
 //
 // A store may be slow or down, so every call has a deadline, and reads fail at once while it is known to be down.
 package coldstore
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -31,9 +30,6 @@ const (
 	maxReads = 16
 	// restAfterTimeout is how long reads are refused untried once one has run out of time.
 	restAfterTimeout = 2 * time.Second
-	// A file has leastTransferTime to go either way, and as much more as it needs at slowestRate bytes a second.
-	leastTransferTime = time.Minute
-	slowestRate       = 256 << 10
 	// retryEvery is how often Persist tries again.
 	retryEvery = time.Second
 )
@@ -64,15 +60,14 @@ type Backend interface {
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 }
 
-// A syncer is a Backend that can give back a file which would not yet survive a loss of power.
-type syncer interface{ Sync(name string) error }
-
 // A Store is a Backend that is not trusted. It is safe for concurrent use.
 type Store struct {
 	backend Backend
 	logger  *slog.Logger
 	reads   chan struct{}
 	saving  chan struct{}
+	uploads map[string]upload // belongs to whoever holds the place in saving
+	id      atomic.Pointer[ID]
 
 	mu         sync.Mutex
 	status     Status
@@ -88,7 +83,10 @@ type Status struct {
 
 // New makes no call to the backend, so a node starts whether or not that is up.
 func New(backend Backend, logger *slog.Logger) *Store {
-	return &Store{backend: backend, logger: logger, reads: make(chan struct{}, maxReads), saving: make(chan struct{}, 1)}
+	return &Store{
+		backend: backend, logger: logger,
+		reads: make(chan struct{}, maxReads), saving: make(chan struct{}, 1), uploads: map[string]upload{},
+	}
 }
 
 // Status never waits for the backend.
@@ -96,70 +94,6 @@ func (s *Store) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.status
-}
-
-// Save returns nil once the store has given back the very bytes of content under that name, whose SHA-256 is hash.
-// Otherwise it returns ErrUnavailable. One name must never stand for two contents. Once Save has returned, content is not read.
-func (s *Store) Save(ctx context.Context, name string, content *io.SectionReader, hash []byte) error {
-	allowed := leastTransferTime + time.Duration(content.Size()/slowestRate)*time.Second
-	lent := &loan{file: content}
-	defer lent.end()
-	err := within(ctx, 3*allowed, s.saving, func(ctx context.Context) error {
-		// It may be there from before a crash, and a bucket may forbid writing a name twice.
-		err := s.readBack(ctx, name, content.Size(), hash)
-		if err != nil && ctx.Err() == nil {
-			if err = s.backend.Put(ctx, name, io.NewSectionReader(lent, 0, content.Size())); err == nil {
-				err = s.readBack(ctx, name, content.Size(), hash)
-			}
-		}
-		if backend, ok := s.backend.(syncer); ok && err == nil {
-			return backend.Sync(name)
-		}
-		return err
-	})
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return s.note("save", name, err, &s.status.SaveError, &s.status.SavedBytes, content.Size())
-}
-
-// A loan lets a backend read a file until the loan ends. A Put that was given up may still be running when its caller closes the file.
-type loan struct {
-	mu   sync.RWMutex
-	file io.ReaderAt
-}
-
-func (l *loan) ReadAt(p []byte, offset int64) (int, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if l.file == nil {
-		return 0, fs.ErrClosed
-	}
-	return l.file.ReadAt(p, offset)
-}
-
-func (l *loan) end() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.file = nil
-}
-
-var errWrongBytes = errors.New("it gives other bytes than it was given")
-
-func (s *Store) readBack(ctx context.Context, name string, size int64, hash []byte) error {
-	stored, err := s.backend.Get(ctx, name, 0, size)
-	if err != nil {
-		return err
-	}
-	defer stored.Close()
-	sum := sha256.New()
-	if _, err := io.CopyN(background.Writer(sum), stored, size); err != nil {
-		return err
-	}
-	if !bytes.Equal(sum.Sum(nil), hash) {
-		return errWrongBytes
-	}
-	return nil
 }
 
 // Read returns a range of a file if isTrue accepts it, and otherwise ErrUnavailable.

@@ -42,7 +42,7 @@ func storeOn(t *testing.T, c coldstore.BucketConfig) *coldstore.Store {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return coldstore.New(bucket, quiet)
+	return coldtest.Adopt(bucket)
 }
 
 func TestABucketCountsOnlyWhatItGivesBack(t *testing.T) {
@@ -74,7 +74,10 @@ type hookedBackend struct {
 	put func(content io.Reader)
 }
 
-func (b *hookedBackend) Put(_ context.Context, _ string, content *io.SectionReader) error {
+func (b *hookedBackend) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	if name == coldtest.ID.File() {
+		return b.Memory.Put(ctx, name, content)
+	}
 	b.put(content)
 	return nil
 }
@@ -88,7 +91,7 @@ func TestASaveThatWasGivenUpNoLongerReadsItsFile(t *testing.T) {
 		_, err := content.Read(make([]byte, 1))
 		lateRead <- err
 	}}
-	if err := save(ctx, coldstore.New(backend, quiet), "blocks/a", []byte("content")); !errors.Is(err, context.Canceled) {
+	if err := save(ctx, coldtest.Adopt(backend), "blocks/a", []byte("content")); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the save gives %v", err)
 	}
 	close(returned)
@@ -111,11 +114,11 @@ func TestOnlyTheGivenCredentialsAreUsed(t *testing.T) {
 
 func TestAFolderMustExistAndADamagedFileIsWrittenAgain(t *testing.T) {
 	dir, content := filepath.Join(t.TempDir(), "mount"), randomFile()
-	s := coldstore.New(coldstore.Folder(dir), quiet)
+	s := coldtest.Adopt(coldstore.Folder(dir))
 	if err := save(t.Context(), s, "blocks/a", content); err != coldstore.ErrUnavailable {
 		t.Fatalf("a save with no folder gives %v", err)
 	}
-	err := errors.Join(os.MkdirAll(filepath.Join(dir, "blocks"), 0o700), os.WriteFile(filepath.Join(dir, "blocks", "a"), content[:99], 0o600))
+	err := errors.Join(os.MkdirAll(filepath.Join(dir, "blocks"), 0o700), os.WriteFile(filepath.Join(dir, "blocks", "a"), content[:99], 0o600), s.Label(t.Context(), coldtest.ID))
 	if err := errors.Join(err, save(t.Context(), s, "blocks/a", content), readPart(t.Context(), s, "blocks/a", content)); err != nil {
 		t.Fatal(err)
 	}
@@ -155,10 +158,10 @@ func TestAFileThatIsThereAlreadyCountsOnlyOnceItIsSynced(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(string(folder), "a"), content, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := save(t.Context(), coldstore.New(unsyncedFolder{folder}, quiet), "a", content); err != coldstore.ErrUnavailable {
+	if err := save(t.Context(), coldtest.Adopt(unsyncedFolder{folder}), "a", content); err != coldstore.ErrUnavailable {
 		t.Errorf("a file that cannot be synced gives %v", err)
 	}
-	if err := save(t.Context(), coldstore.New(folder, quiet), "a", content); err != nil {
+	if err := save(t.Context(), coldtest.Adopt(folder), "a", content); err != nil {
 		t.Error(err)
 	}
 }

@@ -11,8 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 )
 
-// A Folder is a Backend on a file system. The operator must have made it: if a disk has failed to mount, files must
-// not go to the one beneath.
+// A Folder is a Backend on a file system. The operator must have made it.
 type Folder string
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 )
 
 // A failing backend sends the reads that it picks to a bucket which always answers 500.
@@ -46,7 +46,7 @@ func storedInTwoFiles(t *testing.T) (*Set, refs, *failing) {
 		Backend: coldstore.Folder(strings.TrimSuffix(path.Dir(file), "/v")),
 		broken:  must(coldstore.NewBucket(coldstore.BucketConfig{URL: server.URL + "/bucket", AccessKey: "a", SecretKey: "b"})),
 	}
-	s.Store = coldstore.New(backend, slog.New(slog.DiscardHandler))
+	s.Store = coldtest.Adopt(backend)
 	return s, stored, backend
 }
 

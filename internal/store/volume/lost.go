@@ -2,12 +2,11 @@ package volume
 
 // This file tells a store that is down from one that has lost something. Its errors cannot: a folder that is not mounted
 // has no files, and a bucket may say "access denied" of one that is missing. So a store has lost what it does not give
-// while it gives something else, unless it was only too busy to answer: see doubt.go.
+// while it gives its ID, unless it was only too busy to answer: see doubt.go.
 
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +47,7 @@ func (s *Set) readStored(v volume, r ref) ([]byte, error) {
 			return nil, startErr
 		}
 		isThere := startErr == nil
-		if !isThere && !slices.ContainsFunc(s.othersStored(v.id), s.storeHas) {
+		if !isThere && s.Store.Identify(s.closed) != nil {
 			s.downAt.Store(new(time.Now()))
 			return nil, err
 		}
@@ -112,7 +111,7 @@ func (s *Set) Survey(ctx context.Context) error {
 
 func (s *Set) survey(v volume) error {
 	err := s.readStart(v)
-	if err != nil && !slices.ContainsFunc(s.othersStored(v.id), s.storeHas) {
+	if err != nil && s.Store.Identify(s.closed) != nil {
 		return coldstore.ErrUnavailable
 	}
 	if err != nil {
@@ -156,9 +155,6 @@ func (s *Set) readEnd(v volume) error {
 	})
 }
 
-// storeHas reports whether the store gives the beginning of a volume.
-func (s *Set) storeHas(v volume) bool { return s.readStart(v) == nil }
-
 func (s *Set) readStart(v volume) error {
 	return s.probe(v, 0, int64(len(magic)), func(b []byte) bool { return string(b) == magic })
 }
@@ -170,15 +166,6 @@ func (s *Set) probe(v volume, offset, length int64, isTrue func([]byte) bool) (e
 		}
 	}
 	return err
-}
-
-// othersStored has the newest and the oldest of the other stored volumes that are not known to be lost.
-func (s *Set) othersStored(except id) []volume {
-	all := s.sorted(func(v *volume) bool { return v.isStored && v.id != except && v.loss.goneAt.IsZero() })
-	if len(all) < 2 {
-		return all
-	}
-	return []volume{all[len(all)-1], all[0]}
 }
 
 func (s *Set) changeLoss(name id, change func(*loss)) {

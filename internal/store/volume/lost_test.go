@@ -3,7 +3,6 @@ package volume
 import (
 	"bytes"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 )
 
 // storedInAFolder moves one volume to a store. It returns its file there, and a way to start the node and survey the store.
 func storedInAFolder(t *testing.T) (file string, stored refs, start func() *Set) {
 	folder, disk, stored := t.TempDir(), vfs.NewMem(), refs{}
 	start = func() *Set {
-		s := must(Open("v", Options{FS: disk, Name: "v", Store: coldstore.New(coldstore.Folder(folder), slog.New(slog.DiscardHandler))}))
+		s := must(Open("v", Options{FS: disk, Name: "v", Store: coldtest.Adopt(coldstore.Folder(folder))}))
 		require.NoError(t, s.Survey(t.Context()))
 		return s
 	}

@@ -8,8 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 )
@@ -46,7 +48,22 @@ type Memory struct {
 }
 
 // Store returns a new store on m, as a node has after a start.
-func (m *Memory) Store() *coldstore.Store { return coldstore.New(m, slog.New(slog.DiscardHandler)) }
+func (m *Memory) Store() *coldstore.Store { return Adopt(m) }
+
+// ID is that of every store which Adopt gives.
+const ID coldstore.ID = "test"
+
+// Adopt returns a new store that has adopted a backend. If that is failing, an earlier call must have adopted it.
+func Adopt(backend coldstore.Backend) *coldstore.Store {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if faulty, ok := backend.(interface{ get() Fault }); !ok || faulty.get() == None {
+		_ = backend.Put(ctx, ID.File(), io.NewSectionReader(strings.NewReader(string(ID)), 0, int64(len(ID)))) // Or else each save fails.
+	}
+	store := coldstore.New(backend, slog.New(slog.DiscardHandler))
+	store.Expect(ID)
+	return store
+}
 
 func (m *Memory) begin(ctx context.Context) (Fault, error) {
 	switch fault := m.get(); fault {
@@ -88,10 +105,12 @@ func (m *Memory) Get(ctx context.Context, name string, offset, length int64) (io
 	return io.NopCloser(bytes.NewReader(part)), nil
 }
 
-// Names lists the files, in no order.
+// Names lists the files but that of the ID, in no order.
 func (m *Memory) Names() (names []string) {
 	for name := range m.files.Range {
-		names = append(names, name.(string))
+		if name != ID.File() {
+			names = append(names, name.(string))
+		}
 	}
 	return names
 }

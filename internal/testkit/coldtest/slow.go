@@ -3,7 +3,6 @@ package coldtest
 import (
 	"context"
 	"io"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ type Slow struct {
 func (s *Slow) SetDelay(d time.Duration) { s.delay.Store(int64(d)) }
 
 // Store returns a new store on s.
-func (s *Slow) Store() *coldstore.Store { return coldstore.New(s, slog.New(slog.DiscardHandler)) }
+func (s *Slow) Store() *coldstore.Store { return Adopt(s) }
 
 // Get is that of coldstore.Backend.
 func (s *Slow) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {

@@ -1,0 +1,167 @@
+package node
+
+// This file ties a data folder to one cold store. The folder keeps the store's ID, and nothing moves to a store that lacks it.
+// A node adopts its first store by itself. Only AdoptStore gives it another.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+)
+
+const (
+	// storeIDFile is in the data folder.
+	storeIDFile = "store-id"
+	// markedStoreFile is in the data folder of a release without IDs. It has the location to which that wrote the mark.
+	markedStoreFile = "marked-store"
+
+	// The store is asked for its ID so often while it gives that, and while it does not.
+	identifyEvery      = time.Minute
+	identifyAgainAfter = time.Second
+)
+
+// expectStore tells the cold store the ID that the data folder has, if any.
+func (c *Config) expectStore() (hasID bool, err error) {
+	id, err := os.ReadFile(dataFolder(c.Dir).path(storeIDFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	c.coldStore.Expect(coldstore.ID(strings.TrimSpace(string(id))))
+	return true, nil
+}
+
+// watchStore adopts the node's first store, and then keeps the status told whether that is still at its location.
+// A validator that has gone back adopts nothing, lest its own mark make a bare mount point pass for an empty store.
+func (n *node) watchStore(ctx context.Context, hasGoneBack func() bool) error {
+	firstID := coldstore.NewID()
+	for n.coldStore != nil {
+		hasID, err := n.expectStore() // AdoptStore may have run meanwhile.
+		if err != nil {
+			return err
+		}
+		began, rest := time.Now(), identifyAgainAfter
+		switch {
+		case hasID:
+			if err = n.coldStore.Identify(ctx); err == nil {
+				rest = identifyEvery
+			}
+		case !hasGoneBack():
+			err = n.adoptFirstStore(ctx, firstID)
+		}
+		if err == nil {
+			n.wrongStore.Store(nil)
+		} else {
+			n.wrongStore.Store(&err)
+		}
+		if err := watch.Sleep(ctx, max(rest, time.Since(began))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptFirstStore looks at the store before and after it leaves the ID there, since a mount can go at any time.
+func (n *node) adoptFirstStore(ctx context.Context, id coldstore.ID) error {
+	if err := n.checkStoreWasUsed(ctx); err != nil {
+		return err
+	}
+	if err := n.labelStore(ctx, id, n.observer == nil); err != nil {
+		return err
+	}
+	if err := n.checkStoreWasUsed(ctx); err != nil {
+		return err
+	}
+	return n.keepStoreID(id)
+}
+
+// checkStoreWasUsed requires what a data folder without an ID has left in its store: its files, or else its mark.
+func (n *node) checkStoreWasUsed(ctx context.Context) error {
+	if n.archive.Usage().Stored+n.history.Usage().Stored > 0 {
+		if n.archive.SurveyStore(ctx) != nil || n.history.SurveyStore(ctx) != nil {
+			return errors.New("it does not give all that this node has moved there")
+		}
+		return nil
+	}
+	marked, _ := os.ReadFile(dataFolder(n.Dir).path(markedStoreFile)) // Most have none.
+	if string(marked) == n.Settings.Store.Location && !archive.GivesMark(ctx, n.coldStore) {
+		return errors.New("it does not give the mark that this validator put there")
+	}
+	return nil
+}
+
+func (c *Config) labelStore(ctx context.Context, id coldstore.ID, isValidator bool) error {
+	var err error
+	if isValidator {
+		err = archive.MarkStore(ctx, c.coldStore)
+	}
+	if err != nil || c.coldStore.Label(ctx, id) != nil {
+		return fmt.Errorf("it fails to %w", cmp.Or(ctx.Err(), c.coldStore.Status().SaveError))
+	}
+	return nil
+}
+
+func (c *Config) keepStoreID(id coldstore.ID) error {
+	if err := durable.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(dataFolder(c.Dir).path(storeIDFile), []byte(id+"\n"), 0o600); err != nil {
+		return err
+	}
+	c.coldStore.Expect(id)
+	return nil
+}
+
+// AdoptStore makes whatever is at the store's location the node's store, in place of any other. The node may be running.
+// It reports false if that was its store already.
+func AdoptStore(ctx context.Context, cfg Config) (isNew bool, err error) {
+	if err := cmp.Or(CheckFormat(cfg.Dir), dataFolder(cfg.Dir).checkOwner(), cfg.openColdStore()); err != nil {
+		return false, err
+	}
+	if cfg.coldStore == nil {
+		return false, fmt.Errorf("%w: store.location names no cold store", config.ErrInvalid)
+	}
+	// A new ID shuts the old store out, should it come back.
+	id := coldstore.NewID()
+	isNew = cfg.coldStore.Identify(ctx) != nil
+	if err := cfg.labelStore(ctx, id, !cfg.Settings.IsObserver()); err != nil {
+		return false, fmt.Errorf("the store at store.location cannot be used: %w", err)
+	}
+	return isNew, cfg.keepStoreID(id)
+}
+
+// hasGoneBack reports whether a validator may have lost blocks, or knows that it has.
+func hasGoneBack(consensus *engine.Engine) bool {
+	return consensus.IsInDoubt() || consensus.Progress().SignedAt > 0
+}
+
+// checkStoreIsKnown tells the store from a bare mount point before a go-ahead. Only a validator that remembers no
+// store takes files of blocks in place of the mark, which the first releases did not write.
+func (n *node) checkStoreIsKnown(ctx context.Context, store coldstore.Lister) error {
+	data := dataFolder(n.Dir)
+	hasMark, hasBlocks, err := archive.GlanceAtStore(ctx, store)
+	switch {
+	case err != nil:
+		return err
+	case !hasMark && (data.has(storeIDFile) || data.has(markedStoreFile)):
+		return errors.New("it lacks the mark that this validator put there, as when it is not mounted or is half copied")
+	case !hasMark && !hasBlocks:
+		return errors.New("it is empty and has no mark, as when it is not mounted, or no validator has used it yet")
+	case data.has(storeIDFile):
+		return n.coldStore.Identify(ctx)
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/lab/sim/simtest"
+)
+
+func awaitReport(t *testing.T, cfg Config, what string, says func(health.Report) bool) (r health.Report) {
+	t.Helper()
+	require.True(t, comebackWithin(5*time.Minute, func() bool {
+		r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin) // It may not listen yet.
+		return says(r)
+	}), what)
+	return r
+}
+
+// runBesideABareMountPoint starts a node with an empty folder in its store's place, and lets volumes fall due to move.
+// It returns where the store went.
+func runBesideABareMountPoint(t *testing.T, cfg Config) (away string, stop func()) {
+	store := cfg.Settings.Store.Location
+	away = filepath.Join(t.TempDir(), "away")
+	require.NoError(t, os.Rename(store, away))
+	require.NoError(t, os.Mkdir(store, 0o700))
+	_, stop = launch(t, cfg)
+	began := awaitReport(t, cfg, "a start", func(r health.Report) bool { return r.Ledger.Voting })
+	r := awaitReport(t, cfg, "blocks", func(r health.Report) bool { return r.Ledger.Height > began.Ledger.Height+128 })
+	strays, err := os.ReadDir(store)
+	require.NoError(t, err)
+	require.Empty(t, strays, "files went to the bare mount point")
+	require.NotEmpty(t, r.Storage.WrongStore)
+	return away, stop
+}
+
+func awaitMoreStored(t *testing.T, cfg Config) {
+	const moreThanLabels = 1000
+	awaitReport(t, cfg, "more to move", func(r health.Report) bool { return r.Storage.WrongStore == "" && r.Storage.SavedBytes > moreThanLabels })
+}
+
+func TestVolumesStayOffABareMountPointAndMoveOnceTheStoreIsBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		localBlocks uint64
+		files       int
+		hadNoID     bool
+	}{
+		"of this release":                  {64, 1, false},
+		"of an earlier one, with files":    {64, 2, true},
+		"of an earlier one, only its mark": {100_000, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				cfg := runUntilMarked(t, c.localBlocks, c.files)
+				store := cfg.Settings.Store.Location
+				if c.hadNoID {
+					ids, _ := filepath.Glob(store + "/store-*") // The pattern is sound.
+					require.NoError(t, os.Remove(ids[0]))
+					require.NoError(t, os.Remove(filepath.Join(cfg.Dir, storeIDFile)))
+					require.NoError(t, os.WriteFile(filepath.Join(cfg.Dir, markedStoreFile), []byte(store), 0o600))
+				}
+				cfg.Settings.Store.LocalBlocks = 64
+				away, _ := runBesideABareMountPoint(t, cfg)
+				require.NoError(t, os.Remove(store))
+				require.NoError(t, os.Rename(away, store))
+				awaitMoreStored(t, cfg)
+				awaitReport(t, cfg, "all of its files", func(r health.Report) bool { return !r.Storage.LacksFiles() })
+			})
+		})
+	}
+}
+
+func TestAStoreThatIsReplacedIsUsedOnceItIsAdopted(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		cfg := runUntilMarked(t, 100_000, 0)
+		cfg.Settings.Store.LocalBlocks = 64
+		isNew, err := AdoptStore(t.Context(), cfg)
+		require.NoError(t, err)
+		require.False(t, isNew)
+		_, stop := runBesideABareMountPoint(t, cfg)
+		isNew, err = AdoptStore(t.Context(), cfg)
+		require.NoError(t, err)
+		require.True(t, isNew)
+		awaitMoreStored(t, cfg)
+		stop()
+		require.NoError(t, verdictInDoubt(t, cfg))
+	})
+}
