@@ -37,6 +37,7 @@ func (d dataFolder) copies() (folders []dataFolder) {
 func (n *node) offerLenders() {
 	n.backfill.HasCopies = func() bool { return len(dataFolder(n.Dir).copies()) > 0 }
 	n.backfill.AskValidators = n.askValidators
+	n.backfill.Imported = dataFolder(n.Dir).imported
 	n.backfill.OpenCopies = n.openCopies
 	n.backfill.Followers = func() []backfill.Follower {
 		if server := n.followServer.Load(); server != nil {

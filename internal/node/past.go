@@ -4,6 +4,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -32,6 +33,9 @@ func (n *node) describeBackfill() health.Backfill {
 		Fetching: describe(status.Fetching), Gone: describe(slices.Concat(status.Gone, status.Forgone)), Unvouched: uint64(status.Unvouched),
 		Stuck: status.IsStuck, AwaitsStore: status.AwaitsStore || n.coldStore != nil && n.survey.Load() == notSurveyed,
 		Indexing: n.history.IsMending(), // It is asked last, since it takes in what the backfill has fetched.
+	}
+	for _, u := range status.Untied {
+		b.Untied = append(b.Untied, health.Untied{Block: BlockName{u.Height, u.Hash}.String(), Time: time.UnixMicro(int64(u.Time)).UTC()})
 	}
 	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing || b.AwaitsStore
 	if lacking, areGone := n.history.LackingCandles(); lacking != 0 {

@@ -80,6 +80,18 @@ func (l *Lineage) Nearest(height unit.Height) unit.Height {
 	return nearest
 }
 
+// HighestBelow is the highest height under the given one whose hash is known, or 0.
+func (l *Lineage) HighestBelow(height unit.Height) (highest unit.Height) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for known := range l.hashes {
+		if known < height {
+			highest = max(highest, known)
+		}
+	}
+	return highest
+}
+
 // Extend learns the hashes that some SignedHeaders name. Each must be of a block whose own hash is known by then.
 // It is safe on hostile bytes, and keeps what it has learned before an error.
 func (l *Lineage) Extend(headers ...[]byte) error {
@@ -104,7 +116,7 @@ func (l *Lineage) Extend(headers ...[]byte) error {
 	return nil
 }
 
-// Affirm takes the hash of a block to which no headers lead. The caller must have it on the word of the sitting validators.
+// Affirm takes the hash of a block to which no headers lead. The caller must have it from someone whom it trusts.
 // One that headers have proved stands.
 func (l *Lineage) Affirm(height unit.Height, hash unit.Hash) {
 	l.mu.Lock()

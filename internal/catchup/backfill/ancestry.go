@@ -1,7 +1,7 @@
 package backfill
 
-// This file fetches the headers that tie old blocks to later ones; see handover.Lineage. A node needs them to believe a
-// block that retired keys could have signed, and keeps those that lead to its receipts so that clients can believe them.
+// This file fetches the headers that tie old blocks to later ones; see handover.Lineage. A node needs them to believe an
+// old block (ties.go), and keeps those that lead to its receipts so that clients can believe them.
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -20,14 +19,9 @@ const (
 	tracedAhead = 8 * handover.Stride
 	// tryPassEvery is how often a node that has needed no receiptPass looks whether it does now.
 	tryPassEvery = 2 * time.Second
-	// emptyBlockLag is how far a true empty block's time, which the voters' clocks give, may be behind the ledger's.
-	emptyBlockLag = 10 * unit.Second
 )
 
-var (
-	errLacksAncestry = errors.New("its commit is not enough, and the sender does not tie it to a later block")
-	errGivenUp       = errors.New("it was made while this chain stood still, so it has been given up")
-)
+var errLacksHeaders = errors.New("the headers that lead to it cannot be had")
 
 // askForHeaders extends a lineage by a peer's headers from one height towards another. It returns them if all are true.
 func (b *Backfill) askForHeaders(ctx context.Context, peer unit.Validator, l *handover.Lineage, from, to unit.Height) page {
@@ -63,94 +57,31 @@ func (b *Backfill) traceAhead(ctx context.Context) (asked bool) {
 	return asked
 }
 
-// An ancestryCheck refuses a record with a good commit if it was given up, or if retired keys may have forged it.
-// It returns handover.ErrUntraced if it has run out of time, which is nobody's fault.
-type ancestryCheck func(*archive.Record) error
-
-// tracedBy is the check for one page of a peer's, which must give the headers for its own records.
-// If those are gone, as they may be of protocol 1, a third of the sitting validators must vouch for the record.
-func (b *Backfill) tracedBy(ctx context.Context, source pageSource) ancestryCheck {
-	t, hasAsked := &tracer{archive: b.archive, source: source}, false
-	fitsOwnHeaders := b.checkByOwnHeaders(ctx)
-	return func(record *archive.Record) error {
-		if err := b.checkNotGivenUp(record); err != nil && !record.Empty() {
-			return err
-		}
-		if b.retired == nil || !b.retired.IsOutlived(record.Height) {
-			return fitsOwnHeaders(record)
-		}
-		t.lineage = b.retired.Lineage()
-		err := t.tie(ctx, record)
-		if !errors.Is(err, errLacksAncestry) || b.AskValidators == nil {
-			return err
-		}
-		if hasAsked && t.spent > slowPage {
-			return handover.ErrUntraced
-		}
-		began := time.Now()
-		if hash, _ := b.AskValidators(ctx, block.HashQuestion(record.Height)); len(hash) == len(unit.Hash{}) {
-			t.lineage.Affirm(record.Height, unit.Hash(hash))
-			t.spent += time.Since(began)
-			hasAsked = true
-		}
-		return t.tie(ctx, record)
-	}
-}
-
-// checkByOwnHeaders refuses a record if the node's own headers lead to another block of its height. It asks nobody,
-// and leaves a record to which they do not lead to checkUntiedEmpty.
-func (b *Backfill) checkByOwnHeaders(ctx context.Context) ancestryCheck {
-	t := &tracer{archive: b.archive}
-	return func(record *archive.Record) error {
-		if b.traced == nil || b.traced.Anchor() < record.Height {
-			b.traced = b.ownLineage()
-		}
-		if t.lineage = b.traced; t.lineage == nil {
-			return b.checkUntiedEmpty(record)
-		}
-		err := t.tie(ctx, record)
-		if errors.Is(err, handover.ErrNoAncestor) {
-			b.traced = nil // Just after a jump its anchor was a peer's block too, and may be the false one.
-		}
-		if errors.Is(err, errLacksAncestry) {
-			return b.checkUntiedEmpty(record)
-		}
-		return err
-	}
-}
-
-// checkUntiedEmpty refuses an empty block that is dated too far within a pause for slow clocks to explain it.
-func (b *Backfill) checkUntiedEmpty(record *archive.Record) error {
-	if record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time+emptyBlockLag, true) {
-		return errGivenUp
-	}
-	return nil
-}
-
 // A tracer ties the records of one page to a lineage, by the node's own headers and then by those of the page's source.
 type tracer struct {
 	archive      *archive.Archive
 	lineage      *handover.Lineage
-	source       pageSource // or nil
-	keepsHeaders bool       // The source's are kept for ever, since a receiptPass asks only peers.
+	source       pageSource
+	keepsHeaders bool // The source's are kept for ever.
 
-	spent     time.Duration
-	hasFailed bool // The source is not asked again.
+	spent time.Duration
 }
 
-// tie is an ancestryCheck.
+// tie returns nil if headers lead from the lineage to a record. Otherwise it returns errLacksHeaders,
+// handover.ErrNoAncestor, or handover.ErrUntraced if it has run out of time or the source is silent.
 func (t *tracer) tie(ctx context.Context, record *archive.Record) error {
 	for from := t.lineage.Nearest(record.Height); from != record.Height; from = t.lineage.Nearest(record.Height) {
-		if t.hasFailed {
-			return errLacksAncestry
-		}
 		if t.spent > slowPage || ctx.Err() != nil {
 			return handover.ErrUntraced
 		}
 		began := time.Now()
-		t.extend(ctx, from, record.Height)
-		t.hasFailed = t.lineage.Nearest(record.Height) >= from && ctx.Err() == nil
+		answered := t.extend(ctx, from, record.Height)
 		t.spent += time.Since(began)
+		if !answered {
+			return handover.ErrUntraced
+		} else if t.lineage.Nearest(record.Height) >= from {
+			return errLacksHeaders
+		}
 	}
 	if t.lineage.Extend(record.Commit) != nil { // This also traces its parent, which comes next in a page of blocks.
 		return handover.ErrNoAncestor
@@ -158,15 +89,16 @@ func (t *tracer) tie(ctx context.Context, record *archive.Record) error {
 	return nil
 }
 
-func (t *tracer) extend(ctx context.Context, from, to unit.Height) {
+func (t *tracer) extend(ctx context.Context, from, to unit.Height) (answered bool) {
 	own, _ := t.archive.Ancestry(from, to) // What cannot be read is asked for.
-	if len(own) > 0 && t.lineage.Extend(own...) == nil || t.source == nil {
-		return
+	if len(own) > 0 && t.lineage.Extend(own...) == nil {
+		return true
 	}
-	headers, _ := t.source(ctx, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})
+	headers, answered := t.source(ctx, getPage{Part: archive.Headers, From: uint64(to), To: uint64(from)})
 	if t.lineage.Extend(headers...) == nil && t.keepsHeaders {
 		_, _ = t.archive.KeepAncestry(from, to, headers) // If the disk has failed, so does the storing of the page.
 	}
+	return answered
 }
 
 // A receiptPass goes down through the withdrawals, and sees that the headers which lead to each are kept.

@@ -32,6 +32,9 @@ const (
 	storeRest = 5 * time.Second
 	// slowPage is the time from which a peer must rest after a page.
 	slowPage = time.Second
+	// receiptsRest is how many times as long as a page of receipts took they wait, while blocks are coming.
+	// Each receipt needs its own headers, and blocks bring their receipts with none.
+	receiptsRest = 4
 	// noteEvery is how many items lie between two notes on the disk of how far a part has been sought.
 	noteEvery = 1024
 	// maxLooked bounds how many heights are looked at in the archive before the other parts have a turn.
@@ -46,7 +49,8 @@ type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 // Backfill fetches all that this node should keep and has missed, newest first and in the background, and serves
 // the same to others. That is every part of the blocks that a jump passed over, and what its book has skipped.
 //
-// A block's commit proves each of its parts, so any one peer will do as their source. The exceptions are the terms and
+// A block's header proves each of its parts, and later headers prove that (ties.go), so any one peer will do as their source.
+// The exceptions are the terms and
 // endings of a block of protocol 1. As with the book itself, those are believed once validators with over a third of
 // the power have given the same hash. An observer cannot weigh its upstreams, so it needs those hashes signed (signed_hashes.go).
 type Backfill struct {
@@ -57,6 +61,8 @@ type Backfill struct {
 	Followers  func() []Follower
 	// AskValidators, if set, is vouch.Service.Ask. It gives the hashes of blocks to which no headers lead.
 	AskValidators func(ctx context.Context, question []byte) (answer []byte, wasHeard bool)
+	// Imported, if set, gives the hashes that the operator has vouched for.
+	Imported func() map[unit.Height]unit.Hash
 	// IsVacant, if set, reports whether an observer has found no parent for one of its places.
 	IsVacant func(unit.Validator) bool
 	// ScarceUpTo, if set, is the height up to which few peers say that they have the blocks, or 0. It only changes the order of fetching.
@@ -73,7 +79,8 @@ type Backfill struct {
 
 	retired     archive.Retirements // nil if the validators never change
 	headersTurn unit.Validator      // who was last asked for headers
-	traced      *handover.Lineage   // of one of the node's own blocks, or nil; see checkByOwnHeaders
+	traced      *handover.Lineage   // of one of the node's own blocks, or nil; see lineageFor
+	untied      []Untied
 	receiptPass receiptPass
 	rescue      rescue
 	checkOldAt  time.Time   // when to try checkOldBlocks again; zero once it has succeeded
@@ -89,7 +96,7 @@ type search struct {
 	// leader is the search of the part on which this one builds, if both come from the book. This one follows close behind it,
 	// so that the newest heights become whole first. Those are the ones that no copy, store or stopped node has.
 	leader     *search
-	restsUntil time.Time // Its next item could not be looked at, since the cold store was down.
+	restsUntil time.Time // The cold store was down for its next item; or see receiptsRest.
 
 	soughtTo uint64 // The passes that have ended came up to this.
 	top      uint64 // of the pass in hand
@@ -279,6 +286,9 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 			ready, err = b.lookForBlock(s)
 			awaitsBlocks = ready && s.sweep == nil
 			goneUpTo = s.goneUpTo()
+			if awaitsBlocks && time.Now().Before(b.searchFor(archive.Receipts).restsUntil) {
+				due = nil
+			}
 		case archive.Records:
 			ready, err = b.lookForRecords(s, goneUpTo)
 		default:
@@ -300,6 +310,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 	if p := &b.receiptPass; p.isAwaited {
 		status.Fetching = append(status.Fetching, Lack{archive.Headers, uint64(p.from)})
 	}
+	status.Untied = b.stillUntied()
 	status.Rescuing = b.rescue.review(b.Status(), status)
 	status.IsStuck = b.rescue.wasInVain && len(status.Fetching) > 0
 	b.status.Store(status)
@@ -548,13 +559,18 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	if g.Hashes {
 		return nil
 	}
-	err := b.store(s, s.next, items, b.tracedBy(ctx, b.peerSource(peer)))
-	if errors.Is(err, errFalseHistory) {
-		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
-		s.hear(peer, s.next, nil)
-		return nil
+	err := b.store(ctx, s, s.next, items, b.peerSource(peer))
+	if s.part == archive.Receipts {
+		s.restsUntil = time.Now().Add(receiptsRest * time.Since(began))
 	}
-	return err
+	if !errors.Is(err, errFalseHistory) {
+		return err
+	}
+	if _, isUntied := errors.AsType[untiedError](err); !isUntied {
+		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
+	}
+	s.hear(peer, s.next, nil)
+	return nil
 }
 
 // nextPeer moves a search's turn on to a peer that is not resting.

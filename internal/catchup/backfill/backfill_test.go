@@ -37,6 +37,7 @@ type past struct {
 	t        *testing.T
 	net      *meshtest.Network
 	peers    map[int]*mesh.Mesh // those that are up
+	archives []*archive.Archive // of those that serve
 	newcomer *archive.Archive
 }
 
@@ -116,7 +117,7 @@ func (p *past) serve(v int, a *archive.Archive, txs archive.TxsSource) {
 	m := p.net.Listen(v)
 	newPager(p.config(v, m), a, txs, 4).serving.Store(true)
 	m.Start()
-	p.peers[v] = m
+	p.peers[v], p.archives = m, append(p.archives, a)
 }
 
 // lie has a validator change one byte of each item, and give the hashes of the items so changed.
@@ -179,8 +180,25 @@ func (p *past) join(m *mesh.Mesh) {
 func (p *past) fill() *Backfill {
 	m := p.net.Listen(3)
 	b := New(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
+	archives := p.archives
+	b.AskValidators = vouchedBy(func() []*archive.Archive { return archives })
 	p.run(b, m)
 	return b
+}
+
+// vouchedBy gives a block's hash as package vouch does: if two of the four validators have it. An archive may be nil.
+func vouchedBy(peers func() []*archive.Archive) func(context.Context, []byte) ([]byte, bool) {
+	return func(ctx context.Context, question []byte) ([]byte, bool) {
+		height, given := wire.Uint[unit.Height](wire.NewReader(question[1:])), map[string]bool{}
+		for _, a := range slices.DeleteFunc(slices.Clone(peers()), func(a *archive.Archive) bool { return a == nil }) {
+			hash := a.HashOf(ctx, testkit.ChainID, height)
+			if hash != nil && given[string(hash)] {
+				return hash, true
+			}
+			given[string(hash)] = true
+		}
+		return nil, true
+	}
 }
 
 func (p *past) run(b *Backfill, m *mesh.Mesh) {

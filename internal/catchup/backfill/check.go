@@ -3,6 +3,7 @@ package backfill
 // This file checks the items of a page, and stores those that are true.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -23,7 +24,8 @@ func falseItem(number uint64, why error) error {
 }
 
 // store keeps the items of a page, which go down from the number top, as far as the first that is false.
-func (b *Backfill) store(s *search, top uint64, items page, trace ancestryCheck) error {
+func (b *Backfill) store(ctx context.Context, s *search, top uint64, items page, source pageSource) error {
+	trace := b.tracedBy(ctx, source, s.part == archive.Receipts)
 	switch s.part {
 	case archive.Receipts:
 		return b.storeReceipts(top, items, trace)
@@ -121,13 +123,6 @@ func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []by
 	record.Proposer, record.Time, record.Commit = unit.Validator(d.Proposer), unit.TimeOf(d.Time), d.Commit
 	if !record.Empty() {
 		record.Time = record.Header.Time
-	}
-	return nil
-}
-
-func (b *Backfill) checkNotGivenUp(record *archive.Record) error {
-	if b.Head.Load().State.RulesOut(record.Height, record.Time, record.Empty()) {
-		return errGivenUp
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func pausedChain(t *testing.T, g *genesis.Genesis, pause unit.Time, empty, top u
 }
 
 // takesEmptyBlock reports whether the newcomer takes a peer's empty block 6, when the peers have the true blocks from a height on.
-func takesEmptyBlock(t *testing.T, pause unit.Time, isGivenUp bool, trueFrom unit.Height) (isTaken bool) {
+func takesEmptyBlock(t *testing.T, pause unit.Time, isGivenUp bool, trueFrom unit.Height, isImported bool) (isTaken bool) {
 	const empty = 6
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		offered := pausedChain(t, l.Genesis, pause, empty, pastBlocks+1)
@@ -46,6 +46,9 @@ func takesEmptyBlock(t *testing.T, pause unit.Time, isGivenUp bool, trueFrom uni
 		l.held[0].Store(holder)
 		l.start()
 		time.Sleep(2 * askAgainAfter)
+		if isImported {
+			l.importBlock(record)
+		}
 		require.True(t, l.has(archive.Records, uint64(trueFrom)))
 		_, err := l.newcomer.Block(empty)
 		isTaken = err == nil
@@ -54,11 +57,12 @@ func takesEmptyBlock(t *testing.T, pause unit.Time, isGivenUp bool, trueFrom uni
 }
 
 func TestAPeersGivenUpEmptyBlockIsNotTakenBelowAHole(t *testing.T) {
-	require.False(t, takesEmptyBlock(t, 60*unit.Second, true, 10))
+	require.False(t, takesEmptyBlock(t, 60*unit.Second, true, 10, false))
+	require.False(t, takesEmptyBlock(t, 5*unit.Second, true, 10, false), "from a short halt")
 }
 
 // The ledger's time may be ahead of the clocks that date an empty block.
 func TestATrueEmptyBlockIsTakenThoughItIsDatedWithinAPause(t *testing.T) {
-	require.True(t, takesEmptyBlock(t, 5*unit.Second, false, 10), "a little within it, below a hole")
-	require.True(t, takesEmptyBlock(t, 60*unit.Second, false, 7), "far within it, below a true block")
+	require.True(t, takesEmptyBlock(t, 5*unit.Second, false, 10, true), "a little within it, below a hole")
+	require.True(t, takesEmptyBlock(t, 60*unit.Second, false, 7, false), "far within it, below a true block")
 }

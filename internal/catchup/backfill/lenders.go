@@ -3,13 +3,10 @@ package backfill
 // This file is about those whom a rescue asks: the node's peers, the observers that follow it, and copies on its own disk.
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -81,48 +78,8 @@ type lender struct {
 	fetch pageSource
 
 	left     uint64        // of the part in hand: the highest number about which it has yet to be asked, or 0
-	untied   uint64        // likewise: the number at which it was put off, for want of headers that tie its item to this node's chain
 	inVain   time.Duration // likewise: how long it has taken since it last gave an item
 	isSilent bool          // It is asked nothing more.
-	isForked bool          // It has a committed block that this node's chain has not.
 }
 
 func (l *lender) isOutOfTime() bool { return l.kind != aCopy && l.inVain > maxInVain }
-
-// checkOf is the ancestryCheck for one page of a lender's.
-//
-// An observer or a copy may have outlived blocks that the network has given up, whose commits are as good as any. So its
-// blocks must be ancestors of this node's own. Only as a last resort does a commit suffice, as a peer's always does,
-// unless the ledger's pauses or the node's own headers rule the block out.
-func (b *Backfill) checkOf(ctx context.Context, r *round, l *lender) ancestryCheck {
-	asOfAPeer := b.tracedBy(ctx, l.fetch)
-	if l.kind == aPeer {
-		return asOfAPeer
-	}
-	t := &tracer{archive: b.archive, lineage: r.lineage, source: l.fetch, keepsHeaders: r.part() == archive.Receipts}
-	t.hasFailed = l.isOutOfTime()
-	return func(record *archive.Record) error {
-		err := errLacksAncestry
-		if r.lineage != nil {
-			err = t.tie(ctx, record)
-		}
-		l.isForked = l.isForked || errors.Is(err, handover.ErrNoAncestor)
-		if errors.Is(err, errLacksAncestry) && r.isLastResort && !l.isForked {
-			return cmp.Or(b.checkNotGivenUp(record), asOfAPeer(record))
-		}
-		return err
-	}
-}
-
-// ownLineage returns nil if the node has jumped to its newest block, and lacks that one too.
-func (b *Backfill) ownLineage() *handover.Lineage {
-	record, err := b.archive.Block(b.archive.Height())
-	if err != nil {
-		return nil
-	}
-	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
-	if err != nil {
-		return nil
-	}
-	return handover.NewLineage(header)
-}

@@ -13,7 +13,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
-	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -27,7 +26,7 @@ const (
 	maxInVain = 30 * time.Second
 )
 
-// rescueOrder begins with blocks, which bring their receipts, and show whether a lender is of another chain.
+// rescueOrder begins with blocks, which bring their receipts.
 var rescueOrder = []archive.Part{archive.Blocks, archive.Records, archive.Receipts, archive.Statements, archive.Terms, archive.Endings}
 
 // A rescue goes in rounds. One in which nothing is lacking asks nobody.
@@ -51,13 +50,11 @@ type round struct {
 
 	lenders []*lender // nil until something is found to be lacking
 	copies  []Copy
-	lineage *handover.Lineage // see ownLineage
-	ranking *peering.Ranking  // by the index in lenders
-	turn    unit.Validator    // likewise
+	ranking *peering.Ranking // by the index in lenders
+	turn    unit.Validator   // likewise
 
-	isSweeping   bool // for the part in hand
-	isLastResort bool // see checkOf
-	hasGained    bool
+	isSweeping bool // for the part in hand
+	hasGained  bool
 }
 
 func (r *round) part() archive.Part { return r.parts[0] }
@@ -132,9 +129,6 @@ func (b *Backfill) stepPart(ctx context.Context, r *round) error {
 			r.ranking.Of(r.turn).TookTurn(began, time.Now(), others)
 			return err
 		}
-		if b.turnToLastResort(r) {
-			continue
-		}
 		if r.hasGained {
 			b.Logger.Info("rescued some of the past", "part", r.part())
 		}
@@ -157,14 +151,14 @@ func (b *Backfill) beginPart(r *round) error {
 		b.gatherLenders(r)
 	}
 	for _, l := range r.lenders {
-		l.left, l.untied, l.inVain = lacking, 0, 0
+		l.left, l.inVain = lacking, 0
 	}
-	r.isSweeping, r.isLastResort, r.hasGained = true, false, false
+	r.isSweeping, r.hasGained = true, false
 	return nil
 }
 
 func (b *Backfill) gatherLenders(r *round) {
-	r.lineage, r.ranking = b.ownLineage(), peering.NewRanking(pageTerms)
+	r.ranking = peering.NewRanking(pageTerms)
 	if b.OpenCopies != nil {
 		r.copies = b.OpenCopies()
 	}
@@ -206,22 +200,6 @@ func (r *round) nextLender() (_ *lender, others int) {
 	return r.lenders[r.turn], len(unfinished) - 1
 }
 
-// turnToLastResort goes back to the lenders that were put off, if the peers have been asked in vain for what is still lacking.
-func (b *Backfill) turnToLastResort(r *round) bool {
-	s := b.searchFor(archive.Blocks)
-	if r.part() == archive.Receipts {
-		s = b.searchFor(archive.Receipts)
-	}
-	if r.isLastResort || s.sweep == nil {
-		return false
-	}
-	for _, l := range r.lenders {
-		l.left = l.untied
-	}
-	r.isLastResort = true
-	return true
-}
-
 // borrow takes one step down through what a lender has.
 func (b *Backfill) borrow(ctx context.Context, r *round, l *lender) (err error) {
 	part := r.part()
@@ -229,7 +207,7 @@ func (b *Backfill) borrow(ctx context.Context, r *round, l *lender) (err error) 
 		return err
 	}
 	began := time.Now()
-	step, err := b.stepDown(ctx, b.searchFor(part), l.fetch, l.left, b.checkOf(ctx, r, l))
+	step, err := b.stepDown(ctx, b.searchFor(part), l.fetch, l.left)
 	l.left, l.isSilent = step.left, step.isSilent
 	l.inVain += time.Since(began)
 	if l.isOutOfTime() {
@@ -243,8 +221,7 @@ func (b *Backfill) borrow(ctx context.Context, r *round, l *lender) (err error) 
 	case lacking < step.left:
 		l.left, l.inVain = lacking, 0
 		r.hasGained, b.rescue.isOwed, b.rescue.wasInVain = true, true, false
-	case errors.Is(step.lie, errLacksAncestry), l.isOutOfTime():
-		l.left, l.untied = 0, step.left
+	case l.isOutOfTime():
 	case !step.isRefused() && !comesFromTheBook(part): // Its item is still being traced.
 	case l.kind == aCopy && len(step.items) > 0: // Its damage must not hide what lies below.
 		l.left -= max(step.items.lackingAtTop(), 1)

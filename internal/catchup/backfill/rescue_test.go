@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -32,6 +33,7 @@ type loss struct {
 
 	followers   atomic.Pointer[[]Follower]
 	copies      []Copy
+	imported    atomic.Pointer[map[unit.Height]unit.Hash]
 	scarceUpTo  unit.Height
 	silentAbove uint64            // If it is set, peers do not answer about greater numbers.
 	engineTxs   archive.TxsSource // the newcomer's, if it has an engine
@@ -68,7 +70,7 @@ func (l *loss) peersHold(a *archive.Archive) {
 // blocksFrom is an archive that has the blocks from a height on, and nothing from the book.
 func (l *loss) blocksFrom(from unit.Height) *archive.Archive {
 	a := l.jumped(archive.Options{})
-	for h := unit.Height(pastBlocks + 1); h >= from; h-- {
+	for h := a.Height(); h >= from; h-- {
 		record, err := l.Archive.Block(h)
 		require.NoError(l.t, errors.Join(err, a.Fill(archive.Gap{From: 1, To: h}, []*archive.Record{record})))
 	}
@@ -116,6 +118,11 @@ func (l *loss) start() {
 	}
 	b.HasCopies = func() bool { return l.copies != nil }
 	b.OpenCopies = func() []Copy { return l.copies }
+	b.AskValidators = vouchedBy(func() []*archive.Archive {
+		return []*archive.Archive{l.held[0].Load(), l.held[1].Load(), l.held[2].Load()}
+	})
+	l.imported.CompareAndSwap(nil, new(map[unit.Height]unit.Hash))
+	b.Imported = func() map[unit.Height]unit.Hash { return *l.imported.Load() }
 	if l.prepare != nil {
 		l.prepare(b)
 	}
@@ -128,6 +135,18 @@ func (l *loss) start() {
 	})
 	l.backfill, l.stop = b, func() { cancel(); filling.Wait() }
 	l.t.Cleanup(l.stop)
+}
+
+// importBlock does as an operator does, and waits for a round of the rescue.
+func (l *loss) importBlock(record *archive.Record) {
+	l.imported.Store(&map[unit.Height]unit.Hash{record.Height: l.hashOf(record)})
+	time.Sleep(2 * askAgainAfter)
+}
+
+func (p *past) hashOf(record *archive.Record) unit.Hash {
+	header, err := handover.ParseHeader(testkit.ChainID, record.Commit)
+	require.NoError(p.t, err)
+	return unit.Hash(header.Hash())
 }
 
 // awaitWhole returns the first status with which the node would say "Whole past: yes".
@@ -271,15 +290,39 @@ func TestACopysDamageHidesNothingBelowIt(t *testing.T) {
 	})
 }
 
-// No header ties the copy's blocks to the newcomer's, so only their commits prove them.
-func TestACopyFromBeforeWhatIsGoneIsALastResort(t *testing.T) {
+// No header ties the copy's blocks to the newcomer's.
+func TestACopyFromBeforeWhatIsGoneIsTakenOnceItIsImported(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		l.peersHold(l.blocksFrom(10))
 		l.keepCopy(l.without(7, 8, 9, 10, 11, 12, 13), l.Txs)
 		l.start()
-		require.Equal(t, []Lack{{archive.Receipts, 8}, {archive.Blocks, 9}}, l.awaitWhole().Gone)
+		status := l.awaitWhole()
+		require.Equal(t, []Lack{{archive.Receipts, 8}, {archive.Blocks, 9}}, status.Gone)
+		for number := uint64(1); number < 7; number++ {
+			require.False(t, l.has(archive.Records, number) || l.has(archive.Receipts, number), "number %d", number)
+		}
+		require.Len(t, status.Untied, 1)
+		require.Equal(t, l.hashOf(l.record(6)), status.Untied[0].Hash)
+
+		l.importBlock(l.record(6))
 		for h := uint64(2); h < 7; h++ {
 			require.True(t, l.has(archive.Blocks, h) && l.has(archive.Endings, h), "block %d", h)
+		}
+		require.Empty(t, l.backfill.Status().Untied)
+	})
+}
+
+// The node has taken blocks 5 and 6 below a hole. Its import has since gone, as when its disk is restored from a backup.
+func TestABlockBelowAHoleTiesThoseBeforeIt(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		require.NoError(t, l.newcomer.Fill(archive.Gap{From: 1, To: pastBlocks + 1}, []*archive.Record{l.record(6), l.record(5)}))
+		l.peersHold(l.blocksFrom(10))
+		l.held[0].Store(otherChain(t).without(5, 6, 7, 8, 9, 10, 11, 12, 13))
+		l.keepCopy(l.without(5, 6, 7, 8, 9, 10, 11, 12, 13), l.Txs)
+		l.start()
+		time.Sleep(2 * askAgainAfter)
+		for h := uint64(1); h < 7; h++ {
+			require.True(t, l.has(archive.Blocks, h), "block %d", h)
 		}
 	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -60,9 +59,6 @@ func TestRetiredKeysCannotForgeARestoredCopysPast(t *testing.T) {
 func TestGivenUpBlocksAreNotTakenOnTheirCommits(t *testing.T) { refuseGivenUpBlocks(t, 0) }
 
 func TestGivenUpBlocksAreNotTakenAfterManyLongerHalts(t *testing.T) {
-	if knownbug.Open(t, 916, "it has a false one") {
-		return
-	}
 	refuseGivenUpBlocks(t, 128)
 }
 
@@ -91,7 +87,10 @@ func refuseGivenUpBlocks(t *testing.T, longerHalts int) {
 		for h := uint64(2); h < 7; h++ {
 			require.False(t, l.has(archive.Records, h))
 		}
-		require.True(t, l.has(archive.Blocks, 1), "the true block below them is not rescued")
+		require.False(t, l.has(archive.Records, 1), "nothing ties the true block below them")
+		l.importBlock(l.record(1))
+		require.True(t, l.has(archive.Blocks, 1), "the true block below them is not imported")
+		require.False(t, l.has(archive.Records, 2))
 	})
 }
 

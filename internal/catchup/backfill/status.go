@@ -12,6 +12,7 @@ type Status struct {
 	Fetching []Lack      // Some peer may have these.
 	Gone     []Lack      // Every peer has said that it lacks these receipts or blocks.
 	Forgone  []Lack      // The same, of outcomes and their terms.
+	Untied   []Untied    // Sources offer these for what is Gone, highest first.
 	Rescuing bool        // Observers and copies may have some of what the peers lack.
 	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
 	// no peer has them, or too few vouch for them. It is 0 if there is none.

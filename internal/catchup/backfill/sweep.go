@@ -50,8 +50,7 @@ func (b *Backfill) sweep(ctx context.Context, s *search) error {
 	began := time.Now()
 	defer func() { b.restIfSlow(peer, began, time.Now()) }()
 
-	source := b.peerSource(peer)
-	step, err := b.stepDown(ctx, s, source, s.sweep.left[peer], b.tracedBy(ctx, source))
+	step, err := b.stepDown(ctx, s, b.peerSource(peer), s.sweep.left[peer])
 	s.sweep.left[peer] = step.left
 	if step.isRefused() {
 		s.sweep.left[peer] = 0
@@ -76,7 +75,7 @@ func (s sweepStep) isRefused() bool {
 }
 
 // stepDown asks a source for its highest item up to top. If that one is lacking here, it stores a page from there on.
-func (b *Backfill) stepDown(ctx context.Context, s *search, fetch pageSource, top uint64, trace ancestryCheck) (sweepStep, error) {
+func (b *Backfill) stepDown(ctx context.Context, s *search, fetch pageSource, top uint64) (sweepStep, error) {
 	located, answered := fetch(ctx, getPage{Part: s.part, Locate: true, From: 1, To: top})
 	if !answered {
 		return sweepStep{left: top, isSilent: true}, nil
@@ -95,10 +94,21 @@ func (b *Backfill) stepDown(ctx context.Context, s *search, fetch pageSource, to
 		return sweepStep{left: last, isSilent: true}, nil
 	}
 	step := sweepStep{left: last, gotPage: true, items: items[:min(uint64(len(items)), last-first+1)]}
-	if err = b.store(s, last, step.items, trace); errors.Is(err, errFalseHistory) {
+	err = b.store(ctx, s, last, step.items, fetch)
+	if untied, isUntied := errors.AsType[untiedError](err); isUntied {
+		return sweepStep{left: untied.nextToTry(s.part)}, nil
+	} else if errors.Is(err, errFalseHistory) {
 		step.lie, err = err, nil
 	}
 	return step, err
+}
+
+// nextToTry is the highest number under an untied item at which its source may have a tied one, or 0.
+func (e untiedError) nextToTry(part archive.Part) uint64 {
+	if part == archive.Receipts && e.below != 0 {
+		return e.record.Withdrawals[0].Number - 1
+	}
+	return uint64(e.below)
 }
 
 func (b *Backfill) nextSweptPeer(w *sweep, now time.Time) (_ unit.Validator, found bool) {

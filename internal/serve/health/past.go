@@ -1,13 +1,17 @@
 package health
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Backfill is what the node has missed of the past. Its answers meanwhile name what they lack.
 type Backfill struct {
-	Unfinished bool   `json:"unfinished"`
-	Fetching   []Lack `json:"fetching"`
-	Gone       []Lack `json:"gone"`      // every peer has said that it lacks these too
-	Unvouched  uint64 `json:"unvouched"` // the newest block whose finished orders too few peers have, or 0
+	Unfinished bool     `json:"unfinished"`
+	Fetching   []Lack   `json:"fetching"`
+	Gone       []Lack   `json:"gone"`      // every peer has said that it lacks these too
+	Unvouched  uint64   `json:"unvouched"` // the newest block whose finished orders too few peers have, or 0
+	Untied     []Untied `json:"untied,omitempty"`
 
 	// These say more of why it is Unfinished.
 	Stuck       bool `json:"stuck,omitempty"` // All who answer have been asked in vain.
@@ -19,6 +23,19 @@ type Backfill struct {
 type Lack struct {
 	Part   string `json:"part"`
 	Number uint64 `json:"number"` // of a withdrawal for receipts, and otherwise a height
+}
+
+// An Untied is a block that is offered for what is gone, and to which no headers lead from the node's own.
+type Untied struct {
+	Block string    `json:"block"` // as halyard import-blocks takes it
+	Time  time.Time `json:"time"`
+}
+
+func (b Backfill) warnOfUntied(warn func(applies bool, format string, args ...any)) {
+	for _, u := range b.Untied {
+		warn(len(b.Gone) > 0 || b.Stuck, "a block of %s is on offer, but is untied: nothing shows that it is of this chain. "+
+			"If you know that it was never given up, run `halyard import-blocks %s`", u.Time.Format(time.RFC3339), u.Block)
+	}
 }
 
 // WhyStillFetching is empty once nothing more of the past can be had.

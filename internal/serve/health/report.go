@@ -340,6 +340,7 @@ func (r *Report) warnings() (all []string) {
 	for _, lack := range r.Backfill.Gone {
 		warn(true, "no peer has some of the %s that this node would keep; the newest is number %d", lack.Part, lack.Number)
 	}
+	r.Backfill.warnOfUntied(warn)
 	warn(r.Backfill.Unvouched > 0, "some finished orders cannot be had from the peers, so this node goes without them; "+
 		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
 	warn(r.Machine.DiskLow, "the disk is over 90%% full, with %d MiB left: enlarge it, or lower keep_blocks and history.keep", r.Machine.DiskFreeBytes>>20)

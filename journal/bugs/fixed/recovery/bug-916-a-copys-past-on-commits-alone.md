@@ -1,6 +1,6 @@
 # Bug 916: a copy's old blocks could be believed on their commits alone
 
-**Status: open.** It is fixed for retired keys, and in protocol 3 for most blocks that were given up. It was known from [the work on rescues](../../decisions/recovery/rescuing-the-past.md), and stated as a limit.
+**Status: fixed.** The last section has the fix that closed it, and those before it the partial ones. It was known from [the work on rescues](../../../decisions/recovery/rescuing-the-past.md), and stated as a limit.
 
 **The cause.** A restored archive checked each record against its commit, which retired keys can forge. And blocks that a network has given up have true commits. A rescue took them from a copy as a last resort, and any search took them from a lying peer.
 
@@ -33,4 +33,25 @@ and every rescue below a hole. Only a mark in the ledger breaks that likeness, a
 
 **The tests.** `TestRetiredKeysCannotForgeARestoredCopysPast`, `TestGivenUpBlocksAreNotTakenOnTheirCommits`, `TestAPeersGivenUpBlocksAreNotTakenBelowATrueOne`, `TestALongPauseOutlastsManyShortOnesAndALoad`,
 `TestAPeersGivenUpEmptyBlockIsNotTakenBelowAHole` and `TestATrueEmptyBlockIsTakenThoughItIsDatedWithinAPause`.
-`TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` is an expected failure, for one of the cases that are left.
+`TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` was an expected failure, for one of the cases that are left.
+
+## The fix that closed it
+
+The proof above stands: no rule can tell the true block from the false one. But a node need not choose. It now stores a block or a receipt only if headers lead to it from a block that it trusts (`backfill/ties.go`), whoever the source is and in every protocol.
+A wrong answer has become a gap. The last resort, the second check for observers and copies, and the allowance for empty blocks are deleted.
+
+| A node trusts | Why |
+|---|---|
+| Its own blocks, also below a hole | Each was stored by this rule. Headers from its newest block go first, since an earlier release may have stored a false one |
+| The block that gives the ledger to which it has jumped | On a halted chain no later header names it |
+| A hash that over a third of the power vouches for | One of those is honest. Without this, every new disk would need its operator for what all its peers hold below a hole |
+| A hash that its operator has imported | Only a person knows whether blocks were given up. The command names a hash, and not a folder or a height, so a lying peer gains nothing from it |
+
+The ledger's pauses now only keep the status from offering, and an operator from importing, a block that they rule out.
+
+**The price.** Below a hole, what fewer than a third hold comes back only by `halyard import-blocks`: P95, P96 and P288 say so. A receipt that is fetched ahead of its block now needs its headers, which is one request each.
+So receipts take at most a fifth of the time while blocks are coming, since those bring their receipts. That pace was not measured.
+
+**What is left.** Blocks that an earlier release has already stored are not checked again. A node that has jumped to an empty block of a halted chain may take a given-up empty block with the same ledger, which has no fills either.
+
+**The tests.** `TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` passes. Also `TestACopyFromBeforeWhatIsGoneIsTakenOnceItIsImported`, `TestABlockBelowAHoleTiesThoseBeforeIt` and `TestValidatorsGetBackThePastThatOneHasSetAside`.
