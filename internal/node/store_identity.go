@@ -104,11 +104,11 @@ func (n *node) checkStoreWasUsed(ctx context.Context) error {
 }
 
 func (c *Config) labelStore(ctx context.Context, id coldstore.ID, isValidator bool) error {
-	var err error
-	if isValidator {
+	err := c.coldStore.Label(ctx, id)
+	if err == nil && isValidator {
 		err = archive.MarkStore(ctx, c.coldStore)
 	}
-	if err != nil || c.coldStore.Label(ctx, id) != nil {
+	if err != nil {
 		return fmt.Errorf("it fails to %w", cmp.Or(ctx.Err(), c.coldStore.Status().SaveError))
 	}
 	return nil

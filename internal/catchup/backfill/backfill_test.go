@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -188,10 +189,15 @@ func (p *past) fill() *Backfill {
 
 // vouchedBy gives a block's hash as package vouch does: if two of the four validators have it. An archive may be nil.
 func vouchedBy(peers func() []*archive.Archive) func(context.Context, []byte) ([]byte, bool) {
-	return func(ctx context.Context, question []byte) ([]byte, bool) {
+	return func(_ context.Context, question []byte) ([]byte, bool) {
 		height, given := wire.Uint[unit.Height](wire.NewReader(question[1:])), map[string]bool{}
 		for _, a := range slices.DeleteFunc(slices.Clone(peers()), func(a *archive.Archive) bool { return a == nil }) {
-			hash := a.HashOf(ctx, testkit.ChainID, height)
+			var hash []byte
+			item, _ := a.Export(archive.Records, uint64(height), nil) // These archives have no ledger, so HashOf finds no block.
+			if record, err := archive.DecodeBlock(archive.Records, height, item); err == nil {
+				header, _ := handover.ParseHeader(testkit.ChainID, record.Commit)
+				hash = header.Hash()
+			}
 			if hash != nil && given[string(hash)] {
 				return hash, true
 			}

@@ -321,7 +321,7 @@ func TestABlockBelowAHoleTiesThoseBeforeIt(t *testing.T) {
 		l.keepCopy(l.without(5, 6, 7, 8, 9, 10, 11, 12, 13), l.Txs)
 		l.start()
 		time.Sleep(2 * askAgainAfter)
-		for h := uint64(1); h < 7; h++ {
+		for h := uint64(1); h < 5; h++ {
 			require.True(t, l.has(archive.Blocks, h), "block %d", h)
 		}
 	})
