@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
+	"encoding/binary"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,11 +14,14 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -191,7 +194,7 @@ func TestTheBookOfAValidatorThatJumpedIsEnoughByItself(t *testing.T) {
 func TestABookThatCameAsACopyIsEnoughByItself(t *testing.T) {
 	n := newComebackNetwork(t)
 	for v := range n.configs {
-		n.configs[v].Taps.Control = func(m mesh.Network) mesh.Network { return anchorless{m} }
+		withholdVotes(&n.configs[v], isAnchor)
 	}
 	n.start(everyValidator...)
 	n.ready(everyValidator...)
@@ -201,26 +204,30 @@ func TestABookThatCameAsACopyIsEnoughByItself(t *testing.T) {
 	// Validator 1 asks for a book but fetches none, and so cannot be the second to vouch for a checkpoint.
 	n.stop(everyValidator...)
 	booksRemoved.befall(t, n.configs[:3]...)
-	askingInVain := n.configs[1].Taps.Control
 	n.configs[1].Taps.Control = func(m mesh.Network) mesh.Network {
-		return stingyMesh{askingInVain(m), []mesh.Kind{mesh.KindCopyGet, mesh.KindGet, mesh.KindBookless}}
+		return stingyMesh{m, []mesh.Kind{mesh.KindCopyGet, mesh.KindGet, mesh.KindBookless}}
 	}
 	n.start(0, 1, 3)
 	n.requireOrders(orders, 0)
 
 	n.stop(everyValidator...)
-	n.configs[1].Taps.Control = askingInVain
+	n.configs[1].Taps.Control = nil
 	booksRemoved.befall(t, n.configs[1], n.configs[3])
 	n.start(everyValidator...)
 	n.requireOrders(orders, everyValidator...)
 }
 
-// An anchorless validator gives no peer its signature of an anchor. So the test ends before the next, however slowly it runs.
-type anchorless struct{ mesh.Network }
+// A test that withholds the votes for anchors ends before the next one, however slowly it runs.
+func isAnchor(s block.Snapshot) bool { return s.IsAnchor }
 
-func (m anchorless) Broadcast(kind mesh.Kind, msg []byte) {
-	if kind != mesh.KindAnchor {
-		m.Network.Broadcast(kind, msg)
+// withholdVotes keeps a validator's votes for some snapshots out of its lane.
+func withholdVotes(cfg *Config, isWithheld func(block.Snapshot) bool) {
+	chainID, key := cfg.Genesis.ChainID, cfg.Key
+	cfg.Taps.Seal = func(h lane.Header, c *lane.Contents) lane.Checked {
+		if c.Vote != nil && isWithheld(*c.Vote) {
+			c.Vote = nil
+		}
+		return lane.Checked{Batch: lane.Seal(chainID, key, h, c), Verdict: lane.Sound, Contents: c}
 	}
 }
 
@@ -228,7 +235,7 @@ func (m anchorless) Broadcast(kind mesh.Kind, msg []byte) {
 func restartAfterAJump(t *testing.T, losers ...int) {
 	n := newComebackNetwork(t)
 	for v := range n.configs {
-		n.configs[v].Taps.Control = func(m mesh.Network) mesh.Network { return anchorless{m} }
+		withholdVotes(&n.configs[v], isAnchor)
 	}
 	n.start(everyValidator...)
 	n.ready(everyValidator...)
@@ -266,7 +273,7 @@ func restartAfterAJump(t *testing.T, losers ...int) {
 	n.requireOrders(orders, everyValidator...)
 }
 
-// The first anchor that needs signatures is that of this height.
+// The first anchor that needs the word of f+1 is that of this height.
 const firstSignedAnchor = "256"
 
 // Three validators of four lose their books, and one of those stays down. The fourth's book must become everyone's,
@@ -306,9 +313,10 @@ func TestOneHonestBookIsEnough(t *testing.T) {
 			cancelled := n.do(holder, "ana", comebackQuote(), "resting")
 
 			anchors := filepath.Join(n.configs[holder].Dir, bookDir, anchorDir)
-			n.setUp("a signed anchor", func() bool {
-				certificate, _ := os.ReadFile(filepath.Join(anchors, "certificate")) // That of genesis has no signature.
-				return len(certificate) > 2*ed25519.SignatureSize
+			n.setUp("a proven anchor", func() bool {
+				certificate, _ := os.ReadFile(filepath.Join(anchors, "certificate"))
+				height, _ := binary.Uvarint(certificate)
+				return height > 0
 			})
 			since := n.do(holder, "ana", comebackQuote(), "resting")
 			n.do(holder, "ana", envelope.Action{Kind: envelope.Cancel, Target: unit.ID(cancelled.Id)}, "cancelled")
@@ -390,19 +398,28 @@ func TestALiarCannotKeepOthersFromTheLastHonestBook(t *testing.T) {
 	const liar, holder = 2, 3
 	mean := []mesh.Kind{mesh.KindOffer, mesh.KindChunk, mesh.KindCopyChunk, mesh.KindAnchor}
 	silent := slices.Concat(mean, []mesh.Kind{mesh.KindCertified})
-	for name, withheld := range map[string][]mesh.Kind{
-		"it signs a checkpoint for the holder alone":                 silent,
-		"it signs nothing":                                           slices.Concat(silent, []mesh.Kind{mesh.KindAttestation}),
-		"it passes on signed checkpoints late, and never sends them": slices.Concat(mean, []mesh.Kind{mesh.KindAttestation}),
+	for name, c := range map[string]struct {
+		withheld []mesh.Kind
+		protocol genesis.Protocol
+		votes    bool
+	}{
+		"it votes, and gives nothing": {mean, genesis.Protocol4, true},
+		"it votes for nothing":        {mean, genesis.Protocol4, false},
+
+		"it signs a checkpoint for the holder alone":                 {withheld: silent, protocol: genesis.Protocol3},
+		"it signs nothing":                                           {withheld: slices.Concat(silent, []mesh.Kind{mesh.KindAttestation}), protocol: genesis.Protocol3},
+		"it passes on signed checkpoints late, and never sends them": {withheld: slices.Concat(mean, []mesh.Kind{mesh.KindAttestation}), protocol: genesis.Protocol3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newComebackNetwork(t)
+			n.configs[liar].Genesis.Upgrade.Founding = c.protocol // All share the genesis.
+			withholdVotes(&n.configs[liar], func(block.Snapshot) bool { return !c.votes })
 			var liarsParts atomic.Pointer[Parts]
 			n.configs[liar].Taps.App = func(app engine.App, parts Parts) engine.App {
 				liarsParts.Store(&parts)
 				return app
 			}
-			stingy := func(m mesh.Network) mesh.Network { return stingyMesh{lateMesh{m, &liarsParts}, withheld} }
+			stingy := func(m mesh.Network) mesh.Network { return stingyMesh{lateMesh{m, &liarsParts}, c.withheld} }
 			n.configs[liar].Taps.Control, n.configs[liar].Taps.Orders = stingy, stingy
 			n.start(0, 1, 2, 3)
 			n.ready(0, 1, 2, 3)

@@ -2,11 +2,10 @@ package booksync
 
 // This file keeps the anchor, which makes one validator's book checkable.
 //
-// A header's digest of the book can be forged, so a checkpoint needs the word of f+1 validators, and those who have
-// lost their books can no longer give it. So they give it beforehand. Every few minutes all write a checkpoint at the
-// same height and sign it, and each keeps the newest that f+1 have signed, with the batches since. An empty book, at
-// genesis or after a reset, needs no signature, since its ledger shows that it is empty. copy.go uses the anchor,
-// and inherit.go gives one to a book that is fetched.
+// A snapshot needs the word of f+1 validators, and those who have lost their books can no longer give it. So they give it
+// beforehand. Every few minutes all write a snapshot at the same height, and each keeps the newest that is proven (recorded.go),
+// with the batches since. An empty book, at genesis or after a reset, needs nobody's word, since its ledger shows that it
+// is empty. copy.go uses the anchor, and inherit.go gives one to a book that is fetched.
 
 import (
 	"bufio"
@@ -20,21 +19,17 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
-	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -42,12 +37,8 @@ import (
 const (
 	// Anchors are anchorPeriods of the ration's periods apart: 256 blocks, or 1,024 with 3 million orders.
 	anchorPeriods = 32
-	// maxMisses is how many later anchors may fail to be signed before the old one is given up, to bound the batches kept.
+	// maxMisses is how many later anchors may fail to be proven before the old one is given up, to bound the batches kept.
 	maxMisses = 2
-	// resaveAfter lets more signatures gather before a certificate is written again.
-	resaveAfter = 500 * time.Millisecond
-	// repeatSignatureEvery is how often a validator repeats its signature, for those who were slower or away.
-	repeatSignatureEvery = 5 * time.Second
 
 	certificateName = "certificate"
 	previousName    = certificateName + ".previous"
@@ -55,15 +46,23 @@ const (
 	bookSuffix      = ".book"
 )
 
-// anchorMessage differs from checkpointMessage, so that a liar cannot pass off an anchor as a checkpoint that its signers serve.
-func anchorMessage(chainID string, m transfer.Checkpoint) []byte {
-	return signature.Message("halyard/anchor", chainID, m.Append(nil))
+// certified is a snapshot. Before protocol 4 it has the signatures of f+1 validators, in the order of their numbers.
+type certified struct {
+	transfer.Checkpoint
+	Signers []block.Endorsement
 }
 
-// validAsAnchor takes either signature, since each says that the signer's own book gave the checkpoint.
-func (m *certified) validAsAnchor(g *genesis.Genesis) bool {
-	return m.validFor(g, anchorMessage(g.ChainID, m.Checkpoint)) || m.valid(g)
+func (m *certified) Append(b []byte) []byte {
+	return wire.AppendList(m.Checkpoint.Append(b), m.Signers)
 }
+
+func (m *certified) Read(r *wire.Reader) {
+	m.Checkpoint.Read(r)
+	m.Signers = wire.List[block.Endorsement](r, genesis.MaxValidators)
+}
+
+// isEmpty reports whether m stands for an empty book.
+func (m *certified) isEmpty() bool { return m.Chunks.Count == 0 }
 
 // Cuts is the batches of followed blocks, on disk; see package cutlog.
 type Cuts interface {
@@ -72,7 +71,7 @@ type Cuts interface {
 	LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error)
 }
 
-// An AnchorFolder holds the anchor, and the next one while it is being signed. Nothing in it is trusted:
+// An AnchorFolder holds the anchor, and the next one until it is proven. Nothing in it is trusted:
 // whoever is given the anchor checks all of it.
 type AnchorFolder struct {
 	dir  string
@@ -84,7 +83,7 @@ type AnchorFolder struct {
 	previous atomic.Pointer[certified]
 
 	mu       sync.Mutex  // held while the folder changes, which waits for the disk
-	next     unit.Height // of the anchor that is awaited or is being signed, or 0
+	next     unit.Height // of the anchor that is awaited or is yet to be proven, or 0
 	incoming *certified  // the anchor that is being fetched, if any
 	misses   int         // anchors in a row that have been expected and not adopted
 }
@@ -117,7 +116,7 @@ func (f *AnchorFolder) path(height unit.Height, suffix string) string {
 
 func (f *AnchorFolder) anchor() *certified { return f.current.Load() }
 
-// expect says which anchor is to be written next. Any other that has not been signed is dropped.
+// expect says which anchor is to be written next. Any other that has not been proven is dropped.
 // So is the current one, after too many of those.
 func (f *AnchorFolder) expect(height unit.Height) error {
 	f.mu.Lock()
@@ -136,8 +135,8 @@ func (f *AnchorFolder) expect(height unit.Height) error {
 	return os.RemoveAll(filepath.Join(f.dir, certificateName))
 }
 
-// adoptSigned makes the expected anchor the current one. It does nothing if another is expected by now.
-func (f *AnchorFolder) adoptSigned(c *certified) error {
+// adoptExpected makes the expected anchor the current one. It does nothing if another is expected by now.
+func (f *AnchorFolder) adoptExpected(c *certified) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if c.Height != f.next {
@@ -217,25 +216,14 @@ func (f *AnchorFolder) writeLedger(height unit.Height, state *ledger.State) erro
 	})
 }
 
-// An anchorer writes the anchors, and gathers their signatures.
+// An anchorer writes the anchors, and adopts each once it is proven.
 type anchorer struct {
 	Config
-	certificates chan *certified // to be saved, which a mesh's handler must not wait for
-
-	mu      sync.Mutex
-	own     *attestation // of the newest that it has written
-	signers []*signedBy  // by validator: the last that each has sent
-	saved   int          // how many signatures of own have been sent to be saved
+	signer     *anchorSigner
+	unrecorded atomic.Pointer[transfer.Checkpoint] // the newest that it has written, until the ledger records it
 }
 
-type signedBy struct {
-	attestation
-	checked, good bool
-}
-
-func newAnchorer(cfg Config) *anchorer {
-	return &anchorer{Config: cfg, certificates: make(chan *certified, 1), signers: make([]*signedBy, cfg.Room())}
-}
+func newAnchorer(cfg Config) *anchorer { return &anchorer{Config: cfg, signer: newAnchorSigner(cfg)} }
 
 // run writes an anchor at each of their heights. A failure costs only that anchor.
 func (a *anchorer) run(ctx context.Context) error {
@@ -246,13 +234,13 @@ func (a *anchorer) run(ctx context.Context) error {
 		}
 		period := anchorPeriods * transfer.PeriodOf(a.Replica.Position.Load().Book.Orders, a.Genesis.Rules.Pace())
 		height := (a.Head.Load().Height/period + 1) * period
-		// The last anchor has until shortly before this one to be signed.
+		// The last anchor has until shortly before this one to be proven.
 		head, err := a.Head.Await(ctx, func(h voter.Head) bool { return h.Height+transfer.MinPeriod >= height })
 		if err != nil {
 			return err
 		}
 		hasTraded := head.State.Root() != lastRoot
-		// Just before a handover the last anchor is the safer: no block that holds the book's hash may follow this one.
+		// Just before a handover of protocol 3 the last anchor is the safer: no block that holds the book's hash may follow this one.
 		if hasTraded && !head.State.NearsHandover(height) {
 			lastRoot = head.State.Root()
 			err = a.write(ctx, height)
@@ -267,7 +255,8 @@ func (a *anchorer) run(ctx context.Context) error {
 }
 
 func (a *anchorer) write(ctx context.Context, height unit.Height) error {
-	if err := a.begin(height); err != nil {
+	a.signer.forget()
+	if err := a.Anchors.expect(height); err != nil {
 		return err
 	}
 	var state *ledger.State
@@ -291,21 +280,31 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 		return err
 	}
 	c := transfer.Checkpoint{Height: height, Chunks: block.ListOf(chunks.Tree())}
-	own := &attestation{c, signature.Sign(a.Key, anchorMessage(a.Genesis.ChainID, c))}
-	a.mu.Lock()
-	a.own = own
-	a.mu.Unlock()
-	a.onAnchor(a.Self, own)
-	a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+	if a.needsSigners(height) {
+		a.signer.sign(c)
+		return nil
+	}
+	a.unrecorded.Store(&c)
+	a.Vote(block.Snapshot{Height: height, Chunks: c.Chunks, IsAnchor: true})
 	return nil
 }
 
-// begin stops gathering signatures for the last anchor.
-func (a *anchorer) begin(height unit.Height) error {
-	a.mu.Lock()
-	a.own, a.saved = nil, 0
-	a.mu.Unlock()
-	return a.Anchors.expect(height)
+// adoptRecorded makes each anchor the current one once the ledger has recorded it.
+func (a *anchorer) adoptRecorded(ctx context.Context) error {
+	for {
+		var c *transfer.Checkpoint
+		_, err := a.Head.Await(ctx, func(h voter.Head) bool {
+			c = a.unrecorded.Load()
+			return c != nil && h.State.HasSnapshot(c.Height, c.Chunks)
+		})
+		if err != nil {
+			return err
+		}
+		a.unrecorded.CompareAndSwap(c, nil)
+		if err := a.Anchors.adoptExpected(&certified{Checkpoint: *c}); err != nil {
+			a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
+		}
+	}
 }
 
 // A firstWrite calls before ahead of its first Write.
@@ -318,78 +317,6 @@ type firstWrite struct {
 func (w *firstWrite) Write(p []byte) (int, error) {
 	w.once.Do(w.before)
 	return w.Writer.Write(p)
-}
-
-// onAnchor notes a validator's signature. It checks only one of each validator's for each anchor.
-func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	last := a.signers[from]
-	judged := last != nil && last.checked && a.own != nil && last.Checkpoint == a.own.Checkpoint
-	if !judged {
-		a.signers[from] = &signedBy{attestation: *m}
-	}
-	if a.own == nil {
-		return
-	}
-	c := a.certificate()
-	if c == nil || len(c.Signers) <= a.saved { // It goes on after f+1, since any of those may retire.
-		return
-	}
-	select {
-	case <-a.certificates: // This one takes its place. Nobody else sends while the lock is held.
-	default:
-	}
-	a.certificates <- c
-	a.saved = len(c.Signers)
-}
-
-// certificate is nil unless f+1 have signed this validator's newest anchor. It needs the lock.
-func (a *anchorer) certificate() *certified {
-	c := &certified{Checkpoint: a.own.Checkpoint}
-	validators := a.TermsAt(c.Height).Validators
-	var power int64
-	for v, s := range a.signers[:len(validators)] {
-		if s == nil || s.Checkpoint != c.Checkpoint {
-			continue
-		}
-		if !s.checked {
-			s.checked = true
-			s.good = signature.Verify(validators[v].Node(), anchorMessage(a.Genesis.ChainID, c.Checkpoint), s.Signature)
-		}
-		if s.good {
-			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: s.Signature})
-			power += validators[v].Power
-		}
-	}
-	if power < validators.OneHonest() {
-		return nil
-	}
-	return c
-}
-
-// gather repeats this validator's signature, and saves each anchor that f+1 have signed.
-func (a *anchorer) gather(ctx context.Context) error {
-	repeat := time.NewTicker(repeatSignatureEvery)
-	defer repeat.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case c := <-a.certificates:
-			if err := a.Anchors.adoptSigned(c); err != nil {
-				a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
-			}
-			_ = watch.Sleep(ctx, resaveAfter) // The loop ends if ctx has.
-		case <-repeat.C:
-			a.mu.Lock()
-			own := a.own
-			a.mu.Unlock()
-			if own != nil {
-				a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
-			}
-		}
-	}
 }
 
 // anchorEmptyBooks makes an anchor of the ledger at genesis and after each reset.

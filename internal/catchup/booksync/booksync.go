@@ -2,7 +2,7 @@
 //
 // A validator with no book, or one far behind, keeps asking its peers. They write a
 // checkpoint at the next of the heights that all of them agree to use, and
-// offer its Merkle root. A root that f+1 offer is an honest one, and each chunk
+// vote for its Merkle root. A root that the ledger records is an honest one (recorded.go), and each chunk
 // is checked against it on arrival, so liars cost only time. While nobody
 // asks, nobody writes a checkpoint, and whoever asks often waits longer (transfer.Ration).
 //
@@ -22,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/reset"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -32,7 +33,8 @@ type Config struct {
 	// Only a Service needs these.
 	Anchors *AnchorFolder
 	Blocks  Blocks
-	Abstain func(bool) // stops this validator witnessing, or lets it go on
+	Vote    func(block.Snapshot) // puts a vote in this validator's lane
+	Abstain func(bool)           // stops this validator witnessing, or lets it go on
 
 	SavedSteps SavedSteps // may be nil
 
@@ -44,6 +46,7 @@ type Config struct {
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
 type Service struct {
 	*reset.Consents
+	ballot   *ballot
 	donor    *donor
 	seeker   *seeker
 	agent    *agent
@@ -54,14 +57,16 @@ type Service struct {
 // New registers recovery's messages with the meshes, which must not have started.
 func New(cfg Config) *Service {
 	resets := reset.New(cfg.Node)
-	s := &Service{Consents: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
+	votes := &ballot{Config: cfg}
+	cfg.Vote = votes.cast // for all other parts
+	s := &Service{Consents: resets, ballot: votes, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
 	s.agent = newAgent(s.donor)
 	s.seeker.agent = s.agent
 	s.anchorer = newAnchorer(cfg)
 	s.copies = newCopyDonor(cfg)
 	s.seeker.copies = newCopySeeker(cfg)
 	s.copies.rebuilding = s.seeker.copies.tryingOwn.Load
-	cfg.Control.Handle(mesh.KindAnchor, mesh.Decoded(s.anchorer.onAnchor))
+	cfg.Control.Handle(mesh.KindAnchor, mesh.Decoded(s.anchorer.signer.onAnchor))
 	cfg.Control.Handle(mesh.KindCopyOffer, mesh.Decoded(s.seeker.copies.onCopyOffer))
 	cfg.Control.Handle(mesh.KindCopyGet, mesh.Decoded(s.copies.OnGet))
 	cfg.Orders.Handle(mesh.KindCopyChunk, mesh.Decoded(s.seeker.copies.onChunk))
@@ -69,7 +74,7 @@ func New(cfg Config) *Service {
 	cfg.Control.Handle(mesh.KindAttestation, mesh.Decoded(s.agent.onAttestations))
 	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.onWant))
 	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.OnOffer))
-	cfg.Control.Handle(mesh.KindCertified, s.seeker.certified.onCertified)
+	cfg.Control.Handle(mesh.KindCertified, s.seeker.lone.onCertified)
 	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.OnGet))
 	cfg.Orders.Handle(mesh.KindChunk, mesh.Decoded(s.seeker.OnChunk))
 	cfg.Control.Handle(mesh.KindBookless, mesh.Decoded(resets.OnBookless))
@@ -89,7 +94,9 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	holding := &holder{seeker: s.seeker, agent: s.agent, copies: s.copies}
 	group.Go(func() error { return holding.run(ctx, syncing) })
 	group.Go(func() error { return s.anchorer.run(ctx) })
-	group.Go(func() error { return s.anchorer.gather(ctx) })
+	group.Go(func() error { return s.anchorer.adoptRecorded(ctx) })
+	group.Go(func() error { return s.anchorer.signer.gather(ctx) })
+	group.Go(func() error { return s.ballot.run(ctx) })
 	group.Go(func() error { return s.anchorer.anchorEmptyBooks(ctx) })
 	return group.Wait()
 }

@@ -83,7 +83,7 @@ func newCopyDonor(cfg Config) *copyDonor {
 func (d *copyDonor) offer(head voter.Head) *copyOffer {
 	anchor, root := d.rebuilding(), head.State.Root()
 	if book := d.Replica.Position.Load(); book.HasBook || book.Restoring {
-		anchor = d.Anchors.anchor()
+		anchor = d.provenAnchor()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -110,7 +110,7 @@ func (d *copyDonor) onWant(from unit.Validator) {
 
 // prepare writes the copy for that head, unless it has been written or cannot be.
 func (d *copyDonor) prepare(head voter.Head) {
-	o, anchor := d.offer(head), d.Anchors.anchor()
+	o, anchor := d.offer(head), d.provenAnchor()
 	if o == nil || o.Copy.Chunks.Count > 0 || anchor == nil {
 		return
 	}

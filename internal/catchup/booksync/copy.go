@@ -1,7 +1,7 @@
 package booksync
 
 // This file writes and reads a copy, which is a book in a form that needs nobody's word: an anchor, and the batches of
-// every block since. Its reader checks the anchor's signatures, and matches those blocks again. Its own chain gives
+// every block since. Its reader checks the anchor's proof, and matches those blocks again. Its own chain gives
 // or proves their cuts, so a donor chooses nothing, and each match must give the block's header.
 
 import (
@@ -189,7 +189,7 @@ type copyReader struct {
 	cfg  Config
 }
 
-// certificate reads the first section, and checks its signatures.
+// certificate reads the first section, and checks that its anchor is proven.
 func (r *copyReader) certificate(head voter.Head) (*certified, error) {
 	encoded, err := readSection(r.from, maxCertificateBytes)
 	if err != nil {
@@ -199,9 +199,10 @@ func (r *copyReader) certificate(head voter.Head) (*certified, error) {
 	if err != nil {
 		return nil, err
 	}
-	empty := anchor.Chunks.Count == 0
-	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.TermsAt(anchor.Height))) {
-		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
+	isProven := anchor.isEmpty() || head.State.HasSnapshot(anchor.Height, anchor.Chunks) ||
+		r.cfg.needsSigners(anchor.Height) && anchor.validAsAnchor(r.cfg.TermsAt(anchor.Height))
+	if anchor.Height > head.Height || !isProven {
+		return nil, errors.New("its anchor is in the future, or lacks the word of f+1")
 	}
 	return anchor, nil
 }
@@ -224,7 +225,7 @@ func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) 
 	return anchor, state, err
 }
 
-// book writes the anchor's book to kept. It restores nothing until all the bytes have proved to be those that were signed.
+// book writes the anchor's book to kept. It restores nothing until all the bytes have proved to be the anchor's.
 func (r *copyReader) book(signed block.List, state *ledger.State, kept *durable.Draft) (*match.Matcher, error) {
 	if signed.Count == 0 {
 		if !replica.StartsEmpty(state) {
@@ -242,7 +243,7 @@ func (r *copyReader) book(signed block.List, state *ledger.State, kept *durable.
 		return nil, err
 	}
 	if block.ListOf(chunks.Tree()) != signed {
-		return nil, errors.New("its anchor's book is not the one that was signed")
+		return nil, errors.New("its anchor's book is not the one that was proven")
 	}
 	return match.Restore(r.cfg.Genesis, io.NewSectionReader(kept, 0, written))
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -35,7 +34,7 @@ func (c *restoredChain) HasRecordsAfter(unit.Height) (bool, error)      { return
 
 // newRestoredChain makes a chain of five blocks, whose cuts are that far apart.
 func newRestoredChain(interval unit.Time) *restoredChain {
-	g := testkit.Genesis(4, 1)
+	g := signingGenesis(4, 1)
 	state, matcher := ledger.New(g), match.New(g)
 	steps := map[unit.Height]*archive.Step{}
 	results := map[unit.Height]*ledger.Result{}

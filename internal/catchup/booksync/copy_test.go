@@ -34,7 +34,7 @@ func newAnchors(t *testing.T) *AnchorFolder {
 
 func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 	const anchorHeight = 8
-	g := testkit.Genesis(4, 1, "ana")
+	g := signingGenesis(4, 1, "ana")
 	blank, matcher := ledger.New(g), match.New(g)
 	traded := matcher.Run(blank, match.Input{Height: 1, Time: blank.Time() + unit.Second, Cut: blank.Cut()}).State
 	matcher.Commit()
@@ -96,7 +96,7 @@ func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 
 // newHolder has the empty book of height 9, and its anchor is that of genesis.
 func newHolder(t *testing.T, blocks Blocks) (*copyDonor, voter.Head) {
-	g, quiet := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler)
+	g, quiet := signingGenesis(4, 1), slog.New(slog.DiscardHandler)
 	head := voter.Head{Height: 9, State: ledger.New(g)}
 	d := newCopyDonor(Config{
 		Node:    peering.Node{Genesis: g, Dir: t.TempDir(), Logger: quiet, Replica: replica.New(replica.Config{Lanes: noLanes{}, Logger: quiet}, head.Height, head.State)},

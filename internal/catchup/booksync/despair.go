@@ -11,11 +11,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // How long each kind of survey must last, without a break and with no book to be had, before a validator consents.
@@ -32,9 +30,9 @@ const (
 	// Trading has stopped if no block has changed the ledger for stalledFor, or stalledAfter in a row were empty.
 	stalledFor   = 2 * time.Second
 	stalledAfter = 2
-	// signaturesWait is how long those who claim a book have to sign a checkpoint, before a holder writes a copy.
-	signaturesWait = 10 * time.Second
-	// While trading goes on, a holder asks for signatures once f+1 have asked for a book for usualWait.
+	// vouchWait is how long those who claim a book have to vouch for a checkpoint, before a holder writes a copy.
+	vouchWait = 10 * time.Second
+	// While trading goes on, a holder asks for their word once f+1 have asked for a book for usualWait.
 	// It stops witnessing once it has got too few for abstainAfter, which is time enough to write the largest book twice.
 	usualWait    = 10 * time.Second
 	abstainAfter = 25 * time.Second
@@ -67,8 +65,8 @@ func (d *despair) enough(s transfer.Survey, now time.Time) bool {
 
 // A holder is what a validator with a current book does while f+1 ask for one in vain.
 //
-// It has the other holders sign a checkpoint. With the signatures of f+1, its own is enough for anybody, so it passes
-// them on. If it cannot get them, it writes a copy that proves itself. If f+1 consent to a reset all the same, it
+// It has the other holders vouch for a checkpoint. With the word of f+1, its own is enough for anybody.
+// If it cannot get that, it writes a copy that proves itself. If f+1 consent to a reset all the same, it
 // consents too. So liars cannot block a reset by claiming books, nor bring one about while any honest book can be had.
 //
 // A copy is of use only while trading has stopped. If liars keep it going with this validator as their one honest
@@ -81,7 +79,7 @@ type holder struct {
 	root    unit.Hash // the ledger's
 	stood   time.Time // since when the ledger has had that root
 	wanted  time.Time // since when f+1 have been asking
-	unsure  time.Time // since when it has been asking for signatures in vain
+	unsure  time.Time // since when it has been asking for their word in vain
 	waiting despair
 }
 
@@ -100,7 +98,7 @@ func (h *holder) step(head voter.Head, syncing bool, now time.Time) (abstain boo
 		h.root, h.stood, h.waiting = head.State.Root(), now, despair{}
 	}
 	book := s.Replica.Position.Load()
-	if syncing || !book.HasBook || h.agent.askingPower() < s.Sitting().OneHonest() {
+	if syncing || !book.HasBook || h.powerInNeed(head) < s.Sitting().OneHonest() {
 		h.wanted, h.unsure, h.waiting = now, now, despair{}
 		return false
 	}
@@ -110,7 +108,7 @@ func (h *holder) step(head voter.Head, syncing bool, now time.Time) (abstain boo
 		return false
 	}
 	usualWayMayDo := !stalled && now.Sub(h.wanted) < usualWait
-	if usualWayMayDo || h.passOnSignatures() {
+	if usualWayMayDo || h.hasProvenCheckpoint() {
 		h.unsure, h.waiting = now, despair{}
 		return false
 	}
@@ -120,13 +118,23 @@ func (h *holder) step(head voter.Head, syncing bool, now time.Time) (abstain boo
 	return now.Sub(h.unsure) >= abstainAfter && h.copies.offer(head) != nil
 }
 
+// powerInNeed is that of the validators that ask for a book, and have no current one. Holders ask too, to learn who
+// has a book. If they counted, they would keep each other from witnessing after all had one.
+func (h *holder) powerInNeed(head voter.Head) int64 {
+	offers := h.seeker.Survey().Offers
+	return h.agent.powerAsking(func(v unit.Validator, from unit.Height) bool {
+		hasCurrentBook := offers[v] != nil && offers[v].HasBook && from+unit.Height(head.Idle) > head.Height
+		return !hasCurrentBook
+	})
+}
+
 // giveOrGiveUp writes a copy, and consents to a reset once that has come to nothing.
 func (h *holder) giveOrGiveUp(head voter.Head, now time.Time) {
 	s := h.seeker
 	offers := s.Survey()
 	offers.Offers[s.Self] = &transfer.Offer{HasBook: true}
 	s.ask()
-	if hasTooFewBooks(offers) || now.Sub(h.unsure) >= signaturesWait {
+	if hasTooFewBooks(offers) || now.Sub(h.unsure) >= vouchWait {
 		h.copies.prepare(head)
 	}
 	overdue := h.waiting.enough(offers, now)
@@ -141,13 +149,11 @@ func isCurrent(book replica.Position, head voter.Head) bool {
 	return book.HasBook && book.Height+unit.Height(head.Idle) >= head.Height
 }
 
-// passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether any is of use.
-// Liars may sign only those that are too old for the askers, and askers refuse those that rest on retired keys.
-func (h *holder) passOnSignatures() bool {
+// hasProvenCheckpoint asks the other holders for their word, and reports whether a checkpoint here has it and is of use.
+// Liars may give it only for those that are too old for the askers.
+func (h *holder) hasProvenCheckpoint() bool {
 	all := h.agent.certify(&transfer.Want{From: h.seeker.Replica.AdoptsFrom()})
-	if len(all) > 0 {
-		h.seeker.Control.Broadcast(mesh.KindCertified, wire.AppendList(nil, all))
-	}
+	h.passOnSignatures(all)
 	return slices.ContainsFunc(all, func(c certified) bool {
 		return !h.seeker.restsOnRetired(&c) && h.agent.powerAskingAfter(c.Height) < h.seeker.Sitting().OneHonest()
 	})

@@ -64,7 +64,7 @@ func TestAMomentWithFewBooksIsNoGroundForAReset(t *testing.T) {
 func TestAHolderIsNotSatisfiedWithSignaturesThatTheAskersCannotUse(t *testing.T) {
 	const liar, self, adoptsFrom = 2, 3, 100
 	for signedHeight, isOfUse := range map[unit.Height]bool{adoptsFrom - 4: false, adoptsFrom: true} {
-		g, quiet := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler)
+		g, quiet := signingGenesis(4, 1), slog.New(slog.DiscardHandler)
 		cfg := Config{
 			Node: peering.Node{Genesis: g, Self: self, Key: testkit.ValidatorKey(self), Control: silence{}, Head: watch.New(voter.Head{}), Dir: t.TempDir(), Replica: replica.New(replica.Config{Lanes: noLanes{}, Logger: quiet}, 0, ledger.New(g))},
 		}
@@ -81,7 +81,7 @@ func TestAHolderIsNotSatisfiedWithSignaturesThatTheAskersCannotUse(t *testing.T)
 		h.agent.ration.Ask(0, transfer.Want{From: adoptsFrom}, 0, stillAsking)
 		h.agent.ration.Ask(1, transfer.Want{From: adoptsFrom}, 0, stillAsking)
 
-		if got := h.passOnSignatures(); got != isOfUse {
+		if got := h.hasProvenCheckpoint(); got != isOfUse {
 			t.Errorf("with signatures for height %d, the holder is satisfied: %v", signedHeight, got)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -35,7 +36,7 @@ func (d *donor) onWant(from unit.Validator, w *transfer.Want) {
 	d.offer(from)
 }
 
-// offer sends the signatures too, which the asker keeps with its book as the anchor.
+// offer sends any signatures too, which the asker keeps with its book as the anchor.
 func (d *donor) offer(to unit.Validator) {
 	d.attest(to)
 	at := d.Replica.Position.Load()
@@ -100,6 +101,9 @@ func (d *donor) donate(ctx context.Context, height unit.Height, askers []unit.Va
 	}
 	d.Logger.Info("wrote a checkpoint of the book for a peer", "height", height, "chunks", s.Chunks.Count, "took", time.Since(began), "askers", askers)
 	d.Restock(s)
+	if !d.needsSigners(height) {
+		d.Vote(block.Snapshot{Height: height, Chunks: s.Chunks})
+	}
 	for v := range unit.Validator(len(d.Sitting())) {
 		if d.askedSince(v, began.Add(-transfer.AskLife)) {
 			d.offer(v)
@@ -141,21 +145,16 @@ func (d *donor) askedSince(v unit.Validator, t time.Time) bool {
 	return d.ration.AskedSince(v, t)
 }
 
-// askingPower is the power of the validators that are asking for a book.
-func (d *donor) askingPower() int64 {
-	return d.powerAsking(func(unit.Height) bool { return true })
-}
-
 // powerAskingAfter is the power of those that are asking for a book, and cannot use a checkpoint as old as that height.
 func (d *donor) powerAskingAfter(height unit.Height) int64 {
-	return d.powerAsking(func(from unit.Height) bool { return from > height })
+	return d.powerAsking(func(_ unit.Validator, from unit.Height) bool { return from > height })
 }
 
-func (d *donor) powerAsking(counts func(from unit.Height) bool) (power int64) {
+func (d *donor) powerAsking(counts func(v unit.Validator, from unit.Height) bool) (power int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for v := range d.Sitting() {
-		if w, isAsking := d.ration.WantOf(unit.Validator(v), time.Now()); isAsking && counts(w.From) {
+		if w, isAsking := d.ration.WantOf(unit.Validator(v), time.Now()); isAsking && counts(unit.Validator(v), w.From) {
 			power += d.Sitting()[v].Power
 		}
 	}

@@ -46,8 +46,10 @@ func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {
 		state, head := ledger.New(g), watch.New(voter.Head{})
 		publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
 		book := replica.New(replica.Config{Lanes: noLanes{}, Publish: publish, Logger: quiet}, 0, state)
+		var votedFor []unit.Height
 		d := newDonor(Config{
 			Node: peering.Node{Genesis: g, Key: testkit.ValidatorKey(0), Control: out, Head: head, Replica: book, Dir: t.TempDir(), Logger: quiet},
+			Vote: func(s block.Snapshot) { votedFor = append(votedFor, s.Height) },
 		})
 		go book.Follow(t.Context())
 		go d.run(t.Context(), func() bool { return head.Load().Height <= 20 })
@@ -64,8 +66,8 @@ func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {
 		for _, c := range d.Checkpoints() {
 			written = append(written, c.Height)
 		}
-		if !slices.Equal(written, []unit.Height{22, 24}) || out.Sent[1] != blocks+2 || len(out.Sent) != 1 {
-			t.Errorf("wrote heights %v, and sent offers %v", written, out.Sent)
+		if !slices.Equal(written, []unit.Height{22, 24}) || !slices.Equal(votedFor, written) || out.Sent[1] != blocks+2 || len(out.Sent) != 1 {
+			t.Errorf("wrote heights %v, voted for %v, and sent offers %v", written, votedFor, out.Sent)
 		}
 	})
 }

@@ -1,7 +1,7 @@
 package booksync
 
 // This file gives a fetched book its anchor. Whatever proved the book to this validator can prove it to the next: a
-// checkpoint with the signatures of its donors, or a copy's anchor with its batches. That is saved before the book is
+// proven checkpoint, or a copy's anchor with its batches. That is saved before the book is
 // used, so a validator never has a book that it could not pass on by itself.
 
 import (
@@ -18,7 +18,7 @@ type inheritance struct {
 	book   *durable.Draft
 }
 
-// inherit begins to take over an anchor whose signatures are good. From now on the batches after it are kept.
+// inherit begins to take over an anchor that is proven. From now on the batches after it are kept.
 func (f *AnchorFolder) inherit(anchor *certified) (*inheritance, error) {
 	f.setIncoming(anchor)
 	book, err := durable.NewDraft(f.path(anchor.Height, bookSuffix), 0o600)
@@ -58,7 +58,7 @@ func (in *inheritance) close() {
 	in.folder.setIncoming(nil)
 }
 
-// adoptAsAnchor reads a signed checkpoint, and makes it both the book and the anchor.
+// adoptAsAnchor reads a proven checkpoint, and makes it both the book and the anchor.
 func (s *seeker) adoptAsAnchor(c *certified, book io.Reader) error {
 	if s.Anchors == nil { // An observer gives nobody a copy.
 		return s.Replica.Adopt(c.Height, book)

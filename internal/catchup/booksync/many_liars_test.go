@@ -99,7 +99,7 @@ func (s *siege) Send(to int, kind mesh.Kind, msg []byte) bool {
 }
 
 func newSiege(t *testing.T) *siege {
-	g, quiet := testkit.Genesis(siegeValidators, 1), slog.New(slog.DiscardHandler)
+	g, quiet := signingGenesis(siegeValidators, 1), slog.New(slog.DiscardHandler)
 	s := &siege{t: t, donors: map[int]*siegeDonor{}}
 	state, matcher := ledger.New(g), match.New(g)
 	blocks := map[unit.Height][][]byte{}

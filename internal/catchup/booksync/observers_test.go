@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnObserverBelievesOnlyACheckpointThatAnHonestValidatorSigned(t *testing.T) {
-	g := testkit.Genesis(7, 1) // so two may lie
+	g := signingGenesis(7, 1) // so two may lie
 	book := transfer.Checkpoint{Height: 8, Chunks: block.List{Root: unit.Hash{1}, Count: 3}}
 	signedBy := func(c transfer.Checkpoint, validators ...int) (signers []block.Endorsement) {
 		for _, v := range validators {

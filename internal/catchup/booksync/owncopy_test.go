@@ -45,7 +45,7 @@ func TestTheLastBookIsRebuiltThoughItsAnchorIsNewerThanItsLedger(t *testing.T) {
 		s.keepOwnAnchor()
 		folder, later := s.cfg.Anchors, *s.cfg.Anchors.anchor()
 		later.Height = siegeHead + 3
-		s.check(errors.Join(folder.expect(later.Height), folder.adoptSigned(&later)))
+		s.check(errors.Join(folder.expect(later.Height), folder.adoptExpected(&later)))
 		var err error
 		s.cfg.Anchors, err = OpenAnchors(folder.dir, folder.cuts)
 		s.check(err)

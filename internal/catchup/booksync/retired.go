@@ -1,5 +1,7 @@
 package booksync
 
+// This file serves only anchors from before protocol 4; see signed.go.
+//
 // Nothing binds a retired key, so a book that needs its signature may be false. An anchor gathers every signature, so
 // a true one seldom does. If it does, its copy is taken only on other proof: the chain holds the hash of the book
 // that it leads to, or its certificate was named to this validator while the signers still sat.
@@ -16,7 +18,7 @@ var errRetiredSigners = errors.New("too few of the present validators signed its
 
 // restsOnRetired reports whether a valid certificate has too few signers that still sit. An empty book needs none.
 func (c Config) restsOnRetired(m *certified) bool {
-	return m.Chunks.Count > 0 && !m.hasHonestSigner(c.Sitting())
+	return !m.isEmpty() && c.needsSigners(m.Height) && !m.hasHonestSigner(c.Sitting())
 }
 
 // hash covers the signatures too, so it shows that they had been made.

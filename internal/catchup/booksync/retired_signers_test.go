@@ -25,7 +25,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -40,7 +39,7 @@ const trueAsk, falseAsk unit.Ticks = 100_100, 100_200
 
 // seatsWithout has one of the founders retired since the block after siegeAnchor.
 func seatsWithout(t *testing.T, founders, leaver int) *seating.Record {
-	g := testkit.WithOperators(testkit.Genesis(founders, 1))
+	g := testkit.WithOperators(signingGenesis(founders, 1))
 	return seatsOf(t, g, testkit.Reseated(charter.Founding(g), testkit.Replace(leaver, founders), siegeAnchor+1))
 }
 
@@ -64,7 +63,7 @@ func newSiegeAfterRetirement(t *testing.T, idle int) (s *siege, trueBook, falseB
 // and so gives the same headers until its order trades or a block holds its hash.
 func newSiegeWithLastCut(t *testing.T, last unit.Height, idle int) (s *siege, trueBook, falseBook []byte) {
 	s = newSiege(t)
-	g := testkit.WithOperators(testkit.Genesis(siegeValidators, 1, "ana"))
+	g := testkit.WithOperators(signingGenesis(siegeValidators, 1, "ana"))
 	retire := testkit.Enact(testkit.Amend(charter.Founding(g), testkit.Replace(siegeLiars, siegeValidators)))
 	var state *ledger.State
 	blocks := map[unit.Height][][]byte{}
@@ -181,19 +180,6 @@ func TestTheLastCopyIsTakenThoughALeaverSignedIt(t *testing.T) {
 	})
 }
 
-// Trading stopped before any block held the book's hash, and the copy is first offered after the change.
-func TestTheLastCopyIsTakenThoughItsSignerRetiredDuringTheStall(t *testing.T) {
-	if knownbug.Open(t, 1012, "it consents to a reset") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		s, trueBook, _ := newSiegeWithLastCut(t, siegeHead, int(charter.Notice))
-		s.offerNamed(s.copyOf(trueBook, nil, nil, nil))
-		s.run()
-		require.True(t, s.hasBook(), "it consents to a reset, though the true book is on offer")
-	})
-}
-
 func TestRetiredKeysCannotBlockAReset(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, _, _ := newSiegeAfterRetirement(t, stalledAfter)
@@ -227,7 +213,7 @@ func TestAHolderIsNotSatisfiedWithALeaversSignature(t *testing.T) {
 		require.NoError(t, err)
 		h.agent.Restock(item)
 		h.agent.heard[0] = attestations{{item.Checkpoint, signedByFirstTwo(item.Checkpoint).Signers[0].Signature}}
-		require.Equal(t, isSatisfied, h.passOnSignatures(), "with validator %d retired", leaver)
+		require.Equal(t, isSatisfied, h.hasProvenCheckpoint(), "with validator %d retired", leaver)
 	}
 }
 
@@ -286,7 +272,7 @@ func TestASignerMayRetireWhileTheLastCopyIsWritten(t *testing.T) {
 func TestACheckpointThatNeedsALeaversSignatureIsRefused(t *testing.T) {
 	cfg := Config{Node: newSiege(t).cfg.Node}
 	cfg.Seats = seatsWithout(t, 4, 0)
-	offers := newCertifiedOffers(cfg)
+	offers := newLoneOffers(cfg)
 	signed := signedByFirstTwo(transfer.Checkpoint{Height: siegeAnchor, Chunks: block.List{Count: 1}})
 	offers.onCertified(1, wire.AppendList(nil, []certified{signed}))
 	_, donors := offers.newest(transfer.Survey{}, func(unit.Height) bool { return true })
@@ -295,7 +281,7 @@ func TestACheckpointThatNeedsALeaversSignatureIsRefused(t *testing.T) {
 
 func TestAnAnchorOutlivesItsFirstSigners(t *testing.T) {
 	d, head := newHolder(t, nil)
-	a := newAnchorer(d.Config)
+	a := newAnchorSigner(d.Config)
 	a.Seats, a.Head = seatsWithout(t, 4, 0), watch.New(head)
 	c := transfer.Checkpoint{Height: siegeAnchor, Chunks: block.List{Count: 1}}
 	a.own = &attestation{Checkpoint: c}

@@ -29,7 +29,7 @@ type chartered struct {
 func (c chartered) Charters() charter.History { return c.charters }
 
 func TestRetiredKeysCannotGiveAnObserverABookOfTheirTime(t *testing.T) {
-	g := testkit.WithOperators(testkit.Genesis(4, 1))
+	g := testkit.WithOperators(signingGenesis(4, 1))
 	ledger := chartered{charters: charter.Founding(g)}
 	for leaver := range 2 {
 		ledger.charters = testkit.Reseated(ledger.charters, testkit.Replace(leaver, 4+leaver), unit.Height(1000*(leaver+1)))

@@ -31,16 +31,16 @@ const (
 type seeker struct {
 	Config
 	*transfer.Finder
-	certified *certifiedOffers
-	copies    *copySeeker // nil for an observer, as agent and resets are
-	agent     *agent
-	resets    *reset.Consents
-	rest      rest
-	trend     trend
+	lone   *loneOffers
+	copies *copySeeker // nil for an observer, as agent and resets are
+	agent  *agent
+	resets *reset.Consents
+	rest   rest
+	trend  trend
 }
 
 func newSeeker(cfg Config, resets *reset.Consents) *seeker {
-	return &seeker{Config: cfg, Finder: transfer.NewFinder(cfg.Node, mesh.KindGet), certified: newCertifiedOffers(cfg), resets: resets}
+	return &seeker{Config: cfg, Finder: transfer.NewFinder(cfg.Node, mesh.KindGet), lone: newLoneOffers(cfg), resets: resets}
 }
 
 // A rest is the time after a checkpoint in which its book is not given up for lagging.
@@ -115,7 +115,7 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 			s.copies.tryOwn(ctx, s.keepAsking)
 		}
 		state := s.Head.Load().State
-		overdue := waiting.enough(offers, time.Now()) && !s.certified.hasPutOff()
+		overdue := waiting.enough(offers, time.Now()) && !s.lone.hasPutOff()
 		mayGetCopy := s.copies.seek(ctx, overdue, s.keepAsking)
 		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
 			s.resets.Sign(state)
@@ -126,22 +126,22 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 	return nil
 }
 
-// tryCheckpoint fetches a checkpoint that f+1 have signed, and prefers one that they also offer.
+// tryCheckpoint fetches a checkpoint that is proven, and prefers one that f+1 offer.
 // It reports whether there was one to try.
 func (s *seeker) tryCheckpoint(ctx context.Context, offers transfer.Survey) bool {
 	heard := s.agent.signatures()
-	if best, donors := signedIn(offers, heard).Best(s.Replica.CanAdopt); donors != nil {
+	if best, donors := s.provenIn(offers, heard).Best(s.Replica.CanAdopt); donors != nil {
 		signed, _ := heard.certificate(best, s.TermsAt(best.Height).Validators)
 		s.adopt(ctx, &signed, donors)
 		return true
 	}
-	best, donors := s.certified.newest(offers, s.Replica.CanAdopt)
+	best, donors := s.lone.newest(offers, s.Replica.CanAdopt)
 	if donors == nil {
 		return false
 	}
 	adopted := s.adopt(ctx, &best, donors)
 	if !adopted {
-		s.certified.failed()
+		s.lone.failed()
 	}
 	return true
 }
@@ -183,16 +183,16 @@ func (s *seeker) adopt(ctx context.Context, c *certified, donors []unit.Validato
 	return true
 }
 
-// signedIn leaves out the checkpoints that those who offer them have not signed.
-func signedIn(s transfer.Survey, heard signatures) transfer.Survey {
+// provenIn leaves out the checkpoints that the ledger has not recorded, or that need a signature which their offerer has not given.
+func (s *seeker) provenIn(all transfer.Survey, heard signatures) transfer.Survey {
 	offers := map[unit.Validator]*transfer.Offer{}
-	for v, o := range s.Offers {
+	for v, o := range all.Offers {
 		offers[v] = &transfer.Offer{HasBook: o.HasBook}
 		for _, c := range o.Checkpoints {
-			if _, signed := heard.of(v, c); signed {
+			if _, signed := heard.of(v, c); signed && s.needsSigners(c.Height) || s.isRecorded(c) {
 				offers[v].Checkpoints = append(offers[v].Checkpoints, c)
 			}
 		}
 	}
-	return transfer.Survey{Validators: s.Validators, Offers: offers}
+	return transfer.Survey{Validators: all.Validators, Offers: offers}
 }

@@ -20,9 +20,8 @@ const AskEvery = 500 * time.Millisecond
 
 // A Node is the one that catches up, or helps others to.
 //
-// Offers, wants and consents are weighed by the validators that sit now. The signatures
-// on a checkpoint are weighed by those of its own height, so an anchor outlasts a change of seats,
-// if only as a last resort: see package booksync.
+// Offers, wants and consents are weighed by the validators that sit now. The word
+// for a snapshot is weighed by those that sat when it was given: see package booksync.
 type Node struct {
 	Genesis *genesis.Genesis
 	Seats   *seating.Record // nil if they are those of the genesis

@@ -98,7 +98,8 @@ type Contents struct {
 	// Charter is the one by which the batch is judged, so that no change of charter alters its verdict.
 	// In a block before that charter begins, the batch is void; see Span.Under.
 	Charter   charter.Number
-	Report    *block.Report // may be nil
+	Report    *block.Report   // may be nil
+	Vote      *block.Snapshot // may be nil
 	Envelopes []*envelope.Envelope
 }
 
@@ -189,6 +190,9 @@ func (c *Contents) measure() (actions, bytes int) {
 	if c.Report != nil {
 		bytes += maxFrameBytes + maxPriceBytes*len(c.Report.Prices)
 	}
+	if c.Vote != nil {
+		bytes += block.MaxSnapshotVoteBytes
+	}
 	for _, e := range c.Envelopes {
 		actions += e.Weight()
 		bytes += maxLengthBytes + len(e.Raw)
@@ -221,6 +225,7 @@ func (c *Contents) append(b []byte) []byte {
 	if b = c.appendOpening(b); c.Report != nil {
 		b = c.Report.Append(b)
 	}
+	b = c.appendVote(b)
 	for _, e := range c.Envelopes {
 		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
 	}
@@ -246,6 +251,7 @@ func (b *Batch) decode() *Contents {
 			return nil
 		}
 	}
+	c.readVote(r)
 	count, requests := countEnvelopes(r.Rest(), b.actions)
 	// An action takes at least a byte, so a false count reserves no more than a true one could.
 	decoder := envelope.NewDecoder(count, requests, min(b.actions, len(b.contents)))

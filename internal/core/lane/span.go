@@ -16,6 +16,7 @@ import (
 // Span is what the lanes carry between two cuts: one block's input.
 type Span struct {
 	Reports   []block.Report       // the last of each lane that has one, by validator
+	Votes     []block.SnapshotVote // likewise
 	Envelopes []*envelope.Envelope // verified, in the order that order.go describes
 	Origins   []unit.Validator     // of each envelope
 	Work      []Work               // of each lane's batches, the void ones included
@@ -73,6 +74,7 @@ func MergeAmong(batches []Checked, lanes, sitting int) Span {
 		c := &batches[i]
 		span.Oldest = min(span.Oldest, c.Contents.Charter)
 		count += len(c.Contents.Envelopes)
+		span.addVote(c)
 		if report := c.Contents.Report; report != nil {
 			if last := len(span.Reports) - 1; last >= 0 && span.Reports[last].Validator == c.Origin {
 				span.Reports = span.Reports[:last]

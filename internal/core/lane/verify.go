@@ -76,10 +76,10 @@ func (c *Checked) hasForgedDecree(charters charter.History) bool {
 	})
 }
 
-// isAheadOfItsProtocol reports whether a batch has an envelope that the validators of its charter's protocol did not accept.
+// isAheadOfItsProtocol reports whether a batch has something that the validators of its charter's protocol did not accept.
 func (c *Checked) isAheadOfItsProtocol(charters charter.History) bool {
 	n := c.Contents.Charter
-	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool {
+	return c.Contents.votesTooSoon(charters) || slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool {
 		return e.NeedsProtocol2 && n == charter.OfGenesis || isSaltedTooSoon(e, charters, n)
 	})
 }

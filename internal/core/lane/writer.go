@@ -58,6 +58,7 @@ type Writer struct {
 	stamp unit.Time
 
 	report      *block.Report
+	vote        *block.Snapshot
 	waiting     []*envelope.Envelope
 	waitingWork Work
 	uncommitted []sealed
@@ -176,12 +177,12 @@ func (w *Writer) Backlog() Work { return w.waitingWork + w.sealedWork }
 
 // Waiting reports whether there is anything to seal, and whether it fills a batch.
 func (w *Writer) Waiting() (some, full bool) {
-	return w.report != nil || len(w.waiting) > 0, w.waitingWork >= MaxBatchWork
+	return w.report != nil || w.vote != nil || len(w.waiting) > 0, w.waitingWork >= MaxBatchWork
 }
 
 // Seal makes the next batch from as much as fits of what is waiting.
 func (w *Writer) Seal(now unit.Time) Checked {
-	contents := &Contents{Charter: w.charter, Report: w.report}
+	contents := &Contents{Charter: w.charter, Report: w.report, Vote: w.vote}
 	room, count := MaxBatchWork-workOf(contents.measure())-1, 0
 	for ; count < len(w.waiting) && envelopeWork(w.waiting[count]) <= room; count++ {
 		room -= envelopeWork(w.waiting[count])
@@ -189,7 +190,7 @@ func (w *Writer) Seal(now unit.Time) Checked {
 	}
 	contents.Envelopes = slices.DeleteFunc(slices.Clone(w.waiting[:count]), func(e *envelope.Envelope) bool { return !w.isSound(e) })
 	clear(w.waiting[:count])
-	w.report, w.waiting = nil, w.waiting[count:]
+	w.report, w.vote, w.waiting = nil, nil, w.waiting[count:]
 
 	if now > w.stamp || w.stamp-now > maxStampLead {
 		w.stamp = now

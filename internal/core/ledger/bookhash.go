@@ -1,6 +1,8 @@
 package ledger
 
-// A copy of the book starts from an anchor that validators have signed, and a retired key's signature proves nothing.
+// Only protocol 3 has this; snapshots.go replaces it.
+//
+// There a copy of the book starts from an anchor that validators have signed, and a retired key's signature proves nothing.
 // So the blocks around a change of seats hold the hash of the book that they began with. Whoever matches one of them
 // again and gets its header has the true book, whoever signed the anchor.
 
@@ -26,7 +28,7 @@ func (h *head) NearsHandover(height unit.Height) bool { return h.HashesBook(heig
 // HashesBook reports whether a block with a cut holds the book's hash, if it is the first to have one since that other
 // height. Every notice is longer than hashedHeights, so all ledgers from that block's parent on give the same answer.
 func (h *head) HashesBook(since, height unit.Height) bool {
-	return h.ProtocolAt(height) >= genesis.Protocol3 && h.charters.SeatedFrom(height+hashedHeights) != h.charters.SeatedFrom(since)
+	return h.ProtocolAt(height) == genesis.Protocol3 && h.charters.SeatedFrom(height+hashedHeights) != h.charters.SeatedFrom(since)
 }
 
 // HashBook has the block hold the hash of the book that it begins with, if it must. Only then does it call hash.

@@ -20,7 +20,7 @@ import (
 // what a block can add, so a backlog drains.
 const maxPruned = 4 * block.MaxMatches
 
-// A Draft is one block in the making. Call Open, then Fold, then Act for each
+// A Draft is one block in the making. Call Open, then CountVotes and Fold, then Act for each
 // account action, then UseWallet and SetSwitch, then Trade for each match, then Liquidate, then Seal; a voter
 // will take the steps in that order. To undo the block, drop the Draft.
 //
@@ -89,6 +89,7 @@ type Draft struct {
 	hints           []*Ticket // see hintsForShadow
 
 	holdsBookHash bool // see bookhash.go
+	votesBits     int  // how many of the Closed bits end with the votes, if there are any; see snapshots.go
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.

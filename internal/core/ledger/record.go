@@ -129,6 +129,9 @@ func (d *Draft) review() {
 	if d.protocol >= genesis.Protocol2 { // The book's digests share the room of the spans' bits.
 		left = min(left, block.MaxSpans-8*block.DigestsBytes-d.firstSpanBit())
 	}
+	if d.protocol >= genesis.Protocol4 { // So do the votes.
+		left = min(left, block.MaxSpans-8*block.DigestsBytes-maxVotesBits)
+	}
 	horizon, from := d.horizon(), d.reviewed
 	var (
 		since     unit.ID // of the account in d.reviewed

@@ -18,6 +18,9 @@ func (d *Draft) firstSpanBit() int {
 	if d.protocol < genesis.Protocol3 {
 		return 0
 	}
+	if d.protocol >= genesis.Protocol4 {
+		return max(d.votesBits, hasVotesBit+1)
+	}
 	if d.holdsBookHash {
 		return firstHashBit + hashBits
 	}
@@ -35,9 +38,10 @@ func (d *Draft) NoteFarTarget() {
 
 func (h *head) noteFarTarget() { h.farTarget = unit.ID(h.time + h.genesis.Rules.TargetAhead()) }
 
-// ReplayClosed takes the steps that a body's Closed bits stand for: HashBook, Fold and NoteFarTarget.
+// ReplayClosed takes the steps that a body's Closed bits stand for: HashBook, CountVotes, Fold and NoteFarTarget.
 func (d *Draft) ReplayClosed(bits block.Bits) {
 	d.replayBookHash(bits)
+	d.replayVotes(bits)
 	d.fold(func(span int) bool { return bits.Has(d.firstSpanBit() + span) })
 	if bits.Has(farTargetBit) {
 		d.NoteFarTarget()

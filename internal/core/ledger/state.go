@@ -80,6 +80,7 @@ type head struct {
 
 	// protocol4From is the time of the last block before protocol 4, or of a genesis that began with it. It is 0 until then.
 	protocol4From unit.Time
+	snapshots     snapshots // from protocol 4
 
 	// unsettled is set while some fills of a settlement are yet to be planned or made.
 	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.

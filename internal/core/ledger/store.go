@@ -226,6 +226,7 @@ func (h *head) append(b []byte) []byte {
 	}
 	if h.protocol >= genesis.Protocol4 {
 		b = wire.AppendInt(b, h.protocol4From)
+		b = h.snapshots.append(b)
 	}
 	b = h.mode.Append(h.budget.Append(b), h.hasFloors())
 	for i := range h.markets {
@@ -265,6 +266,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	}
 	if h.protocol >= genesis.Protocol4 {
 		h.protocol4From = wire.Int[unit.Time](r)
+		h.snapshots.read(r, lanes)
 	}
 	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r, h.hasFloors())

@@ -30,6 +30,7 @@ type Input struct {
 	Time      unit.Time
 	Cut       block.Cut
 	Reports   []block.Report       // the newest of each lane, by validator
+	Votes     []block.SnapshotVote // likewise
 	Envelopes []*envelope.Envelope // verified, in order of stamp, origin and position
 
 	// These are for the block's Usage, and may all be nil.

@@ -92,6 +92,7 @@ func (r *run) openBlock(in Input) {
 	r.switches.noteLapsedDeadlines(r.lastTime)
 	r.draft.Open(in.Reports, r.impact.impacts())
 	r.genesis = r.draft.Terms()
+	r.draft.CountVotes(in.Votes)
 	r.draft.Fold(r.closedSpans())
 	r.liquidator.takeUpParties(r.draft.OpeningFills())
 	r.exits.settleExits() // opening a block can close bankrupt positions

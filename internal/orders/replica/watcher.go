@@ -25,7 +25,7 @@ type Watcher interface {
 func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.Span) match.Input {
 	return match.Input{
 		Height: height, Time: cutTime, Cut: cut,
-		Reports: span.Reports, Envelopes: span.Envelopes,
+		Reports: span.Reports, Votes: span.Votes, Envelopes: span.Envelopes,
 		Origins: span.Origins, Work: span.Work, Sound: span.Sound,
 		Oldest: span.Oldest,
 		Under: func(charters charter.History, n charter.Number) (match.Input, bool) {

@@ -1,5 +1,7 @@
 package booksync
 
+// This file chooses among the proven checkpoints that fewer than f+1 offer.
+
 import (
 	"maps"
 	"slices"
@@ -9,20 +11,19 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// A liar can pass on true signatures for a checkpoint that its honest signer has discarded. Nobody asks for a book
+// A liar can offer a proven checkpoint that every honest donor has discarded. Nobody asks for a book
 // during a download, so one failure after another would keep every holder from seeing the need for a copy. So after a
-// failure, all whose offers have failed are ignored for certifiedRest, which is time for a holder to abstain and begin one.
-const certifiedRest = time.Minute
+// failure, all whose offers have failed are ignored for loneRest, which is time for a holder to abstain and begin one.
+const loneRest = time.Minute
 
-// certifiedOffers is the checkpoints that peers hold and that f+1 have signed. One such peer is donor enough.
-type certifiedOffers struct {
+// loneOffers is the checkpoints that peers hold and that are proven. One such peer is donor enough.
+type loneOffers struct {
 	cfg Config
 
 	mu     sync.Mutex
-	offers map[unit.Validator]certifiedOffer
+	offers map[unit.Validator]loneOffer // those that came with signatures; see signed.go
 
 	// These belong to the seeker's goroutine.
 	chosen     unit.Validator          // whose offer newest last took
@@ -31,41 +32,36 @@ type certifiedOffers struct {
 	lastPutOff time.Time
 }
 
-type certifiedOffer struct {
+type loneOffer struct {
 	all []certified // not yet verified, so that a peer cannot keep a validator that has a book busy
 	at  time.Time
 }
 
-func newCertifiedOffers(cfg Config) *certifiedOffers {
-	return &certifiedOffers{cfg: cfg, offers: map[unit.Validator]certifiedOffer{}, tried: map[unit.Validator]bool{}}
-}
-
-func (o *certifiedOffers) onCertified(from int, msg []byte) {
-	r := wire.NewReader(msg)
-	all := wire.List[certified](r, transfer.OfferedCheckpoints)
-	if r.CloseMessage() != nil {
-		return
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.offers[unit.Validator(from)] = certifiedOffer{all, time.Now()}
+func newLoneOffers(cfg Config) *loneOffers {
+	return &loneOffers{cfg: cfg, offers: map[unit.Validator]loneOffer{}, tried: map[unit.Validator]bool{}}
 }
 
 // newest takes the recent offers, and returns the newest usable checkpoint among them. Its donors are all who made
 // one, signed it or offer it in the usual way, so that a liar who passes on true signatures does not have the download to itself.
-func (o *certifiedOffers) newest(usual transfer.Survey, usable func(unit.Height) bool) (certified, []unit.Validator) {
+func (o *loneOffers) newest(usual transfer.Survey, usable func(unit.Height) bool) (certified, []unit.Validator) {
 	o.mu.Lock()
 	offers := o.offers
-	o.offers = map[unit.Validator]certifiedOffer{}
+	o.offers = map[unit.Validator]loneOffer{}
 	o.mu.Unlock()
 
-	maps.DeleteFunc(offers, func(_ unit.Validator, offer certifiedOffer) bool { return time.Since(offer.at) >= transfer.OfferLife })
+	maps.DeleteFunc(offers, func(_ unit.Validator, offer loneOffer) bool { return time.Since(offer.at) >= transfer.OfferLife })
+	for v, offer := range usual.Offers {
+		for _, c := range offer.Checkpoints {
+			if o.cfg.isRecorded(c) {
+				offers[v] = loneOffer{all: append(offers[v].all, certified{Checkpoint: c})}
+			}
+		}
+	}
 	var best certified
 	for v, offer := range offers {
 		for _, c := range offer.all {
 			switch {
-			case c.Height <= best.Height || !usable(c.Height) || !c.valid(o.cfg.TermsAt(c.Height)):
-			case o.cfg.restsOnRetired(&c):
+			case c.Height <= best.Height || !usable(c.Height) || !o.cfg.isProven(&c):
 			case o.tried[v] && time.Now().Before(o.restsUntil):
 				o.lastPutOff = time.Now()
 			default:
@@ -89,10 +85,10 @@ func (o *certifiedOffers) newest(usual transfer.Survey, usable func(unit.Height)
 }
 
 // failed notes that the checkpoint which newest last gave could not be fetched.
-func (o *certifiedOffers) failed() {
+func (o *loneOffers) failed() {
 	o.tried[o.chosen] = true
-	o.restsUntil = time.Now().Add(certifiedRest)
+	o.restsUntil = time.Now().Add(loneRest)
 }
 
 // hasPutOff reports whether a usable offer has lately been ignored. It may be an honest one, so no reset is due.
-func (o *certifiedOffers) hasPutOff() bool { return time.Since(o.lastPutOff) < transfer.OfferLife }
+func (o *loneOffers) hasPutOff() bool { return time.Since(o.lastPutOff) < transfer.OfferLife }

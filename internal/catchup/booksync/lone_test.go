@@ -17,7 +17,7 @@ import (
 
 func TestASignedCheckpointIsAlsoFetchedFromItsHonestSigner(t *testing.T) {
 	const liar, holder = 2, 3
-	g := testkit.Genesis(4, 1)
+	g := signingGenesis(4, 1)
 	c := transfer.Checkpoint{Height: 8, Chunks: block.List{Count: 1}}
 	usual := transfer.Survey{Validators: g.Validators, Offers: map[unit.Validator]*transfer.Offer{0: {}, holder: {HasBook: true, Checkpoints: []transfer.Checkpoint{c}}}}
 	for name, test := range map[string]struct {
@@ -34,7 +34,7 @@ func TestASignedCheckpointIsAlsoFetchedFromItsHonestSigner(t *testing.T) {
 			signed := signature.Sign(testkit.ValidatorKey(v), test.message)
 			passedOn.Signers = append(passedOn.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: signed})
 		}
-		offers := newCertifiedOffers(Config{Node: peering.Node{Genesis: g}})
+		offers := newLoneOffers(Config{Node: peering.Node{Genesis: g}})
 		offers.onCertified(liar, wire.AppendList(nil, []certified{passedOn}))
 		if _, donors := offers.newest(usual, func(unit.Height) bool { return true }); !slices.Equal(donors, test.donors) {
 			t.Errorf("%s: the donors are %v, want %v", name, donors, test.donors)
@@ -46,13 +46,13 @@ func TestASignedCheckpointIsAlsoFetchedFromItsHonestSigner(t *testing.T) {
 func TestLiarsCannotKeepASeekerBusyWithOldSignatures(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const liar, holder = 2, 3
-		g := testkit.Genesis(4, 1)
+		g := signingGenesis(4, 1)
 		c := certified{Checkpoint: transfer.Checkpoint{Height: 8, Chunks: block.List{Count: 1}}}
 		for _, v := range []int{liar, holder} {
 			signed := signature.Sign(testkit.ValidatorKey(v), checkpointMessage(g.ChainID, c.Checkpoint))
 			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: signed})
 		}
-		offers := newCertifiedOffers(Config{Node: peering.Node{Genesis: g}})
+		offers := newLoneOffers(Config{Node: peering.Node{Genesis: g}})
 		donorsOfOfferBy := func(v int) []unit.Validator {
 			offers.onCertified(v, wire.AppendList(nil, []certified{c}))
 			_, donors := offers.newest(transfer.Survey{Validators: g.Validators}, func(unit.Height) bool { return true })
@@ -63,14 +63,14 @@ func TestLiarsCannotKeepASeekerBusyWithOldSignatures(t *testing.T) {
 		}
 		offers.failed()
 
-		time.Sleep(usualWait + abstainAfter + stalledFor + signaturesWait)
+		time.Sleep(usualWait + abstainAfter + stalledFor + vouchWait)
 		if donorsOfOfferBy(liar) != nil || !offers.hasPutOff() {
 			t.Error("the liar is tried again before a holder has had time to begin a copy")
 		}
 		if donorsOfOfferBy(holder) == nil {
 			t.Error("a peer whose offers have never failed is ignored")
 		}
-		time.Sleep(certifiedRest)
+		time.Sleep(loneRest)
 		if donorsOfOfferBy(liar) == nil || offers.hasPutOff() {
 			t.Error("one failure is held against a peer for ever")
 		}
