@@ -127,7 +127,7 @@ func (d dataFolder) isLeftOut(name string) bool {
 func isRecord(base string) bool { return strings.HasPrefix(base, signrecord.FileName) }
 
 func (c *Config) newManifest() *backup.Manifest {
-	storeID, _ := os.ReadFile(dataFolder(c.Dir).path("store-id")) // There is none without a cold store.
+	storeID, _ := os.ReadFile(dataFolder(c.Dir).path(storeIDFile)) // There is none without a cold store.
 	return &backup.Manifest{
 		Release: c.Version, Taken: time.Now().UTC().Truncate(time.Second), ChainID: c.Genesis.ChainID, Genesis: c.Genesis.Hash().String(),
 		NodeKey: signature.KeyOf(c.Key).String(), ColdStore: strings.TrimSpace(string(storeID)), Stores: map[string]backup.Head{},

@@ -32,12 +32,13 @@ func (n *node) describeBackfill() health.Backfill {
 	b := health.Backfill{
 		Fetching: describe(status.Fetching), Gone: describe(slices.Concat(status.Gone, status.Forgone)), Unvouched: uint64(status.Unvouched),
 		Stuck: status.IsStuck, AwaitsStore: status.AwaitsStore || n.coldStore != nil && n.survey.Load() == notSurveyed,
-		Indexing: n.history.IsMending(), // It is asked last, since it takes in what the backfill has fetched.
+		Refetching: n.archive.Usage().Lost > status.LostInVain, // It is asked after the survey, which finds what is lost.
+		Indexing:   n.history.IsMending(),                      // It is asked last, since it takes in what the backfill has fetched.
 	}
 	for _, u := range status.Untied {
 		b.Untied = append(b.Untied, health.Untied{Block: BlockName{u.Height, u.Hash}.String(), Time: time.UnixMicro(int64(u.Time)).UTC()})
 	}
-	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing || b.AwaitsStore
+	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing || b.AwaitsStore || b.Refetching
 	if lacking, areGone := n.history.LackingCandles(); lacking != 0 {
 		if lack := (health.Lack{Part: "candles", Number: uint64(lacking)}); areGone {
 			b.Gone = append(b.Gone, lack)

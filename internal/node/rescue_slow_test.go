@@ -7,13 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
-	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -63,7 +60,6 @@ func TestValidatorsGetBackThePastThatOnlyAnObserverHas(t *testing.T) {
 }
 
 // The transactions are only in the engine's database, and one of the archive's two cannot be opened.
-// No header leads to the copy, so two operators import it. That is enough to vouch for it to the others.
 func TestValidatorsGetBackThePastThatOneHasSetAside(t *testing.T) {
 	n := newComebackNetwork(t)
 	n.start(0, 1, 2, 3)
@@ -72,8 +68,7 @@ func TestValidatorsGetBackThePastThatOneHasSetAside(t *testing.T) {
 	n.stop(0)
 	old := dataFolder(n.backUp(0))
 	n.start(0)
-	n.pass(1, 2*handover.Stride) // so that no link leads across the blocks that all lose
-	n.forget(n.fill(1).Block.Height)
+	n.forget(height)
 
 	manifests, _ := filepath.Glob(old.path(archiveDir, "outcomes", "MANIFEST-*"))
 	require.NotEmpty(t, manifests)
@@ -82,13 +77,5 @@ func TestValidatorsGetBackThePastThatOneHasSetAside(t *testing.T) {
 	}
 	require.NoError(t, os.Rename(string(old), dataFolder(n.configs[0].Dir).path(damagedPrefix+time.Now().Format("20060102"))))
 	n.start(0, 1, 2, 3)
-	for v, cfg := range n.configs[:2] {
-		r := awaitReport(t, cfg, "an untied block", func(r health.Report) bool { return len(r.Backfill.Untied) > 0 })
-		_, err := n.apis[v].GetFill(t.Context(), connect.NewRequest(&pb.GetFillRequest{Height: height}))
-		require.Error(t, err, "it has taken a block to which no header leads")
-		name, err := ParseBlockName(r.Backfill.Untied[0].Block)
-		require.NoError(t, err)
-		require.NoError(t, ImportBlock(cfg.Dir, name))
-	}
 	n.awaitRescued(height)
 }

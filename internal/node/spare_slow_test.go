@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/history"
 )
 
 func TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare(t *testing.T) {
@@ -33,18 +34,17 @@ func TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare(t *testing.T) {
 	}
 	n.start(0, 1, 2, 3)
 	n.ready(0, 1, 2, 3)
-	n.fill(0)
-	n.pass(0, 64)
-	// Only endings go missing. A start reads old blocks, and a node that waits for those is not counted in any case.
-	// A file may be in the store before the node has let go of it, so there must be two.
-	endings := func() []string {
-		files, _ := filepath.Glob(store + "/endings/*.vol") // The pattern is sound.
-		return files
+	for range 8 { // One fill is too small for a file.
+		n.fill(0)
 	}
-	n.setUp("volumes in the store", func() bool { return len(endings()) >= 2 })
+	// Only files of the history go missing, since the node would fetch any others again. Those are made once a minute.
+	require.True(t, comebackWithin(5*time.Minute, func() bool {
+		markers, _ := filepath.Glob(filepath.Join(n.configs[1].Dir, historyDir+history.VolumesSuffix, "*.stored")) // The pattern is sound.
+		return len(markers) > 0
+	}))
 	n.stop(1)
 	n.setUp("its last bulletin to lapse", func() bool { return report(0).Network.States[census.Down] == 1 })
-	missing := endings()
+	missing, _ := filepath.Glob(store + "/history/*.vol")
 	for _, file := range missing {
 		require.NoError(t, os.Rename(file, filepath.Join(away, filepath.Base(file))))
 	}

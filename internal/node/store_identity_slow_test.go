@@ -14,10 +14,11 @@ import (
 
 func awaitReport(t *testing.T, cfg Config, what string, says func(health.Report) bool) (r health.Report) {
 	t.Helper()
-	require.True(t, comebackWithin(5*time.Minute, func() bool {
+	isSaid := comebackWithin(5*time.Minute, func() bool {
 		r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin) // It may not listen yet.
 		return says(r)
-	}), what)
+	})
+	require.True(t, isSaid, "%s: %+v %+v", what, r.Backfill, r.Storage)
 	return r
 }
 

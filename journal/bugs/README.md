@@ -16,7 +16,6 @@
 - [Bug 135: Cancels of open orders were refused once they had grown old on the way](open/bug-135-late-cancels.md)
 - [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
-- [Bug 916: a copy's old blocks could be believed on their commits alone](open/bug-916-a-copys-past-on-commits-alone.md)
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
 - [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
 - [Bug 928: the first height of a large fault can take seconds](open/bug-928-first-height-of-a-fault.md)
@@ -26,11 +25,8 @@
 - [Bug 937: many restarts in one halt stop fills for 15 to 20 s](open/bug-937-one-incarnation-a-block.md)
 - [Bug 940: a TWAP's slices wait while other orders trade](open/bug-940-slices-wait.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
-- [Bug 1012: the last copy of the book is refused if it needs a leaver's signature](open/bug-1012-last-copy-that-a-leaver-signed.md)
 - [Bug 1251: fills stop for 18 s if f crash just as a third get their orders again](open/bug-1251-crash-as-a-cut-off-ends.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
-- [Bug 1655: a node does not fetch again what its cold store has lost](open/bug-1655-lost-files-are-not-fetched.md)
-- [Bug 1656: a new disk fills slowly, or never, from peers with large blocks or very slow stores](open/bug-1656-large-blocks-from-a-slow-store.md)
 - [Bug 1673: a holder gives up on a received cancel after a restart](open/bug-1673-holders-give-up.md)
 - [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](open/bug-1710-slices-in-blocks-that-read-nothing.md)
 - [Bug 1711: the only validator with a book offers cuts that nobody can witness](open/bug-1711-a-lone-book-offers-a-cut.md)
@@ -551,7 +547,9 @@
 - [Bug 906: with a small `keep_blocks`, the book was dropped though one disk had it](fixed/recovery/bug-906-small-keep-blocks-drops-the-book.md)
 - [Bug 907: a receipt of protocol 1 could become impossible to prove](fixed/recovery/bug-907-receipts-of-protocol-1.md)
 - [Bug 908: candles vanished when pruning validators got new disks in turn](fixed/recovery/bug-908-replaced-disks-lose-candles.md)
+- [Bug 916: a copy's old blocks could be believed on their commits alone](fixed/recovery/bug-916-a-copys-past-on-commits-alone.md)
 - [Bug 1011: a rollback of every validator to young snapshots reverts fills](fixed/recovery/bug-1011-young-snapshots-of-all.md)
+- [Bug 1012: the last copy of the book is refused if it needs a leaver's signature](fixed/recovery/bug-1012-last-copy-that-a-leaver-signed.md)
 - [Bug 1020: the chain took over 10 s to resume from one surviving disk](fixed/recovery/bug-1020-a-slow-return-from-one-survivor.md)
 - [Bug 1064: after a restore, validators withheld old blocks that they had, and those were lost](fixed/recovery/bug-1064-blocks-withheld-after-a-restore.md)
 - [Bug 1072: the restore of a whole copy emptied `data/` and restored nothing, if a store was a mount](fixed/recovery/bug-1072-no-restore-beside-a-mount.md)
@@ -655,9 +653,13 @@
 - [Bug 1651: a bucket that throttled was said for a day to have lost files](fixed/storage/bug-1651-throttling-taken-for-loss.md)
 - [Bug 1652: mending the history from a cold store held up new fills, and a stop](fixed/storage/bug-1652-mending-holds-up-new-fills.md)
 - [Bug 1654: a new disk filled more slowly than the chain grew, if its peers used a bucket](fixed/storage/bug-1654-a-round-trip-for-each-value.md)
+- [Bug 1655: a node does not fetch again what its cold store has lost](fixed/storage/bug-1655-lost-files-are-not-fetched.md)
+- [Bug 1656: a new disk fills slowly, or never, from peers with large blocks or very slow stores](fixed/storage/bug-1656-large-blocks-from-a-slow-store.md)
 - [Bug 1681: a store that was replaced while still empty got no mark](fixed/storage/bug-1681-replaced-store-is-never-marked.md)
 - [Bug 1700: after one slow step, a gap in the history was never mended](fixed/storage/bug-1700-gap-unmended-after-a-slow-step.md)
 - [Bug 1702: a stored file that always gave 500 was not noticed, and hid all older blocks from a new disk](fixed/storage/bug-1702-a-file-that-always-gives-500.md)
+- [Bug 1860: volumes moved to a bare mount point](fixed/storage/bug-1860-volumes-move-to-a-bare-mount-point.md)
+- [Bug 1861: a bucket that could not be read got the same volume every second](fixed/storage/bug-1861-the-same-volume-every-second.md)
 
 ## fixed/testing
 

@@ -143,6 +143,7 @@
 - [Old blocks and retired keys](recovery/old-blocks.md)
 - [Outcomes from peers](recovery/outcomes-from-peers.md)
 - [One way to rank peers, and one to write files](recovery/ranking-peers.md)
+- [The ledger records the book's snapshots](recovery/recorded-snapshots.md)
 - [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md)
 - [Restarts at the peak](recovery/restarts-at-the-peak.md)
 - [Clients of a validator whose book trails](recovery/trailing-book.md)

@@ -14,3 +14,4 @@
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
 - [Tests that changed with backups and the streams' pipeline](submitting-orders.md)
+- [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)

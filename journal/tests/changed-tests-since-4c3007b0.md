@@ -14,7 +14,7 @@ Run again, the validator consents to a reset after 4 s, while an honest peer off
 
 The test cannot pass beside `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes`, since the true copy and the false one have the same f+1 signers.
 So a wrong answer was traded for a rarer loss, of which traders are told. It takes a last book whose anchor has too few signers that still sit: one that was just fetched, or that 4c3007b0 wrote.
-That became [bug 1012](../bugs/open/bug-1012-last-copy-that-a-leaver-signed.md). The test is back, and [passes on another chain](#expected-failures-that-now-pass).
+That became [bug 1012](../bugs/fixed/recovery/bug-1012-last-copy-that-a-leaver-signed.md). The test is back, and [passes on another chain](#expected-failures-that-now-pass).
 
 ### Made strict again
 
@@ -418,7 +418,7 @@ It had wanted no stop to be left in protocol 2, which never had the bug, so it c
 
 Under its earlier name `TestAValidatorTellsOfItsGoAheadUntilAQuorumHasVotedAnew` required `Intact` one block after a go-ahead, which was [bug 1630](../bugs/fixed/recovery/bug-1630-refusers-sign-after-a-kept-lock.md). It now requires `Vouched` there, and `Intact` after a later lock.
 
-These came with [bug 1655](../bugs/open/bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
+These came with [bug 1655](../bugs/fixed/storage/bug-1655-lost-files-are-not-fetched.md). `TestANodeFetchesAgainWhatItsStoreHasLost` has lost its mark of an expected failure, and now requires every part, and the blocks after a restart.
 In the two tests of backfill's `unread_test.go` the peers now lack the lost blocks, since the node would otherwise fetch them before the file is put back. What they require is unchanged.
 That fix was taken back, and all three tests are as they were before it.
 

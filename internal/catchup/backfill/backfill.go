@@ -83,6 +83,7 @@ type Backfill struct {
 	untied      []Untied
 	receiptPass receiptPass
 	rescue      rescue
+	refetch     refetch
 	checkOldAt  time.Time   // when to try checkOldBlocks again; zero once it has succeeded
 	unreadFrom  unit.Height // the lowest height that was passed over since the cold store had lost its record, or 0
 
@@ -91,8 +92,9 @@ type Backfill struct {
 
 // A search finds the missing items of one part. It goes in passes, each down through the numbers that are new.
 type search struct {
-	part archive.Part
-	turn unit.Validator // who was asked last
+	part      archive.Part
+	isRefetch bool           // It is for what the cold store has lost, and has no other field set: see refetch.go.
+	turn      unit.Validator // who was asked last
 	// leader is the search of the part on which this one builds, if both come from the book. This one follows close behind it,
 	// so that the newest heights become whole first. Those are the ones that no copy, store or stopped node has.
 	leader     *search
@@ -241,7 +243,11 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
 		if err != nil {
 			return err
 		}
-		if !isBusy && !isRescuing {
+		isRefetching, err := b.refetchSome(ctx)
+		if err != nil {
+			return err
+		}
+		if !isBusy && !isRescuing && !isRefetching {
 			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
 		}
 	}
@@ -310,7 +316,7 @@ func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*s
 	if p := &b.receiptPass; p.isAwaited {
 		status.Fetching = append(status.Fetching, Lack{archive.Headers, uint64(p.from)})
 	}
-	status.Untied = b.stillUntied()
+	status.Untied, status.LostInVain = b.stillUntied(), b.refetch.sought
 	status.Rescuing = b.rescue.review(b.Status(), status)
 	status.IsStuck = b.rescue.wasInVain && len(status.Fetching) > 0
 	b.status.Store(status)

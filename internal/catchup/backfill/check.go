@@ -3,6 +3,7 @@ package backfill
 // This file checks the items of a page, and stores those that are true.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ func falseItem(number uint64, why error) error {
 // store keeps the items of a page, which go down from the number top, as far as the first that is false.
 func (b *Backfill) store(ctx context.Context, s *search, top uint64, items page, source pageSource) error {
 	trace := b.tracedBy(ctx, source, s.part == archive.Receipts)
+	if s.isRefetch {
+		return b.storeAgain(s.part, unit.Height(top), items, trace)
+	}
 	switch s.part {
 	case archive.Receipts:
 		return b.storeReceipts(top, items, trace)
@@ -84,13 +88,7 @@ func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page, t
 			break
 		}
 		height := top - unit.Height(i)
-		record, err := archive.DecodeBlock(part, height, item)
-		if err == nil {
-			err = b.checkCommit(record, record.Matches)
-		}
-		if err == nil {
-			err = trace(record)
-		}
+		record, err := b.checkBlock(part, height, item, trace)
 		if err != nil {
 			lie = falseItem(uint64(height), err)
 			break
@@ -111,6 +109,17 @@ func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page, t
 	return lie
 }
 
+func (b *Backfill) checkBlock(part archive.Part, h unit.Height, item []byte, trace ancestryCheck) (*archive.Record, error) {
+	record, err := archive.DecodeBlock(part, h, item)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.checkCommit(record, record.Matches); err != nil {
+		return nil, err
+	}
+	return record, trace(record)
+}
+
 // checkCommit requires that a quorum decided a record's block, and takes from the commit what no hash covers.
 func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []byte) bool) error {
 	d, txsRoot, err := b.verify(record.Commit)
@@ -127,52 +136,62 @@ func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []by
 	return nil
 }
 
-func (b *Backfill) storeFromBooks(s *search, top uint64, items page) (lie error) {
-	endings := map[unit.Height][]byte{}
-	for i, item := range items {
-		number := top - uint64(i)
-		height := unit.Height(number)
-		need, err := b.needOf(s.part, height)
-		if err != nil {
-			return err
-		}
-		if len(item) == 0 || need != lacksItem {
-			continue
-		}
-		hash, hashIsKnown := b.trueHash(s, number)
-		if isCheckedByHash(s.part) && !hashIsKnown {
-			continue
-		}
-		if hashIsKnown && unit.Sum(item) != hash {
-			lie = falseItem(number, errors.New("it has another hash"))
-			break
-		}
-		if s.part == archive.Endings {
-			endings[height] = item
-			continue
-		}
-		err = b.storeOutcomes(s.part, height, item)
-		if errors.Is(err, archive.ErrFalseOutcomes) {
-			return falseItem(number, err)
-		} else if err != nil {
-			return err
+// storeFromBooks writes a page's terms or endings at once. The archive gathers its writes of statements by itself.
+func (b *Backfill) storeFromBooks(s *search, top uint64, items page) (err error) {
+	taken := map[unit.Height][]byte{}
+	for i := 0; i < len(items) && err == nil; i++ {
+		height := unit.Height(top) - unit.Height(i)
+		var isWanted bool
+		if isWanted, err = b.checkFromBook(s, height, items[i]); isWanted && s.part == archive.Statements {
+			err = b.storeStatements(height, items[i])
+		} else if isWanted {
+			taken[height] = items[i]
 		}
 	}
-	if err := b.archive.FillEndings(endings); err != nil {
+	switch {
+	case len(taken) == 0:
 		return err
+	case s.part == archive.Terms:
+		return cmp.Or(b.storeTerms(taken), err)
 	}
-	return lie
+	return cmp.Or(b.archive.FillEndings(taken), err)
 }
 
-func (b *Backfill) storeOutcomes(part archive.Part, height unit.Height, item []byte) error {
-	record, err := b.archive.Block(height)
-	if err == nil && part == archive.Statements {
-		err = b.archive.PublishFetched(record, item)
-	} else if err == nil {
-		err = b.archive.FillTerms(record, item)
+// checkFromBook reports whether an item is lacking, and has the true hash if its part is checked by that.
+func (b *Backfill) checkFromBook(s *search, height unit.Height, item []byte) (isWanted bool, err error) {
+	need, err := b.needOf(s.part, height)
+	if err != nil || len(item) == 0 || need != lacksItem {
+		return false, err
 	}
-	if _, pruned := errors.AsType[*archive.NotKeptError](err); pruned || errors.Is(err, archive.ErrNotYet) {
+	hash, hashIsKnown := b.trueHash(s, uint64(height))
+	if hashIsKnown && unit.Sum(item) != hash {
+		return false, falseItem(uint64(height), errors.New("it has another hash"))
+	}
+	return hashIsKnown || !isCheckedByHash(s.part), nil
+}
+
+func (b *Backfill) storeStatements(height unit.Height, item []byte) error {
+	record, err := b.archive.Block(height)
+	if err == nil {
+		err = b.archive.PublishFetched(record, item)
+	}
+	if errors.Is(err, archive.ErrFalseOutcomes) {
+		return falseItem(uint64(height), err)
+	}
+	if archive.IsNotHere(err) {
 		return nil // It has grown too old meanwhile.
 	}
 	return err
+}
+
+func (b *Backfill) storeTerms(items map[unit.Height][]byte) error {
+	byRecord := map[*archive.Record][]byte{}
+	for height, item := range items {
+		if record, err := b.archive.Block(height); err == nil {
+			byRecord[record] = item
+		} else if !archive.IsNotHere(err) {
+			return err
+		}
+	}
+	return b.archive.FillTerms(byRecord)
 }

@@ -137,7 +137,7 @@ func TestABlockThatComesAfterItWasCalledGoneGetsItsOutcomes(t *testing.T) {
 	terms, termsErr := p.Archive.Export(archive.Terms, late, p.Txs)
 	for _, a := range []*archive.Archive{lacking, other} {
 		// The block comes last, so that a peer which gives it has the rest too.
-		err = errors.Join(err, statementsErr, termsErr, a.PublishFetched(record, statements), a.FillTerms(record, terms))
+		err = errors.Join(err, statementsErr, termsErr, a.PublishFetched(record, statements), a.FillTerms(map[*archive.Record][]byte{record: terms}))
 	}
 	if err := errors.Join(err, lacking.Fill(archive.Gap{From: late, To: late}, []*archive.Record{record})); err != nil {
 		t.Fatal(err)

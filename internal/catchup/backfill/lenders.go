@@ -83,3 +83,33 @@ type lender struct {
 }
 
 func (l *lender) isOutOfTime() bool { return l.kind != aCopy && l.inVain > maxInVain }
+
+// borrow takes one step down through what a lender has.
+func (b *Backfill) borrow(ctx context.Context, s *search, l *lender) (hasGained bool, err error) {
+	if _, l.left, err = b.soughtUpTo(s, l.left); err != nil || l.left == 0 { // Others may have given much since its last turn.
+		return false, err
+	}
+	began := time.Now()
+	step, err := b.stepDown(ctx, s, l.fetch, l.left)
+	l.left, l.isSilent = step.left, step.isSilent
+	l.inVain += time.Since(began)
+	if l.isOutOfTime() {
+		l.left = 0
+	}
+	if err != nil || !step.gotPage {
+		return false, err
+	}
+	_, lacking, err := b.soughtUpTo(s, step.left)
+	switch {
+	case lacking < step.left:
+		l.left, l.inVain = lacking, 0
+		hasGained = err == nil
+	case l.isOutOfTime():
+	case !step.isRefused() && !comesFromTheBook(s.part): // Its item is still being traced.
+	case l.kind == aCopy && len(step.items) > 0: // Its damage must not hide what lies below.
+		l.left -= max(step.items.lackingAtTop(), 1)
+	default:
+		l.left = 0
+	}
+	return hasGained, err
+}

@@ -48,6 +48,7 @@ type pager struct {
 	lastTook  time.Duration                // the wait for the last piece that came
 	notBefore []time.Time                  // by peer; each belongs to whoever has set that peer's answering
 	answering []atomic.Bool
+	kept      keptPages
 }
 
 type sentPiece struct {
@@ -85,7 +86,7 @@ func (p *pager) answer(from unit.Validator, g *getPage) {
 	if !p.serving.Load() || began.Before(p.notBefore[from]) || p.Orders.Queued(int(from)) > pieceBytes {
 		return
 	}
-	answer := pieceOf(g, pageOf(p.archive, p.txs, g))
+	answer := p.kept.pieceOf(g, func() page { return pageOf(p.archive, p.txs, g) })
 	p.notBefore[from] = began.Add(max(pageGap/2, 2*time.Since(began)))
 	if p.serving.Load() {
 		p.Orders.Send(int(from), mesh.KindPage, answer)

@@ -8,36 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
-
-func TestANodeFetchesAgainWhatItsStoreHasLost(t *testing.T) {
-	if knownbug.Open(t, 1655, "it does not fetch block") {
-		return
-	}
-	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
-		backend := new(coldtest.Memory)
-		l.options.Store = backend.Store()
-		require.NoError(t, l.newcomer.Close())
-		l.newcomer = l.moveToStore(l.open(l.options), l.options, 5, 8)
-		backend.Lose(backend.Names()[0])
-		l.newcomer = l.moveToStore(l.newcomer, l.options, 1, 4)
-		require.NoError(t, l.newcomer.SurveyStore(t.Context()))
-		l.peersHold(l.Archive)
-		l.start()
-		time.Sleep(2 * askAgainAfter)
-		_, err := l.newcomer.Block(6)
-		require.NoError(t, err, "it does not fetch block 6, which its peers have")
-	})
-}
 
 // Each read is within the 3 s that a store is allowed.
 func TestABlockFromASlowStoreIsSentBeforeItsAskerGivesUp(t *testing.T) {
-	if knownbug.Open(t, 1656, "its asker has given up") {
-		return
-	}
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		backend := &coldtest.Slow{Backend: new(coldtest.Memory)}
 		options := archive.Options{FS: vfs.NewMem(), Store: backend.Store()}
@@ -54,5 +32,39 @@ func TestABlockFromASlowStoreIsSentBeforeItsAskerGivesUp(t *testing.T) {
 		items := pageOf(a, txs, &getPage{Part: archive.Blocks, From: 1, To: 6})
 		require.NotEmpty(t, items[0])
 		require.Less(t, time.Since(began), pieceWait, "its asker has given up")
+	})
+}
+
+// The first answer comes too late, as that for a large block may. The second is asked for in two pieces.
+func TestALatePageIsKeptForItsAsker(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var kept keptPages
+		reads, item := 0, make([]byte, pieceBytes+1)
+		read := func() page {
+			reads++
+			time.Sleep(2 * pieceWait)
+			return page{item}
+		}
+		g := getPage{Part: archive.Blocks, From: 1, To: 6}
+		kept.pieceOf(&g, read)
+		began := time.Now()
+		items, isWhole := joinPieces(g, func(g getPage) *piece {
+			answer, err := wire.DecodeMessage[piece](kept.pieceOf(&g, read))
+			require.NoError(t, err)
+			return answer
+		})
+		require.True(t, isWhole && len(items[0]) == len(item))
+		require.Zero(t, time.Since(began))
+		require.Equal(t, 1, reads)
+		require.Empty(t, kept.all, "it is dropped with its last piece")
+	})
+}
+
+func TestTheTermsOfAPageAreStoredInOneWrite(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		l.peersHold(l.Archive)
+		l.start()
+		l.mustHaveAll(l.awaitWhole())
+		require.Less(t, l.newcomer.Fills(), uint64(pastBlocks/2))
 	})
 }

@@ -125,7 +125,10 @@ func (b *Backfill) stepPart(ctx context.Context, r *round) error {
 		}
 		if l, others := r.nextLender(); l != nil {
 			began := time.Now()
-			err := b.borrow(ctx, r, l)
+			hasGained, err := b.borrow(ctx, b.searchFor(r.part()), l)
+			if hasGained {
+				r.hasGained, b.rescue.isOwed, b.rescue.wasInVain = true, true, false
+			}
 			r.ranking.Of(r.turn).TookTurn(began, time.Now(), others)
 			return err
 		}
@@ -198,37 +201,6 @@ func (r *round) nextLender() (_ *lender, others int) {
 		r.turn = unfinished[after%len(unfinished)]
 	}
 	return r.lenders[r.turn], len(unfinished) - 1
-}
-
-// borrow takes one step down through what a lender has.
-func (b *Backfill) borrow(ctx context.Context, r *round, l *lender) (err error) {
-	part := r.part()
-	if _, l.left, err = b.lackingUpTo(part, l.left); err != nil || l.left == 0 { // Others may have given much since its last turn.
-		return err
-	}
-	began := time.Now()
-	step, err := b.stepDown(ctx, b.searchFor(part), l.fetch, l.left)
-	l.left, l.isSilent = step.left, step.isSilent
-	l.inVain += time.Since(began)
-	if l.isOutOfTime() {
-		l.left = 0
-	}
-	if err != nil || !step.gotPage {
-		return err
-	}
-	_, lacking, err := b.lackingUpTo(part, step.left)
-	switch {
-	case lacking < step.left:
-		l.left, l.inVain = lacking, 0
-		r.hasGained, b.rescue.isOwed, b.rescue.wasInVain = true, true, false
-	case l.isOutOfTime():
-	case !step.isRefused() && !comesFromTheBook(part): // Its item is still being traced.
-	case l.kind == aCopy && len(step.items) > 0: // Its damage must not hide what lies below.
-		l.left -= max(step.items.lackingAtTop(), 1)
-	default:
-		l.left = 0
-	}
-	return err
 }
 
 // endRound does nothing between rounds.

@@ -41,6 +41,8 @@ type loss struct {
 	prepare     func(*Backfill)
 	backfill    *Backfill
 	stop        func()
+
+	spoilOldBlocks func(item []byte) []byte // If it is set, it changes what peers give of blocks up to 8.
 }
 
 // inLoss runs a test on a loss whose newcomer has yet to be started.
@@ -87,7 +89,13 @@ func (l *loss) Connected(peer int) bool { return l.held[peer].Load() != nil }
 
 func (l *loss) Send(peer int, _ mesh.Kind, request []byte) bool {
 	g, _ := wire.DecodeMessage[getPage](request)
-	if l.Connected(peer) && (l.silentAbove == 0 || g.To <= l.silentAbove) {
+	if l.spoilOldBlocks != nil && g.Part == archive.Blocks && g.To <= 8 && !g.Locate {
+		items := pageOf(l.Archive, l.Txs, g)
+		for i := range items {
+			items[i] = l.spoilOldBlocks(items[i])
+		}
+		l.deliver(peer, pieceOf(g, items))
+	} else if l.Connected(peer) && (l.silentAbove == 0 || g.To <= l.silentAbove) {
 		l.deliver(peer, AnswerGetPage(l.held[peer].Load(), l.Txs, pastBlocks+1, request))
 	}
 	return l.Connected(peer)

@@ -19,6 +19,8 @@ type Status struct {
 	Unvouched unit.Height
 	// IsStuck says that all who answer have been asked in vain for what is Fetching. A silent peer or a cold store may yet give it.
 	IsStuck bool
+	// LostInVain is how many files that the cold store has lost every peer has been asked for.
+	LostInVain int
 	// AwaitsStore says that the oldest blocks cannot be looked at before the node's own cold store is back.
 	AwaitsStore bool
 }

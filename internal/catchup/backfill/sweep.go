@@ -84,7 +84,7 @@ func (b *Backfill) stepDown(ctx context.Context, s *search, fetch pageSource, to
 	if len(located) == 1 {
 		held = min(wire.Uint[uint64](wire.NewReader(located[0])), top)
 	}
-	first, last, err := b.lackingUpTo(s.part, held)
+	first, last, err := b.soughtUpTo(s, held)
 	if err != nil || last == 0 || last < held {
 		return sweepStep{left: last}, err
 	}
@@ -120,6 +120,14 @@ func (b *Backfill) nextSweptPeer(w *sweep, now time.Time) (_ unit.Validator, fou
 	}
 	w.turn, found = b.ranking.NextInTurn(unfinished, w.turn, now)
 	return w.turn, found
+}
+
+// soughtUpTo is lackingUpTo, or for a refetch the same of what is lost.
+func (b *Backfill) soughtUpTo(s *search, top uint64) (first, last uint64, err error) {
+	if s.isRefetch {
+		return b.archive.LostUpTo(s.part, top)
+	}
+	return b.lackingUpTo(s.part, top)
 }
 
 // lackingUpTo returns the highest number, up to top, of an item that is to be kept and is not here, or else 0.

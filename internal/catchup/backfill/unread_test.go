@@ -2,34 +2,23 @@ package backfill
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/internal/store/coldstore"
-	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 )
 
-// withARecordLost starts a newcomer that has every block and nothing from the book. Its store lacks blocks 5 to 8 until putBack.
+// withARecordLost starts a newcomer that has every block and nothing from the book. Its store lacks blocks 5 to 8
+// until putBack, and no peer gives those truly.
 func (l *loss) withARecordLost() (putBack func()) {
-	folder := l.t.TempDir()
-	l.options.Store = coldtest.Adopt(coldstore.Folder(folder))
-	require.NoError(l.t, l.newcomer.Close())
-	l.newcomer = l.moveToStore(l.open(l.options), l.options, 5, 8)
-	files, err := filepath.Glob(folder + "/blocks/*")
-	require.NoError(l.t, errors.Join(err, os.Rename(files[0], folder+"/away")))
-	l.newcomer = l.moveToStore(l.newcomer, l.options, 1, 4)
-	l.peersHold(l.Archive)
+	_, putBack = l.withAFileLost()
+	l.spoilOldBlocks = func([]byte) []byte { return nil }
 	l.start()
 	l.awaitWhole()
 	require.False(l.t, l.has(archive.Endings, 6))
-	return func() {
-		require.NoError(l.t, errors.Join(os.Rename(folder+"/away", files[0]), l.newcomer.SurveyStore(l.t.Context())))
-	}
+	return putBack
 }
 
 func TestWhatWasPassedOverForALostRecordIsFetchedOnceThatIsBack(t *testing.T) {

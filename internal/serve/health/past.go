@@ -16,6 +16,7 @@ type Backfill struct {
 	// These say more of why it is Unfinished.
 	Stuck       bool `json:"stuck,omitempty"` // All who answer have been asked in vain.
 	AwaitsStore bool `json:"awaits_store,omitempty"`
+	Refetching  bool `json:"refetching,omitempty"` // Some peer has yet to be asked for what the cold store has lost.
 	Indexing    bool `json:"indexing,omitempty"`
 }
 
@@ -53,6 +54,9 @@ func (r *Report) WhyStillFetching() string {
 	}
 	if b.AwaitsStore {
 		why += "; it waits for its cold store"
+	}
+	if b.Refetching {
+		why += "; it asks its peers for what its cold store has lost"
 	}
 	if b.Indexing {
 		why += "; its history has yet to take that in"

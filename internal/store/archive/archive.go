@@ -70,6 +70,12 @@ func (e *NotKeptError) Error() string {
 	return fmt.Sprintf("this validator does not have height %d; ask another, or skip to height %d", e.Height, e.KeptFrom)
 }
 
+// IsNotHere reports whether an error says only that a height is not kept, or is still to come.
+func IsNotHere(err error) bool {
+	_, isNotKept := errors.AsType[*NotKeptError](err)
+	return isNotKept || errors.Is(err, ErrNotYet)
+}
+
 // Options tune an Archive. The zero value is usable.
 type Options struct {
 	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
@@ -228,7 +234,8 @@ const (
 	forgoneSpace   = 'l' // + Part + height: an item that is lacking
 
 	// In both.
-	asideSpace = 'q' // + the key of a false item that came in a restored copy
+	formerSpace = 'a' // + the key of an item that was fetched again: the references that it had, newest first
+	asideSpace  = 'q' // + the key of a false item that came in a restored copy
 )
 
 // numbered makes a key that sorts by n.

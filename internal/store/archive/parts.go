@@ -4,10 +4,13 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -63,6 +66,10 @@ func (a *Archive) Export(part Part, number uint64, txsOf TxsSource) ([]byte, err
 }
 
 func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte, error) {
+	readNotes, readTxs := a.begin(func() ([]byte, error) { return a.provenNotes(h) }), func() ([]byte, error) { return nil, nil }
+	if part == Blocks && a.hasStore {
+		readTxs = a.begin(func() ([]byte, error) { return a.ledgerStore.get(numbered(txsSpace, h)) })
+	}
 	encoded, err := a.Encoded(h)
 	if err == nil && encoded == nil && part == Records {
 		return a.spare(h)
@@ -77,7 +84,7 @@ func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte
 	if record.Empty() {
 		return recordItem(encoded, nil), nil
 	}
-	notes, err := a.provenNotes(h)
+	notes, err := readNotes()
 	if err != nil || notes == nil {
 		return nil, err
 	}
@@ -85,11 +92,26 @@ func (a *Archive) exportBlock(part Part, h unit.Height, txsOf TxsSource) ([]byte
 	if part == Records {
 		return item, nil
 	}
-	txs, err := txsOf(h)
+	var txs [][]byte
+	stored, err := readTxs()
+	if stored != nil {
+		txs, err = decodeTxs(stored)
+	} else if err == nil {
+		txs, err = txsOf(h)
+	}
 	if err != nil || len(txs) != block.TxCount {
 		return nil, err
 	}
 	return wire.AppendBytes(wire.AppendBytes(item, txs[1]), txs[2]), nil
+}
+
+// begin starts a read at once if it may go to the cold store, so that a block's values take one round trip in all.
+func (a *Archive) begin(read func() ([]byte, error)) (result func() ([]byte, error)) {
+	result = sync.OnceValues(read)
+	if a.hasStore {
+		go result()
+	}
+	return result
 }
 
 // recordItem is an item of Records. An empty block has no notes.
@@ -174,22 +196,31 @@ func (a *Archive) FillRecords(records []*Record) error {
 	})
 }
 
-// FillTerms completes the book of a block whose statements are here. The caller must know the item to be true.
-func (a *Archive) FillTerms(r *Record, item []byte) error {
-	outcomes, err := a.Outcomes(r)
-	if err != nil {
-		return err
+// FillTerms completes, in one write, the books of blocks whose statements are here. The caller must know the items to be true.
+func (a *Archive) FillTerms(items map[*Record][]byte) error {
+	books := map[*Record]*Book{}
+	for r, item := range items {
+		outcomes, err := a.Outcomes(r)
+		if IsNotHere(err) {
+			continue // It has grown too old meanwhile.
+		} else if err != nil {
+			return err
+		}
+		books[r] = &Book{Outcomes: Outcomes{Height: r.Height, Statements: outcomes.Statements}}
+		if err := books[r].readRest(item); err != nil {
+			return err
+		}
 	}
-	book := &Book{Outcomes: Outcomes{Height: r.Height, Statements: outcomes.Statements}}
-	if err := book.readRest(item); err != nil {
-		return err
-	}
-	return a.fillBook(r, book)
+	return a.fillBooks(books)
 }
 
-// fillBook stores the Book of a block that the book has skipped. It is kept as if it had been written at the block's time.
-func (a *Archive) fillBook(r *Record, book *Book) error {
-	return a.fill(a.bookStore, func(b *batch) { a.putBook(b, book, r.Time, nil) })
+// fillBooks stores the Books of blocks that the book has skipped. Each is kept as if it had been written at its block's time.
+func (a *Archive) fillBooks(books map[*Record]*Book) error {
+	return a.fill(a.bookStore, func(b *batch) {
+		for _, r := range slices.SortedFunc(maps.Keys(books), func(r, s *Record) int { return cmp.Compare(r.Height, s.Height) }) {
+			a.putBook(b, books[r], r.Time, nil)
+		}
+	})
 }
 
 // FillEndings stores the endings of blocks, by height. The caller must know the items to be true.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -113,6 +114,11 @@ func (s *store) resolve(key, stowed []byte) ([]byte, error) {
 		return stowed, nil
 	}
 	value, err := c.volumes.Read(stowed)
+	if errors.Is(err, coldstore.ErrUnavailable) {
+		if former := s.readFormer(c, key); former != nil {
+			return former, nil
+		}
+	}
 	if !errors.Is(err, volume.ErrDamaged) {
 		return value, err
 	}

@@ -220,7 +220,7 @@ func (a *Archive) settle(c candidate) (settled bool, err error) {
 	if err != nil || !bookIsPast {
 		return false, err
 	}
-	return true, a.fillBook(record, book)
+	return true, a.fillBooks(map[*Record]*Book{record: book})
 }
 
 func (a *Archive) readWitnessed(c candidate) (*Book, error) {

@@ -25,7 +25,7 @@ func (v *validator) backfill(donor *validator, part archive.Part, lost ...unit.H
 		case record.Header.Statements.Count == 0, slices.Contains(lost, gap.To):
 		case part == archive.Terms:
 			v.check(v.archive.PublishFetched(record, export(archive.Statements)))
-			v.check(v.archive.FillTerms(record, export(archive.Terms)))
+			v.check(v.archive.FillTerms(map[*archive.Record][]byte{record: export(archive.Terms)}))
 		default:
 			v.check(v.archive.FillEndings(map[unit.Height][]byte{gap.To: export(archive.Endings)}))
 		}
@@ -243,7 +243,7 @@ func TestEndingsWaitForOutcomesThatMayStillCome(t *testing.T) {
 	for h := top; h >= 1; h-- {
 		if record := must(v.archive.Block(h)); record.Header.Statements.Count > 0 {
 			v.check(v.archive.PublishFetched(record, must(donor.archive.Export(archive.Statements, uint64(h), nil))))
-			v.check(v.archive.FillTerms(record, must(donor.archive.Export(archive.Terms, uint64(h), nil))))
+			v.check(v.archive.FillTerms(map[*archive.Record][]byte{record: must(donor.archive.Export(archive.Terms, uint64(h), nil))}))
 		}
 	}
 	v.growUntilMended()

@@ -24,7 +24,7 @@ func (d doubt) excuses(err error) bool { return isBusy(err) && !d.isOverdue }
 
 // HasDoubts reports whether the store was too busy for a read, so that a survey is due.
 func (s *Set) HasDoubts() bool {
-	return len(s.sorted(func(v *volume) bool { return v.doubt != doubt{} })) > 0
+	return len(s.sorted(func(v *volume) bool { return v.doubt != doubt{} && !v.isReplaced })) > 0
 }
 
 // noteDoubt follows a read for which the store was too busy.

@@ -96,7 +96,7 @@ const surveyReads = 4
 func (s *Set) Survey(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(surveyReads)
-	for _, v := range s.sorted(func(v *volume) bool { return v.isStored && s.Store != nil }) {
+	for _, v := range s.sorted(func(v *volume) bool { return v.isStored && !v.isReplaced && s.Store != nil }) {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()

@@ -41,8 +41,8 @@ func (s *Set) Delete(sealed Sealed) error {
 	if !found {
 		return nil
 	}
-	for _, path := range []string{s.path(v.id), s.FS.PathJoin(s.dir, v.markerName()), s.FS.PathJoin(s.dir, v.loss.badPart.badPartName())} {
-		if err := s.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range []string{v.id.String() + localSuffix, v.markerName(), v.loss.badPart.badPartName(), v.id.String() + replacedSuffix} {
+		if err := s.FS.Remove(s.FS.PathJoin(s.dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

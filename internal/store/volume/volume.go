@@ -65,14 +65,15 @@ type Set struct {
 
 // A volume's fields belong to the lock of its Set. Its size and span are fixed once it is sealed.
 type volume struct {
-	id       id
-	size     int64
-	span     Span
-	isPinned bool   // It must stay as it is: it is open, or was found damaged.
-	isStored bool   // and no longer here
-	hash     uint64 // the start of its SHA-256, if it is stored
-	loss     loss
-	doubt    doubt
+	id         id
+	size       int64
+	span       Span
+	isPinned   bool   // It must stay as it is: it is open, or was found damaged.
+	isStored   bool   // and no longer here
+	isReplaced bool   // see replaced.go
+	hash       uint64 // the start of its SHA-256, if it is stored
+	loss       loss
+	doubt      doubt
 }
 
 // Open changes nothing on disk. The folder is made for the first value.
@@ -100,6 +101,7 @@ func Open(dir string, options Options) (*Set, error) {
 			s.changeLoss(r.volume, func(l *loss) { l.badPart = r })
 		}
 	}
+	s.recallReplaced(names)
 	s.closed, s.close = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -250,7 +252,7 @@ func (s *Set) Usage() Usage {
 	defer s.mu.Unlock()
 	u := Usage{Written: s.written.Load()}
 	for _, v := range s.volumes {
-		if v.isStored && v.loss != (loss{}) {
+		if v.isLost() {
 			u.Lost++
 		}
 		if v.isStored {

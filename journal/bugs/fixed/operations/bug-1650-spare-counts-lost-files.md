@@ -8,6 +8,6 @@
 
 **Fix.** Both use `Storage.LacksFiles`: files are lost, the last survey failed, or the store is no longer named. The bulletin's form is unchanged.
 
-**Cost.** While over a third lack files, nobody is spare, so those must be mended without the wait. A validator of 0.2.0 does not say that it lacks any. A loss that nobody has yet found still counts for nothing. The node does not fetch the files again by itself: that is [bug 1655](../../open/bug-1655-lost-files-are-not-fetched.md).
+**Cost.** While over a third lack files, nobody is spare, so those must be mended without the wait. A validator of 0.2.0 does not say that it lacks any. A loss that nobody has yet found still counts for nothing. The node does not fetch the files again by itself: that is [bug 1655](../storage/bug-1655-lost-files-are-not-fetched.md).
 
 **Test.** `TestAValidatorWhoseStoreLacksFilesMakesNoOtherSpare` in internal/node.

@@ -40,4 +40,4 @@ If it is the last book and its signers have just retired, the book is reset, whi
 
 **The tests.** `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` and `TestAnAnchorOutlivesItsFirstSigners`. The three tests of the last resort went with it.
 
-That reset was [bug 1012](../../open/bug-1012-last-copy-that-a-leaver-signed.md), whose fix puts the digest that cannot be forged into protocol 3.
+That reset was [bug 1012](bug-1012-last-copy-that-a-leaver-signed.md), whose fix puts the digest that cannot be forged into protocol 3.

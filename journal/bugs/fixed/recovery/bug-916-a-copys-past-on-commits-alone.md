@@ -54,4 +54,4 @@ So receipts take at most a fifth of the time while blocks are coming, since thos
 
 **What is left.** Blocks that an earlier release has already stored are not checked again. A node that has jumped to an empty block of a halted chain may take a given-up empty block with the same ledger, which has no fills either.
 
-**The tests.** `TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` passes. Also `TestACopyFromBeforeWhatIsGoneIsTakenOnceItIsImported`, `TestABlockBelowAHoleTiesThoseBeforeIt` and `TestValidatorsGetBackThePastThatOneHasSetAside`.
+**The tests.** `TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` passes. Also `TestACopyFromBeforeWhatIsGoneIsTakenOnceItIsImported`, `TestABlockBelowAHoleTiesThoseBeforeIt` and `TestAnOldCopyIsServedOnlyOnceItsOperatorImportsIt`.

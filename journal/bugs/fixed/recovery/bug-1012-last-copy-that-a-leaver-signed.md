@@ -1,6 +1,6 @@
 # Bug 1012: the last copy of the book is refused if it needs a leaver's signature
 
-**Status: open.** A rule of protocol 3 fixes most of it. The project's own review of changed tests found it. It broke P92. The fix of [bug 734](../fixed/recovery/bug-734-a-validators-book-on-retired-keys.md) caused it, and had deleted its test.
+**Status: fixed.** Protocol 4 closes it by [recording snapshots in the ledger](../../../decisions/recovery/recorded-snapshots.md). The rest of this entry is about the rule of protocol 3, which fixed most of it and still serves that protocol. The project's own review of changed tests found it. It broke P92. The fix of [bug 734](bug-734-a-validators-book-on-retired-keys.md) caused it, and had deleted its test.
 
 **It took** the loss of every book but one, whose anchor had only f+1 signatures, and the retirement of one of those signers. An anchor has so few if it was just fetched, or if 4c3007b0 wrote it.
 By reading, a decree that retires most seats did the same to an anchor with every signature. The book was then reset.
@@ -36,4 +36,4 @@ A copy on retired keys is now downloaded and matched before it is refused, as in
 **The tests.** `TestTheLastCopyIsTakenThoughALeaverSignedIt` passes with its body unchanged. Its chain had never enacted the retirement that its seats claimed, and now does.
 `TestRetiredKeysGiveAValidatorNoBookThoughNoOtherComes` runs on the same chain, and fails if the match leaves out the hash.
 Also `TestASignerMayRetireWhileTheLastCopyIsWritten`, `TestOnlyTheBlocksAroundAChangeOfSeatsHoldTheBooksHash`, `TestTheBooksHashDependsOnlyOnItsBlocks` and `TestNoOtherCheckpointHasTheBooksHash`.
-`TestTheLastCopyIsTakenThoughItsSignerRetiredDuringTheStall` is the test on its first chain. It shows what neither proof covers, and is an expected failure.
+What neither proof covers was an expected failure. `TestTheLastCopyIsTakenThoughItsVoterRetiredDuringTheStall` is that case under protocol 4, and passes.

@@ -1,17 +1,0 @@
-# Bug 1655: a node does not fetch again what its cold store has lost
-
-**Status: open.** Found by the fourth test of the operator's tools.
-
-**How it shows.** A validator whose store has lost files warns of it and says `Whole past: no`. But `--wait ready` exits with 0 though a peer has those blocks, and it never asks for them. Its operator must move `data/` away.
-
-**Cause.** The backfill fetches what has no key in the archive, and a lost value keeps its reference.
-
-**A fix was built, and taken back** ([the patch](refetch-lost-files.patch)). It asked every peer for the heights whose references point into a lost file, and replaced each reference by a checked value in one durable write.
-Three real validators that had lost six files each then fetched their blocks again. The file still counted as lost, and lost files of the history were not rebuilt.
-
-The test of the last fixes broke it, in 2 runs of 2. A store whose `location` is the mount point was unmounted while the node ran. New files moved to the bare folder, so the old ones counted as lost, and their fresh copies went there too.
-The mount then hid those, and nothing referred to the sound files any more. With its peers down, the node refused blocks 1 to 60. That is worse than a loss of which the node warns, and there was no time to test a cure.
-
-**Left to try.** Keep the old reference to fall back on, or move nothing to a store that lacks its mark. To make a gap of the file's span was set aside: a gap is durable, and would outlast the return of the last copy.
-
-**Test.** `TestANodeFetchesAgainWhatItsStoreHasLost` in internal/catchup/backfill.
