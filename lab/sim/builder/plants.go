@@ -34,7 +34,7 @@ var plants = map[string][]edit{
 	"chunks-are-not-checked": {{"internal/catchup/transfer/download.go", "!d.Checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
 	"one-voucher-suffices": {
 		{"internal/catchup/transfer/survey.go", "power[c] >= s.Validators.OneHonest()", "power[c] > 0"},
-		{"internal/catchup/booksync/seeker.go", "signedIn(offers, heard)", "offers"},
+		{"internal/catchup/booksync/seeker.go", "s.provenIn(offers, heard)", "offers"},
 	},
 	"f+1-can-reset": {
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
