@@ -1,7 +1,7 @@
 import type { Genesis } from "@halyard-exchange/client";
 import { useEffect, useMemo, useState } from "react";
 import { Activity } from "./Activity";
-import { activity } from "./data/activity";
+import { activity, followEarlierOrders } from "./data/activity";
 import { Live } from "./data/live";
 import { usePhone } from "./data/phone";
 import { SLOW, usePoll } from "./data/poll";
@@ -40,6 +40,7 @@ export function App({ site }: { site: Site }) {
     return { ...site, genesis, client, login, logIn };
   }, [site, genesis, client, login]);
   useEffect(() => followOtherTabs(site.genesis), [site]);
+  useEffect(() => followEarlierOrders(client), []);
   const route = useRoute();
   const page = route[0] || "trade";
   const listsActivity = !usePhone() && isTradePage(page);

@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { type Action, Client, fetchGenesis, Key } from "@halyard-exchange/client";
 import { type Devnet as Running, startDevnet } from "@halyard-exchange/client/devnet";
-import { test as base, expect, type Page } from "@playwright/test";
+import { test as base, type BrowserContext, expect, type Page } from "@playwright/test";
 
 const BINARY = join(import.meta.dirname, "../../bin/halyard");
 
@@ -105,6 +105,24 @@ export const actAs = (devnet: Devnet, key: Key, actions: Action[]) =>
 export async function browserKey(page: Page): Promise<Key> {
   const login = await page.evaluate(() => Object.entries(localStorage).find(([name]) => name.startsWith("halyard.key."))![1]);
   return Key.fromSeed((JSON.parse(login) as { seed: string }).seed);
+}
+
+/** Lets a test lose what pages send over their sessions, or what they would hear. */
+export async function faultySessions(context: BrowserContext) {
+  const fault = { isDeaf: false, isMute: false, sent: 0 };
+  await context.routeWebSocket(/\/session/, (front) => {
+    const back = front.connectToServer();
+    back.onMessage((update) => fault.isDeaf || front.send(update));
+    front.onMessage((request) => {
+      fault.sent++;
+      if (!fault.isMute) back.send(request);
+    });
+  });
+  await context.route(/Exchange\/Submit/, (route) => {
+    fault.sent++;
+    return fault.isMute ? route.abort() : route.continue();
+  });
+  return fault;
 }
 
 /** Fills in the form, and does not send it. */

@@ -11,6 +11,7 @@ import {
   dialogButton,
   draft,
   fact,
+  faultySessions,
   fund,
   newest,
   place,
@@ -140,7 +141,8 @@ test("an order that liars refuse and pass on is not called refused, and keeps it
   await page.routeWebSocket(/\/session/, (socket) => (isLying ? socket.close() : socket.connectToServer()));
   await page.route(/Exchange\/Submit/, async (route) => {
     if (!isLying) return route.continue();
-    if (offers.push(route.request()) > 2) return route.abort(); // the cancel
+    offers.push(route.request());
+    if (!route.request().postDataBuffer()!.equals(offers[0]!.postDataBuffer()!)) return route.abort(); // the cancel
     await route.fulfill({ body, contentType: "application/proto", headers: { "Access-Control-Allow-Origin": "*" } });
   });
   await page.reload();
@@ -155,6 +157,20 @@ test("an order that liars refuse and pass on is not called refused, and keeps it
   await page.getByRole("checkbox", { name: "TP / SL" }).uncheck();
   await place(page, "Sell", "0.01", "70000"); // Any cancel of the stop would come before this.
   await expect(rows(page, "open orders")).toHaveText([/Stop at 60,000\.0/, /70,000\.0/]);
+});
+
+test("an order that was on its way at a reload is still followed", async ({ page, context, devnet }) => {
+  maker(devnet, "sell 0.02 BTC --price 65000");
+  const fault = await faultySessions(context);
+  await page.reload();
+  fault.isDeaf = true;
+  await place(page, "Buy", "0.01");
+  await expect(rows(page, "positions")).toContainText(["Long 0.01000"]);
+  await page.reload();
+  await expect(entries(page)).toHaveText([/Buy 0\.01000 BTC at market.*Filled.*✓ Block/]);
+  await page.reload();
+  await expect(fact(page, "Equity")).toBeVisible();
+  await expect(entries(page)).toHaveCount(0);
 });
 
 test("a move is one notice, a shrink renames its order, and exits count what an entry's moves filled", async ({

@@ -3,9 +3,22 @@
 import { readFileSync } from "node:fs";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { api, Key } from "@halyard-exchange/client";
-import { type BrowserContext, expect, type Page } from "@playwright/test";
+import { expect, type Page } from "@playwright/test";
 import { field } from "./bridged";
-import { type Devnet, dialogButton, fact, fund, payments, rows, sharing as test, showTable, test as alone } from "./devnet";
+import {
+  type Devnet,
+  dialogButton,
+  fact,
+  faultySessions,
+  fund,
+  newest,
+  payments,
+  place,
+  rows,
+  sharing as test,
+  showTable,
+  test as alone,
+} from "./devnet";
 import { TestWallet } from "./wallet";
 
 const open = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
@@ -15,24 +28,6 @@ async function draftTransfer(page: Page, amount: string, to: string) {
   await open(page, "Transfer");
   await field(page, "Amount").fill(amount);
   await field(page, "To").fill(to);
-}
-
-/** Lets a test lose what pages send over their sessions, or what they would hear. */
-async function faultySessions(context: BrowserContext) {
-  const fault = { isDeaf: false, isMute: false, sent: 0 };
-  await context.routeWebSocket(/\/session/, (front) => {
-    const back = front.connectToServer();
-    back.onMessage((update) => fault.isDeaf || front.send(update));
-    front.onMessage((request) => {
-      fault.sent++;
-      if (!fault.isMute) back.send(request);
-    });
-  });
-  await context.route(/Exchange\/Submit/, (route) => {
-    fault.sent++;
-    return fault.isMute ? route.abort() : route.continue();
-  });
-  return fault;
 }
 
 async function connectWallet(page: Page, devnet: Devnet) {
@@ -92,7 +87,10 @@ test("a payment that the wallet had not signed before a reload is said not to be
 });
 
 // Each of these ends only when its ID has left the nonce window, so they wait together.
-test("the end is told of a payment that never arrived, or whose outcome no validator keeps", async ({ browser, devnet }) => {
+test("the end is told of a payment or an order that never arrived, or whose outcome no validator keeps", async ({
+  browser,
+  devnet,
+}) => {
   const notKept = create(api.SessionUpdateSchema, { end: { code: "not_kept", keptFrom: 1_000_000n } });
   const payee = devnet.newAccount("patient", 100);
   const send = async (faults: { neverArrives?: boolean; isOutcomeLost?: boolean; isHistoryLost?: boolean }) => {
@@ -115,12 +113,21 @@ test("the end is told of a payment that never arrived, or whose outcome no valid
     await page.getByRole("link", { name: "Network" }).click();
     return page;
   };
+  const order = await browser.newPage();
+  const orderFault = await faultySessions(order.context());
+  orderFault.isMute = true;
+  await fund(order, devnet.url());
+  await place(order, "Buy", "0.01", "60000");
+  await expect.poll(() => orderFault.sent).toBeGreaterThan(0);
+  await order.reload();
+  await expect(newest(order)).toContainText("On its way");
   const unsent = await send({ neverArrives: true });
   const forgotten = await send({ isOutcomeLost: true });
   const both = await send({ neverArrives: true, isOutcomeLost: true });
   const unknowable = await send({ isOutcomeLost: true, isHistoryLost: true });
 
   const patiently = { timeout: 120_000 };
+  await expect(newest(order)).toContainText(/Dropped.*No block took it in time.*✓ Block/, patiently);
   await expect(payments(unsent)).toContainText(/Not paid\. No block took it in time.*✓ Block/, patiently);
   await expect(payments(forgotten)).toContainText("Done, by the validators' histories.", patiently);
   await expect(payments(both)).toContainText("Not paid, by the validators' histories", patiently);
@@ -135,7 +142,7 @@ test("the end is told of a payment that never arrived, or whose outcome no valid
   await open(unknowable, "I have checked");
   await draftTransfer(unknowable, "100", payee);
   await expect(dialogButton(unknowable)).toBeEnabled();
-  for (const page of [unsent, forgotten, both, unknowable]) await page.context().close();
+  for (const page of [order, unsent, forgotten, both, unknowable]) await page.context().close();
 });
 
 test("Withdraw refuses an address that nobody can spend from, and asks of any that it cannot judge", async ({ page, devnet }) => {

@@ -167,6 +167,11 @@ export class Client {
     return this.#pool.preferred.endpoint;
   }
 
+  /** The greatest height that this client has proved, or 0. */
+  get provedHeight(): number {
+    return this.#pool.height;
+  }
+
   /** The genesis as decrees had amended it at the last `updateTerms`. */
   get terms(): Genesis {
     return this.#terms;

@@ -26,6 +26,13 @@ bridge deposits had a second mechanism in storage that ran only while their dial
 | Forget a record once its dialog has shown success | The old page lives on while a slow reload is fetched. It would see the success, and the user would not |
 | Web Locks, to let one tab send | They need a secure context, and a validator on a LAN has none |
 
+## Orders
+
+Trying the result in a halt showed the same gap for orders: after a reload nothing said that one was on its way. They do not take a slot, since a trader sends many, and are not sent again, since their prices are stale.
+The tab saves each until its first outcome, and after a reload reads the blocks since (`data/unsettled.ts`).
+
+With two of four validators paused for 21 s, a transfer that was sent in the halt and followed by a reload was paid once, 2 s after it ended. With 56 s it was proved not paid, as soon.
+
 ## What is left
 
 - Outcomes are kept for an hour. After that the page asks every validator's history, and takes an answer that over a third give. That counts addresses and not power, as the client does for pruned blocks.

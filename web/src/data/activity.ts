@@ -17,6 +17,7 @@ import { INDEX_IS_OLD, isOldIndex } from "./age";
 import { refresh } from "./poll";
 import { explain, explainWithLimit, problemOf } from "./problem";
 import { Store } from "./store";
+import { firstOutcomes, savedOrders, saveUntilSettled } from "./unsettled";
 
 const MAX_ENTRIES = 30;
 /** The reasons for which an exit ends in the ordinary course of a trade. */
@@ -68,14 +69,31 @@ export async function act(client: Client, ...steps: Step[]): Promise<Entry[]> {
   const own = await follow(client, names, "Sending", async () => {
     const restsOnOldIndex = ({ indexCameAt }: Step) => indexCameAt !== undefined && isOldIndex(indexCameAt);
     if (steps.some(restsOnOldIndex)) throw new Error(INDEX_IS_OLD);
-    const tickets = await client.send(...steps.flatMap(({ options, action }) => (options ? [options, action] : [action])));
-    return tickets.filter(({ action }) => action.kind !== "options");
+    const sent = await client.send(...steps.flatMap(({ options, action }) => (options ? [options, action] : [action])));
+    const tickets = sent.filter(({ action }) => action.kind !== "options");
+    for (const [i, ticket] of tickets.entries()) saveUntilSettled(client, names[i]!, ticket, client.provedHeight);
+    return tickets;
   });
   for (const [i, { action, renames }] of steps.entries()) {
     if (action.kind !== "shrink" || !renames || own[i]!.tone !== "good") continue;
     activity.set(activity.get().map((entry) => (entry.id === action.order ? { ...entry, what: renames } : entry)));
   }
   return own;
+}
+
+/** Lists the orders that were on their way when this tab was reloaded, each as far as its first outcome. */
+export function followEarlierOrders(client: Client) {
+  const orders = savedOrders(client);
+  if (orders.length === 0) return;
+  const never = new Promise<never>(() => {});
+  // Nothing will tell when such an order stops resting. So it is called placed, as an armed one is, which stays true.
+  const asPlaced = (result: Result): Result => (result.status === "resting" ? { ...result, status: "armed" } : result);
+  for (const [i, first] of firstOutcomes(client, orders).entries()) {
+    const { what, id, order, after } = orders[i]!;
+    const ticket = { id, action: order, receipt: never, first: first.then(asPlaced), final: never };
+    saveUntilSettled(client, what, ticket, after);
+    void follow(client, [what], "On its way", async () => [ticket]);
+  }
 }
 
 /** Is `act` for any way of sending. `send` gives a ticket for each name, and until it does they show as `stage`. */
@@ -179,8 +197,10 @@ async function filledWithHeirs(order: Ticket | undefined): Promise<bigint> {
 }
 
 /** A block runs a replacement's cancel first, and that stands even if the new order is then dropped. */
-function mayHaveCancelled(action: Action, { reason }: Result): boolean {
-  return action.kind === "place" && Boolean(action.replaces) && reason !== "order_closed";
+function mayHaveCancelled(action: Action, result: Result): boolean {
+  return (
+    action.kind === "place" && Boolean(action.replaces) && (result.reason !== "order_closed" || Boolean(result.mayHaveCancelled))
+  );
 }
 
 /** Whether an order is filled at less than it was signed for. */

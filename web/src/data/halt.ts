@@ -7,7 +7,9 @@ import { useSession } from "./session";
 /** With no block for this long, the screen is not live. */
 const HALT_SECONDS = 6;
 
-export const WHY_HALTED = "Nothing trades, and no money moves, until over two thirds of the validators are voting.";
+/** The page cannot tell a halt from being cut off with validators that are cut off themselves. */
+export const WHY_HALTED =
+  "Either too few validators are voting, so that nothing trades and no money moves, or this page is cut off and orders can still fill.";
 
 /** A hidden tab makes no calls, so its newest block is old for this long after it is shown again. */
 const WAKING_MS = 3000;

@@ -8,4 +8,4 @@
 
 **Fix.** [Every payment is saved before it leaves](../../../decisions/screen/payments-in-flight.md).
 
-**Tests.** The first four of `web/test/payments.spec.ts`.
+**Tests.** The first four of `web/test/payments.spec.ts`, and for an order `web/test/orders.spec.ts`.

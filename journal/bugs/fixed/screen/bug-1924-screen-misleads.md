@@ -15,6 +15,7 @@
 | Changing the size's unit emptied the field, and the unit was forgotten | Both are kept. A size that is typed in another market keeps its own unit |
 | A move gave three notices, a shrunk order kept its old size, and exits miscounted what a moved entry had filled | One notice, renamed, and counted along the chain |
 | A halt's banner was missing for 6 s after a reload, its seconds stuck, and Withdraw gave no reason | The clock tells a halt, from the first status on |
+| A page whose requests hung said that nothing trades | It cannot tell that from a halt, and says both |
 | Hidden intervals, clipped prices, a sheet that outlived Back, a chart that opened scrolled | Layout |
 | Search refused "Block 323" and a bare address, and read "323,0" as 3,230 | It reads them |
 | A scale was told that "an order" was too small | It says each |
