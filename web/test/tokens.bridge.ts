@@ -2,7 +2,7 @@
 
 import { expect } from "@playwright/test";
 import { button, chainOf, field, status, test, USD } from "./bridged";
-import { fact, place, rows } from "./devnet";
+import { fact, payments, place, rows } from "./devnet";
 import { TestWallet } from "./wallet";
 
 test("a wallet deposits, trades, withdraws and holds its tokens again", async ({ page, devnet }) => {
@@ -68,6 +68,8 @@ test("a wallet deposits, trades, withdraws and holds its tokens again", async ({
     await button(page, "Withdraw").click();
     await expect(status(page)).toContainText("It can be paid from");
     await expect(status(page)).toHaveText("Paid. The tokens have arrived.", { timeout: 60_000 });
+    await page.reload();
+    await expect(payments(page)).toContainText([/Deposit.*Credited/, /Withdraw everything.*The tokens have arrived/]);
     expect(await tokens()).toBe(before - 5000n * USD + left);
     expect(devnet.halyard("bridge owed")).toContain("Nothing is on its way.");
   });

@@ -1,7 +1,7 @@
 // The steps of a withdrawal, from its receipt to the tokens.
 
-import type { Abortable, Client, Withdrawal } from "@halyard-exchange/client";
-import { STEADY, usePoll } from "../data/poll";
+import type { Abortable, Address, Client, ID, Withdrawal } from "@halyard-exchange/client";
+import { ONCE, STEADY, usePoll } from "../data/poll";
 import { Warning } from "../parts/Field";
 import type { Contract } from "./contract";
 import { isCredited } from "./credit";
@@ -49,11 +49,25 @@ async function progress(
   return { at, text: `It can be paid from ${due.toLocaleTimeString()}. A custodian will send it, so you may close this.` };
 }
 
+function useProgress(contract: Contract | undefined, withdrawal: Withdrawal | undefined) {
+  const look = async (client: Client, options: Abortable) =>
+    contract &&
+    withdrawal &&
+    progress(contract, client, withdrawal, options).catch((error: unknown) => ({ failure: messageOf(error) }));
+  return usePoll(STEADY, look, [contract, withdrawal]).data;
+}
+
+/** One sentence on what the bridge has done with a withdrawal, if this browser can tell. */
+export function PaymentNews({ account, id }: { account: Address; id: ID }) {
+  const contract = useContract()?.contract;
+  const prove = async (client: Client, options: Abortable) => contract && client.withdrawalReceipt(account, id, options);
+  const now = useProgress(contract, usePoll(ONCE, prove, [contract, account, id]).data?.withdrawal);
+  return now && "text" in now && `${now.text} `;
+}
+
 export function Payment({ withdrawal }: { withdrawal: Withdrawal }) {
   const contract = useContract()?.contract;
-  const look = async (client: Client, options: Abortable) =>
-    contract && progress(contract, client, withdrawal, options).catch((error: unknown) => ({ failure: messageOf(error) }));
-  const now = usePoll(STEADY, look, [contract, withdrawal]).data;
+  const now = useProgress(contract, withdrawal);
   if (!contract)
     return <p className="note">{UNKNOWN} Only the bridge's chain can say, and this browser has no wallet to ask it.</p>;
   if (!now) return null;

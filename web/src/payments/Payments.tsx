@@ -2,6 +2,7 @@
 
 import type { SignedPayment } from "@halyard-exchange/client";
 import { useDepositFollower } from "../bridge/attempt";
+import { PaymentNews } from "../bridge/Payment";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { openDialog } from "../parts/Dialog";
@@ -33,7 +34,10 @@ function Banner({ slot }: { slot: Slot }) {
       {!ending && isDeposit && <DepositFollower key={serial} slot={slot} payment={payment} />}
       <b>{what}:</b> {text} {height && <a href={link.block(height)}>✓ Block {fixed(height)}</a>}{" "}
       {isPaid && signed?.payment.kind === "withdraw" && (
-        <button onClick={() => openDialog(<ReceiptDialog account={signed.account} id={signed.id} />)}>Receipt</button>
+        <>
+          <PaymentNews account={signed.account} id={signed.id} />
+          <button onClick={() => openDialog(<ReceiptDialog account={signed.account} id={signed.id} />)}>Receipt</button>
+        </>
       )}{" "}
       {ending && <button onClick={forget}>OK</button>}
       {isInDoubt && <button onClick={forget}>I have checked</button>}

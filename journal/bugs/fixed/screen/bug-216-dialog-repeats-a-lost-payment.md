@@ -23,7 +23,7 @@ To send anything more, the trader must close the dialog and open it again.
 
 ## Tests
 
-`web/test/lost-outcome.spec.ts` fails without the fix. The tester's script was run again, and the button stayed disabled.
+`web/test/lost-outcome.spec.ts`, since joined to `payments.spec.ts`, fails without the fix. The tester's script was run again, and the button stayed disabled.
 
 ## Attempts to break the fix
 
