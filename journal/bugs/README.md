@@ -585,6 +585,7 @@
 - [Bug 1658: what was passed over while a store had lost a block's record was never fetched](fixed/recovery/bug-1658-passed-over-for-a-lost-record.md)
 - [Bug 1664: an archive that was restored onto an empty disk stopped go-aheads](fixed/recovery/bug-1664-empty-replaced-archive.md)
 - [Bug 1701: a restore after a start on an empty disk stopped go-aheads](fixed/recovery/bug-1701-set-aside-at-block-zero.md)
+- [Bug 1862: a new disk, and a rebuilt book, synced once for each block](fixed/recovery/bug-1862-a-sync-for-each-block.md)
 
 ## fixed/screen
 
@@ -660,6 +661,7 @@
 - [Bug 1702: a stored file that always gave 500 was not noticed, and hid all older blocks from a new disk](fixed/storage/bug-1702-a-file-that-always-gives-500.md)
 - [Bug 1860: volumes moved to a bare mount point](fixed/storage/bug-1860-volumes-move-to-a-bare-mount-point.md)
 - [Bug 1861: a bucket that could not be read got the same volume every second](fixed/storage/bug-1861-the-same-volume-every-second.md)
+- [Bug 1863: the whole history waited for the cold store, to check one old valuation](fixed/storage/bug-1863-an-old-valuation-waits-for-the-store.md)
 
 ## fixed/testing
 

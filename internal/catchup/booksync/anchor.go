@@ -67,7 +67,8 @@ func (m *certified) isEmpty() bool { return m.Chunks.Count == 0 }
 // Cuts is the batches of followed blocks, on disk; see package cutlog.
 type Cuts interface {
 	KeepAfterAnchor(height unit.Height)
-	Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error
+	Stage(height unit.Height, cut block.Cut, batches []*lane.Batch) error
+	Sync() error
 	LoadBetween(height unit.Height, from, to block.Cut) ([]*lane.Batch, error)
 }
 

@@ -166,15 +166,9 @@ func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, erro
 	if err != nil {
 		return nil, err
 	}
-	state := anchorState
-	for step, err := range cfg.stepsBetween(anchor.Height, head.Height) {
-		if err != nil {
-			return nil, err
-		}
-		state, err = r.matchAgain(matcher, state, step)
-		if err != nil {
-			return nil, fmt.Errorf("block %d: %w", step.Header.Height, err)
-		}
+	state, err := r.matchAllAgain(matcher, anchorState, anchor.Height, head.Height)
+	if err := errors.Join(err, cfg.Anchors.cuts.Sync()); err != nil {
+		return nil, err
 	}
 	// Saved steps may have come with another node's archive, of which only the newest ledger was checked against a commit.
 	if state.Root() != head.State.Root() {
@@ -248,7 +242,20 @@ func (r *copyReader) book(signed block.List, state *ledger.State, kept *durable.
 	return match.Restore(r.cfg.Genesis, io.NewSectionReader(kept, 0, written))
 }
 
-// matchAgain reads a block's batches, applies them to the book, saves them, and returns the ledger after the block.
+// matchAllAgain returns the ledger after the blocks between two heights.
+func (r *copyReader) matchAllAgain(matcher *match.Matcher, state *ledger.State, from, to unit.Height) (*ledger.State, error) {
+	for step, err := range r.cfg.stepsBetween(from, to) {
+		if err != nil {
+			return nil, err
+		}
+		if state, err = r.matchAgain(matcher, state, step); err != nil {
+			return nil, fmt.Errorf("block %d: %w", step.Header.Height, err)
+		}
+	}
+	return state, nil
+}
+
+// matchAgain reads a block's batches, applies them to the book, stages them, and returns the ledger after the block.
 func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, step *archive.Step) (*ledger.State, error) {
 	section, err := readSection(r.from, maxBatchesBytes)
 	if err != nil {
@@ -264,7 +271,7 @@ func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, st
 		return nil, errors.New("the match gives another header")
 	}
 	matcher.Commit()
-	return result.State, r.cfg.Anchors.cuts.Save(step.Header.Height, step.Cut, batches)
+	return result.State, r.cfg.Anchors.cuts.Stage(step.Header.Height, step.Cut, batches)
 }
 
 // batchesIn decodes a section, which must have exactly the batches between two cuts.

@@ -29,7 +29,7 @@ type restoredChain struct {
 }
 
 func (c *restoredChain) Step(height unit.Height) (*archive.Step, error) { return c.steps[height], nil }
-func (c *restoredChain) FillStep(*archive.Step) error                   { return errors.New("it lacks no step") }
+func (c *restoredChain) FillSteps([]*archive.Step) error                { return errors.New("it lacks no step") }
 func (c *restoredChain) HasRecordsAfter(unit.Height) (bool, error)      { return true, nil }
 
 // newRestoredChain makes a chain of five blocks, whose cuts are that far apart.

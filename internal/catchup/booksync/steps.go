@@ -1,6 +1,7 @@
 package booksync
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,9 @@ import (
 // This file finds the steps of the blocks that a copy of the book covers. They come from a block's transactions if those
 // are here. After a restore from an archive nobody may have them, so a copy carries its steps as well.
 
+// stepsPerWrite bounds the steps that one donor can have waiting in memory.
+const stepsPerWrite = 128
+
 var errNoBlock = errors.New("a block is not here")
 
 // maxStepBytes is more than an encoded step takes with so many validators.
@@ -23,7 +27,7 @@ func maxStepBytes(validators int) int64 { return 512 + 80*int64(validators) }
 // SavedSteps stands in for the blocks whose transactions are not here. Its methods are those of archive.Archive.
 type SavedSteps interface {
 	Step(unit.Height) (*archive.Step, error)
-	FillStep(*archive.Step) error
+	FillSteps([]*archive.Step) error
 	HasRecordsAfter(unit.Height) (bool, error)
 }
 
@@ -90,12 +94,13 @@ func (c Config) writeSteps(w io.Writer, from, to unit.Height) error {
 // takeSteps reads what writeSteps wrote, and keeps each step that this validator lacks, if its block's record proves it.
 // Before each section it tells expect how large that may be.
 func (r *copyReader) takeSteps(from, to unit.Height, expect func(bytes int64)) error {
+	var lacking []*archive.Step
 	limit := maxStepBytes(len(r.cfg.Sitting()))
 	for range maxCopyBlocks*r.cfg.Genesis.Rules.Pace() + 1 {
 		expect(limit)
 		section, err := readSection(r.from, limit)
 		if err != nil || len(section) == 0 {
-			return err
+			return cmp.Or(err, r.cfg.fillSteps(lacking))
 		}
 		step, err := wire.Decode[archive.Step](section)
 		if err != nil {
@@ -106,11 +111,22 @@ func (r *copyReader) takeSteps(from, to unit.Height, expect func(bytes int64)) e
 			return fmt.Errorf("the step of block %d is out of place", height)
 		}
 		if _, err := r.cfg.stepAt(height); errors.Is(err, errNoBlock) && r.cfg.SavedSteps != nil {
-			if err := r.cfg.SavedSteps.FillStep(step); err != nil {
+			lacking = append(lacking, step)
+		}
+		if len(lacking) == stepsPerWrite {
+			if err := r.cfg.fillSteps(lacking); err != nil {
 				return err
 			}
+			lacking = nil
 		}
 		from = height
 	}
 	return errOldAnchor
+}
+
+func (c Config) fillSteps(steps []*archive.Step) error {
+	if len(steps) == 0 {
+		return nil
+	}
+	return c.SavedSteps.FillSteps(steps)
 }

@@ -80,23 +80,30 @@ func (a *Archive) Step(h unit.Height) (*Step, error) {
 	return step, nil
 }
 
-// FillStep stores a peer's step of a block whose record is here. It fails unless that record proves the step.
-func (a *Archive) FillStep(step *Step) error {
-	h := step.Header.Height
-	record, err := a.Block(h)
-	if err != nil {
-		return err
+// FillSteps stores, in one write, a peer's steps of blocks whose records are here. It fails unless those prove them all.
+func (a *Archive) FillSteps(steps []*Step) error {
+	var proven []Step
+	for _, step := range steps {
+		h := step.Header.Height
+		record, err := a.Block(h)
+		if err != nil {
+			return err
+		}
+		digests, err := a.digests(h)
+		if err != nil {
+			return err
+		}
+		if digests == nil || step.Header != record.Header || ledger.StepDigest(step.Cut, step.Usage) != digests.Step {
+			return fmt.Errorf("archive: the record of block %d does not prove that step", h)
+		}
+		proven = append(proven, *step)
+		proven[len(proven)-1].Proposer = record.Proposer
 	}
-	digests, err := a.digests(h)
-	if err != nil {
-		return err
-	}
-	if digests == nil || step.Header != record.Header || ledger.StepDigest(step.Cut, step.Usage) != digests.Step {
-		return fmt.Errorf("archive: the record of block %d does not prove that step", h)
-	}
-	proven := *step
-	proven.Proposer = record.Proposer
-	return a.ledgerStore.write(func(b *batch) { b.put(numbered(stepSpace, h), proven.Append(nil)) })
+	return a.ledgerStore.write(func(b *batch) {
+		for _, step := range proven {
+			b.put(numbered(stepSpace, step.Header.Height), step.Append(nil))
+		}
+	})
 }
 
 // StepsBetween lists the saved steps after a height. It reports whether they are whole: that is, whether they lead

@@ -144,6 +144,25 @@ func (l *Log) KeepAfterAnchor(anchor unit.Height) {
 // It lists only those that it has not saved for that cut and height before, so asking again takes no room.
 // There may be some, because what a cut reads depends on the block before it too, and that may since have lost to another.
 func (l *Log) Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error {
+	return l.save(height, cut, batches, false)
+}
+
+// Stage is Save without its sync, for many cuts of past heights in a row. The caller must then call Sync, whatever else fails.
+func (l *Log) Stage(height unit.Height, cut block.Cut, batches []*lane.Batch) error {
+	return l.save(height, cut, batches, true)
+}
+
+// Sync returns once all that was staged would survive a loss of power.
+func (l *Log) Sync() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if !l.isUnsynced {
+		return nil
+	}
+	return l.endSegment()
+}
+
+func (l *Log) save(height unit.Height, cut block.Cut, batches []*lane.Batch, isUnsynced bool) error {
 	label := labelOf(height, cut)
 	if len(l.unlisted(label, batches)) == 0 {
 		return nil // without waiting for another record's write
@@ -156,7 +175,7 @@ func (l *Log) Save(height unit.Height, cut block.Cut, batches []*lane.Batch) err
 	if l.isFull(height) {
 		return ErrFull
 	}
-	if err := l.append(draft{label: label, batches: batches}); err != nil {
+	if err := l.append(draft{label: label, batches: batches, isUnsynced: isUnsynced}); err != nil {
 		return fmt.Errorf("saving the cut: %w", err)
 	}
 	return nil

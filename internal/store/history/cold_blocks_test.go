@@ -73,3 +73,12 @@ func TestASalvageWhileTheStoreIsDownIsFinishedWhenItIsBack(t *testing.T) {
 	v.follow().whole(Page{})
 	v.hasEveryCandle()
 }
+
+// The valuations are sampled apart, and may have stopped at a block that has since moved to the store.
+func TestAnOldValuationDoesNotMakeTheIndexWaitForTheStore(t *testing.T) {
+	v, _ := withColdBlocks(t)
+	v.values.sampled = 1
+	isConfirmed, err := v.isConfirmedAt(v.archive.Height())
+	require.NoError(t, err)
+	require.True(t, isConfirmed)
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -110,6 +111,9 @@ func (x *Index) isConfirmedAt(head unit.Height) (bool, error) {
 	var lacking unit.Height // for the last mark, which speaks for all that is before it
 	for _, mark := range marks {
 		chain, missing, err := x.archivedBookmark(min(mark.height, head))
+		if errors.Is(err, coldstore.ErrUnavailable) && mark.height < marks[len(marks)-1].height {
+			continue // as if its block had been pruned
+		}
 		if err = cmp.Or(err, mark.check(chain)); err != nil {
 			return false, err
 		}
