@@ -251,7 +251,7 @@ func describeRestore(out io.Writer, r *node.Restore, isObserver bool) {
 	}
 	line("Blocks", "up to %d survive, with their fills. The validators' signatures prove that block", newest)
 	if r.OwnHeight > newest {
-		line("Later blocks", "this disk has them up to %d. The node will need those from its peers or its own engine", r.OwnHeight)
+		line("Later blocks", "this disk has them up to %d. They stay in the folder that is set aside, and the node fetches them again if its peers have them", r.OwnHeight)
 	}
 	if r.LedgerFault != nil {
 		line("Ledger", "NOT proved: %v", r.LedgerFault)

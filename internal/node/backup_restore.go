@@ -42,6 +42,7 @@ type Restore struct {
 	IsWhole, TakesBook bool
 
 	data, unpacked dataFolder
+	madeData       bool
 	lock           *os.File
 }
 
@@ -54,7 +55,7 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, onlyArchive 
 	}
 	defer in.Close()
 	data := dataFolder(cfg.Dir)
-	r := &Restore{data: data, unpacked: dataFolder(data.path(restoringDir, dataMember))}
+	r := &Restore{data: data, unpacked: dataFolder(data.path(restoringDir, dataMember)), madeData: !data.has("")}
 	if r.lock, err = durable.TryLock(data.path(restoringDir, "lock")); errors.Is(err, durable.ErrLocked) {
 		return nil, errors.New("another restore is under way")
 	} else if err != nil {
@@ -133,6 +134,9 @@ func (r *Restore) discard() (err error) {
 func (r *Restore) Close() {
 	if r.discard() == nil {
 		_ = os.RemoveAll(r.data.path(restoringDir))
+	}
+	if r.madeData {
+		_ = os.Remove(string(r.data)) // It stays unless it is empty. It would belong to whoever ran this, and not to the node's user.
 	}
 	_ = r.lock.Close()
 }

@@ -113,3 +113,10 @@ func TestAStoreThatIsNotMountedIsNotPassedOver(t *testing.T) {
 	require.NoError(t, os.Symlink(dir+"/unmounted", dir+"/archive"))
 	require.Error(t, NewSet().AddFolder("data", dir, skipNone))
 }
+
+func TestABackupThatWouldFillTheDiskIsNotUnpacked(t *testing.T) {
+	var start bytes.Buffer
+	require.NoError(t, tar.NewWriter(&start).WriteHeader(&tar.Header{Name: "data/volume", Size: 1 << 60}))
+	_, err := Unpack(&start, into(t.TempDir()))
+	require.ErrorContains(t, err, "too little room")
+}

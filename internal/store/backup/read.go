@@ -109,6 +109,9 @@ func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if err := makeRoom(to, header.Size); err != nil {
+		return err
+	}
 	switch {
 	case header.Typeflag == tar.TypeLink && to != "":
 		return u.copyEarlier(name, to, path.Clean(header.Linkname))
@@ -118,6 +121,23 @@ func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
 		return fmt.Errorf("%w: its member %s is a link or a device, and not a file (tar -h follows links)", ErrBad, name)
 	}
 	return nil
+}
+
+// makeRoom makes the folder for a file of that size, unless path is empty. It refuses to fill the disk, on which a
+// node may be running.
+func makeRoom(path string, size int64) error {
+	const smallBytes, mostLeftFree = 1 << 20, 2 << 30
+	if path == "" {
+		return nil
+	}
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	disk, err := vfs.Default.GetDiskUsage(filepath.Dir(path))
+	if err == nil && size > smallBytes && disk.AvailBytes < uint64(size)+min(disk.TotalBytes/20, mostLeftFree) {
+		return fmt.Errorf("the disk of %s has too little room to unpack the backup: %d MiB are free", filepath.Dir(path), disk.AvailBytes>>20)
+	}
+	return err
 }
 
 // copyEarlier takes a hard link, which is how tar stores a file that it has met under another name.
@@ -152,9 +172,6 @@ func (u *unpacker) write(name, to string, contents io.Reader) (err error) {
 
 func (u *unpacker) create(path string) (vfs.File, error) {
 	const private fs.FileMode = 0o600
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
 	u.folders[filepath.Dir(path)] = true
 	if err := os.WriteFile(path, nil, private); err != nil {
 		return nil, err
