@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -73,45 +74,49 @@ func TestABackupThatIsTakenUnderLoadRestoresEveryRestingOrder(t *testing.T) {
 		"an observer's":                       {ofObserver: true, restoredOn: everyValidator},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const quotes = 3
-			n := newComebackNetwork(t)
-			observer, source := n.observerOf(0), n.configs[0]
-			n.start(everyValidator...)
-			observed, stopObserver := launch(t, observer)
-			n.ready(everyValidator...)
-			stopLoad := n.churn()
-			var placedBy uint64
-			for range quotes {
-				n.pass(0, 25) // There is a checkpoint every 64 blocks.
-				placedBy = n.do(0, "ana", comebackQuote(), "resting").Height
-			}
-			if c.ofObserver {
-				source = observer
-				await(t, "the observer's book", observed.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.BookHeight >= placedBy })
-			}
-			file := takeBackup(t, source)
-			stopLoad()
-			stopObserver()
-			n.stop(everyValidator...)
-
-			n.wipe(everyValidator...)
-			for _, v := range c.restoredOn {
-				r := restoreBackup(t, n.configs[v], file)
-				require.NoError(t, r.BookFault)
-				require.True(t, r.TakesBook)
-				require.GreaterOrEqual(t, r.RestingOrders, uint64(quotes))
-				require.GreaterOrEqual(t, r.Height, unit.Height(placedBy))
-				require.NoFileExists(t, n.configs[v].RecordPath())
-			}
-			n.start(everyValidator...)
-			for _, cfg := range n.configs {
-				goAheadWhenAsked(t, cfg)
-			}
-			n.ready(everyValidator...)
-			take := testkit.Place(envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1000, Expiry: 100_000})
-			require.EqualValues(t, quotes*100, n.do(1, "bo", take, "resting").FilledLots)
+			simtest.Run(t, func(t *testing.T) { restoreFromABackup(t, c.ofObserver, c.restoredOn) })
 		})
 	}
+}
+
+func restoreFromABackup(t *testing.T, ofObserver bool, restoredOn []int) {
+	const quotes = 3
+	n := newSimulatedComeback(t)
+	observer, source := n.observerOf(0), n.configs[0]
+	n.start(everyValidator...)
+	observed, stopObserver := launch(t, observer)
+	n.ready(everyValidator...)
+	stopLoad := n.churn()
+	var placedBy uint64
+	for range quotes {
+		n.pass(0, 25) // There is a checkpoint every 64 blocks.
+		placedBy = n.do(0, "ana", comebackQuote(), "resting").Height
+	}
+	if ofObserver {
+		source = observer
+		await(t, "the observer's book", observed.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.BookHeight >= placedBy })
+	}
+	file := takeBackup(t, source)
+	stopLoad()
+	stopObserver()
+	n.stop(everyValidator...)
+
+	n.wipe(everyValidator...)
+	for _, v := range restoredOn {
+		r := restoreBackup(t, n.configs[v], file)
+		require.NoError(t, r.BookFault)
+		require.True(t, r.TakesBook)
+		require.GreaterOrEqual(t, r.RestingOrders, uint64(quotes))
+		require.GreaterOrEqual(t, r.Height, unit.Height(placedBy))
+		require.NoFileExists(t, n.configs[v].RecordPath())
+	}
+	n.start(everyValidator...)
+	for _, cfg := range n.configs {
+		goAheadWhenAsked(t, cfg)
+	}
+	n.ready(everyValidator...)
+	take := testkit.Place(envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1000, Expiry: 100_000})
+	require.EqualValues(t, quotes*100, n.do(1, "bo", take, "resting").FilledLots)
 }
 
 // rewrite copies a tar file. edit may change a member, or return false to leave it out.
@@ -136,7 +141,11 @@ func rewrite(t *testing.T, file string, edit func(name string, contents []byte) 
 }
 
 func TestARestoreSaysWhatSurvivesAndKeepsWhatTheDiskHad(t *testing.T) {
-	n := newComebackNetwork(t)
+	simtest.Run(t, restoreInEveryWay)
+}
+
+func restoreInEveryWay(t *testing.T) {
+	n := newSimulatedComeback(t)
 	n.start(everyValidator...)
 	n.ready(everyValidator...)
 	n.do(0, "ana", comebackQuote(), "resting")

@@ -62,12 +62,21 @@ func DraftName(path string) string { return fmt.Sprint(path, ".", DraftMark, las
 // NewDraftOn is NewDraft on a disk that may be simulated, in a folder that no other process writes to.
 // Like a vfs.File, the draft may change the bytes that it is given.
 func NewDraftOn(disk vfs.FS, path string) (*Draft, error) {
+	d, err := NewUrgentDraftOn(disk, path)
+	if err == nil {
+		d.file = background.File(d.file)
+	}
+	return d, err
+}
+
+// NewUrgentDraftOn is NewDraftOn for a file that a trader waits for. It is no bulk file, and gives way to nothing.
+func NewUrgentDraftOn(disk vfs.FS, path string) (*Draft, error) {
 	name := DraftName(path)
 	file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{disk: disk, file: background.File(file), name: name, path: path}, nil
+	return &Draft{disk: disk, file: file, name: name, path: path}, nil
 }
 
 func (d *Draft) Write(p []byte) (int, error) { return d.file.Write(p) }

@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -163,7 +164,7 @@ func (p Place) Settle() error {
 
 // linkToNewAside makes name a link to a folder within p that does not exist yet.
 func (p Place) linkToNewAside(name string) (aside string, err error) {
-	if aside, err = filepath.Abs(filepath.Join(p.Path, AsidePrefix+time.Now().UTC().Format("20060102-150405.000000000"))); err != nil {
+	if aside, err = filepath.Abs(filepath.Join(p.Path, AsidePrefix+time.Now().UTC().Format("20060102-150405-")+rand.Text()[:8])); err != nil {
 		return "", err
 	}
 	_ = os.Remove(name) // A crash may have left a link to nothing. Anything else makes the next call fail.

@@ -134,7 +134,7 @@ func (l *Log) Save(kept, added [][]byte) (err error) {
 
 func (l *Log) rewrite(records [][]byte) error {
 	l.Close()
-	draft, err := durable.NewDraftOn(l.disk, l.path)
+	draft, err := durable.NewUrgentDraftOn(l.disk, l.path)
 	if err != nil {
 		return err
 	}
