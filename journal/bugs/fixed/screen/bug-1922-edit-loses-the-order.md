@@ -1,6 +1,6 @@
 # Bug 1922: an edit ends the order that it cannot change
 
-**Status: fixed.** Found by trying the screen as a new user would.
+**Status: a stated limit.** Both faults are fixed, but for the race below. Found by trying the screen as a new user would.
 
 | How it showed | Cause | Fix |
 |---|---|---|
