@@ -15,6 +15,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
@@ -214,6 +215,10 @@ func (a *accomplice) Choose(from block.Cut, credits lane.Credits, room lane.Work
 // Judge lets it match its own cut.
 func (*accomplice) Judge(_, _ block.Cut, _ lane.Credits) error { return nil }
 
+// FloorsAt and Claimed let it propose that cut.
+func (*accomplice) FloorsAt(floor.Instant) block.Cut { return nil }
+func (*accomplice) Claimed(int64) block.Cut          { return nil }
+
 // reportPrice stands in for a validator's price feed.
 func reportPrice(ctx context.Context, parts Parts, price unit.Ticks) {
 	for watch.Sleep(ctx, 250*time.Millisecond) == nil {
@@ -245,7 +250,7 @@ func TestLiarsCannotHideACancelForLong(t *testing.T) {
 	w := newClogging(t, honest, func(configs []Config) {
 		g := configs[0].Genesis
 		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address("thief"), Collateral: 1_000_000 * unit.USD})
-		// Nothing trades without an index price. It must outlast a stall, so that only the level check protects the quote.
+		// Nothing trades without an index price. It must outlast a stall, so that only the floors protect the quote.
 		g.Rules.ReportLife = 600 * unit.Second
 		for v := range honest {
 			configs[v].Taps.App = func(app engine.App, parts Parts) engine.App {

@@ -12,7 +12,6 @@
 - [Bug 117: f liars and two lost disks reset the book](open/bug-117-liars-and-two-lost-disks.md)
 - [Bug 127: On starved hosts an overload stops blocks, and then trading, for too long](open/bug-127-starved-hosts.md)
 - [Bug 130: liars put off a needed reset one after another, each for as long as a copy takes](open/bug-130-liars-put-off-a-reset.md)
-- [Bug 131: a witness that verifies late lets a taker pass an old cancel](open/bug-131-late-witness.md)
 - [Bug 135: Cancels of open orders were refused once they had grown old on the way](open/bug-135-late-cancels.md)
 - [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
@@ -23,13 +22,10 @@
 - [Bug 934: liars with turns in a row stop fills for 5 to 15 s](open/bug-934-liars-in-a-row.md)
 - [Bug 936: nobody trades while a very large bankruptcy is planned](open/bug-936-planning-stops-trading.md)
 - [Bug 937: many restarts in one halt stop fills for 15 to 20 s](open/bug-937-one-incarnation-a-block.md)
-- [Bug 940: a TWAP's slices wait while other orders trade](open/bug-940-slices-wait.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
 - [Bug 1251: fills stop for 18 s if f crash just as a third get their orders again](open/bug-1251-crash-as-a-cut-off-ends.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
 - [Bug 1673: a holder gives up on a received cancel after a restart](open/bug-1673-holders-give-up.md)
-- [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](open/bug-1710-slices-in-blocks-that-read-nothing.md)
-- [Bug 1711: the only validator with a book offers cuts that nobody can witness](open/bug-1711-a-lone-book-offers-a-cut.md)
 
 ## fixed/api
 
@@ -286,6 +282,7 @@
 - [Bug 1205: liars and laggards pass for witnesses, and the chain forks](fixed/consensus/bug-1205-liars-pass-for-witnesses.md)
 - [Bug 1602: a validator could sign at a height without having kept the commit before it](fixed/consensus/bug-1602-last-commit-not-kept.md)
 - [Bug 1653: a signer that hung was dropped after 5 s, and not 2](fixed/consensus/bug-1653-hung-signer.md)
+- [Bug 1711: the only validator with a book offers cuts that nobody can witness](fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md)
 - [Bug 1943: a key that moved under 0.2.0 could leave a trusted record behind](fixed/consensus/bug-1943-marks-of-the-second-release.md)
 - [Bug 1944: orders filled long after their deadlines, in a block from before a halt](fixed/consensus/bug-1944-an-old-block-after-a-halt.md)
 
@@ -364,6 +361,7 @@
 - [Bug 832: a stop fires on a new market's guessed price](fixed/matching/bug-832-stop-on-a-guess.md)
 - [Bug 834: a shrink is `done`, and its order fills at its full size](fixed/matching/bug-834-shrink-called-done.md)
 - [Bug 851: a settled market still shows depth](fixed/matching/bug-851-settled-depth.md)
+- [Bug 940: a TWAP's slices wait while other orders trade](fixed/matching/bug-940-slices-wait.md)
 - [Bug 1040: a stop that is replaced every few seconds never gets past its hold](fixed/matching/bug-1040-hold-begins-again.md)
 - [Bug 1041: an order that is shrunk to below the minimum on its way is dropped, and not cancelled](fixed/matching/bug-1041-shrink-below-minimum.md)
 - [Bug 1042: the gate refuses a stop for margin](fixed/matching/bug-1042-gate-tests-a-stop.md)
@@ -437,6 +435,7 @@
 - [Bug 125: A restarted validator threw away the cancels that waited in its sockets](fixed/ordering/bug-125-restart-drops-waiting-cancels.md)
 - [Bug 126: liars that pretend to lag keep every cut 4 s old](fixed/ordering/bug-126-pretended-lag.md)
 - [Bug 128: on thin uplinks, one failed round keeps rounds failing](fixed/ordering/bug-128-thin-uplinks.md)
+- [Bug 131: a witness that verifies late lets a taker pass an old cancel](fixed/ordering/bug-131-late-witness.md)
 - [Bug 134: after a halt, trading resumes while one lane's cancels are still backed up](fixed/ordering/bug-134-one-lanes-backlog.md)
 - [Bug 142: replays of wide cancels counted as a backlog](fixed/ordering/bug-142-replays-as-a-backlog.md)
 - [Bug 147: a cancel that was received in a halt was kept back, and its quote was taken](fixed/ordering/bug-147-cancel-shelved-in-a-halt.md)
@@ -484,6 +483,7 @@
 - [Bug 1671: a restarted validator objected to a cut from before the cancel](fixed/ordering/bug-1671-restart-objects-to-an-early-cut.md)
 - [Bug 1672: with f down, one validator whose connections for orders are cut makes every market stale](fixed/ordering/bug-1672-one-cut-lane-makes-markets-stale.md)
 - [Bug 1674: an advert called a cancel saved that had only been taken over](fixed/ordering/bug-1674-taken-over-but-unsaved.md)
+- [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](fixed/ordering/bug-1710-slices-in-blocks-that-read-nothing.md)
 - [Bug 1941: a validator with no book took orders that a reset then voided](fixed/ordering/bug-1941-orders-taken-before-a-reset.md)
 
 ## fixed/recovery

@@ -53,6 +53,7 @@
 - [A slow host and its own traders](consensus/slow-hosts.md)
 - [The slowest fills when nothing fails](consensus/the-calm-tail.md)
 - [The rota, and one way to witness](consensus/the-rota.md)
+- [Voting by floors](consensus/voting-by-floors.md)
 - [Voting on one's own match](consensus/voting-on-ones-own-match.md)
 - [Turns that are wasted, and rounds that fail in a row](consensus/wasted-turns.md)
 - [What a validator in doubt may conclude from the validators that it knows](consensus/who-sits.md)
@@ -118,7 +119,7 @@
 - [Orders take a detour round a bad connection](ordering/detours.md)
 - [Falling behind should make the work lighter](ordering/falling-behind.md)
 - [Repairing lanes without fetching everything twice](ordering/gossip-repair.md)
-- [No lane blocks a cut, and the level check is never off](ordering/level-check-always-on.md)
+- [No lane blocks a cut, and the level check is never off](ordering/level-check-always-on.md) (replaced)
 - [Choosing a cut that witnesses will find level](ordering/level-cuts.md)
 - [Telling a slow link from a dead one](ordering/mesh-links.md)
 - [Nonces that count](ordering/nonces-that-count.md)

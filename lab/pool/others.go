@@ -23,6 +23,10 @@ func simulations() (jobs []job) {
 		"adversary -row=10 -spoil -seeds 7",
 		"adversary -row=28 -first 7 -seeds 1",
 		"adversary -extra=starved -validators 9 -seeds 4",
+		"adversary -extra=siege -validators 7 -seeds 5",
+		"adversary -extra=siege -validators 19 -seeds 1",
+		"adversary -extra=oldreports -validators 4 -seeds 1",
+		"adversary -extra=latevoter -validators 7 -seeds 2",
 	} {
 		jobs = append(jobs, job{name: run, command: strings.Fields("bin/halyard-" + run + " -jobs 4")})
 	}

@@ -156,7 +156,7 @@ type modeChain struct {
 	reports []*block.Report
 	blocks  unit.Height
 
-	hasPauses bool
+	byReports bool      // as before there were pauses
 	unsettled int       // how many validators say so
 	reportAge unit.Time // of all reports, at their cut
 }
@@ -179,10 +179,10 @@ func (c *modeChain) block(after unit.Time, reporting, backedUp int) bool {
 	}
 	c.blocks++
 	step := Step{Terms: &g, Height: c.blocks, Last: last, Now: c.now, Reports: c.reports, Carried: carried}
-	if c.hasPauses {
-		c.Mode = c.Next(step)
-	} else {
+	if c.byReports {
 		c.Mode = c.NextByReports(step, nil)
+	} else {
+		c.Mode = c.Next(step)
 	}
 	return c.CancelOnly
 }
@@ -215,23 +215,5 @@ func TestNobodyCanHoldBlocksCancelOnly(t *testing.T) {
 	}
 	if spell := unit.Time(longest) * interval; spell < maxSpell || spell > 23*unit.Second || cancelOnly > blocks*11/100 {
 		t.Errorf("%d of %d blocks were cancel-only, for up to %v", cancelOnly, blocks, spell.Duration())
-	}
-}
-
-func TestAfterAHaltTradingWaitsToHearFromAQuorum(t *testing.T) {
-	c := newModeChain()
-	if c.block(4*unit.Second, validators, 0) {
-		t.Error("one slow height counted as a halt")
-	}
-	if !c.block(20*unit.Second, validators, 0) {
-		t.Error("the first block after a halt traded")
-	}
-	for range 10 {
-		if !c.block(interval, 2*faulty+2, 0) {
-			t.Fatal("trading resumed on the word of less than a quorum")
-		}
-	}
-	if c.block(interval, validators-faulty, 0) {
-		t.Error("f silent validators kept blocks cancel-only")
 	}
 }

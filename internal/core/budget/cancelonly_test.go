@@ -6,79 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
-
-// cancelOnlyAfterAHalt is how long blocks stay cancel-only after a gap, if one lane's cancels are backed up for so long.
-// So many validators say for 3 s that they were out of touch.
-func cancelOnlyAfterAHalt(t *testing.T, unsettled int, backlog unit.Time) unit.Time {
-	c := newModeChain()
-	c.block(interval, validators, 0)
-	c.unsettled = unsettled
-	c.block(15*unit.Second, validators, 1)
-	resumed := c.now
-	for c.CancelOnly {
-		if reloaded := ReadMode(wire.NewReader(c.Append(nil, false)), false); reloaded != c.Mode {
-			t.Fatalf("the mode %+v is read back as %+v", c.Mode, reloaded)
-		}
-		since := c.now + interval - resumed
-		if since > 3*unit.Second {
-			c.unsettled = 0
-		}
-		backedUp := 0
-		if since < backlog {
-			backedUp = 1
-		}
-		c.block(interval, validators, backedUp)
-	}
-	return c.now - resumed
-}
-
-func TestAfterAHaltTradingWaitsForTheCancelsOfOneLane(t *testing.T) {
-	const backlog = 6 * unit.Second
-	if spell := cancelOnlyAfterAHalt(t, validators, backlog); spell != backlog {
-		t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
-	}
-}
-
-func TestOneLaneCannotKeepBlocksCancelOnlyForLong(t *testing.T) {
-	const forEver = 3600 * unit.Second
-	if spell := cancelOnlyAfterAHalt(t, validators, forEver); spell > loneBacklogTime {
-		t.Errorf("one lane kept blocks cancel-only for %v after a halt", spell.Duration())
-	}
-	if spell := cancelOnlyAfterAHalt(t, faulty, forEver); spell > resumeGrace {
-		t.Errorf("liars made a gap by themselves, and then kept blocks cancel-only for %v", spell.Duration())
-	}
-}
-
-// Promise P52 gives a lone backlog 10 s. A liar can feign one for ever, so it cannot be given all that it asks for.
-func TestTradingWaitsTenSecondsForALoneBacklog(t *testing.T) {
-	for _, backlog := range []unit.Time{10 * unit.Second, 30 * unit.Second} {
-		if spell := cancelOnlyAfterAHalt(t, validators, backlog); spell != 10*unit.Second {
-			t.Errorf("trading resumed after %v, and the lane's cancels were through after %v", spell.Duration(), backlog.Duration())
-		}
-	}
-}
-
-// Liars keep quiet while blocks wait for one honest lane, and only then join it to make a third.
-func TestTheWaitForOneLaneCountsInTheLongestSpell(t *testing.T) {
-	c := newModeChain()
-	c.block(interval, validators, 0)
-	c.unsettled = validators
-	c.block(15*unit.Second, validators, 1)
-	c.unsettled = 0
-	resumed := c.now
-	for c.CancelOnly {
-		backedUp := 1
-		if c.now+interval-resumed >= loneBacklogTime {
-			backedUp += faulty
-		}
-		c.block(interval, validators, backedUp)
-	}
-	if spell := c.now - resumed; spell < maxSpell || spell > 23*unit.Second {
-		t.Errorf("blocks were cancel-only for %v at a stretch", spell.Duration())
-	}
-}
 
 // A host is a model of what a validator's cores spend. Every share is of all its cores, and at the peak.
 type host struct {
@@ -352,26 +280,5 @@ func TestAVeryLongGapIsAlwaysAHalt(t *testing.T) {
 		if got := c.block(gap, validators, 0); got != isHalt {
 			t.Errorf("after a second gap of %v, cancel-only is %v", gap.Duration(), got)
 		}
-	}
-}
-
-// Liars waste a height's turns, and then report nothing. Every quorum has a laggard, so cuts read old reports.
-func TestAHaltAmongLaggardsStopsFillsForAtMostFifteenSeconds(t *testing.T) {
-	if knownbug.Open(t, 742, "no order could fill for") {
-		return
-	}
-	const pace = 2 * unit.Second
-	c := newModeChain()
-	c.reportAge = 5500 * unit.Millisecond
-	if c.block(pace, validators-faulty, 0) {
-		t.Fatal("the lag alone made a block cancel-only")
-	}
-	traded := c.now
-	c.block(8*unit.Second, validators-faulty, 0)
-	for c.CancelOnly {
-		c.block(pace, validators-faulty, 0)
-	}
-	if wait := c.now - traded; wait > 15*unit.Second {
-		t.Errorf("no order could fill for %v", wait.Duration())
 	}
 }

@@ -3,13 +3,13 @@ package budget
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 func newPausingChain() *modeChain {
 	c := newModeChain()
-	c.hasPauses = true
 	c.block(interval, validators, 0)
 	return c
 }
@@ -66,10 +66,10 @@ func TestAPauseAndASpellTogetherAreNoLongerThanASpell(t *testing.T) {
 }
 
 func TestAHaltThatProtocol3HadNotEndedGetsAPause(t *testing.T) {
-	c := newModeChain()
+	c := newResumingChain()
 	c.block(interval, validators, 0)
 	c.block(6*unit.Second, validators, 0)
-	c.hasPauses = true
+	c.byReports = false
 	if got := c.untilTrading(t, validators, 0); got != longestPause {
 		t.Errorf("blocks were cancel-only for %v", got.Duration())
 	}
@@ -89,5 +89,38 @@ func TestALongStallGivesACancelOnlyBlockWhereNoGapIsAHalt(t *testing.T) {
 		if got := first.Next(step).CancelOnly; got != c.want {
 			t.Errorf("after %d empty blocks and %d s, cancel-only is %v", c.empty, c.gap, got)
 		}
+	}
+}
+
+// waitAmongLaggards is how long no order can fill if liars waste a height's turns for so long, and then report nothing.
+// Every quorum has a laggard, so cuts read old reports.
+func waitAmongLaggards(t *testing.T, gap unit.Time) unit.Time {
+	const pace = 2 * unit.Second
+	c := newModeChain()
+	c.reportAge = 5500 * unit.Millisecond
+	if c.block(pace, validators-faulty, 0) {
+		t.Fatal("the lag alone made a block cancel-only")
+	}
+	traded := c.now
+	c.block(gap, validators-faulty, 0)
+	for c.CancelOnly {
+		c.block(pace, validators-faulty, 0)
+	}
+	return c.now - traded
+}
+
+func TestAHaltAmongLaggardsStopsFillsForAtMostFifteenSeconds(t *testing.T) {
+	if wait := waitAmongLaggards(t, 8*unit.Second); wait != 10*unit.Second {
+		t.Errorf("no order could fill for %v", wait.Duration())
+	}
+}
+
+// On slow hosts each of the liars' rounds takes over a second.
+func TestTwelveWastedRoundsAmongLaggardsStopFillsForAtMostFifteenSeconds(t *testing.T) {
+	if knownbug.Open(t, 742, "no order could fill for") {
+		return
+	}
+	if wait := waitAmongLaggards(t, 13*unit.Second); wait > 15*unit.Second {
+		t.Errorf("no order could fill for %v", wait.Duration())
 	}
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // since is the first protocol in which floors bind.
-const since = genesis.Protocol4 + 1
+const since = genesis.Protocol4
 
 // Binds reports whether the cuts of a protocol are held to floors.
 func Binds(p genesis.Protocol) bool { return p >= since }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -14,6 +15,7 @@ import (
 func cancelOnlyWhileALaneIsRead(t *testing.T, quorumWasLost bool, backlog unit.Time, thenSilent bool) unit.Time {
 	const slowLane = 3
 	g := testkit.Genesis(4, 1, "maker")
+	g.Upgrade.Founding = genesis.Protocol3 // Later ones pause, whatever the lanes hold.
 	g.Rules.HaltGap = 5 * unit.Second
 	c := newChain(t, g)
 	c.open(0, nil)

@@ -22,7 +22,7 @@ func (v *venue) openOrders(name string) (ids []unit.ID) {
 	return ids
 }
 
-func TestNothingTakesLiquidityAfterAHaltUntilAQuorumHasReported(t *testing.T) {
+func TestNothingTakesLiquidityInThePauseAfterAHalt(t *testing.T) {
 	g := testkit.Genesis(4, 1, "maker", "taker")
 	g.Rules.HaltGap = 5 * unit.Second
 	addAccount(g, "gambler", 60, 100)
@@ -45,9 +45,10 @@ func TestNothingTakesLiquidityAfterAHaltUntilAQuorumHasReported(t *testing.T) {
 		t.Errorf("a crossing order and a quote were %s", got)
 	}
 	var cancelOnly int
+	resumed, pause := r.Header.Time, (20*unit.Second+g.Rules.BlockInterval)/4
 	for ; r.Header.CancelOnly; r = v.commit() {
 		cancelOnly++
-		if len(r.Fills) > 0 || len(v.openOrders("guarded")) != 1 || cancelOnly > 4 {
+		if len(r.Fills) > 0 || len(v.openOrders("guarded")) != 1 || r.Header.Time-resumed >= pause {
 			t.Fatalf("cancel-only block %d has the fills %+v", cancelOnly, r.Fills)
 		}
 	}

@@ -21,9 +21,6 @@ func TestTinyOrdersAreMetBeforeAWorsePrice(t *testing.T) {
 
 // Blocks come 2 s apart, and their cuts read no fresh report.
 func TestSlicesTradeWheneverOtherOrdersDo(t *testing.T) {
-	if knownbug.Open(t, 940, "[1-9][0-9]* takers traded, and no slice") {
-		return
-	}
 	v := newGuardedVenue(t)
 	twap := envelope.Order{Side: unit.Sell, Size: 300, Price: 1, Expiry: 1000}
 	twap.SetSchedule(envelope.Schedule{Slices: 30, Seconds: 1, Slippage: 20_000})

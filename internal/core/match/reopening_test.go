@@ -4,17 +4,19 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // newGuardedVenue has a maker, and an account "long" that holds 100 lots.
-func newGuardedVenue(t *testing.T) *venue {
+func newGuardedVenue(t *testing.T) *venue { return newGuardedVenueOf(t, genesis.Newest) }
+
+func newGuardedVenueOf(t *testing.T, protocol genesis.Protocol) *venue {
 	g := testkit.Genesis(4, 1, "maker")
+	g.Upgrade.Founding = protocol
 	g.Rules.HaltGap = 5 * unit.Second
 	addAccount(g, "long", 100_000, 100)
 	addAccount(g, "short", 100_000, -100)
@@ -261,8 +263,9 @@ func TestAStopTakesAFarBidOnceItHasBeenDueForFiveSeconds(t *testing.T) {
 	}
 }
 
+// From protocol 4 the voters' floors see to that.
 func TestASliceWaitsForTheCancelsOfAStall(t *testing.T) {
-	v := newGuardedVenue(t)
+	v := newGuardedVenueOf(t, genesis.Protocol3)
 	twap := envelope.Order{Side: unit.Sell, Size: 100, Price: 1, Expiry: 1000}
 	twap.SetSchedule(envelope.Schedule{Slices: 10, Seconds: 1, Slippage: 20_000})
 	v.commit(v.bid(100, 99_900), v.sign("long", testkit.Place(twap)))
@@ -283,27 +286,6 @@ func TestASliceWaitsForTheCancelsOfAStall(t *testing.T) {
 		v.state, v.height = r.State, v.height+1
 		if len(r.Fills) != b.fills {
 			t.Errorf("%s: the block has %d fills", b.name, len(r.Fills))
-		}
-	}
-}
-
-// Cuts read nothing, and no gap between them is long enough for the book to reopen. A received cancel may wait in any lane.
-func TestASliceWaitsForCancelsWhileBlocksComeAndReadNothing(t *testing.T) {
-	if knownbug.Open(t, 1710, "a slice trades .* after any lane was last read") {
-		return
-	}
-	v := newGuardedVenue(t)
-	twap := envelope.Order{Side: unit.Sell, Size: 100, Price: 1, Expiry: 1000}
-	twap.SetSchedule(envelope.Schedule{Slices: 10, Seconds: 1, Slippage: 20_000})
-	v.commit(v.bid(100, 99_900), v.sign("long", testkit.Place(twap)))
-	lastRead := v.state.Time()
-	for range 6 {
-		v.time = v.state.Time() + 500*unit.Millisecond
-		r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut()})
-		v.matcher.Commit()
-		v.state, v.height = r.State, v.height+1
-		if unread := v.time - lastRead; unread > lane.LongestHiding && len(r.Fills) > 0 {
-			t.Errorf("a slice trades %v after any lane was last read", unread.Duration())
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -37,22 +36,6 @@ func TestBooksAreNotGivenUpForLiarsAndTwoLostDisks(t *testing.T) {
 			t.Fatalf("%d sound books of 60 are given up after %v", books, waited.Duration())
 		}
 	}
-}
-
-// Its host is starved, or it has a backlog of signatures.
-func TestAWitnessThatVerifiesLateKnowsHowOldACancelIs(t *testing.T) {
-	if knownbug.Open(t, 131, "lets a taker pass") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
-		pushNew(t, nodes[honestLane], lanetest.Cancels)
-		time.Sleep(tooLong.Duration())
-		pushNew(t, nodes[lyingLane], lanetest.Orders)
-		if err := judgeLane(t, nodes[0], lyingLane); !errors.Is(err, ErrNotLevel) {
-			t.Errorf("the witness lets a taker pass a cancel that is %v older: %v", tooLong.Duration(), err)
-		}
-	})
 }
 
 // Trading waits after a halt until the lanes have drained, so that must not take a block for each restart.

@@ -55,20 +55,6 @@ func TestInARowACutGetsNoVoteBeforeItsTime(t *testing.T) {
 	}
 }
 
-func TestLiarsEmptyBlocksDoNotMakeAnHonestCutReadNothing(t *testing.T) {
-	v := newNetwork(t).validators[0]
-	v.Lanes = allHasSpread{v.Lanes}
-	head := v.Head.Load()
-	head.Idle = emptyBlocksPerRenewal - 1
-	if v.cutAfter(head)[1] != head.State.Cut()[1] {
-		t.Error("a stall that liars cannot explain does not renew the credit")
-	}
-	v.wasteATurn()
-	if v.cutAfter(head)[1] == head.State.Cut()[1] {
-		t.Error("in a row, the cut reads nothing")
-	}
-}
-
 // allHasSpread is gossip whose every batch is widely held.
 type allHasSpread struct{ Lanes }
 

@@ -51,8 +51,13 @@ func (n *network) Round() (uint64, int32) { return uint64(n.height()) + 1, 0 }
 func (n *network) height() unit.Height    { return n.validators[0].Head.Load().Height }
 
 func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
+	return newNetworkOf(t, genesis.Newest, changes...)
+}
+
+func newNetworkOf(t *testing.T, protocol genesis.Protocol, changes ...func(*genesis.Rules)) *network {
 	const size = 4
 	n := &network{T: t, genesis: testkit.Genesis(size, 1, "ana", "ben"), orders: meshtest.New(t, size)}
+	n.genesis.Upgrade.Founding = protocol
 	n.genesis.Rules.BlockInterval = 10 * unit.Millisecond
 	n.genesis.Rules.ReportLife = 3600 * unit.Second // one report lasts the test
 	for _, change := range changes {

@@ -3,8 +3,6 @@ package witness
 import (
 	"context"
 	"errors"
-	"math"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +22,10 @@ type savingOnly struct {
 func (savingOnly) Behind() bool { return true }
 
 func (savingOnly) Judge(_, _ block.Cut, _ lane.Credits) error { return errors.New("it cannot tell") }
+
+func (savingOnly) CheckCredit(_, _ block.Cut, _ lane.Credits, _ block.Cut) error {
+	return errors.New("it cannot tell")
+}
 
 func (l savingOnly) Save(height unit.Height, from, to block.Cut) func() error {
 	l.saves.Add(1)
@@ -56,58 +58,5 @@ func TestABlockWithFewWitnessesIsSavedByWhoeverVotesForIt(t *testing.T) {
 	defer cancel()
 	if !n.validators[bookless].AwaitSaved(patient, txs) || saves.Load() == 0 {
 		t.Error("a validator that can get the batches does not save them and vote")
-	}
-}
-
-// An overtaken validator holds an assured cancel that every cut passes.
-type overtaken struct {
-	savingOnly
-	asked func()
-}
-
-func (l overtaken) PassesAssured(_, _ block.Cut, _ lane.Credits) bool {
-	l.asked()
-	return true
-}
-
-func TestAHolderDoesNotVoteForABlockThatPassesAnAssuredCancel(t *testing.T) {
-	n := newNetwork(t)
-	holder := n.validators[3]
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var saves atomic.Int32
-	holder.Lanes = overtaken{savingOnly{holder.Lanes, &saves}, cancel}
-	if holder.AwaitSaved(ctx, n.propose(0)) || saves.Load() > 0 {
-		t.Error("it gives its word for the block")
-	}
-}
-
-// An objecting validator finds every cut level, but carries a cancel from before a restart that they all leave out.
-type objecting struct{ Lanes }
-
-func (objecting) PassesAssured(_, _ block.Cut, _ lane.Credits) bool { return true }
-
-func TestAHolderDoesNotWitnessALevelCutThatPassesAnAssuredCancel(t *testing.T) {
-	n := newNetwork(t)
-	n.validators[1].Lanes = objecting{n.validators[1].Lanes}
-	q := Request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, len(n.validators))}
-	if err := n.ask(q, time.Minute); !errors.Is(err, errPassesAssured) {
-		t.Errorf("its answer is %v", err)
-	}
-}
-
-// A skipping validator passes over all that the lanes have carried so far.
-type skipping struct{ Lanes }
-
-func (skipping) StartAfter(from block.Cut) block.Cut {
-	return slices.Repeat(block.Cut{{Incarnation: math.MaxUint64}}, len(from))
-}
-
-func TestACutLeavesASkippedLaneWhereItWasIfItReadsNoneOfIt(t *testing.T) {
-	proposer := newNetwork(t).validators[0]
-	proposer.Lanes = skipping{proposer.Lanes}
-	head := proposer.Head.Load()
-	if cut := proposer.cutAfter(head); !slices.Equal(cut, head.State.NextCut()) {
-		t.Errorf("the cut is %v", cut)
 	}
 }

@@ -2,12 +2,10 @@ package witness
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -82,20 +80,6 @@ func TestEachEmptyBlockRaisesTheLimitOnAMatchAndStopsNoClockByItself(t *testing.
 			if v.IsMatching(0) != stopsClock {
 				t.Errorf("after %d empty blocks, that a match of %v stops the clock is %v", empty, lasted, !stopsClock)
 			}
-		}
-		n.decide(0, nil)
-	}
-}
-
-func TestALongRunOfEmptyBlocksBringsACutThatReadsNothing(t *testing.T) {
-	n := newNetwork(t)
-	n.send(2, "ana", envelope.Action{Kind: envelope.CancelAll}, 0)
-	v := n.validators[0]
-	for empty := range emptyBlocksPerRenewal + 1 {
-		head := v.Head.Load()
-		readsNothing := slices.Equal(v.cutAfter(head), head.State.Cut())
-		if readsNothing != (empty == emptyBlocksPerRenewal-1) {
-			t.Errorf("after %d empty blocks, that the first cut reads nothing is %v", empty, readsNothing)
 		}
 		n.decide(0, nil)
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -84,14 +83,6 @@ func TestWhatAWitnessRefuses(t *testing.T) {
 		"a time in the future": func(_ *network, q *Request) { q.Time += 3600 * unit.Second },
 		"a time long past":     func(_ *network, q *Request) { q.Time -= 3600 * unit.Second },
 		"too few lanes":        func(_ *network, q *Request) { q.Cut = q.Cut[1:] },
-		"a cut that hides a cancel": func(n *network, q *Request) {
-			n.send(2, "ana", envelope.Action{Kind: envelope.CancelAll}, 1)
-			time.Sleep((lane.LevelTolerance + 100*unit.Millisecond).Duration())
-			n.send(0, "ben", order(unit.Buy), 1)
-			witness := n.validators[1]
-			q.Cut, q.Time = witness.cutAfter(witness.Head.Load()), unit.TimeOf(time.Now())
-			q.Cut[2] = block.Tip{}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

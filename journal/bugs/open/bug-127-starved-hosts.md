@@ -111,3 +111,8 @@ Refusals of the overload's orders still came 30 s after its end. So what is left
 
 **That rule was taken back,** since it weakened P52: see [bug 1443](../fixed/ordering/bug-1443-slow-blocks-on-older-reports.md).
 `TestSlowBlocksThatLeaveABacklogAreNotCancelOnlyForLong` is the expected failure again. It shows the spell that a backlog in the lanes causes, and not the sockets.
+
+## With floors
+
+Protocol 4 removes the second cause: nobody refuses a cut for the order in which a backlog came. The bound is unchanged otherwise, and the expected failure fails under [the pause](../../decisions/consensus/voting-by-floors.md#the-pause) too.
+Slow blocks with no fresh reports are each a halt. Letting every second one trade would fill quotes whose cancels are unread in sockets, so that was not done. The starved hosts were not run again.

@@ -89,3 +89,13 @@ The rule for old cuts was read for a halt on a locked block or on slow hosts, an
 missed the liar's block. It now sends a taker for every cut, and fails if it cannot be set up.
 
 **Opened again.** A stated limit is no fix. `TestLiarsCannotKeepAnEndorsementForALaterRound` shows the bug as an expected failure, beside the test of its bound.
+
+## The bound with floors
+
+From protocol 4, [floors](../../decisions/consensus/voting-by-floors.md) close two of the three ways.
+
+- The late choice among takers is gone. Cuts that read nothing are refused a second after a receipt, and the cut that reads the chosen taker must have every cancel that is a second older than the choice.
+- The word of f+1 no longer carries an old cut past a received cancel. A cut's announcement counts for its round and the next, and after that it is judged by the floors of the moment (`TestWhichBlocksMeetAVotersFloors`).
+
+What stays is a block for which 40 of 60 prevoted in one round, which is the option that the proof above shows to be unavoidable. It lasts for the liars' turns in a row, at about 0.7 s each. It holds no taker that came over a second after a receipt.
+The expected failure still shows that f+1 prevotes stay an endorsement, which now matters only for cancels that have no receipt.

@@ -107,3 +107,9 @@ The proposer's request for the next height had ended their first reading of that
 
 A reading now dates a cut from the last one that was given up (`firstNamed`). That hides no cancel, since a cut names its batches by their hashes. `TestALaggardDatesACutByItsFirstRead` fails without it.
 Seeds 11 to 26 then passed. The bug stays open, since its expected failure is unchanged.
+
+## The bound with the pause
+
+From protocol 4 [a pause](../../decisions/consensus/voting-by-floors.md#the-pause) follows a halt, whatever the reports say. A gap of 8 s now stops fills for 10 s, where it was 16, and that test passes.
+The failed rounds remain, so a gap of over 12 s still breaks the 15 s. The expected failure is now `TestTwelveWastedRoundsAmongLaggardsStopFillsForAtMostFifteenSeconds`.
+Seeds 11 to 26 of `deserted` on 10 validators pass before and after. Their longest stalls average 5.7 s on a55afadd and 5.6 s with floors.

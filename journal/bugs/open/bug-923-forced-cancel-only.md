@@ -11,3 +11,8 @@ And a true backlog in 20 to 40 of 60 lanes loses half of its protection, so `Tes
 That also rules out going by the backlog that cuts show. Whatever protects f+1 honest lanes can be claimed by f liars and one.
 
 **The expected failure.** `TestLiarsAndOneBusyLaneDoNotStopTrading` gets a spell of 22 s. It does not show the flood of early cancels.
+
+## With floors
+
+The spells stay, since [floors](../../decisions/consensus/voting-by-floors.md) protect only cancels that have a receipt, and an overload is when receipts stop. So the bound is as it was: about 22 s at a stretch, and a tenth of all time.
+What has gone is the wait of up to 10 s after a halt, which one liar could get by feigning a backlog.

@@ -22,7 +22,7 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 | W9 | A quorum that runs is back (P41) | Back in part | [Bug 166](../../bugs/fixed/consensus/bug-166-recorded-precommit-kept-back.md) is fixed, by keeping the commit beside the record. The bound stays for a commit that nobody has. That file [is now synced](../../bugs/fixed/consensus/bug-1602-last-commit-not-kept.md) |
 | W10 | A laggard validates without stalling (P46) | Bounded | It needs f+2 with timely gossip: [bug 118](../../bugs/fixed/ordering/bug-118-laggards-are-waited-for.md), judged below. That fills stopped altogether was [bug 925](../../bugs/fixed/ordering/bug-925-laggards-stop-fills.md), which is fixed |
 | W11 | No cancel is refused for load (P50) | Open | The bound for old cancels is gone: [bug 135](../../bugs/open/bug-135-late-cancels.md) |
-| W12 | No taker passes a cancel (P51) | Open | The bound for liars is gone: bugs [67](../../bugs/open/bug-67-kept-cut.md) and [131](../../bugs/open/bug-131-late-witness.md) |
+| W12 | No taker passes a cancel (P51) | Open | The bound for liars is gone: bugs [67](../../bugs/open/bug-67-kept-cut.md) and [131](../../bugs/fixed/ordering/bug-131-late-witness.md) |
 | W13 | No received cancel is passed after a halt (P52) | Back | A validator calls received only what its lane can drain, so the bound of 10 s touches no such cancel: [bug 134](../../bugs/fixed/ordering/bug-134-one-lanes-backlog.md) |
 | W14 | A stop fires in its first block (P54) | Bounded | The 5 s near the index are the price of [bug 146](../../bugs/fixed/matching/bug-146-stop-after-a-short-halt.md), which measured it. For stale pools see [bug 119](../../bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md), judged below |
 | W15 | An observer loses nothing that it received (P81) | Bounded | The price of [bug 254](../../bugs/fixed/clients/bug-254-order-resent-without-its-cancel.md): a crowded observer gives an order up rather than send it without its cancel. The brief lets an order be lost |

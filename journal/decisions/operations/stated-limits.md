@@ -16,7 +16,7 @@ None is a promise of the brief: those speak of committed cancels, of f faults, a
 | [118](../../bugs/fixed/ordering/bug-118-laggards-are-waited-for.md) | The brief's own case, 19 down and 20 lagging, leaves 21 and does not wait. The old test had only four validators, so the new one adds both sides of the bound among 60 | `TestALaggardVotesWithoutTheOrders` |
 | [119](../../bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md) | The three who could bear the loss are all the parties that there are. Settling a dead market would bound the wait, and does not change the rule | `TestAStopFiresThoughAnotherMarketIsStale` |
 | [130](../../bugs/open/bug-130-liars-put-off-a-reset.md) | The argument covers one download. The other two and the 22 minutes are choices, and could be smaller. But it takes every honest book to be lost, which is far over f, and costs only time | `TestALiarWithATrueCopyPutsOffAResetOnlyForItsDownloads`, beside `TestLiarsGainNothingByKeepingTheirOffersBack` |
-| [131](../../bugs/open/bug-131-late-witness.md) | The plan's argument is about a block's bytes, and does not fit: this is a witness's local judgement. The one that holds is that a paused witness cannot tell its pause from a slow link. A witness with a backlog could refuse to sign, but in an overload all would, and trading would stop. So its lateness counts as the link's | `TestAWitnessThatVerifiesLateHidesACancelForNoLongerThanThat` |
+| [131](../../bugs/fixed/ordering/bug-131-late-witness.md) | The plan's argument is about a block's bytes, and does not fit: this is a witness's local judgement. The one that holds is that a paused witness cannot tell its pause from a slow link. A witness with a backlog could refuse to sign, but in an overload all would, and trading would stop. So its lateness counts as the link's | `TestAWitnessThatVerifiesLateHidesACancelForNoLongerThanThat` |
 | [134](../../bugs/fixed/ordering/bug-134-one-lanes-backlog.md) | Any wait for one lane is a wait that one liar can impose. Only the number is open | `TestTradingWaitsTenSecondsForALoneBacklog` |
 | [135](../../bugs/open/bug-135-late-cancels.md) | P50 always spoke of a current validator, and one that is 30 s behind is not. The refusal is true | `TestATrailingValidatorTakesARefusedLateCancelOnceItIsSignedAgain` |
 | [136](../../bugs/open/bug-136-second-height-in-doubt.md) | It takes over f only if a validator counts as faulty until its doubt ends, and not just until it votes again. The promise now says so. The wait is not proved to be needed, but to drop it would risk a double vote to save time | `TestAValidatorThatCameBackToALockWaitsOnlyForTheSilentPeer` |

@@ -1,6 +1,6 @@
 # No lane blocks a cut, and the level check is never off
 
-Status: current.
+Status: replaced by [voting by floors](../consensus/voting-by-floors.md).
 
 **Decision.** Witnesses always check that a cut is level. To make that safe for trading, a witness makes room for whatever a cut names,
 insists only on what a proposer could have got from it, and sends what is missing. A proposer whose cut fails tries a fallback in the same turn.

@@ -197,7 +197,7 @@ summed over their runs. Such a row may count more than that one promise.
 | P48 | A node fetches what it jumped over | Kept | 131 |  |
 | P49 | Bounds hold under any load | **Broken** by [bug 127](../../bugs/open/bug-127-starved-hosts.md), as `floods` shows | None |  |
 | P50 | Cancels are not refused for load | **Broken** by [bug 135](../../bugs/open/bug-135-late-cancels.md) | 5,100 | `cancels_pass` 619 |
-| P51 | A received cancel is not passed over | **Broken** by [bug 67](../../bugs/open/bug-67-kept-cut.md), [bug 131](../../bugs/open/bug-131-late-witness.md), [bug 147](../../bugs/fixed/ordering/bug-147-cancel-shelved-in-a-halt.md), [bug 198](../../bugs/fixed/matching/bug-198-early-cancel-is-not-kept.md) and [bug 252](../../bugs/fixed/ordering/bug-252-crash-loop-delays-cancels.md), as the case of 198 shows | 67,784 | `no_stale_fill` 108,346 |
+| P51 | A received cancel is not passed over | **Broken** by [bug 67](../../bugs/open/bug-67-kept-cut.md), [bug 131](../../bugs/fixed/ordering/bug-131-late-witness.md), [bug 147](../../bugs/fixed/ordering/bug-147-cancel-shelved-in-a-halt.md), [bug 198](../../bugs/fixed/matching/bug-198-early-cancel-is-not-kept.md) and [bug 252](../../bugs/fixed/ordering/bug-252-crash-loop-delays-cancels.md), as the case of 198 shows | 67,784 | `no_stale_fill` 108,346 |
 | P52 | Cancel-only blocks follow a halt | **Broken** by [bug 67](../../bugs/open/bug-67-kept-cut.md), [bug 134](../../bugs/fixed/ordering/bug-134-one-lanes-backlog.md), [bug 147](../../bugs/fixed/ordering/bug-147-cancel-shelved-in-a-halt.md) and [bug 252](../../bugs/fixed/ordering/bug-252-crash-loop-delays-cancels.md) | 80 | `no_stale_fill` 108,346, `cancel_only` 1,097 |
 | P53 | Cancel-only blocks are bounded | **Broken** by [bug 127](../../bugs/open/bug-127-starved-hosts.md) | 472 | `cancel_only` 1,097 |
 | P54 | Stops fire on time | **Broken** by [bug 119](../../bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md), as its case shows | 196,972 | `triggers` 28,723 |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
@@ -61,6 +62,22 @@ func (s *lanes) Judge(from, to block.Cut, credits lane.Credits) error {
 		return nil
 	}
 	return s.Lanes.Judge(from, to, credits)
+}
+
+// FloorsAt lets a liar propose and vote for a cut that falls short of its floors.
+func (s *lanes) FloorsAt(then floor.Instant) block.Cut {
+	if s.does(workload.UnlevelCut) {
+		return nil
+	}
+	return s.Lanes.FloorsAt(then)
+}
+
+// Claimed keeps a hiding cut from being raised to what others claim.
+func (s *lanes) Claimed(power int64) block.Cut {
+	if s.hiding.Load() != nil {
+		return nil
+	}
+	return s.Lanes.Claimed(power)
 }
 
 func (s *lanes) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error) {

@@ -81,11 +81,14 @@ func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) blo
 		return c.Lanes.Choose(from, credits, room)
 	}
 	time.Sleep(a.censors.stall)
-	cut := c.Lanes.Choose(from, credits, room)
+	allowed := slices.Clone(credits)
 	for _, m := range a.censors.lanes {
-		if int(m.id) < len(cut) { // A newcomer has no lane until its decree commits.
-			cut[m.id] = from[m.id]
+		if int(m.id) < len(allowed) { // A newcomer has no lane until its decree commits.
+			allowed[m.id] = 0
 		}
+	}
+	cut := c.Lanes.Choose(from, allowed, room)
+	for _, m := range a.censors.lanes {
 		if a.censors.skipsRuns {
 			pastRun := slices.Clone(from)
 			pastRun[m.id].Number = math.MaxUint64

@@ -101,7 +101,7 @@ func (w *world) besiege(trick ruse, blindPower int64) {
 	censors := &censorship{lanes: []*machine{origin}, skipsRuns: trick == originRestart || trick == pausedRestart}
 	if trick == slicesOnly {
 		// The liars stretch their adjacent turns, with no gap that is long enough to look like a stall.
-		censors.lanes, censors.stall = w.machines, 400*time.Millisecond
+		censors.lanes, censors.stall = w.machines, 200*time.Millisecond
 		liarOpens := func() bool { return w.machines[w.turn.Rota.Opener(0)].liar }
 		poll(10*time.Second, func() bool { return !liarOpens() })
 		poll(10*time.Second, liarOpens)

@@ -58,7 +58,7 @@ the direct push, the earlier batches, the lower tolerance and the wait for verif
 
 ## Attempts to break the fix
 
-A witness that verifies a cancel late still lets a taker pass it, which is [bug 131](../../open/bug-131-late-witness.md). The direct copies were only read: no batch goes straight to the peers twice, and none does so for a cancel's sake while its lane is beyond its quota.
+A witness that verifies a cancel late still lets a taker pass it, which is [bug 131](bug-131-late-witness.md). The direct copies were only read: no batch goes straight to the peers twice, and none does so for a cancel's sake while its lane is beyond its quota.
 On seven real validators at a small load, with round trips of up to 233 ms, no witness refused an honest cut in `wasted-turns.toml`, and `false-order.toml` and `always-on.toml` kept every promise.
 
 A reviewer later asked whether it is a bug that these copies ignore `gossip.direct_kib_s`. It is the cost that is listed above, and the setting's own comment names the exception.

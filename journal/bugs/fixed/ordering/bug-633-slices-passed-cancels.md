@@ -18,4 +18,4 @@ It costs a slice a block or two after a stall, and nothing otherwise. `TestASlic
 
 A later review found a further cost, which was not measured. Slices go on waiting, though other orders trade, for as long as gaps of over 1.5 s recur and the reports that cuts read are over 1 s old.
 
-The rule misses a stall in which blocks keep coming and read nothing. That is [bug 1710](../../open/bug-1710-slices-in-blocks-that-read-nothing.md).
+The rule misses a stall in which blocks keep coming and read nothing. That is [bug 1710](bug-1710-slices-in-blocks-that-read-nothing.md).

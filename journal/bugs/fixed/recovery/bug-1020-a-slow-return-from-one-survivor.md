@@ -8,4 +8,4 @@
 
 **The tests.** `TestAnEmptyDiskDoesNotKeepAHaltedChainWaiting`.
 
-**Later.** The same case took 20.5 s on a very busy machine. The failed round is [bug 1711](../../open/bug-1711-a-lone-book-offers-a-cut.md).
+**Later.** The same case took 20.5 s on a very busy machine. The failed round is [bug 1711](../consensus/bug-1711-a-lone-book-offers-a-cut.md).

@@ -1,6 +1,8 @@
 # Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing
 
-**Status: open.** The last check of the promises found it. No fix has been tried, since the release's code was by then frozen.
+**Status: fixed.** [The last section](#closed) says how. The rest is as it stood while the bug was open.
+
+The last check of the promises found it. No fix has been tried, since the release's code was by then frozen.
 
 ## How it showed
 
@@ -21,7 +23,7 @@ Neither slice filled the cancelled quotes, but no rule kept it from them.
 
 ## Cause
 
-It is what the fix of [bug 633](../fixed/ordering/bug-633-slices-passed-cancels.md) left. `Judge` and `PassesAssured` compare a cancel with the freshest batch that a cut reads, so a cut that reads nothing passes both.
+It is what the fix of [bug 633](bug-633-slices-passed-cancels.md) left. `Judge` and `PassesAssured` compare a cancel with the freshest batch that a cut reads, so a cut that reads nothing passes both.
 A slice needs no batch, as it goes by the cut's time. Its only guard is `Draft.SlicesWait`, which looks at the age of the reports only while the book reopens: after cancel-only blocks, or after a gap of over 1.5 s **between two blocks**.
 Here no gap was over 1.07 s. So the lanes went unread for 3.65 s, and the ledger saw no stall.
 
@@ -36,8 +38,8 @@ A trial of those two functions, with such adverts and ages, gave empty cuts at 0
 So this run had two faulty validators of four, which is over f. The storm holds a validator to its receipts while it stays well itself. But by reading, the bug needs no more than f:
 liars with turns in a row may propose cuts that read nothing, under 1.5 s apart, and their own TWAPs then trade. One gap of 1.25 to 1.5 s before such a cut is enough too. Neither was run on real processes.
 
-It is not [bug 67](bug-67-kept-cut.md), since each block committed within 60 ms of its cut, nor [131](bug-131-late-witness.md), since no arrival time was compared. No honest validator had restarted, as in [1673](bug-1673-holders-give-up.md).
-[Bug 940](bug-940-slices-wait.md) is the opposite fault of the same guard. Nor is it recent: the test fails alike on a337579a, and `SlicesWait`, `OnlyHeld` and `OnlySpread` have not changed since.
+It is not [bug 67](../../open/bug-67-kept-cut.md), since each block committed within 60 ms of its cut, nor [131](bug-131-late-witness.md), since no arrival time was compared. No honest validator had restarted, as in [1673](../../open/bug-1673-holders-give-up.md).
+[Bug 940](../matching/bug-940-slices-wait.md) is the opposite fault of the same guard. Nor is it recent: the test fails alike on a337579a, and `SlicesWait`, `OnlyHeld` and `OnlySpread` have not changed since.
 
 ## What to try
 
@@ -47,3 +49,10 @@ It also changes the first case of `TestASliceWaitsForTheCancelsOfAStall`, which 
 ## Test
 
 `TestASliceWaitsForCancelsWhileBlocksComeAndReadNothing`, in `internal/core/match`, is expected to fail. Blocks come 0.5 s apart and read nothing, and slices trade 2 and 3 s after the last cut that read a lane.
+
+## Closed
+
+From protocol 4, by [floors](../../../decisions/consensus/voting-by-floors.md), which bind a cut that reads nothing like any other. A cut counts as heard of no sooner than its date, by which slices fall due.
+
+The test is the adversary's `-extra=siege -validators 19 -seeds 1`, of whole validators. With `-protocol=3` a slice takes the quote 1.86 s after the receipt.
+The expected failure tested the matcher alone, which no longer has a rule for this, and is deleted.

@@ -1,13 +1,15 @@
 # Bug 131: a witness that verifies late lets a taker pass an old cancel
 
-**Status: open.** [A review](../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
+**Status: fixed.** [The last section](#closed) says how. The rest is as it stood while the bug was open.
+
+[A review](../../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
 It was found by our developers or reviewers, while they worked on earlier fixes.
 
 The guarantees said, from reading alone, that liars and a witness whose gossip is late could hide a cancel for over 1.25 s. P51 makes no such exception, and the fix of
-[bug 114](../fixed/ordering/bug-114-relay-hides-a-cancel.md) left it. Two tests of the witness's judgement then showed it. In each, a witness found a cut level that read a liar's taker and left out a cancel which
+[bug 114](bug-114-relay-hides-a-cancel.md) left it. Two tests of the witness's judgement then showed it. In each, a witness found a cut level that read a liar's taker and left out a cancel which
 had come to it 1.251 s earlier. In one its book had trailed, and in the other it had verified nothing meanwhile. No block was committed in them.
 
 It also takes lying proposers for all that time, since an honest one would read the cancel.
@@ -28,7 +30,7 @@ So it could have witnesses insist on a batch that the proposer cannot have, and 
 
 ## An attempt that has every holder judge
 
-The fix of [bug 1164](../fixed/ordering/bug-1164-a-third-assures-a-cancel.md) does not close this: the expected failure still fails. And f liars and two validators that lack the cancel make the f+2 prevotes on which every holder then votes.
+The fix of [bug 1164](bug-1164-a-third-assures-a-cancel.md) does not close this: the expected failure still fails. And f liars and two validators that lack the cancel make the f+2 prevotes on which every holder then votes.
 
 So a veto was built. A validator that had held a batch for over a second, which the cut left out, took no word short of a quorum's, and read and judged the cut itself.
 It counted a batch as assured at 21 adverts of 60, since liars may advertise to the origin alone. Every quorum has two honest holders, so that would cover a paused witness too.
@@ -52,4 +54,11 @@ A test then showed that the fix was incomplete: only a batch's first copy counte
 
 **Opened again.** A stated limit is no fix. `TestAWitnessThatVerifiesLateKnowsHowOldACancelIs` shows the bug as an expected failure, beside the test of its bound.
 
-[The patch of the veto](../../decisions/ordering/holders-veto.patch) is kept.
+[The patch of the veto](../../../decisions/ordering/holders-veto.patch) is kept.
+
+## Closed
+
+From protocol 4, by [floors](../../../decisions/consensus/voting-by-floors.md). No batch's time of arrival is used: a late validator has either given no floor, or insists on it.
+
+The test is the adversary's `-extra=siege -validators 7 -first 5 -seeds 1`, of whole validators. With `-protocol=3`, an order that was signed 1.40 s after the receipt takes the quote.
+The expected failure tested the level check, which protocol 3 keeps until its decree, and is deleted.

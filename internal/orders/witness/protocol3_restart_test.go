@@ -12,7 +12,7 @@ import (
 )
 
 func TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsRight(t *testing.T) {
-	n := newNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
+	n := newLevelNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
 	late := n.validators[1]
 	first := n.propose(0)
 	meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(late.witnessed.Load()) > 0 })
@@ -30,7 +30,7 @@ func TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsRight(t *testing
 func TestAValidatorThatStartedWithItsClockBehindStillWaitsForAHalt(t *testing.T) {
 	for name, off := range map[string]time.Duration{"control": 0, "behind": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
+			n := newLevelNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
 			restarted := n.validators[1]
 			first := n.propose(0)
 			meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(restarted.witnessed.Load()) > 0 })

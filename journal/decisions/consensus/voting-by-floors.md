@@ -1,0 +1,68 @@
+# Voting by floors
+
+Status: current.
+
+**Decision.** From protocol 4, a validator proposes or prevotes for a cut only if that reaches the floors which it had a second before it heard of the cut.
+That replaces [the level check](../ordering/level-check-always-on.md), the holder's objection, the wait after a restart, the renewal cut, the reminder and the slices' wait. Those stay in `protocol3_*.go` until a network's decree, or in the ledger for replay.
+
+## The problem
+
+A taker could pass a cancel that had been called received, in bugs 131, 1673, 1710 and part of 67. Each witness judged a cut by its own times of arrival, and by the cut's freshest batch.
+So both a short cut and a long one could be refused, and a cut that read nothing never could.
+
+The first design of floors was reviewed before it was built, and the review found five flaws. Their repairs had only been argued.
+
+## The flaws, in the model
+
+`lab/floormodel` uses the product's own thresholds, quota, mode and voter's rule. The counts are of 300 runs among 4, 7 and 10, and 30 among 60.
+
+| Flaw | Without the repair | Repair | With it |
+|---|---|---|---|
+| 1. Floors outgrow a lane's credit, by several runs | Every run halts | Floors only in the committed run | |
+| The same, as a credit fades | 261, 261, 260 and 24 halt | A cut may overdraw for what f+1 claim | None halts. The model is nearly true by construction there, so the adversary's `overdrawn` is the real test |
+| 2. A voter hears of cuts late | One vetoes every turn | 40 prevotes waive the floors, and claims name cuts | The waiver absorbs one such voter, and names absorb 20 |
+| 3. Liars claim while 21 lag | No cut commits without a laggard | A floor needs 40 claims | Every turn commits |
+| 4. An equal quota | 28% of the busiest lane is claimed before it commits | A quota by rate, and room for all that came before the base | All of it |
+| 5. No spells | Quotes are bare for 7.75 s of an overload | The spells stay | For none |
+
+The random scheduler catches each of nine weakened rules, and the whole rule passes every run.
+
+## What changed from the design
+
+**One run at a time.** The design had a cut read several runs of a lane, and the ledger keep each seat's closed runs. That would have touched every reader of cuts.
+Instead a lane has floors only in the run of its committed tip. An origin waits out the grace before its first batch, so the ordinary rule covers a change of run.
+Cuts keep their shape, released clients see nothing new, and both of the review's schedules for flaw 1 cannot happen. The cost is that a restarted validator's receipts wait for a block, as they did before.
+
+**Cancel-only blocks are not wholly exempt.** They take no quote: the ledger refuses takers and liquidations in them, and triggers and slices wait. But one could move a lane to its next run, and so drop a received cancel for good.
+The model and the adversary both catch that, so the clause about runs binds every block. A request's own `expiresAfter` can still lapse behind such blocks, as it can in a halt.
+
+**No mark for the way out.** The review would have let a proposer mark its block cancel-only after three empty ones. That flag would have had to reach every place that repeats a match, and liars could have used it to turn takers away.
+The rule for halts already gives exempt blocks after 5 s, or after 20 s among slow blocks. Only a network whose `halt_gap_us` is 0 or very long lacked one, so a gap of 20 s with three empty blocks gives one cancel-only block in any network.
+
+**The stopwatch.** It runs from a proposer's newest request, counts for one round and the next, and never starts before the cut's date. So neither a row of liars nor a date in the future gains time.
+
+**A wrong guess.** At first a validator's claims named only the first cut of a turn. The opener of the next height takes a new early cut after each failed round, so a late voter vetoed those.
+`latevoter` failed 2 seeds of 8, with 160 blocks against protocol 3's 219. With every cut named that its proposer may ask for, all 8 pass, with 225.
+
+**Flaw 3 among 4, 7 or 10.** The review would have let the word of f+1 about their floors meet the saved condition. `deserted` passes without that, so it was not built.
+
+## The pause
+
+After a halt, blocks are cancel-only for a quarter of the gap, from 1.25 to 10 s. Before, they waited for a quorum's reports and for any lone backlog, which stale reports or one liar could prolong.
+A cancel with no receipt, at under a third of the validators, so has 3.75 s after a halt of 15 s, where it had up to 10.
+
+The design also let no gap that follows a cancel-only block begin a new pause. That would narrow bug 127, but a second halt could then end with no pause at all. So the old test for slow blocks stays, and P52 with it.
+
+## Locks
+
+A locked block is proposed again after newer floors have risen, and only its prevotes waive them. They are now synced beside the record of signatures, while the log is, so a block costs one more sync and no more waiting.
+Without that, `TestALockWhosePrevotesWentWithTheLogDoesNotHaltTheChain` reaches round 35 and no block, with its own key and with a remote signer.
+
+A remote signer keeps the lock and not its prevotes. If a node loses its whole home while it alone has a polka, and f others stay silent, the chain waits for one of those.
+
+## Results
+
+| Adversary | a55afadd | Floors |
+|---|---|---|
+| `deserted`, 10 validators, seeds 11 to 26 | All pass. The longest stalls average 5.7 s | All pass: 5.6 s |
+| `starved`, 9 validators, 12 seeds | All pass: 4.8 s | All pass: 3.8 s |
