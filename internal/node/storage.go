@@ -92,8 +92,11 @@ func (n *node) surveyStore(ctx context.Context) error {
 	return nil
 }
 
+// mayLackFiles reports whether a survey is due before its day.
 func (n *node) mayLackFiles() bool {
-	return n.describeVolumes().LacksFiles() || n.archive.DoubtsStore() || n.history.DoubtsStore()
+	mayBeAnotherStore := n.survey.Load() == notSurveyed || n.wrongStore.Load() != nil
+	hasFailed := n.coldStore.Status().ReadError != nil || n.archive.DoubtsStore() || n.history.DoubtsStore()
+	return mayBeAnotherStore || hasFailed || n.describeVolumes().LacksFiles()
 }
 
 // awaitNextSurvey keeps asking, since a read may find a loss at any time, and only a survey may take that back.

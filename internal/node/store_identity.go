@@ -27,47 +27,54 @@ const (
 	// markedStoreFile is in the data folder of a release without IDs. It has the location to which that wrote the mark.
 	markedStoreFile = "marked-store"
 
-	// The store is asked for its ID so often while it gives that, and while it does not.
-	identifyEvery      = time.Minute
-	identifyAgainAfter = time.Second
+	// The data folder's ID is read so often. The store is asked for it as often while it fails, and otherwise every identifyEvery.
+	watchStoreEvery = time.Second
+	identifyEvery   = time.Minute
 )
 
-// expectStore tells the cold store the ID that the data folder has, if any.
-func (c *Config) expectStore() (hasID bool, err error) {
-	id, err := os.ReadFile(dataFolder(c.Dir).path(storeIDFile))
+// expectStore tells the cold store the ID that the data folder has, and returns that. It is empty if there is none.
+func (c *Config) expectStore() (coldstore.ID, error) {
+	text, err := os.ReadFile(dataFolder(c.Dir).path(storeIDFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return "", nil
 	} else if err != nil {
-		return false, err
+		return "", err
 	}
-	c.coldStore.Expect(coldstore.ID(strings.TrimSpace(string(id))))
-	return true, nil
+	id := coldstore.ID(strings.TrimSpace(string(text)))
+	c.coldStore.Expect(id)
+	return id, nil
 }
 
 // watchStore adopts the node's first store, and then keeps the status told whether that is still at its location.
 // A validator that has gone back adopts nothing, lest its own mark make a bare mount point pass for an empty store.
 func (n *node) watchStore(ctx context.Context, hasGoneBack func() bool) error {
-	firstID := coldstore.NewID()
+	firstID, lastID := coldstore.NewID(), coldstore.ID("")
+	var trustedUntil time.Time
 	for n.coldStore != nil {
-		hasID, err := n.expectStore() // AdoptStore may have run meanwhile.
+		id, err := n.expectStore()
 		if err != nil {
 			return err
 		}
-		began, rest := time.Now(), identifyAgainAfter
-		switch {
-		case hasID:
-			if err = n.coldStore.Identify(ctx); err == nil {
-				rest = identifyEvery
-			}
-		case !hasGoneBack():
+		if lastID != "" && id != lastID { // AdoptStore has run.
+			n.survey.Store(notSurveyed)
+			trustedUntil = time.Time{}
+		}
+		began := time.Now()
+		switch lastID = id; {
+		case id == "" && !hasGoneBack():
 			err = n.adoptFirstStore(ctx, firstID)
+		case id != "" && (began.After(trustedUntil) || n.coldStore.Status().SaveError != nil):
+			trustedUntil = time.Time{}
+			if err = n.coldStore.Identify(ctx); err == nil {
+				trustedUntil = began.Add(identifyEvery)
+			}
 		}
 		if err == nil {
 			n.wrongStore.Store(nil)
 		} else {
 			n.wrongStore.Store(&err)
 		}
-		if err := watch.Sleep(ctx, max(rest, time.Since(began))); err != nil {
+		if err := watch.Sleep(ctx, max(watchStoreEvery, time.Since(began))); err != nil {
 			return err
 		}
 	}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
 func awaitReport(t *testing.T, cfg Config, what string, says func(health.Report) bool) (r health.Report) {
@@ -89,5 +91,35 @@ func TestAStoreThatIsReplacedIsUsedOnceItIsAdopted(t *testing.T) {
 		awaitMoreStored(t, cfg)
 		stop()
 		require.NoError(t, verdictInDoubt(t, cfg))
+	})
+}
+
+// The store is swapped for an empty one under a running validator, whose operator then adopts that.
+func TestWhatAnAdoptedStoreLacksIsFetchedAgainBeforeTheNodeIsReady(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n, store := newSimulatedComeback(t), filepath.Join(t.TempDir(), "store")
+		require.NoError(t, os.Mkdir(store, 0o700))
+		n.configs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
+		cfg := n.configs[1]
+		n.start(everyValidator...)
+		n.ready(everyValidator...)
+		height := n.fill(0).Block.Height
+		n.pass(0, 256)
+
+		require.NoError(t, os.Rename(store, store+"-old"))
+		require.NoError(t, os.Mkdir(store, 0o700))
+		n.pass(0, 128)
+		r := awaitReport(t, cfg, "a report", func(health.Report) bool { return true })
+		require.NotEmpty(t, r.Storage.WrongStore)
+		require.NotEmpty(t, r.WhyNotWhole())
+
+		_, err := AdoptStore(t.Context(), cfg)
+		require.NoError(t, err)
+		time.Sleep(2 * watchStoreEvery)
+		r = awaitReport(t, cfg, "it to be ready", func(r health.Report) bool { return r.WhyStillFetching() == "" })
+		require.Empty(t, r.WhyNotWhole())
+		_, err = comebackAsk(n.apis[1].GetFill, &pb.GetFillRequest{Height: height, WithOrders: true})
+		require.NoError(t, err)
+		awaitReport(t, cfg, "its warnings to end", func(r health.Report) bool { return r.Storage.ReadError+r.Storage.SaveError == "" })
 	})
 }

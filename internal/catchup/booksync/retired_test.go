@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -30,14 +31,14 @@ func (c chartered) Charters() charter.History { return c.charters }
 
 func TestRetiredKeysCannotGiveAnObserverABookOfTheirTime(t *testing.T) {
 	g := testkit.WithOperators(signingGenesis(4, 1))
-	ledger := chartered{charters: charter.Founding(g)}
+	reseated := chartered{charters: charter.Founding(g)}
 	for leaver := range 2 {
-		ledger.charters = testkit.Reseated(ledger.charters, testkit.Replace(leaver, 4+leaver), unit.Height(1000*(leaver+1)))
+		reseated.charters = testkit.Reseated(reseated.charters, testkit.Replace(leaver, 4+leaver), unit.Height(1000*(leaver+1)))
 	}
 	seats, err := seating.Open(filepath.Join(t.TempDir(), "seats"), g, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	require.NoError(t, seats.Applied(2000, nil, ledger, ledger))
-	node := peering.Node{Genesis: g, Seats: seats, Self: 1, Head: watch.New(voter.Head{Height: 2000})}
+	require.NoError(t, seats.Applied(2000, nil, reseated, reseated))
+	node := peering.Node{Genesis: g, Seats: seats, Self: 1, Head: watch.New(voter.Head{Height: 2000, State: ledger.New(g)})}
 
 	for _, test := range []struct {
 		signers    []int

@@ -18,10 +18,10 @@ import (
 
 // needsSigners reports whether the snapshots of a height are proved by signatures, and not by the ledger.
 func (c Config) needsSigners(height unit.Height) bool {
-	if c.Seats == nil {
+	if c.Seats == nil { // The terms are those of the genesis.
 		return c.Genesis.Upgrade.Protocol() < genesis.Protocol4
 	}
-	return c.Seats.Charters().ProtocolAt(height) < genesis.Protocol4
+	return c.Head.Load().State.ProtocolAt(height) < genesis.Protocol4 // The record of seats lacks a decree that changes none.
 }
 
 // checkpointMessage is the message by which a validator says that its own book gave this checkpoint.

@@ -23,6 +23,9 @@ A book is fetched only from a recorded snapshot, which becomes its anchor. An an
 **A wrong guess.** In a stall the holders ask each other for checkpoints, to learn who has a book. Under signatures that ended by itself, since they signed for each other. With votes it did not: four validators that all had the book counted each other as askers,
 and kept from witnessing for ever. `TestALiarCannotKeepOthersFromTheLastHonestBook` found it. A validator whose book is current no longer counts as an asker.
 
+A second: the protocol of a height was first read from the record of seats, which lacks a decree that changes no seat. So an upgraded network went on with signatures, and every test passed.
+A trial with real processes showed it, by counting the blocks that had votes. `TestSnapshotsAreRecordedOnceADecreeHasBegunProtocol4` now does.
+
 **What it costs.** A returning validator waits a block or two more for its checkpoint. While trading has stopped, a book comes only as a copy, which takes longer than a checkpoint. The head of the ledger grows by about 40 bytes for each record:
 8 as a rule, and 256 while some node asks all the time. None of this was measured at the peak.
 

@@ -19,6 +19,9 @@ The ID also replaces a guess. A file counted as lost if the store gave one of tw
 | Keep the ID when another store is adopted | The old store would be accepted too when it came back, and files would be split between the two with no warning |
 | Have the operator adopt the first store too | It breaks every script that only sets `location` |
 
+A trial with real processes found that a running node took up to a minute to see that command, and then a day to look for what the new store lacked, saying `Whole past: yes` meanwhile.
+It now reads its ID every second, and checks every file once the ID is missing or has changed (`TestWhatAnAdoptedStoreLacksIsFetchedAgainBeforeTheNodeIsReady`).
+
 **What is left.** A new or emptied `data/` adopts whatever is at the location, so the store must be mounted then. If it was not, the node warns as soon as the mount hides its ID, and moves nothing more.
 
 **The cost.** Two small reads for each upload, and one a minute.
