@@ -1,5 +1,6 @@
 // What a cancel's receipt is worth (P51, and P81 at an observer), and that healthy nodes give such receipts.
-import { CANCEL_LEAD_MS, CANCELS_FOR_ONE_DOUBT, RECOVERY_MS } from "./limits.mjs";
+import { CANCEL_LEAD_MS, CANCELS_FOR_ONE_DOUBT, LONGEST_WAIT_FOR_RECEIPT_MS, RECOVERY_MS } from "./limits.mjs";
+import { losesBook } from "./spells.mjs";
 
 const MOST_BLOCKS = 12;
 
@@ -13,10 +14,14 @@ const reliedOn = (j, node) => [node, ...(j.record.nodes[node].followed ?? [])];
 const isBinding = (j, receipt, until) =>
   fewFailed(j, receipt.sentAt, until) && !reliedOn(j, receipt.node).some((v) => j.record.nodes[v].liar);
 
-// beatsTakers also holds a validator to its receipt if it has stayed well itself, however many others failed.
+// mayLackFloors is whether a validator lies, or lost what it had synced between two times.
+const mayLackFloors = (j, v, from, to) =>
+  j.record.nodes[v].liar || j.spells.some((s) => s.node === v && losesBook(s) && s.from <= to && s.to > from);
+
+// beatsTakers holds a receipt to its promise through any number of crashes, pauses and cuts. Only lies and lost disks count towards f.
 const beatsTakers = (j, receipt, until) =>
-  isBinding(j, receipt, until) ||
-  (!j.record.nodes[receipt.node].observer && !j.faulty(receipt.node, receipt.sentAt - 4000, until));
+  3 * j.validators.filter((v) => mayLackFloors(j, v, receipt.sentAt, until)).length < j.validators.length &&
+  !reliedOn(j, receipt.node).some((v) => j.record.nodes[v].liar);
 
 export function cancels(j) {
   const takers = takersOf(j);
@@ -102,7 +107,7 @@ function staleFills(j, takers) {
     const early = attempts.filter((t) => t.sentAt < cameAt - CANCEL_LEAD_MS);
     const receipts = early.filter((t) => t.code === "received" && t.doneAt < cameAt - CANCEL_LEAD_MS);
     const broken = receipts.find((t) => beatsTakers(j, t, block.seenAt));
-    if (early.length) j.figure("fills of a quote whose cancel was sent 1.25 s before the taker");
+    if (early.length) j.figure("fills of a quote whose cancel was sent 1 s before the taker");
     if (receipts.length && !broken) j.excuse("manyFaults");
     j.check(
       51,
@@ -117,11 +122,13 @@ function mayDoubt(j, { node, sentAt, doneAt, code }) {
   const isNear = (decree) => Math.abs(decree.height - j.heightAt(doneAt)) <= 2 * j.record.genesis.rules.decree_notice_blocks;
   const isRetiring = j.record.decrees.some((d) => d.leaver && reliedOn(j, node).includes(d.node) && isNear(d));
   if (isRetiring && code === "catching_up") return j.excuse("retiring");
-  return (j.stalled(sentAt, sentAt + CANCEL_LEAD_MS) || j.stalled(doneAt - CANCEL_LEAD_MS, doneAt)) && j.excuse("stalledCancel");
+  const wait = LONGEST_WAIT_FOR_RECEIPT_MS;
+  return (j.stalled(sentAt, sentAt + wait) || j.stalled(doneAt - wait, doneAt)) && j.excuse("stalledCancel");
 }
 
 // leftTooSoon is whether the storm itself hung up before the node had had its time to answer.
-const leftTooSoon = (j, { error, sentAt, doneAt }) => error === "left" && doneAt - sentAt < CANCEL_LEAD_MS && j.excuse("hungUp");
+const leftTooSoon = (j, { error, sentAt, doneAt }) =>
+  error === "left" && doneAt - sentAt < LONGEST_WAIT_FOR_RECEIPT_MS && j.excuse("hungUp");
 
 // healthyReceipts requires that healthy nodes do call cancels of open orders received, or else P51 would be kept by doubting all.
 // Any other answer is a doubt, `catching_up` too, and so is none, as when the node closes the socket.

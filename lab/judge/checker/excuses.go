@@ -14,7 +14,6 @@ const (
 	noExcuse Excuse = iota
 	CancelNotReceived
 	ReceivedTooLate
-	LinksRanLate
 	ReceiverStayedAway
 	CancelOnlyRanOut
 	StaleBeyondF
@@ -35,10 +34,9 @@ const (
 var excuses = [excuseCount]string{
 	CancelNotReceived:   "stale fills whose cancel no honest node had called received",
 	ReceivedTooLate:     "stale fills whose cancel was received in no halt, and not long before the taker",
-	LinksRanLate:        "stale fills that the lateness of the lab's own links may explain",
 	ReceiverStayedAway:  "stale fills whose cancel was received in a halt, by a node that then stayed away or lost its disk",
 	CancelOnlyRanOut:    "stale fills after cancel-only blocks had run into their limit",
-	StaleBeyondF:        "stale fills while over f were faulty or lagged, or just after",
+	StaleBeyondF:        "stale fills after over f had lied or lost their disks, or had any fault as a halt ended",
 	StallBeyondF:        "long waits while over f were faulty",
 	ComingBack:          "long waits that had the longer limit, for faults or lags of over f",
 	FewCrossing:         "long waits for a fill, with few crossing orders",

@@ -19,8 +19,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// cancelLead is how much earlier than a taker a cancel must have arrived, to be sure of beating it.
-const cancelLead = 1250 * unit.Millisecond
+// cancelLead is how much earlier than a taker a cancel must have been received, to be sure of beating it.
+const cancelLead = unit.Second
 
 // staleFills holds what the replay has found for checkStaleFills.
 type staleFills struct {
@@ -222,9 +222,8 @@ func (c *checker) excuseAfterHalt(r receipt, s suspect) Excuse {
 	}
 	h := c.stale.halts[i]
 	reopened := period{cmp.Or(h.cancelOnlyUntil, h.to), s.cut}
-	lostItsDisk := slices.ContainsFunc(c.suffered(r.node, period{r.at, s.cut}), func(f record.Fault) bool { return f.Kind.HarmsDisk() })
 	switch {
-	case lostItsDisk || len(c.suffered(r.node, reopened)) > 0:
+	case c.lostItsDisk(r.node, period{r.at, s.cut}) || len(c.suffered(r.node, reopened)) > 0:
 		return ReceiverStayedAway
 	case h.cancelOnlyUntil-h.to > longestAfterHalt:
 		return CancelOnlyRanOut
@@ -235,15 +234,28 @@ func (c *checker) excuseAfterHalt(r receipt, s suspect) Excuse {
 }
 
 // excuseForTaker is noExcuse if P51 forbids the fill, which it does whatever becomes of the node that gave the receipt.
-// Validators take time to come back from a fault, so at most f must have been faulty for maxStall already.
+// Floors rest on no timing, and outlive any crash. So only lies and lost disks count towards f.
+// A block that is kept from an earlier round needs no excuse, since its takers are as old as its cut.
 func (c *checker) excuseForTaker(r receipt, s suspect) Excuse {
-	switch lead := s.takerSigned - r.at; {
-	case lead <= cancelLead:
+	switch {
+	case s.takerSigned-r.at <= cancelLead:
 		return ReceivedTooLate
-	case lead <= cancelLead+unit.Time(c.network.Relays.LatenessMax.Microseconds()):
-		return LinksRanLate
-	case !c.hasAtMostF(period{r.at - maxStall, s.cut}):
+	case c.mayLackFloors(period{r.at, s.cut}) > (c.validators()-1)/3:
 		return StaleBeyondF
 	}
 	return noExcuse
+}
+
+// mayLackFloors counts the validators that lie, or whose disks lost what they had synced in a period.
+func (c *checker) mayLackFloors(p period) (count int) {
+	for v := range c.validators() {
+		if c.liar[v] || c.lostItsDisk(v, p) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *checker) lostItsDisk(node int, p period) bool {
+	return slices.ContainsFunc(c.suffered(node, p), func(f record.Fault) bool { return f.Kind.HarmsDisk() })
 }
