@@ -97,6 +97,14 @@ func TestAnOriginThatHasMissedADecreeCountsNoFloorOfThoseWhoKnowIt(t *testing.T)
 	require.Zero(t, net.validators[0].Received(net.now))
 }
 
+// The later run is from before its validator's clock was set back. Any cut may enter it, whatever floors are young.
+func TestARunGivesNoReceiptWhileItsLaneHasALaterOne(t *testing.T) {
+	net := newNetwork(t, equalSeats(4))
+	net.give(append(net.stretch(0, 1, 8), net.batch(0, block.Tip{Incarnation: 2}, 8)), upTo(4)...)
+	net.exchange(upTo(4)...)
+	require.Zero(t, net.validators[0].Received(net.now))
+}
+
 func TestWhatIsNotClaimed(t *testing.T) {
 	claimOf := func(net *network, batches []*lane.Checked) block.Tip {
 		net.give(batches, 1)

@@ -208,6 +208,9 @@ func (t *Tally) Received(now Instant) block.Tip {
 	if t.self >= t.lanes() || len(t.chains[t.self].links) == 0 {
 		return block.Tip{}
 	}
+	if head, _ := t.store.Head(t.self); head.Incarnation > t.chains[t.self].committed.Incarnation {
+		return block.Tip{} // A clock that was set back has left a later run, which a cut could enter before the floors are due.
+	}
 	t.resolve(t.self, now)
 	knowingNoMore := func(v *voice, s *saying) uint64 {
 		if v.charter > t.terms.Newest { // Other seats may be in force, of which this validator has yet to hear.
