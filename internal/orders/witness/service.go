@@ -43,6 +43,7 @@ type Lanes interface {
 	floor.View
 	LevelLanes
 	BaseOf(from block.Cut, credits lane.Credits, owed lane.Owed) lane.Base
+	PastOldRuns(from block.Cut) block.Cut
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	CutWork(budget.Budget) lane.Work
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
