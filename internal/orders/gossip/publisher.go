@@ -27,7 +27,7 @@ type Publisher struct {
 
 	charters     atomic.Pointer[knownCharters]   // see followCharter
 	seating      atomic.Pointer[genesis.Genesis] // see seats.go
-	runIsReached atomic.Bool                     // see restarts.go
+	runIsReached atomic.Bool                     // see protocol3_restarts.go
 
 	sealWake signal
 	dueWake  signal        // admission has signatures to be checked
