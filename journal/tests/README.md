@@ -7,6 +7,7 @@
 - [Tests that were changed between 4c3007b0 and a55afadd](changed-tests-since-4c3007b0.md)
 - [Tests that were changed between db3998e8 and 4c3007b0](changed-tests-since-db3998e8.md)
 - [Tests that were changed up to db3998e8](changed-tests.md)
+- [Tests that changed with claims and floors](claims-and-floors.md)
 - [Why the engine's tests timed out on a busy machine](engine-tests-under-load.md)
 - [Flaky Go tests](flaky-go-tests.md)
 - [Tests that moved to simulated time](moved-to-simulated-time.md)

@@ -13,7 +13,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -114,34 +113,6 @@ func TestLaggardsAreNotKeptAsRelays(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		sealed := net.nodes[0].Choose(net.from, nil, lane.MaxBlockWork)[0]
 		require.Equal(t, sealed, net.nodes[1].Choose(net.from, nil, lane.MaxBlockWork)[0])
-	})
-}
-
-// Two of seven lie and three lag, so one of a block's three witnesses must be a laggard.
-// A liar gets its batches to the laggards at once, and dates them as if they had come as late as the others.
-func TestALiarsLaneCannotHaveLaggardsRefuseAnHonestCut(t *testing.T) {
-	if knownbug.Open(t, 933, "not level: it leaves out batch [0-9]+ of lane 6") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		const liar = 6
-		honest := []int{0, 1, 2, 3, 4}
-		net := runLate(t, []int{5}, map[int][]int{2: honest, 3: honest, 4: honest}, func(cfg *Config) {
-			if cfg.Self != liar {
-				return
-			}
-			cfg.Control.(*farMesh).drops = []mesh.Kind{mesh.KindRelay}
-			cfg.Seal = func(h lane.Header, c *lane.Contents) lane.Checked {
-				h.Stamp -= span(lateBy)
-				return lane.Checked{Batch: lane.Seal(cfg.Genesis.ChainID, cfg.Key, h, c), Verdict: lane.Sound, Contents: c}
-			}
-		})
-		net.trade(3 * lateBy)
-		cut := net.cutOf(0)
-		verdicts := []error{net.judge(2, 0, cut), net.judge(3, 0, cut), net.judge(4, 0, cut)}
-		if !slices.Contains(verdicts, nil) {
-			t.Errorf("every laggard refuses: %v", verdicts)
-		}
 	})
 }
 

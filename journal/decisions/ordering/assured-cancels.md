@@ -1,6 +1,6 @@
 # When a cancel is called received
 
-Status: current.
+Status: replaced by [floors](claims-and-floors.md), from protocol 4.
 
 ## The problem
 

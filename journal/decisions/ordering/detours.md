@@ -46,4 +46,4 @@ On starved hosts an echo can be late with no fault, and a needless detour then l
 
 `TestOrdersCommitThoughMostOrdersPortsAreCutOff` fails without detours. Package `detour` has the rules, on a fake clock. The lab's `trading` check no longer excuses any stall because gossip is cut.
 
-With all the changes, seed 679678 kept every promise, and its longest wait for a fill was 5.2 s. Its liars find no chance for two of their lies, as before. Seed 601394 of `faults-in-brief` failed, which is [bug 1251](../../bugs/open/bug-1251-crash-as-a-cut-off-ends.md).
+With all the changes, seed 679678 kept every promise, and its longest wait for a fill was 5.2 s. Its liars find no chance for two of their lies, as before. Seed 601394 of `faults-in-brief` failed, which is [bug 1251](../../bugs/fixed/ordering/bug-1251-crash-as-a-cut-off-ends.md).

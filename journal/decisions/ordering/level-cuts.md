@@ -1,6 +1,6 @@
 # Choosing a cut that witnesses will find level
 
-Status: current.
+Status: replaced by [floors](claims-and-floors.md), from protocol 4.
 
 ## The problem
 

@@ -917,7 +917,7 @@ Both count as failed, and no run was repeated.
 1. **P194: six quotes rested in the last 0.6 s of a protection's pause.** Every validator had lost its book meanwhile, and [a reset ends protection](../../../docs/trading/quotes.md). The storm wrongly kept the pause. Its rule was corrected after the run and [reviewed](../../tests/changed-tests-since-db3998e8.md#a-protections-pause-ends-at-a-reset), and the same record now passes.
 2. **`lie_never_told`:** the liar found no chance for `break_priority`. No promise broke, but the run showed less than it should.
 
-**`faults-in-brief` had no fill for 16.4 s** while four of 13 were down and five lagged, and an earlier run for 20.6 s. Fills came back only after those faults. That leaves just f with timely gossip, so the checker allowed it. It is [bug 925](../../bugs/fixed/ordering/bug-925-laggards-stop-fills.md), and what is left is [bug 1251](../../bugs/open/bug-1251-crash-as-a-cut-off-ends.md).
+**`faults-in-brief` had no fill for 16.4 s** while four of 13 were down and five lagged, and an earlier run for 20.6 s. Fills came back only after those faults. That leaves just f with timely gossip, so the checker allowed it. It is [bug 925](../../bugs/fixed/ordering/bug-925-laggards-stop-fills.md), and what is left is [bug 1251](../../bugs/fixed/ordering/bug-1251-crash-as-a-cut-off-ends.md).
 
 Five runs of the lab missed one of [its targets](../../../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers` had useful cancels refused.
 In `drawn-4`, 0.14% of a phase's fills were stale, against 0.1%. The last phase of `restarts-in-a-settlement` accepted 87.7% of messages, and over 1% of takers never filled.

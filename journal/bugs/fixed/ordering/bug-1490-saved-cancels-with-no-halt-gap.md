@@ -12,7 +12,7 @@ A proposer that lies, or that has yet to get the batch, could leave it out.
 **The fix** is the rule of [bug 1491](bug-1491-origins-restart-releases-holders.md), which has its bounds. The holder neither witnesses nor gives its word for a block that trades without the cancels that it has saved, however new their batch is.
 To make blocks cancel-only whatever the gap would have changed the protocol.
 
-**Cost.** Such a network has no cancel-only block after a restart. So if no one block can take all the saved cancels, it commits only empty ones for the 20 s of the objection, and then trades. That is from reading, and was not run. It is part of [bug 1673](../../open/bug-1673-holders-give-up.md).
+**Cost.** Such a network has no cancel-only block after a restart. So if no one block can take all the saved cancels, it commits only empty ones for the 20 s of the objection, and then trades. That is from reading, and was not run. It is part of [bug 1673](bug-1673-holders-give-up.md).
 
 **Tests.** Four real validators were stopped, and three started while the only holder's orders did not reach the others for 7 s. Takers passed 36 of 36 received cancels before the fix, and none of 36 after it.
 `TestARestartedHolderInsistsOnASavedCancel` was the expected failure. `TestAHolderDoesNotWitnessALevelCutThatPassesAnAssuredCancel` shows the witness's part.

@@ -34,7 +34,7 @@ A witness walks each cut twice more, which was not measured.
 
 ## What is left
 
-- The bounds on objections and takeovers break P51, and are [bug 1673](../../open/bug-1673-holders-give-up.md).
+- The bounds on objections and takeovers break P51, and are [bug 1673](bug-1673-holders-give-up.md).
 - A holder that has lost its disk is no holder. With the origin's disk wiped and the only other holder's orders cut off, which is two faults of four, the other three traded: takers passed 36 of 36 cancels. They cannot tell that from one validator being down.
 
 ## Tests

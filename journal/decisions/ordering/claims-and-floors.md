@@ -1,0 +1,59 @@
+# Claims, floors and receipts
+
+Status: current.
+
+This is gossip's half of floors. [The manual](../../../docs/internals/ordering.md) has the rules.
+
+## The problem
+
+A taker could still pass a received cancel (bugs 131, 1673 and 1710), and several stalls had the same cause (933, 937 and 1251). Each witness judged a cut by its own times of arrival,
+so a cut could be refused for being too short or too long, and each rule that shortened a cut needed another to keep it level. A restart wiped those times, so holders had to save cancels, carry each other's, and give up after a while.
+A receipt waited for 39 adverts, and took 548 ms at the median among 60 in five regions.
+
+## The choice
+
+A validator insists only on what it knows 40 to hold, and only from a second after it learnt that. The plan was reviewed before it was built, and the review found five flaws. These are the places where we built something else than either said.
+
+| Question | Built | What lost, and why |
+|---|---|---|
+| Floors in several runs of a lane | One floor, in the run of the committed tip. A new run waits 1.1 s before it seals | A floor for each run, with several runs in a cut. We had written that Tally, with a bound of four runs a lane, when the voter's side showed that it needs no change to cuts, the log, following or the ledger. It also ends the review's first flaw, in which two runs shared one credit |
+| When a run may skip that wait | Only as the lone validator | When its ledger has no tip in its lane, or is of protocol 3. A disk that was wiped or put back says both wrongly. A voter could instead refuse to leave a run below any floor, however young, but a liar could then time a last batch to spoil honest cuts |
+| What a claim names | The whole hash | 16 bytes, salted by connection. A whole hash lets a batch be pulled by name, and be taken into a lane that is full of litter. It costs bytes: see below |
+| How a refusal names floors | It does not. Every claim carries its sender's saved floor, and whoever lacks one pulls it | A message to the next proposer. It would have been one more rule, and late |
+| Who may start the stopwatch | The claims of f+1 | Any one frame. Liars could then name many cuts early, and pick one late |
+| Where floors are saved | In the log of batches, as a note. A cut's record then only lists hashes | Two files of their own, which would have written each batch twice |
+| A saved floor that is ahead of the ledger | It binds once the ledger reaches its base | Binding at once. After a restore of all validators, no cut could ever have reached it |
+| A retiring validator | Its receipts wait for their blocks, in every protocol | No floors in its lane, which would not have mended protocol 3. Or its peers carry its cancels, which is the kind of rule that this replaces |
+| When claims are sent | Only those that are new. Promptly for a second after a cancel, and otherwise every 250 ms | All of them in every frame, at once. That was built first. It had an idle validator among 60 send 1,475 frames a second, by calculation, and sync 25 times |
+
+## What the tests found
+
+- **A proposer saw a withheld lane over a second late.** The Tally kept only the first and the newest of a peer's claims that it could not yet match, so each pull was credited one pull later.
+  The wait before a pull also included a round trip that it did not need. `TestAProposerHoldsEveryFloorThatIsDueThoughItsOriginKeepsItBack` failed in 60 runs of 60. The Tally now keeps 64 such claims.
+  Our first guess was that the origin, whose claim is overdue first, was being asked alone. That was so, and mending it did not pass the test.
+- **The pause did not close bug 937,** as we had thought. [Its entry](../../bugs/fixed/ordering/bug-937-one-incarnation-a-block.md) has the numbers.
+
+`TestRandomSchedules` in `internal/core/floor` delivers, loses and reorders batches and frames among 1, 4, 7, 9 and 60 validators, and among unequal ones, with restarts and liars that fork their lanes.
+After each step those who do not insist on a received batch must be too few to waive the rule. At the end, every honest proposer must be able to reach every floor.
+It caught each of six faults that we put in: a receipt or a floor one short, a floor told before it is saved, claims counted by number across a fork, a floor kept on an abandoned branch, and no pulls.
+
+## The rules, before and after
+
+The plan counted 27 special rules in protocol 3.
+
+| Group | Protocol 3 | Protocol 4 |
+|---|---|---|
+| Levelness | 4: the check; leads of lanes; time parked; excuses for forks and restarts | 1: the voter's rule. Leads still order a laggard's own cuts, and no refusal turns on them |
+| Receipts | 1: the holder's objection | 1: 40 saved floors |
+| Cancels across restarts | 5: recalled; stranded; sightings; skipped runs; a forced halt | 2: a run's first 1.1 s; old runs are passed over |
+| Which cut | 10: fallback; shrinking; renewal; laggards' pace; doubt of voters; held lanes; careful cuts; probes; chasing; reminders | 10: renewal and reminders go, and the base that is owed and the overdraft come. None but the last two bears on whether a cut is accepted |
+| Cancel-only | 7: end by reports; slow blocks; lone backlog; spells; unsettled; slices' wait; reopening | 7: the first and third go, and the pause and the long stall come |
+| In all | 27 | 21, or 22 with the leads |
+
+The plan hoped for 12. It would have removed spells and six of the rules for choosing cuts. Spells stay until an overload shows that they can go, and nobody has yet tried the cuts without those six.
+About 1,200 lines serve only protocol 3, and can go with the last release that must run it. About 1,700 have come.
+
+## What is left
+
+- A run from before a clock was set back has a higher number than the current one. An origin that knows of one gives no early receipt. But if a liar alone has kept its first batch, the liar can enter it at once, and so pass over cancels that were received in the last second.
+- Receipts from before a decree for seats rest on the old set. They are safe if a block with a cut commits during the notice.
