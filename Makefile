@@ -23,6 +23,7 @@ VALIDATORS ?= 60
 BLOCKS ?= 100000
 FIRST_RELEASE = out/db3998e8
 SECOND_RELEASE = out/4c3007b0
+THIRD_RELEASE = out/a55afadd
 GETH_VERSION = v1.17.12
 
 # What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
@@ -108,8 +109,8 @@ storm-undone: go ## Have validators trust a volume that was rolled back, and req
 	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone
 	@$(TIDILY) HALYARD=bin/halyard-undone node audit/storm/storm.mjs --schedule rollback --seconds 60 $(ARGS) | grep -B 100 -A 1 '^BROKEN: P4 fork'
 
-upgrade: build $(FIRST_RELEASE) $(SECOND_RELEASE) ## Upgrade networks that earlier releases made, under load, and check that nothing is lost; pass flags in ARGS
-	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) -second $(SECOND_RELEASE) $(ARGS)
+upgrade: build $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE) ## Upgrade networks that earlier releases made, under load, and check that nothing is lost; pass flags in ARGS
+	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) -second $(SECOND_RELEASE) -third $(THIRD_RELEASE) $(ARGS)
 
 soak: build ## Play the peak for an hour to validators with a cold store, and require a level disk and memory; pass flags in ARGS
 	$(GO) run ./lab/soak $(ARGS)
@@ -118,7 +119,7 @@ tree: build ## Have observers form a tree, kill a tenth, and require blocks to r
 	$(GO) run ./lab/tree $(ARGS)
 
 # Only what is built is kept, since other targets would find the old tests.
-$(FIRST_RELEASE) $(SECOND_RELEASE):
+$(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE):
 	$(TIDILY) git archive --prefix=src/ $(@F) | tar -x -C "$$TMPDIR" && cd "$$TMPDIR/src" && $(MAKE) $(TS_CLIENT) && \
 		$(GO) build -buildvcs=false -o built/bin/ ./cmd/halyard ./examples/maker && \
 		mkdir -p built/client $(CURDIR)/out && mv client/typescript built/client && mv built $(CURDIR)/$@

@@ -10,14 +10,17 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 var (
 	oldTree    = flag.String("old", "out/db3998e8", "the folder with the first release's bin/halyard, bin/maker and client/typescript, all built")
 	secondTree = flag.String("second", "out/4c3007b0", "the same for the second release, which has protocol 2")
+	thirdTree  = flag.String("third", "out/a55afadd", "the same for the third release, which has protocol 3")
 	newBinary  = flag.String("new", "bin/halyard", "this release's binary")
 	outDir     = flag.String("out", "out/upgrade", "the folder for each trial's nodes, which is kept if the trial fails")
-	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second", "those to run; there are also timed and fixtures")
+	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second,rolling-third", "those to run; there are also timed and fixtures")
 	lateBlocks = flag.Uint64("late", 300, "how many blocks the late validator misses; an hour has 14400")
 	interval   = flag.Duration("interval", 250*time.Millisecond, "the least time between blocks")
 	resting    = flag.Int("resting", 3_000_000, "how many orders rest in the timed trial")
@@ -27,15 +30,16 @@ var trials = map[string]func(*network){
 	"stopped":        func(n *network) { upgradeUnderLoad(n, stopCleanly) },
 	"killed":         func(n *network) { upgradeUnderLoad(n, kill) },
 	"founded":        tradeOnNewNetwork,
-	"rolling":        withSecondRelease(rollUnderLoad),
-	"founded-second": withSecondRelease(tradeOnNewNetwork),
+	"rolling":        withRelease(secondTree, func(n *network) { rollUnderLoad(n, leastValidators, genesis.Protocol3) }),
+	"rolling-third":  withRelease(thirdTree, func(n *network) { rollUnderLoad(n, leastValidators+1, genesis.Protocol4) }),
+	"founded-second": withRelease(secondTree, tradeOnNewNetwork),
 	"timed":          timeLargeUpgrade,
 	"fixtures":       makeFixtures,
 }
 
 func main() {
 	flag.Parse()
-	for _, path := range []*string{oldTree, secondTree, newBinary, outDir} {
+	for _, path := range []*string{oldTree, secondTree, thirdTree, newBinary, outDir} {
 		*path = must(filepath.Abs(*path))
 	}
 	for name := range strings.SplitSeq(*chosen, ",") {
@@ -60,9 +64,9 @@ func run(trial func(*network), dir string) {
 }
 
 // withSecondRelease has a trial take that for the old release.
-func withSecondRelease(trial func(*network)) func(*network) {
+func withRelease(tree *string, trial func(*network)) func(*network) {
 	return func(n *network) {
-		n.oldTree = *secondTree
+		n.oldTree = *tree
 		trial(n)
 	}
 }

@@ -12,10 +12,13 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
-// rollUnderLoad gives four validators and an observer of the second release this one, each in its turn, and then
-// begins protocol 3 by decree. The chain is never stopped, and the bots must trade between any two steps.
-func rollUnderLoad(n *network) {
-	n.found(n.oldBinary(), 4)
+// leastValidators can do without one of them. If there are more, the last retires at the end.
+const leastValidators = 4
+
+// rollUnderLoad gives the validators and an observer of an earlier release this one, each in its turn, and then
+// begins the next protocol by decree. The chain is never stopped, and the bots must trade between any two steps.
+func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
+	n.found(n.oldBinary(), validators)
 	n.addObserver(n.oldBinary())
 	first, all := n.validators[0], append(slices.Clone(n.validators), n.observer)
 	load := n.startLoad()
@@ -37,20 +40,20 @@ func rollUnderLoad(n *network) {
 		install(*newBinary, v, []func(...*node){stopCleanly, kill}[i%2])
 	}
 	n.checkAnswers(recorded, all...)
-	if protocol := first.status().Protocol; protocol != genesis.Protocol2 {
+	if protocol := first.status().Protocol; protocol != next-1 {
 		log.Panicf("the network has protocol %d before any decree", protocol)
 	}
 
 	recorded = append(recorded, n.recordLoad(first.api)...)
-	begins := n.decreeProtocol(genesis.Protocol3)
+	begins := n.decree("protocol.json", "--protocol", fmt.Sprint(next))
 	const lead = 40 // blocks, which is well within switchDelay
 	first.awaitHeight(begins - lead)
 	n.startClocks()
 	load.awaitFills(begins, 100)
-	log.Printf("protocol 3 began at block %d, and at most %d blocks in a row had no fill of the taker's around it", begins, load.longestLull(begins-lead))
+	log.Printf("protocol %d began at block %d, and at most %d blocks in a row had no fill of the taker's around it", next, begins, load.longestLull(begins-lead))
 	n.checkAnswers(recorded, all...)
 
-	// One restarts from a book that it may have saved under protocol 2, and one fetches the past of both protocols.
+	// One restarts from a book that it may have saved under the earlier protocol, and one fetches the past of both protocols.
 	install(*newBinary, n.validators[1], kill)
 	install(*newBinary, n.validators[2], func(wiped ...*node) {
 		kill(wiped...)
@@ -58,19 +61,26 @@ func rollUnderLoad(n *network) {
 	})
 	n.checkAnswers(recorded, all...)
 	for _, v := range all {
-		if protocol := v.status().Protocol; protocol != genesis.Protocol3 {
+		if protocol := v.status().Protocol; protocol != next {
 			log.Panicf("%s has protocol %d", v.home, protocol)
 		}
 	}
 	n.useBelongings(begins)
+	if validators > leastValidators {
+		leaver := n.genesis.Validators[validators-1].Name
+		retired := n.decree("retirement.json", "--retire", leaver)
+		first.awaitHeight(retired)
+		load.awaitFills(retired, 100)
+		log.Printf("%s retired at block %d, and at most %d blocks in a row had no fill of the taker's around it", leaver, retired, load.longestLull(retired-lead))
+		n.checkAnswers(recorded, n.validators[:validators-1]...)
+	}
 	load.finish()
-	log.Printf("%d orders filled under protocol 3", load.filled(begins))
+	log.Printf("%d orders filled under protocol %d", load.filled(begins), next)
 }
 
-// decreeProtocol takes the operators' steps of docs/operating/decrees.md, and returns the protocol's first height.
-func (n *network) decreeProtocol(protocol genesis.Protocol) uint64 {
-	const file = "protocol.json"
-	must(n.try(*newBinary, "decree", "draft", file, "--protocol", fmt.Sprint(protocol)))
+// decree takes the operators' steps of docs/operating/decrees.md, and returns the charter's first height.
+func (n *network) decree(file string, changes ...string) uint64 {
+	must(n.try(*newBinary, append([]string{"decree", "draft", file}, changes...)...))
 	for i := range n.validators {
 		must(n.try(*newBinary, "decree", "sign", file, "--key", config.OperatorKeyOf(n.folder(), i)))
 	}
