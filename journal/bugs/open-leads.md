@@ -4,7 +4,6 @@ The project's own testers left these. None has a number yet.
 
 | From | Lead | Seen |
 |---|---|---|
-| The test of seats | A leaver loses the cancels that it took if its last 16 blocks are empty, or if it lags by about 4 s | By reading, before cancels were assured |
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
 | The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |

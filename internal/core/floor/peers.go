@@ -62,69 +62,34 @@ func (t *Tally) Hear(from unit.Validator, f *Frame, now Instant) {
 
 // resolve finds which of each validator's claims in a lane can be weighed by now.
 func (t *Tally) resolve(origin unit.Validator, now Instant) {
-	c := &t.chains[origin]
+	c, paths := &t.chains[origin], t.pathsIn(origin)
 	for v := range t.lanes() {
 		s := t.voices[v].about(origin)
 		switch {
 		case s == nil:
 		case s.newest == s.known || !c.isBeyond(s.newest.Tip):
 			s.awaited = nil
-		case t.isLinked(origin, s.newest.Tip):
+		case paths.isLinked(s.newest.Tip):
 			s.known, s.awaited = s.newest, nil
 		default:
-			t.resolveAwaited(origin, s, now)
+			s.resolveAwaited(&paths, now)
 		}
 	}
 }
 
 // resolveAwaited is for a saying whose newest claim is not known.
-func (t *Tally) resolveAwaited(origin unit.Validator, s *saying, now Instant) {
+func (s *saying) resolveAwaited(paths *paths, now Instant) {
 	for ; len(s.awaited) > 0; s.awaited = s.awaited[1:] {
 		first := s.awaited[0].Claim
-		if t.isLinked(origin, first.Tip) {
+		if paths.isLinked(first.Tip) {
 			s.known = first
-		} else if t.chains[origin].isBeyond(first.Tip) {
+		} else if paths.chain.isBeyond(first.Tip) {
 			break
 		}
 	}
 	if n := len(s.awaited); n == 0 || s.awaited[n-1].Claim != s.newest {
 		s.awaited = append(s.awaited[:min(n, maxAwaited-1)], awaitedClaim{s.newest, now})
 	}
-}
-
-// isLinked reports whether a batch is held, with all between it and the committed cut.
-func (t *Tally) isLinked(origin unit.Validator, tip block.Tip) bool {
-	c := &t.chains[origin]
-	if !c.isBeyond(tip) || tip.Number-c.committed.Number > 2*uint64(maxClaimed) { // The claimant may be a block ahead.
-		return false
-	}
-	for c.isBeyond(tip) && !c.has(tip) {
-		tip = t.parentOf(origin, tip)
-	}
-	return c.isBeyond(tip) || tip == c.committed
-}
-
-// parentOf is zero if the batch is not held.
-func (t *Tally) parentOf(origin unit.Validator, tip block.Tip) block.Tip {
-	if b := t.store.At(origin, tip); b != nil {
-		return b.Parent()
-	}
-	return block.Tip{}
-}
-
-// ancestor is the uncommitted batch with that number which leads to tip, or zero if that cannot be told here.
-func (t *Tally) ancestor(origin unit.Validator, tip block.Tip, number uint64) block.Tip {
-	c := &t.chains[origin]
-	if number <= c.committed.Number {
-		return block.Tip{}
-	}
-	for tip.Number > number {
-		if c.has(tip) {
-			return c.tipAt(int(number - c.committed.Number))
-		}
-		tip = t.parentOf(origin, tip)
-	}
-	return tip
 }
 
 // A figure is the number up to which a saying counts.
@@ -187,5 +152,6 @@ func (t *Tally) Floored(power int64) block.Cut {
 
 // backedHere is backed for a batch that a cut could read from the store.
 func (t *Tally) backedHere(origin unit.Validator, power int64, upTo figure) block.Tip {
-	return t.backed(origin, t.terms.Seats, power, upTo, func(tip block.Tip) bool { return t.isLinked(origin, tip) })
+	paths := t.pathsIn(origin)
+	return t.backed(origin, t.terms.Seats, power, upTo, paths.isLinked)
 }

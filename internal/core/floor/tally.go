@@ -14,8 +14,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxClaimed is how many uncommitted batches of a lane are claimed. So many full ones make a block.
-const maxClaimed = int(lane.MaxBlockWork / lane.MaxBatchWork)
+const (
+	// maxClaimed is how many uncommitted batches of a lane are claimed, which is 13 s to 20 s of them in a halt.
+	maxClaimed = 512
+	// maxLead is how many more a peer's claim may have, since its ledger may be some blocks ahead.
+	maxLead = 128
+)
 
 // closed stands for the committed tip of a lane whose seat has retired. No batch follows it.
 var closed = block.Tip{Incarnation: math.MaxUint64}

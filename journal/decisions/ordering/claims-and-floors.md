@@ -31,11 +31,23 @@ A validator insists only on what it knows 40 to hold, and only from a second aft
 - **A proposer saw a withheld lane over a second late.** The Tally kept only the first and the newest of a peer's claims that it could not yet match, so each pull was credited one pull later.
   The wait before a pull also included a round trip that it did not need. `TestAProposerHoldsEveryFloorThatIsDueThoughItsOriginKeepsItBack` failed in 60 runs of 60. The Tally now keeps 64 such claims.
   Our first guess was that the origin, whose claim is overdue first, was being asked alone. That was so, and mending it did not pass the test.
+- **Liars could make each review walk their branches once for every claim.** We found this by reading. With 19 unlinked branches of 512 batches a review took 17 ms under gossip's lock. It now takes 1.7 ms, with 640 (`BenchmarkReviewOfLiarsBranches`).
 - **The pause did not close bug 937,** as we had thought. [Its entry](../../bugs/fixed/ordering/bug-937-one-incarnation-a-block.md) has the numbers.
 
 `TestRandomSchedules` in `internal/core/floor` delivers, loses and reorders batches and frames among 1, 4, 7, 9 and 60 validators, and among unequal ones, with restarts and liars that fork their lanes.
 After each step those who do not insist on a received batch must be too few to waive the rule. At the end, every honest proposer must be able to reach every floor.
 It caught each of six faults that we put in: a receipt or a floor one short, a floor told before it is saved, claims counted by number across a fork, a floor kept on an abandoned branch, and no pulls.
+
+## What it costs
+
+| Among 60, with every lane busy | |
+|---|---|
+| The Tally's work between two frames, decoding included (`BenchmarkInterval`) | 1.1 to 1.2 ms in 40, or 3% of a core. Among 150 it is 6.4 ms in 100 |
+| A frame | 2,283 bytes there, and about 2,700 with real numbers |
+| Frames that a validator sends, by calculation | 1,475 a second, which is 4 MB/s. The median validator sent about as much in all at the peak |
+
+That is four times the plan's 0.9 MB/s, and the whole hashes are why. Eight bytes of a hash that is salted afresh in each frame would bring it to about 1.2 MB/s.
+A batch that is not held could then be pulled only by number, so a forked lane would need another way to name its branch. We did not build that.
 
 ## The rules, before and after
 
@@ -56,4 +68,4 @@ About 1,200 lines serve only protocol 3, and can go with the last release that m
 ## What is left
 
 - A run from before a clock was set back has a higher number than the current one. An origin that knows of one gives no early receipt. But if a liar alone has kept its first batch, the liar can enter it at once, and so pass over cancels that were received in the last second.
-- Receipts from before a decree for seats rest on the old set. They are safe if a block with a cut commits during the notice.
+- Receipts from before a decree for seats rest on the old set. They are safe if a block with a cut commits during the notice. The same goes for protocol 3's receipts from before the decree for floors.
