@@ -65,7 +65,6 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 			log.Panicf("%s has protocol %d", v.home, protocol)
 		}
 	}
-	n.useBelongings(begins)
 	if validators > leastValidators {
 		leaver := n.genesis.Validators[validators-1].Name
 		retired := n.decree("retirement.json", "--retire", leaver)
@@ -74,6 +73,7 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 		log.Printf("%s retired at block %d, and at most %d blocks in a row had no fill of the taker's around it", leaver, retired, load.longestLull(retired-lead))
 		n.checkAnswers(recorded, n.validators[:validators-1]...)
 	}
+	n.useBelongings(begins)
 	load.finish()
 	log.Printf("%d orders filled under protocol %d", load.filled(begins), next)
 }
