@@ -23,7 +23,7 @@ func TestOrdersCommitThoughMostOrdersPortsAreCutOff(t *testing.T) {
 // One of four is down, and another can reach no orders port. An index needs its price reports.
 func TestMarketsStayOpenThoughOneValidatorsOrdersReachNobody(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		n := newSimulatedComeback(t, 4)
+		n := newSimulatedComeback(t)
 		cutOff := &n.configs[1].Settings
 		cutOff.Peers = slices.Clone(cutOff.Peers)
 		for v := range cutOff.Peers {

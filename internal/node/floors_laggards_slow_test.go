@@ -94,7 +94,7 @@ func (n *comebackNetwork) longestWithoutCut(v int, span time.Duration) (longest 
 func TestALiarsLaneCannotHaveLaggardsRefuseHonestCuts(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const liar, lateBy = 6, 3 * time.Second
-		n := newSimulatedComeback(t, 7)
+		n := newComebackOf(t, 7)
 		var hasBegun atomic.Bool
 		for _, laggard := range []int{2, 3, 4} {
 			n.configs[laggard].Taps.Orders = holding(t, 7, func(from int, _ mesh.Kind, _ []byte) time.Time {
@@ -133,7 +133,7 @@ func (c *refusalCounter) Write(line []byte) (int, error) {
 func TestLaggardsThatCatchUpLaneByLaneRefuseNoCut(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const cutOffFor, lateLane, lateBy = 10 * time.Second, 1, 3 * time.Second
-		n := newSimulatedComeback(t, 7)
+		n := newComebackOf(t, 7)
 		var mendedAt atomic.Pointer[time.Time]
 		mendedAt.Store(new(time.Time))
 		for _, laggard := range []int{2, 3, 4} {

@@ -79,7 +79,7 @@ func (runSkipper) PassesAssured(_, _ block.Cut, _ lane.Credits) bool { return fa
 func TestAReceivedCancelWinsHoweverOftenItsOriginRestarts(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const origin, liar, restarts = 0, 3, 8
-		n := newSimulatedComeback(t, 4)
+		n := newSimulatedComeback(t)
 		n.configs[0].Genesis.Rules.ReportLife = 600 * unit.Second // so that only the cancel protects the quote
 		var honestAreIdle, liarIsIdle, strikes atomic.Bool
 		for v := range n.configs {
@@ -128,7 +128,7 @@ func TestAReceivedCancelWinsHoweverOftenItsOriginRestarts(t *testing.T) {
 func TestTradingResumesInTimeHoweverOftenValidatorsRestartedInTheHalt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const restarts, longestPause = 60, 10 * time.Second
-		n := newSimulatedComeback(t, 4)
+		n := newSimulatedComeback(t)
 		rules := &n.configs[0].Genesis.Rules
 		rules.BlockInterval, rules.HaltGap = 250*unit.Millisecond, 5*unit.Second
 		n.start(n.all()...)
