@@ -12,6 +12,7 @@ import (
 // Bug 105. After a restart of all, nobody witnesses a cut until the gap counts as a halt. That is no proposer's fault.
 func TestTheWaitForWitnessesAfterARestartIsNotHeldAgainstProposers(t *testing.T) {
 	n := newComebackNetwork(t)
+	n.configs[0].Genesis.Upgrade.Founding = genesis.Protocol3 // Floors outlive a restart, so later protocols have no such wait.
 	haltGap := genesis.DefaultRules().HaltGap
 	n.configs[0].Genesis.Rules.HaltGap = haltGap
 	var judge atomic.Pointer[node]

@@ -18,14 +18,10 @@
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
 - [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
 - [Bug 928: the first height of a large fault can take seconds](open/bug-928-first-height-of-a-fault.md)
-- [Bug 933: while over a third lag, a liar's lane can have them refuse honest cuts](open/bug-933-liars-lane-among-laggards.md)
 - [Bug 934: liars with turns in a row stop fills for 5 to 15 s](open/bug-934-liars-in-a-row.md)
 - [Bug 936: nobody trades while a very large bankruptcy is planned](open/bug-936-planning-stops-trading.md)
-- [Bug 937: many restarts in one halt stop fills for 15 to 20 s](open/bug-937-one-incarnation-a-block.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
-- [Bug 1251: fills stop for 18 s if f crash just as a third get their orders again](open/bug-1251-crash-as-a-cut-off-ends.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
-- [Bug 1673: a holder gives up on a received cancel after a restart](open/bug-1673-holders-give-up.md)
 
 ## fixed/api
 
@@ -459,8 +455,11 @@
 - [Bug 909: after a short split, a taker passes a cancel that a cut-off validator received](fixed/ordering/bug-909-short-split.md)
 - [Bug 912: a lying proposer can leave out a received cancel on which no witness insists](fixed/ordering/bug-912-cancels-that-no-witness-insists-on.md)
 - [Bug 925: with f down and over a third lagging, nothing fills](fixed/ordering/bug-925-laggards-stop-fills.md)
+- [Bug 933: while over a third lag, a liar's lane can have them refuse honest cuts](fixed/ordering/bug-933-liars-lane-among-laggards.md)
+- [Bug 937: many restarts in one halt stop fills for 15 to 20 s](fixed/ordering/bug-937-one-incarnation-a-block.md)
 - [Bug 1164: f+1 validators whose links for orders are cut call a cancel received, while the rest trade past it](fixed/ordering/bug-1164-a-third-assures-a-cancel.md)
 - [Bug 1250: a laggard that relays a lane has timely witnesses refuse honest cuts](fixed/ordering/bug-1250-laggards-as-relays.md)
+- [Bug 1251: fills stop for 18 s if f crash just as a third get their orders again](fixed/ordering/bug-1251-crash-as-a-cut-off-ends.md)
 - [Bug 1305: a reduce-only or triggered replacement was called received on one process's word](fixed/ordering/bug-1305-replacement-of-a-guard-not-assured.md)
 - [Bug 1306: `placements_shed` called a cancel received that no block would carry out](fixed/ordering/bug-1306-shed-replacement-of-a-guard.md)
 - [Bug 1307: an overload fired the dead-man switch of a bot that kept renewing it](fixed/ordering/bug-1307-overload-fires-a-renewed-switch.md)
@@ -482,8 +481,10 @@
 - [Bug 1670: after a restart of all, every validator objected to the only cut that there was](fixed/ordering/bug-1670-all-object-and-none-can-carry.md)
 - [Bug 1671: a restarted validator objected to a cut from before the cancel](fixed/ordering/bug-1671-restart-objects-to-an-early-cut.md)
 - [Bug 1672: with f down, one validator whose connections for orders are cut makes every market stale](fixed/ordering/bug-1672-one-cut-lane-makes-markets-stale.md)
+- [Bug 1673: a holder gives up on a received cancel after a restart](fixed/ordering/bug-1673-holders-give-up.md)
 - [Bug 1674: an advert called a cancel saved that had only been taken over](fixed/ordering/bug-1674-taken-over-but-unsaved.md)
 - [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](fixed/ordering/bug-1710-slices-in-blocks-that-read-nothing.md)
+- [Bug 1800: a retiring validator loses cancels that it called received](fixed/ordering/bug-1800-a-leaver-loses-received-cancels.md)
 - [Bug 1941: a validator with no book took orders that a reset then voided](fixed/ordering/bug-1941-orders-taken-before-a-reset.md)
 
 ## fixed/recovery

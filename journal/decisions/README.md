@@ -110,17 +110,18 @@
 
 ## ordering
 
-- [When a cancel is called received](ordering/assured-cancels.md)
+- [When a cancel is called received](ordering/assured-cancels.md) (replaced)
 - [The sender says which copy is a backup](ordering/backups.md)
 - [Useful cancels without a current book, and short halts](ordering/cancels-without-a-book.md)
 - [The cost of a message and of a fill](ordering/cheaper-messages.md)
+- [Claims, floors and receipts](ordering/claims-and-floors.md)
 - [Why trading collapsed under faults](ordering/collapse-under-faults.md)
 - [Carrying each envelope once](ordering/copies.md) (replaced)
 - [Orders take a detour round a bad connection](ordering/detours.md)
 - [Falling behind should make the work lighter](ordering/falling-behind.md)
 - [Repairing lanes without fetching everything twice](ordering/gossip-repair.md)
 - [No lane blocks a cut, and the level check is never off](ordering/level-check-always-on.md) (replaced)
-- [Choosing a cut that witnesses will find level](ordering/level-cuts.md)
+- [Choosing a cut that witnesses will find level](ordering/level-cuts.md) (replaced)
 - [Telling a slow link from a dead one](ordering/mesh-links.md)
 - [Nonces that count](ordering/nonces-that-count.md)
 - [Past the limit](ordering/overload.md) (replaced)

@@ -6,5 +6,6 @@
 | `TestAHolderObjectsForAsLongAsItsCancelIsLeftOut`, `TestACancelIsCarriedHoweverOftenItsOriginHasRestarted` | These expected failures of bug 1673 are deleted | They asked for more of a rule that protocol 4 does not have. `TestAReceivedCancelWinsHoweverOftenItsOriginRestarts` asks whole validators for the promise |
 | `TestALaneDrainsAtOnceHoweverOftenItRestarted` (937), `TestALiarsLaneCannotHaveLaggardsRefuseAnHonestCut` (933), `TestALaggardThatIsCatchingUpAcceptsACutThatWaitsForIt` (1251) | Deleted | Each has a test of whole validators in `internal/node/floors_*`, which fails if its network is founded with protocol 3. That of 937 bounds the wait for a fill, and not the number of blocks |
 | `TestADetourIsAskedForALaneWithoutWhichMarketsGoStale` (1672) | Replaced by `TestMarketsStayOpenThoughOneValidatorsOrdersReachNobody` | It asked for one fix. The new one asks for a fill, and fails without the fix that was made |
+| `TestTheWaitForWitnessesAfterARestartIsNotHeldAgainstProposers` | Its network is founded with protocol 3 | Only that protocol has the wait. The assertions are the same |
 | The lab's `no_stale_fill`, and its test | 1 s for 1.25. Slow links, lag and crashes no longer excuse a taker | Stricter. Four cases that were excused are now blamed, and two of lost disks are new |
 | The storm's P51 | 1 s for 1.25. Only lies and lost disks of over f excuse a taker | Stricter, but for one case: a healthy validator's receipt no longer binds if over f others have lied or lost their disks, since the promise never covered that |

@@ -38,7 +38,7 @@ A trial of those two functions, with such adverts and ages, gave empty cuts at 0
 So this run had two faulty validators of four, which is over f. The storm holds a validator to its receipts while it stays well itself. But by reading, the bug needs no more than f:
 liars with turns in a row may propose cuts that read nothing, under 1.5 s apart, and their own TWAPs then trade. One gap of 1.25 to 1.5 s before such a cut is enough too. Neither was run on real processes.
 
-It is not [bug 67](../../open/bug-67-kept-cut.md), since each block committed within 60 ms of its cut, nor [131](bug-131-late-witness.md), since no arrival time was compared. No honest validator had restarted, as in [1673](../../open/bug-1673-holders-give-up.md).
+It is not [bug 67](../../open/bug-67-kept-cut.md), since each block committed within 60 ms of its cut, nor [131](bug-131-late-witness.md), since no arrival time was compared. No honest validator had restarted, as in [1673](bug-1673-holders-give-up.md).
 [Bug 940](../matching/bug-940-slices-wait.md) is the opposite fault of the same guard. Nor is it recent: the test fails alike on a337579a, and `SlicesWait`, `OnlyHeld` and `OnlySpread` have not changed since.
 
 ## What to try
