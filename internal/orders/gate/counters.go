@@ -17,14 +17,31 @@ const (
 	overtakenBy = 64
 	// countedStep is the longest step that shows a counter. A wallet that signs by the clock seldom keeps to it.
 	countedStep = 2
-	// lateCountedStep is the same for a wallet whose nonces are late already. Its counter may serve other wallets too.
-	lateCountedStep = 1000
+	// knownCountersStep is the same for a wallet that has shown one, which may serve other wallets too.
+	knownCountersStep = 1000
 )
+
+// countersLag is how far its nonces must have fallen behind for that.
+const countersLag = 5 * unit.Second
 
 // A counter is what the gate has seen of one wallet's nonces.
 type counter struct {
 	highest uint64
-	delay   unit.Time // how long its requests seem to take from their signing to this gate
+	came    unit.Time // when its last request did
+	delay   unit.Time // how long that seems to have taken from its signing to this gate
+}
+
+// delayOf guesses how long ago the wallet's next request was signed, given its nonce's age.
+// Requests that were held up together come together, so a pause between two steps counts against the delay.
+func (last counter) delayOf(nonce uint64, age, now unit.Time) unit.Time {
+	step := uint64(countedStep)
+	if lag := last.came - last.delay - unit.Time(last.highest)*unit.Millisecond; lag > countersLag {
+		step = knownCountersStep
+	}
+	if nonce > last.highest+step {
+		return age
+	}
+	return min(age, max(last.delay-(now-last.came), 0))
 }
 
 // counters belong to the gate's lock.
@@ -43,18 +60,17 @@ func (all counters) follow(c candidate, state *ledger.State, now unit.Time) cand
 		return c
 	}
 	last, isKnown := all.bySigner.Get(c.Signer)
-	nonce, age, step := c.Request.Nonce, now-c.Nonce.Time(), uint64(countedStep)
-	if nonce+overtakenBy < last.highest {
-		return c
-	}
-	if c.late {
-		step = lateCountedStep
-	}
+	nonce, age := c.Request.Nonce, now-c.Nonce.Time()
 	delay := age
-	if isKnown && nonce <= last.highest+step {
-		delay = min(age, last.delay)
+	switch {
+	case nonce+overtakenBy < last.highest:
+		return c
+	case isKnown:
+		delay = last.delayOf(nonce, age, now)
+	case c.late: // Most likely this node has restarted, or the wallet has come from another.
+		delay = 0
 	}
-	all.bySigner.Add(c.Signer, counter{max(nonce, last.highest), delay})
+	all.bySigner.Add(c.Signer, counter{max(nonce, last.highest), now, delay})
 	c.isCountersNext = state.MayBeLate(&c.Seal)
 	if c.isCountersNext && delay < age {
 		dated := *c.Envelope

@@ -56,11 +56,23 @@ func TestACountersRequestsPassAndAreTakenToBeNew(t *testing.T) {
 	})
 }
 
+func TestACounterThatTheGateHasNotSeenBeginIsSoonTakenToBeNew(t *testing.T) {
+	for _, lag := range []unit.Time{20 * unit.Second, 200 * unit.Second} {
+		withWalletRig(t, func(r *walletRig) {
+			nonce := unit.TimeOf(time.Now()) - lag
+			r.send(nonce, walletsBuy)
+			time.Sleep(20 * time.Second)
+			r.send(nonce+unit.Millisecond, walletsBuy)
+			require.Equal(r.t, unit.TimeOf(time.Now()), r.lane[1].SignedAt())
+		})
+	}
+}
+
 func TestAnOrderThatWasHeldUpIsNotTakenToBeNew(t *testing.T) {
 	withWalletRig(t, func(r *walletRig) {
 		began := unit.TimeOf(time.Now())
 		r.send(began, walletsBuy)
-		time.Sleep(10 * time.Second)
+		time.Sleep(40 * time.Second)
 		r.send(began+50*unit.Millisecond, walletsBuy)
 		r.send(began+51*unit.Millisecond, walletsBuy)
 		require.Len(r.t, r.lane, 3)

@@ -216,6 +216,11 @@ func (s *Server) awaitInDoubt(ctx context.Context, e *envelope.Envelope, t *tick
 		s.answers.withdraw(t)
 		return nil, unknown(e, doubt.Detail)
 	}
+	if isHeld(e) {
+		offering, stop := context.WithCancel(ctx)
+		defer stop()
+		go s.offerAgain(offering, e)
+	}
 	reply, err := s.await(ctx, t)
 	if f, failed := errors.AsType[*failure](err); failed && f.Code == unknownOutcome && !isHeld(e) {
 		return nil, unknown(e, doubt.Detail)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -54,6 +55,17 @@ func (s *Server) waitFor(ctx context.Context, t *ticket) ending {
 		}
 		if since, isShutOut := s.shutsOut(t.Envelope); isHeld(t.Envelope) && isShutOut && s.hasRead(ctx, t, since) {
 			return cannotCome
+		}
+	}
+}
+
+// offerAgain is for a request that an upstream has refused, or may have lost. The observer cannot take a refusal on
+// its word, and would otherwise hold the answer for minutes. So it goes on offering the request until one has taken it.
+func (s *Server) offerAgain(ctx context.Context, e *envelope.Envelope) {
+	for pause := 1; watch.Sleep(ctx, time.Duration(pause)*s.times.suspect) == nil; pause = min(2*pause, longestPause) {
+		verdict := s.Port.Admit(ctx, func() (*envelope.Envelope, error) { return e, nil }).Await()
+		if !inDoubt(verdict) && !refusal.CodeOf(verdict).Retryable() {
+			return
 		}
 	}
 }

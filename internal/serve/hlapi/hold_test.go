@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,6 +119,30 @@ func TestAnObserverThatLosesItsUpstreamHoldsTheAnswer(t *testing.T) {
 	v.Behind.Store(false)
 	v.commit(order.Envelope)
 	(<-answer).has(first+".resting.oid", order.Nonce)
+}
+
+// A shedObserver's upstream says at first that it has no room.
+type shedObserver struct {
+	*chain
+	offers atomic.Int32
+}
+
+func (o *shedObserver) Publish(*envelope.Envelope) error { return nil }
+
+func (o *shedObserver) Forward(envelopes []*envelope.Envelope) func() []error {
+	return func() []error {
+		if o.offers.Add(1) == 1 {
+			return []error{refusal.Errorf(refusal.UnknownOutcome, "the upstream says that it has no room")}
+		}
+		return []error{o.chain.Publish(envelopes[0])}
+	}
+}
+
+func TestAnObserverOffersAHeldOrderAgain(t *testing.T) {
+	observer := &shedObserver{chain: newChain(t)}
+	v := observer.serveAs(observer, impatient)
+	order := v.sign(ana, buy(1, 990))
+	v.trade(order).has(first+".resting.oid", order.Nonce)
 }
 
 // A stalledChain has lost its quorum, and has yet to notice.

@@ -37,7 +37,7 @@ A wallet that signs by the clock stays ahead of the common horizon, and costs tw
 | The gate | Anyone can replay an old request, so those must not spend an account's allowance. One that goes on from its wallet's last nonce at that gate has an allowance of its own |
 | The lane | It sheds orders that were signed before a halt ended, which a counter's would seem to be for minutes. The gate dates a counter's requests by their arrival |
 
-A wrong guess: the marks of noops were held like any others. The matcher's model showed at once that accounts then met their limit of noops.
+Two wrong guesses. The gate at first kept the delay of a wallet's first request for good, so on real processes a counter that it had not seen begin was shed after a stall. And the marks of noops were held like any others. The matcher's model showed at once that accounts then met their limit of noops.
 
 ## The cost
 
