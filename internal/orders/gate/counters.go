@@ -54,28 +54,36 @@ func newCounters() counters {
 	return counters{bySigner}
 }
 
-// follow notes the nonce of a candidate whose signature is good. It returns the candidate with what that shows.
-func (all counters) follow(c candidate, state *ledger.State, now unit.Time) candidate {
+// date returns a candidate with what its wallet's last request shows of it, and the counter that would follow. It changes nothing.
+func (all counters) date(c candidate, state *ledger.State, now unit.Time) (_ candidate, next counter, advances bool) {
 	if c.Request == nil {
-		return c
+		return c, counter{}, false
 	}
-	last, isKnown := all.bySigner.Get(c.Signer)
+	last, isKnown := all.bySigner.Peek(c.Signer)
 	nonce, age := c.Request.Nonce, now-c.Nonce.Time()
 	delay := age
 	switch {
 	case nonce+overtakenBy < last.highest:
-		return c
+		return c, last, false
 	case isKnown:
 		delay = last.delayOf(nonce, age, now)
 	case c.late: // Most likely this node has restarted, or the wallet has come from another.
 		delay = 0
 	}
-	all.bySigner.Add(c.Signer, counter{max(nonce, last.highest), now, delay})
 	c.isCountersNext = state.MayBeLate(&c.Seal)
 	if c.isCountersNext && delay < age {
 		dated := *c.Envelope
 		dated.Signed = now - delay
 		c.Envelope = &dated
+	}
+	return c, counter{max(nonce, last.highest), now, delay}, true
+}
+
+// follow dates a candidate whose signature is good, and notes its nonce.
+func (all counters) follow(c candidate, state *ledger.State, now unit.Time) candidate {
+	c, next, advances := all.date(c, state, now)
+	if advances {
+		all.bySigner.Add(c.Signer, next)
 	}
 	return c
 }

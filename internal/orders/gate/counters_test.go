@@ -94,3 +94,29 @@ func TestReplaysOfOldOrdersSpendNoAllowanceOfTheirWallet(t *testing.T) {
 		require.Equal(r.t, refusal.None, r.send(unit.TimeOf(time.Now()), walletsBuy))
 	})
 }
+
+// afterHalt refuses what was signed before it ended, as a lane's queue does.
+type afterHalt struct {
+	*validator
+	ended unit.Time
+}
+
+func (v afterHalt) Admits(e *envelope.Envelope) error {
+	if e.SignedAt() < v.ended {
+		return &refusal.Error{Code: refusal.Overloaded}
+	}
+	return nil
+}
+
+func TestACountersForwardedOrderAfterAHaltIsNotTakenToBeHeldUp(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		began := unit.TimeOf(time.Now())
+		r.gate = New(afterHalt{r.validator, began})
+		require.Equal(r.t, refusal.None, r.send(began, walletsBuy))
+		time.Sleep(40 * time.Second)
+		r.gate.node = afterHalt{r.validator, began + 35*unit.Second}
+		key := testkit.Wallet("bot")
+		next := testkit.Request(r.state.Genesis(), key, key.Address(), unit.ID(began+unit.Millisecond), nil, walletsBuy)
+		require.NoError(r.t, r.gate.AdmitForwarded(trusted(r.t), []Arrival{{Raw: next.Raw}})[0])
+	})
+}

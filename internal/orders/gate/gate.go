@@ -279,7 +279,7 @@ func (g *Gate) admit(ctx context.Context, arrivals []Arrival, verdicts []error, 
 	}
 	candidates = sift(candidates, ledgerCheck(false))
 	candidates = g.keep(from, candidates)
-	candidates = g.siftLocked(candidates, g.checkRoom)
+	candidates = g.siftLocked(candidates, func(c candidate) error { return g.checkRoom(c, state, now) })
 
 	// From here on an envelope costs signature checks, and a deposit or a decree its custodians' or operators' too.
 	staked := g.stake(ctx, from, candidates)
@@ -300,7 +300,8 @@ func (g *Gate) admit(ctx context.Context, arrivals []Arrival, verdicts []error, 
 
 // checkRoom refuses what publish would, were the signature good, and so spares
 // an overloaded validator the check. It changes nothing.
-func (g *Gate) checkRoom(c candidate) error {
+func (g *Gate) checkRoom(c candidate, state *ledger.State, now unit.Time) error {
+	c, _, _ = g.counters.date(c, state, now)
 	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
 		var err error
 		if c, err = allowance.fit(g.credit(c), time.Now()); err != nil {

@@ -37,13 +37,14 @@ A wallet that signs by the clock stays ahead of the common horizon, and costs tw
 | The gate | Anyone can replay an old request, so those must not spend an account's allowance. One that goes on from its wallet's last nonce at that gate has an allowance of its own |
 | The lane | It sheds orders that were signed before a halt ended, which a counter's would seem to be for minutes. The gate dates a counter's requests by their arrival |
 
-Two wrong guesses. The gate at first kept the delay of a wallet's first request for good, so on real processes a counter that it had not seen begin was shed after a stall. And the marks of noops were held like any others. The matcher's model showed at once that accounts then met their limit of noops.
+Three wrong guesses. The gate at first kept the delay of a wallet's first request for good, so on real processes a counter that it had not seen begin was shed after a stall. It dated a request only after its signature, so the cheap check before that shed all that an observer forwarded. And the marks of noops were held like any others. The matcher's model showed at once that accounts then met their limit of noops.
 
 ## The cost
 
 - A validator can hold a lone request back for 330 s where it had 30, and an IOC where it had 10. No rule can tell that from a counter's. `expiresAfter` bounds it.
 - A cancel of all, the dead-man switch or a reset ends a counter's orders until it is put right, for the same reason.
 - An account with an idle wallet keeps up to eleven times its IDs and marks. Only its own keys can bring that about.
+- The gate's dating is a guess. A counter that is spread over several nodes, or whose observer changes upstream, can have its orders shed for some seconds after a halt.
 - The SDK's payments and approvals still fail once its counter is 30 s behind. Released clients sign a payment again after that window.
 
 ## Tests
