@@ -8,15 +8,9 @@
 ## open
 
 - [Bug 67: a cut is committed long after it was witnessed](open/bug-67-kept-cut.md)
-- [Bug 116: a richer taker drops tiny orders instead of filling them](open/bug-116-crumbs-are-dropped.md)
-- [Bug 117: f liars and two lost disks reset the book](open/bug-117-liars-and-two-lost-disks.md)
 - [Bug 127: On starved hosts an overload stops blocks, and then trading, for too long](open/bug-127-starved-hosts.md)
-- [Bug 130: liars put off a needed reset one after another, each for as long as a copy takes](open/bug-130-liars-put-off-a-reset.md)
-- [Bug 135: Cancels of open orders were refused once they had grown old on the way](open/bug-135-late-cancels.md)
-- [Bug 136: validators that are back from lost disks stop again if one peer falls silent](open/bug-136-second-height-in-doubt.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
-- [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
 - [Bug 928: the first height of a large fault can take seconds](open/bug-928-first-height-of-a-fault.md)
 - [Bug 934: liars with turns in a row stop fills for 5 to 15 s](open/bug-934-liars-in-a-row.md)
 - [Bug 936: nobody trades while a very large bankruptcy is planned](open/bug-936-planning-stops-trading.md)
@@ -172,6 +166,7 @@
 - [Bug 1243: a restart shortly before a large batch is due locks the bridge](fixed/bridge/bug-1243-restart-before-a-full-batch-locks.md)
 - [Bug 1244: with a fee on withdrawals, the steps to a new contract left it short](fixed/bridge/bug-1244-move-leaves-out-the-fee.md)
 - [Bug 1246: one liar hides a passed-over deposit from the check of settled deposits](fixed/bridge/bug-1246-one-liar-hides-a-passed-over-deposit.md)
+- [Bug 1611: a thief who silenced the ledger after his withdrawal was neither locked out nor seen](fixed/bridge/bug-1611-batch-before-a-reading.md)
 - [Bug 1612: a few liars could decide the bridge's polls](fixed/bridge/bug-1612-a-few-liars-win-a-poll.md)
 - [Bug 1613: one validator's history could hide a refund that a forged batch left out](fixed/bridge/bug-1613-one-history-hides-a-refund.md)
 - [Bug 1680: one slow validator stopped the bridge's batches](fixed/bridge/bug-1680-slow-validator-stops-batches.md)
@@ -260,6 +255,7 @@
 - [Bug 107: a clock that stepped back during a commit halted its validator](fixed/consensus/bug-107-clock-steps-back-in-a-commit.md)
 - [Bug 122: a lock whose block had gone with the disk halted the chain for good](fixed/consensus/bug-122-lock-without-its-block.md)
 - [Bug 133: After a step of its clock, a validator misjudged whether a quorum was silent](fixed/consensus/bug-133-silence-after-a-clock-step.md)
+- [Bug 136: validators that are back from lost disks stop again if one peer falls silent](fixed/consensus/bug-136-second-height-in-doubt.md)
 - [Bug 137: a validator with a lost record counted as heard before its remote signer had shown its lock](fixed/consensus/bug-137-heard-before-its-signer.md)
 - [Bug 162: lowering `follow.strangers` dropped nobody](fixed/consensus/bug-162-strangers-stay.md)
 - [Bug 165: a quorum stayed halted because a skipped round's vote was lost](fixed/consensus/bug-165-lost-vote-of-a-skipped-round.md)
@@ -311,6 +307,7 @@
 - [Bug 835: two payments are both `done`, and one is made](fixed/ledger/bug-835-two-payments-one-envelope.md)
 - [Bug 839: decreeing the present margins does not withdraw a rise](fixed/ledger/bug-839-rise-not-withdrawn.md)
 - [Bug 873: a revoked trading key keeps its owner from quoting for an hour](fixed/ledger/bug-873-pause-outlives-its-key.md)
+- [Bug 924: a stranger can get in a trader's way for $10](fixed/ledger/bug-924-cheap-ways-to-block.md)
 - [Bug 1043: trades that tiers make free earn volume](fixed/ledger/bug-1043-free-volume.md)
 - [Bug 1045: a change of seats can leave too few to sign any decree](fixed/ledger/bug-1045-seats-end-decrees.md)
 - [Bug 1060: in empty blocks, nodes serve the old charter's terms](fixed/ledger/bug-1060-old-terms-in-empty-blocks.md)
@@ -330,6 +327,7 @@
 - [Bug 70: a cancel by client id lost to a fill of its own block](fixed/matching/bug-70-cancel-by-name-under-a-used-id.md)
 - [Bug 99: orders that had ended were still shown](fixed/matching/bug-99-dead-orders-shown.md)
 - [Bug 112: a poorer taker dropped a richer maker's quotes](fixed/matching/bug-112-poorer-taker-drops-quotes.md)
+- [Bug 116: a richer taker drops tiny orders instead of filling them](fixed/matching/bug-116-crumbs-are-dropped.md)
 - [Bug 119: a stop waits while another market of its pool is stale](fixed/matching/bug-119-stop-waits-in-a-stale-pool.md)
 - [Bug 140: an expired replacement ended a stop that was on its way](fixed/matching/bug-140-expired-replacement-ends-a-stop.md)
 - [Bug 143: both exits of a bracket filled, if one taker met both](fixed/matching/bug-143-both-exits-fill.md)
@@ -433,6 +431,7 @@
 - [Bug 128: on thin uplinks, one failed round keeps rounds failing](fixed/ordering/bug-128-thin-uplinks.md)
 - [Bug 131: a witness that verifies late lets a taker pass an old cancel](fixed/ordering/bug-131-late-witness.md)
 - [Bug 134: after a halt, trading resumes while one lane's cancels are still backed up](fixed/ordering/bug-134-one-lanes-backlog.md)
+- [Bug 135: Cancels of open orders were refused once they had grown old on the way](fixed/ordering/bug-135-late-cancels.md)
 - [Bug 142: replays of wide cancels counted as a backlog](fixed/ordering/bug-142-replays-as-a-backlog.md)
 - [Bug 147: a cancel that was received in a halt was kept back, and its quote was taken](fixed/ordering/bug-147-cancel-shelved-in-a-halt.md)
 - [Bug 149: an observer that jumped threw away the cancels that it had received](fixed/ordering/bug-149-jump-drops-cancels.md)
@@ -503,7 +502,9 @@
 - [Bug 58: rationing of checkpoints stops trading](fixed/recovery/bug-58-rationed-checkpoints.md)
 - [Bug 91: outcomes are lost if every validator crashes and loses its saved book](fixed/recovery/bug-91-outcomes-lost-with-every-book.md)
 - [Bug 106: one block that no peer has hides all older ones from a replaced disk](fixed/recovery/bug-106-lost-block-hides-older.md)
+- [Bug 117: f liars and two lost disks reset the book](fixed/recovery/bug-117-liars-and-two-lost-disks.md)
 - [Bug 123: a liar that offered its ledger first kept an empty disk from ever catching up](fixed/recovery/bug-123-liar-offers-its-ledger-first.md)
+- [Bug 130: liars put off a needed reset one after another, each for as long as a copy takes](fixed/recovery/bug-130-liars-put-off-a-reset.md)
 - [Bug 141: liars held up a lone survivor's ledger, one after another](fixed/recovery/bug-141-liars-hold-up-a-survivors-ledger.md)
 - [Bug 144: an interrupted go-ahead was called "not taken", though it was](fixed/recovery/bug-144-interrupted-go-ahead.md)
 - [Bug 148: history listed the fills of blocks that had been given up](fixed/recovery/bug-148-history-of-given-up-blocks.md)
@@ -651,7 +652,6 @@
 - [Bug 1485: one wrong bit in a cold store's file loses every block of it](fixed/storage/bug-1485-reclaim-drops-a-whole-volume.md)
 - [Bug 1512: after one wrong bit, a pruning observer refuses its lists](fixed/storage/bug-1512-damage-is-not-referred.md)
 - [Bug 1610: an index that was salvaged while its cold store was down kept a gap, and said `Whole past: yes`](fixed/storage/bug-1610-salvage-without-the-store.md)
-- [Bug 1611: a thief who silenced the ledger after his withdrawal was neither locked out nor seen](fixed/storage/bug-1611-batch-before-a-reading.md)
 - [Bug 1651: a bucket that throttled was said for a day to have lost files](fixed/storage/bug-1651-throttling-taken-for-loss.md)
 - [Bug 1652: mending the history from a cold store held up new fills, and a stop](fixed/storage/bug-1652-mending-holds-up-new-fills.md)
 - [Bug 1654: a new disk filled more slowly than the chain grew, if its peers used a bucket](fixed/storage/bug-1654-a-round-trip-for-each-value.md)

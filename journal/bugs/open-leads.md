@@ -22,9 +22,9 @@ The project's own testers left these. None has a number yet.
 | | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
 | | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](../tests/changed-tests-since-4c3007b0.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
-| The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading |
+| The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading. It is now [a stated bound](../impossible.md) |
 | | A restart in the last 3 s before 100 payments fall due may still lock | By calculation |
-| The fix of [bug 1611](fixed/storage/bug-1611-batch-before-a-reading.md) | A program that starts after a thief's batch, and can never read the ledger's total, neither claims nor locks. Only the batch's signers guard that payment, for as long as one of them runs | By reading |
+| The fix of [bug 1611](fixed/bridge/bug-1611-batch-before-a-reading.md) | A program that starts after a thief's batch, and can never read the ledger's total, neither claims nor locks. Only the batch's signers guard that payment, for as long as one of them runs | By reading. It is now [a stated bound](../impossible.md) |
 | The third test of the bridge's fixes | After damage to the index, 8 of 24 Hyperliquid lists were still refused 16 s after a cold store had returned | Once, not traced |
 | [The failing runs](../runs/measurements/failing-runs.md#runs-that-failed-during-this-work) | After all lose their checkpoints, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
 | | The adversary's `loseBook` takes only the checkpoint, so its validators may rebuild from their own anchors and fetch nothing. On 7 validators `lies/checkpoints` may find no chance for `drip_chunks` | By reading; once |

@@ -13,6 +13,7 @@
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)
+- [Expected failures that gave way to tests of a bound](stated-limits-and-their-tests.md)
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
 - [Tests that changed with backups and the streams' pipeline](submitting-orders.md)
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)

@@ -249,7 +249,7 @@ Each was run. No bug was reopened.
 | [1205](../bugs/fixed/consensus/bug-1205-liars-pass-for-witnesses.md) | Passes unchanged | **Fixed.** A new test tries every set in doubt against every set of liars, in ten small networks |
 | [1164](../bugs/fixed/ordering/bug-1164-a-third-assures-a-cancel.md) | Passes unchanged | **Fixed as it was reported.** With one more fault, a holder that lies or has missed adverts, a taker could still pass. That is beyond P51's f faults, and is [a lead](../bugs/open-leads.md). The receipt and the holder's refusal are tested apart, the second with a stand-in for gossip |
 | [1310](../bugs/fixed/ordering/bug-1310-revocation-overtakes-a-cancel.md) | **Deleted, and still fails** when put back: 10 lots fill | **The false receipt is fixed, and the cancel is still ignored.** The old test was wrong: it had no receipt, and asked the book to heed a revoked key, which `TestARevokedKeyDoesNothingElseInThatBlockAndNothingAfterIt` forbids. The same two blocks must now list the cancel as undone, and admission must doubt it |
-| [135](../bugs/open/bug-135-late-cancels.md), [916](../bugs/fixed/recovery/bug-916-a-copys-past-on-commits-alone.md) | Unchanged, and still fail | Rightly open |
+| [135](../bugs/fixed/ordering/bug-135-late-cancels.md), [916](../bugs/fixed/recovery/bug-916-a-copys-past-on-commits-alone.md) | Unchanged, and still fail | Rightly open |
 | [127](../bugs/open/bug-127-starved-hosts.md) | Reports that are 4 s old passed, and are the expected failure again. The case of 6 s is deleted | **The product went back,** to keep P52. The test's limit is the same |
 | [952](../bugs/open/bug-952-longer-blocks-in-a-crash.md) | New | `TestDearWorkIsHeldToShortBlocks` shares its loop, and keeps its own limits |
 

@@ -478,7 +478,7 @@ Somebody who wrote none of them read every change to an existing test, checker, 
 
 | Change | Finding | Now |
 |---|---|---|
-| The adversary counted a lost disk among its f faults for two more blocks | **Looser.** It was changed after seed 118 failed, and that halt, with one faulty validator of ten, breaks P40 | The change is undone, and the halt is [bug 136](../bugs/open/bug-136-second-height-in-doubt.md) |
+| The adversary counted a lost disk among its f faults for two more blocks | **Looser.** It was changed after seed 118 failed, and that halt, with one faulty validator of ten, breaks P40 | The change is undone, and the halt is [bug 136](../bugs/fixed/consensus/bug-136-second-height-in-doubt.md) |
 | A TWAP's last slice is due in its first block | Stricter, but its new excuse for the band had no limit, and took any quote far from the index for a closed side. So did that of triggers | Only a bid above the band or an ask below it excuses, for two blocks. `TestAFarAskExcusesNoLastSliceThatIsLate` failed before |
 | A validator that has just started answers `unknown_outcome` | Right for bug 125, but its stream had a minute in which to end | It must end with the first request after the 5 s |
 | A stale position excuses a stop that is not reduce-only | Looser, as the rule is. It is still excused in any block in which its account traded | The README's bug 119 now names a stop that adds to a position |

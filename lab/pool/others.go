@@ -38,7 +38,7 @@ func programs() []job {
 	jobs := []job{
 		script("node client/typescript", "npm --prefix client/typescript test"),
 		script("node compat", "npm --prefix compat test"),
-		script("node web", "npm --prefix web test"),
+		script("node web", "npm --prefix web test -- --workers=3"),
 		script("bridge contracts", "npm --prefix contracts run test:contract"),
 		script("bridge web", "npm --prefix web run test:bridge"),
 		script("storm", "node audit/storm/storm.mjs --schedule within --seed 1 --observers 1 --seconds 60"),

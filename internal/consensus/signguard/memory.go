@@ -161,7 +161,7 @@ func (g *Guard) boundForgotten() {
 }
 
 // neverLeftOpenHeight reports whether the answers show that the open height was still undecided when this validator
-// started, so that it has forgotten nothing of the next. journal/bugs/open/bug-136-second-height-in-doubt.md has the proof.
+// started, so that it has forgotten nothing of the next. journal/bugs/fixed/consensus/bug-136-second-height-in-doubt.md has the proof.
 func (g *Guard) neverLeftOpenHeight() bool {
 	if g.Disk() != Doubted || g.decidedHeight >= g.open.height || g.highestProposed > g.open.height || g.Shown() > 0 {
 		return false

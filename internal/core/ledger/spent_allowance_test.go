@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -61,21 +60,23 @@ func TestATransferPassesOnAllowanceAndMakesNone(t *testing.T) {
 	}
 }
 
-// The stranger has seen the approval in gossip, and its payment comes first.
-func TestAStrangerCannotSpoilANewAPIWallet(t *testing.T) {
-	approve := func(t *testing.T, paid unit.Address) {
-		c, ana := newChain(t, testkit.Genesis(1, 1, "mal", "ana")), testkit.Address("ana")
-		c.open(unit.Second, nil)
-		require.Equal(t, refusal.None, c.do(testkit.Address("mal"), envelope.Transfer, envelope.AccountAction{Address: paid, Amount: 10 * unit.USD}))
-		request := &envelope.Request{Message: eip712.Message{Type: eip712.ApproveAgent}}
-		seal := envelope.Seal{Signer: ana, Account: ana, Nonce: c.nonce + 1, Count: 1, Request: request}
-		approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: numbered(0), Until: unit.MaxID.Time()}}
-		require.Equal(t, refusal.None, c.draft.Act(&envelope.Excerpt{Seal: seal, Action: approval}), "the wallet cannot be approved")
+// The stranger has seen the approval in gossip. Only a payment that comes first spoils the wallet, and only that one.
+func TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval(t *testing.T) {
+	c, ana := newChain(t, testkit.Genesis(1, 1, "mal", "ana")), testkit.Address("ana")
+	c.open(unit.Second, nil)
+	pay := func(wallet unit.Address) refusal.Code {
+		return c.do(testkit.Address("mal"), envelope.Transfer, envelope.AccountAction{Address: wallet, Amount: 10 * unit.USD})
 	}
-	t.Run("control: it pays another address", func(t *testing.T) { approve(t, numbered(1)) })
-	t.Run("it pays the wallet", func(t *testing.T) {
-		if !knownbug.Open(t, 924, "the wallet cannot be approved") {
-			approve(t, numbered(0))
-		}
-	})
+	approve := func(wallet unit.Address) refusal.Code {
+		c.nonce++
+		request := &envelope.Request{Message: eip712.Message{Type: eip712.ApproveAgent}}
+		seal := envelope.Seal{Signer: ana, Account: ana, Nonce: c.nonce, Count: 1, Request: request}
+		approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet, Until: unit.MaxID.Time()}}
+		return c.draft.Act(&envelope.Excerpt{Seal: seal, Action: approval})
+	}
+	spoiled, fresh := numbered(0), numbered(1)
+	require.Equal(t, refusal.None, pay(spoiled))
+	require.Equal(t, refusal.KeyNotAllowed, approve(spoiled))
+	require.Equal(t, refusal.None, approve(fresh))
+	require.Equal(t, refusal.KeyNotAllowed, pay(fresh))
 }

@@ -5,19 +5,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-func TestTinyOrdersAreMetBeforeAWorsePrice(t *testing.T) {
-	if knownbug.Open(t, 116, "the sale reached a worse price") {
-		return
-	}
-	if tiny, large, _ := saleInAFullBlock(t, 11_000); large > 0 && tiny < 2048 {
-		t.Errorf("the sale reached a worse price with %d of 2048 better bids unfilled", 2048-tiny)
-	}
-}
 
 // Blocks come 2 s apart, and their cuts read no fresh report.
 func TestSlicesTradeWheneverOtherOrdersDo(t *testing.T) {

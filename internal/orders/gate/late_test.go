@@ -13,7 +13,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -248,17 +247,4 @@ func TestReplaysFromAnotherAddressCannotKeepOutALateCancel(t *testing.T) {
 			equal(t, "the owner's cancel, with "+name, admit(owner, r.gate, r.sign("poor", cancelOf(r.nonce)).Raw), "received")
 		})
 	}
-}
-
-func TestReplaysCannotKeepOutALateCancelOfAnOrderThatATrailingBookLacks(t *testing.T) {
-	if knownbug.Open(t, 135, "the late cancel: got nonce_too_old") {
-		return
-	}
-	withLateRig(t, func(t *testing.T, r *lateRig) {
-		r.trail()
-		r.nonce++
-		open := r.nonce
-		r.replayUnseen("poor")
-		equal(t, "the late cancel", r.send(r.sign("poor", cancelOf(open)).Raw), "received")
-	})
 }

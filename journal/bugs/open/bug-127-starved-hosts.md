@@ -29,7 +29,7 @@ Serving clients, mostly with refusals, also took over half of the validators' pr
 3. A block that the book has matched already does not count in the lag for which a validator stands aside (`Replica.MatchingLag`).
 
 In two more runs of that case, on a busy machine, the longest waits for a block were 10.9 and 9.5 s. Nothing could fill for 44 and 47 s, and then trading resumed.
-In the last phase 2% and 17% of the fills were stale, since cancels still waited in the sockets. The second run also refused about a thousand cancels as too old, as the code before did. For cancels of open orders that breaks P50, and is [bug 135](bug-135-late-cancels.md).
+In the last phase 2% and 17% of the fills were stale, since cancels still waited in the sockets. The second run also refused about a thousand cancels as too old, as the code before did. For cancels of open orders that breaks P50, and is [bug 135](../fixed/ordering/bug-135-late-cancels.md).
 
 **What is left.** The overload's first block can still take over 10 s. And while the lanes hold more cancels than slow blocks carry, each long gap counts as a halt, so blocks stay cancel-only for over 20 s (P53, P40).
 To trade then would take quotes whose cancels validators received during those gaps, which is what P52 forbids. Only faster blocks could keep both.

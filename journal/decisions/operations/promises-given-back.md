@@ -13,15 +13,15 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 |---|---|---|---|
 | W1 | A halt ends by itself once a quorum is back (P41) | Bounded, and more than before | A reboot looks like a rollback ([bug 270](../../bugs/fixed/recovery/bug-270-rolled-back-volumes.md)). Over 21 of 60 in doubt now take go-aheads until 39 are intact, and [bug 1205](../../bugs/fixed/consensus/bug-1205-liars-pass-for-witnesses.md) proves that no smaller number is safe |
 | W2 | The usual pace after lies (P47) | Back | It is three quarters if the liars have left, since each block then waits for the most distant vote ([bug 83](../../bugs/fixed/testing/bug-83-weak-checks.md)). The adversary holds it, and the lab still allows real hosts a quarter. "Restart as fast as before" is back too, with the margin that [its check](../testing/lab-recovers.md#what-as-fast-as-before-is) allows stated beside it |
-| W3 | Who counts as faulty (P39, P40) | Back in part | A newcomer with a true record no longer does. One with a lost record [still must](../testing/storm-excuses.md#what-cannot-be-given-back), and [bug 136](../../bugs/open/bug-136-second-height-in-doubt.md) is open. One with no book is lagging, which the brief counts among the f |
+| W3 | Who counts as faulty (P39, P40) | Back in part | A newcomer with a true record no longer does. One with a lost record [still must](../testing/storm-excuses.md#what-cannot-be-given-back), and [bug 136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md) is open. One with no book is lagging, which the brief counts among the f |
 | W4 | 20 s of cancel-only blocks (P53) | Bounded | [P52 owes each halt its own](../testing/storm-excuses.md#what-cannot-be-given-back) |
 | W5 | Envelopes keep their order (N80) | Open | [Bug 253](../../bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) has two more attempts |
-| W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](../../bugs/open/bug-116-crumbs-are-dropped.md) |
-| W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](../../bugs/open/bug-117-liars-and-two-lost-disks.md) |
-| W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](../../bugs/open/bug-130-liars-put-off-a-reset.md) |
+| W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](../../bugs/fixed/matching/bug-116-crumbs-are-dropped.md) |
+| W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](../../bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md) |
+| W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](../../bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md) |
 | W9 | A quorum that runs is back (P41) | Back in part | [Bug 166](../../bugs/fixed/consensus/bug-166-recorded-precommit-kept-back.md) is fixed, by keeping the commit beside the record. The bound stays for a commit that nobody has. That file [is now synced](../../bugs/fixed/consensus/bug-1602-last-commit-not-kept.md) |
 | W10 | A laggard validates without stalling (P46) | Bounded | It needs f+2 with timely gossip: [bug 118](../../bugs/fixed/ordering/bug-118-laggards-are-waited-for.md), judged below. That fills stopped altogether was [bug 925](../../bugs/fixed/ordering/bug-925-laggards-stop-fills.md), which is fixed |
-| W11 | No cancel is refused for load (P50) | Open | The bound for old cancels is gone: [bug 135](../../bugs/open/bug-135-late-cancels.md) |
+| W11 | No cancel is refused for load (P50) | Open | The bound for old cancels is gone: [bug 135](../../bugs/fixed/ordering/bug-135-late-cancels.md) |
 | W12 | No taker passes a cancel (P51) | Open | The bound for liars is gone: bugs [67](../../bugs/open/bug-67-kept-cut.md) and [131](../../bugs/fixed/ordering/bug-131-late-witness.md) |
 | W13 | No received cancel is passed after a halt (P52) | Back | A validator calls received only what its lane can drain, so the bound of 10 s touches no such cancel: [bug 134](../../bugs/fixed/ordering/bug-134-one-lanes-backlog.md) |
 | W14 | A stop fires in its first block (P54) | Bounded | The 5 s near the index are the price of [bug 146](../../bugs/fixed/matching/bug-146-stop-after-a-short-halt.md), which measured it. For stale pools see [bug 119](../../bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md), judged below |

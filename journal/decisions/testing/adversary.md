@@ -149,7 +149,7 @@ Such a stray history is at worst a new seed, and [one of 412 of those failed](..
 ## A patch that no longer restored its bug
 
 On 91aba953, about 720 seeds with `9-spent-credit` did not find [bug 36](../../bugs/fixed/ordering/bug-36-spent-credit.md). Seed 118 had been taken for a hit, but that was
-[bug 136](../../bugs/open/bug-136-second-height-in-doubt.md).
+[bug 136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md).
 
 The liars were as able as before. But the fix of bug 44 (55a308ff) had added two more rules, and either one is enough against these liars:
 

@@ -38,7 +38,7 @@ so the report took the orders for open. None of those orders filled. The few tha
 Most of the fall is not a fix to cancels. Validators now [rebuild the book from their own anchors](../../bugs/fixed/recovery/bug-808-a-torn-copy-drops-the-book.md), so these runs have no reset.
 
 **`rate_limited` on starved hosts was not reproduced.** `overload` on two cores had none, before or now, though cancels waited over 30 s. The gate gives a cancel that code in two cases: its account sends over twice its rate,
-or it is older than the nonce window. Cancels in those runs took up to 33 s at the median, so we take it for what is left of [bug 135](../../bugs/open/bug-135-late-cancels.md), which is open.
+or it is older than the nonce window. Cancels in those runs took up to 33 s at the median, so we take it for what is left of [bug 135](../../bugs/fixed/ordering/bug-135-late-cancels.md), which is open.
 
 ## K61: one height of 5.9 s after the faults
 

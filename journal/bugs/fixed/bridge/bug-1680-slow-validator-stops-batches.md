@@ -1,6 +1,6 @@
 # Bug 1680: one slow validator stopped the bridge's batches
 
-**Status: fixed.** Found by the third test of the bridge's fixes. It came from the fix of [bug 1611](../storage/bug-1611-batch-before-a-reading.md), and is in no release.
+**Status: fixed.** Found by the third test of the bridge's fixes. It came from the fix of [bug 1611](bug-1611-batch-before-a-reading.md), and is in no release.
 
 **How it showed.** `turn` was 1 s, a withdrawal came every 0.7 s, and one validator of four answered 1.7 s late. In two runs of three, none of 98 withdrawals was batched in 70 s. No money was lost. With the default turn, batches went on.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-It was found by reading, in an attempt to break the fix of [bug 136](../../open/bug-136-second-height-in-doubt.md), and then shown by a test of the status poll. No run has met it.
+It was found by reading, in an attempt to break the fix of [bug 136](bug-136-second-height-in-doubt.md), and then shown by a test of the status poll. No run has met it.
 
 Of four validators, A, B and a liar decide two heights while the fourth is cut off. A and B lose their machines, but B's remote signer keeps its record.
 B answers A once before that signer has connected. A then votes as if nobody had a lock, and could help the liar and the fourth to decide another block. That breaks P97.

@@ -16,7 +16,7 @@ A useful cancel that was signed before a halt ended is the sign that the sockets
 
 ## Fix
 
-Admission now knows [the oldest order that a wide cancel could reach](../../open/bug-135-late-cancels.md). A cancel that reaches none is no sign of a backlog, and if it is from before the nonce window it has no priority either.
+Admission now knows [the oldest order that a wide cancel could reach](bug-135-late-cancels.md). A cancel that reaches none is no sign of a backlog, and if it is from before the nonce window it has no priority either.
 
 A younger cancel is still believed while its account has orders on their way, whose IDs admission does not keep. That ends within seconds, since lanes take no placements while blocks are cancel-only.
 

@@ -21,7 +21,7 @@ And the first cancel of an order claims it, so that further ones have no priorit
 
 All of it is in `internal/orders/admission`.
 
-- **The first wide cancel of its kind that reaches an order in the book needs no trust.** Admission knows that exactly since [bug 135](../../open/bug-135-late-cancels.md).
+- **The first wide cancel of its kind that reaches an order in the book needs no trust.** Admission knows that exactly since [bug 135](bug-135-late-cancels.md).
 - **The claim of a replacement, or of a request that can lapse, does not count against a plain cancel.** Both of these hold in an overload too.
 - **A lane that takes no placements carries every cancel whose order may be open,** urgent or not, at its usual rate. It stops when it is overloaded or has only 2 s of credit left, which is kept for urgent ones.
 

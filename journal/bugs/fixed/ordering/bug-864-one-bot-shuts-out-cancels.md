@@ -17,7 +17,7 @@ Giving the credit back for a good signature was set aside: a stranger could repe
 | Checks that no credit covers | The reserve |
 | Cores that recover wallets' signatures | They waited in line with placements, and were refused after a second. They now have one more of their own |
 | The queue of native signatures | Twice the room of orders |
-| An account's rate | An allowance of their own, which replays cannot spend. Old cancels are [bug 135](../../open/bug-135-late-cancels.md) |
+| An account's rate | An allowance of their own, which replays cannot spend. Old cancels are [bug 135](bug-135-late-cancels.md) |
 | The lane | They go first, and accounts take turns |
 | An observer's queues and its tracker | Room of their own |
 

@@ -1,6 +1,6 @@
 # Bug 135: Cancels of open orders were refused once they had grown old on the way
 
-**Status: open.** It is fixed for a current validator, and for plain use of an observer. A node that cannot tell late cancels from replays still refuses those beyond its allowances: see the last section.
+**Status: a stated limit.** It is fixed for a current validator, and for plain use of an observer. A node that cannot tell late cancels from replays still refuses those beyond its allowances: see the last section.
 
 ## How it showed
 
@@ -60,7 +60,7 @@ On four real validators, a cancel of a market that was 36 s old came behind 2,60
 
 The gate takes gossip's lock in the order in which it always did, and a reset or a new book replaces the new maps whole. Repeated and reordered outcomes left no entry in them (`TestAClientIDIsForgottenWithItsLastOrder`).
 A book that is far behind takes any order that was signed since for open, so replays of those orders' cancels could spend the allowance of orders that the book does have. That is why they have one of their own.
-Replays of wide cancels also counted as a backlog, which is [bug 142](../fixed/ordering/bug-142-replays-as-a-backlog.md).
+Replays of wide cancels also counted as a backlog, which is [bug 142](bug-142-replays-as-a-backlog.md).
 
 A tester sent a real validator that had restarted 3,000 cancels of one account's market or of everything, all 33 s old and reaching no order. It refused 965. The true cancel behind them, as old, was received.
 It ended the order from before it, and spared the one from after. With the appraisal of wide cancels and the third allowance taken out, five tests of the gate fail. A trailing book was not tried on real validators.
@@ -86,3 +86,5 @@ The refusal is now `nonce_too_old`. With `rate_limited` a client slowed down and
 
 **No rule can close it.** A node without the book sees the same bytes whether an old cancel's order is open or has ended. So to refuse none of the first kind it must take all of the second, of which the past has no bound.
 They can come faster than any lane carries them, and memory is bounded. It must then drop some, or stop reading, which holds up the fresh cancels behind them. It can only choose whose to refuse.
+
+**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.

@@ -1,17 +1,17 @@
 # Bug 136: validators that are back from lost disks stop again if one peer falls silent
 
-**Status: open.** [A review](../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
+**Status: a stated limit.** [A review](../../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
 In a seed of the adversary, four validators of ten lost their disks while one height stayed open, two at a time. All four heard every peer and voted again.
 The only liar then vanished, and the nine honest validators committed that block and no other. One validator was faulty, where f is three, so this breaks P40.
 
-The chain waits until that peer returns, or an operator gives [a go-ahead](../../../docs/internals/signing.md#when-a-go-ahead-is-needed). Nothing is lost, and no answer is wrong.
+The chain waits until that peer returns, or an operator gives [a go-ahead](../../../../docs/internals/signing.md#when-a-go-ahead-is-needed). Nothing is lost, and no answer is wrong.
 
 ## Cause
 
-A lost record puts two heights in doubt, and the validator signs at each only once *every* peer has handed back what it saw there ([bug 4](../fixed/consensus/bug-04-wiped-validator-signs-twice.md)).
+A lost record puts two heights in doubt, and the validator signs at each only once *every* peer has handed back what it saw there ([bug 4](bug-04-wiped-validator-signs-twice.md)).
 So it stops again at the second, though it has voted at the first. That halts the chain if those in doubt and those that are silent are together over f.
 
 ## Fix
@@ -41,7 +41,7 @@ The bare idea, that nothing can have been signed if no peer shows a lock, is fal
 those four sign at H+1 and lose their records, and the liars deny it all. The answers are then the same as in the seed, so no rule can tell the two apart.
 
 That takes 7 faults of 10 at once, or 41 of 60, and the second wait gave no protection from it. No honest validator has kept block H or any vote above it, so the liars had only to
-answer at H+1 as well. [The limits](../../../docs/internals/signing.md#what-cannot-be-told-apart) on a vote and a block that no honest peer has kept are as they were.
+answer at H+1 as well. [The limits](../../../../docs/internals/signing.md#what-cannot-be-told-apart) on a vote and a block that no honest peer has kept are as they were.
 
 ### What is still open
 
@@ -52,7 +52,7 @@ But the validator would then sign where it may have signed before, with fewer fa
 ### A second attempt, and why none can work
 
 That was tried, by counting a peer's answer whatever its lock. The expected failure then passed. But `TestTheSecondHeightStaysInDoubtWhereverItMayHaveBeenSigned` failed in 298 cases,
-the first with no liar and only one lost record. A leaver that was merely intact could also vouch past a handover ([bug 1136](../fixed/recovery/bug-1136-leavers-go-ahead.md)).
+the first with no liar and only one lost record. A leaver that was merely intact could also vouch past a handover ([bug 1136](../recovery/bug-1136-leavers-go-ahead.md)).
 
 Take two worlds in which every peer answers from H with a lock, and peer S is then cut off. In the first, the validator crashed before it saw the commit.
 In the second it saw it, and prevoted in round 0 of H+1. That vote was slow, and reached only S, after S had answered. All that the validator can read is the same in both.
@@ -78,6 +78,8 @@ The answer of a peer that moves on meanwhile was found by reading. `TestAPeerTha
 
 The proof and the code were read against liars that hide locks, restored disks, stale answers, released locks, power cuts, block sync, several recoveries at once, second crashes and unequal power, and none of those broke it.
 One step of the proof was false: a peer whose record was kept only by its remote signer showed no lock until that signer connected, and that early answer ended the doubt about a height at which the old rule was safe.
-That is [bug 137](../fixed/consensus/bug-137-heard-before-its-signer.md), which has a test and is fixed.
+That is [bug 137](bug-137-heard-before-its-signer.md), which has a test and is fixed.
 
 **Opened again.** A stated limit is no fix. `TestOneSilentPeerDoesNotStopAValidatorThatCameBackToALock` shows the bug as an expected failure, beside the test of its bound.
+
+**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
