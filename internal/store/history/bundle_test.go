@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
@@ -142,4 +143,21 @@ func TestSegmentsThatAreStoredAsTablesSurviveAPowerCut(t *testing.T) {
 		}
 		v.run().follow().wholeInAnySpan()
 	}
+}
+
+func TestALostFileCountsOnlyUntilARebuildHasReplacedIt(t *testing.T) {
+	c, backend := newChain(t, 3, 40*unit.Second), new(coldtest.Memory)
+	c.grow(100)
+	v := c.validator(withStore(backend)).run().follow()
+	v.bundle(c.state.Time())
+	v.stopRun()
+	backend.Lose(backend.Names()[0])
+	v.check(errors.Join(v.noteReplacedVolumes(t.Context()), v.SurveyStore(t.Context())))
+	require.Equal(t, 1, v.Usage().Lost)
+
+	v.check(v.reindex(t.Context()))
+	v.boot(withStore(backend))
+	v.check(v.SurveyStore(t.Context()))
+	require.Zero(t, v.Usage().Lost)
+	v.run().follow().wholeInAnySpan()
 }

@@ -364,7 +364,10 @@ func (x *Index) reindex(ctx context.Context) error {
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return x.noteReplacedVolumes(ctx)
 }
 
 // Height is how far the index has come: with what blocks did to the ledger, and

@@ -27,12 +27,12 @@ func (v Sealed) Holds(reference []byte) bool {
 	return ok && r.volume == v.id
 }
 
-// NoteReplaced is for a lost volume each of whose values the owner durably has elsewhere.
-func (s *Set) NoteReplaced(lost Sealed) error {
-	if err := s.createEmpty(lost.id.String() + replacedSuffix); err != nil {
+// NoteReplaced is for a volume each of whose values the owner durably has elsewhere.
+func (s *Set) NoteReplaced(old Sealed) error {
+	if err := s.createEmpty(old.id.String() + replacedSuffix); err != nil {
 		return err
 	}
-	s.change(lost.id, func(v *volume) { v.isReplaced = true })
+	s.change(old.id, func(v *volume) { v.isReplaced = true })
 	return nil
 }
 

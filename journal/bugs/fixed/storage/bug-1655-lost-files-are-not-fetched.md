@@ -18,6 +18,6 @@ The new value takes the reference's place, and the old reference is kept beside 
 
 To make a gap of the file's span was set aside: a gap is durable, and would outlast the return of the last copy.
 
-**What is left.** Lost files of the history are not rebuilt by a running node. It warns, and `halyard reindex` rebuilds them.
+**What is left.** Lost files of the history are not rebuilt by a running node. It warns, and `halyard reindex` rebuilds them. A trial showed that they still counted as lost after that, so a rebuild now marks the volumes to which no stub refers.
 
 **Tests.** `TestANodeFetchesAgainWhatItsStoreHasLost`, `TestTheOldFileServesIfTheStoreLosesTheNewOne` and the others in `backfill/refetch_test.go`.
