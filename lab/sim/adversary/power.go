@@ -99,11 +99,15 @@ func (m *machine) cutPower() {
 	})
 }
 
-// fullSyncs is a disk for Pebble, whose files would otherwise be synced by a system call that the world does not see.
+// fullSyncs is a disk for Pebble and the log of batches, whose files would otherwise be synced by a system call that the world does not see.
 type fullSyncs struct{ vfs.FS }
 
 func (d fullSyncs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return withFullSyncs(d.FS.Create(name, category))
+}
+
+func (d fullSyncs) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return withFullSyncs(d.FS.OpenReadWrite(name, category, options...))
 }
 
 // ReuseForWrite begins the file anew, since the world cannot undo a write over older bytes.
