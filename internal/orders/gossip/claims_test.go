@@ -28,7 +28,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// crossing is how long every message of a floorNetwork takes.
+// crossing is how long a message of a floorNetwork takes, unless the test says otherwise.
 const crossing = 80 * time.Millisecond
 
 // A floorNetwork runs the gossip of validators that have disks, in a bubble. The test plays consensus.
@@ -39,6 +39,7 @@ type floorNetwork struct {
 	ledger  charteredLedger
 	height  unit.Height
 	seats   []*seat
+	delay   func(from, to int) time.Duration
 	loses   atomic.Pointer[func(from, to int, kind mesh.Kind) bool]
 	sent    [256]atomic.Int64 // by kind
 }
@@ -61,8 +62,8 @@ type seat struct {
 
 type seatPort struct {
 	*instantMesh
-	net  *floorNetwork
-	wire chan func()
+	net   *floorNetwork
+	wires []chan func() // by peer
 }
 
 func (p *seatPort) Send(to int, kind mesh.Kind, body []byte) bool {
@@ -70,8 +71,8 @@ func (p *seatPort) Send(to int, kind mesh.Kind, body []byte) bool {
 	if loses := p.net.loses.Load(); to == p.self || loses != nil && (*loses)(p.self, to, kind) {
 		return true
 	}
-	due := time.Now().Add(crossing)
-	p.wire <- func() {
+	due := time.Now().Add(p.net.delay(p.self, to))
+	p.wires[to] <- func() {
 		time.Sleep(time.Until(due))
 		if peer := p.net.seats[to].port.Load(); peer != nil {
 			peer.handlers[kind](p.self, body)
@@ -88,11 +89,12 @@ func (p *seatPort) Broadcast(kind mesh.Kind, body []byte) {
 
 // inFloorNetwork runs a test once a block has entered every lane.
 func inFloorNetwork(t *testing.T, size int, protocol genesis.Protocol, test func(*floorNetwork)) {
-	if !floor.Binds(genesis.Protocol4) {
-		t.Skip("no protocol has floors yet")
-	}
+	inFloorNetworkWith(t, size, protocol, func(_, _ int) time.Duration { return crossing }, test)
+}
+
+func inFloorNetworkWith(t *testing.T, size int, protocol genesis.Protocol, delay func(from, to int) time.Duration, test func(*floorNetwork)) {
 	bubble.Test(t, func(t *testing.T) {
-		net := &floorNetwork{T: t}
+		net := &floorNetwork{T: t, delay: delay}
 		for v := range size {
 			net.keys = append(net.keys, lanetest.Key("validator", v))
 			net.seats = append(net.seats, &seat{disk: vfs.NewCrashableMem()})
@@ -114,14 +116,18 @@ func (net *floorNetwork) start(v int) {
 	s := net.seats[v]
 	cuts, err := cutlog.Open(errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.beforeDiskOp)), "/cuts")
 	require.NoError(net, err)
-	port := &seatPort{&instantMesh{self: v, handlers: map[mesh.Kind]func(int, []byte){}}, net, make(chan func(), 10_000)}
+	port := &seatPort{&instantMesh{self: v, handlers: map[mesh.Kind]func(int, []byte){}}, net, nil}
 	g := New(Config{Genesis: net.genesis, Self: unit.Validator(v), Key: net.keys[v], Orders: port, Control: port, Cuts: cuts})
 	g.Committed(net.height, net.ledger, nil, 0)
 	g.Followed(net.height, net.ledger.cut)
 	ctx, cancel := context.WithCancel(net.Context())
 	var running sync.WaitGroup
+	for range net.seats {
+		wire := make(chan func(), 1000)
+		port.wires = append(port.wires, wire)
+		running.Go(func() { (&instantMesh{inbox: wire}).deliver(ctx) })
+	}
 	running.Go(func() { g.Run(ctx) })
-	running.Go(func() { (&instantMesh{inbox: port.wire}).deliver(ctx) })
 	s.Gossip, s.stop = g, func() { s.port.Store(nil); cancel(); running.Wait() }
 	s.port.Store(port)
 	net.Cleanup(s.stop)

@@ -38,6 +38,24 @@ A validator insists only on what it knows 40 to hold, and only from a second aft
 After each step those who do not insist on a received batch must be too few to waive the rule. At the end, every honest proposer must be able to reach every floor.
 It caught each of six faults that we put in: a receipt or a floor one short, a floor told before it is saved, claims counted by number across a fork, a floor kept on an abandoned branch, and no pulls.
 
+## What it gains
+
+The time from a cancel's admission to its receipt, as p50/p99 in ms. This is the real gossip in simulated time, with the round trips of `peak.toml`, 40 cancels a second in every lane, and syncs of 2 ms.
+Work takes no time there, and no block commits. Each figure is of one run of `go test ./internal/orders/gossip -v -run ReceiptTimes -receipt-times`.
+
+| 60 validators | Protocol 3 | Floors | Target |
+|---|---|---|---|
+| Five regions | 540/582 | 298/349 | 330/450 |
+| Five regions, 19 down | 767/841 | 350/370 | |
+| One city | 431/457 | 102/136 | 65/120 |
+
+Real processes gave protocol 3 548/667, so the medians should be near and the tails are too short. Floors have not been timed on 60 real validators at the peak.
+
+**One city misses its target.** A receipt there waits for a seal and for two frames, each up to 40 ms. Frames every 20 ms gave 74/97, for twice the packets, so we left it. Among 30 validators it is 63/82.
+
+On real processes, the storm's `frenzy,beyond` (seed 7, 120 s) and `lies,races` (seed 3, 100 s) kept P51 at 1 s. The latest takers ahead of a received cancel came 355 and 204 ms after its receipt.
+Five validators of a55afadd took this release in turn under load, then protocol 4, a kill, a wiped disk and a retirement (`make upgrade ARGS='-trials rolling-third'`). Every block around both charters had a fill.
+
 ## What it costs
 
 | Among 60, with every lane busy | |
