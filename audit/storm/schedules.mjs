@@ -1,5 +1,6 @@
 // The storm's schedules. Each is one bout of faults: a function of `n`, the network's Faults, and `r`, the seeded source of all its choices.
 import { sleep } from "./network.mjs";
+import { BACKUPS } from "./schedules/backups.mjs";
 import { DECREES } from "./schedules/decrees.mjs";
 import { DISKS } from "./schedules/disks.mjs";
 import { LIES } from "./schedules/lies.mjs";
@@ -8,7 +9,7 @@ import { PROCESSES } from "./schedules/processes.mjs";
 import { ROLLOUT } from "./schedules/rollout.mjs";
 import { SEATS } from "./schedules/seats.mjs";
 
-export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...LIES, ...DECREES, ...SEATS, ...ROLLOUT };
+export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...BACKUPS, ...LIES, ...DECREES, ...SEATS, ...ROLLOUT };
 
 // needs says what the network must have for a run's schedules.
 export function needs(flags) {
