@@ -485,6 +485,7 @@
 - [Bug 1710: a TWAP's slice passes received cancels while blocks come and read nothing](fixed/ordering/bug-1710-slices-in-blocks-that-read-nothing.md)
 - [Bug 1800: a retiring validator loses cancels that it called received](fixed/ordering/bug-1800-a-leaver-loses-received-cancels.md)
 - [Bug 1941: a validator with no book took orders that a reset then voided](fixed/ordering/bug-1941-orders-taken-before-a-reset.md)
+- [Bug 1970: floors called a cancel received that its block could find too soon](fixed/ordering/bug-1970-received-cancel-found-too-soon.md)
 
 ## fixed/recovery
 

@@ -30,6 +30,7 @@
 - [The earlier checks of the promises](reviews/earlier-checks-of-promises.md)
 - [An independent audit of the promises](reviews/fault-audit.md)
 - [A review of passing over, and of changes to fault tests](reviews/fault-test-review.md)
+- [The first check of protocol 4](reviews/first-check-of-protocol-4.md)
 - [A fourth review of the rules of money](reviews/fourth-money-review.md)
 - [A new user's trial](reviews/new-user.md)
 - [A second review of lanes and the budget](reviews/second-lanes-review.md)

@@ -45,7 +45,7 @@ type floorNetwork struct {
 }
 
 type charteredLedger struct {
-	fakeLedger
+	datedLedger
 	charters charter.History
 }
 
@@ -100,8 +100,8 @@ func inFloorNetworkWith(t *testing.T, size int, protocol genesis.Protocol, delay
 			net.seats = append(net.seats, &seat{disk: vfs.NewCrashableMem()})
 		}
 		net.genesis = lanetest.Genesis(net.keys)
-		net.genesis.Upgrade.Founding = protocol
-		net.ledger = charteredLedger{ampleLedger(size), charter.Founding(net.genesis)}
+		net.genesis.Upgrade.Founding, net.genesis.Rules.NonceAhead = protocol, genesis.DefaultRules().NonceAhead
+		net.ledger = charteredLedger{datedLedger{fakeLedger: ampleLedger(size)}, charter.Founding(net.genesis)}
 		for v := range size {
 			net.start(v)
 			net.publish(v, lanetest.Orders)
@@ -175,7 +175,7 @@ func (net *floorNetwork) isReceived(via int, limit time.Duration) bool {
 
 func (net *floorNetwork) commitAllOf(proposer int) {
 	net.ledger.cut = net.seats[proposer].Choose(net.ledger.cut, nil, lane.MaxBlockWork)
-	net.height++
+	net.height, net.ledger.time = net.height+1, unit.TimeOf(time.Now())
 	for _, s := range net.seats {
 		if s.port.Load() != nil {
 			s.Committed(net.height, net.ledger, nil, 0)

@@ -165,7 +165,6 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.followCharter(state.Charters(), height+1)
 		p.writer.Committed(tip, share.Credit)
 		p.reviewRestarts(tip)
-		p.reviewAwaited()
 		p.budget = state.Budget()
 		p.window.Committed(state.Time(), work, fills, state.CancelOnly())
 		p.terms.Rate, p.terms.Total = share.Rate, state.Budget().Total
@@ -173,6 +172,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 			p.cutCame = time.Now()
 		}
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
+		p.reviewAwaited()
 		p.terms.TotalBacklog = backlog
 		p.updateTerms()
 		p.committedInProtocol3(state.Cut(), now)

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -67,13 +68,29 @@ func (p *Publisher) reviewAwaited() {
 		if b.Number > safeTo && p.writer.Uncommitted(b.Batch) {
 			break
 		}
-		p.queue.Assure(b.Contents.Envelopes)
+		p.queue.Assure(p.notTooSoon(b))
 		count++
 	}
 	if count > 0 {
 		a.awaited = slices.Delete(a.awaited, 0, count)
 		a.news.Store(struct{}{})
 	}
+}
+
+// maxBackdating is how far a cut's date may lie before the chain's clock: witnesses take one that is 3 s behind
+// their clocks, which differ by up to half a second, and the last cut may have been half a second ahead.
+const maxBackdating = 4 * unit.Second
+
+// notTooSoon lists the envelopes of a batch that no block which reads it will find too far ahead of its date. The others
+// wait for the book's word. It goes by the last cut and the time since, so this validator's clock may be wrong. It needs the lock.
+func (p *Publisher) notTooSoon(b awaitedBatch) []*envelope.Envelope {
+	if !p.charters.Load().floorsBind() {
+		return b.Contents.Envelopes
+	}
+	earliestDate := p.terms.CutTime + max(span(b.sealed.Sub(p.cutCame))-maxBackdating, 0)
+	return slices.DeleteFunc(slices.Clone(b.Contents.Envelopes), func(e *envelope.Envelope) bool {
+		return admission.HeededFrom(e, &p.cfg.Genesis.Rules) > earliestDate
+	})
 }
 
 // safeTo is the number of the last batch of this run whose cancels need not wait for a block. It needs the lock.

@@ -7,7 +7,7 @@ Every validator then called a copy `replayed`, as if the cancel had acted, and n
 
 **Fix.** Admission forgets that such an envelope has committed. So a copy is doubted at its first validator, and carried at any other. The lane that carried it does so again once the chain's time allows it.
 
-**The bound.** Its first receipt may come before that block. The cancel then acts as much later as the validator's clock is fast.
+**The bound.** Its first receipt may come before that block. The cancel then acts as much later as the validator's clock is fast. [Bug 1970](bug-1970-received-cancel-found-too-soon.md) ends that in protocol 4.
 
 **Cost.** One more pass over each block's actions, off the matcher's goroutine. It was not measured.
 
