@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,5 +90,26 @@ func TestAnEnvelopeThatIsHeldAsABackupIsCarriedOnceItComesUnflagged(t *testing.T
 		equal(t, "envelopes in the lane", len(v.lane), 0)
 		equal(t, "unflagged", admit(trusted(t), g, raw), "received")
 		equal(t, "envelopes in the lane", len(v.lane), 1)
+	})
+}
+
+// On a starved host a wait for the check takes a tenth of a second, however few signatures it has.
+func TestWhatIsShedDoesNotUseUpItsSendersTurns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(traders())
+		g, order := New(v), v.sign("ana", buy).Raw
+		var backlog [][]byte
+		for range 4 {
+			backlog = append(backlog, slices.Repeat([][]byte{order}, g.verifier.turnSize())...)
+			backlog = append(backlog, v.sign("ana", cancelAll).Raw)
+		}
+		late := arrivals(backlog...)
+		for i := range late {
+			late[i].GivesWayAt = time.Now().Add(-time.Millisecond)
+		}
+		began := time.Now()
+		g.Admit(trusted(t), late)()
+		equal(t, "cancels in the lane", len(v.lane), 4)
+		equal(t, "waits for the check", time.Since(began)/poolLinger, 1)
 	})
 }

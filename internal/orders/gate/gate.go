@@ -111,7 +111,7 @@ type candidate struct {
 	doubted     bool // its caller had no credit for it
 	isBacklog   bool // it has waited too long for its turn
 	verdict     *error
-	index       int // among the envelopes of its turn
+	index       int // among the arrivals of its call
 
 	cancelsPaid, othersPaid bool // by an earlier copy
 	isCountersNext          bool // it may be late, and its wallet has sent no much higher nonce here: see counters.go
@@ -210,25 +210,6 @@ func (g *Gate) AdmitForwarded(ctx context.Context, arrivals []Arrival) []error {
 	return g.Admit(ctx, arrivals)().Errors
 }
 
-func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (await func() Verdicts) {
-	all := Verdicts{Errors: make([]error, len(arrivals)), Assurances: make([]Assurance, len(arrivals)), Height: v.height}
-	var turns []func()
-	for first, size := 0, g.verifier.turnSize(); first < len(arrivals); first += size {
-		end := min(first+size, len(arrivals))
-		turns = append(turns, g.admit(ctx, arrivals[first:end], all.Errors[first:end], all.Assurances[first:end], v))
-	}
-	return func() Verdicts {
-		for _, awaitTurn := range turns {
-			awaitTurn()
-		}
-		for i, verdict := range all.Errors {
-			all.Errors[i] = v.qualify(verdict)
-		}
-		countVerdicts(all.Errors...)
-		return all
-	}
-}
-
 // TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
 func TookCancels(verdict error) bool {
 	return verdict == nil || refusal.CodeOf(verdict) == refusal.PlacementsShed
@@ -237,65 +218,6 @@ func TookCancels(verdict error) bool {
 // keptCancels is TookCancels, and also holds if the lane has the cancels but cannot say when it will carry them.
 func keptCancels(verdict error) bool {
 	return TookCancels(verdict) || errors.Is(verdict, admission.ErrCancelsShelved)
-}
-
-// admit takes one turn's envelopes. Their verdicts and assurances are filled in by the time that await returns.
-func (g *Gate) admit(ctx context.Context, arrivals []Arrival, verdicts []error, assurances []Assurance, v view) (await func()) {
-	state := v.state
-	from := callerOf(ctx)
-	now := unit.TimeOf(time.Now())
-	candidates := make([]candidate, 0, len(arrivals))
-	for i, arrival := range arrivals {
-		e, err := arrival.decode()
-		if err != nil {
-			verdicts[i] = err
-			continue
-		}
-		c, err := v.narrow(newCandidate(e, state, now, &verdicts[i]))
-		if err != nil {
-			verdicts[i] = err
-			continue
-		}
-		c.index = i
-		c.isBacklog = arrival.isBacklog(now.Clock())
-		candidates = append(candidates, c)
-	}
-	all := slices.Clone(candidates)
-	// Replays come before the ledger's checks, which a first copy that has since
-	// filled might fail: its sender must not be told that it came to nothing.
-	candidates = g.siftLocked(candidates, g.checkNew)
-	candidates = shedBacklog(candidates)
-	ledgerCheck := func(attested bool) func(candidate) error {
-		return func(c candidate) error {
-			if c.isAttested() != attested {
-				return nil
-			}
-			// The ledger lets a cancel carry anything past it, but a forged deposit would void our batch.
-			if attested && c.cancels > 0 && !c.DepositsAttested(state.Terms()) {
-				return errForgedDeposit
-			}
-			return v.check(c, now)
-		}
-	}
-	candidates = sift(candidates, ledgerCheck(false))
-	candidates = g.keep(from, candidates)
-	candidates = g.siftLocked(candidates, func(c candidate) error { return g.checkRoom(c, state, now) })
-
-	// From here on an envelope costs signature checks, and a deposit or a decree its custodians' or operators' too.
-	staked := g.stake(ctx, from, candidates)
-	candidates = g.verifier.sift(slices.Clone(staked))
-	candidates = sift(candidates, ledgerCheck(true))
-	g.siftLocked(candidates, func(c candidate) error { return g.publish(ctx, c, v) })
-	for _, c := range staked {
-		from.settle(c)
-	}
-	awaitUpstreams := g.forward(staked)
-	return func() {
-		awaitUpstreams()
-		for _, c := range all {
-			assurances[c.index] = g.assuranceOf(c, v)
-		}
-	}
 }
 
 // checkRoom refuses what publish would, were the signature good, and so spares

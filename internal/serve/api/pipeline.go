@@ -26,6 +26,7 @@ const (
 	readAheadBytes = maxSubmitBytes + (1+maxSubmitEnvelopes)*itemOverhead
 
 	// lotEnvelopes is how many envelopes end a lot. The receipts of a lot wait for the whole of it.
+	// Those that have given way are not counted, since few of them need a signature check.
 	lotEnvelopes = 1024
 )
 
@@ -130,8 +131,11 @@ func (p *pipeline) admitLots(ctx context.Context) error {
 
 // countLot returns how many of the first submissions make a lot.
 func countLot(waiting []submission) (count int) {
+	now := time.Now()
 	for envelopes := 0; count < len(waiting) && envelopes < lotEnvelopes; count++ {
-		envelopes += len(waiting[count].envelopes)
+		if now.Before(waiting[count].givesWayAt) {
+			envelopes += len(waiting[count].envelopes)
+		}
 	}
 	return count
 }

@@ -36,7 +36,15 @@ None of this needs a new client. Receipts out of order came with it, but were no
 | Shed all streams' orders while any stream is late | One flood would then shut out everybody's orders |
 | A second socket for cancels | Released clients would gain nothing |
 
+## The second cause
+
+With all four validators on one core the fix alone gained nothing. The busiest stream still passed 2,000 envelopes a second, though most were shed. It took them in turns of 256, and on a starved host each turn waits about 120 ms for the check, however few signatures it has.
+Now only envelopes that need a signature check count towards a turn (`gate/turns.go`), and that stream passes 4,000 to 6,000.
+
+Two thirds of a stream's time then went in steps that take the gate's lock, whose holder waits for the lane's. [Asking the lane without that lock](ask-the-lane-without-the-lock.patch) changed neither that nor the stale fills in its one run, and was not kept.
+
 ## Tests
 
 `TestACancelDoesNotWaitLongBehindItsSendersOrders`, `TestACancelDoesNotWaitForTheClientToReadItsReceipts`, `TestACancelDoesNotWaitForAnUpstreamsVerdictOnEarlierOrders`,
-`TestACancelDoesNotPayForItsSendersRefusedOrders` and `TestABacklogCostsSignatureChecksOnlyForCancelsOfOpenOrders`.
+and `TestACancelDoesNotPayForItsSendersRefusedOrders` failed on the code before, where the cancel was published after 3, 5, 1 and 5 s.
+`TestWhatIsShedDoesNotUseUpItsSendersTurns` failed before the second fix. `TestABacklogCostsSignatureChecksOnlyForCancelsOfOpenOrders` has what becomes of each kind of envelope.

@@ -1,0 +1,105 @@
+package gate
+
+// This file takes one call's envelopes through the checks: first the cheap ones, and then by turns those of signatures.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// admitInTurns counts towards a turn only what needs a signature check. On a starved host each turn is a long wait
+// whatever its size, so a sender's cancels would otherwise queue for all that is shed among them.
+func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (await func() Verdicts) {
+	verdicts := make([]error, len(arrivals))
+	var all []candidate
+	var forwards []func()
+	size := g.verifier.turnSize()
+	for next := 0; next < len(arrivals); {
+		var turn []candidate
+		for ; next < len(arrivals) && len(turn) < size; next += size {
+			decoded := v.decode(arrivals[:min(next+size, len(arrivals))], next, verdicts)
+			all = append(all, decoded...)
+			turn = append(turn, g.screen(ctx, decoded, v)...)
+		}
+		forwards = append(forwards, g.checkAndPublish(ctx, turn, v))
+	}
+	return func() Verdicts {
+		for _, awaitUpstreams := range forwards {
+			awaitUpstreams()
+		}
+		assurances := make([]Assurance, len(arrivals))
+		for _, c := range all {
+			assurances[c.index] = g.assuranceOf(c, v)
+		}
+		for i, verdict := range verdicts {
+			verdicts[i] = v.qualify(verdict)
+		}
+		countVerdicts(verdicts...)
+		return Verdicts{Errors: verdicts, Assurances: assurances, Height: v.height}
+	}
+}
+
+// decode makes candidates of the arrivals from the first on, and gives a verdict to those that make none.
+func (v view) decode(arrivals []Arrival, first int, verdicts []error) []candidate {
+	now := time.Now()
+	candidates := make([]candidate, 0, len(arrivals)-first)
+	for i := first; i < len(arrivals); i++ {
+		e, err := arrivals[i].decode()
+		if err != nil {
+			verdicts[i] = err
+			continue
+		}
+		c, err := v.narrow(newCandidate(e, v.state, unit.TimeOf(now), &verdicts[i]))
+		if err != nil {
+			verdicts[i] = err
+			continue
+		}
+		c.index = i
+		c.isBacklog = arrivals[i].isBacklog(now)
+		candidates = append(candidates, c)
+	}
+	return candidates
+}
+
+// screen makes the cheap checks, and returns the candidates whose signatures are worth checking.
+func (g *Gate) screen(ctx context.Context, candidates []candidate, v view) []candidate {
+	// Replays come before the ledger's checks, which a first copy that has since
+	// filled might fail: its sender must not be told that it came to nothing.
+	candidates = g.siftLocked(candidates, g.checkNew)
+	candidates = shedBacklog(candidates)
+	candidates = v.siftByLedger(candidates, false)
+	candidates = g.keep(callerOf(ctx), candidates)
+	now := unit.TimeOf(time.Now())
+	return g.siftLocked(candidates, func(c candidate) error { return g.checkRoom(c, v.state, now) })
+}
+
+// checkAndPublish checks the signatures of one turn, and for a deposit or a decree its custodians' or operators' too.
+func (g *Gate) checkAndPublish(ctx context.Context, candidates []candidate, v view) (awaitUpstreams func()) {
+	from := callerOf(ctx)
+	staked := g.stake(ctx, from, candidates)
+	candidates = g.verifier.sift(slices.Clone(staked))
+	candidates = v.siftByLedger(candidates, true)
+	g.siftLocked(candidates, func(c candidate) error { return g.publish(ctx, c, v) })
+	for _, c := range staked {
+		from.settle(c)
+	}
+	return g.forward(staked)
+}
+
+// siftByLedger gives the ledger's verdict to the candidates that are attested, or else to those that are not.
+func (v view) siftByLedger(candidates []candidate, attested bool) []candidate {
+	now := unit.TimeOf(time.Now())
+	return sift(candidates, func(c candidate) error {
+		if c.isAttested() != attested {
+			return nil
+		}
+		// The ledger lets a cancel carry anything past it, but a forged deposit would void our batch.
+		if attested && c.cancels > 0 && !c.DepositsAttested(v.state.Terms()) {
+			return errForgedDeposit
+		}
+		return v.check(c, now)
+	})
+}
