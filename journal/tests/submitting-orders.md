@@ -16,3 +16,4 @@ Nobody but their author has reviewed these yet.
 | `TestAReceivedCancelOutlivesPowerCutsOfAll` | Its validator has a book at first | Without one it now refuses the order that the test puts between its cancels |
 | `TestAnEarlierReleasesMarkCountsUnlessTheKeyMayHaveMoved`, `TestAnUpgradeAfterGoingBackKeepsTheRecord` | Now `TestNoMarkOfTheSecondReleaseIsTrusted` and `TestAnUpgradeAfterGoingBackToTheSecondReleaseDoubtsTheRecord` | They require doubt where they allowed trust |
 | `TestTheStatusOfAnEarlierReleaseIsRead` | Replaced by `TestAnUpstreamOfTheSecondReleaseIsGivenNothingUntilItIsUpgraded` | That status is still read, and now refused |
+| `TestAStreamTakesCancelsWhileItsRefusalsAreConfirmedTogether` | It waits for the first confirmation to begin, and for all requests to be ruled on, where a read-ahead of one message had seen to that | The same assertions |

@@ -258,9 +258,11 @@ func TestAStreamTakesCancelsWhileItsRefusalsAreConfirmedTogether(t *testing.T) {
 	t.Parallel()
 	const unfunded = 63
 	var confirmations atomic.Int64
-	quorum := make(chan struct{})
+	quorum, isConfirming, allAreRuledOn := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	v, x := startTrailing(t, func() error {
-		confirmations.Add(1)
+		if confirmations.Add(1) == 1 {
+			close(isConfirming)
+		}
 		<-quorum
 		return nil
 	})
@@ -271,31 +273,41 @@ func TestAStreamTakesCancelsWhileItsRefusalsAreConfirmedTogether(t *testing.T) {
 	sent = append(sent, v.sign("ana", cancelAll))
 
 	var receipts []string
+	var read int
 	ended := make(chan error, 1)
 	go func() {
 		ended <- x.admitAll(t.Context(), submitter{
 			meter: new(meter), stopReading: func() {},
 			receive: func() (*pb.SubmitRequest, error) {
-				if len(sent) == 0 {
-					return nil, io.EOF
+				if read++; read > 1 {
+					<-isConfirming
 				}
-				next := sent[0]
-				sent = sent[1:]
-				return &pb.SubmitRequest{Envelopes: [][]byte{next.Raw}}, nil
+				switch {
+				case read <= len(sent):
+					return &pb.SubmitRequest{Envelopes: [][]byte{sent[read-1].Raw}}, nil
+				case read == len(sent)+1:
+					return &pb.SubmitRequest{Tag: 1}, nil // whose answer does not wait for theirs
+				}
+				return nil, io.EOF
 			},
 			reply: func(responses []*pb.SubmitResponse) error {
 				for _, response := range responses {
-					receipts = append(receipts, verdicts(response))
+					if response.Tag != 0 {
+						close(allAreRuledOn)
+					} else {
+						receipts = append(receipts, verdicts(response))
+					}
 				}
 				return nil
 			},
 		})
 	}()
-	for deadline := time.Now().Add(time.Minute); v.Gossiped() == 0; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the cancel waits behind the refusals")
-		}
+	select {
+	case <-allAreRuledOn:
+	case <-time.After(time.Minute):
+		t.Fatal("the cancel waits behind the refusals")
 	}
+	equal(t, "cancels in the lane", v.Gossiped(), 1)
 	v.Commit(v.pay("newcomer", 10*unit.USD))
 	close(quorum)
 
