@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,11 +59,13 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		unadmitted: newMailbox[submission](), admitted: newMailbox[func() []ruling](),
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	var panicked atomic.Pointer[error]
 	for _, stage := range []func(context.Context) error{p.read, p.admitLots, p.answer} {
 		group.Go(func() error {
 			// A panic on these goroutines ends only the call, as net/http sees to for the call's own.
 			err := contain.Panics(func() error { return stage(ctx) })
 			if errors.Is(err, contain.ErrPanicked) {
+				panicked.Store(&err)
 				from.stopReading()
 			}
 			return err
@@ -72,7 +75,11 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	for _, await := range p.admitted.takeAll() { // which the client did not stay to hear of
 		await()
 	}
-	if p.isTurnedAway { // the reader that was stopped may have failed first
+	// A reader that was stopped may have failed first.
+	if bug := panicked.Load(); bug != nil {
+		return *bug
+	}
+	if p.isTurnedAway {
 		return gate.ErrCatchingUp
 	}
 	return err
