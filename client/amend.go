@@ -23,3 +23,11 @@ func Move(order unit.ID, to envelope.Order) []envelope.Action {
 	to.Replaces = order
 	return PlaceWith(envelope.OnlyWhatIsLeft, to)
 }
+
+// Edit replaces a resting order, which stays as it was unless the new one trades or rests. It needs protocol 4.
+// An edit is no cancel: until it has an outcome, a cancel of its ID only withdraws it, so cancel both orders to be rid of both.
+// More options may be given, such as OnlyWhatIsLeft. See PlaceWith for the tickets.
+func Edit(order unit.ID, to envelope.Order, more envelope.Options) []envelope.Action {
+	to.Replaces = order
+	return PlaceWith(envelope.OrKeepOld|more, to)
+}

@@ -147,3 +147,18 @@ func TestAClockThatFallsFarBehindStillCancelsAnOrderAtOnce(t *testing.T) {
 		t.Errorf("the cancel's ticket has the error %v", cancel[0].final.err)
 	}
 }
+
+func TestAnEditThatIsLostOrWithdrawnLeavesItsOldOrder(t *testing.T) {
+	for _, isWithdrawn := range []bool{false, true} {
+		r := newRehearsal()
+		old := r.send(Place(distantBid))[0]
+		r.commit(old.opening(block.Outcome{Status: block.Resting}))
+		edit := r.send(Edit(old.ID, distantBid, 0)...)[1]
+		if isWithdrawn {
+			r.commit(block.Outcome{ID: edit.ID, Status: block.Cancelled})
+		}
+		if slices.ContainsFunc(r.run(time.Minute, receiving), func(o offered) bool { return o.HasCancel() }) {
+			t.Errorf("the client cancelled the old order; the edit was withdrawn: %v", isWithdrawn)
+		}
+	}
+}

@@ -47,6 +47,8 @@ type Result struct {
 type Ticket struct {
 	ID     unit.ID
 	Action envelope.Action // as signed
+	// IsEdit is true of a replacement that has the option OrKeepOld.
+	IsEdit bool
 
 	first, final verdict[Result]
 	receipt      verdict[nothing]
@@ -112,7 +114,7 @@ func (t *Ticket) cancels() bool {
 
 // replaces reports whether the action is a replacement whose cancel may be carried out alone.
 func (t *Ticket) replaces() bool {
-	return t.places() && t.Action.Order.Replaces != 0 && t.Action.Order.Trigger == envelope.NoTrigger
+	return t.places() && t.Action.Order.Replaces != 0 && !t.IsEdit && t.Action.Order.Trigger == envelope.NoTrigger
 }
 
 // target is the one order that the action removes, or 0.
@@ -269,7 +271,7 @@ func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 			tickets = append(tickets, t)
 			continue
 		}
-		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
+		t := &Ticket{ID: e.ID(i), Action: action, IsEdit: e.IsEdit(i), account: e.Account, fingerprint: e.Fingerprint}
 		k.issued++
 		t.serial = k.issued
 		t.mayBeInBracket = k.mayJoinBracket(&action.Order)
@@ -422,7 +424,7 @@ func (k *tracker) apply(b *Outcomes) {
 
 // noteUnread takes an order that was cancelled or expired on its way. If it is a replacement, its cancel has yet to run.
 func (k *tracker) noteUnread(t *Ticket) {
-	if t.Action.Order.Replaces != 0 && !t.taken && !t.parted {
+	if t.Action.Order.Replaces != 0 && !t.IsEdit && !t.taken && !t.parted {
 		k.owing = append(k.owing, t)
 	}
 }

@@ -26,6 +26,12 @@ func TestAmendmentsAndSelfTrades(t *testing.T) {
 	u.says("order buy 10 SOL --price 148 --only-what-is-left --replace "+bid, `is resting`)
 	u.says("order sell 10 SOL --price 148 --ioc --key bob", `with 1 of 10 filled`)
 	u.fails("shrink "+bid+" 1 SOL", "order_closed")
+
+	bid = u.says("order buy 1 SOL --price 140", `Order (\d+)`)
+	u.fails("order buy 1 SOL --price 200 --or-keep-old --replace "+bid, "outside_band")
+	u.says("orders", bid+` .* 140 `)
+	u.says("order buy 2 SOL --price 141 --or-keep-old --replace "+bid, `is resting`)
+	u.fails("cancel "+bid, "order_closed")
 }
 
 func TestQuotesAndWhatPullsThem(t *testing.T) {

@@ -62,6 +62,7 @@ price to let it go again.`,
 		"0 for any free ports, which network.json lists")
 	flags.DurationVar(&o.FundingInterval, "funding-interval", 0, "how often a new devnet pays funding, from 1s to 8h (default 1h)")
 	flags.Uint64Var((*uint64)(&o.DecreeNotice), "decree-notice", 0, "on a new devnet, how many `BLOCKS` after a decree its charter begins, from 16 (default: about a minute)")
+	flags.Uint32Var((*uint32)(&o.Protocol), "protocol", 0, "the `NUMBER` of a new devnet's first protocol, to rehearse the decree of the next (default: the newest)")
 	// The comment on mainnetReplayFlag says why this is off.
 	flags.BoolVar(&o.MainnetReplay, mainnetReplayFlag, false, mainnetReplayHelp)
 	// Without bots, only your own orders are in the books; there is no gain to measure. It is off so that a newcomer

@@ -63,6 +63,8 @@ type Options struct {
 	FundingInterval time.Duration
 	// DecreeNotice, unless it is 0, is that of a new devnet.
 	DecreeNotice unit.Height
+	// Protocol, unless it is 0, is the one with which a new devnet begins.
+	Protocol genesis.Protocol
 	// RoundTrip, if not 0, gives a new devnet the block interval of a network with those distances.
 	RoundTrip time.Duration
 	// MainnetReplay has a new devnet accept what is signed for Hyperliquid's mainnet.

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,6 +64,9 @@ func (o Options) stored() (*genesis.Genesis, error) {
 
 // found writes a new devnet whose validators are at the given sites.
 func (o Options) found(s *sites) (*genesis.Genesis, error) {
+	if o.Protocol != 0 && (o.Protocol < genesis.Protocol3 || o.Protocol > genesis.Newest) {
+		return nil, fmt.Errorf("%w: --protocol is from %d to %d", ErrOptions, genesis.Protocol3, genesis.Newest)
+	}
 	faucet := config.NewKey()
 	g := &genesis.Genesis{
 		ChainID:    config.RandomChainID(genesis.DevnetPrefix),
@@ -91,7 +95,7 @@ func (o Options) found(s *sites) (*genesis.Genesis, error) {
 	for i := range configs {
 		configs[i] = s.place(config.Default(), i)
 	}
-	if err := config.Found(o.Dir, g, configs); err != nil {
+	if err := config.FoundUnder(cmp.Or(o.Protocol, genesis.Newest), o.Dir, g, configs); err != nil {
 		return nil, err
 	}
 	return g, config.WriteKey(filepath.Join(o.Dir, faucetKeyFile), faucet)

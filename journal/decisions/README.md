@@ -81,6 +81,7 @@
 
 - [Three million orders on one core](matching/book-layout.md)
 - [Cheaper fills](matching/cheaper-fills.md)
+- [An edit waits for its turn, and is no cancel](matching/edits.md)
 - [Exits that belong to a position](matching/exits.md)
 - [Giving way to a match](matching/giving-way-to-a-match.md)
 - [The setting signed last stands](matching/last-setting-stands.md)

@@ -12,3 +12,4 @@ These await a review by someone who did not change them.
 | `false-refusal`, `payee`, `withdraw-all` | They share a devnet | Each has its own accounts |
 | `meanings.spec.ts` | It finds a shrunk order's entry by its new size | It needs the same words, and now the new name too |
 | `forgery.spec.ts` | Its liar leaves an empty list of fills alone, which the notice of liquidations now asks for | Every lie about a fill is still told |
+| `orders.spec.ts`, the edit that a block drops | It moved to `edit-under-protocol-3.spec.ts`, on a devnet of protocol 3, and has a second bid at its price | It needs the same words and rows. Under protocol 4 a new test needs the order to stay |

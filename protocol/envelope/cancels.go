@@ -14,9 +14,9 @@ func (e *Envelope) Cancels(i int) bool {
 	return isQuote && e.Replaces(i)
 }
 
-// Replaces reports whether action i is a replacement of any kind.
+// Replaces reports whether action i is a replacement whose cancel runs among a block's cancels. An edit's does not.
 func (e *Envelope) Replaces(i int) bool {
-	if e.Actions[i].Kind != Place {
+	if e.Actions[i].Kind != Place || e.IsEdit(i) {
 		return false
 	}
 	_, byName := e.ReplacedName(i)

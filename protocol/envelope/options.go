@@ -12,6 +12,7 @@ const (
 	CancelTaker                        // the order stops at one of its own, which stays
 	CancelBoth                         // the order stops at one of its own, which is removed
 	AcrossOwner                        // the orders of an owner and all its subaccounts count as its own
+	OrKeepOld                          // a replacement is an edit: its old order stays unless it trades or rests. Needs protocol 4.
 
 	allOptions Options = 1<<iota - 1
 )
@@ -26,6 +27,12 @@ func (e *Envelope) OptionsOf(i int) Options {
 	}
 	return e.Actions[i-1].Options
 }
+
+// IsEdit reports whether action i is a replacement with the option OrKeepOld.
+func (e *Envelope) IsEdit(i int) bool { return e.OptionsOf(i).Has(OrKeepOld) }
+
+// HasEdit reports whether any action IsEdit. The protocols before 4 find such an envelope malformed.
+func (e *Envelope) HasEdit() bool { return e.NeedsProtocol2 && e.hasAction(e.IsEdit) }
 
 // checkOptions says what is wrong with the options among an envelope's actions, if anything is.
 func checkOptions(actions []Action) error {
@@ -43,6 +50,8 @@ func checkOptions(actions []Action) error {
 			return errors.New("an order has one rule for self-trades")
 		case options.Has(OnlyWhatIsLeft) && (o.Replaces == 0 || o.ReduceOnly || o.TimeInForce == FOK):
 			return errors.New("only a replacement that is neither reduce-only nor fill-or-kill can be held to what is left")
+		case options.Has(OrKeepOld) && (o.Replaces == 0 || !o.TimeInForce.Rests() || o.Link != Unlinked):
+			return errors.New("only a replacement that can rest, and brings no exits of its own, can keep its old order")
 		}
 	}
 	return nil

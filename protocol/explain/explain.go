@@ -95,6 +95,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "the account is over its rate, or has sent too many noops since its oldest open order; this one voids nothing, so cancel the order itself"
 	case is(envelope.Place, refusal.SelfTrade) && !a.Order.TimeInForce.Rests():
 		return "it stopped at an order of your own, as its options asked"
+	case is(envelope.Place, refusal.BadRequest) && a.Order.Replaces != 0:
+		return "an edit must name an order that rests on the same side of the same market"
 	case is(envelope.Shrink, refusal.BadRequest):
 		return "an order that has a trigger, is reduce-only or is in a bracket cannot be shrunk; replace it"
 	case is(envelope.CancelAfter, refusal.BadRequest), is(envelope.CancelQuotesAfter, refusal.BadRequest):

@@ -1,13 +1,12 @@
 // What becomes of an order or a position is told truly and at once, and an edit costs no order.
 
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { api } from "@halyard-exchange/client";
 import { expect, type Page, type Request } from "@playwright/test";
 import { field } from "./bridged";
 import {
   actAs,
   browserKey,
-  type Devnet,
   dialogButton,
   draft,
   fact,
@@ -19,14 +18,9 @@ import {
   sharing as test,
   showTable,
 } from "./devnet";
+import { draftWithStop, edit, formField, loseTheRace, maker, restWithStop } from "./editing";
 
 const entries = (page: Page) => page.getByRole("list", { name: "Activity" }).getByRole("listitem");
-const formField = (page: Page, name: string) =>
-  page.getByRole("form", { name: "Order" }).getByRole("textbox", { name, exact: true });
-const edit = (page: Page, name: string) => page.getByRole("button", { name: `Edit ${name}` }).click();
-
-/** Has another account trade BTC. */
-const maker = (devnet: Devnet, order: string) => devnet.halyard(`order ${order} --key maker`);
 
 test.beforeAll(({ devnet }) => void devnet.newAccount("maker", 1_000_000));
 
@@ -42,18 +36,6 @@ test.afterEach(async ({ page, devnet }) => {
   await actAs(devnet, await browserKey(page), [{ kind: "cancel_all" }]);
   devnet.halyard("cancel --all --key maker");
 });
-
-async function draftWithStop(page: Page, size: string, price: string) {
-  await draft(page, "Buy", size, price);
-  await page.getByRole("checkbox", { name: "TP / SL" }).check();
-  await formField(page, "Stop loss").fill("60000");
-}
-
-async function restWithStop(page: Page, size: string, price: string) {
-  await draftWithStop(page, size, price);
-  await page.getByRole("button", { name: "Buy BTC" }).click();
-  await expect(newest(page)).toContainText("Resting");
-}
 
 test("an edit that could not be placed is not sent", async ({ page }) => {
   await place(page, "Buy", "2", "63000");
@@ -75,24 +57,18 @@ test("an edit that could not be placed is not sent", async ({ page }) => {
   await expect(rows(page, "open orders")).toHaveText([/63,000\.0/, /Stop at 60,000\.0/, /64,000\.01\.00000/]);
 });
 
-test("an edit that a block drops all the same says so, and puts the order back with its exits", async ({ page, devnet }) => {
-  await page.getByRole("radio", { name: "Limit" }).check();
-  await page.getByRole("combobox", { name: "Time in force" }).selectOption("Post-only");
-  await restWithStop(page, "0.05", "64000");
-  // The page goes on seeing the book as it was before the ask came.
-  const depth = await page.waitForResponse(/GetDepth/);
-  const empty = fromBinary(api.GetDepthResponseSchema, await depth.body());
-  const body = Buffer.from(toBinary(api.GetDepthResponseSchema, { ...empty, height: 2n ** 40n }));
-  await page.route(/GetDepth/, (route) => route.fulfill({ body, headers: depth.headers() }));
-  await edit(page, "buy 0.05000");
-  await field(page, "Price").fill("64900");
-  await expect(dialogButton(page)).toBeEnabled();
-  maker(devnet, "sell 0.01 BTC --price 64800");
-  await dialogButton(page).click();
-  await expect(page.getByRole("dialog")).toContainText(/would have traded at once.*old order has ended, with its exits/s);
-  await page.getByRole("button", { name: "Place it again" }).click();
-  await expect(page.getByRole("dialog")).toBeHidden();
+test("an edit that a block drops all the same leaves the order, its place and its exits", async ({ page, devnet }) => {
+  await loseTheRace(page, devnet);
+  await expect(page.getByRole("dialog")).toContainText(/would have traded at once.*is unchanged/s);
   await expect(rows(page, "open orders")).toHaveText([/64,000\.00\.05000.*with exits/, /Stop at 60,000\.0/]);
+
+  // It is still ahead of the bid that came after it. The next edit is placed, and takes the stop with it.
+  devnet.newAccount("seller", 100_000);
+  devnet.halyard("order sell 0.02 BTC --price 64000 --key seller");
+  await expect(page.getByRole("dialog")).toContainText("Filled so far0.02000");
+  await field(page, "Price").fill("64500");
+  await dialogButton(page).click();
+  await expect(rows(page, "open orders")).toHaveText([/Stop at 60,000\.0/, /64,500\.00\.03000.*with exits/]);
 });
 
 test("a reduce-only order is edited", async ({ page, devnet }) => {

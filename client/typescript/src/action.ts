@@ -76,6 +76,8 @@ export interface Options {
   kind: "options";
   /** A replacement is no larger than what is left of its old order. */
   onlyWhatIsLeft?: boolean;
+  /** A replacement is an edit: its old order stays unless it trades or rests. It needs protocol 4. */
+  orKeepOld?: boolean;
   /** What happens if the order meets one of its own account's. "cancel_maker" by default. */
   selfTrade?: (typeof SELF_TRADE_RULES)[number];
   /** The orders of an owner and all its subaccounts count as its own. */
@@ -87,6 +89,21 @@ export const move = (order: ID, to: Order): [Options, Order] => [
   { kind: "options", onlyWhatIsLeft: true },
   { ...to, replaces: order },
 ];
+
+/**
+ * Replaces a resting order, which stays as it was unless the new one trades or rests. Pass both actions to one `send`.
+ * An edit is no cancel: until it has an outcome, a cancel of its ID only withdraws it, so cancel both orders to be rid of both.
+ */
+export const edit = (order: ID, to: Order, more: Omit<Options, "kind"> = {}): [Options, Order] => [
+  { ...more, kind: "options", orKeepOld: true },
+  { ...to, replaces: order },
+];
+
+/** Whether action `i` of an envelope is an edit. */
+export function isEdit(actions: readonly Action[], i: number): boolean {
+  const before = actions[i - 1];
+  return before?.kind === "options" && Boolean(before.orKeepOld);
+}
 
 export type Action =
   | Order
@@ -173,7 +190,7 @@ function write(w: Writer, a: Action): Writer {
       return w.uint(11).int(a.limit).int(a.window).int(a.pause);
     case "options": {
       const selfTrade = numberOf(a.selfTrade ?? "cancel_maker", SELF_TRADE_RULES);
-      return w.uint(15).uint((a.onlyWhatIsLeft ? 1 : 0) | (selfTrade << 1) | (a.acrossOwner ? 8 : 0));
+      return w.uint(15).uint((a.onlyWhatIsLeft ? 1 : 0) | (selfTrade << 1) | (a.acrossOwner ? 8 : 0) | (a.orKeepOld ? 16 : 0));
     }
     case "deposit":
       w.uint(16).uint(a.number).address(a.to).int(payment(a.amount)).uint(a.attestations.length, MAX_ATTESTATIONS);

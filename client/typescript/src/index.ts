@@ -4,6 +4,7 @@ export type { AccountState } from "./account.js";
 export {
   type Action,
   type Attestation,
+  edit,
   freeKey,
   marketOrder,
   move,

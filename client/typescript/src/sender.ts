@@ -1,6 +1,6 @@
 // Getting one account's actions into blocks, and hearing what became of them.
 
-import { type Action, isCancel, mayWait, type Order } from "./action.js";
+import { type Action, isCancel, isEdit, mayWait, type Order } from "./action.js";
 import type { Block } from "./block.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError, malformed } from "./errors.js";
@@ -70,7 +70,8 @@ function checkDeadlineOf(action: Action, now: Time): void {
     throw malformed(`a deadline is in microseconds since 1970, and ${action.deadline} is long past; use timeOf(Date.now() + ms)`);
 }
 
-const endsOrders = ({ envelope }: Parcel) => envelope.actions.some((a) => isCancel(a) || (a.kind === "place" && a.replaces));
+const endsOrders = ({ envelope }: Parcel) =>
+  envelope.actions.some((a, i) => isCancel(a) || (a.kind === "place" && a.replaces && !isEdit(envelope.actions, i)));
 
 /**
  * Cuts parcels into requests. A response waits for all of its receipts, and those of cancels take long.

@@ -1,6 +1,6 @@
 // What committed blocks say of the actions that were sent. This computes only: the sender brings the blocks.
 
-import { type Action, hasExpired, isCancel, mayWait, type Order } from "./action.js";
+import { type Action, hasExpired, isCancel, isEdit, mayWait, type Order } from "./action.js";
 import { type Block, type Fill, fingerprintOf, type Outcome } from "./block.js";
 import { HalyardError, messageOf, Refusal } from "./errors.js";
 import type { Rules } from "./genesis.js";
@@ -60,6 +60,8 @@ export interface Ticket {
   readonly id: ID;
   /** As signed. */
   readonly action: Action;
+  /** The action is a replacement that has the option `orKeepOld`. */
+  readonly isEdit?: boolean;
   /**
    * Resolves when a validator says that it has received the action. If the client stops waiting for that, it rejects with
    * the last Refusal, or with `unreachable`. None of these proves what will happen: `first` will tell.
@@ -78,6 +80,7 @@ export interface Ticket {
 export interface Entry {
   id: ID;
   action: Action;
+  isEdit: boolean;
   envelope: Envelope;
   fingerprint: string;
   /** The IDs under which a cancel has been signed again, the newest last, with each envelope's fingerprint. */
@@ -107,8 +110,8 @@ export interface Entry {
   doubtful: boolean;
 }
 
-export function ticketOf({ id, action, receipt, first, final }: Entry): Ticket {
-  return { id, action, receipt: receipt.promise, first: first.promise, final: final.promise };
+export function ticketOf({ id, action, isEdit, receipt, first, final }: Entry): Ticket {
+  return { id, action, isEdit, receipt: receipt.promise, first: first.promise, final: final.promise };
 }
 
 export const places = ({ action }: Entry) => action.kind === "place";
@@ -122,7 +125,7 @@ const mayBeGuard = ({ action, mayBeInBracket }: Entry) =>
   action.kind === "place" && Boolean(action.trigger || action.reduceOnly || mayBeInBracket);
 export const oldOrderOf = ({ action }: Entry) => (action.kind === "place" && action.replaces) || undefined;
 /** Whether the action is a replacement whose cancel has yet to run. */
-const isUnread = (entry: Entry) => oldOrderOf(entry) !== undefined && !entry.taken && !entry.parted;
+const isUnread = (entry: Entry) => oldOrderOf(entry) !== undefined && !entry.isEdit && !entry.taken && !entry.parted;
 
 /** The ID under which the action was last signed. */
 const newestIdOf = ({ id, copies }: Entry) => copies.at(-1)?.id ?? id;
@@ -178,10 +181,11 @@ export class Tracker {
       const entry: Entry = {
         id: envelope.nonce + i,
         action,
+        isEdit: isEdit(envelope.actions, i),
         envelope,
         fingerprint,
         copies: [],
-        target: targetOf(action),
+        target: isEdit(envelope.actions, i) ? undefined : targetOf(action),
         mayBeInBracket: action.kind === "place" && this.#mayJoinBracket(action),
         shed: false,
         parted: false,

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fingerprintOf } from "../src/block.js";
-import { type Action, type Header, Key, type Order, type Outcome, parseGenesis, Refusal } from "../src/index.js";
+import { type Action, edit, type Header, Key, type Order, type Outcome, parseGenesis, Refusal } from "../src/index.js";
 import { Outbox } from "../src/outbox.js";
 import { type Envelope, Signer } from "../src/signer.js";
 import { Tracker } from "../src/ticket.js";
@@ -147,6 +147,17 @@ test("a replacement always removes the old order", async () => {
   const [quote] = swallowed.send(order);
   swallowed.send({ ...order, replaces: quote!.id });
   assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [{ kind: "cancel", order: quote!.id }]);
+});
+
+test("an edit that is lost or withdrawn leaves its old order", () => {
+  for (const isWithdrawn of [false, true]) {
+    const r = new Rehearsal();
+    const [old] = r.send(order);
+    const [, edited] = r.send(...edit(old!.id, order));
+    if (isWithdrawn) r.commit({ id: edited!.id, status: "cancelled", filled: 0n });
+    const sent = r.run(60, receiving).flatMap(({ envelope }) => envelope.actions);
+    assert.ok(!sent.some(({ kind }) => kind === "cancel"));
+  }
 });
 
 test("a replacement that goes stale does not cancel a bracket's entry that was moved", () => {

@@ -68,8 +68,8 @@ func (s *session) checkMarketOf(ctx context.Context, id unit.ID, market string) 
 
 // optionFlags are those of `order` that make its envelope.Options.
 type optionFlags struct {
-	onlyWhatIsLeft, acrossOwner bool
-	selfTrade                   string
+	onlyWhatIsLeft, orKeepOld, acrossOwner bool
+	selfTrade                              string
 
 	parsed envelope.Options
 }
@@ -79,6 +79,7 @@ var selfTradeRules = map[string]envelope.Options{"cancel-maker": 0, "cancel-take
 func (f *optionFlags) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.BoolVar(&f.onlyWhatIsLeft, "only-what-is-left", false, "with --replace: be no larger than what is left of the old order")
+	flags.BoolVar(&f.orKeepOld, "or-keep-old", false, "with --replace: leave the old order as it is unless the new one trades or rests")
 	flags.StringVar(&f.selfTrade, "self-trade", "cancel-maker", "the `RULE` for meeting an order of your own: cancel-maker, cancel-taker or cancel-both")
 	flags.BoolVar(&f.acrossOwner, "across-owner", false, "count the orders of the owner and all its subaccounts as your own")
 }
@@ -94,11 +95,16 @@ func (f *optionFlags) parse(order *orderFlags) error {
 	if f.onlyWhatIsLeft {
 		f.parsed |= envelope.OnlyWhatIsLeft
 	}
+	if f.orKeepOld {
+		f.parsed |= envelope.OrKeepOld
+	}
 	switch {
+	case f.orKeepOld && (order.replace == 0 || order.ioc || order.fok):
+		return fmt.Errorf("%w: --or-keep-old needs --replace, and does not go with --ioc or --fok", usage.Err)
 	case f.onlyWhatIsLeft && (order.replace == 0 || order.reduceOnly || order.fok):
 		return fmt.Errorf("%w: --only-what-is-left needs --replace, and does not go with --reduce-only or --fok", usage.Err)
 	case f.parsed != 0 && order.stop+order.takeProfit != "":
-		return fmt.Errorf("%w: an order with a trigger takes none of --only-what-is-left, --self-trade and --across-owner", usage.Err)
+		return fmt.Errorf("%w: an order with a trigger takes none of --only-what-is-left, --or-keep-old, --self-trade and --across-owner", usage.Err)
 	}
 	return nil
 }

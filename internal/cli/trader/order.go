@@ -132,7 +132,11 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 	fills := s.fillsOf(ctx, first.Height, &result)
 	endedBadly := first.Status.Ends() || result.Status == block.Dropped || result.Status == block.Refused || result.Inferred
 	if endedBadly && result.Filled == 0 && !result.MayHaveFilledMore {
-		failure := s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID))
+		describe := s.failure
+		if ticket.IsEdit && first.Status.Ends() { // It has left its old order alone.
+			describe = s.ownFailure
+		}
+		failure := describe(&ticket.Action, result, fmt.Sprint("order ", ticket.ID))
 		return errors.Join(failure, s.checkSelfTrades(ctx, &ticket.Action.Order, f.options.parsed, first, result), exitsErr)
 	}
 	return doneInPart(errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, f.options.describe()+aboutExits), exitsErr))

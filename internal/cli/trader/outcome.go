@@ -57,21 +57,24 @@ func (s *session) explain(a *envelope.Action, code refusal.Code) string {
 
 // failure is the error that a committed no amounts to.
 func (s *session) failure(a *envelope.Action, r client.Result, what string) error {
-	code := r.Reason
-	if r.Status == block.Expired {
-		code = refusal.Expired
-	}
-	var err error
-	if r.Status == block.Cancelled && code == refusal.None { // Its own account cancelled it, so there is no reason to explain.
-		err = fmt.Errorf("%s was cancelled at height %d", what, r.Height)
-	} else {
-		err = refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, s.explain(a, code))
-	}
-	cameTooLate := code == refusal.OrderClosed && !r.MayHaveCancelled
+	err := s.ownFailure(a, r, what)
+	cameTooLate := r.Reason == refusal.OrderClosed && !r.MayHaveCancelled
 	if old := a.Order.Replaces; a.Kind == envelope.Place && old != 0 && !cameTooLate {
 		return doneInPart(fmt.Errorf("%w\nIt may have cancelled order %d all the same, or may yet: see `halyard orders`", err, old))
 	}
 	return err
+}
+
+// ownFailure is failure with no word of any order that the action was to replace.
+func (s *session) ownFailure(a *envelope.Action, r client.Result, what string) error {
+	code := r.Reason
+	if r.Status == block.Expired {
+		code = refusal.Expired
+	}
+	if r.Status == block.Cancelled && code == refusal.None { // Its own account cancelled it, so there is no reason to explain.
+		return fmt.Errorf("%s was cancelled at height %d", what, r.Height)
+	}
+	return refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, s.explain(a, code))
 }
 
 // ErrDoneInPart is wrapped by the failure of a command that has changed something, or may have. To repeat it could do that twice.
@@ -126,9 +129,10 @@ func awaitFirst(ctx context.Context, t *client.Ticket) (client.Result, error) {
 
 // awaitOrder is awaitFirst for an order, whose refusal it makes definite. A cancel that comes before its order ends that for good,
 // and the next block proves it. A replacement is left in doubt, since a cancel of it would end its old order too.
+// A cancel of an edit would not.
 func (s *session) awaitOrder(ctx context.Context, t *client.Ticket) (client.Result, error) {
 	word := turnedAway(ctx, t)
-	if o := &t.Action.Order; word == nil || o.Replaces != 0 || o.Link == envelope.PositionExit {
+	if o := &t.Action.Order; word == nil || o.Replaces != 0 && !t.IsEdit || o.Link == envelope.PositionExit {
 		return awaitFirst(ctx, t)
 	}
 	inDoubt := &client.UnknownError{Ticket: t, Cause: word}

@@ -80,12 +80,13 @@ func (c *Checked) hasForgedDecree(charters charter.History) bool {
 func (c *Checked) isAheadOfItsProtocol(charters charter.History) bool {
 	n := c.Contents.Charter
 	return c.Contents.votesTooSoon(charters) || slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool {
-		return e.NeedsProtocol2 && n == charter.OfGenesis || isSaltedTooSoon(e, charters, n)
+		return e.NeedsProtocol2 && n == charter.OfGenesis || needsLaterProtocol(e, charters, n)
 	})
 }
 
-func isSaltedTooSoon(e *envelope.Envelope, charters charter.History, n charter.Number) bool {
-	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3
+// needsLaterProtocol reports whether an envelope has a salt or an edit, and the protocol of charter n has none.
+func needsLaterProtocol(e *envelope.Envelope, charters charter.History, n charter.Number) bool {
+	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3 || e.HasEdit() && charters.Protocol(n) < genesis.Protocol4
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first.

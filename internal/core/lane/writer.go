@@ -91,7 +91,7 @@ func (w *Writer) Follow(charters charter.History, next charter.Number) {
 // isSound reports whether the Writer's charter allows an envelope, which was verified under one that may be a little older or newer.
 // If it sealed one that is not, peers would find the batch void while this validator took it for sound.
 func (w *Writer) isSound(e *envelope.Envelope) bool {
-	if isSaltedTooSoon(e, w.charters, w.charter) {
+	if needsLaterProtocol(e, w.charters, w.charter) {
 		return false
 	}
 	terms := w.charters.Terms(w.charter)

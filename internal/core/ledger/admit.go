@@ -26,6 +26,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if e.IsSalted() && s.ProtocolAt(height+1) < genesis.Protocol3 {
 		return refusal.Errorf(refusal.BadRequest, "a salt in the hyperliquidChain needs protocol 3, which this network has yet to begin")
 	}
+	if e.HasEdit() && s.ProtocolAt(height+1) < genesis.Protocol4 {
+		return refusal.Errorf(refusal.BadRequest, "a replacement that keeps its old order needs protocol 4, which this network has yet to begin")
+	}
 	if e.NeedsProtocol2 && s.ProtocolAt(height+1) < genesis.Protocol2 {
 		return refusal.Errorf(refusal.BadRequest, "an action needs protocol 2, and this network has yet to be upgraded")
 	}

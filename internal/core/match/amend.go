@@ -92,10 +92,14 @@ func (r *canceller) succeedsEntry(t *trader, a inboxOrder) bool {
 			r.inherit(&heir, target)
 			break
 		}
-		a = r.arrivalsAt(t.desk).byID[subject{t, target}]
-		if a.order == nil || !passesOnEntry(a.order, &heir.order) {
+		link := r.arrivalsAt(t.desk).byID[subject{t, target}]
+		if link.order == nil || !passesOnEntry(link.order, &heir.order) {
 			break
 		}
+		if a.in.IsEdit(a.index) || link.in.IsEdit(link.index) { // An edit joins no chain within a block.
+			break
+		}
+		a = link
 	}
 	return heir.order.Link == envelope.Entry
 }

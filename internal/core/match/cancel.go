@@ -75,6 +75,8 @@ func (r *canceller) cancelFrom(t *trader, e posting) {
 			r.acknowledgeOptions(t, e.Envelope, i)
 		case a.Order.Link != envelope.Unlinked:
 			i += r.listBracket(t, e, i) - 1
+		case e.IsEdit(i):
+			r.listEdit(e.placement(t, i))
 		case a.Kind == envelope.Place && a.Order.Replaces != 0:
 			r.replaceInTurn(e.placement(t, i))
 		case a.Kind == envelope.Place:

@@ -58,6 +58,12 @@ func (m *model) incomingOrder(a unit.Address, id unit.ID) *modelOrder {
 
 func (m *model) isComingAndCannotShrink(a unit.Address, id unit.ID) bool {
 	o := cmp.Or(claimedAmong(m.queue, a, id), m.incomingOrder(a, id))
+	if o != nil && o.isEdit() { // What counts is the part that it would inherit now.
+		trial, heir := *m, modelOrder{Order: o.x.Action.Order, x: o.x}
+		trial.seen = map[string]int{}
+		trial.inherit(&heir)
+		o = &heir
+	}
 	return o != nil && id.Time() <= m.Time+m.genesis.Rules.NonceAhead && o.cannotShrink()
 }
 

@@ -76,6 +76,8 @@ type modelOrder struct {
 
 	mostLeft unit.Lots // or 0: what was left of the order that it moves
 
+	editsUnseen bool
+
 	dueSince unit.Time   // or 0, if the last block did not list its trigger as due
 	listedAt unit.Height // the last block that did
 
@@ -465,7 +467,7 @@ func (m *model) cancelByLostKey(o *modelOrder) {
 	case x.Lapsed(m.Time), a.Kind.SetsSafeguard(), a.Kind == envelope.Noop:
 	case a.Kind.IsCancel():
 		m.cancelHeeded(o)
-	case !replaces, isEarly, o.ReduceOnly, o.Trigger != envelope.NoTrigger, m.voided(x), m.replacesGuard(x):
+	case !replaces, o.isEdit(), isEarly, o.ReduceOnly, o.Trigger != envelope.NoTrigger, m.voided(x), m.replacesGuard(x):
 	case m.isAwaitedBySplit(x.Account, o.Replaces):
 	case m.mayOvertake(x, granted):
 		m.person(x.Account).split = append(m.person(x.Account).split, x)
@@ -491,6 +493,10 @@ func (m *model) cancelHeeded(o *modelOrder) {
 	x := &o.x
 	a := &x.Action
 	if a.Kind.IsAccount() || m.lapse(x, o) {
+		return
+	}
+	if o.isEdit() {
+		m.queueEdit(o)
 		return
 	}
 	if a.Kind == envelope.Place && o.Replaces == 0 && (x.Request == nil || !x.Request.Type.Modifies()) {
@@ -819,7 +825,7 @@ func (m *model) passesBeyondRate(o *modelOrder) bool {
 
 func (m *model) mayApprove(o *modelOrder) bool {
 	plain := o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && !o.ReduceOnly && o.bracket == 0
-	return plain &&
+	return plain && !o.isEdit() &&
 		m.draft.CheckSignedOrder(m.draft.Trader(o.x.Account), &o.x.Seal, o.x.ID(), &o.Order) == refusal.None &&
 		!m.draft.BeyondBand(o.Market, o.Side, o.Price) &&
 		m.surelyBacks(o, lotsLeft(beside(o, m.open())), m.draft.BandEdge(o.Market, o.Side))
@@ -862,6 +868,10 @@ func (m *model) place(o *modelOrder) {
 		}
 		m.seen["approved, and crossed"]++
 	}
+	if o.isEdit() {
+		m.placeEdit(o)
+		return
+	}
 	m.enter(o, o.Trigger != envelope.NoTrigger)
 }
 
@@ -899,6 +909,12 @@ func (m *model) enter(o *modelOrder, arm bool) refusal.Code {
 		}
 		return code
 	}
+	m.settleEntered(o, code, arm)
+	return refusal.None
+}
+
+// settleEntered ends an order that has taken what it could, or lets it join the book.
+func (m *model) settleEntered(o *modelOrder, code refusal.Code, arm bool) {
 	m.remove(o)
 	switch {
 	case o.filled == o.Size && o.filled > 0:
@@ -909,7 +925,7 @@ func (m *model) enter(o *modelOrder, arm bool) refusal.Code {
 		m.settle(o, block.Dropped, refusal.NoLiquidity)
 	case !arm && m.draft.BeyondBand(o.Market, o.Side, o.Price):
 		m.settle(o, block.Dropped, refusal.OutsideBand)
-	case countOf(o.x.Account, append(m.open(), o)) > t.MaxOpenOrders():
+	case countOf(o.x.Account, append(m.open(), o)) > m.draft.Trader(o.x.Account).MaxOpenOrders():
 		m.settle(o, block.Dropped, refusal.TooManyOrders)
 	case o.waiting:
 		m.settle(o, block.Waiting, refusal.None)
@@ -923,7 +939,6 @@ func (m *model) enter(o *modelOrder, arm bool) refusal.Code {
 	if slices.Contains(m.orders, o) && m.isLastBlock(o) {
 		m.lastChances = append(m.lastChances, o)
 	}
-	return refusal.None
 }
 
 func (m *model) mayWaitForQuotes(o *modelOrder) bool {

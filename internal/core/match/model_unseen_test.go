@@ -16,7 +16,7 @@ func (m *model) cancelInTurn(o *modelOrder) {
 	for due := []*modelOrder{o}; len(due) > 0; due = due[1:] {
 		link := due[0]
 		m.cancel(link)
-		if link.Replaces == 0 || link.x.Request != nil || !m.authorised(&link.x) {
+		if link.Replaces == 0 || link.isEdit() || link.x.Request != nil || !m.authorised(&link.x) {
 			continue
 		}
 		var others []*modelOrder
@@ -33,11 +33,11 @@ func (m *model) cancelInTurn(o *modelOrder) {
 
 func (m *model) overtakesInItsBlock(o *modelOrder) bool {
 	isEarly := o.x.ID().Time() > m.Time+m.genesis.Rules.NonceAhead
-	if isEarly || o.x.Request != nil || o.Replaces >= o.x.ID() || !m.isUnused(o.x.Account, o.Replaces) {
+	if isEarly || o.isEdit() || o.x.Request != nil || o.Replaces >= o.x.ID() || !m.isUnused(o.x.Account, o.Replaces) {
 		return false
 	}
 	link := m.incomingOrder(o.x.Account, o.Replaces)
-	return link != nil && link.x.Request == nil && link.Replaces != 0 && link.Replaces.Time() <= m.Time+3*m.genesis.Rules.NonceAhead
+	return link != nil && link.x.Request == nil && link.Replaces != 0 && !link.isEdit() && link.Replaces.Time() <= m.Time+3*m.genesis.Rules.NonceAhead
 }
 
 func (m *model) namesUnseenOrder(o *modelOrder) bool {

@@ -14,6 +14,7 @@ import (
 type placer struct {
 	*frame
 	capacity   *capacity
+	sweeper    *sweeper
 	forecaster *forecaster
 	exits      *exitKeeper
 	walker     *walker
@@ -37,6 +38,8 @@ type placement struct {
 	concluded    bool
 	dormant      bool // it is an exit whose entry has yet to fill
 	replacesExit bool // so it is placed ahead of its turn
+	isEdit       bool // see edit.go
+	editsUnseen  bool // the order that it edits had yet to be placed when this block began
 
 	// These are set for an order whose trigger has fired.
 	fired  *envelope.Excerpt // in place of an envelope
@@ -87,7 +90,11 @@ func (r *placer) takeTurn(q queuedTurn) {
 		r.conclude(p, block.Cancelled, refusal.Protection)
 		return
 	}
-	r.settle(p, r.enter(p))
+	if p.isEdit {
+		r.placeEdit(p)
+	} else {
+		r.settle(p, r.enter(p))
+	}
 	if r.exits.unsettled {
 		r.exits.settleExits()
 	}

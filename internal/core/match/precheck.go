@@ -116,7 +116,7 @@ func (r *prechecker) useID(p *placement) {
 func (r *prechecker) mayApprove(p *placement) bool {
 	t, o := p.trader, &p.order
 	plain := o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && !o.ReduceOnly && p.bracket == 0
-	if !plain || !t.roomForAll {
+	if !plain || p.isEdit || !t.roomForAll {
 		return false
 	}
 	if r.draft.CheckSignedOrder(t.funds, &p.Seal, p.id, o) != refusal.None || r.draft.BeyondBand(o.Market, o.Side, o.Price) {

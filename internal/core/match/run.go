@@ -67,7 +67,7 @@ func newRun(f *frame) *run {
 	r.cancels = &canceller{frame: f, ids: r.ids, sweeper: r.sweeper, switches: r.switches, accounts: r.accounts, protector: r.protector}
 	r.prechecks = &prechecker{frame: f, ids: r.ids, cancels: r.cancels}
 	r.walker = &walker{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits, protector: r.protector}
-	r.placer = &placer{frame: f, capacity: r.capacity, forecaster: r.forecaster, exits: r.exits, walker: r.walker, protector: r.protector}
+	r.placer = &placer{frame: f, capacity: r.capacity, sweeper: r.sweeper, forecaster: r.forecaster, exits: r.exits, walker: r.walker, protector: r.protector}
 	r.triggers = &triggerer{frame: f, capacity: r.capacity, sweeper: r.sweeper, exits: r.exits, walker: r.walker, placer: r.placer}
 	r.liquidator = &liquidator{frame: f, forecaster: r.forecaster, exits: r.exits, walker: r.walker}
 	r.reviews = &reviewer{frame: f, sweeper: r.sweeper, switches: r.switches, protector: r.protector}

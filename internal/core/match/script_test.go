@@ -224,7 +224,7 @@ func (s *script) action(verb string, f []string) envelope.Action {
 	case "with":
 		a := envelope.Action{Kind: envelope.WithOptions}
 		for _, name := range f {
-			a.Options |= 1 << slices.Index([]string{"only-what-is-left", "cancel-taker", "cancel-both", "across-owner"}, name)
+			a.Options |= 1 << slices.Index([]string{"only-what-is-left", "cancel-taker", "cancel-both", "across-owner", "or-keep-old"}, name)
 		}
 		return a
 	case "subaccount":

@@ -41,7 +41,9 @@ type traffic struct {
 	wallets   bool // some of it is EIP-712 requests
 	desks     bool // it has the actions of protocol 2
 	edges     bool // it aims at the rules that protocol 3 corrects
-	signed    bool // or else the signatures are only the right size, which is much faster
+
+	editable func() []*modelOrder // the open orders, if it has edits
+	signed   bool                 // or else the signatures are only the right size, which is much faster
 }
 
 func newTraffic(seed uint64) *traffic {
@@ -134,6 +136,9 @@ func (t *traffic) envelope() *envelope.Envelope {
 	}
 	if t.edges && t.oneIn(6) {
 		nonce, actions = t.edge(account, nonce)
+	}
+	if t.editable != nil && t.oneIn(4) {
+		actions = t.edit(account, nonce)
 	}
 	for t.oneIn(8) {
 		actions = append(actions, t.bracket(account)...)

@@ -70,7 +70,7 @@ func (r *canceller) isAheadOfItsLink(p *placement) bool {
 		return false
 	}
 	a, isArriving := r.arrivalsAt(t.desk).byID[subject{t, target}]
-	return isArriving && a.in.Request == nil && a.order.Replaces != 0 && !r.targetIsEarly(a.order.Replaces)
+	return isArriving && a.in.Request == nil && a.in.Replaces(a.index) && !r.targetIsEarly(a.order.Replaces)
 }
 
 // takeWaiting returns the replacements that wait for the one with that ID.

@@ -41,13 +41,18 @@ func Place(host string, first int) (Listen, Peer) {
 // their keys, lists them in g, and writes into dir a home folder and an operator key for each,
 // the upgrade file and, last, the genesis. It writes nothing if any of that is invalid or exists.
 func Found(dir string, g *genesis.Genesis, configs []Config) error {
+	return FoundUnder(genesis.Newest, dir, g, configs)
+}
+
+// FoundUnder is Found for a network that is to begin with that protocol.
+func FoundUnder(protocol genesis.Protocol, dir string, g *genesis.Genesis, configs []Config) error {
 	keys, nodeKeys := make([]ed25519.PrivateKey, len(configs)), make([]ed25519.PrivateKey, len(configs))
 	operatorKeys, founders := make([]ed25519.PrivateKey, len(configs)), make([]upgrade.Seat, len(configs))
 	paths := []string{filepath.Join(dir, GenesisFile)}
 	g.Validators = nil
 	for i := range keys {
 		keys[i], nodeKeys[i], operatorKeys[i] = NewKey(), NewKey(), NewKey()
-		founders[i] = upgrade.Founder(g.ChainID, keys[i], signature.KeyOf(operatorKeys[i]))
+		founders[i] = upgrade.FounderUnder(protocol, g.ChainID, keys[i], signature.KeyOf(operatorKeys[i]))
 		paths = append(paths, HomeOf(dir, i), OperatorKeyOf(dir, i))
 		g.Validators = append(g.Validators, genesis.Validator{
 			Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), NodeKey: signature.KeyOf(nodeKeys[i]), Power: 1,

@@ -79,7 +79,12 @@ func Enter(chainID string, consensus ed25519.PrivateKey, operator unit.Key) *Fil
 
 // Founder is a seat of a network that has yet to make its first block.
 func Founder(chainID string, consensus ed25519.PrivateKey, operator unit.Key) Seat {
-	entry := Entry{OperatorKey: operator, Protocol: genesis.Newest}
+	return FounderUnder(genesis.Newest, chainID, consensus, operator)
+}
+
+// FounderUnder is Founder for a network that is to begin with that protocol.
+func FounderUnder(protocol genesis.Protocol, chainID string, consensus ed25519.PrivateKey, operator unit.Key) Seat {
+	entry := Entry{OperatorKey: operator, Protocol: protocol}
 	entry.OperatorProof = ed25519.Sign(consensus, entry.message(chainID, true))
 	return Seat{Key: signature.KeyOf(consensus), Entry: entry}
 }

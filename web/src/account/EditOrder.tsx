@@ -2,6 +2,7 @@
 
 import {
   type api,
+  edit,
   type Lots,
   type Market,
   move,
@@ -35,6 +36,8 @@ export const isEditable = (order: api.OpenOrder) => !order.trigger && !order.sch
 
 /** The first protocol that has shrinks and moves. */
 const AMENDING_PROTOCOL = 2;
+/** The first in which a replacement can keep its old order if it fails. */
+const EDITING_PROTOCOL = 4;
 /** How deep into the book a new price is followed. */
 const LEVELS = 100;
 
@@ -51,16 +54,18 @@ function wayOf(market: Market, order: api.OpenOrder, price: Ticks, size: Lots, c
   return price === market.parsePrice(order.price) && order.link === "" ? "shrink" : "move";
 }
 
-function stepOf(market: Market, way: Way, replacement: Order, filled: Lots): Step {
+function stepOf(market: Market, way: Way, replacement: Order, filled: Lots, canKeepOld: boolean): Step {
   const { side, size, price, replaces } = replacement;
   const terms = (size: Lots) => `${sizeOf(market, size)} ${market.name} at ${priceOf(market, price)}`;
   const what = `Change to ${side} ${way === "replace" ? "" : "up to "}${terms(size)}`;
-  if (way === "replace") return { what, action: replacement };
   if (way === "shrink") {
     const action = { kind: "shrink", order: replaces!, size: size + filled } as const;
     return { what, action, renames: `${words(side)} ${terms(action.size)}` };
   }
-  const [options, action] = move(replaces!, replacement);
+  if (way === "replace" && !canKeepOld) return { what, action: replacement };
+  const [options, action] = canKeepOld
+    ? edit(replaces!, replacement, { onlyWhatIsLeft: way === "move" })
+    : move(replaces!, replacement);
   return { what, options, action };
 }
 
@@ -87,14 +92,16 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
   const isCancelOnly = Boolean(useHead().data?.header?.cancelOnly);
   // It may fill or end while the dialog is open.
   const open = useOrdersIn(market);
-  const canAmend = usePoll(
+  const protocol = usePoll(
     ONCE,
     async (client, options) => {
       const { all, asOf } = await client.charters(options);
-      return all.some(({ changes, height }) => (changes.protocol ?? 0) >= AMENDING_PROTOCOL && height <= asOf.height + 1);
+      const begun = all.filter(({ height }) => height <= asOf.height + 1);
+      return Math.max(1, ...begun.map(({ changes }) => changes.protocol ?? 1));
     },
     [],
   ).data;
+  const canKeepOld = protocol !== undefined && protocol >= EDITING_PROTOCOL;
   const now = open.data?.find(({ id }) => id === order.id);
   const exits = open.data?.filter(({ waiting, bracket }) => waiting && bracket === order.bracket) ?? [];
   const filled = market.parseSize((now ?? order).filled);
@@ -120,9 +127,11 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
       replaces: Number(order.id),
     };
     checkSize(genesis.rules, market, replacement, index);
-    if (!setting || !now || canAmend === undefined) return undefined;
+    if (!setting || !now || protocol === undefined) return undefined;
     if (price !== market.parsePrice(order.price)) checkExits(market, replacement, exits, setting.index);
-    const way = wayOf(market, now, price, size, canAmend);
+    const way = wayOf(market, now, price, size, protocol >= AMENDING_PROTOCOL);
+    if (way !== "shrink" && canKeepOld && isCancelOnly)
+      throw new Error("Blocks are cancel-only, so the order can only be cancelled or made smaller.");
     if (way !== "shrink") checkPlaceable(setting, replacement, open.data!, isCancelOnly);
     return { replacement, way };
   });
@@ -130,7 +139,7 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
   const { isMeant, question } = useFarPriceCheck(replacement, index);
   const [lost, setLost] = useState<Lost>();
   const send = async () => {
-    const entries = await act(client, stepOf(market, way!, replacement!, filled));
+    const entries = await act(client, stepOf(market, way!, replacement!, filled, canKeepOld));
     const { droppedAfterCancel: reason } = entries[0]!;
     setLost(reason ? { order: now!, exits, why: explain(reason) } : undefined);
     return entries;

@@ -1,5 +1,5 @@
-// The book or the index can move between the screen's check of an edit and its block. The old order is then gone, and this
-// offers it again.
+// The book or the index can move between the screen's check of an edit and its block. Before protocol 4 the old order is then
+// gone, and this offers it again.
 
 import { type api, bracket, type Exit, type Market, type Order, type Side, type TimeInForce } from "@halyard-exchange/client";
 import { WHOLE_POSITION } from "@halyard-exchange/client";

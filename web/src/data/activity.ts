@@ -22,7 +22,10 @@ import { firstOutcomes, savedOrders, saveUntilSettled } from "./unsettled";
 const MAX_ENTRIES = 30;
 /** The reasons for which an exit ends in the ordinary course of a trade. */
 const NO_LONGER_NEEDED = ["position_closed", "sibling_filled", "entry_unfilled"];
+/** The reasons for which an edit is dropped when its old order has ended by other means. */
+const OLD_ORDER_IS_GONE = ["order_closed", "book_reset"];
 const OLD_ORDER_IN_DOUBT = "The order that it was to replace may have been cancelled all the same, so check your open orders.";
+const OLD_ORDER_UNCHANGED = "The order that it was to replace is unchanged.";
 const FILLED_BEFORE_CANCEL = "Part of the order had filled.";
 
 interface Progress {
@@ -89,8 +92,8 @@ export function followEarlierOrders(client: Client) {
   // Nothing will tell when such an order stops resting. So it is called placed, as an armed one is, which stays true.
   const asPlaced = (result: Result): Result => (result.status === "resting" ? { ...result, status: "armed" } : result);
   for (const [i, first] of firstOutcomes(client, orders).entries()) {
-    const { what, id, order, after } = orders[i]!;
-    const ticket = { id, action: order, receipt: never, first: first.then(asPlaced), final: never };
+    const { what, id, order, isEdit, after } = orders[i]!;
+    const ticket = { id, action: order, isEdit, receipt: never, first: first.then(asPlaced), final: never };
     saveUntilSettled(client, what, ticket, after);
     void follow(client, [what], "On its way", async () => [ticket]);
   }
@@ -137,9 +140,11 @@ function track(client: Client, ticket: Ticket, entry: Ticket | undefined, show: 
     }
     wasPlaced ||= result.status !== "dropped";
     const failed = result.status === "dropped" || result.status === "refused";
-    progress.didNothing = failed && result.filled === 0n && !result.mayHaveFilledMore && !mayHaveCancelled(action, result);
-    if (!wasPlaced && mayHaveCancelled(action, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
-    if (!wasPlaced && result.filled === 0n && mayHaveCancelled(action, result)) progress.droppedAfterCancel = result.reason;
+    progress.didNothing = failed && result.filled === 0n && !result.mayHaveFilledMore && !mayHaveCancelled(ticket, result);
+    if (!wasPlaced && mayHaveCancelled(ticket, result)) progress.detail = `${progress.detail} ${OLD_ORDER_IN_DOUBT}`;
+    const hasKeptOld = ticket.isEdit && !wasPlaced && progress.didNothing && !OLD_ORDER_IS_GONE.includes(result.reason);
+    if (hasKeptOld) progress.detail = `${progress.detail} ${OLD_ORDER_UNCHANGED}`;
+    if (!wasPlaced && result.filled === 0n && mayHaveCancelled(ticket, result)) progress.droppedAfterCancel = result.reason;
     const cancelledOrder = action.kind === "cancel" && result.status === "cancelled" ? action.order : undefined;
     if (cancelledOrder && result.filled > 0n) progress.detail = `${FILLED_BEFORE_CANCEL} ${progress.detail}`;
     // Once time has borne a refusal out, its reason says more than that no block took the action.
@@ -163,7 +168,7 @@ function track(client: Client, ticket: Ticket, entry: Ticket | undefined, show: 
       word = `A validator said: ${problemOf(error).text}`;
       // The validator's own words advise what to send instead, which is safe only once a block has borne them out.
       const doubt = () => unknown(`Validators turned it away. ${explain(error.code)}`, "waiting");
-      if (!canBeForestalled(action)) return doubt();
+      if (!canBeForestalled(ticket)) return doubt();
       show({ stage: "Turned away", tone: "waiting", detail: "Making sure that no block can take it." });
       forestall(client, ticket, entry).catch(doubt);
     },
@@ -173,8 +178,9 @@ function track(client: Client, ticket: Ticket, entry: Ticket | undefined, show: 
   return first;
 }
 
-/** A replacement is not, since a cancel of it would end its old order too. */
-const canBeForestalled = (action: Action) => action.kind === "place" && !action.replaces && action.link !== "position_exit";
+/** A replacement is not, since a cancel of it would end its old order too. An edit is. */
+const canBeForestalled = ({ action, isEdit }: Ticket) =>
+  action.kind === "place" && (!action.replaces || isEdit) && action.link !== "position_exit";
 
 const wasForestalled = ({ status, reason, filled }: Result) => status === "cancelled" && reason === "" && filled === 0n;
 
@@ -196,10 +202,13 @@ async function filledWithHeirs(order: Ticket | undefined): Promise<bigint> {
   return filled + (reason === "replaced" ? await filledWithHeirs(heirs.get(order.id)) : 0n);
 }
 
-/** A block runs a replacement's cancel first, and that stands even if the new order is then dropped. */
-function mayHaveCancelled(action: Action, result: Result): boolean {
+/** A block runs a replacement's cancel first, and that stands even if the new order is then dropped. An edit has no such cancel. */
+function mayHaveCancelled({ action, isEdit }: Ticket, result: Result): boolean {
   return (
-    action.kind === "place" && Boolean(action.replaces) && (result.reason !== "order_closed" || Boolean(result.mayHaveCancelled))
+    !isEdit &&
+    action.kind === "place" &&
+    Boolean(action.replaces) &&
+    (result.reason !== "order_closed" || Boolean(result.mayHaveCancelled))
   );
 }
 

@@ -7,6 +7,7 @@ export interface Unsettled {
   what: string;
   id: ID;
   order: Order;
+  isEdit?: boolean;
   /** A height that was committed before it was signed. */
   after: number;
 }
@@ -19,12 +20,15 @@ const withBigints = {
 };
 
 /** Saves an order until its ticket has a first outcome, or cannot have one. */
-export function saveUntilSettled(client: Client, what: string, { id, action, first }: Ticket, after: number) {
+export function saveUntilSettled(client: Client, what: string, { id, action, isEdit, first }: Ticket, after: number) {
   if (action.kind !== "place") return;
   const key = prefixOf(client) + id;
   const forget = () => sessionStorage.removeItem(key);
   try {
-    sessionStorage.setItem(key, JSON.stringify({ what, id, order: action, after } satisfies Unsettled, withBigints.write));
+    sessionStorage.setItem(
+      key,
+      JSON.stringify({ what, id, order: action, isEdit, after } satisfies Unsettled, withBigints.write),
+    );
   } catch {
     return; // The order has left, so a full storage must not have it called unsent.
   }

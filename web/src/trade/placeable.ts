@@ -1,5 +1,5 @@
-// A block cancels the old order before it tries a replacement, and that stands whatever becomes of the new one. So the screen
-// sends no replacement that it expects a block to drop. docs/trading/cancels.md has the rule.
+// The screen sends no change of an order that it expects a block to drop. The trader hears why at once, and before protocol 4
+// the old order would be lost. docs/trading/amendments.md has the rules.
 
 import type { api, Order } from "@halyard-exchange/client";
 import { shareOf } from "../parts/format";
