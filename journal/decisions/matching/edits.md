@@ -35,4 +35,7 @@ None was timed. An edit skips the approval that is done side by side, so it cost
 `testdata/rules/edits` states the rule, and `TestEditsAgreeWithModel` draws edits among all other actions. Its model panics if an edit ends its old order for nothing.
 The two first disagreed on three of 160 seeds, always about a shrink of an edit that was bound to be dropped: the matcher followed a chain through it, and the model kept a link that it had inherited earlier.
 
+Once, outside the tests, a devnet went from protocol 3 to 4 by decree with an order resting. The edit was refused before, and placed after. The command and the TypeScript client of a55afadd
+then read and proved the blocks in which it filled: the client as taker and as maker, and the command as maker.
+
 The lab's traffic and the storm's have no edits, so their checkers do not know the rule.
