@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/store/backup"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
@@ -49,7 +50,7 @@ record of signatures.`,
 			if args[0] == "-" {
 				err = write(cmd.OutOrStdout())
 			} else {
-				err = replaceFile(args[0], write)
+				err = replaceBackup(args[0], keys, write)
 			}
 			if err == nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), done)
@@ -64,15 +65,31 @@ record of signatures.`,
 	return cmd
 }
 
-// replaceFile follows a link, and refuses to take the place of a folder or a device.
-func replaceFile(path string, write func(io.Writer) error) error {
+// replaceBackup follows a link. It refuses to take the place of anything but an empty file or a backup of the same kind.
+func replaceBackup(path string, ofKeys bool, write func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+	switch info, err := os.Stat(path); {
+	case err != nil:
+	case !info.Mode().IsRegular():
 		return fmt.Errorf("%w: %s is no file; name one, or - for standard output", usage.Err, path)
+	case info.Size() > 0 && !isBackup(path, ofKeys):
+		return fmt.Errorf("%w: a backup replaces only another of its kind, and %s is something else; name a new file", usage.Err, path)
 	}
 	return durable.Replace(path, 0o600, write)
+}
+
+// isBackup goes by how a file begins. The plain tars of earlier releases' guides count too.
+func isBackup(path string, ofKeys bool) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	first, err := backup.FirstMember(file)
+	isOfData := strings.HasPrefix(first+"/", "data/")
+	return err == nil && isOfData != ofKeys
 }
 
 func backUpKeys(home *config.Home, w io.Writer) (done string, err error) {

@@ -404,6 +404,7 @@
 - [Bug 1904: SIGHUP stops a service for good, and observers page for the wrong thing](fixed/operations/bug-1904-sighup-and-observers-alerts.md)
 - [Bug 1905: a founding takes what a decree refuses](fixed/operations/bug-1905-a-founding-takes-what-a-decree-refuses.md)
 - [Bug 1906: notes stand in for safe defaults](fixed/operations/bug-1906-notes-in-place-of-safe-defaults.md)
+- [Bug 1971: `halyard backup` replaced any file that it was given](fixed/operations/bug-1971-backup-replaces-any-file.md)
 
 ## fixed/ordering
 
