@@ -2,7 +2,7 @@
 
 Status: current.
 
-This is gossip's half of floors. [The manual](../../../docs/internals/ordering.md) has the rules.
+This is gossip's half of floors, beside [the voter's](../consensus/voting-by-floors.md). [The manual](../../../docs/internals/ordering.md) has the rules.
 
 ## The problem
 
@@ -53,7 +53,7 @@ Real processes gave protocol 3 548/667, so the medians should be near and the ta
 
 **One city misses its target.** A receipt there waits for a seal and for two frames, each up to 40 ms. Frames every 20 ms gave 74/97, for twice the packets, so we left it. Among 30 validators it is 63/82.
 
-On real processes, the storm's `frenzy,beyond` (seed 7, 120 s) and `lies,races` (seed 3, 100 s) kept P51 at 1 s. The latest takers ahead of a received cancel came 355 and 204 ms after its receipt.
+On real processes, the storm's `frenzy,beyond` (seed 7), `lies,races` (seed 3) and `power,flicker,hang` (seed 5) kept P51 at 1 s, on four validators for about two minutes each. The latest takers ahead of a received cancel came 355, 204 and 207 ms after its receipt.
 Five validators of a55afadd took this release in turn under load, then protocol 4, a kill, a wiped disk and a retirement (`make upgrade ARGS='-trials rolling-third'`). Every block around both charters had a fill.
 
 ## What it costs
@@ -77,11 +77,11 @@ The plan counted 27 special rules in protocol 3.
 | Receipts | 1: the holder's objection | 1: 40 saved floors |
 | Cancels across restarts | 5: recalled; stranded; sightings; skipped runs; a forced halt | 2: a run's first 1.1 s; old runs are passed over |
 | Which cut | 10: fallback; shrinking; renewal; laggards' pace; doubt of voters; held lanes; careful cuts; probes; chasing; reminders | 10: renewal and reminders go, and the base that is owed and the overdraft come. None but the last two bears on whether a cut is accepted |
-| Cancel-only | 7: end by reports; slow blocks; lone backlog; spells; unsettled; slices' wait; reopening | 7: the first and third go, and the pause and the long stall come |
-| In all | 27 | 21, or 22 with the leads |
+| Cancel-only | 7: end by reports; slow blocks; lone backlog; spells; unsettled; slices' wait; reopening | 6: the reports, the lone backlog and the slices' wait go, and the pause and the long stall come |
+| In all | 27 | 20, or 21 with the leads |
 
 The plan hoped for 12. It would have removed spells and six of the rules for choosing cuts. Spells stay until an overload shows that they can go, and nobody has yet tried the cuts without those six.
-About 1,200 lines serve only protocol 3, and can go with the last release that must run it. About 1,700 have come.
+About 1,300 lines are in files that serve only protocol 3, and can go with the last release that must run it. About 1,750 have come in gossip, the lanes and the witness.
 
 ## What is left
 
