@@ -39,9 +39,12 @@ type recordedBlock struct {
 // protocol. The chains are never recorded again: testdata/README.md says how they were made.
 func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
 	t.Run("protocol1", func(t *testing.T) { replayChains(t, genesis.Protocol1, "ordinary", "halts", "capped", "crashes") })
-	t.Run("protocol2", func(t *testing.T) {
-		replayChains(t, genesis.Protocol2, "ordinary", "halts", "capped", "crashes", "decrees", "edges")
-	})
+	for _, protocol := range []genesis.Protocol{genesis.Protocol2, genesis.Protocol3} {
+		t.Run(fmt.Sprint("protocol", protocol), func(t *testing.T) {
+			t.Parallel()
+			replayChains(t, protocol, "ordinary", "halts", "capped", "crashes", "decrees", "edges")
+		})
+	}
 }
 
 func replayChains(t *testing.T, protocol genesis.Protocol, names ...string) {
