@@ -171,7 +171,7 @@ func requireSoundOnlyUnderProtocol2(t *testing.T, g *genesis.Genesis, marked *en
 }
 
 func TestASaltedPaymentIsSoundAndIsSealedOnlyUnderProtocol3(t *testing.T) {
-	for protocol, want := range map[genesis.Protocol]lane.Verdict{genesis.Protocol2: lane.Void, genesis.Protocol3: lane.Sound} {
+	for protocol, want := range map[genesis.Protocol]lane.Verdict{genesis.Protocol2: lane.Void, genesis.Protocol3: lane.Sound, genesis.Newest: lane.Sound} {
 		g, ana := testkit.Genesis(4, 1), testkit.Wallet("ana")
 		g.Upgrade.Founding = protocol
 		m := &eip712.Message{

@@ -14,7 +14,7 @@ import (
 )
 
 func TestALongPauseOutlastsManyShortOnesAndALoad(t *testing.T) {
-	for _, protocol := range []genesis.Protocol{genesis.Protocol2, genesis.Protocol3} {
+	for _, protocol := range []genesis.Protocol{genesis.Protocol2, genesis.Protocol3, genesis.Newest} {
 		g := testkit.Genesis(1, 1)
 		g.Upgrade.Founding = protocol
 		state, height := ledger.New(g), unit.Height(0)

@@ -41,7 +41,7 @@ func TestAStrangerCannotKeepANewAccountFromActing(t *testing.T) {
 }
 
 func TestATransferPassesOnAllowanceAndMakesNone(t *testing.T) {
-	for protocol, want := range map[genesis.Protocol][3]int{genesis.Protocol2: {253, 0, 0}, genesis.Protocol3: {245, 4, 4}} {
+	for protocol, want := range map[genesis.Protocol][3]int{genesis.Protocol2: {253, 0, 0}, genesis.Protocol3: {245, 4, 4}, genesis.Newest: {245, 4, 4}} {
 		g := testkit.Genesis(1, 1, "mal", "ana")
 		g.Upgrade.Founding = protocol
 		c, ana := newChain(t, g), testkit.Address("ana")

@@ -343,6 +343,9 @@ func TestASaltCountsOnlyOnAPaymentForTheOwnChainUnderProtocol3(t *testing.T) {
 		{genesis.Protocol3, "Testnet" + salt, false},
 		{genesis.Protocol3, "Halyard:main" + salt + "0", false},
 		{genesis.Protocol3, "Halyard:main#", false},
+		{genesis.Newest, "Halyard:main" + salt, true},
+		{genesis.Newest, "Halyard:other" + salt, false},
+		{genesis.Newest, "Testnet" + salt, false},
 	} {
 		v := newChain(t, func(g *genesis.Genesis) {
 			g.ChainID, g.EIP712, g.Upgrade.Founding = "main", genesis.StockDomains("main"), c.protocol

@@ -27,7 +27,7 @@ func (c *chain) revokeBot() *envelope.Envelope {
 func TestAKeyStillCancelsInTheBlockThatEndsIt(t *testing.T) {
 	for _, kind := range []envelope.Kind{envelope.Cancel, envelope.CancelAll, envelope.Place} {
 		for _, isRevoked := range []bool{true, false} {
-			inBothProtocols(t, governed(1), func(c *chain) {
+			inEachProtocol(t, governed(1), func(c *chain) {
 				bid, a := c.bidBesideABot(), envelope.Action{Kind: kind}
 				switch kind {
 				case envelope.Cancel:

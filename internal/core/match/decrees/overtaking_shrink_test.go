@@ -12,7 +12,7 @@ import (
 )
 
 func TestAShrinkThatOvertakesAStopsReplacementLeavesAStop(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		old, moved := c.sign("ana", stop(0, unit.Buy, 2*start, 2*start)), stop(0, unit.Buy, 3*start, 3*start)
 		c.commit(old)
 		equal(c, "the number of stops at first", len(c.matcher.OpenOrders(testkit.Address("ana"))), 1)

@@ -17,21 +17,21 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// inBothProtocols founds two networks with protocol 2, of which one goes on to protocol 3 by decree.
-func inBothProtocols(t *testing.T, g *genesis.Genesis, story func(c *chain)) {
+// inEachProtocol founds networks with protocol 2. One stays there, and the others go on to each later protocol by decree.
+func inEachProtocol(t *testing.T, g *genesis.Genesis, story func(c *chain)) {
 	g.Upgrade.Founding = genesis.Protocol2
-	for _, protocol := range []genesis.Protocol{genesis.Protocol2, genesis.Protocol3} {
+	for protocol := genesis.Protocol2; protocol <= genesis.Newest; protocol++ {
 		t.Run(fmt.Sprint("protocol", protocol), func(t *testing.T) {
 			c := newChain(t, g)
-			if protocol != g.Upgrade.Founding {
-				c.enact(charter.Amendment{Protocol: protocol})
+			for next := g.Upgrade.Founding + 1; next <= protocol; next++ {
+				c.enact(charter.Amendment{Protocol: next})
 			}
 			story(c)
 		})
 	}
 }
 
-// corrected requires one value of protocol 2, and another of protocol 3.
+// corrected requires one value of protocol 2, and another from protocol 3 on.
 func corrected[T comparable](c *chain, what string, got, was, want T) {
 	c.Helper()
 	if c.state.Protocol() == genesis.Protocol2 {
@@ -72,7 +72,7 @@ func TestTheBookIsKeptAsProtocol3Begins(t *testing.T) {
 }
 
 func TestAMoveOfAMoveThatIsOutOfBoundsHasOnlyWhatWasLeft(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		id := c.do("ana", order(0, unit.Buy, 100, start)).ID
 		c.expect("ben", order(0, unit.Sell, 90, start), refusal.None)
 		var moves []*envelope.Envelope
@@ -89,9 +89,11 @@ func TestAMoveOfAMoveThatIsOutOfBoundsHasOnlyWhatWasLeft(t *testing.T) {
 
 func TestAResetVoidsEveryIDThatACancelCanHaveNamed(t *testing.T) {
 	for _, kind := range []envelope.Kind{envelope.Cancel, envelope.Shrink, envelope.Place} {
-		inBothProtocols(t, governed(1), func(c *chain) {
+		inEachProtocol(t, governed(1), func(c *chain) {
 			reach := func() unit.Time { return c.state.Reset(c.height+1).State.Floor().Time() - c.now }
-			corrected(c, "how far a reset reaches as the protocol begins", reach(), 5*unit.Second, 15*unit.Second)
+			if c.state.Protocol() <= genesis.Protocol3 { // Only protocol 2 hands on no record of such cancels.
+				corrected(c, "how far a reset reaches as the protocol begins", reach(), 5*unit.Second, 15*unit.Second)
+			}
 			for range 10 {
 				c.commit()
 			}
@@ -113,7 +115,7 @@ func TestAResetVoidsEveryIDThatACancelCanHaveNamed(t *testing.T) {
 }
 
 func TestAStopWaitsForAMarketsFirstIndex(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.send(charter.Amendment{Listings: testkit.Listing("NEW")})
 		c.skipToCharter()
 		corrected(c, "a stop that the listing's price has passed", c.do("ana", stop(1, unit.Buy, start-100, start)).Status, block.Resting, block.Armed)
@@ -128,7 +130,7 @@ func TestAStopWaitsForAMarketsFirstIndex(t *testing.T) {
 }
 
 func TestAVoterTakesNoListingsPriceForAnIndex(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.enact(charter.Amendment{Listings: testkit.Listing("NEW")})
 		c.prices = []unit.Ticks{start, start - 101}
 		c.commit()
@@ -148,7 +150,7 @@ func TestASettlementCostsThoseWhoWaitForTheirTurnNothing(t *testing.T) {
 	g.Accounts = append(g.Accounts,
 		genesis.Account{Address: unit.Address{0xff, 0xff, 0xff, 0xff, 1}, Collateral: 1000 * unit.USD, Positions: []genesis.Position{{Size: -10}, {Market: 1, Size: -100}}},
 		genesis.Account{Address: last, Collateral: 60 * unit.USD, Positions: []genesis.Position{{Size: 10}, {Market: 1, Size: 100}}})
-	inBothProtocols(t, g, func(c *chain) {
+	inEachProtocol(t, g, func(c *chain) {
 		c.expect("ana", order(0, unit.Buy, 10, start-100), refusal.None)
 		c.enact(settle(950 * unit.USD))
 		c.commit()
@@ -164,7 +166,7 @@ func TestAShrinkThatIsDoneHoldsAnOrderThatCannotBeShrunk(t *testing.T) {
 	entry.Order.Link, exit.Order.Link, exit.Order.ReduceOnly = envelope.Entry, envelope.EntryExit, true
 	allOrNone.Order.TimeInForce = envelope.FOK
 	for _, actions := range [][]envelope.Action{{entry, exit}, {allOrNone}, {stop(0, unit.Buy, start, start)}} {
-		inBothProtocols(t, governed(1), func(c *chain) {
+		inEachProtocol(t, governed(1), func(c *chain) {
 			c.expect("ben", order(0, unit.Sell, 100, start), refusal.None)
 			late := c.sign("ana", actions...)
 			c.expect("ana", shrink(late.Nonce, 5), refusal.None)
@@ -182,7 +184,7 @@ func TestAShrinkAheadOfAnEntrysReplacementLeavesItsBracket(t *testing.T) {
 	entry.Order.Link, exit.Order.Link, exit.Order.ReduceOnly = envelope.Entry, envelope.EntryExit, true
 	for _, replacements := range []int{1, 2} {
 		for place := range replacements {
-			inBothProtocols(t, governed(1), func(c *chain) {
+			inEachProtocol(t, governed(1), func(c *chain) {
 				last := c.sign("ana", entry, exit)
 				c.commit(last)
 				var moves []*envelope.Envelope
@@ -203,7 +205,7 @@ func TestAShrinkAheadOfAnEntrysReplacementLeavesItsBracket(t *testing.T) {
 func TestAShrinkToBelowTheMinimumCancelsAnOrderOnItsWay(t *testing.T) {
 	g := governed(1)
 	g.Rules.MinOrderValue = 20 * unit.USD
-	inBothProtocols(t, g, func(c *chain) {
+	inEachProtocol(t, g, func(c *chain) {
 		late := c.sign("ana", order(0, unit.Buy, 10, start))
 		c.expect("ana", shrink(late.Nonce, 1), refusal.None)
 		corrected(c, "the order", c.lastOutcome(c.commit(late), late).Status, block.Dropped, block.Cancelled)
@@ -220,7 +222,7 @@ func TestAnOwnerCanEndAPauseButDoesNotByRepeatingItsSetting(t *testing.T) {
 		c.expect("ben", pay(envelope.Transfer, testkit.Address("ana"), 1000*unit.USD), refusal.None)
 	}
 	for _, end := range []func(*chain){switchOff, empty} {
-		inBothProtocols(t, governed(1), func(c *chain) {
+		inEachProtocol(t, governed(1), func(c *chain) {
 			quoteLater := func() refusal.Code {
 				for range 6 {
 					c.commit()
@@ -238,7 +240,7 @@ func TestAnOwnerCanEndAPauseButDoesNotByRepeatingItsSetting(t *testing.T) {
 }
 
 func TestAStopThatIsReplacedOftenGetsPastItsHold(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.expect("ben", order(0, unit.Buy, 10, start-2000), refusal.None)
 		due := stop(0, unit.Sell, start, start-2000)
 		for range 6 {
@@ -252,7 +254,7 @@ func TestAStopThatIsReplacedOftenGetsPastItsHold(t *testing.T) {
 
 func TestACancelThatCanActAfterAListingIsNotRefused(t *testing.T) {
 	cancel := envelope.Action{Kind: envelope.CancelMarket, Order: envelope.Order{Market: 1}}
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.expect("ana", cancel, refusal.UnknownMarket)
 		c.send(charter.Amendment{Listings: testkit.Listing("NEW")})
 		bid, e := c.sign("ana", order(1, unit.Buy, 10, start)), c.sign("ana", cancel)
@@ -263,7 +265,7 @@ func TestACancelThatCanActAfterAListingIsNotRefused(t *testing.T) {
 	})
 	hasty := governed(1)
 	hasty.Rules.DecreeNotice = 16
-	inBothProtocols(t, hasty, func(c *chain) {
+	inEachProtocol(t, hasty, func(c *chain) {
 		corrected(c, "the cancel, where a listing needs little notice", c.do("ana", cancel).Status, block.Refused, block.Done)
 	})
 }
@@ -272,7 +274,7 @@ func TestAWithdrawalOfAllTakesWhatTheAccountShows(t *testing.T) {
 	g := governed(1)
 	g.Accounts[0].Collateral = 1000 * unit.USD
 	g.Rules.WithdrawalShare, g.Rules.WithdrawalFloor = 1, 5000*unit.USD
-	inBothProtocols(t, g, func(c *chain) {
+	inEachProtocol(t, g, func(c *chain) {
 		c.trade(0, "ana", "cy", 2, start)
 		all, shown := pay(envelope.Withdraw, unit.Address{}, envelope.AllWithdrawable), c.view("ana")
 		corrected(c, "the refusal beside a small position", c.do("ana", all).Reason, refusal.BelowMinimum, refusal.None)
@@ -282,7 +284,7 @@ func TestAWithdrawalOfAllTakesWhatTheAccountShows(t *testing.T) {
 }
 
 func TestMoneySentToTheTreasurysAddressReachesTheTreasury(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.expect("ana", pay(envelope.Transfer, genesis.TreasuryAddress, 30*unit.USD), refusal.None)
 		c.expect("stranger", testkit.Deposit(1, genesis.TreasuryAddress, 40*unit.USD), refusal.None)
 		_, isOpened := c.state.Account(genesis.TreasuryAddress)
@@ -294,7 +296,7 @@ func TestMoneySentToTheTreasurysAddressReachesTheTreasury(t *testing.T) {
 func TestATradeThatTiersMakeFreeEarnsNoVolume(t *testing.T) {
 	g := governed(1)
 	g.Markets[0].MakerFee = -100
-	inBothProtocols(t, g, func(c *chain) {
+	inEachProtocol(t, g, func(c *chain) {
 		c.enact(tiered(genesis.FeeTier{Volume: 1000 * unit.USD, TakerFee: 100}))
 		c.trade(0, "ana", "ben", thousand, start)
 		c.expectRates("the rates in the tier", c.trade(0, "ana", "ben", thousand, start), -100, 100)
@@ -303,7 +305,7 @@ func TestATradeThatTiersMakeFreeEarnsNoVolume(t *testing.T) {
 }
 
 func TestThePresentMarginsWithdrawARiseThatAlsoLowersSome(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		rise, present := c.now+25*hour, margins(0, 50_000, 25_000)
 		c.enact(margins(rise, 40_000, 35_000))
 		d := testkit.Amend(c.state.Charters(), present)

@@ -15,13 +15,20 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// awaitingProtocol3 is a chain of protocol 2 on which the decree of the next has committed.
-func awaitingProtocol3(t *testing.T) *chain {
+// awaiting is a chain of the protocol before next, on which the decree of next has committed.
+func awaiting(t *testing.T, next genesis.Protocol) *chain {
 	g := governed(1)
-	g.Upgrade.Founding = genesis.Protocol2
+	g.Upgrade.Founding = next - 1
 	c := newChain(t, g)
-	c.send(charter.Amendment{Protocol: genesis.Protocol3})
+	c.send(charter.Amendment{Protocol: next})
 	return c
+}
+
+// atEachUpgrade runs a test for each protocol that a decree can begin.
+func atEachUpgrade(t *testing.T, test func(t *testing.T, next genesis.Protocol)) {
+	for next := genesis.Protocol3; next <= genesis.Newest; next++ {
+		t.Run(fmt.Sprint("protocol", next), func(t *testing.T) { test(t, next) })
+	}
 }
 
 // reset commits the block that declares the book lost.
@@ -57,10 +64,14 @@ func (c *chain) commitBusyBlock() {
 
 // A field that a protocol's records lack is lost in a restart, so it must never reach a root.
 func TestATwinThatRestartsAtEveryHeightHasTheSameRoots(t *testing.T) {
+	atEachUpgrade(t, compareWithRestartingTwin)
+}
+
+func compareWithRestartingTwin(t *testing.T, next genesis.Protocol) {
 	const blocks = 6 // half of them in each protocol
 	for resets := range 1 << blocks {
 		t.Run(fmt.Sprintf("resets %06b", resets), func(t *testing.T) {
-			steady, twin := awaitingProtocol3(t), awaitingProtocol3(t)
+			steady, twin := awaiting(t, next), awaiting(t, next)
 			for i := range blocks {
 				twin.restart()
 				for _, c := range []*chain{steady, twin} {
@@ -77,13 +88,20 @@ func TestATwinThatRestartsAtEveryHeightHasTheSameRoots(t *testing.T) {
 				}
 				require.Equal(t, steady.state.Root(), twin.state.Root(), "block %d", i)
 			}
-			require.Equal(t, genesis.Protocol3, twin.state.Protocol())
+			require.Equal(t, next, twin.state.Protocol())
 		})
 	}
 }
 
 func TestAResetThatBeginsProtocol3VoidsWhatProtocol2Cancelled(t *testing.T) {
-	c := awaitingProtocol3(t)
+	requireVoidAfterReset(awaiting(t, genesis.Protocol3))
+}
+
+func TestAResetThatBeginsProtocol4VoidsWhatProtocol3Cancelled(t *testing.T) {
+	requireVoidAfterReset(awaiting(t, genesis.Protocol4))
+}
+
+func requireVoidAfterReset(c *chain) {
 	id := c.cancelFarAhead()
 	c.skipToCharter()
 	c.reset()

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -70,7 +71,7 @@ func TestALeaverCannotConsentToAReset(t *testing.T) {
 }
 
 func TestOnlyTheBlocksAroundAChangeOfSeatsHoldTheBooksHash(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.expect("ana", order(0, unit.Buy, 10, start-500), refusal.None)
 		equal(c, "the bits at another decree", len(c.enact(charter.Amendment{Listings: testkit.Listing("NEW")}).Body.Closed), 0)
 		c.send(testkit.Replace(0, 4))
@@ -81,6 +82,10 @@ func TestOnlyTheBlocksAroundAChangeOfSeatsHoldTheBooksHash(t *testing.T) {
 			c.restoreBook()
 			holds += map[bool]string{false: ".", true: "#"}[len(c.commit().Body.Closed) > 0]
 		}
-		corrected(c, "the blocks that hold it", holds, ".............", "..#########..")
+		want := "............."
+		if c.state.Protocol() == genesis.Protocol3 { // Later ones vote on snapshots instead.
+			want = "..#########.."
+		}
+		equal(c, "the blocks that hold it", holds, want)
 	})
 }

@@ -31,7 +31,7 @@ func TestWithdrawnMarginsDoNotBeginThoughAHaltOutlastsTheirTime(t *testing.T) {
 }
 
 func TestProtocol2BeginsAWithdrawnRiseUntilTheCharterDoes(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		from := c.now + 25*hour
 		c.enact(margins(from, 80_000, 40_000))
 		c.send(margins(0, 50_000, 25_000))
@@ -57,7 +57,7 @@ func TestMarginsThatHaveBegunLastUntilTheCharterThatOverridesThem(t *testing.T) 
 }
 
 func TestAResetServesTheCharterThatBeganInTheEmptyBlocksBeforeIt(t *testing.T) {
-	inBothProtocols(t, governed(1), func(c *chain) {
+	inEachProtocol(t, governed(1), func(c *chain) {
 		c.send(charter.Amendment{Markets: charter.MarketChanges{{Name: "M0", TakerFee: new(unit.Decimal(1000))}}})
 		c.skipToCharter()
 		c.reset()
