@@ -40,6 +40,7 @@ type act struct {
 	censors      *censorship // or nil
 	// mutes has them send nothing of what the honest validators inside them would.
 	mutes bool
+	muted *machine // one liar that does so, or nil
 }
 
 // A story is the liars' lanes as they were made up for one victim.
@@ -146,7 +147,7 @@ func (a *act) tacticsFor(when trigger, kind *forge.Kind, liar *machine) (tactics
 // blocks is nil on a link that carries no blocks.
 func (p *plot) sending(liar, to *machine, m forge.Message, blocks *forge.Assembler) {
 	a := p.act
-	if a != nil && a.mutes || p.row != nil && p.row.withholds(liar, to, m) {
+	if a != nil && (a.mutes || a.muted == liar) || p.row != nil && p.row.withholds(liar, to, m) {
 		return
 	}
 	if blocks != nil {

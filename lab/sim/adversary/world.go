@@ -148,7 +148,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"siege": (*world).runSiege, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
+	"siege": (*world).runSiege, "overdrawn": (*world).runOverdrawn, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
 	"deserted": (*world).runDeserted, "doubles": (*world).runDoubleVotes,
 	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
 	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
