@@ -24,6 +24,8 @@ const (
 	// After doubtVotersAfter failed turns, a cut no longer counts on those who have voted lately to save its batches.
 	// Rounds of caught liars do not count: they fail whoever votes, and a cut at a laggard's pace can prolong a halt.
 	doubtVotersAfter = 3
+	// One failed turn in so many gives a cut that does not wait for laggards, in case liars keep others' floors ahead of these.
+	doubtFloorsEvery = 4
 	// A cut waits for laggards for at most firstLagLimit. Each empty block in a row doubles the limit.
 	firstLagLimit   = 4 * time.Second
 	maxLagDoublings = 4
@@ -56,7 +58,8 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 	isFallback := failed > 0 && failed%2 == 0
 
 	held := s.onlyHeld(head, from, credits, outlook)
-	waitsForLaggards := !slices.Equal(held, credits) && !isFallback
+	doubtsOwnFloors := (head.Idle+outlook.Unexplained+1)%doubtFloorsEvery == 0
+	waitsForLaggards := !slices.Equal(held, credits) && !doubtsOwnFloors
 	owed := s.owed(head, waitsForLaggards)
 	base := s.Lanes.BaseOf(from, held, owed)
 	if isFallback && base.Total() > 0 {
@@ -91,14 +94,17 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 //
 // Liars may claim to others what they do not claim here, so any batch that has enough honest claims for a floor is
 // owed. Laggards need not have those. So a cut that waits for laggards goes by this validator's own floors alone.
+// It takes even the newest, since a laggard's claim is the last that a floor needs, and so its own floor rises first.
 func (s *Service) owed(head voter.Head, waitsForLaggards bool) lane.Owed {
-	owed := lane.Owed{Floors: s.Lanes.FloorsAt(s.Lanes.Now() - owedAfter), HeldFor: unit.Time(owedAfter)}
-	if !waitsForLaggards {
-		validators := head.State.Charters().TermsAt(head.Height + 1).Validators
-		mostFaulty := validators.OneHonest() - 1
-		owed.Claimed = s.Lanes.Claimed(floor.ThresholdsOf(validators).Floor - mostFaulty)
+	if waitsForLaggards {
+		return lane.Owed{Floors: s.Lanes.FloorsAt(s.Lanes.Now())}
 	}
-	return owed
+	validators := head.State.Charters().TermsAt(head.Height + 1).Validators
+	mostFaulty := validators.OneHonest() - 1
+	return lane.Owed{
+		Floors:  s.Lanes.FloorsAt(s.Lanes.Now() - owedAfter),
+		Claimed: s.Lanes.Claimed(floor.ThresholdsOf(validators).Floor - mostFaulty), HeldFor: unit.Time(owedAfter),
+	}
 }
 
 // room is the most work that a cut should have. One empty block is most often a faulty proposer's, and leaves a backlog
