@@ -58,6 +58,7 @@ func (e *Engine) onIdle() {
 	if round.Step == cstypes.RoundStepPrevote {
 		e.leavePrevoteStep(position{round.Height, round.Round})
 	}
+	e.skipIfVoid(round)
 	e.noteStep(round)
 	e.noteCollecting()
 	e.unfair.review(round)

@@ -110,6 +110,7 @@ type Engine struct {
 	unsaved    *hold
 	offered    atomic.Pointer[position] // of the last proposal whose block has come
 	excused    excusedRounds
+	skipped    position   // the last round that skipIfVoid left; only for the consensus goroutine
 	done       lastNotice // this validator's own
 	candidates *candidates
 	locks      *locks
