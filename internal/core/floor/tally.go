@@ -40,6 +40,7 @@ type Tally struct {
 	self  unit.Validator
 	store *lane.Store
 	terms Terms
+	liars []unit.Validator
 
 	chains [genesis.MaxValidators]chain
 	voices [genesis.MaxValidators]voice // this validator's among them
@@ -86,13 +87,31 @@ func (t *Tally) Review(now Instant) (floored bool) {
 		t.claim(origin, limit)
 	}
 	t.speak()
+	trusted := t.withoutLiars(t.terms.Seats)
 	for origin := range t.lanes() {
 		t.resolve(origin, now)
 		if c := &t.chains[origin]; c.floored < len(c.links) {
-			floored = c.raiseFloor(t.backed(origin, t.terms.Seats, enough, claimedNumber, c.has), now) || floored
+			floored = c.raiseFloor(t.backed(origin, trusted, enough, claimedNumber, c.has), now) || floored
 		}
 	}
 	return floored
+}
+
+// Distrust names the validators that have been caught lying, whose claims raise no floor from now on. They could
+// otherwise keep floors ahead of the laggards, while they withheld the votes that let a block do without those.
+func (t *Tally) Distrust(liars []unit.Validator) { t.liars = liars }
+
+func (t *Tally) withoutLiars(seats genesis.Validators) genesis.Validators {
+	if len(t.liars) == 0 {
+		return seats
+	}
+	seats = slices.Clone(seats)
+	for _, v := range t.liars {
+		if int(v) < len(seats) && v != t.self {
+			seats[v].Power = 0
+		}
+	}
+	return seats
 }
 
 // claim lengthens a lane's chain up to so much work.

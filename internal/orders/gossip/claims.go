@@ -185,8 +185,13 @@ func (g *claimer) claimLoop(ctx context.Context) {
 }
 
 func (g *claimer) reviewClaims() (floorsRose, isHurried bool) {
+	var liars []unit.Validator
+	if g.cfg.Liars != nil {
+		liars = g.cfg.Liars()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.tally.Distrust(liars)
 	floorsRose = g.tally.Review(g.Now())
 	g.giveReceipts()
 	return floorsRose, g.now() < g.claimsHurryUntil

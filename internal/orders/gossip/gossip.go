@@ -80,6 +80,8 @@ type Config struct {
 	Seal   lane.Sealer       // optional
 	// Cancels, if set, is where the cancels of uncommitted batches are saved; see protocol3_saved_cancels.go.
 	Cancels *cancellog.Log
+	// Liars, if set, lists those that have been caught lying, as long as they are at most f.
+	Liars func() []unit.Validator
 	// Wary, if set, reports whether liars may be spoiling turns just now; see branches.go.
 	Wary func() bool
 	// Unready, if set, reports whether this validator should be given no turns to propose. Its reports say so.
