@@ -129,8 +129,10 @@ func (n *comebackNetwork) requireCancelOnlyAfter(height uint64, stoppedAt unit.T
 }
 
 // The three have forgotten any cancel that the fourth took meanwhile, and are enough to witness a cut that leaves it out.
+// From protocol 4 their saved floors see to that.
 func TestTradingResumesWithCancelOnlyBlocksHoweverQuickTheRestart(t *testing.T) {
 	n := newComebackNetwork(t)
+	n.configs[0].Genesis.Upgrade.Founding = genesis.Protocol3
 	n.configs[0].Genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
 	n.start(everyValidator...)
 	n.ready(everyValidator...)
@@ -161,7 +163,8 @@ func TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll(t *testing.T) {
 	n.do(0, "bo", comebackQuote(), "resting")
 	n.setUp("a checkpoint beyond the four of genesis", func() bool { return checkpoints.Load() > 4 })
 	n.pass(0, 3)
-	deadline := time.Now().Add(10 * time.Second)
+	outage := genesis.DefaultRules().HaltGap.Duration()
+	deadline := time.Now().Add(outage + 10*time.Second)
 	n.do(0, "bo", envelope.Action{Kind: envelope.CancelAfter, Deadline: unit.TimeOf(deadline)}, "done")
 
 	before := n.status(0).GetHeight()
@@ -171,6 +174,7 @@ func TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll(t *testing.T) {
 	if first, last := n.savedBookHeight(0), n.savedBookHeight(3); first != 0 || last == 0 {
 		t.Fatalf("the test could not be set up: the saved books are of heights %d and %d", first, last)
 	}
+	time.Sleep(outage) // A shorter one is no halt.
 	n.start(everyValidator...)
 	n.requireOrders(orders, everyValidator...)
 

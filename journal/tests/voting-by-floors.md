@@ -13,3 +13,6 @@ Each of these needs a review by someone else.
 | The expected failure of bug 742 | Its gap of 8 s now passes, and is required to give 10 s. A gap of 13 s is the new expected failure | It only adds a case |
 | The patches `2-clogged-lane` and `9-spent-credit` | They moved to `testdata/protocol3`, and need `-protocol=3` | They undo parts of the level check. They still apply, but were not run again |
 | The liars of the lab, the adversary and `TestLiarsCannotHideACancelForLong` | They disregard their own floors | Otherwise they would not propose the cuts that the tests are about |
+| `TestTradingResumesWithCancelOnlyBlocksHoweverQuickTheRestart` | It founds its network with protocol 3 | Protocol 4 forces no halt after a restart. The adversary's `siege` holds its receipts across one |
+| `TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll` | The power stays off for the halt gap, and the switch's deadline is that much later | It requires all that it did. Protocol 3 made every restart of all last that long |
+| The adversary's power cuts | They see the syncs of files that are opened for reading and writing | They used to take the whole log of batches, which no power cut can |

@@ -31,6 +31,20 @@ func TestThresholds(t *testing.T) {
 	}
 }
 
+func TestACaughtLiarsClaimsRaiseNoFloor(t *testing.T) {
+	net := newNetwork(t, equalSeats(4))
+	batches := net.stretch(0, 2, 100)
+	net.validators[0].Distrust([]unit.Validator{2})
+	net.give(batches, 0, 1, 2)
+	net.exchange(upTo(4)...)
+	require.Zero(t, net.validators[0].FloorsAt(net.now)[0], "while an honest validator lags")
+	require.Equal(t, last(batches), net.validators[1].FloorsAt(net.now)[0], "where the liar has not been caught")
+
+	net.give(batches, 3)
+	net.exchange(upTo(4)...)
+	require.Equal(t, last(batches), net.validators[0].FloorsAt(net.now)[0], "once every honest validator claims")
+}
+
 func TestAReceiptTakesFortyFloorsOfSixty(t *testing.T) {
 	net := newNetwork(t, equalSeats(60))
 	batches := net.stretch(0, 2, 100)

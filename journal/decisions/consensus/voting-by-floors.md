@@ -44,7 +44,13 @@ The rule for halts already gives exempt blocks after 5 s, or after 20 s among sl
 **A wrong guess.** At first a validator's claims named only the first cut of a turn. The opener of the next height takes a new early cut after each failed round, so a late voter vetoed those.
 `latevoter` failed 2 seeds of 8, with 160 blocks against protocol 3's 219. With every cut named that its proposer may ask for, all 8 pass, with 225.
 
-**Flaw 3 among 4, 7 or 10.** The review would have let the word of f+1 about their floors meet the saved condition. `deserted` passes without that, so it was not built.
+**Flaw 3 among 4, 7 or 10.** The review would have let the word of f+1 about their floors meet the saved condition. That word travels with the claims, so it reaches a laggard no sooner than the batches.
+`deserted` passed its 16 seeds with no repair, which was luck: on the next commit one failed. Two things were wrong.
+
+- A laggard's floor rises before the proposer hears of it, so on links of 400 ms it refused cuts at its own pace. Such a cut now takes the proposer's newest floors.
+- Caught liars' claims kept floors fresh, so every block that they did not vote for waited for a laggard. Their claims now raise no floor. With f caught and one more down, receipts then wait for a block.
+
+Liars that claim, desert and are never caught can still make each block wait for a laggard. No scenario has those.
 
 ## The pause
 
