@@ -14,7 +14,7 @@ import (
 // It claims the spare budget, and fills its large quota in a halt. The cancel-only blocks that follow are all liars',
 // and read none of that while the credit fades. It then begins a new run as well. Trading must resume at once.
 func (w *world) runOverdrawn() {
-	const halt, patience = 40 * time.Second, 60 * time.Second
+	const halt, patience = 40 * time.Second, 3 * time.Minute
 	w.siege, w.pardonsLiars = new(siege), true
 	w.corrupt(false)
 	w.settings.Gossip.Capacity = 300_000
