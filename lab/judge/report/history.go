@@ -194,10 +194,11 @@ func (h *history) addSent(s *record.Sent) error {
 	}
 
 	h.requests.set(s.Request, request{firstID: s.Nonce, account: s.Account, messages: uint32(len(s.Actions))})
+	hasCancel := slices.ContainsFunc(s.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Cancel })
 	for i := range s.Actions {
 		m := message{
 			scheduled: scheduled, late: delayOf(late), validator: s.Validator,
-			isCrossing: slices.Contains(s.Crossing, byte(i)),
+			isCrossing: slices.Contains(s.Crossing, byte(i)), hasCancelBeside: hasCancel,
 		}
 		if action := &s.Actions[i]; action.Kind == envelope.Cancel {
 			m.isCancel = true

@@ -35,6 +35,7 @@ type message struct {
 	refusal refusal.Code // of the latest receipt that refused it
 
 	isCancel, isCrossing bool
+	hasCancelBeside      bool // its envelope has one, and so its receipt waits
 	received             bool // by any validator
 	refusedByHonest      bool
 	reachedSound         bool // see faultSchedule.excuses

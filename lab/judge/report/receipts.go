@@ -10,7 +10,7 @@ import (
 )
 
 // Receipts are the times from the sending of a message to its first answer, the client's own round trip included.
-// An answer of unknown_outcome counts as never. Refusals are left out.
+// An answer of unknown_outcome counts as never. Refusals are left out, and so are orders in an envelope with a cancel.
 type Receipts struct {
 	OrderMS  Latency `json:"order_ms"`
 	CancelMS Latency `json:"cancel_ms"`
@@ -37,7 +37,9 @@ func (r *receiptTimes) count(m *message) {
 		return
 	}
 	if !m.isCancel {
-		r.orders.count(took)
+		if !m.hasCancelBeside {
+			r.orders.count(took)
+		}
 		return
 	}
 	if r.cancels == nil {

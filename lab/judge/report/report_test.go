@@ -194,10 +194,16 @@ func TestReceiptsOfOrdersAndCancelsAreTimedApart(t *testing.T) {
 	s.validator = 2
 	s.cancel(12_001, orders[1])
 	s.cancel(12_002, orders[2])
+	mixed := []envelope.Action{{Kind: envelope.Place}, {Kind: envelope.Cancel, Target: 1}}
+	s.Add(&record.Sent{
+		Request: s.requests, Account: maker, Source: workload.FromFlow, Scheduled: at(12_003), At: at(12_008), Validator: 2,
+		Address: address(maker), Nonce: unit.ID(at(12_003)), Actions: mixed,
+	})
+	s.Add(&record.Receipts{At: at(12_033), Validator: 2, Items: []record.Receipt{{Request: s.requests}}})
 
 	s.equal("receipts", s.phases()[0].Receipts, Receipts{
-		OrderMS: Latency{P50: 25, P99: 25, Max: 25, Count: 3}, CancelMS: Latency{P50: 25, P99: never, Max: never, Count: 3},
-		BusiestLane: 2, BusiestLaneMS: Latency{P50: 25, P99: 25, Max: 25, Count: 2},
+		OrderMS: Latency{P50: 25, P99: 25, Max: 25, Count: 3}, CancelMS: Latency{P50: 25, P99: never, Max: never, Count: 4},
+		BusiestLane: 2, BusiestLaneMS: Latency{P50: 25, P99: 25, Max: 25, Count: 3},
 	})
 }
 
