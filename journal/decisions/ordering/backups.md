@@ -33,3 +33,6 @@ A request has the flag `backup`. A flagged envelope without a cancel is held unt
 ## The cost
 
 Copies without the flag are all carried: those of bots that were written before it, and those of Hyperliquid's clients, which have no such field. Each validator charges them to the account's rate.
+
+With three copies of every request, at scale 0.02 on four validators, a validator received 0.30 MB/s under a55afadd, and 0.34 with this release and clients that flag nothing.
+With flags it received 0.33, of which a tenth was not batches, since that run had floors. With one copy it received 0.18. Each is one run. The gain is small because most bytes are in envelopes with a cancel, which every validator carries.

@@ -43,6 +43,24 @@ Now only envelopes that need a signature check count towards a turn (`gate/turns
 
 Two thirds of a stream's time then went in steps that take the gate's lock, whose holder waits for the lane's. [Asking the lane without that lock](ask-the-lane-without-the-lock.patch) changed neither that nor the stale fills in its one run, and was not kept.
 
+## What was measured
+
+Three cores of a busy machine were to be had, so **the run at scale 0.2 on four cores was not repeated.** These have fewer cores and a smaller scale, with `GOMAXPROCS=2`, seed 14 and the lab on the other cores.
+The figures are the stale fills of the overload, and then of the 10 s after it. Each is one run. Only those marked * played the whole file, and they had none in the later phases. "Both fixes" has the round's other changes too.
+
+| Validators' cores, scale | a55afadd | The first fix | Both fixes |
+|---|---|---|---|
+| Two, 0.1 | 0.53% and 0; 0.057% and 0 | 0 and 0, with a55afadd's clients | |
+| One, 0.05 | 0.011% and 0 | | 0.008% and 0 *; 0 and 0 |
+| One, 0.07, which is 1.4 times that load for each core | 0.81% and 0.86%; 0.89% and 0.14% | 0.70% and 0; 0.11% | 0.071% and 0.065%; with floors, 0.045% and 0; 0 and 0 |
+
+- At 0.07 the run with the patch above had 0.15%, so the margin there is thin. A wait of 0.6 s in place of 0.3, with the first fix alone, gave 1.2% and broke `trading` once.
+- In the last row a55afadd accepted 17% and 39% of the messages, and both fixes 31 to 33%.
+- One run of the first fix at 0.1 * was no overload, since the machine had gone quiet.
+- In five runs the lab had too little processor time and was seconds late, so they are left out. At 0.125 on two cores, the phases of both fixes had no stale fill but for 2 (0.31%) after one overload, and a55afadd's had 0.067%. At 0.1 a55afadd had 10.9% after its overload. The fifth, at 0.2, was stopped.
+
+**What is left.** A stream's cancels still take equal turns with other streams' orders. At 0.07 the busiest stream still waited up to 4 s at times. To have all orders give way then would need a sign of lateness that a flood cannot make.
+
 ## Tests
 
 `TestACancelDoesNotWaitLongBehindItsSendersOrders`, `TestACancelDoesNotWaitForTheClientToReadItsReceipts`, `TestACancelDoesNotWaitForAnUpstreamsVerdictOnEarlierOrders`,

@@ -10,4 +10,4 @@
 
 **Cost.** One that has just lost its book refuses orders until the next cut, and whenever cuts are over 1.5 s old when it sees them. Its traders move to another.
 
-**Test.** `TestAValidatorWithNoBookTakesOnlyCancelsWhileTradingIsStopped`.
+**Test.** `TestAValidatorWithNoBookTakesOnlyCancelsWhileTradingIsStopped` failed before.
