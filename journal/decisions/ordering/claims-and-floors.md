@@ -67,6 +67,27 @@ Five validators of a55afadd took this release in turn under load, then protocol 
 That is four times the plan's 0.9 MB/s, and the whole hashes are why. Eight bytes of a hash that is salted afresh in each frame would bring it to about 1.2 MB/s.
 A batch that is not held could then be pulled only by number, so a forked lane would need another way to name its branch. We did not build that.
 
+### On 60 real validators
+
+`make faults` on one machine of 32 cores, at a hundredth of the peak, one run of each. The last 20 s have no fault.
+
+| | a55afadd | Floors |
+|---|---|---|
+| Last 20 s: fills, p50/p99 in ms | 560/907 | 680/1,157 |
+| Last 20 s: a cancel's receipt, at the client | Not reported | 470/716 |
+| Last 20 s: cores, and MB/s received, for a validator | 0.25, 0.66 | 0.31, 2.85 |
+| 19 down and then 20 lagging: fills | 855/1,657 | 983/2,624, and the load was not sustained |
+| The longest gap between blocks: 20 lag; 19 down too; 19 lie too | 497; 1,150; 1,530 | 811; 1,892; 2,392 |
+| Writes through the lab's relays, and their core-seconds | 11.0 million, 222 | 20.0 million, 352 |
+
+- **The bytes are the claims.** They do not shrink with the load, as long as some lane has cancels. A quarter or so are the whole frames, four a second.
+  A floor that rises also sends its claim's hash again. Neither was cut, for lack of time to test it.
+- **Most of the slower fills in the last 20 s are the clients' distance.** The gap of 2.4 s made 198 accounts move to validators drawn from all regions, where only 129 had moved in the other run.
+  The mean time from signing to admission, which is before any gossip, so rose from 30 to 69 ms, and the answer has as far to come back. It was 4 ms in both runs before anyone moved. The receipts include that round trip too.
+  From the cut to the commit took 304 ms against 274, on a machine that had more to do.
+- **Why the longest gaps grew is not known.** That run's logs were not kept. We guessed that laggards' cuts were refused as a lag begins, and a run on 13 validators did not bear it out: it had two withheld prevotes in all, at neither of its two longest gaps.
+  There the three gaps were 548, 2,996 and 2,542 ms with floors, and 808, 4,212 and 2,969 with a55afadd. So they may turn on whose turns come as a fault begins. It needs several runs of each on 60.
+
 ## The rules, before and after
 
 The plan counted 27 special rules in protocol 3.
