@@ -662,6 +662,8 @@
 - [Bug 1681: a store that was replaced while still empty got no mark](fixed/storage/bug-1681-replaced-store-is-never-marked.md)
 - [Bug 1700: after one slow step, a gap in the history was never mended](fixed/storage/bug-1700-gap-unmended-after-a-slow-step.md)
 - [Bug 1702: a stored file that always gave 500 was not noticed, and hid all older blocks from a new disk](fixed/storage/bug-1702-a-file-that-always-gives-500.md)
+- [Bug 1840: on an ordinary cloud volume the chain stops for seconds](fixed/storage/bug-1840-twins-stop-the-chain-on-a-capped-disk.md)
+- [Bug 1841: a start syncs every saved cut in turn](fixed/storage/bug-1841-a-start-syncs-every-cut.md)
 - [Bug 1860: volumes moved to a bare mount point](fixed/storage/bug-1860-volumes-move-to-a-bare-mount-point.md)
 - [Bug 1861: a bucket that could not be read got the same volume every second](fixed/storage/bug-1861-the-same-volume-every-second.md)
 - [Bug 1863: the whole history waited for the cold store, to check one old valuation](fixed/storage/bug-1863-an-old-valuation-waits-for-the-store.md)

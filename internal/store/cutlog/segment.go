@@ -236,15 +236,14 @@ func (l *Log) restore(s *segment) error {
 }
 
 // syncInherited syncs what a process that was killed may have written and no more, since this one will rely on it.
-// That is the newest segment. Before there is one it may be any lone cut, and those are synced side by side.
+// That is the newest segment, or any lone cut. They are synced side by side.
 func (l *Log) syncInherited() error {
-	doubtful := l.segments
-	if l.lastNumber > 0 {
-		doubtful = l.segments[len(l.segments)-1:]
-	}
 	var syncing errgroup.Group
 	syncing.SetLimit(64)
-	for _, s := range doubtful {
+	for _, s := range l.segments {
+		if !s.isLoneCut() && s.number < l.lastNumber {
+			continue
+		}
 		syncing.Go(func() error {
 			file, err := l.disk.OpenReadWrite(l.path(s), vfs.WriteCategoryUnspecified)
 			if err != nil {

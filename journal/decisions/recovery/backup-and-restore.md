@@ -42,3 +42,13 @@ It does not match those blocks again. The batches have the hashes that the cuts 
 The stores cannot be swapped in one step, so a marker keeps the node from starting in between.
 
 The manual used to say that another validator's copy must go without its book. A test shows that it need not. An observer's book is restored too, on every validator that takes its archive, so its resting orders now survive.
+
+## What was shown
+
+Four real validators carried 4% of the peak, with 124,000 orders resting. Twenty backups were taken from them in turn, about 4 s apart, each in under a second. Each was then restored alone into a network of four empty disks, on its own validator or another.
+A try passed if the restored book reached the backup's newest block with the count of orders that the first chain's header has, and all four then had a book and made blocks, with no reset. A book that differs from a header stops its validator.
+**20 of 20 passed before floors, and 20 of 20 with them.**
+
+A tar of a running a55afadd validator, whose book was read 6 s before its blocks, restored all 61,821 orders from its twins. With the twins left out of the same copy, the restore said beforehand that the orders may be lost, and named the block. A stopped validator's tar restored too.
+
+`TestABackupThatIsTakenUnderLoadRestoresEveryRestingOrder` fails in all three of its cases if the batches are taken 300 ms before the blocks, and not after them.
