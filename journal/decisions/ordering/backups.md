@@ -19,7 +19,7 @@ A request has the flag `backup`. A flagged envelope without a cancel is held unt
 | Who | Flags |
 |---|---|
 | Both SDKs | The last offer of an order that a validator has received, while the block that should take it has yet to come. That is the resend which adds load when the whole chain is slow |
-| The lab's shared lines | Every copy but the first, and a resend of what a validator that is still connected has received |
+| The lab's shared lines | Every copy but the first, and a resend of what a validator that is still connected has received. At first that included unanswered takers, which then waited 0.45 s more |
 
 ## Options that were set aside, by reasoning
 

@@ -313,6 +313,7 @@ func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
 	r.locked(func() {
 		r.progress.Running = true
 		r.connect(a, []int{0}, sent.Add(200*time.Millisecond))
+		taker.receivedOn = a.lines[0] // which does not make a backup of it
 		if r.tend(a, sent.Add(299*time.Millisecond)); a.lines[0].validator != 0 {
 			t.Error("the account moved early")
 		}

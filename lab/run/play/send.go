@@ -216,8 +216,10 @@ func (a *account) validator() unit.Validator {
 }
 
 // submit flags r as a backup on all lines but the first, and on that too if a validator that is still there has received it.
+// That does not go for a taker that is still unanswered, for whose sake the account moves.
 func (a *account) submit(r *request) {
-	isOnItsWay := r.receivedOn != nil && !r.receivedOn.down()
+	isItsTaker := func(t waitingTaker) bool { return t.request == r }
+	isOnItsWay := r.receivedOn != nil && !r.receivedOn.down() && !slices.ContainsFunc(a.takers, isItsTaker)
 	for i, l := range a.lines {
 		l.enqueue(r, i > 0 || isOnItsWay)
 	}

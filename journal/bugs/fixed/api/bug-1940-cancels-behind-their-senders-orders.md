@@ -29,6 +29,7 @@ A cancel could wait behind four things on its own stream, and now waits behind n
 | A pause of 5 ms for each refused order beyond 64 in a row | One credit of 65,536 refusals, whatever their cause. That is what replays had already, and a call of `Submit` has no pause at all |
 
 None of this needs a new client. Receipts out of order came with it, but were not the cure.
+On four validators across regions, at scale 0.02, an order with no cancel in its envelope then had its receipt in 5 ms (p99 11), and a cancel in 211 ms. The lab at first gave 199 ms for orders, since it counted those that share an envelope with a cancel.
 
 | Set aside, by reasoning | Why |
 |---|---|
