@@ -92,7 +92,7 @@ func (s *stall) isConsenting() bool {
 
 // newStall gives the liar a copy that needs no signature, since it begins at genesis, and whose ledger is 32 MiB of junk.
 func newStall(t *testing.T) *stall {
-	g, quiet := signingGenesis(4, 1), slog.New(slog.DiscardHandler)
+	g, quiet := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler)
 	blank := ledger.New(g)
 	traded := match.New(g).Run(blank, match.Input{Height: 1, Time: blank.Time() + unit.Second, Cut: blank.Cut()})
 	s := &stall{head: voter.Head{Height: 1, State: traded.State}, gets: make(chan transfer.Get, transfer.Window)}

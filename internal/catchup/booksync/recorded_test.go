@@ -98,10 +98,16 @@ func newStallOverRetirement(t *testing.T) *stallOverRetirement {
 	s.cfg.Genesis, s.cfg.Seats = g, seatsOf(t, g, state.Charters())
 	s.cfg.Head.Store(head)
 	require.True(t, s.cfg.Sitting().IsRetired(siegeLiars))
-	s.cfg.Replica = replica.New(replica.Config{Lanes: noLanes{}, Logger: s.cfg.Logger}, head.Height, state)
 	s.cfg.Blocks = func(height unit.Height) ([][]byte, error) { return blocks[height], nil }
-	s.Service = New(s.cfg)
+	s.loseBook()
 	return s
+}
+
+// loseBook starts the validator with a ledger and no book.
+func (s *stallOverRetirement) loseBook() {
+	head := s.cfg.Head.Load()
+	s.cfg.Replica = replica.New(replica.Config{Lanes: noLanes{}, Logger: s.cfg.Logger}, head.Height, head.State)
+	s.Service = New(s.cfg)
 }
 
 // Bug 1012. The copy is first offered after the change.

@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -16,7 +17,7 @@ import (
 // So each liar can name any height, and follow it with the true batches of another stretch of the chain.
 func TestLiarsCannotFillTheDiskWithTheBatchesOfOldBlocks(t *testing.T) {
 	const emptyAfter = 3 * maxCopyBlocks
-	g := signingGenesis(4, 1)
+	g := testkit.Genesis(4, 1)
 	head := voter.Head{Height: emptyAfter + 10, State: ledger.New(g)}
 	withNoBatches := (&block.Body{Cut: head.State.Cut()}).Append(nil)
 	blocks := func(height unit.Height) ([][]byte, error) {

@@ -32,16 +32,18 @@ func (d direct) Broadcast(_ mesh.Kind, batch []byte) {
 }
 
 // stepped is validators that seal and verify only when the test says so.
-func stepped(n int) []*Gossip {
+func stepped(n int) []*Gossip { return steppedWith(n, func(*Config) {}) }
+
+func steppedWith(n int, configure func(*Config)) []*Gossip {
 	keys, nodes := make([]ed25519.PrivateKey, n), make([]*Gossip, n)
 	for i := range keys {
 		keys[i] = lanetest.Key("validator", i)
 	}
 	for i := range unit.Validator(n) {
 		link := direct{self: i, nodes: nodes}
-		nodes[i] = New(Config{
-			Genesis: genesisOf(keys), Self: i, Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
-		})
+		cfg := Config{Genesis: genesisOf(keys), Self: i, Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty()}
+		configure(&cfg)
+		nodes[i] = New(cfg)
 		nodes[i].Committed(0, ampleLedger(n), nil, 0)
 	}
 	return nodes

@@ -16,7 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -85,7 +84,6 @@ func newSiege(t *testing.T) *siege {
 	s.from = make(block.Cut, siegeSize)
 	chain := testkit.Genesis(siegeSize, 1)
 	chain.ChainID = lanetest.ChainID
-	chain.Upgrade.Founding = genesis.Protocol3
 	meshes := make([]*siegeMesh, siegeHonest)
 	for i := range meshes {
 		meshes[i] = &siegeMesh{self: i, honest: meshes, handlers: map[mesh.Kind]func(int, []byte){}, inbox: make(chan func(), 1000)}

@@ -200,9 +200,9 @@ func (net *network) hand(b *lane.Batch, validators ...int) {
 	}
 }
 
-// genesisOf founds a network with protocol 3, since many tests ask for its rules. Those of floors found their own.
+// genesisOf founds a network with the newest protocol.
 func genesisOf(keys []ed25519.PrivateKey) *genesis.Genesis {
 	g := lanetest.Genesis(keys)
-	g.Upgrade.Founding = genesis.Protocol3
+	g.Upgrade.Founding = genesis.Newest
 	return g
 }

@@ -20,7 +20,7 @@ import (
 // If no gap counts as a halt, the first block after a restart trades. So a holder must insist on the cancels that it has saved.
 func TestARestartedHolderInsistsOnASavedCancel(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
+		nodes := steppedWith(4, underProtocol3)
 		origin, holder := nodes[0], nodes[honestLane]
 		holder.cfg.Genesis.Rules.HaltGap = 0
 		holder.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
@@ -58,7 +58,7 @@ func objectsToANewTaker(t *testing.T, nodes []*Gossip, holder *Gossip) bool {
 
 // withAnOldAssuredCancel returns validators of which the first holds a cancel of the honest lane, and insists on it.
 func withAnOldAssuredCancel(t *testing.T) []*Gossip {
-	nodes := stepped(4)
+	nodes := steppedWith(4, underProtocol3)
 	holder := nodes[0]
 	holder.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 	pushNew(t, nodes[honestLane], lanetest.Cancels)
@@ -100,7 +100,7 @@ func TestAHolderObjectsThoughItHasRestarted(t *testing.T) {
 
 // withARestartedHolder returns validators of which the first has only its disk to tell it of a cancel, and that cancel.
 func withARestartedHolder(t *testing.T) ([]*Gossip, *envelope.Envelope) {
-	nodes := stepped(4)
+	nodes := steppedWith(4, underProtocol3)
 	nodes[0].cfg.Genesis.Rules.HaltGap = 5 * unit.Second
 	nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 	cancel := lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)
@@ -153,7 +153,7 @@ func TestARestartedHolderObjectsNoLongerThanItMust(t *testing.T) {
 
 func TestAHolderObjectsThoughAnotherHolderHasRestarted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(7) // of which four must hold it, its origin among them
+		nodes := steppedWith(7, underProtocol3) // of which four must hold it, its origin among them
 		holder := nodes[0]
 		pushNew(t, nodes[honestLane], lanetest.Cancels)
 		empty := holder.ownAdvert()
@@ -169,7 +169,7 @@ func TestAHolderObjectsThoughAnotherHolderHasRestarted(t *testing.T) {
 // A liar can leave such cancels on every disk, and no block need ever read them.
 func TestARestartedHolderDoesNotObjectForAnIncarnationThatNoBlockHasReached(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
+		nodes := steppedWith(4, underProtocol3)
 		nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 		time.Sleep(time.Millisecond)
 		startAgain(nodes, honestLane)
@@ -193,7 +193,7 @@ func TestARestartedHolderObjectsOnlyToACutThatCanHoldALaterTaker(t *testing.T) {
 		"only its stamp says that it came in time": {unit.Millisecond, false, true},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			nodes := stepped(4)
+			nodes := steppedWith(4, underProtocol3)
 			nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 			pushNew(t, nodes[honestLane], lanetest.Cancels)
 			nodes[0].verifyRound(1, roundWork)

@@ -31,12 +31,20 @@ type lonePublisher struct {
 // Of loneAmong validators, the origin and loneHolders peers must hold a cancel. That leaves the f+1 that may lag.
 const loneAmong, loneHolders = 60, 39
 
+// underProtocol3 has a validator's network founded with that protocol.
+func underProtocol3(cfg *Config) {
+	g := *cfg.Genesis
+	g.Upgrade.Founding = genesis.Protocol3
+	cfg.Genesis = &g
+}
+
 func newLonePublisher(t *testing.T) *lonePublisher {
 	keys := make([]ed25519.PrivateKey, loneAmong)
 	for i := range keys {
 		keys[i] = testkit.Key(strconv.Itoa(i))
 	}
 	cfg := &Config{Genesis: genesisOf(keys), Key: keys[0], DirectRate: DefaultDirectRate}
+	underProtocol3(cfg)
 	p := &lonePublisher{Publisher: newPublisher(cfg, time.Now()), t: t, nonce: unit.ID(unit.TimeOf(time.Now()))}
 	p.commit(block.Tip{})
 	return p
@@ -162,7 +170,7 @@ func TestALaneIsLateWhileACancelHasWaitedInVain(t *testing.T) {
 
 func TestAdvertsAssureACancelWhileNoBlockCommits(t *testing.T) {
 	t.Parallel()
-	net := newNetwork(t, 4, nil)
+	net := newNetwork(t, 4, underProtocol3)
 	net.block(1, 0)
 	net.nodes[2].stop()
 	net.nodes[3].stop()
@@ -208,7 +216,7 @@ func TestAHolderObjectsOnlyToTheOmissionOfAnOldBatchThatMayBeAssured(t *testing.
 		"it is recent":          {3, lane.LevelTolerance, false},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			nodes := stepped(among)
+			nodes := steppedWith(among, underProtocol3)
 			holder := nodes[0]
 			pushNew(t, nodes[honestLane], lanetest.Cancels)
 			holder.verifyRound(1, roundWork)

@@ -17,7 +17,7 @@ func TestALaneWaitsBehindRestartsUntilTheLedgerReachesThisRun(t *testing.T) {
 		"this run is":                               {func(thisRun uint64) uint64 { return thisRun }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newNetwork(t, 1, func(*Config) {}).nodes[0]
+			g := newNetwork(t, 1, underProtocol3).nodes[0]
 			g.Publisher.mu.Lock()
 			defer g.Publisher.mu.Unlock()
 			g.reviewRestarts(block.Tip{Incarnation: c.committed(g.writer.Incarnation())})

@@ -90,7 +90,7 @@ func TestALiarThatKeepsRestartingHasFewOfItsCancelsCarried(t *testing.T) {
 
 func TestAHolderTakesAStrandedCancelOverOnlyIfATakerWouldPassIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
+		nodes := steppedWith(4, underProtocol3)
 		holder := nodes[0]
 		holder.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 		pushNew(t, nodes[honestLane], lanetest.Cancels)
@@ -117,7 +117,7 @@ func TestAHolderTakesAStrandedCancelOverOnlyIfATakerWouldPassIt(t *testing.T) {
 
 func TestAnOriginThatLostItsDiskObjectsAsSoonAsItGetsItsCancelBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
+		nodes := steppedWith(4, underProtocol3)
 		require.NoError(t, nodes[0].Publish(lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)))
 		lost, _ := nodes[0].sealWaiting(true)
 		time.Sleep(time.Millisecond)
@@ -131,7 +131,7 @@ func TestAnOriginThatLostItsDiskObjectsAsSoonAsItGetsItsCancelBack(t *testing.T)
 // The restarted validator objects to every block without the cancel, and no block can read two incarnations of its lane.
 func TestACancelThatWaitsBehindAnEarlierIncarnationIsCarriedInAnotherLane(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes := stepped(4)
+		nodes := steppedWith(4, underProtocol3)
 		peer := nodes[0]
 		peer.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 		pushNew(t, nodes[honestLane], lanetest.Orders)
@@ -174,7 +174,7 @@ func TestACancelThatIsTakenOverIsUnsavedUntilItIsOnDisk(t *testing.T) {
 // Each lane has a taker left from its earlier run, and the cancel is only in the holder's new one.
 func TestACutPassesOverEarlierRunsIfNoLaneCanCarryACancel(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		nodes, cancel := stepped(4), lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)
+		nodes, cancel := steppedWith(4, underProtocol3), lanetest.Cancels(unit.ID(unit.TimeOf(time.Now())), 1)
 		nodes[0].cfg.Genesis.Rules.HaltGap = 0
 		nodes[0].cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)
 		var left []lane.Checked

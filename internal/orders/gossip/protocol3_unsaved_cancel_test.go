@@ -50,7 +50,7 @@ func (d advertsOnly) Send(to int, kind mesh.Kind, msg []byte) bool {
 func TestAPeerCountsAsAHolderOnlyOnceItHasSavedTheCancel(t *testing.T) {
 	for name, hasRoom := range map[string]bool{"it saves the cancel": true, "the lane has too much waiting there": false} {
 		bubble.Test(t, func(t *testing.T) {
-			nodes := stepped(4)
+			nodes := steppedWith(4, underProtocol3)
 			origin, holder := nodes[0], nodes[1]
 			holder.cfg.Control = advertsOnly{direct{self: 1, nodes: nodes}}
 			holder.cfg.Cancels = cancellog.New(vfs.NewMem(), "/cancels", lanetest.ChainID)

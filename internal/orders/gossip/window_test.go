@@ -16,6 +16,7 @@ func TestWorkBeyondALanesCreditTakesNoRoomInTheWindow(t *testing.T) {
 	const credit, batches = 4 * lane.MaxBatchWork, 30
 	net := newNetwork(t, 4, nil)
 	victim := net.nodes[0]
+	net.ledger = ampleLedger(4) // The validators are reading the first.
 	net.ledger.budget.Lanes[3] = budget.Lane{Rate: 1, Credit: credit}
 	victim.Committed(0, net.ledger, nil, 0)
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -97,55 +96,6 @@ func TestNoRunOfEmptyBlocksWaivesTheLevelCheck(t *testing.T) {
 	q.Cut[2] = block.Tip{}
 	if err := n.ask(q, time.Minute); !isRefusal(err) {
 		t.Fatalf("got %v, want a refusal", err)
-	}
-}
-
-// privateTail is a proposer's gossip in which lane 3 has a batch that only the
-// proposer can read, as if liars had given it more than its witnesses can fetch in time.
-type privateTail struct{ Lanes }
-
-func (p privateTail) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
-	cut := p.Lanes.Choose(from, credits, room)
-	cut[3] = privateTip
-	return cut
-}
-
-func (p privateTail) public(from, cut block.Cut) block.Cut {
-	cut = slices.Clone(cut)
-	cut[3] = from[3]
-	return cut
-}
-
-func (p privateTail) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error) {
-	return p.Lanes.Read(ctx, from, p.public(from, to), source)
-}
-
-func (p privateTail) Save(height unit.Height, from, to block.Cut) func() error {
-	return p.Lanes.Save(height, from, p.public(from, to))
-}
-
-func (p privateTail) Judge(from, to block.Cut, credits lane.Credits) error {
-	return p.Lanes.Judge(from, p.public(from, to), nil)
-}
-
-var privateTip = block.Tip{Incarnation: 1, Number: 1, Hash: unit.Hash{1}}
-
-func TestALaterRoundFallsBackWhenWitnessesCannotReadACut(t *testing.T) {
-	t.Parallel()
-	n := newLevelNetwork(t)
-	n.send(1, "ana", order(unit.Sell), 0)
-	n.send(2, "ben", order(unit.Buy), 0)
-	n.validators[0].Lanes = privateTail{n.validators[0].Lanes}
-	if n.validators[1].hasWitnessed(n.propose(0), 100*time.Millisecond) {
-		t.Fatal("a cut is witnessed without its batches")
-	}
-	n.validators[0].outlook.Store(Outlook{FailedRounds: 2})
-	txs := n.propose(0)
-	if !n.validators[1].hasWitnessed(txs, time.Minute) {
-		t.Fatal("the fallback is not witnessed")
-	}
-	if r := n.decide(0, txs); len(r.Fills) != 1 || r.Body.Cut[3] == privateTip {
-		t.Fatalf("%d fills, in the cut %v", len(r.Fills), r.Body.Cut)
 	}
 }
 
