@@ -114,12 +114,12 @@ func (w *world) besiege(trick ruse, blindPower int64) {
 
 	switch trick {
 	case holdersForget:
-		w.restartAtOnce(append(others, origin))
+		w.restartAfter(cancelWinsAfter, append(others, origin)...)
 	case originRestart:
-		w.restartAtOnce([]*machine{origin})
+		w.restartAfter(0, origin)
 		w.siege.blind = nil // The old run is now everyone's to pull, but no cut reads it.
 	case pausedRestart:
-		w.restartAtOnce([]*machine{origin})
+		w.restartAfter(0, origin)
 		time.Sleep(w.genesis.Rules.HaltGap.Duration())
 		w.siege.blind, w.siege.halts = nil, false
 	}
@@ -128,10 +128,10 @@ func (w *world) besiege(trick ruse, blindPower int64) {
 	w.plot.act, w.judge.mayHalt = nil, false
 }
 
-func (w *world) restartAtOnce(machines []*machine) {
+func (w *world) restartAfter(outage time.Duration, machines ...*machine) {
 	for _, m := range machines {
 		m.cutPower()
-		m.start()
+		time.AfterFunc(outage, m.start)
 	}
 }
 
