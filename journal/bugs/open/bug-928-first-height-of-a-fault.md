@@ -11,3 +11,8 @@ The engine waits none for a proposer that is down or declines, and such rounds c
 Lots make that unlikely, and no other order does better against faults that it cannot foresee. To leave several rounds in one step would need a change to CometBFT.
 
 **The expected failure.** `TestTheFirstHeightOfAFaultCausesNoHalt` tries 60 onsets in the rota's model. The worst takes 5.5 s, which counts as a halt.
+
+## The bound with the quick skip
+
+With [the quick skip](../../decisions/consensus/voting-by-floors.md#the-quick-skip), the round of a proposer that is down or declines takes one step of votes and not two. The worst order above so costs 3.9 s and not 7.8, by arithmetic.
+It was not measured on slow hosts. The rota's model charges each lost round a timeout, so the expected failure stands.

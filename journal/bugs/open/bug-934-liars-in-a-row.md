@@ -12,3 +12,8 @@
 With crossings of 100 ms, 19 liars take 5.7 s even with no timeout at all. A cure needs a consensus with no single proposer in a round.
 
 **The expected failure.** `TestAFewLiarsInARowCauseNoHalt` gets 5.5 s from eight liars in the rota's model. On real processes, four have been enough.
+
+## The bound with the quick skip
+
+[The quick skip](../../decisions/consensus/voting-by-floors.md#the-quick-skip) saves a crossing for each silent liar. Nine in a row stop fills for 5.57 s on links of 100 ms, where it was 6.44, so each costs 0.62 s.
+Liars that commit an empty block at the last moment, or split the votes, cost as much as before, so the expected failure stands. From protocol 4 a gap of over 5 s is followed by a pause of a quarter of it.

@@ -70,5 +70,20 @@ A remote signer keeps the lock and not its prevotes. If a node loses its whole h
 
 | Adversary | a55afadd | Floors |
 |---|---|---|
-| `deserted`, 10 validators, seeds 11 to 26 | All pass. The longest stalls average 5.7 s | All pass: 5.6 s |
-| `starved`, 9 validators, 12 seeds | All pass: 4.8 s | All pass: 3.8 s |
+| `deserted`, 10 validators, seeds 11 to 26 | All pass, with 667 blocks and 3 halts. The longest stalls average 5.7 s | All pass, with 684 blocks and no halt: 4.3 s. While caught liars' claims counted, one failed, with 515 blocks and 12 halts: 6.4 s |
+| `starved`, 9 validators, 12 seeds | All pass: 4.8 s | All pass: 3.8 s, before the quick skip and the change for caught liars |
+| `spenders`, 8 seeds | All pass | All pass |
+| `-row=60 -spoil`, seeds 1 to 6 | All pass. The stalls are 2.9, 9.7, 12.3, 12.3, 12.9 and 13.2 s | All pass, before the quick skip: 3.0, 3.7, 9.7, 12.1, 12.2 and 13.2 s. Cuts that read nothing are now refused |
+
+Each patch in `lab/sim/adversary/testdata/floors` fails its scenario: a grace of 2 s, a waiver at f+2, a receipt at one floor fewer, unsaved floors, a later run that ends a floor, a wholly exempt cancel-only block, no names, and no overdraft.
+A lock without its prevotes fails the engine's test, and has no tactic in the adversary. Nor have the review's flaws 4 and 5, which only the model and the tests of `lane` and `budget` cover.
+No test of whole validators shows the cancel-only way out draining floors to their end: the overdraft gets there first, and without it the judge ends the seed at 15 s.
+
+**A false alarm.** A siege once showed holders coming back from a power cut without their floors. The adversary had not seen the syncs of the log of batches, and so took all of it.
+
+## The quick skip
+
+Once a quorum has prevoted nil, a validator precommits nil and leaves the round at once (`engine/skip.go`). It needs no decree, and no change to CometBFT.
+By itself it takes nine silent liars in a row from 6.44 s to 5.57 s (`-row=28`, seed 7), which is one crossing of 100 ms each.
+
+Leaving on a quorum's notices, before the prevotes, would save a second crossing. It was not built: a block could still get its polka in that round, and fewer validators would then lock on it.
