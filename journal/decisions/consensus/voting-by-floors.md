@@ -52,6 +52,8 @@ The rule for halts already gives exempt blocks after 5 s, or after 20 s among sl
 
 Liars that claim, desert and are never caught can still make each block wait for a laggard. No scenario has those.
 
+**A fallback with no base.** After a restart of all, no block has entered the new runs, so the base is empty and the fallback is an ordinary cut. Only careful cuts then keep a liar's lane from spoiling it. That was found by reading, and has no test.
+
 ## The pause
 
 After a halt, blocks are cancel-only for a quarter of the gap, from 1.25 to 10 s. Before, they waited for a quorum's reports and for any lone backlog, which stale reports or one liar could prolong.

@@ -130,7 +130,7 @@ func (w *world) honestTips() (tips []block.Tip) {
 // Liars could not arrange that, since the rounds go by lots, but the promise of trading holds for the worst draw.
 func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 	r := rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1)
-	for h := 1; len(proposers) < int(w.f()); h++ {
+	for h := 1; len(proposers) < min(int(w.f()), len(w.machines)); h++ { // Powers may be unequal.
 		rounds := 1
 		if h == height && waste == staggered {
 			rounds = 2
