@@ -90,7 +90,7 @@ func atIdlePriority() []string {
 
 var (
 	// remarkable matches the lines that are worth seeing even of a job that passed.
-	remarkable = regexp.MustCompile(`(?m)^.*(expected failure, bug|NOT RUN: this needs).*\n`)
+	remarkable = regexp.MustCompile(`(?m)^.*(expected failure, bug|NOT RUN: this needs).*\n|^--- SKIP.*\n`)
 	// routine matches the lines that are not worth seeing even of one that failed.
 	routine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS).*\n`)
 )
