@@ -2,6 +2,9 @@
 import path from "node:path";
 import { sleep } from "../network.mjs";
 
+// A liar's binary has no such commands.
+const honest = (n) => n.validators.filter((v) => !v.liar);
+
 // run notes a command that fails, or that does not say what it must.
 async function run(n, node, words, mustSay = /^/) {
   const { error, stdout } = await node.command(...words);
@@ -28,9 +31,9 @@ async function recover(n, r) {
 export const BACKUPS = {
   // One validator is backed up under load. Later f validators are given that backup, over their data or in its place.
   async restores(n, r) {
-    const file = await backUp(n, r.pick(n.validators));
+    const file = await backUp(n, r.pick(honest(n)));
     await r.rest(0, 8);
-    const some = r.draw(n.validators, n.f);
+    const some = r.draw(honest(n), n.f);
     await n.kill(some, r.pick(["old", "wipe", "everything"]));
     await Promise.all(some.map((v) => restore(n, v, file)));
     await recover(n, r);
@@ -39,12 +42,12 @@ export const BACKUPS = {
   // Every validator loses all but its keys, and any one is given the backup of another. The chain is halted for the
   // backup, so that it has every block.
   async ruin(n, r) {
-    const [donor, ...others] = r.draw(n.validators, n.validators.length);
+    const [donor, ...others] = r.draw(honest(n), n.validators.length);
     await n.terminate(others.slice(0, n.f + 1));
     await sleep(2000);
     const file = await backUp(n, donor);
     await n.kill(n.validators, "everything");
-    const [heir, backedUpAt] = [r.pick(n.validators), n.chain.newest];
+    const [heir, backedUpAt] = [r.pick(honest(n)), n.chain.newest];
     await restore(n, heir, file);
     n.start([heir]);
     await r.rest(1, 3);
