@@ -18,13 +18,15 @@ None of the brief's five promises is narrowed. Bug 1600, in which a go-ahead rev
 | "Trading goes on" | It now also needs a quorum's clocks not to be 15 s ahead | It is the price of bug 1944's fix |
 | P51 | Tighter in time and in crashes, but only from protocol 4. The storm no longer holds a healthy node to its receipt once over f have lied or lost their disks | The promise never covered that |
 | Bugs 131, 933, 937, 1251, 1673, 1710, 1012 | Closed in protocol 4 only. A network that has not had the decree keeps them, with no expected failure | |
-| The simulator, the adversary and the storm | They now run protocol 4. CI has protocol 3 among liars only in `-extra=forgotten`, which had protocol 2 | |
-| `2-clogged-lane`, `9-spent-credit` | `make adversary-undone` no longer runs them | |
+| The simulator, the adversary and the storm | They now run protocol 4. CI has protocol 3 among liars only in `-extra=forgotten`, which had protocol 2 | Run once by hand, the adversary's 14 seeds pass with `-protocol=3` |
+| `2-clogged-lane`, `9-spent-credit` | `make adversary-undone` no longer runs them | With `-protocol=3` the second is found at seed 1. The first was not run |
 | The tests of the store's mark and of marks of keys | A record from 0.2.0 is now doubted, and a replaced store must be adopted | Both old tests required a bug |
 
 **Closed on less than the bug.** The test of 1251 shows the refusal and not the stall, and that of 1673 one case of three. Their entries say so. The test of 937 allows 12 s, and bounds no count of blocks.
 
-**A lead, by reading.** After two failed turns a cut is its base alone, but only if that reads anything. After a restart of all no run has been entered, so the base is empty, and the cut is an ordinary one that liars' lanes can spoil. Protocol 3's fallback had no such exception. No test covers it.
+**P51 claims more than its design.** [That entry](../decisions/ordering/claims-and-floors.md) names two ways to pass a received cancel: a liar that keeps a run from before a clock was set back, and a decree's notice in which no cut commits.
+
+**A lead, by reading.** After two failed turns a cut is its base alone, but only if that reads anything. After a restart of all no new run has been entered, so the base can be empty, and the cut is an ordinary one that liars' lanes can spoil. Protocol 3's fallback had no such exception. No test covers it.
 
 ## Restored
 
