@@ -16,6 +16,7 @@
 - [Bug 936: nobody trades while a very large bankruptcy is planned](open/bug-936-planning-stops-trading.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
+- [Bug 1990: two rare ways past a floor](open/bug-1990-two-ways-past-a-floor.md)
 
 ## fixed/api
 

@@ -37,6 +37,9 @@ The project's own testers left these. None has a number yet.
 | The fixes to stalls | `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
+| The review of floors | After a restart of all, the fallback's base can be empty, so `cutAfter` makes an ordinary cut, which a liar's lane could spoil | By reading |
+| The check of protocol 4 | `adversary -extra=siege -first 197301`, with drawn powers, never ends, since `turnsFrom` takes a power for a count | Once |
+| The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.

@@ -38,6 +38,7 @@ One machine cannot answer that. Its validators share one page cache and one disk
 | With floors, on other hosts, which have AVX-512 | 99.8% | 476 / 1,436 / never | 1,147 | 1 | 20 | none | none | **47%** |
 | The same, after three hosts were replaced | 99.4% | 392 / 5,739 / never | 1,276 | 2 | 19 | 0.03% | none | **38%** |
 | The same, with a backup of one validator | 99.6% | 576 / 1,842 / never | 1,274 | 2 | 20, and 27 on that one | none | none | **32%** |
+| d907533f, with floors, on new hosts without AVX-512, and seed 77 | 99.7% | 349 / 1,380 / 4,116 | 973 | Not sampled | Not sampled | none | none | **26%** |
 
 Before each run but the fifth, every host was kept busy for a few seconds. None lost over 3% of that to other guests, except one that lost 7% before the last. That said little about the next five minutes. The column is stolen time as a share of busy time, over the run.
 
@@ -54,9 +55,12 @@ In `TestAVoteNeverQueuesBehindBulkWrites`, on a simulated volume with those caps
 Every validator lost at least 6% of its time in those runs, and most lost far more. In the second the machine that sent the load lost 30%, and fell 5 s behind. The disks were at a sixth of their cap.
 Starved hosts are the likely cause, but no run of the build before floors was made on these hosts, so floors are not cleared. That needs a run on quiet ones.
 
+The last row was an attempt at that. No host lost over 0.3% beforehand, so none was replaced, but one validator lost 26% over the run. It shed 0.26% in four bursts, and refused 31 useful cancels as `unknown_outcome`.
+A burst began with a proposer that the others found mute or overdue, where its log was read. So the question is still open.
+
 The backup had 2,049 MiB and took 47 s, written to the validator's own capped disk. Checking it afterwards took 25 s, and found that all 3,095,736 resting orders would survive.
 
-All the runs took 32 core-hours.
+All the runs took 36 core-hours.
 
 ## A block's syncs
 
