@@ -29,8 +29,22 @@ As a test of the margin, all 518 timed jobs of the race detector ran once with 1
 | Simulated time | [The tests that moved](../../tests/moved-to-simulated-time.md) take 1 to 30 s of one core, most under 4, and cannot fail by chance |
 | A job for each test, in the ten longest packages | The longest job of the engine's is 63 s, and of the node's 136 s |
 | Each variant built once, with no debugging symbols | No slow test links a binary again. The binaries take 4.9 GB while the tests run |
+| Temporary folders in memory, in `.ci/run` | With the pool on one disk, beside other load, a sync took 76 ms at p90, and two of the lab's tests missed their windows. They passed in the next run, which was in memory and also on an idle machine. The fault test still uses the disk |
+
+## The whole
+
+On a fresh clone with an empty build cache, on 32 idle cores, with the modules and system packages already fetched:
+
+| Stage | Seconds |
+|---|---|
+| Node's packages, and building | 173 |
+| The lint and all tests, 1,118 jobs | 390 |
+| The fault test on 60 validators | 169 |
+| In all | **733,** where it was 2,163 |
+
+The jobs use 11,200 s of CPU, so the pool keeps 29 of the 32 cores busy. To go faster now takes cheaper tests: the thief under the race detector alone has 1,250 s.
 
 ## Wrong guesses
 
-- I expected the tests with a real clock to need most of the machine. They need a quarter.
+- I expected the tests with a real clock to need most of the machine. They use under half of it.
 - 38 of the node's 84 slow tests first crashed in the simulation. That was the `testing` package, which gives a bubble no writer for its subtests' reports. With one, all but two passed unchanged.
