@@ -77,3 +77,20 @@ The whole of CI shared the machine during runs 2 to 6. The schedules `restores` 
 | The same, by a wallet that is approved again, in another slot or by another account | A binding outlasts the usual window, and the next one takes only nonces from within that window |
 
 One small thing is left. A backup that is written into `data/` is taken into the next backup.
+
+## New seeds of the adversary, on 4bc97414
+
+| Run | Seeds | Failed |
+|---|---|---|
+| `-validators 4 -first 410000` | 200 | 410192, 410193 |
+| `-validators 7 -first 710000` | 100 | None |
+| `-validators 10 -first 1010000` | 50 | None |
+| `-first 900000` | 200 | 900025, 900029, 900120 |
+| `-extra=siege -validators 7 -first 910000` | 60 | None |
+
+Four of the five were the adversary's own fault: its form of a batch lacked the vote for a snapshot. It now has that, and those seeds pass.
+
+**Seed 410192 is the product's, and is not fixed.** It had ten validators, with three liars. Three honest ones restarted together and came back with no book, and one was not back within 10 s.
+Two of them withheld their prevotes from a cut that left out their saved floors, and the height took 4.9 s and three rounds. The checkpoints that they had asked for were written only then. Nothing was lost, and no answer was wrong.
+
+`make upgrade` passed its first five trials on bbba4c50, and was cut off by a time limit in the sixth. That one, `rolling-third`, passed by itself on 4bc97414.

@@ -60,6 +60,9 @@ The figures are the stale fills of the overload, and then of the 10 s after it. 
 - One run of the first fix at 0.1 * was no overload, since the machine had gone quiet.
 - In five runs the lab had too little processor time and was seconds late, so they are left out. At 0.125 on two cores, the phases of both fixes had no stale fill but for 2 (0.31%) after one overload, and a55afadd's had 0.067%. At 0.1 a55afadd had 10.9% after its overload. The fifth, at 0.2, was stopped.
 
+**At full size,** on 4bc97414, the whole file later ran twice at scale 0.2, with four validators on four cores and the lab on six others. No phase of either run had a stale fill in its figure, and there was no violation.
+The checker counted 7 and 5 in the whole records, of 95,402 and 122,831 fills, none with a receipt. Where those fell was not traced. The overload made 47% and 75% of its ideal fills. a55afadd was not run beside it.
+
 **What is left.** A stream's cancels still take equal turns with other streams' orders. At 0.07 the busiest stream still waited up to 4 s at times. To have all orders give way then would need a sign of lateness that a flood cannot make.
 
 ## Tests

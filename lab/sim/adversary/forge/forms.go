@@ -202,9 +202,13 @@ type batch struct {
 	Actions   uint64
 	Charter   uint32
 	Report    *block.Report
+	Vote      *block.Snapshot
 	Envelopes []carried
 	Signature signature.Signature
 }
+
+// voteMark comes before a batch's vote for a snapshot.
+const voteMark = 2
 
 // carried is an envelope in a batch.
 type carried struct {
@@ -219,6 +223,9 @@ func (m *batch) appendBody(b []byte) []byte {
 		b = wire.AppendUint(b, opening)
 	} else {
 		b = m.Report.Append(wire.AppendUint(b, opening+1))
+	}
+	if m.Vote != nil {
+		b = m.Vote.Append(append(b, voteMark))
 	}
 	for _, e := range m.Envelopes {
 		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
@@ -244,6 +251,11 @@ func (m *batch) Read(r *wire.Reader) {
 	if opening%2 == 1 {
 		m.Report = new(block.Report)
 		m.Report.Read(r)
+	}
+	if rest := r.Rest(); len(rest) > ed25519.SignatureSize && rest[0] == voteMark {
+		r.Fill(make([]byte, 1))
+		m.Vote = new(block.Snapshot)
+		m.Vote.Read(r)
 	}
 	for len(r.Rest()) > ed25519.SignatureSize {
 		m.Envelopes = append(m.Envelopes, carried{CancelsOnly: r.Bool(), Raw: r.Bytes(len(r.Rest()))})
