@@ -7,6 +7,7 @@
 - [An hour at the peak](measurements/an-hour-at-the-peak.md)
 - [What each attack gained, before and after](measurements/attack-gains.md)
 - [Baseline: commit 901e050](measurements/baseline.md)
+- [What protocol 4's first changes cost](measurements/cost-of-protocol-4.md)
 - [What the fixes since 4c3007b0 cost](measurements/cost-of-the-fixes.md)
 - [A crowd of Hyperliquid's bots](measurements/crowd-benchmark.md)
 - [Twenty drawn workloads, and twenty more](measurements/drawn-workloads.md)
