@@ -70,3 +70,8 @@ Tests of memory, of the cost of work, of real sockets' limits and of real proces
 
 `TestADecreesFile`, `TestADecreeBeginsItsCharterAfterTheNotice`, `TestALedgerOfALaterProtocolNeedsAnUpgrade`, `TestANewProtocolIsRolledOutWhileTradingGoesOn`, one case of the decrees' `money_test.go`
 and the storm's `rollout` named protocol 3 as the newest, or 4 as the one that the binary lacks. Each number went up by one, or became `genesis.Newest`.
+
+## A race in a set-up
+
+`TestASignatureThatNeverLeftTheSignerDoesNotHaltTheChain` failed once in its set-up. The victim prevoted at height 6 before the validator that the test looks at had saved block 5.
+The test now waits for that block, and still requires that the chain has gone no further. Nobody else has checked this change.

@@ -324,6 +324,9 @@ func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, er
 // countingTime bounds the reading of whole blocks in search of an order's fills or self-trades.
 const countingTime = 10 * time.Second
 
+// earlierBlocks is how far each step of the search for an order's missing fills goes back.
+const earlierBlocks = 16
+
 // fillsOf fetches an order's fills since it was placed. If a validator's list does not add up to the proved
 // total, or there is no such total, it reads whole blocks, from which nothing can be hidden, and settles the total.
 // The order stands whatever happens here, so a failure is only a warning.
@@ -348,11 +351,23 @@ func (s *session) fillsOf(ctx context.Context, placed unit.Height, result *clien
 		return views
 	}
 	whole, err := s.wholeFills(ctx, placed, result.Height, result.Account)
-	if err != nil {
-		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: the list of fills may be short:", Printable(err.Error()))
-	} else {
+	if err == nil {
 		views, total = viewAndAdd(whole)
 		result.MayHaveFilledMore = false
+	}
+	// A validator can hide the outcome that placed the order, which then seems younger than it is.
+	searching, stop := context.WithTimeout(ctx, countingTime)
+	defer stop()
+	for from := placed; err == nil && total < result.Filled && from > 1; {
+		to := from - 1
+		from -= min(earlierBlocks, to)
+		var earlier []*client.Fills
+		earlier, err = s.wholeFills(searching, from, to, result.Account)
+		whole = append(earlier, whole...)
+		views, total = viewAndAdd(whole)
+	}
+	if err != nil {
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: the list of fills may be short:", Printable(err.Error()))
 	}
 	result.Filled = max(result.Filled, total)
 	return views

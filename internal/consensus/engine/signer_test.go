@@ -198,6 +198,7 @@ func TestASignatureThatNeverLeftTheSignerDoesNotHaltTheChain(t *testing.T) {
 			w.reach(2, w.all()...)
 			w.engines[turn(3)].Stop()
 			await(t, "the prevote that nobody hears", dying.dead.Load)
+			w.reach(height-1, turn(1)) // The victim can be the first to save that block.
 			w.engines[victim].Stop()
 			if w.apps[turn(1)].height() != height-1 {
 				t.Fatal("the test could not be set up: the chain did not wait for the victim")
