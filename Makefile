@@ -39,7 +39,7 @@ HAVE_NODE := $(shell command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); if (major * 100 + +minor >= 2019) console.log("yes")')
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: release test-release contracts test-bridge modules geth simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
+.PHONY: release test-release contracts test-bridge modules geth simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade differ soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -117,6 +117,14 @@ soak: build ## Play the peak for an hour to validators with a cold store, and re
 
 tree: build ## Have observers form a tree, kill a tenth, and require blocks to reach all within a second; pass flags in ARGS
 	$(GO) run ./lab/tree $(ARGS)
+
+differ: $(THIRD_RELEASE)-differ/differ ## Require the very blocks that a55afadd makes, from random traffic under protocol 3; pass flags in ARGS
+	@$(TIDILY) $(GO) run ./lab/differ -release $(<D) -jobs $(JOBS) $(ARGS)
+
+$(THIRD_RELEASE)-differ/differ: $(wildcard lab/differ/*.go lab/differ/*/*.go)
+	$(TIDILY) git archive --prefix=src/ $(notdir $(THIRD_RELEASE)) | tar -x -C "$$TMPDIR" && cp -r lab/differ "$$TMPDIR/src/lab" && cd "$$TMPDIR/src" && \
+		cp lab/differ/testdata/tape_test.go internal/core/match && $(GO) test -c -o $(CURDIR)/$(@D)/tape ./internal/core/match && \
+		$(GO) build -buildvcs=false -o $(CURDIR)/$@ ./lab/differ
 
 # Only what is built is kept, since other targets would find the old tests.
 $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE):
