@@ -60,7 +60,7 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 		// Empty blocks carry no time, so only their proposers keep them to the pace.
 		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration()-time.Since(began))
 	}
-	milestone.Proposed.Passed(headerOf(txs).Time)
+	milestone.Proposed.Passed(unit.Height(height), headerOf(txs).Time)
 	return txs
 }
 
@@ -93,8 +93,8 @@ func (a *app) lacksWitnesses() bool {
 
 func (a *app) Check(height uint64, txs [][]byte) error {
 	claim := headerOf(txs)
-	milestone.Received.Passed(claim.Time)
-	defer milestone.Checked.Passed(claim.Time)
+	milestone.Received.Passed(unit.Height(height), claim.Time)
+	defer milestone.Checked.Passed(unit.Height(height), claim.Time)
 	if book := a.replica.Position.Load(); book.Expects(unit.Height(height), claim.Ledger) {
 		a.witness.Prepare(voter.Head{Height: unit.Height(height), State: book.Next}) // it is all but sure to pass
 	}
@@ -184,7 +184,7 @@ func (n *node) note(d engine.Decided, result *ledger.Result) {
 	if result != nil {
 		header = result.Header
 	}
-	milestone.Committed.Passed(header.Time)
+	milestone.Committed.Passed(unit.Height(d.Height), header.Time)
 	now := time.Since(n.started)
 	var after time.Duration
 	if last := n.lastApplied.Swap(int64(now)); last != 0 {

@@ -226,7 +226,7 @@ func (e *Engine) assemble(state sm.State, conns proxy.AppConns) error {
 	pool := intake.NewEvidence(e.rules(), state, e.reportDoubleVote)
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
 	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.Blocks)
-	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.Blocks, &mempool.NopMempool{}, pool)
+	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, notedBlocks{e.stores.Blocks}, &mempool.NopMempool{}, pool)
 	e.locks, e.proof = e.newLocks(), openLockProof(e.cfg.Record)
 	e.unsaved = e.newHold(&saved{e.cfg, e.rules()}, func(p *types.Proposal, _ [][]byte) { comet.QueueProposal(e.state, p) })
 	e.unbacked = e.newHold(&backed{e.cfg, e.rules()}, e.unsaved.offer)

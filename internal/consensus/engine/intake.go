@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,6 +35,7 @@ func (e *Engine) rulesOf(b *bench) intake.Rules {
 func (e *Engine) newBlockIntake() *intake.Blocks {
 	return intake.NewBlocks(e.rules(), intake.Outlets{
 		Proposal: func(proposal *types.Proposal, txs [][]byte) {
+			milestone.Arrived.Passed(proposal.Height, proposal.Round)
 			e.offered.Store(&position{proposal.Height, proposal.Round})
 			e.unfair.offer(proposal, txs)
 		},

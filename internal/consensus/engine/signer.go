@@ -93,6 +93,7 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 // SignVote also sends the vote. The lock that it implies is on record by then.
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.voted.Store(&position{vote.Height, vote.Round})
+	notePolka(vote)
 	if err := s.beforeVote(vote); err != nil {
 		return err
 	}
@@ -105,6 +106,7 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 		return err
 	}
 	s.afterVote(vote)
+	noteVote(vote)
 	return nil
 }
 

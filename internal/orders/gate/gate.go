@@ -290,7 +290,7 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 		g.charged.add(c.key())
 		return cmp.Or(err, error(admission.ErrPlacementsShed))
 	}
-	milestone.Admitted.Passed(c.Nonce.Time())
+	milestone.Admitted.Passed(c.Envelope)
 	allowance.spend(c, now)
 	if deposit, isLone := c.loneDeposit(); isLone {
 		g.charged.add(deposit)

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -227,6 +228,7 @@ func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures 
 	defer p.mu.Unlock()
 	for some, full := p.writer.Waiting(); full || (some && flush); some, full = p.writer.Waiting() {
 		batch := p.writer.Seal(unit.TimeOf(time.Now()))
+		milestone.Sealed.PassedAt(batch.Stamp, batch.Contents.Envelopes...)
 		p.queue.Sealed(batch)
 		p.sealedInProtocol3(batch)
 		if hasCancel(batch) {

@@ -346,9 +346,7 @@ func (g *intake) accept(d *delivery, now unit.Time) {
 			g.accuse(conduct.VoidBatch, &d.checked.Header, d.checked.Raw)
 		}
 	}
-	if d.route == lane.Direct {
-		milestone.Verified.Passed(d.checked.Stamp)
-	}
+	milestone.Verified.Passed(d.checked.Origin, d.checked.Stamp, d.route == lane.Direct)
 	if rival := g.store.Rival(d.checked.Batch); rival != nil {
 		g.expose(&lane.Fork{rival.SignedHeader(), d.checked.SignedHeader()}, now)
 	}

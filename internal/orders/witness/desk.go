@@ -141,7 +141,7 @@ func (d *desk) awaitTurn(ctx context.Context, turns Turns, height unit.Height) b
 }
 
 func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
-	milestone.Asked.Passed(q.Time)
+	milestone.Asked.Passed(q.Height, q.Time)
 	head, ok := d.ready(ctx, turns, q)
 	if !ok {
 		q.answer(nil, errAbstain)
@@ -203,6 +203,7 @@ func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Hea
 // match judges a question's cut, and matches it while its batches are saved. It then saves the outcomes. It also
 // returns how long the matching took.
 func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *question) (*match.Result, time.Duration, error) {
+	milestone.Ready.Passed(q.Height, q.Time)
 	d.restart.followClock()
 	switch {
 	case len(q.Cut) != len(head.State.NextCut()):
@@ -222,7 +223,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	if err != nil {
 		return nil, 0, err
 	}
-	milestone.Read.Passed(q.Time)
+	milestone.Read.Passed(q.Height, q.Time)
 	if err := d.judge(head, q.Cut); err != nil {
 		return nil, 0, err
 	}
@@ -236,6 +237,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	matched, err := d.Replica.Try(q.Parent, replica.InputOf(q.Height, q.Time, q.Cut, span))
 	resumeGossip()
 	took := time.Since(began)
+	milestone.Computed.Passed(q.Height, q.Time)
 	if err == nil && d.passesAssured(head, &matched.Header, q.Cut) {
 		err = errPassesAssured
 	}
@@ -249,7 +251,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 		return nil, 0, err
 	}
 	d.restart.witnessed(q.Time)
-	milestone.Matched.Passed(q.Time)
+	milestone.Matched.Passed(q.Height, q.Time)
 	return matched, took, nil
 }
 

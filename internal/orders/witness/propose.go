@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -111,6 +112,7 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 		q = &Request{slot: slotAfter(head), Time: max(unit.TimeOf(time.Now()), head.Earliest()), Cut: cut}
 	}
 	s.Control.Broadcast(mesh.KindRequest, q.Append(nil))
+	milestone.Cut.Passed(q.Height, q.Time)
 	matched, refused := make(chan *match.Result, 1), make(chan error, 1)
 	s.desks[s.Self].ask(q, func(own *match.Result, err error) {
 		if err != nil {

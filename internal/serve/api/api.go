@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/consensus/conduct"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
@@ -158,6 +159,7 @@ func AdminHandler(node Node) http.Handler {
 	const maxAudits = 16
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewAdminHandler(admin{node}, handlerOptions(slog.Default())))
+	mux.HandleFunc("GET "+milestone.Path, milestone.ServeRecent)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
