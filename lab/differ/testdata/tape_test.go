@@ -59,7 +59,7 @@ func TestTape(t *testing.T) {
 			if head.Scene == "crashes" && n%20 == 10 {
 				tr.prices[n/20%2] = tr.prices[n/20%2] * unit.Ticks(100+(8+n%220/6)*(1-n/40%2*2)) / 100
 			}
-			people.movePrices()
+			people.movePrices(n)
 			envelopes := append(tr.block(nil).Envelopes, people.envelopes()...)
 			for tr.oneIn(2) {
 				envelopes = slices.Insert(envelopes, tr.IntN(len(envelopes)+1), tr.rare())
@@ -197,8 +197,8 @@ func (p *populace) someMarkets(n int) (markets []unit.Market) {
 }
 
 // movePrices now and then moves all markets together, by up to three times their band.
-func (p *populace) movePrices() {
-	if len(p.members) > 100 && p.oneIn(12) {
+func (p *populace) movePrices(block int) {
+	if len(p.members) > 100 && block%8 == 3 {
 		factor := math.Exp(anyOf(p.traffic, -0.3, -0.12, -0.06, -0.03, 0.03, 0.06, 0.2))
 		for i := range p.prices {
 			p.prices[i] = unit.Ticks(float64(p.prices[i]) * factor)
