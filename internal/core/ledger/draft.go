@@ -43,6 +43,7 @@ type Draft struct {
 	waiting  *trie.Editor[*handover]
 	switches *trie.Editor[number]
 	advances *trie.Editor[advance]
+	registry *trie.Editor[entry]
 
 	traders       [shard.Count]map[unit.Address]*Trader
 	edited        []*Trader        // Seal puts their accounts in the directory
@@ -116,7 +117,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		reports: s.reports.Edit(),
 		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
-		advances:      s.advances.Edit(),
+		advances: s.advances.Edit(), registry: s.registry.Edit(),
 		parentsQueues: new(sharedQueues), ownPlan: new(sharedPlan),
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
@@ -235,6 +236,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
 		next.switches = d.switches.Freeze()
 	})
+	hashing.Go(func() { next.registry = d.registry.Freeze() })
 	hashing.Go(func() { next.watchlist = d.watching().with(edits) })
 	next.directory = d.parent.directory.with(edits) // They are sorted, so it only reads them.
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()

@@ -40,6 +40,7 @@ type State struct {
 	waiting  trie.Trie[*handover] // planned fills that are yet to be made, by their place in the plan
 	switches trie.Trie[number]    // the last deadline of each account's dead-man switch, by its address
 	advances trie.Trie[advance]   // those that are unpaid, by pool
+	registry trie.Trie[entry]     // see registry.go
 	index    block.Index          // what the root is the hash of, so that prices can be proved
 	root     unit.Hash
 	others   unit.Hash // of all but the prices; with notesHash it gives the index's Rest
@@ -163,11 +164,11 @@ func (s *State) seal() *State {
 }
 
 func (s *State) tableRoots() [][32]byte {
-	return [][32]byte{
+	return withRegistry([][32]byte{
 		s.directory.root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
 		s.deposits.Root(), s.wallets.Root(), s.retired.Root(), s.waiting.Root(), s.switches.Root(),
 		s.advances.Root(),
-	}
+	}, s.registry.Root())
 }
 
 // hashRecords commits to all but the charters of a state with this head, given the roots of its other tables in order.

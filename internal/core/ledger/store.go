@@ -30,12 +30,14 @@ const (
 	waitingTable
 	switchesTable
 	advancesTable
+	registryTable
 )
 
 // keyLengths is that of the rest of a record's key, by table.
 var keyLengths = [...]int{
 	headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29,
 	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8, switchesTable: 20, advancesTable: 28,
+	registryTable: registryKeyLength,
 }
 
 // number is a plain integer in a trie.
@@ -46,7 +48,7 @@ func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 // Records is how many the state holds. It counts each record of an order, though Changes gives those by the page.
 func (s *State) Records() int {
 	return 1 + s.directory.len() + s.reports.Len() + s.filled.count + s.acted.Len() +
-		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len() + s.advances.Len()
+		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len() + s.advances.Len() + s.registry.Len()
 }
 
 // Changes calls put, in key order, with each record that differs from since's.
@@ -77,6 +79,7 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	putChanges(waitingTable, s.waiting, since.waiting, put)
 	putChanges(switchesTable, s.switches, since.switches, put)
 	putChanges(advancesTable, s.advances, since.advances, put)
+	putChanges(registryTable, s.registry, since.registry, put)
 }
 
 func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
@@ -96,7 +99,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	s := new(State)
 	var accounts []addressedAccount
 	reports, filled, wallets := s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
-	waiting, advances := s.waiting.Edit(), s.advances.Edit()
+	waiting, advances, registry := s.waiting.Edit(), s.advances.Edit(), s.registry.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 		switchesTable: s.switches.Edit(),
@@ -137,6 +140,9 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			waiting.Set(rest, readHandover(r))
 		case advancesTable:
 			advances.Set(rest, advance{wide.Read(r)})
+		case registryTable:
+			registry.Set(rest, bytes.Clone(value))
+			continue
 		default:
 			numbers[table].Set(rest, wire.Uint[number](r))
 		}
@@ -156,7 +162,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	s.setAccounts(accounts)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
-	s.waiting, s.advances = waiting.Freeze(), advances.Freeze()
+	s.waiting, s.advances, s.registry = waiting.Freeze(), advances.Freeze(), registry.Freeze()
 	s.switches = numbers[switchesTable].Freeze()
 	return s.seal(), nil
 }
@@ -187,10 +193,10 @@ func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, e
 		return unit.Hash{}, err
 	}
 	var roots [][32]byte
-	for table := headTable + 1; table < len(tables); table++ {
+	for table := headTable + 1; table < registryTable; table++ {
 		roots = append(roots, tables[table].Root())
 	}
-	index, _ := h.indexWith(roots)
+	index, _ := h.indexWith(withRegistry(roots, tables[registryTable].Root()))
 	return index.Root(), nil
 }
 
