@@ -23,12 +23,12 @@ func rigCommand() *cobra.Command {
 		Use:   "rig FILE --out DIR",
 		Short: "Measure what one validator among 60 costs",
 		Long: "Rig starts one validator, and pushes it a workload as the lanes of 59 others. For each measured phase it prints\n" +
-			"the rates, the times and the cores of each stage. It fails at a phase that is not carried. See docs/internals/rig.md.",
-		Example: "  halyard-lab rig workloads/half-a-million.toml --cores 8 --out /tmp/rig",
+			"the rates, the times and the cores of each stage. It fails if a phase is not carried. See docs/internals/rig.md.",
+		Example: "  halyard-lab rig workloads/a-million.toml --cores 8 --out /tmp/rig",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if cores < 0 || overrides.Scale < 0 || !(config.Preload > 0) {
-				return errors.New("bad_flag: --cores and --scale must not be negative, and --preload must be above 0")
+			if cores < 0 || overrides.Scale < 0 || config.Lead < 0 || !(config.Preload > 0) {
+				return errors.New("bad_flag: --cores, --lead and --scale must not be negative, and --preload must be above 0")
 			}
 			if config.Workload, err = workload.Load(args[0], overrides); err != nil {
 				return err
@@ -53,6 +53,7 @@ func rigCommand() *cobra.Command {
 	flags.StringVar(&config.Halyard, "halyard", "", "the validator's binary (default: halyard, beside this program)")
 	flags.IntVar(&cores, "cores", 0, "confine the validator to so many cores, and the rig to the rest; needs Linux and taskset (default: both share all)")
 	flags.Float64Var(&config.Preload, "preload", 300_000, "orders a second with which the book is filled")
+	flags.DurationVar(&config.Lead, "lead", 0, "sign for so long before the preload begins, to leave the cores to the validator later")
 	flags.Float64Var(&overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd

@@ -155,7 +155,12 @@ func signWith(
 	public := signature.KeyOf(key)
 	seal := Seal{Key: public, Signer: public.Address(), Account: account, Nonce: nonce, Count: uint8(len(actions))}
 	seal.Signature = sign(key, seal.Message(chainID, merkle.Of(actions).Root()))
-	raw := seal.append(make([]byte, 0, 128+24*len(actions)))
+	return Decode(seal.AppendEnvelope(make([]byte, 0, 128+24*len(actions)), actions))
+}
+
+// AppendEnvelope encodes the envelope of the actions that s signs. It checks nothing, and is not for a Request.
+func (s *Seal) AppendEnvelope(raw []byte, actions []Action) []byte {
+	raw = s.append(raw)
 	for i := 0; i < len(actions); i++ {
 		if raw = actions[i].Append(raw); actions[i].Kind == Quote {
 			levels := LadderAfter(actions[i:])
@@ -163,7 +168,7 @@ func signWith(
 			i += len(levels)
 		}
 	}
-	return Decode(raw)
+	return raw
 }
 
 // SignedAt is the best guess at when e was made.

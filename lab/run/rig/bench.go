@@ -64,7 +64,10 @@ func setUp(ctx context.Context, c Config, g *genesis.Genesis, indexURL string) (
 	return b, b.await(ctx, "commit a block", func(m metrics) bool { return m["halyard_height"] >= 2 })
 }
 
-// settings are the default ones, with a loopback port for everything. Only the peers' orders ports will answer.
+// statedCapacity is more than any validator has, so that the cores are the limit and the budget is not.
+const statedCapacity = 8_000_000
+
+// settings are the default ones, but for the capacity, with a loopback port for everything. Only the peers' orders ports will answer.
 func (b *bench) settings(indexURL string) (config.Config, error) {
 	var failures error
 	take := func() string {
@@ -74,6 +77,7 @@ func (b *bench) settings(indexURL string) (config.Config, error) {
 	}
 	c := config.Default()
 	c.Prices.Settings = feed.Trusting(indexURL)
+	c.Gossip.Capacity = statedCapacity
 	for range Validators {
 		c.Peers = append(c.Peers, config.Peer{Consensus: take(), Control: take(), Orders: take()})
 	}

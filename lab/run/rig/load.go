@@ -2,13 +2,11 @@ package rig
 
 import (
 	"context"
-	"crypto/ed25519"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -17,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -24,7 +23,7 @@ const (
 	// The requests of each tick are signed together, as one round.
 	tick = 5 * time.Millisecond
 	// mostAhead is how long before it is due a round may be signed.
-	mostAhead = 40 * time.Second
+	mostAhead = 60 * time.Second
 )
 
 // A load turns a workload's messages into signed requests, and hands each to its lane when it is due.
@@ -38,73 +37,82 @@ type load struct {
 	begin, zero time.Time   // of the preload, and of the workload
 	height      unit.Height // at begin
 
+	spareActions chan []envelope.Action // the room of rounds that have been signed
+
 	lateness atomic.Int64 // the most milliseconds by which a round has been late
 }
 
-// A request is one envelope, before and after it is signed.
+// A request is one envelope, before and after it is signed. It has no pointer, so the collector skips the millions that wait.
 type request struct {
-	account int
+	account int32
+	count   uint8  // of its actions
+	size    uint16 // of its encoding
 	nonce   unit.ID
-	actions []envelope.Action // nil once it is signed, since the rounds that wait would take gigabytes
-	count   int               // of its actions
-	raw     []byte
 }
 
 type round struct {
 	due      time.Time
 	requests []request
-	signed   chan struct{} // closed when they are
+	actions  []envelope.Action // of all the requests, until they are signed
+	encoded  []byte            // of all the requests, once they are
+	signed   chan struct{}     // closed when they are
 }
 
 // send plays the whole workload, unless ctx ends first.
-func (l *load) send(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	toSign, toPush := make(chan *round, mostAhead/tick), make(chan *round, mostAhead/tick)
-	keys := make([]func() ed25519.PrivateKey, len(l.workload.Population)+1)
-	for i := range keys {
-		keys[i] = sync.OnceValue(func() ed25519.PrivateKey { return keyring.Account(l.workload.Seed, i) })
+func (l *load) send(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	signers := runtime.GOMAXPROCS(0)
+	toSign, toPush := make(chan *round, signers), make(chan *round, mostAhead/tick)
+	l.spareActions = make(chan []envelope.Action, 4*signers)
+	traders := make([]atomic.Pointer[trader], len(l.workload.Population)+1)
+	for range signers {
+		running.Go(func() { l.sign(toSign, traders) })
 	}
-	for range max(runtime.GOMAXPROCS(0)-1, 1) {
-		group.Go(func() error { return l.sign(ctx, toSign, keys) })
-	}
-	group.Go(func() error {
+	running.Go(func() {
 		defer close(toSign)
 		defer close(toPush)
 		l.compose(func(r *round) bool {
 			select {
 			case toPush <- r:
-				toSign <- r // which has room, as toPush had
+				toSign <- r
 				return true
 			case <-ctx.Done():
 				return false
 			}
 		})
-		return nil
 	})
 	l.push(ctx, toPush)
-	return group.Wait()
+}
+
+func (l *load) newRound(due time.Time) *round {
+	r := &round{due: due, signed: make(chan struct{})}
+	select {
+	case r.actions = <-l.spareActions:
+	default:
+	}
+	return r
 }
 
 // compose yields a round for every tick.
 func (l *load) compose(yield func(*round) bool) {
 	nonces := make([]unit.ID, len(l.workload.Population)+1) // the next of each account
 	ids := []unit.ID{0}                                     // of the workload's orders, which it numbers from 1
-	current := &round{due: l.begin, signed: make(chan struct{})}
+	current := l.newRound(l.begin)
 	add := func(r workload.Request, at time.Time) bool {
 		for at.After(current.due) {
 			if !yield(current) {
 				return false
 			}
-			current = &round{due: current.due.Add(tick), signed: make(chan struct{})}
+			current = l.newRound(current.due.Add(tick))
 		}
-		q := request{account: r.Account, nonce: max(nonces[r.Account], unit.ID(unit.TimeOf(at))), count: len(r.Messages)}
+		q := request{account: int32(r.Account), nonce: max(nonces[r.Account], unit.ID(unit.TimeOf(at))), count: uint8(len(r.Messages))}
 		nonces[r.Account] = q.nonce + unit.ID(q.count)
-		q.actions = make([]envelope.Action, q.count)
 		for i, m := range r.Messages {
 			if m.Kind == workload.Cancel {
-				q.actions[i] = envelope.Action{Kind: envelope.Cancel, Target: ids[m.Order]}
+				current.actions = append(current.actions, envelope.Action{Kind: envelope.Cancel, Target: ids[m.Order]})
 			} else {
-				q.actions[i] = envelope.Action{Kind: envelope.Place, Order: l.orderOf(m)}
+				current.actions = append(current.actions, envelope.Action{Kind: envelope.Place, Order: l.orderOf(m)})
 				ids = append(ids, q.nonce+unit.ID(i))
 			}
 		}
@@ -137,20 +145,32 @@ func (l *load) orderOf(m workload.Message) envelope.Order {
 	}
 }
 
-func (l *load) sign(ctx context.Context, rounds <-chan *round, keys []func() ed25519.PrivateKey) error {
+func (l *load) sign(rounds <-chan *round, traders []atomic.Pointer[trader]) {
+	signer := newCarelessSigner()
+	var encoded []byte
 	for r := range rounds {
-		for i := 0; i < len(r.requests) && ctx.Err() == nil; i++ {
+		actions := r.actions
+		encoded = encoded[:0]
+		for i := range r.requests {
 			q := &r.requests[i]
-			key := keys[q.account]()
-			e, err := envelope.Sign(l.genesis.ChainID, key, unit.Key(key[ed25519.SeedSize:]).Address(), q.nonce, q.actions...)
-			if err != nil {
-				return err
+			t := traders[q.account].Load()
+			if t == nil {
+				t = newTrader(keyring.Account(l.workload.Seed, int(q.account)))
+				traders[q.account].Store(t)
 			}
-			q.raw, q.actions = e.Raw, nil
+			seal := envelope.Seal{Key: t.key, Signer: t.address, Account: t.address, Nonce: q.nonce, Count: q.count}
+			seal.Signature = signer.sign(t, seal.Message(l.genesis.ChainID, merkle.Of(actions[:q.count]).Root()))
+			before := len(encoded)
+			encoded = seal.AppendEnvelope(encoded, actions[:q.count])
+			q.size, actions = uint16(len(encoded)-before), actions[q.count:]
 		}
+		select {
+		case l.spareActions <- r.actions[:0]:
+		default:
+		}
+		r.actions, r.encoded = nil, slices.Clone(encoded)
 		close(r.signed)
 	}
-	return nil
 }
 
 // push gives each request to its account's lane. A lane seals every ticksPerSeal ticks, and the lanes take turns.
@@ -170,8 +190,9 @@ func (l *load) push(ctx context.Context, rounds <-chan *round) {
 		}
 		l.lateness.Store(max(l.lateness.Load(), time.Since(r.due).Milliseconds()))
 		for _, q := range r.requests {
-			lane := lanes[q.account%len(lanes)]
-			lane.waiting = append(lane.waiting, q)
+			lane := lanes[int(q.account)%len(lanes)]
+			lane.waiting = append(lane.waiting, envelope.Envelope{Raw: r.encoded[:q.size], Actions: blankActions[:q.count]})
+			r.encoded = r.encoded[q.size:]
 		}
 		for i := ticks % ticksPerSeal; i < len(lanes); i += ticksPerSeal {
 			lanes[i].seal()

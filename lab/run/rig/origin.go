@@ -26,7 +26,7 @@ type origin struct {
 	mesh    *mesh.Mesh
 	key     ed25519.PrivateKey
 	header  lane.Header // of its last batch, but for Previous
-	waiting []request
+	waiting []envelope.Envelope
 	seals   int
 	work    unit.Work // since its last report
 }
@@ -48,9 +48,10 @@ func (o *origin) seal() {
 		contents.Report = o.report()
 	}
 	work := 0
-	for _, q := range o.waiting {
-		contents.Envelopes = append(contents.Envelopes, &envelope.Envelope{Raw: q.raw, Actions: blankActions[:q.count]})
-		if work += 1 + q.count + len(q.raw)/lane.BytesPerWork; work >= fullBatch {
+	for i := range o.waiting {
+		e := &o.waiting[i]
+		contents.Envelopes = append(contents.Envelopes, e)
+		if work += 1 + len(e.Actions) + len(e.Raw)/lane.BytesPerWork; work >= fullBatch {
 			o.push(&contents)
 			contents, work = lane.Contents{}, 0
 		}

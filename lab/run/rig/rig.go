@@ -13,13 +13,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/run/network"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Validators is how many the workload must have: the one that is measured, and a lane for each of the others.
@@ -35,6 +35,7 @@ type Config struct {
 	Cores    network.Cores // the validator's own, if any
 	Dir      string        // for its home, its log and the profiles
 	Preload  float64       // orders a second
+	Lead     time.Duration // for which it signs ahead before it sends anything
 	Out      io.Writer
 }
 
@@ -55,7 +56,7 @@ func Check(w *workload.Workload) error {
 }
 
 // Run plays the workload, and prints the figures of each measured phase and a table of their stages.
-// It returns an error at the first measured phase that the validator does not carry.
+// It returns an error if the validator does not carry one of them.
 func Run(ctx context.Context, c Config) error {
 	w := c.Workload
 	g, err := network.Genesis(w, time.Now())
@@ -79,21 +80,24 @@ func Run(ctx context.Context, c Config) error {
 	}
 
 	preloadTime := time.Duration(float64(w.Book.RestingOrders) / c.Preload * float64(time.Second))
-	load := &load{workload: w, genesis: g, index: index, peers: b.peers, height: height, preloadRate: c.Preload, begin: time.Now()}
+	load := &load{workload: w, genesis: g, index: index, peers: b.peers, preloadRate: c.Preload, begin: time.Now().Add(c.Lead)}
+	load.height = height + unit.Height(c.Lead/g.Rules.BlockInterval.Duration())
 	load.zero = load.begin.Add(preloadTime + time.Second)
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return load.send(ctx) })
+	var sending sync.WaitGroup
+	sending.Go(func() { load.send(ctx) })
 	go index.Play(ctx, load.zero) // It fails only when ctx ends.
 	err = measure(ctx, c, b, load)
 	stop()
-	return errors.Join(group.Wait(), err)
+	sending.Wait()
+	return err
 }
 
 func measure(ctx context.Context, c Config, b *bench, load *load) error {
 	var columns []Column
+	var misses []error
 	defer func() { PrintStages(c.Out, columns) }()
 	for i, phase := range c.Workload.Phases {
 		if !phase.Measure {
@@ -120,8 +124,8 @@ func measure(ctx context.Context, c Config, b *bench, load *load) error {
 		}
 		columns = append(columns, column)
 		if outcomes := span.rate("halyard_outcomes_total"); outcomes < leastCarried*phase.Flow.Rate {
-			return fmt.Errorf("%s was not carried: %.0f outcomes a second", name, outcomes)
+			misses = append(misses, fmt.Errorf("%s was not carried: %.0f outcomes a second", name, outcomes))
 		}
 	}
-	return nil
+	return errors.Join(misses...)
 }
