@@ -54,5 +54,5 @@ func (o *outbox) parcelsByID(now time.Time) map[unit.ID]*parcel {
 
 // isWith reports whether that validator has received the parcel, or has yet to answer its offer.
 func (p *parcel) isWith(validator int) bool {
-	return (p.inFlight || !p.awaitedBy.IsZero()) && p.offeredTo() == validator
+	return (p.inFlight || !p.awaitedBy.IsZero() && !p.isInDoubt()) && p.offeredTo() == validator
 }

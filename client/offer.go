@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
 // dispatch sends what the outbox says is due, for the Client's life. It waits for no
@@ -72,6 +73,7 @@ var errDoubted = errors.New("it refused an envelope that another validator took,
 func (c *Client) takeDue() (offers []offer, next time.Time) {
 	c.tickets.mu.Lock()
 	defer c.tickets.mu.Unlock()
+	c.outbox.follow(int(c.preferred.Load()), time.Now())
 	due, next := c.outbox.take(time.Now())
 	for _, index := range c.outbox.takeDoubted(int(c.preferred.Load()), time.Now()) {
 		c.demote(index, errDoubted)
@@ -152,10 +154,12 @@ func (c *Client) answered(o offer, receipts Receipts, err error) {
 		c.leaveSlow(o.to)
 	}
 	blamesValidator := func(err error) bool { return err != nil && !blamesRequest(err) }
-	if i := slices.IndexFunc(receipts.Refusals, blamesValidator); i >= 0 {
-		c.demote(o.to, receipts.Refusals[i])
-	}
 	c.updateOutbox(func(now time.Time) {
+		if i := slices.IndexFunc(receipts.Refusals, blamesValidator); i >= 0 && c.preferred.Load() == int64(o.to) {
+			if reason := receipts.Refusals[i]; !saysBusy(refusal.CodeOf(reason)) || c.outbox.mayLeaveBusy(now) {
+				c.demote(o.to, reason)
+			}
+		}
 		for i, p := range o.parcels {
 			c.outbox.answered(p, receipts.Refusals[i], now)
 		}

@@ -42,7 +42,7 @@ type parcel struct {
 	failure  error // the newest
 	blamers  []int // the validators that have blamed the envelope or its account since its last receipt, in order
 
-	// awaitedBy is when a block should have taken it. It is zero unless the newest offer got a receipt.
+	// awaitedBy is when a block should have taken it. It is zero unless the newest offer got a receipt, or left it in doubt.
 	awaitedBy time.Time
 	// mayHaveArrived is set once an offer was received or got no answer. From then on, "replayed" is good news.
 	mayHaveArrived bool
@@ -79,6 +79,8 @@ type outbox struct {
 
 	doubted   []int     // the blamers of parcels that have since been received elsewhere, or given up
 	doubtedAt time.Time // when takeDoubted last gave any
+
+	movesEarnedAt time.Time // when mayLeaveBusy will have earned back all the moves that it has allowed
 }
 
 // add issues an envelope's tickets, and makes it due.
@@ -492,6 +494,9 @@ func (o *outbox) busy(p *parcel, code refusal.Code, now time.Time) {
 	switch {
 	case code == refusal.PlacementsShed && p.has((*Ticket).replaces):
 		p.due = now.Add(o.config.Patience) // by then a block should have cancelled the old order
+	case code == refusal.UnknownOutcome && p.isUrgent(): // It waits as if it were received, unless the client moves.
+		p.awaitedBy = now.Add(o.config.Patience)
+		p.due = p.awaitedBy
 	case code != refusal.PlacementsShed && p.isUrgent():
 		p.due = now.Add(cancelPause(p.failures))
 	default:

@@ -55,7 +55,7 @@ export interface Parcel {
   failure?: unknown;
   /** The validators that have blamed the envelope or its account since its last receipt, in order. */
   blamers: Set<number>;
-  /** When a block should have taken it, if the newest offer got a receipt. */
+  /** When a block should have taken it, if the newest offer got a receipt, or left it in doubt. */
   awaitedBy?: Time;
   /** An offer was received or got no answer. From then on, "replayed" is good news. */
   mayHaveArrived: boolean;
@@ -78,9 +78,13 @@ export interface OutboxOptions {
 const isUrgent = (p: Parcel) => p.entries.some((entry) => cancels(entry) || replaces(entry));
 const backsOff = (p: Parcel) => p.entries.some(places) && !isUrgent(p);
 const onlyCancels = (p: Parcel) => p.envelope.actions.every((action) => cancels({ action }));
-/** Whether that validator has received the parcel, or has yet to answer its offer. */
-const isWith = (p: Parcel, validator: number) => (p.inFlight || p.awaitedBy !== undefined) && p.tried.at(-1) === validator;
 const codeOf = (error: unknown) => (error instanceof Refusal ? error.code : "");
+export const saysBusy = (error: unknown) => BUSY.includes(codeOf(error));
+/** Whether the newest offer's validator may well be carrying the parcel's cancels, but could not vouch for them. */
+const isInDoubt = (p: Parcel) => codeOf(p.failure) === "unknown_outcome" && p.awaitedBy !== undefined;
+/** Whether that validator has received the parcel, or has yet to answer its offer. */
+const isWith = (p: Parcel, validator: number) =>
+  (p.inFlight || (p.awaitedBy !== undefined && !isInDoubt(p))) && p.tried.at(-1) === validator;
 
 /** From half of a time to one and a half times it, so that clients that were refused together come back apart. */
 const jittered = (time: Time) => time * (0.5 + Math.random());
@@ -130,6 +134,8 @@ export class Outbox {
   readonly #doubted: number[] = [];
   /** When `takeDoubted` last gave any. */
   #doubtedAt: Time = -Infinity;
+  /** When `mayLeaveBusy` will have earned back all the moves that it has allowed. */
+  #movesEarnedAt: Time = -Infinity;
 
   constructor(
     private readonly signer: Signer,
@@ -202,6 +208,26 @@ export class Outbox {
     if (!doubted.includes(preferred) || now - this.#doubtedAt < SLOW_PAUSE_MS * MILLISECOND) return [];
     this.#doubtedAt = now;
     return doubted;
+  }
+
+  /**
+   * Whether to move on from the preferred validator, which has said that it is busy. It may be alone in that, and only trying
+   * others can show it. So this allows PROMPT_TRIES moves at once, and earns one more in each SLOW_PAUSE_MS.
+   */
+  mayLeaveBusy(now: Time): boolean {
+    const earning = SLOW_PAUSE_MS * MILLISECOND;
+    if (this.#movesEarnedAt - now > (PROMPT_TRIES - 1) * earning) return false;
+    this.#movesEarnedAt = Math.max(this.#movesEarnedAt, now) + earning;
+    return true;
+  }
+
+  /** Makes due the parcels in doubt that the preferred validator has not had. */
+  follow(preferred: number, now: Time): void {
+    for (const p of this.#parcels) {
+      if (p.inFlight || !isInDoubt(p) || p.tried.includes(preferred)) continue;
+      p.due = now;
+      p.awaitedBy = undefined;
+    }
   }
 
   /** Makes due the envelopes that a block with that time should have taken. */
@@ -311,7 +337,7 @@ export class Outbox {
       p.mayHaveActed ||= p.refusals === 0;
     }
 
-    if (BUSY.includes(codeOf(error))) {
+    if (saysBusy(error)) {
       this.#busy(p, now);
     } else if (blamesRequest(error)) {
       p.refusals++;
@@ -330,6 +356,7 @@ export class Outbox {
     this.#quietUntil += step;
     this.#retryAt += step;
     this.#doubtedAt += step;
+    this.#movesEarnedAt += step;
     for (const p of this.#parcels) {
       p.deadline += step;
       p.due += step;
@@ -366,6 +393,10 @@ export class Outbox {
     }
     // A validator says this in place of placements_shed, if it cannot vouch for the cancel.
     if (codeOf(p.failure) === "unknown_outcome") for (const entry of p.entries.filter(replaces)) entry.shed = true;
+    if (codeOf(p.failure) === "unknown_outcome" && isUrgent(p)) {
+      p.due = p.awaitedBy = now + this.options.patience; // It waits as if it were received, unless the client moves.
+      return;
+    }
     if (codeOf(p.failure) !== "placements_shed") {
       p.due = now + (isUrgent(p) ? cancelPause(p.failures) : jittered(FIRST_BACKOFF));
       return;

@@ -7,7 +7,7 @@ import { blamesRequest, HalyardError, malformed } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
 import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
-import { Outbox, type Parcel } from "./outbox.js";
+import { Outbox, type Parcel, saysBusy } from "./outbox.js";
 import { checkPayeeOf } from "./payee.js";
 import type { Pool } from "./pool.js";
 import { twapLifetimeMs } from "./twap.js";
@@ -247,6 +247,7 @@ export class Sender {
     clearTimeout(this.#timer);
     if (pool.ended) return;
     const now = pool.now();
+    this.#outbox.follow(pool.conns.indexOf(pool.preferred), now);
     const { due, next } = this.#outbox.take(now);
     if (next < Infinity) this.#timer = setTimeout(() => this.#dispatch(), Math.ceil((next - now) / 1000));
 
@@ -279,7 +280,9 @@ export class Sender {
     for (const [i, parcel] of parcels.entries()) this.#outbox.answered(parcel, answers[i], pool.now());
 
     if (pool.demoteIfSlow(conn) && this.#session?.conn === conn) this.#session.leave(new Error("it says that it is slow"));
-    if (answers.some((answer) => answer !== undefined && !blamesRequest(answer))) pool.demote(conn);
+    const fault = answers.find((answer) => answer !== undefined && !blamesRequest(answer));
+    if (fault !== undefined && conn === pool.preferred && (!saysBusy(fault) || this.#outbox.mayLeaveBusy(pool.now())))
+      pool.demote(conn);
     const reason = answers.find((answer) => answer !== undefined);
     const rounds = Math.floor((failures + 1) / pool.conns.length);
     if (reason !== undefined) pool.options.onFailover?.({ endpoint: conn.endpoint, reason, rounds });

@@ -420,3 +420,41 @@ test("a resend is a backup only while the first may be on its way", () => {
     );
   }
 });
+
+/** Cancels ten orders a second while no block comes. It gives the validators that got the offers which were no backups. */
+function requote(cancels: number, hasDoubt: (validator: number) => boolean): number[] {
+  const r = new Rehearsal();
+  const outbox = new Outbox(r.signer, r.tracker, { rules, validators: 60, patience: 2 * SECOND, staleAfter: 5 * SECOND });
+  const offers = [];
+  let preferred = 0;
+  for (let order = 1; order <= cancels; order++, r.now += SECOND / 10) {
+    outbox.add(r.signer.sign([{ kind: "cancel", order }], r.now), r.now);
+    for (;;) {
+      outbox.follow(preferred, r.now);
+      const { due } = outbox.take(r.now);
+      if (due.length === 0) break;
+      for (const parcel of due) {
+        const to = outbox.choose(parcel, preferred);
+        if (!outbox.isBackup(parcel)) offers.push(to);
+        if (hasDoubt(to) && to === preferred && outbox.mayLeaveBusy(r.now)) preferred++;
+        outbox.answered(parcel, hasDoubt(to) ? new Refusal({ code: "unknown_outcome" }) : undefined, r.now);
+      }
+    }
+  }
+  return offers;
+}
+
+test("a slow network gets each cancel about once", () => {
+  assert.deepEqual(
+    requote(80, () => true),
+    [0, 1, 2, ...Array(80).fill(3)],
+  );
+});
+
+test("a cancel in doubt reaches a good validator at once, and a client that has stayed moves later", () => {
+  assert.deepEqual(
+    requote(1, (validator) => validator < 3),
+    [0, 1, 2, 3],
+  );
+  assert.equal(requote(120, (validator) => validator < 4).at(-1), 4);
+});

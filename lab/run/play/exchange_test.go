@@ -39,6 +39,7 @@ type toyChain struct {
 	t       *testing.T
 	genesis *genesis.Genesis
 	key     cmted25519.PrivKey
+	halted  atomic.Bool
 
 	mu      sync.Mutex
 	taken   map[block.Party]envelope.Action // by account and ID
@@ -59,7 +60,9 @@ func newToyChain(t *testing.T, seed int64, g genesis.Genesis) *toyChain {
 	var running sync.WaitGroup
 	running.Go(func() {
 		for watch.Sleep(t.Context(), 50*time.Millisecond) == nil {
-			c.commit()
+			if !c.halted.Load() {
+				c.commit()
+			}
 		}
 	})
 	t.Cleanup(running.Wait)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -58,11 +59,30 @@ func (p *Player) tend(a *account, now time.Time) {
 	switch limit := p.Workload.Clients.Failover; {
 	case down:
 		p.failOver(a, record.ConnectionFailed, now, now)
+	case now.Before(a.excusedUntil):
 	case len(a.takers) > 0 && now.Sub(a.takers[0].since) >= limit:
-		p.failOver(a, record.TakerUnanswered, a.takers[0].since.Add(limit), now)
+		_, cut := p.prover.head()
+		if chainIsSlow := !cut.Clock().After(a.takers[0].since); !chainIsSlow || !p.excuse(a, now) {
+			p.failOver(a, record.TakerUnanswered, a.takers[0].since.Add(limit), now)
+		}
 	case p.reads(a) && now.Sub(a.heard) >= limit:
-		p.failOver(a, record.NoBlocks, a.heard.Add(limit), now)
+		height, _ := p.prover.head()
+		if chainIsSlow := height < a.places[fillFeed].next; !chainIsSlow || !p.excuse(a, now) {
+			p.failOver(a, record.NoBlocks, a.heard.Add(limit), now)
+		}
 	}
+}
+
+// excuse keeps an account with its validator for a while, since no other is known to have done better. The shipped clients
+// do so once they have asked another. Here one account in each failover_ms is not excused, and its move stands for those questions.
+func (p *Player) excuse(a *account, now time.Time) bool {
+	limit := p.Workload.Clients.Failover
+	if now.Sub(p.scouted) >= limit {
+		p.scouted = now
+		return false
+	}
+	a.excusedUntil = now.Add(limit / 2)
+	return true
 }
 
 func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
@@ -109,10 +129,10 @@ func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (re
 	return resent
 }
 
-// remember keeps r for resending, and forgets what is too old for that.
+// remember keeps r for resending, and forgets what the shipped clients would call stale.
 func (p *Player) remember(r *request) {
 	const noticedWithin = time.Second
-	a, oldest := r.account, r.sent.Add(-p.Workload.Clients.Failover-noticedWithin)
+	a, oldest := r.account, r.sent.Add(-max(p.Workload.Clients.Failover+noticedWithin, client.DefaultStaleAfter))
 	for len(a.recent) > 0 && a.recent[0].sent.Before(oldest) {
 		a.recent = a.recent[1:]
 	}

@@ -109,7 +109,8 @@ type Player struct {
 	replays  reservoir
 	progress Progress
 	lures    []lure
-	liars    []int // those of all the lures, past and to come
+	liars    []int     // those of all the lures, past and to come
+	scouted  time.Time // when an account last moved though the chain was slow
 }
 
 // An account is one of the workload's accounts, with its client's state.
@@ -131,7 +132,8 @@ type account struct {
 	places [feeds]place
 	visit  *visit // nil unless it is a visitor, and connected
 
-	leftAsSlow map[unit.Validator]time.Time
+	leftAsSlow   map[unit.Validator]time.Time
+	excusedUntil time.Time // see excuse
 }
 
 // New connects every account to its validators.

@@ -244,6 +244,27 @@ func TestClientsLeaveASilentValidator(t *testing.T) {
 	r.checkFills()
 }
 
+func TestClientsStayWhereTheyAreInAHalt(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.must(r.Preload(r.Context()))
+	r.chain.halted.Store(true)
+	r.locked(func() { r.progress.Running = true })
+	last := unit.Height(0)
+	for _, ok := r.chain.block(uint64(last + 1)); ok; _, ok = r.chain.block(uint64(last + 1)) {
+		last++
+	}
+	r.locked(func() {
+		moves, later := r.progress.Failovers, time.Now().Add(time.Hour)
+		for _, a := range r.accounts {
+			a.places[fillFeed].next = last + 2 // as if each had the last block
+			r.tend(a, later)
+		}
+		if moves = r.progress.Failovers - moves; moves != 1 {
+			t.Errorf("%d of %d accounts moved", moves, len(r.accounts))
+		}
+	})
+}
+
 func TestClientsLeaveASlowValidatorAndResendWhatItRefused(t *testing.T) {
 	r := newRig(t, patientClients)
 	r.play(func() {
