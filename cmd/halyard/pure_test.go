@@ -30,6 +30,7 @@ var harmlessNames = map[string][]string{
 var excused = map[string][]string{
 	"protocol/ecrecover":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 	"internal/core/offheap": {"syscall"},                                             // maps anonymous memory
+	"protocol/sha256x16":    {"golang.org/x/sys/cpu"},                                // which way to compute
 	"protocol/signature":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 	"protocol/textfile": { // decoders; it sorts the keys of its one map
 		"encoding", "maps", "reflect", "golang.org/x/text/encoding/unicode", "golang.org/x/text/transform",

@@ -1,6 +1,8 @@
 package envelope
 
 import (
+	"cmp"
+
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -8,15 +10,32 @@ import (
 )
 
 // Decode reads an envelope, which keeps raw. Its errors are refusals.
-func Decode(raw []byte) (*Envelope, error) { return new(Decoder).Decode(raw) }
+func Decode(raw []byte) (*Envelope, error) {
+	var d Decoder
+	e, err := d.Read(raw)
+	if err = cmp.Or(err, d.Finish()); err != nil {
+		return nil, err
+	}
+	return e, nil
+}
 
-// A Decoder reads envelopes that will all be dropped together. They share their
-// memory, which spares the garbage collector three objects for each.
+// A Decoder reads envelopes that will all be dropped together. They share their memory, which spares the
+// garbage collector three objects for each, and their hashes are taken side by side. The zero Decoder is ready for use.
 type Decoder struct {
 	reader    wire.Reader
 	envelopes []Envelope
 	actions   []Action
 	nodes     []unit.Hash
+
+	forest     *merkle.Forest // nil until the first Read
+	unfinished []*unfinished
+	room       []unfinished
+}
+
+// unfinished is an envelope that waits for its hashes.
+type unfinished struct {
+	*Envelope
+	ofKey, ofRaw [32]byte
 }
 
 // NewDecoder has room for about so many envelopes, of which so many are requests, with so much
@@ -26,9 +45,11 @@ func NewDecoder(envelopes, requests, weight int) *Decoder {
 	native := envelopes - requests
 	actions := max(weight-requests*RequestWeight, 0) * native / max(envelopes, 1)
 	return &Decoder{
-		envelopes: make([]Envelope, envelopes),
-		actions:   make([]Action, actions),
-		nodes:     make([]unit.Hash, max(2*actions-native/2, 0)),
+		envelopes:  make([]Envelope, envelopes),
+		unfinished: make([]*unfinished, 0, envelopes),
+		room:       make([]unfinished, envelopes),
+		actions:    make([]Action, actions),
+		nodes:      make([]unit.Hash, max(2*actions-native/2, 0)),
 	}
 }
 
@@ -45,24 +66,55 @@ func take[T any](room *[]T, n int) []T {
 	return taken
 }
 
-// Decode is the function of that name.
-func (d *Decoder) Decode(raw []byte) (*Envelope, error) {
+// Read is Decode, but the envelope must not be used until Finish has returned nil.
+func (d *Decoder) Read(raw []byte) (*Envelope, error) {
 	if len(raw) > MaxBytes {
 		return nil, refusal.Errorf(refusal.TooLarge, "envelope of %d bytes; send at most %d", len(raw), MaxBytes)
 	}
+	if d.forest == nil {
+		d.forest = merkle.NewForest()
+	}
 	e, r := &take(&d.envelopes, 1)[0], &d.reader
 	e.Raw, *r = raw, *wire.NewReader(raw)
-	if e.Seal.read(r); e.Request != nil {
+	if e.Seal.readUnnamed(r); e.Request != nil {
 		e.Actions = e.Request.actions
 		e.NeedsProtocol2 = e.Request.Slot != NoSlot || e.IsSalted()
 	} else {
 		d.readActions(e, r)
 	}
 	if err := r.Close(); err != nil {
-		return nil, refusal.Errorf(refusal.Malformed, "envelope is %v", err)
+		return nil, malformed(err)
 	}
-	e.Fingerprint = unit.FingerprintOf(raw)
+	u := &take(&d.room, 1)[0]
+	u.Envelope = e
+	d.unfinished = append(d.unfinished, u)
+	d.forest.Hashes.Add(&u.ofRaw, raw)
+	if e.Request == nil {
+		d.forest.Hashes.Add(&u.ofKey, e.Key[:])
+	}
 	return e, nil
+}
+
+func malformed(err error) error { return refusal.Errorf(refusal.Malformed, "envelope is %v", err) }
+
+// Finish completes the envelopes that have been read. It fails if their hashes show one to be malformed.
+func (d *Decoder) Finish() error {
+	if d.forest == nil {
+		return nil
+	}
+	d.forest.Finish()
+	var r wire.Reader
+	for _, u := range d.unfinished {
+		u.Fingerprint = unit.Fingerprint(u.ofRaw[:])
+		if u.Request == nil {
+			u.name(&r, unit.Address(u.ofKey[:]), u.Raw[0])
+		}
+	}
+	d.forest, d.unfinished = nil, nil
+	if err := r.Err(); err != nil {
+		return malformed(err)
+	}
+	return nil
 }
 
 func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
@@ -71,23 +123,28 @@ func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
 		r.Fail("cut short")
 	}
 	e.Actions = take(&d.actions, count)
+	nodes := take(&d.nodes, merkle.Size(count))
+	e.Tree = d.forest.Plant(nodes, count)
 	var ladder ladderReader
-	e.Tree = merkle.BuildIn(take(&d.nodes, merkle.Size(count)), count, func(i int) unit.Hash {
+	for i := range e.Actions {
+		a := &e.Actions[i]
 		if i < ladder.end {
-			return ladder.readLevel(r, e.Actions, i)
+			ladder.readLevel(r, a)
+			var stack [64]byte
+			d.forest.AddLeaf(&nodes[i], a.Append(stack[:0]))
+			continue
 		}
 		before := r.Rest()
-		e.Actions[i].Read(r)
-		e.NeedsProtocol2 = e.NeedsProtocol2 || e.Actions[i].Kind.needsProtocol2()
-		if e.Actions[i].Kind == Decree && count > 1 {
+		a.Read(r)
+		e.NeedsProtocol2 = e.NeedsProtocol2 || a.Kind.needsProtocol2()
+		if a.Kind == Decree && count > 1 {
 			r.Fail("a decree must be alone in its envelope")
 		}
-		leaf := merkle.Leaf(before[:len(before)-len(r.Rest())])
+		d.forest.AddLeaf(&nodes[i], before[:len(before)-len(r.Rest())])
 		if e.NeedsProtocol2 {
 			ladder.follow(r, e.Actions, i)
 		}
-		return leaf
-	})
+	}
 	if err := checkBrackets(e.Actions); err != nil {
 		r.Fail("%v", err)
 	}

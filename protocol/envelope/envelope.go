@@ -81,21 +81,33 @@ func (s *Seal) append(b []byte) []byte {
 }
 
 func (s *Seal) read(r *wire.Reader) {
+	if form := s.readUnnamed(r); form != eip712Request {
+		s.name(r, s.Key.Address(), form)
+	}
+}
+
+// name sets what takes the hash of the key to know.
+func (s *Seal) name(r *wire.Reader, signer unit.Address, form uint8) {
+	s.Signer = signer
+	if form == ed25519Own {
+		s.Account = signer
+	} else if s.Account == signer {
+		r.Fail("the key's own account is spelled out")
+	}
+}
+
+// readUnnamed is read, but leaves the rest to name unless s is of a Request.
+func (s *Seal) readUnnamed(r *wire.Reader) (form uint8) {
 	whole := r.Rest()
-	form := wire.Uint[uint8](r)
-	if form == eip712Request {
+	if form = wire.Uint[uint8](r); form == eip712Request {
 		s.readRequest(r, whole)
-		return
+		return form
 	}
 	r.Fill(s.Key[:])
-	s.Signer = s.Key.Address()
 	switch form {
 	case ed25519Own:
-		s.Account = s.Signer
 	case ed25519Delegated:
-		if r.Fill(s.Account[:]); s.Account == s.Signer {
-			r.Fail("the key's own account is spelled out")
-		}
+		r.Fill(s.Account[:])
 	default:
 		r.Fail("unknown envelope form %d", form)
 	}
@@ -104,6 +116,7 @@ func (s *Seal) read(r *wire.Reader) {
 		r.Fail("no actions")
 	}
 	r.Fill(s.Signature[:])
+	return form
 }
 
 // Envelope is a decoded envelope. It is immutable.

@@ -2,7 +2,6 @@ package envelope
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -60,16 +59,13 @@ func (l *ladderReader) follow(r *wire.Reader, actions []Action, i int) {
 	}
 }
 
-// readLevel decodes action i, and returns its leaf.
-func (l *ladderReader) readLevel(r *wire.Reader, actions []Action, i int) unit.Hash {
+func (l *ladderReader) readLevel(r *wire.Reader, a *Action) {
 	if l.level.Price += wire.Int[unit.Ticks](r); l.level.Price < 0 { // as it also is after an overflow
 		r.Fail("a level's price is out of range")
 	}
 	sizeAndSide := wire.Uint[uint64](r)
 	l.level.Size, l.level.Side = unit.Lots(sizeAndSide>>1), unit.Side(sizeAndSide&1)
-	actions[i] = Action{Kind: Place, Order: l.level}
-	var stack [64]byte
-	return merkle.Leaf(actions[i].Append(stack[:0]))
+	*a = Action{Kind: Place, Order: l.level}
 }
 
 // Protection has the book pull all of an account's quotes once they have filled Limit within one Window. It then takes

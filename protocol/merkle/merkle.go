@@ -8,6 +8,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// The first byte of what is hashed tells a leaf from a parent.
+const leafTag, parentTag = 0, 1
+
 // Leaf hashes one item.
 func Leaf(item []byte) unit.Hash {
 	var stack [256]byte // keeps small items off the heap
@@ -20,14 +23,14 @@ func Leaf(item []byte) unit.Hash {
 // largeLeaf copies nothing, since an item may be a whole chunk of a checkpoint.
 func largeLeaf(item []byte) (leaf unit.Hash) {
 	h := sha256.New()
-	h.Write([]byte{0})
+	h.Write([]byte{leafTag})
 	h.Write(item)
 	h.Sum(leaf[:0])
 	return leaf
 }
 
 func parent(left, right *unit.Hash) unit.Hash {
-	b := [1 + 2*len(left)]byte{0: 1}
+	b := [1 + 2*len(left)]byte{0: parentTag}
 	copy(b[1:], left[:])
 	copy(b[1+len(left):], right[:])
 	return unit.Sum(b[:])
@@ -55,21 +58,12 @@ func Size(n int) int {
 
 // BuildIn is Build in room for Size(n) hashes, which the tree keeps.
 func BuildIn(room []unit.Hash, n int, leaf func(i int) unit.Hash) Tree {
-	nodes := room[:n]
-	for i := range nodes {
-		nodes[i] = leaf(i)
+	for i := range room[:n] {
+		room[i] = leaf(i)
 	}
-	for level := nodes; len(level) > 1; {
-		start := len(nodes)
-		for i := 0; i+1 < len(level); i += 2 {
-			nodes = append(nodes, parent(&level[i], &level[i+1]))
-		}
-		if len(level)%2 == 1 {
-			nodes = append(nodes, level[len(level)-1])
-		}
-		level = nodes[start:]
-	}
-	return Tree{n, nodes}
+	f := NewForest()
+	defer f.Finish()
+	return f.Plant(room, n)
 }
 
 // Of makes the tree whose leaves are the encodings of items.
@@ -77,8 +71,14 @@ func Of[T any, P interface {
 	*T
 	Append([]byte) []byte
 }](items []T) Tree {
-	var buf []byte
-	return Build(len(items), func(i int) unit.Hash { return LeafOf(P(&items[i]), &buf) })
+	f, room := NewForest(), make([]unit.Hash, Size(len(items)))
+	defer f.Finish()
+	var encoding []byte
+	for i := range items {
+		encoding = P(&items[i]).Append(encoding[:0])
+		f.AddLeaf(&room[i], encoding)
+	}
+	return f.Plant(room, len(items))
 }
 
 // LeafOf is the Leaf of an item's encoding. It overwrites scratch, which spares copying a long item.

@@ -9,6 +9,7 @@ import (
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
+	"github.com/halyard-exchange/halyard/protocol/sha256x16"
 	"github.com/halyard-exchange/halyard/protocol/signature/internal/sha512x8"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -64,6 +65,7 @@ func (c *equation) s() *[32]byte { return (*[32]byte)(c.signature[32:]) }
 type sum struct {
 	unhashed       sha512x8.Group      // first, so that its vectors are aligned
 	unhashedPlaces [sha512x8.Width]int // in equations
+	fingerprints   sha256x16.Group
 
 	equations []equation
 	open      []*equation // those that have yet to be checked
@@ -130,7 +132,7 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	}
 	if b.Memory != nil {
 		b.hashChallenges()
-		takeFingerprints(b.equations)
+		b.takeFingerprints()
 		b.Memory.recall(b.equations)
 	}
 	b.checkWallets()

@@ -25,21 +25,18 @@ type Memory struct {
 
 type fingerprint [sha256.Size]byte
 
-// fingerprintOf takes the hash of R, the key and the message, and adds s.
-func fingerprintOf(challenge *[sha512.Size]byte, sig *Signature) fingerprint {
-	var all [sha512.Size + 32]byte
-	copy(all[:], challenge[:])
-	copy(all[len(challenge):], sig[32:])
-	return sha256.Sum256(all[:])
-}
-
-// takeFingerprints gives one to each ed25519 signature. A wallet's has had its own since it was added.
-func takeFingerprints(equations []equation) {
-	for i := range equations {
-		if c := &equations[i]; c.scheme == ed25519Scheme {
-			c.fingerprint = fingerprintOf(&c.challenge, &c.signature)
+// takeFingerprints gives one to each ed25519 signature: it hashes s with the hash of R, the key and the message.
+// A wallet's has had its own since it was added.
+func (s *sum) takeFingerprints() {
+	for i := range s.equations {
+		if c := &s.equations[i]; c.scheme == ed25519Scheme {
+			var all [sha512.Size + 32]byte
+			copy(all[:], c.challenge[:])
+			copy(all[sha512.Size:], c.s()[:])
+			s.fingerprints.Add((*[sha256.Size]byte)(&c.fingerprint), all[:])
 		}
 	}
+	s.fingerprints.Flush()
 }
 
 func (m *Memory) slotOf(f *fingerprint) *fingerprint {

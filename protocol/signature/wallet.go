@@ -103,7 +103,7 @@ func (w *walletClaims) dropVouched(equations []equation) {
 	w.places = w.places[:left]
 }
 
-// fingerprintOfClaim hashes more bytes than fingerprintOf does, so the two never agree.
+// fingerprintOfClaim hashes more bytes than takeFingerprints does, so the two never agree.
 func fingerprintOfClaim(c *ecrecover.Claim) fingerprint {
 	all := make([]byte, 0, len(c.Digest)+len(c.Signature)+len(c.Signer))
 	all = append(all, c.Digest[:]...)

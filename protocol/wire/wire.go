@@ -147,6 +147,11 @@ func (r *Reader) take(n int) []byte {
 }
 
 func (r *Reader) varint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		n := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(n)
+	}
 	if len(r.rest) >= 8 {
 		// This undoes appendLong. A last byte of zero is not the shortest form.
 		if n := binary.LittleEndian.Uint64(r.rest); n&(moreBits|1<<63) == moreBits && n>>56 != 0 {

@@ -259,15 +259,16 @@ func (b *Batch) decode() *Contents {
 	c.Envelopes = slices.Grow(c.Envelopes, count)
 	for len(r.Rest()) > 0 && actions < b.actions {
 		cancelsOnly := r.Bool()
-		e, err := decoder.Decode(r.Bytes(envelope.MaxBytes))
+		e, err := decoder.Read(r.Bytes(envelope.MaxBytes))
 		if err != nil {
-			return nil
+			r.Fail("%v", err)
+			break
 		}
 		e.CancelsOnly = cancelsOnly
 		c.Envelopes = append(c.Envelopes, e)
 		actions += e.Weight()
 	}
-	if r.Close() != nil || actions != b.actions {
+	if decoder.Finish() != nil || r.Close() != nil || actions != b.actions {
 		return nil
 	}
 	return c
