@@ -115,6 +115,7 @@ type Engine struct {
 	candidates *candidates
 	locks      *locks
 	proof      *lockProof
+	keptTo     atomic.Int64 // the height of the newest commit that keepCommit has written
 	stores     *storage.Stores
 	signer     *signer
 	meter      *meter
@@ -226,7 +227,7 @@ func (e *Engine) assemble(state sm.State, conns proxy.AppConns) error {
 	pool := intake.NewEvidence(e.rules(), state, e.reportDoubleVote)
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
 	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.Blocks)
-	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, notedBlocks{e.stores.Blocks}, &mempool.NopMempool{}, pool)
+	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, notedBlocks{blocksAndCommit{e.stores.Blocks, e}}, &mempool.NopMempool{}, pool)
 	e.locks, e.proof = e.newLocks(), openLockProof(e.cfg.Record)
 	e.unsaved = e.newHold(&saved{e.cfg, e.rules()}, func(p *types.Proposal, _ [][]byte) { comet.QueueProposal(e.state, p) })
 	e.unbacked = e.newHold(&backed{e.cfg, e.rules()}, e.unsaved.offer)

@@ -183,7 +183,7 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
 	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)
-	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore), a.guardReads()); err != nil {
+	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore, a.logger), a.guardReads()); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
 	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), RereadRecords*pace, a.readBlock)

@@ -19,6 +19,9 @@ import (
 // they are kept up to a sixteenth longer than stated, and never shorter.
 const prunesPerKeep = 16
 
+// gatherBooksFor is the longest that a Book waits to share its write with later ones.
+const gatherBooksFor = 2 * time.Second
+
 // Book is what one block did to the book. It is immutable.
 type Book struct {
 	Outcomes
@@ -167,7 +170,7 @@ func (a *Archive) writeBooks() {
 				if u.book != nil {
 					scratch = a.putBook(b, u.book, stamp, scratch)
 				} else if u.fetched != nil {
-					u.fetched.putFetched(b, stamp)
+					a.putFetchedOnce(b, u.fetched, stamp)
 				}
 			}
 		})
@@ -217,6 +220,17 @@ func (o *Outcomes) putFetched(b *batch, now unit.Time) {
 	b.put(partKey(fetchedSpace, o.Height, statementsPart), o.bytes())
 }
 
+// putFetchedOnce refers to the statements if they are this validator's own, which it shows while its book is late.
+func (a *Archive) putFetchedOnce(b *batch, o *Outcomes, now unit.Time) {
+	saved, ok := a.savedAsWitnessed(o.Height)
+	if !ok {
+		o.putFetched(b, now)
+		return
+	}
+	b.put(partKey(fetchedSpace, o.Height, stampPart), wire.AppendInt(nil, now))
+	b.putStowed(partKey(fetchedSpace, o.Height, statementsPart), saved.statements)
+}
+
 // putBook returns scratch, for the next to use.
 func (a *Archive) putBook(b *batch, book *Book, now unit.Time, scratch []byte) []byte {
 	h := book.Height
@@ -234,18 +248,37 @@ func (a *Archive) putBook(b *batch, book *Book, now unit.Time, scratch []byte) [
 	return scratch
 }
 
-// nextUnwritten waits for one, and takes all that are queued, to share one
-// sync. It returns none once the archive is closing and all are taken.
+// nextUnwritten waits for one, and takes all that are queued, to share one write. It returns none once the archive is
+// closing and all are taken.
+//
+// Books that this validator has witnessed wait for company, since they are on disk already as candidates.
 func (a *Archive) nextUnwritten() (queued []unwritten) {
-	select {
-	case u := <-a.unwritten:
-		queued = append(queued, u)
-	case <-a.closing:
+	var due <-chan time.Time
+	for mayWait := true; mayWait; {
+		select {
+		case u := <-a.unwritten:
+			if queued = append(queued, u); due == nil {
+				due = time.After(gatherBooksFor)
+			}
+			mayWait = a.isWitnessedBook(u) && len(queued) < recentBooks*a.pace
+		case <-due:
+			mayWait = false
+		case <-a.closing:
+			mayWait = false
+		}
 	}
 	for range len(a.unwritten) {
 		queued = append(queued, <-a.unwritten)
 	}
 	return queued
+}
+
+func (a *Archive) isWitnessedBook(u unwritten) bool {
+	if u.book == nil {
+		return false
+	}
+	_, isSaved := a.savedAsWitnessed(u.book.Height)
+	return isSaved
 }
 
 // prune drops the heights of a space below the first that was written since cutoff.

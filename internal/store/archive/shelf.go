@@ -6,12 +6,16 @@ import (
 	"maps"
 	"strconv"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// rereadFor is how long a record stays decoded once it has been read back. At the peak a Book takes 6 MB.
+const rereadFor = 5 * time.Second
 
 // shelf holds one record a height, so that all its readers share one copy and
 // the trees built on it. The newest records are held apart from those read
@@ -115,6 +119,7 @@ func (s *shelf[R]) get(h unit.Height) (R, error) {
 		record, err := s.read(h)
 		if err == nil {
 			s.older.Add(h, record)
+			time.AfterFunc(rereadFor, func() { s.older.Remove(h) })
 		}
 		return record, err
 	})

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -108,13 +109,30 @@ func (s *store) getStowed(key []byte) (value []byte, err error) {
 
 // write applies all that fill asks for, atomically and durably.
 func (s *store) write(fill func(*batch)) error {
+	return s.withBatch(fill, func(b *batch) error {
+		if err := b.syncVolumes(); err != nil { // first, so that no reference outlives its value
+			return err
+		}
+		return b.Commit(pebble.Sync)
+	})
+}
+
+// writeAtOnce is write in the time of one sync. A crash before it returns may keep a reference and lose its value.
+func (s *store) writeAtOnce(fill func(*batch)) error {
+	return s.withBatch(fill, func(b *batch) error {
+		var syncing errgroup.Group
+		syncing.Go(b.syncVolumes)
+		return errors.Join(b.Commit(pebble.Sync), syncing.Wait())
+	})
+}
+
+func (s *store) withBatch(fill func(*batch), commit func(*batch) error) error {
 	s.writes.RLock()
 	defer s.writes.RUnlock()
 	return s.use(func(db *kv.DB) error {
 		b := &batch{Batch: db.NewBatch(), store: s}
-		fill(b)
-		if b.syncVolumes(); b.err == nil {
-			b.err = b.Commit(pebble.Sync)
+		if fill(b); b.err == nil {
+			b.err = commit(b)
 		}
 		return errors.Join(b.err, b.Close())
 	})

@@ -100,11 +100,11 @@ func (b *batch) appendTo(c *class, key, value []byte) []byte {
 	return reference
 }
 
-// syncVolumes must come before the batch's commit, so that no reference outlives its value.
-func (b *batch) syncVolumes() {
+func (b *batch) syncVolumes() (err error) {
 	for _, c := range b.appendedTo {
-		b.err = cmp.Or(b.err, c.volumes.Sync())
+		err = cmp.Or(err, c.volumes.Sync())
 	}
+	return err
 }
 
 // resolve undoes stow. It may wait for the cold store, so the caller must hold no lock.

@@ -5,12 +5,17 @@ package archive
 // A header commits to its outcomes but does not hold them, and a book publishes them only after the commit. If every
 // book were lost in between, nobody could work them out again. But every committed block has an honest witness,
 // and that one has saved them here.
+//
+// A vote waits for that, so the bytes and the reference to them are synced side by side. A start drops a reference
+// whose bytes a power cut has taken. No vote relied on those.
 
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,21 +71,53 @@ func decodeStowedBook(encoded []byte) (stowedBook, error) {
 // size is that of the Book's encoding.
 func (s stowedBook) size() int { return volume.Size(s.statements) + volume.Size(s.rest) }
 
-func (w *witnessed) load(disk *store) error {
+func (w *witnessed) load(disk *store, logger *slog.Logger) error {
 	w.limit = maxOpenBytes
 	w.sizes = map[candidate]int{}
 	w.parts = map[candidate]stowedBook{}
 	if disk.isCopy { // Nothing settles them there.
 		return nil
 	}
-	return disk.scan(witnessedSpace, func(it *pebble.Iterator) {
+	var torn []candidate
+	err := disk.scan(witnessedSpace, func(it *pebble.Iterator) {
 		for it.First(); it.Valid(); it.Next() {
 			key := it.Key()
 			c := candidate{heightOf(key), unit.Hash(key[len(key)-len(unit.Hash{}):])}
 			stowed, _ := decodeStowedBook(it.Value()) // readWitnessed meets any error
-			w.sizes[c] = stowed.size()
+			if stowed.isTorn(disk.classOf(key).volumes) {
+				torn = append(torn, c)
+			} else {
+				w.sizes[c] = stowed.size()
+			}
 		}
 	})
+	if err != nil || len(torn) == 0 {
+		return err
+	}
+	return disk.write(func(b *batch) {
+		for _, c := range torn {
+			logger.Info("dropping the outcomes of a witnessed block, which are not whole on disk", "height", c.height)
+			b.putStowed(c.key(), nil)
+		}
+	})
+}
+
+func (s stowedBook) isTorn(in *volume.Set) bool {
+	return slices.ContainsFunc([][]byte{s.statements, s.rest}, func(part []byte) bool {
+		if !volume.IsRef(part) {
+			return false
+		}
+		_, err := in.Read(part)
+		return errors.Is(err, volume.ErrDamaged)
+	})
+}
+
+// saved returns a candidate that this run has saved. An earlier one may have been killed before its sync.
+func (w *witnessed) saved(c candidate) (stowed stowedBook, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	stowed, ok = w.parts[c]
+	return stowed, ok
 }
 
 func (w *witnessed) list() map[candidate]int {
@@ -110,11 +147,7 @@ func (a *Archive) savedAsWitnessed(h unit.Height) (stowed stowedBook, ok bool) {
 	if !isRecent || record.Empty() {
 		return stowed, false
 	}
-	c := candidate{h, record.Header.Hash()}
-	a.witnessed.mu.Lock()
-	defer a.witnessed.mu.Unlock()
-	stowed, ok = a.witnessed.parts[c]
-	return stowed, ok
+	return a.witnessed.saved(candidate{h, record.Header.Hash()})
 }
 
 // SaveWitnessed returns once the outcomes of a block that is not yet committed would survive a loss of power.
@@ -124,13 +157,13 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 		return nil
 	}
 	c := candidate{matched.Header.Height, matched.Header.Hash()}
+	if _, isSaved := a.witnessed.saved(c); isSaved {
+		return nil
+	}
 	decided := a.Height()
 	openBytes := 0
 	for other, size := range a.witnessed.list() {
-		if other == c {
-			return nil
-		}
-		if other.height > decided {
+		if other != c && other.height > decided {
 			openBytes += max(size, leastWitnessedBytes)
 		}
 	}
@@ -147,7 +180,7 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 		statements = book.bytes()
 	}
 	var stowed stowedBook
-	err := a.bookStore.write(func(b *batch) {
+	err := a.bookStore.writeAtOnce(func(b *batch) {
 		stowed = stowedBook{b.stow(c.key(), statements), b.stow(c.key(), rest)}
 		b.putStowed(c.key(), stowed.encode())
 	})

@@ -3,13 +3,18 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -138,4 +143,111 @@ func TestAProposerCannotFillTheDiskWithWitnessedBlocks(t *testing.T) {
 	}
 	c.idle()
 	c.witness(donor.results[2])
+}
+
+// large gives a result enough outcomes to lie in a volume.
+func large(r *match.Result) *match.Result {
+	outcomes := make([]block.Outcome, 20_000)
+	for i := range outcomes {
+		outcomes[i].ID = unit.ID(i * i)
+	}
+	return &match.Result{Result: r.Result, Statements: []block.Statement{{Outcomes: outcomes}}}
+}
+
+// volumeSyncs is a disk on which the syncs of the outcomes' volumes call a function in place of syncing, if it is set.
+type volumeSyncs struct {
+	vfs.FS
+	instead atomic.Pointer[func()]
+}
+
+type volumeFile struct {
+	vfs.File
+	disk *volumeSyncs
+}
+
+func (d *volumeSyncs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, category)
+	if err != nil || !strings.Contains(name, "volumes/outcomes") {
+		return f, err
+	}
+	return volumeFile{f, d}, nil
+}
+
+func (f volumeFile) SyncData() error {
+	if instead := f.disk.instead.Load(); instead != nil {
+		(*instead)()
+		return nil
+	}
+	return f.File.SyncData()
+}
+
+func TestAPowerCutBetweenAWitnessedBlocksTwoSyncsLeavesASoundArchive(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	disk := &volumeSyncs{FS: memory}
+	c := newChain(t, Options{FS: disk})
+	r := large(c.publish())
+	c.witness(r)
+	disk.instead.Store(new(func() {}))
+	cutShort := large(rivalOf(r, 1))
+	cutShort.Header.Height = 2
+	c.witness(cutShort)
+
+	memory = memory.CrashClone(vfs.CrashCloneCfg{})
+	c.reopen(Options{FS: memory})
+	require.True(t, c.HasWitnessed(1))
+	require.False(t, c.HasWitnessed(2), "its reference was synced, and its bytes were not")
+	require.NoError(t, c.fault())
+
+	c.witness(cutShort)
+	c.reopen(Options{FS: memory.CrashClone(vfs.CrashCloneCfg{})})
+	book, err := c.readWitnessed(candidate{2, cutShort.Header.Hash()})
+	require.NoError(t, err)
+	require.Equal(t, cutShort.Statements, book.Statements)
+}
+
+func TestWhatAKilledProcessHadWitnessedIsSyncedBeforeAVoteReliesOnIt(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	disk := &volumeSyncs{FS: memory}
+	c := newChain(t, Options{FS: disk})
+	r := large(c.publish())
+	c.witness(r)
+
+	var syncs atomic.Int32
+	disk = &volumeSyncs{FS: memory.CrashClone(vfs.CrashCloneCfg{})}
+	disk.instead.Store(new(func() { syncs.Add(1) }))
+	c.reopen(Options{FS: disk})
+	c.witness(r)
+	c.witness(r)
+	require.EqualValues(t, 1, syncs.Load())
+}
+
+func TestWitnessedBooksShareAWriteAndOutliveAPowerCutBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		c := newChain(t, Options{FS: disk})
+		for range 3 {
+			r := c.publish()
+			c.witness(r)
+			c.save(r.State)
+			c.PublishBook(c.height, r.Statements, r.Terms, r.Depth)
+		}
+		synctest.Wait()
+		c.settleWitnessed()
+		onDisk := func() unit.Height {
+			last, err := c.bookStore.lastHeight(bookSpace)
+			require.NoError(t, err)
+			return last
+		}
+		require.Zero(t, onDisk())
+		afterPowerCut := disk.CrashClone(vfs.CrashCloneCfg{})
+		time.Sleep(gatherBooksFor)
+		synctest.Wait()
+		require.EqualValues(t, 3, onDisk())
+
+		c.reopen(Options{FS: afterPowerCut})
+		c.settleWitnessed()
+		for h := range unit.Height(3) {
+			require.True(t, c.HasOutcomes(h+1))
+		}
+	})
 }
