@@ -31,22 +31,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// The period is the distance between two checkpoints. It bounds the batches on disk and the time of a replay.
-const (
-	// A block takes time to replay however little it holds, and a small book takes little to write. So a period has
-	// one block that is not empty for every itemsPerBlock orders and records, but from periodBlocks to mostPeriodBlocks.
-	periodBlocks     = 64
-	mostPeriodBlocks = 256
-	itemsPerBlock    = 1000
-	// It has about workPerItem units of work for each order and each record of the ledger, so that checkpoints
-	// cost a fixed share of all work. At the design peak that is about 37 s. It has at least leastPeriodWork.
-	workPerItem     = 2
-	leastPeriodWork = 4_000_000
-
-	// If a checkpoint takes maxPeriods to write, the book waits for it.
-	maxPeriods = 2
-)
-
 // Disk is what a book needs in order to outlive the process.
 type Disk struct {
 	Store *savedbook.Store
@@ -264,34 +248,6 @@ func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *cap
 		return fmt.Errorf("saving the book of height %d: %w", height, err)
 	}
 	return nil
-}
-
-// beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
-func (r *Replica) beginPeriod() {
-	if r.cfg.Disk != nil {
-		r.saving.progress.Store(r.cfg.Disk.Phase)
-	}
-}
-
-// noteProgress counts a block that the book has followed. Its caller holds the lock.
-func (r *Replica) noteProgress(usage []block.Usage, state *ledger.State) {
-	if r.cfg.Disk == nil {
-		return
-	}
-	var work unit.Work
-	for _, used := range usage {
-		work += used.Work
-	}
-	items := float64(r.matcher.Summary().Orders) + float64(state.Records())
-	byWork := float64(work) / max(workPerItem*items, leastPeriodWork)
-	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), float64(state.Genesis().Rules.Blocks(mostPeriodBlocks)))
-	r.saving.progress.Store(r.saving.progress.Load() + max(byWork, byBlocks))
-}
-
-// awaitSlowDisk keeps the book from getting ever further from its checkpoint.
-func (r *Replica) awaitSlowDisk(ctx context.Context) error {
-	_, err := r.saving.progress.Await(ctx, func(periods float64) bool { return periods < maxPeriods })
-	return err
 }
 
 // saveCheckpoints writes a checkpoint at the end of each period, while the book goes on.

@@ -64,9 +64,10 @@ func (r *Replica) Backlog() time.Duration {
 	return max(r.Lag(), (newest.after.Time() - next.header.Time).Duration())
 }
 
-// BlocksBehind is how many committed blocks the book has yet to follow.
+// BlocksBehind is how many blocks the book has yet to follow, of those that have been committed since the start.
+// The replay of earlier ones needs no peer, and period.go bounds it.
 func (r *Replica) BlocksBehind() unit.Height {
-	at := r.Position.Load().Height
+	at := max(r.Position.Load().Height, r.backlog.first)
 	return max(r.backlog.newest.Load(), at) - at
 }
 
@@ -234,7 +235,7 @@ func (r *Replica) commitIfTried(s step) {
 func (r *Replica) tried(s step) bool { return len(r.trials) > 0 && r.trials[0].Header == *s.header }
 
 func (r *Replica) commit(s step) {
-	trial := r.trials[0]
+	trial, began := r.trials[0], time.Now()
 	r.Mirrors.Committing(r.matcher, s.header.Height)
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
@@ -247,7 +248,7 @@ func (r *Replica) commit(s step) {
 	if state == nil {
 		state = trial.State
 	}
-	r.noteProgress(trial.Witnessed(), state)
+	r.noteProgress(trial, trial.took+time.Since(began))
 	r.arrive(s.header.Height, state)
 }
 

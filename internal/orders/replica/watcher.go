@@ -39,15 +39,17 @@ func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.S
 type trial struct {
 	*match.Result
 	envelopes []*envelope.Envelope
+	took      time.Duration
 }
 
 // try matches a block with the matcher's Run or Stack.
 func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
 	in = in.After(parent) // so that the Watcher is not told of envelopes that were void
-	r.matching.set(true, time.Now())
+	began := time.Now()
+	r.matching.set(true, began)
 	result := run(parent, in)
 	r.matching.set(false, time.Now())
-	return trial{result, in.Envelopes}
+	return trial{result, in.Envelopes, time.Since(began)}
 }
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.

@@ -1,0 +1,70 @@
+package replica
+
+// This file says when a checkpoint is due. The period between two bounds the time of a replay, and the batches on disk.
+//
+// A replay repeats the matches since the checkpoint. So the period ends when those have taken replayBudget on this
+// machine, and a faster machine or a faster matcher writes less. journal/decisions/storage/write-less.md has the figures.
+
+import (
+	"context"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// replayBudget is for a whole period. Validators differ in phase, and trading needs only a third of the books,
+	// so after a crash of all it waits for under half of this.
+	replayBudget = 8 * time.Second
+
+	// However quick the matches are, a period has at most one block that is not empty for every itemsPerBlock orders
+	// and records, but from periodBlocks to mostPeriodBlocks. A small book takes little to write.
+	periodBlocks     = 64
+	mostPeriodBlocks = 768
+	itemsPerBlock    = 1000
+	// Nor has it more than workPerItem units of work for each order and record, or leastPeriodWork if that is more.
+	// At the design peak that is about 110 s.
+	workPerItem     = 6
+	leastPeriodWork = 4_000_000
+
+	// Slow matches make a period at most mostHaste times shorter than that. Checkpoints would only slow a starved host further.
+	mostHaste = 3
+
+	// If a checkpoint takes maxPeriods to write, the book waits for it.
+	maxPeriods = 2
+)
+
+// shareOfPeriod is how much of a period one block takes up, in a book and ledger of so many items.
+func shareOfPeriod(work unit.Work, took time.Duration, items float64, mostBlocks unit.Height) float64 {
+	byWork := float64(work) / max(workPerItem*items, leastPeriodWork)
+	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), float64(mostBlocks))
+	least := max(byWork, byBlocks)
+	return min(max(took.Seconds()/replayBudget.Seconds(), least), mostHaste*least)
+}
+
+// beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
+func (r *Replica) beginPeriod() {
+	if r.cfg.Disk != nil {
+		r.saving.progress.Store(r.cfg.Disk.Phase)
+	}
+}
+
+// noteProgress counts a block that the book has followed, which took so long. Its caller holds the lock.
+func (r *Replica) noteProgress(t trial, took time.Duration) {
+	if r.cfg.Disk == nil {
+		return
+	}
+	var work unit.Work
+	for _, used := range t.Witnessed() {
+		work += used.Work
+	}
+	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
+	share := shareOfPeriod(work, took, items, r.saving.genesis.Rules.Blocks(mostPeriodBlocks))
+	r.saving.progress.Store(r.saving.progress.Load() + share)
+}
+
+// awaitSlowDisk keeps the book from getting ever further from its checkpoint.
+func (r *Replica) awaitSlowDisk(ctx context.Context) error {
+	_, err := r.saving.progress.Await(ctx, func(periods float64) bool { return periods < maxPeriods })
+	return err
+}
