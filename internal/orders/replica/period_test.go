@@ -11,7 +11,9 @@ import (
 
 func TestAPeriodIsAsLongAsAReplayAllows(t *testing.T) {
 	const peakWork, peakItems = 40_000, 3_000_000
-	blocks := func(took time.Duration) float64 { return 1 / shareOfPeriod(peakWork, took, peakItems, mostPeriodBlocks) }
+	blocks := func(took time.Duration) float64 {
+		return 1 / shareOfPeriod(peakWork, took, peakItems, mostPeriodBlocks)
+	}
 	require.InDelta(t, 200, blocks(replayBudget/200), 0.01)
 	require.InDelta(t, 400, blocks(replayBudget/400), 0.01)
 	require.InDelta(t, 450, blocks(0), 0.01, "the batches on disk are bounded however fast the machine is")

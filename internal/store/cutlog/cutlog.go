@@ -53,6 +53,7 @@ type Log struct {
 
 	writing    sync.Mutex // held while a record is written; it is taken before mu
 	buffer     *bufio.Writer
+	packed     []byte   // scratch for lay
 	out        vfs.File // the file of the current segment, or nil
 	written    int      // records in it
 	isUnsynced bool     // the last of those
@@ -65,7 +66,7 @@ type Log struct {
 	cuts       []*record  // by height
 	holds      []*record  // oldest first
 	note       []byte     // of the newest hold
-	places     map[unit.Hash][]*place
+	places     placeIndex
 	decided    unit.Height
 	checkpoint unit.Height // no decided cut above it is freed
 	anchor     unit.Height // nor is any above this
@@ -86,16 +87,6 @@ type entry struct {
 	name *batchName // in a hold
 }
 
-// A place is where a batch's bytes are.
-type place struct {
-	hash           unit.Hash
-	in             *segment
-	offset, length int
-	users          int // the needed records that list it
-	// intact says that this run wrote the batch or has read it. Any other may have been torn by a crash.
-	intact bool
-}
-
 // Open reads the lists of batches that an earlier run saved in dir. It passes over what is damaged.
 func Open(disk vfs.FS, dir string) (*Log, error) {
 	if err := makeDir(disk, dir); err != nil {
@@ -114,7 +105,7 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 func newLog(disk vfs.FS, dir string) *Log {
 	return &Log{
 		disk: disk, dir: dir, limit: maxBytes, segmentSize: segmentBytes, buffer: bufio.NewWriterSize(nil, bufferBytes),
-		places: map[unit.Hash][]*place{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
+		places: placeIndex{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
 	}
 }
 
@@ -278,16 +269,6 @@ func free(records []*record, isUnneeded func(*record) bool) []*record {
 	return kept
 }
 
-func (p *place) use() {
-	p.users++
-	p.in.users++
-}
-
-func (p *place) drop() {
-	p.users--
-	p.in.users--
-}
-
 // Restored is the greatest height of which an earlier run saved batches that are still kept, or 0 if there is none.
 func (l *Log) Restored() unit.Height {
 	l.mu.Lock()
@@ -332,7 +313,7 @@ func (l *Log) Find(w lane.Want) iter.Seq[*lane.Batch] {
 
 func (l *Log) find(hash unit.Hash) *lane.Batch {
 	l.mu.Lock()
-	places := slices.DeleteFunc(slices.Clone(l.places[hash]), func(p *place) bool { return p.users == 0 })
+	places := slices.DeleteFunc(slices.Collect(l.places.of(hash)), func(p *place) bool { return p.users == 0 })
 	l.mu.Unlock()
 	if found := l.read(places); len(found) > 0 {
 		return found[0]

@@ -197,7 +197,7 @@ func TestATornCutIsSavedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	last := w.newestPlace(batches[1].Hash)
-	w.damage(last.in, last.offset+last.length-8, make([]byte, 8))
+	w.damage(last.in, int(last.offset+last.length)-8, make([]byte, 8))
 	w.losePower()
 	if loaded := w.Load(1); len(loaded) != 1 || loaded[0].Hash != batches[0].Hash {
 		t.Errorf("of one whole batch and one torn, %d were loaded", len(loaded))

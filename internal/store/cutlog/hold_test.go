@@ -30,7 +30,7 @@ func (w *witness) contents(path string) []byte {
 
 func (w *witness) timesOnDisk(b *lane.Batch) (times int) {
 	for _, s := range w.segments {
-		times += bytes.Count(w.contents(w.path(s)), b.Raw)
+		times += bytes.Count(w.contents(w.path(s)), pack(nil, b))
 	}
 	return times
 }

@@ -1,6 +1,6 @@
 package cutlog
 
-// A record on disk is a head and then the batches that it carries. It begins at a page of its own, so a write that a
+// A record on disk is a head and then the batches that it carries, each compressed. It begins at a page of its own, so a write that a
 // power cut tears cannot harm the record before it, and a start finds the next record after one that is damaged.
 //
 // The head is the length and the checksum of a table, and then the table: a label, each batch's hash and length, and in
@@ -130,32 +130,37 @@ type draft struct {
 }
 
 // lay lays out a draft at the end of the current segment. It returns the record, which is yet to be inserted, and the
-// bytes to write. The places that the record lists are in use from now on.
-func (l *Log) lay(d draft) (r *record, parts [][]byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	t := &table{label: d.label, note: d.note}
-	var carried [][]byte
-	for _, b := range d.batches {
-		row := row{hash: b.Hash}
+// bytes to write, which last until the next call. The places that the record lists are in use from now on.
+func (l *Log) lay(d draft) (r *record, head, carried []byte) {
+	t := &table{label: d.label, note: d.note, rows: make([]row, len(d.batches))}
+	carried = l.packed[:0]
+	for i, b := range d.batches {
+		row := &t.rows[i]
+		row.hash = b.Hash
 		if d.isHold() {
 			row.name = &batchName{b.Origin, b.Incarnation, b.Number}
 		}
-		if p := l.newestPlace(b.Hash); p == nil || !p.intact || p.in.isLoneCut() || p.in.number < d.minSegment {
-			row.length, carried = len(b.Raw), append(carried, b.Raw)
+		if !l.hasSound(b.Hash, d.minSegment) {
+			before := len(carried)
+			carried = pack(carried, b)
+			row.length = len(carried) - before
 		}
-		t.rows = append(t.rows, row)
 	}
-	head := l.current.head(t)
-	return l.index(t, l.current, l.current.end+len(head)), append([][]byte{head}, carried...)
+	if cap(carried) <= segmentBytes {
+		l.packed = carried
+	}
+	head = l.current.head(t)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.index(t, l.current, l.current.end+len(head)), head, carried
 }
 
-// newestPlace is what a row of length 0 refers to, or nil.
-func (l *Log) newestPlace(hash unit.Hash) *place {
-	if places := l.places[hash]; len(places) > 0 {
-		return places[len(places)-1]
-	}
-	return nil
+// hasSound reports whether a record may refer to an earlier one for a batch. Only the writer takes places out of the index.
+func (l *Log) hasSound(hash unit.Hash, minSegment int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p := l.newestPlace(hash)
+	return p != nil && p.intact && !p.in.isLoneCut() && p.in.number >= minSegment
 }
 
 // index makes the record of a table whose batches begin at that offset, and moves the segment's end past them.
@@ -163,14 +168,14 @@ func (l *Log) index(t *table, in *segment, offset int) *record {
 	r := &record{label: t.label, in: in, entries: make([]entry, 0, len(t.rows))}
 	for _, row := range t.rows {
 		if row.length > 0 {
-			p := &place{hash: row.hash, in: in, offset: offset, length: row.length}
-			l.places[row.hash] = append(l.places[row.hash], p)
+			p := &place{hash: row.hash, in: in, offset: uint32(offset), length: uint32(row.length)}
+			l.places.add(p)
 			in.places = append(in.places, p)
 			offset += row.length
 		}
 		if p := l.newestPlace(row.hash); p != nil { // Else its segment is damaged, or was freed with this record.
 			p.use()
-			r.entries, r.bytes = append(r.entries, entry{p, row.name}), r.bytes+p.length
+			r.entries, r.bytes = append(r.entries, entry{p, row.name}), r.bytes+int(p.length)
 		}
 	}
 	in.end = nextPage(offset)

@@ -69,13 +69,12 @@ func (l *Log) append(d draft) error {
 	}
 	in, firstCarried := l.current, len(l.current.places)
 	l.buffer.Reset(io.NewOffsetWriter(l.out, int64(in.end)))
-	r, parts := l.lay(d)
-	length := 0
-	for _, part := range parts {
+	r, head, carried := l.lay(d)
+	length := len(head) + len(carried)
+	padding := make([]byte, nextPage(length)-length) // The kernel would read a page that is written in part.
+	for _, part := range [][]byte{head, carried, padding} {
 		_, _ = l.buffer.Write(part) // Flush returns the first error.
-		length += len(part)
 	}
-	_, _ = l.buffer.Write(make([]byte, nextPage(length)-length)) // The kernel would read a page that is written in part.
 	err := l.buffer.Flush()
 	l.written, l.isUnsynced = l.written+1, d.isUnsynced
 	if err == nil && !d.isUnsynced {
@@ -173,11 +172,7 @@ func (l *Log) takeFree() (reused *segment, surplus []*segment) {
 func (l *Log) forget(s *segment) {
 	l.segments = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == s })
 	for _, p := range s.places {
-		if rest := slices.DeleteFunc(l.places[p.hash], func(other *place) bool { return other == p }); len(rest) > 0 {
-			l.places[p.hash] = rest
-		} else {
-			delete(l.places, p.hash)
-		}
+		l.places.remove(p)
 	}
 }
 
@@ -278,15 +273,4 @@ func (l *Log) read(places []*place) (batches []*lane.Batch) {
 		}
 	}
 	return batches
-}
-
-func (p *place) read(in io.ReaderAt) *lane.Batch {
-	raw := make([]byte, p.length)
-	if n, _ := in.ReadAt(raw, int64(p.offset)); n < len(raw) {
-		return nil
-	}
-	if b, err := lane.Parse(raw); err == nil && b.Hash == p.hash {
-		return b
-	}
-	return nil
 }
