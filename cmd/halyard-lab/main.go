@@ -36,7 +36,7 @@ func rootCommand() *cobra.Command {
 		return fmt.Errorf("bad_flag: %w (see %s --help)", err, cmd.CommandPath())
 	})
 	root.AddCommand(runCommand(), drawCommand(), crowdCommand(), waysCommand(), joinCommand(), checkCommand(), rigCommand(), stagesCommand())
-	root.AddCommand(relayCommand(), liarCommand())
+	root.AddCommand(relayCommand(), liarCommand(), cappedCommand())
 	return root
 }
 

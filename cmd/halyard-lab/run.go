@@ -31,6 +31,7 @@ type run struct {
 	keepHomes bool
 	coresEach int
 	restLiars bool
+	capDisks  bool
 	overrides workload.Overrides
 	seed      int64
 	settings  []string
@@ -71,6 +72,10 @@ func runCommand() *cobra.Command {
 	// because it needs a core for each validator. Turn it on to study overload. See journal/decisions/ordering/collapse-under-faults.md.
 	cmd.Flags().IntVar(&r.coresEach, "cores-each", 0,
 		"confine each validator to so many cores of its own, and the clients to the rest; needs Linux and taskset (default: all share all)")
+	// This shows a vote queueing behind bulk writes on one machine. It is off because the validators are then those that are
+	// built into the lab, and not --halyard. Turn it on after a change to what is written. See journal/decisions/storage/write-less.md.
+	cmd.Flags().BoolVar(&r.capDisks, "capped-disks", false,
+		"give each validator the delays of a volume of 3,000 operations and 125 MiB a second; --halyard is then not run")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -187,6 +192,9 @@ func (r *run) networkConfig() (cfg network.Config, err error) {
 		Workload: w, Dir: r.dir, Relay: []string{self, relayName}, Liar: []string{self, liarName},
 		Patience: r.patience, Say: r.console.say, ProfileAt: r.profileAt, RestLiars: r.restLiars,
 		Settings: append(network.SettingsForClients(w), r.settings...),
+	}
+	if r.capDisks {
+		cfg.Capped = []string{self, cappedName}
 	}
 	cfg.Node, err = validatorBinary(r.node)
 	return cfg, err

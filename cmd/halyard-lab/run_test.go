@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 	switch os.Args[min(1, len(os.Args)-1)] {
 	case "node":
 		cli.Main()
-	case "join", relayName, liarName:
+	case "join", relayName, liarName, cappedName:
 		main()
 	default:
 		m.Run()

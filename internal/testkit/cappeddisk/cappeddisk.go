@@ -1,4 +1,5 @@
-// Package cappeddisk makes a file system take the time of a rented volume under Linux. It is meant for simulated time.
+// Package cappeddisk makes a file system take the time of a rented volume under Linux. Tests use it in simulated time,
+// and the lab on the real clock.
 //
 // Writes only make pages dirty. A sync hands all of its file's dirty pages to the volume, which serves requests in turn.
 // So does the kernel, once they have been dirty for half a minute.

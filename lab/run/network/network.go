@@ -65,6 +65,8 @@ type Config struct {
 	ProfileAt time.Duration
 	// Cores is set if each validator has cores to itself.
 	Cores Cores
+	// Capped, if set, takes the place of the program that runs each validator, and caps its disk.
+	Capped []string
 	// Part is set if the network is spread over several machines.
 	Part *Part
 }
@@ -203,6 +205,9 @@ func (n *Network) newValidator(i, seat int) *validator {
 			}
 			if isPardoning || mayLie(n.Workload, i) {
 				command = n.Liar
+			}
+			if n.Capped != nil {
+				command = slices.Concat(n.Capped, command[1:])
 			}
 			cmd := n.Cores.Command(i, len(n.validators), slices.Concat(command, []string{"--home", home}))
 			return n.leash.start(cmd, log, func(err error) { n.exited(fmt.Errorf("validator %d %w", seat, err)) })
