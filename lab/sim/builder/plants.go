@@ -18,8 +18,11 @@ var plants = map[string][]edit{
 	"reset-keeps-the-book": {{"internal/orders/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
 
 	// The ledger and its disk.
-	"fees-vanish":          {{"internal/core/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
-	"save-is-not-synced":   {{"internal/store/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
+	"fees-vanish": {{"internal/core/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
+	"save-is-not-synced": {
+		{"internal/store/archive/store.go", "return b.Commit(pebble.Sync)", "return b.Commit(pebble.NoSync)"},
+		{"internal/store/archive/store.go", "Join(b.Commit(pebble.Sync)", "Join(b.Commit(pebble.NoSync)"},
+	},
 	"cancel-only-for-35-s": {{"internal/core/budget/cancelonly.go", "protecting || isPaused\n", "protecting || isPaused || s.Now < unit.TimeOf(s.Terms.Time)+35*unit.Second\n"}},
 	"verdict-is-reused":    {{"internal/orders/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
 	"f-witnesses-suffice":  {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},

@@ -10,7 +10,7 @@ var sizeEdits = []edit{
 	{"internal/core/lane/batch.go", "hashOf(b.digest, sig)\n", "hashOf(b.digest, sig)\n\tSimulatedBatch(b)\n"},
 	{"internal/core/lane/batch.go", "hashOf(b.digest, b.signature())\n", "hashOf(b.digest, b.signature())\n\tSimulatedBatch(b)\n"},
 	{"internal/core/lane/batch.go", "// Parse reads", "var SimulatedBatch = func(*Batch) {}\n\n// Parse reads"},
-	{"internal/orders/replica/disk.go", "periodBlocks     = 64", "periodBlocks     = 32"},
+	{"internal/orders/replica/period.go", "periodBlocks     = 64", "periodBlocks     = 32"},
 	{"internal/consensus/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
 	{"internal/consensus/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},
 	{"internal/consensus/engine/direct.go", "> maxDirectBytes\n", "> SimulatedMaxDirectBytes\n"},
