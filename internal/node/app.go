@@ -41,7 +41,7 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	if b := a.recovery.ResetBlock(); b != nil {
 		return b.Txs()
 	}
-	if a.givesUpOnCuts(unit.Height(height), round) {
+	if a.givesUpOnCuts(unit.Height(height), round) && a.witness.MayOfferEmpty() {
 		if a.lacksWitnesses() { // No round has had to fail first, so nothing else keeps these blocks to the pace.
 			_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration())
 		}
@@ -142,7 +142,7 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 
 // isFair reports whether a block reaches this validator's floors. It returns false only when ctx has ended.
 func (n *node) isFair(ctx context.Context, offer engine.Offer) bool {
-	return n.witness.AwaitFair(ctx, offer.Round, offer.Proposer, offer.Txs)
+	return n.witness.AwaitFair(ctx, unit.Height(offer.Height), offer.Round, offer.Proposer, offer.Txs)
 }
 
 // checkAhead begins to check a block that this validator cannot witness, while it waits for the prevotes of those who can.

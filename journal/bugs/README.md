@@ -16,7 +16,6 @@
 - [Bug 936: nobody trades while a very large bankruptcy is planned](open/bug-936-planning-stops-trading.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
-- [Bug 1990: two rare ways past a floor](open/bug-1990-two-ways-past-a-floor.md)
 
 ## fixed/api
 
@@ -489,6 +488,7 @@
 - [Bug 1800: a retiring validator loses cancels that it called received](fixed/ordering/bug-1800-a-leaver-loses-received-cancels.md)
 - [Bug 1941: a validator with no book took orders that a reset then voided](fixed/ordering/bug-1941-orders-taken-before-a-reset.md)
 - [Bug 1970: floors called a cancel received that its block could find too soon](fixed/ordering/bug-1970-received-cancel-found-too-soon.md)
+- [Bug 1990: two rare ways past a floor](fixed/ordering/bug-1990-two-ways-past-a-floor.md)
 
 ## fixed/recovery
 

@@ -52,12 +52,12 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	defer stop()
 	txs := a.app.Propose(ctx, uint64(req.Height), round)
 	isLost := errors.Is(context.Cause(ctx), errTurnLost) || a.engine.isDeserted(at)
-	if len(txs) == 0 && isLost {
-		a.engine.signer.declined.Store(&at)
-	}
 	if size(txs) > cfg.MaxBlockBytes || len(txs) > intake.MaxTxs || types.ToTxs(txs).Validate(req.MaxTxBytes) != nil {
 		cfg.Logger.Error("proposing an empty block in place of an oversized one", "height", req.Height, "bytes", size(txs))
 		txs = nil
+	}
+	if len(txs) == 0 && (isLost || !a.engine.mayOfferEmpty(at)) {
+		a.engine.signer.declined.Store(&at)
 	}
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }

@@ -17,6 +17,7 @@ import (
 
 // An Offer is a block as it was proposed in one turn.
 type Offer struct {
+	Height   uint64
 	Round    int32
 	Proposer int
 	Txs      [][]byte
@@ -31,7 +32,14 @@ type fair struct {
 }
 
 func (f *fair) await(ctx context.Context, held *heldProposal) bool {
-	return f.cfg.Fair(ctx, Offer{Round: held.Round, Proposer: f.schedule.proposer(position{held.Height, held.Round}), Txs: held.txs})
+	return f.cfg.Fair(ctx, Offer{uint64(held.Height), held.Round, f.schedule.proposer(position{held.Height, held.Round}), held.txs})
+}
+
+// mayOfferEmpty reports whether an empty block is fair just now. This validator's own proposals are not held.
+func (e *Engine) mayOfferEmpty(at position) bool {
+	ended, cancel := context.WithCancel(e.ctx)
+	cancel()
+	return e.cfg.Fair(ended, Offer{Height: uint64(at.height), Round: at.round, Proposer: e.schedule.proposer(at)})
 }
 
 func (f *fair) isShownBy(votes *cstypes.HeightVoteSet, held *heldProposal) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 )
 
 // beforeStart dates the floors that were saved before this validator last started.
@@ -22,7 +23,8 @@ type chain struct {
 
 type link struct {
 	*lane.Batch
-	flooredAt Instant
+	flooredAt    Instant
+	flooredUnder charter.Number // the newest that was known then
 }
 
 // isAhead reports whether the ledger has yet to reach the chain's start, which had committed when the chain was saved.
@@ -63,9 +65,10 @@ func (c *chain) work() (total lane.Work) {
 }
 
 // raiseFloor moves the floor up to tip, and reports whether it was below.
-func (c *chain) raiseFloor(tip block.Tip, now Instant) (rose bool) {
+func (c *chain) raiseFloor(tip block.Tip, now Instant, newest charter.Number) (rose bool) {
 	for count := c.countUpTo(tip); c.floored < count; c.floored++ {
-		c.links[c.floored].flooredAt, rose = now, true
+		l := &c.links[c.floored]
+		l.flooredAt, l.flooredUnder, rose = now, newest, true
 	}
 	return rose
 }
@@ -73,6 +76,11 @@ func (c *chain) raiseFloor(tip block.Tip, now Instant) (rose bool) {
 // flooredBy is how many links the floor had reached at an instant.
 func (c *chain) flooredBy(then Instant) int {
 	return sort.Search(c.floored, func(i int) bool { return c.links[i].flooredAt > then })
+}
+
+// flooredBefore is how many links the floor had reached before a charter was known.
+func (c *chain) flooredBefore(n charter.Number) int {
+	return sort.Search(c.floored, func(i int) bool { return c.links[i].flooredUnder >= n })
 }
 
 // commit moves the chain's base to tip. It removes and returns the links that no block can read any more.

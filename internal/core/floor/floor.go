@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -68,6 +69,8 @@ type View interface {
 	Now() Instant
 	// FloorsAt is the floors as they were at an instant. Those saved before the last start were there at any instant.
 	FloorsAt(Instant) block.Cut
+	// FloorsBefore is the floors that rose before this validator knew of a charter, or before its last start.
+	FloorsBefore(charter.Number) block.Cut
 	// Claimed is, in each lane, the newest batch that is held with all before it, and that so much power claims.
 	Claimed(power int64) block.Cut
 	// Floored is Claimed for the floors that validators say they have saved. That is how a refusal names its floors.

@@ -91,7 +91,7 @@ func (t *Tally) Review(now Instant) (floored bool) {
 	for origin := range t.lanes() {
 		t.resolve(origin, now)
 		if c := &t.chains[origin]; c.floored < len(c.links) {
-			floored = c.raiseFloor(t.backed(origin, trusted, enough, claimedNumber, c.has), now) || floored
+			floored = c.raiseFloor(t.backed(origin, trusted, enough, claimedNumber, c.has), now, t.terms.Newest) || floored
 		}
 	}
 	return floored
@@ -143,6 +143,14 @@ func (t *Tally) FloorsAt(then Instant) block.Cut {
 	})
 }
 
+// FloorsBefore is that of View.
+func (t *Tally) FloorsBefore(n charter.Number) block.Cut {
+	return t.cutOf(func(origin unit.Validator) block.Tip {
+		c := &t.chains[origin]
+		return c.tipAt(c.flooredBefore(n))
+	})
+}
+
 // Unsaved returns the batches that floors have reached and the disk lacks, with all the floors. They are saved together.
 func (t *Tally) Unsaved() (batches []*lane.Batch, floors block.Cut) {
 	floors = make(block.Cut, t.lanes())
@@ -179,7 +187,7 @@ func (t *Tally) Restore(floors block.Cut, batches []*lane.Checked, now unit.Time
 	for origin, tip := range floors {
 		c := &t.chains[origin]
 		for b := byHash[tip.Hash]; b != nil; b = byHash[b.Previous] {
-			c.links = append(c.links, link{b.Batch, beforeStart})
+			c.links = append(c.links, link{Batch: b.Batch, flooredAt: beforeStart})
 		}
 		slices.Reverse(c.links)
 		c.floored, c.saved = len(c.links), len(c.links)
@@ -232,7 +240,7 @@ func (t *Tally) Received(now Instant) block.Tip {
 		return block.Tip{}
 	}
 	if head, _ := t.store.Head(t.self); head.Incarnation > t.chains[t.self].committed.Incarnation {
-		return block.Tip{} // A clock that was set back has left a later run, which a cut could enter before the floors are due.
+		return block.Tip{} // A twin has begun a later run, which a cut could enter before the floors are due.
 	}
 	t.resolve(t.self, now)
 	knowingNoMore := func(v *voice, s *saying) uint64 {

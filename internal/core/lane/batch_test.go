@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -130,6 +131,7 @@ func TestWriterSealsWhatOthersAccept(t *testing.T) {
 
 func TestWriterLeavesAnIncarnationThatCannotCommit(t *testing.T) {
 	w := newWorld(t, 4)
+	w.genesis.Upgrade.Founding = genesis.Protocol3 // whose runs are numbered by the clock
 	for name, committed := range map[string]block.Tip{
 		"the clock was set back": {Incarnation: 9000, Number: 3},
 		"a twin won":             {Incarnation: 1000, Number: 1, Hash: unit.Hash{1}},
@@ -183,6 +185,7 @@ func TestALanesStampsFollowAClockThatIsSetBack(t *testing.T) {
 // The validator once ran with its clock ahead, so the ledger has its lane in an incarnation of the future.
 func TestALaneThatIsLeftForAnotherIncarnationKeepsItsCancels(t *testing.T) {
 	w := newWorld(t, 4)
+	w.genesis.Upgrade.Founding = genesis.Protocol3 // whose runs are numbered by the clock
 	cancel := testkit.Sign(testkit.Key("ana"), 1, envelope.Action{Kind: envelope.CancelAll})
 	writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, unit.Second)
 	writer.Add(cancel)
@@ -197,6 +200,7 @@ func TestALaneThatIsLeftForAnotherIncarnationKeepsItsCancels(t *testing.T) {
 // Such a validator restarts twice, and its first batch has not committed in between, or its disk does not show that.
 func TestRestartsBehindAnIncarnationOfTheFutureDoNotForkTheLane(t *testing.T) {
 	w := newWorld(t, 4)
+	w.genesis.Upgrade.Founding = genesis.Protocol3 // whose runs are numbered by the clock
 	firstBatch := func(started unit.Time) lane.SignedHeader {
 		writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, started)
 		writer.Committed(block.Tip{Incarnation: 9000, Number: 3}, lane.MaxBlockWork)

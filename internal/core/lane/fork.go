@@ -46,9 +46,12 @@ type Fork [2]SignedHeader
 // Origin is the validator whose lane has forked.
 func (f *Fork) Origin() unit.Validator { return f[0].Origin }
 
-// IsLie reports whether the origin signed two batches for one place. Two
-// incarnations are no lie: an honest validator begins one at every restart.
-func (f *Fork) IsLie() bool { return f[0].Parent() == f[1].Parent() }
+// IsLie reports whether the origin signed two batches for one place. An honest validator begins a run at every
+// restart. So two runs are no lie, nor are two first batches of a counted run.
+func (f *Fork) IsLie() bool {
+	beginsCountedRun := f[0].Number == 1 && IsCounted(f[0].Incarnation)
+	return f[0].Parent() == f[1].Parent() && !beginsCountedRun
+}
 
 // place is the position of the earlier of the two batches, without its hash.
 func (f *Fork) place() block.Tip {

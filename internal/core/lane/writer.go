@@ -34,9 +34,6 @@ const reportReserve Work = 1024
 // they follow it, at the cost of the order within one block. Otherwise the lane would go last in every block meanwhile.
 const maxStampLead = 10 * unit.Second
 
-// maxLeap bounds Writer.leap, so that twins which outbid each other in every block do not run out of incarnations.
-const maxLeap = 1 << 24
-
 // A Writer makes this validator's lane, and keeps what has not committed within the lane's credit.
 type Writer struct {
 	Sealer Sealer // optional
@@ -51,9 +48,12 @@ type Writer struct {
 	limits  limits
 	credit  Work
 
-	// leap is how far beyond the ledger's incarnation a new one is, if that is not this Writer's. It differs from one
-	// start to the next, or two runs that found the same ledger would sign different batches for one place.
-	leap  uint64
+	// Before runs are counted, leap is how far beyond the ledger's incarnation a new one is, if that is not this Writer's.
+	// It differs from one start to the next, or two runs that found the same ledger would sign different batches for one place.
+	leap uint64
+	// atDecree is what tip was when protocol 4 was decreed; see runs.go.
+	atDecree block.Tip
+
 	tip   block.Tip
 	stamp unit.Time
 
@@ -71,14 +71,15 @@ type sealed struct {
 	at unit.Time
 }
 
-// NewWriter starts an incarnation numbered by the clock, so that a validator
-// needs no disk to avoid forking its lane when it restarts.
+// NewWriter starts an incarnation, so that a validator needs no disk to go on with its lane when it restarts.
 func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, now unit.Time) *Writer {
 	started := uint64(now / unit.Millisecond)
-	return &Writer{
+	w := &Writer{
 		charters: charter.Founding(g), genesis: g, self: self, key: key, limits: limitsFor(g.Validators.Sitting()),
 		tip: block.Tip{Incarnation: started}, leap: 1 + started%maxLeap,
 	}
+	w.leaveClockedRun(block.Tip{})
+	return w
 }
 
 // Follow gives the Writer the ledger's charters, and the number of the next block's.
@@ -216,8 +217,8 @@ func (w *Writer) seal(h Header, c *Contents) Checked {
 
 // Committed frees the backlog up to tip, the ledger's place in this lane, after which the lane has that credit.
 //
-// If the ledger has gone where this Writer never did, because the clock was set
-// back over a restart or a twin has the same key, nothing that it has sealed
+// If the ledger has gone where this Writer never did, because it has entered the run
+// of an earlier start or of a twin with the same key, nothing that it has sealed
 // can commit. It then starts again in a later incarnation, and carries the cancels again.
 func (w *Writer) Committed(tip block.Tip, credit Work) {
 	w.credit = min(credit, w.limits.held*3/4)
@@ -226,7 +227,17 @@ func (w *Writer) Committed(tip block.Tip, credit Work) {
 		return
 	}
 	for len(w.uncommitted) > 0 && !tip.Before(w.uncommitted[0].Tip()) {
+		if passed := w.uncommitted[0]; passed.Incarnation < tip.Incarnation { // See leaveClockedRun.
+			w.addAgain(passed.envelopes())
+		}
 		w.release()
+	}
+	w.leaveClockedRun(tip)
+}
+
+func (w *Writer) addAgain(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		w.Add(e)
 	}
 }
 
@@ -242,12 +253,10 @@ func (w *Writer) leadsTo(tip block.Tip) bool {
 // now. Its cancels must not be lost, since this validator would refuse them as copies if they were sent again.
 func (w *Writer) startAfter(tip block.Tip) {
 	for len(w.uncommitted) > 0 {
-		for _, e := range w.uncommitted[0].cancels() {
-			w.Add(e)
-		}
+		w.addAgain(w.uncommitted[0].cancels())
 		w.release()
 	}
-	w.tip = block.Tip{Incarnation: tip.Incarnation + w.leap}
+	w.tip = w.runAfter(tip)
 }
 
 // CancelsAfter lists the cancels that the Writer has taken, and that a ledger with that tip may not have read.
@@ -261,9 +270,11 @@ func (w *Writer) CancelsAfter(tip block.Tip) (cancels []*envelope.Envelope) {
 	return append(cancels, cancelsOf(w.waiting)...)
 }
 
-func (b sealed) cancels() []*envelope.Envelope {
+func (b sealed) cancels() []*envelope.Envelope { return cancelsOf(b.envelopes()) }
+
+func (b sealed) envelopes() []*envelope.Envelope {
 	envelopes, _ := b.Unverified() // Only a test's Sealer makes a malformed batch.
-	return cancelsOf(envelopes)
+	return envelopes
 }
 
 // cancelsOf lists the envelopes that have cancels, without their placements.

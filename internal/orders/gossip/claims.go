@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -60,6 +61,13 @@ func (g *claimer) FloorsAt(then floor.Instant) block.Cut {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.tally.FloorsAt(then)
+}
+
+// FloorsBefore is that of floor.View.
+func (g *claimer) FloorsBefore(n charter.Number) block.Cut {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.tally.FloorsBefore(n)
 }
 
 // Claimed is that of floor.View.

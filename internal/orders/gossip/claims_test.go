@@ -328,6 +328,8 @@ func TestDuringTheNoticeOfFloorsAReceiptNeedsBothRules(t *testing.T) {
 		require.Zero(net, net.sent[mesh.KindClaims].Load(), "claims are sent to releases that may not know them")
 
 		net.decree(charter.ProtocolTerm(genesis.Protocol4))
+		require.False(net, net.isReceived(0, time.Second), "before a block has entered a counted run")
+		net.commitAllOf(0)
 		require.True(net, net.isReceived(0, time.Second))
 		for _, lost := range []mesh.Kind{mesh.KindClaims, mesh.KindAdvert} {
 			net.lose(func(_, _ int, kind mesh.Kind) bool { return kind == lost })

@@ -18,10 +18,3 @@ func (g *holdings) CheckCredit(from, to block.Cut, credits lane.Credits, claimed
 	defer g.mu.Unlock()
 	return g.store.CheckCredit(from, to, credits, claimed)
 }
-
-// PastOldRuns is where a cut after from should begin to read each lane; see lane.Store.PastOldRuns.
-func (g *holdings) PastOldRuns(from block.Cut) block.Cut {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.store.PastOldRuns(from)
-}

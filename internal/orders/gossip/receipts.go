@@ -102,6 +102,8 @@ func (p *Publisher) safeTo() uint64 {
 	switch known := p.charters.Load(); {
 	case known.Newest().Validators.IsRetired(p.cfg.Self):
 		return 0 // The lane will close with its seat, whatever no block has read by then.
+	case known.haveFloors() && !lane.IsCounted(p.writer.Incarnation()):
+		return 0 // The run is about to be left.
 	case known.floorsBind():
 		return floored
 	case known.haveFloors(): // The next taker's block may be of either protocol.

@@ -70,20 +70,19 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 	for origin := range min(len(held), len(from)) {
 		left[origin] = max(held[origin]-base.Work[origin], 0)
 	}
-	start := s.Lanes.PastOldRuns(base.Cut)
 	if outlook.MustBeCareful {
-		left = s.Lanes.OnlySpread(start, left)
+		left = s.Lanes.OnlySpread(base.Cut, left)
 	}
 	room := s.room(head) - base.Total()
 	if head.Idle <= 1 {
 		room = max(room, base.Level)
 	}
-	cut := slices.Clone(s.Lanes.Choose(start, left, min(room, lane.HardBlockWork-base.Total())))
+	cut := slices.Clone(s.Lanes.Choose(base.Cut, left, min(room, lane.HardBlockWork-base.Total())))
 
 	// A block reads one run of a lane, so the next run waits until what is owed of this one has committed.
 	for origin := range cut {
 		leavesWhatIsOwed := owed.IsBeyond(origin, from[origin]) && cut[origin].Incarnation != from[origin].Incarnation
-		if leavesWhatIsOwed || cut[origin] == start[origin] {
+		if leavesWhatIsOwed {
 			cut[origin] = base.Cut[origin]
 		}
 	}

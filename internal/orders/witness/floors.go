@@ -67,10 +67,10 @@ func (d *desk) heardAt(q *Request, round int32) floor.Instant {
 	return max(at, now-floor.Instant(age))
 }
 
-// checkFloors says why a block after head breaks the rule, if its cut was heard of at that instant.
+// checkFloors says why a block after head breaks the rule, if its cut was heard of at that instant. An empty one has no cut.
 func (s *Service) checkFloors(head voter.Head, cut block.Cut, isCancelOnly bool, heard floor.Instant) error {
-	if !hasFloors(head) {
-		return nil
+	if err := s.checkNotice(head, cut); err != nil || cut == nil || !hasFloors(head) {
+		return err
 	}
 	floors := s.Lanes.FloorsAt(heard - floor.Grace)
 	origin, isShort := floor.Missed(floors, head.State.NextCut(), cut, isCancelOnly)
@@ -82,13 +82,15 @@ func (s *Service) checkFloors(head voter.Head, cut block.Cut, isCancelOnly bool,
 
 // AwaitFair reports whether a block that is proposed in that turn meets this validator's floors, or comes to before ctx
 // ends. It returns false only when ctx has ended. The voter refuses a block whose header or cut is false.
-func (s *Service) AwaitFair(ctx context.Context, round int32, proposer int, txs [][]byte) bool {
+func (s *Service) AwaitFair(ctx context.Context, height unit.Height, round int32, proposer int, txs [][]byte) bool {
 	q, isCancelOnly := requestBehind(txs)
-	if q == nil {
-		return true
-	}
 	heard := s.Lanes.Now()
-	if proposer >= 0 {
+	switch {
+	case len(txs) == 0:
+		q = &Request{slot: slot{Height: height}}
+	case q == nil:
+		return true
+	case proposer >= 0:
 		heard = s.desks[proposer].heardAt(q, round)
 	}
 	head, err := s.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= q.Height })

@@ -96,7 +96,7 @@ func TestWhichBlocksMeetAVotersFloors(t *testing.T) {
 		header := block.Header{Height: 1, Parent: q.Parent, Time: q.Time, CancelOnly: c.isCancelOnly}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel()
-		if isFair := s.AwaitFair(ended, c.round, proposer, block.Txs(&header, (&block.Body{Cut: q.Cut}).Append(nil), nil)); isFair != c.isFair {
+		if isFair := s.AwaitFair(ended, 1, c.round, proposer, block.Txs(&header, (&block.Body{Cut: q.Cut}).Append(nil), nil)); isFair != c.isFair {
 			t.Errorf("if %s, that the block is fair is %v", name, isFair)
 		}
 	}

@@ -43,7 +43,6 @@ type Lanes interface {
 	floor.View
 	LevelLanes
 	BaseOf(from block.Cut, credits lane.Credits, owed lane.Owed) lane.Base
-	PastOldRuns(from block.Cut) block.Cut
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	CutWork(budget.Budget) lane.Work
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
@@ -108,6 +107,8 @@ type Service struct {
 	restart restart
 	savings chan saving
 
+	firstHeight atomic.Uint64 // of the head when Serve began
+
 	noting    sync.Mutex                // held to change witnessed
 	witnessed *watch.Value[[]unit.Hash] // headers, newest first
 
@@ -138,6 +139,7 @@ type serving struct {
 // Serve works for each round's proposer until ctx ends.
 func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	group, ctx := errgroup.WithContext(ctx)
+	s.firstHeight.Store(uint64(s.Head.Load().Height))
 	s.serving.Store(&serving{ctx, turns})
 	group.Go(func() error { return s.timing.follow(ctx, s.Head) })
 	group.Go(func() error { return s.serveSavings(ctx, group) })

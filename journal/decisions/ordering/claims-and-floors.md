@@ -103,8 +103,3 @@ The plan counted 27 special rules in protocol 3.
 
 The plan hoped for 12. It would have removed spells and six of the rules for choosing cuts. Spells stay until an overload shows that they can go, and nobody has yet tried the cuts without those six.
 About 1,300 lines are in files that serve only protocol 3, and can go with the last release that must run it. About 1,750 have come in gossip, the lanes and the witness.
-
-## What is left
-
-- A run from before a clock was set back has a higher number than the current one. An origin that knows of one gives no early receipt. But if a liar alone has kept its first batch, the liar can enter it at once, and so pass over cancels that were received in the last second.
-- Receipts from before a decree for seats rest on the old set. They are safe if a block with a cut commits during the notice. The same goes for protocol 3's receipts from before the decree for floors.

@@ -9,7 +9,7 @@ To pass over only those with no envelopes would satisfy the expected failure, wh
 
 **The fix.** The cancel-only blocks after a halt now last a fixed pause, which waits for no lane. We first thought that enough, and the test showed that it was not:
 with two of four validators restarted 60 times each, fills stopped for 15.0 s, since the index needed price reports that waited behind those runs.
-So a proposer now reads the last entered run to its end, and then passes over all but the three newest (`lane.Store.PastOldRuns`). [Floors](../../../decisions/ordering/claims-and-floors.md) make that safe, since no cancel is called received in a run that no block has entered.
+So a proposer now reads the last entered run to its end, and then passes over all but the three newest (since replaced by [counted runs](bug-1990-two-ways-past-a-floor.md)). [Floors](../../../decisions/ordering/claims-and-floors.md) make that safe, since no cancel is called received in a run that no block has entered.
 The price is that the orders of the runs between are dropped, as are those that a crash catches unsent, along with cancels that were answered `unknown_outcome`.
 
 **What lost.** Several runs in one cut, as the plan had it, would have changed the log of cuts, following, the book's sync and the store.
