@@ -44,7 +44,7 @@ func (c *Client) SignedFill(ctx context.Context, at Cursor) (signed SignedFill, 
 		if err != nil {
 			return err
 		}
-		signed.MakerOrder, signed.TakerOrder = body.OrdersOf(int(at.Sequence))
+		signed.MakerOrder, signed.TakerOrder = body.OrdersOf(int(at.Sequence) - body.Unmatched(int(b.Header.Fills.Count)))
 		return nil
 	})
 	if err != nil {

@@ -19,6 +19,17 @@ const (
 	MaxBytes    = 32 << 20
 )
 
+// From protocol 4, the fills with which a block closes bankrupt pools have no matches if they are many. Every voter
+// works them out anyway, so to carry them would only slow the block and take the room of its trades.
+const (
+	// MaxMatchedBankruptcyFills is the most of them that do have matches.
+	MaxMatchedBankruptcyFills = 4096
+	// MaxBankruptcyFills bounds them.
+	MaxBankruptcyFills = 4 * MaxMatches
+	// MaxFills bounds all a block's fills.
+	MaxFills = MaxBankruptcyFills + MaxMatches
+)
+
 // MaxAttestations bounds those of all a body's deposits. No body reaches it while there are 16 custodians or fewer,
 // as there are under protocol 1.
 const MaxAttestations = 16 * MaxActions
@@ -100,10 +111,16 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Usage = wire.List[Usage](r, genesis.MaxValidators)
 }
 
-// OrdersOf returns the signed orders behind the fill with that sequence, in a body that has committed.
-// Each is nil if that side traded without one.
-func (y *Body) OrdersOf(sequence int) (maker, taker *envelope.Excerpt) {
-	switch m := y.Matches[sequence]; m.Kind {
+// Unmatched is how many of the first fills of y's block have no match, given how many it has in all.
+func (y *Body) Unmatched(fills int) int { return fills - len(y.Matches) }
+
+// OrdersOf returns the signed orders behind a match, in a body that has committed. Each is nil if that side traded without one.
+// A fill's match is its sequence less Unmatched, and so is negative if it has none.
+func (y *Body) OrdersOf(match int) (maker, taker *envelope.Excerpt) {
+	if match < 0 {
+		return nil, nil
+	}
+	switch m := y.Matches[match]; m.Kind {
 	case Trade:
 		return &y.Orders[m.Maker], &y.Orders[m.Taker]
 	case Liquidation:

@@ -13,6 +13,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// smallShare stands in for a block's share of a settlement, which it would take eight times the accounts to reach.
+const smallShare = 32_768
+
+// newSettlingChain is newChain with that share.
+func newSettlingChain(t *testing.T, g *genesis.Genesis) *chain {
+	c := newChain(t, g)
+	c.share = smallShare
+	return c
+}
+
 func (c *chain) equity(address unit.Address) unit.Micros {
 	view, _ := c.state.View(address)
 	return view.Equity
@@ -22,7 +32,7 @@ func (c *chain) equity(address unit.Address) unit.Micros {
 // must not be able to keep its gain by leaving, nor lose it to a price that has moved on.
 // Others trade meanwhile, but open no position at an index that the reports have left behind.
 func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
-	const others = ledger.MaxSettlementFills + 99
+	const others = smallShare + 99
 	g := testkit.Genesis(1, 1, "ana", "ben")
 	g.Accounts = append(g.Accounts, holding("whale", (others+1)*2*unit.USD, -others-1))
 	g.Accounts = append(g.Accounts, holding("last", 1000*unit.USD, 1)) // the least leveraged, so last in rank
@@ -31,7 +41,7 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 		g.Accounts = append(g.Accounts, winner)
 	}
 	last := testkit.Address("last")
-	c := newChain(t, g)
+	c := newSettlingChain(t, g)
 	c.open(0, nil)
 	c.commit(c.seal())
 
@@ -39,7 +49,7 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 		reported unit.Ticks
 		fills    int
 		others   refusal.Code
-	}{{2 * start, ledger.MaxSettlementFills, refusal.None}, {start, 100, refusal.StalePrices}} {
+	}{{2 * start, smallShare, refusal.None}, {start, 100, refusal.StalePrices}} {
 		c.open(0, []unit.Ticks{step.reported})
 		payment := &envelope.AccountAction{Address: testkit.Address("ana"), Amount: unit.USD}
 		transfer := envelope.Action{Kind: envelope.Transfer, Account: payment}
@@ -124,13 +134,13 @@ func TestNobodyTradesWhileProtocol1Settles(t *testing.T) {
 func TestCollateralIsNotNegativeWhileAPoolWaitsForItsTurn(t *testing.T) {
 	g := testkit.Genesis(1, 1)
 	g.Accounts = append(g.Accounts,
-		holding("first", ledger.MaxSettlementFills*unit.USD, -ledger.MaxSettlementFills), holding("second", 5*unit.USD, -1))
-	for i := range ledger.MaxSettlementFills + 1 {
+		holding("first", smallShare*unit.USD, -smallShare), holding("second", 5*unit.USD, -1))
+	for i := range smallShare + 1 {
 		winner := holding("", 2*unit.USD, 1)
 		winner.Address = numbered(i)
 		g.Accounts = append(g.Accounts, winner)
 	}
-	c := newChain(t, g)
+	c := newSettlingChain(t, g)
 	c.open(0, []unit.Ticks{2 * start})
 	c.commit(c.seal())
 	waiting, _ := c.state.View(testkit.Address("second"))
@@ -240,7 +250,7 @@ func TestNoPoolIsPaidMoreThanItsDeficit(t *testing.T) {
 // she collects for all her losing lots. The last of those fills come a block later, after a restart.
 // Her counterparties must still give back no more than the two deficits.
 func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
-	const winners = ledger.MaxSettlementFills + 99
+	const winners = smallShare + 99
 	g := testkit.Genesis(1, 2)
 	g.Accounts = append(g.Accounts,
 		genesis.Account{Address: testkit.Address("ana"), Positions: []genesis.Position{
@@ -253,7 +263,7 @@ func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
 		winner := genesis.Account{Address: numbered(i), Collateral: 2 * unit.USD, Positions: []genesis.Position{position}}
 		g.Accounts = append(g.Accounts, winner)
 	}
-	c := newChain(t, g)
+	c := newSettlingChain(t, g)
 	for i := range 2 {
 		c.open(0, []unit.Ticks{2 * start, 2 * start})
 		c.commit(c.seal())
@@ -284,7 +294,7 @@ func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
 
 // Funding that falls due during a settlement is not paid. The notes must not give it the premium of the payment before.
 func TestFundingThatASettlementPassesOverIsNotNotedAsPaid(t *testing.T) {
-	const winners = ledger.MaxSettlementFills + 1
+	const winners = smallShare + 1
 	g := testkit.Genesis(1, 1)
 	g.Accounts = append(g.Accounts, holding("whale", winners*2*unit.USD, -winners))
 	for i := range winners {
@@ -292,7 +302,7 @@ func TestFundingThatASettlementPassesOverIsNotNotedAsPaid(t *testing.T) {
 		winner.Address = numbered(i)
 		g.Accounts = append(g.Accounts, winner)
 	}
-	c := newChain(t, g)
+	c := newSettlingChain(t, g)
 	fundingAfter := func(wait unit.Time, index unit.Ticks) []ledger.FundingPaid {
 		parent := c.state
 		c.open(wait, []unit.Ticks{index}, block.Impact{Bid: start + start/200})

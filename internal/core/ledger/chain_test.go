@@ -25,6 +25,7 @@ type chain struct {
 	nonce  unit.ID
 	disk   map[string][]byte
 	silent bool // validators send no reports
+	share  int  // of a settlement, if it is not the usual one
 
 	draft   *ledger.Draft
 	book    []*order // oldest first
@@ -54,6 +55,9 @@ func (c *chain) open(wait unit.Time, prices []unit.Ticks, impacts ...block.Impac
 	}
 	c.height++
 	c.nonce = max(c.nonce, unit.ID(now))
+	if c.share > 0 {
+		c.state = c.state.WithSettlementShare(c.share)
+	}
 	c.draft = c.state.Begin(c.height, now, c.state.Cut())
 	c.draft.Open(reports, impacts)
 }

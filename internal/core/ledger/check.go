@@ -142,7 +142,7 @@ func (d *Draft) replayMatches(orders []envelope.Excerpt, matches []block.Match) 
 			return m != nil && m.Account == l.Account && orders[m.Maker].Action.Order.Market == l.Market
 		}
 		for m := d.nextMatch(matches, block.Liquidation); err == nil && isOfThisPosition(m); m = d.nextMatch(matches, block.Liquidation) {
-			at := len(d.fills)
+			at := len(d.body.Matches)
 			if size, code := l.Fill(&orders[m.Maker], m.Size); code != refusal.None {
 				err = refusal.Errorf(code, "the maker of match %d", at)
 			} else if size == 0 || size != m.Size {
@@ -155,7 +155,7 @@ func (d *Draft) replayMatches(orders []envelope.Excerpt, matches []block.Match) 
 
 // nextMatch is the first match that d has not made yet, if it is of that kind.
 func (d *Draft) nextMatch(matches []block.Match, kind block.FillKind) *block.Match {
-	if i := len(d.fills); i < len(matches) && matches[i].Kind == kind {
+	if i := len(d.body.Matches); i < len(matches) && matches[i].Kind == kind {
 		return &matches[i]
 	}
 	return nil
@@ -166,9 +166,9 @@ func (d *Draft) replayTrades(orders []envelope.Excerpt, matches []block.Match) e
 	for m := d.nextMatch(matches, block.Trade); m != nil; m = d.nextMatch(matches, block.Trade) {
 		d.prefetchOrders(orders)
 		if maker, taker := d.TradeOrders(d.replayedOrder(orders, m.Maker), d.replayedOrder(orders, m.Taker), m.Size); maker != refusal.None {
-			return refusal.Errorf(maker, "the maker of match %d", len(d.fills))
+			return refusal.Errorf(maker, "the maker of match %d", len(d.body.Matches))
 		} else if taker != refusal.None {
-			return refusal.Errorf(taker, "the taker of match %d", len(d.fills))
+			return refusal.Errorf(taker, "the taker of match %d", len(d.body.Matches))
 		}
 	}
 	return nil

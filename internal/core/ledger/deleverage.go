@@ -11,7 +11,7 @@ import (
 
 // deleverage closes, at the index, those of the due pools that have no equity or have
 // waited too long for the book. They are solvent, so their counterparties pay nothing.
-// It stops when the block has end fills.
+// It stops when the block has end matches.
 func (d *Draft) deleverage(due []pool, end int) {
 	due = slices.DeleteFunc(due, func(p pool) bool {
 		h := p.health()
@@ -23,10 +23,10 @@ func (d *Draft) deleverage(due []pool, end int) {
 		return
 	}
 	others := d.rankCounterparties(due)
-	expected := max(min(2*len(due), end-len(d.fills)), 0) // Most fills close one of their two positions.
+	expected := max(min(2*len(due), end-len(d.body.Matches)), 0) // Most fills close one of their two positions.
 	d.fills, d.body.Matches = slices.Grow(d.fills, expected), slices.Grow(d.body.Matches, expected)
 	for i, p := range due {
-		if len(d.fills) >= end {
+		if len(d.body.Matches) >= end {
 			return
 		}
 		prefetchTraders(due[i:], pool.owner)
@@ -39,8 +39,35 @@ func (d *Draft) deleverage(due []pool, end int) {
 	}
 }
 
+// rankCounterparties ranks the positions that those pools could be closed against. No position may grow while they are in use.
+func (d *Draft) rankCounterparties(due []pool) queues {
+	qs := newQueues(len(d.markets))
+	for i, p := range due {
+		prefetchTraders(due[i:], pool.owner)
+		for j := range p.trader.account.positions {
+			if position := &p.trader.account.positions[j]; d.mayClose(p.poolID, position) {
+				qs[queueFor(position.Market, position.ClosingSide())].wanted += (position.Lots() + 1) / 2 // Few close in full.
+			}
+		}
+	}
+	d.rankHolders(qs)
+	d.takeUpFronts(qs)
+	return qs
+}
+
+// nextCounterparty is the first in rank who still has a position, and how many of the wanted lots it can take.
+func (d *Draft) nextCounterparty(q *queue, m unit.Market, wanted unit.Lots) (*Trader, unit.Lots) {
+	for {
+		t := d.Trader(q.first().address)
+		if size := t.Position(m); size != 0 {
+			return t, min(wanted, max(size, -size))
+		}
+		q.dropFirst()
+	}
+}
+
 // deleveragePosition closes as much of one position as its pool's shortfall calls for.
-func (d *Draft) deleveragePosition(p pool, position *margin.Position, others *counterparties, end int) {
+func (d *Draft) deleveragePosition(p pool, position *margin.Position, others queues, end int) {
 	shortfall := p.health().Shortfall()
 	if !shortfall.Remains() {
 		return
@@ -49,8 +76,8 @@ func (d *Draft) deleveragePosition(p pool, position *margin.Position, others *co
 	side := position.ClosingSide()
 	feePerLot := d.liquidationFee(m)
 	left := shortfall.Close(&m.mark, feePerLot, position.Lots())
-	for left > 0 && len(d.fills) < end {
-		to, lots := others.next(position.Market, side, left)
+	for left > 0 && len(d.body.Matches) < end {
+		to, lots := d.nextCounterparty(&others[queueFor(position.Market, side)], position.Market, left)
 		taker, maker := p.trader.stake(position.Market), to.stake(position.Market)
 		fee := taker.close(lots, m.index, wide.Product(lots, feePerLot))
 		maker.close(lots, m.index, wide.Zero)

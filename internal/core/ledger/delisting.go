@@ -39,7 +39,7 @@ func (m *market) fixIndex() {
 
 // closeSettled closes longs against shorts, both in the order of their addresses, with no fee.
 func (d *Draft) closeSettled() {
-	room := min(cmp.Or(d.testedClosings, MaxClosingFills), block.MaxMatches-len(d.fills))
+	room := min(cmp.Or(d.testedClosings, MaxClosingFills), block.MaxMatches-len(d.body.Matches))
 	for i := range d.markets {
 		if m := &d.markets[i]; m.spec.IsSettled() && m.openInterest > 0 && room > 0 {
 			room -= d.closePositions(unit.Market(i), room)

@@ -45,20 +45,19 @@ type Draft struct {
 	advances *trie.Editor[advance]
 	registry *trie.Editor[entry]
 
-	traders       [shard.Count]map[unit.Address]*Trader
-	edited        []*Trader        // Seal puts their accounts in the directory
-	survey        func() survey    // takeSurvey, run once
-	watching      func() watchlist // renewWatchlist, likewise
-	parentsQueues *sharedQueues
-	ownPlan       *sharedPlan    // of the settlement that this block begins, if it does
-	unopened      func() *Draft  // the block as it began, for Trial to copy
-	due           []pool         // nil until endTrading
-	emptied       []*Trader      // by a payment, or see listEmptied; Seal closes those that stay so
-	lostKeys      []unit.Address // see TakeLostKeys
-	records       []filledOrder  // of body.Orders; see storeRecords
-	spans         []Span         // see review
-	closed        []ClosedPosition
-	undo          []tradeUndo // one for each Trade since the first Mark
+	traders  [shard.Count]map[unit.Address]*Trader
+	edited   []*Trader        // Seal puts their accounts in the directory
+	survey   func() survey    // takeSurvey, run once
+	watching func() watchlist // renewWatchlist, likewise
+	ownPlan  *sharedPlan      // of the settlement that this block begins, if it does
+	unopened func() *Draft    // the block as it began, for Trial to copy
+	due      []pool           // nil until endTrading
+	emptied  []*Trader        // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys []unit.Address   // see TakeLostKeys
+	records  []filledOrder    // of body.Orders; see storeRecords
+	spans    []Span           // see review
+	closed   []ClosedPosition
+	undo     []tradeUndo // one for each Trade since the first Mark
 
 	tickets [shard.Count]tickets
 
@@ -118,7 +117,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(), registry: s.registry.Edit(),
-		parentsQueues: new(sharedQueues), ownPlan: new(sharedPlan),
+		ownPlan: new(sharedPlan),
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)

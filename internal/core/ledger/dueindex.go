@@ -165,3 +165,8 @@ func (s *State) watchAccounts() {
 	empty := dueIndex{alarmTree{compare: ringsFirst}, alarmTree{compare: byOwner}}
 	s.watchlist = watchlist{index: empty.with(slices.Concat(edits...)), accounts: slices.Concat(unindexed...)}
 }
+
+func (h *head) crossNotional(a *Account) wide.Int {
+	_, notional := h.crossLeverage(a)
+	return notional
+}

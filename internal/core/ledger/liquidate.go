@@ -50,11 +50,11 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		return
 	}
 	_, share := d.liquidationShare()
-	lastEnd := min(len(d.fills)+share, block.MaxMatches)
+	lastEnd := min(len(d.body.Matches)+share, block.MaxMatches)
 	// Half the room is kept for deleveraging.
-	end := len(d.fills) + min(maxLiquidationFills, (block.MaxMatches-len(d.fills))/2)
+	end := len(d.body.Matches) + min(maxLiquidationFills, (block.MaxMatches-len(d.body.Matches))/2)
 	for i, p := range due {
-		if len(d.fills) == end {
+		if len(d.body.Matches) == end {
 			break
 		}
 		prefetchTraders(due[i:], pool.owner)
@@ -246,7 +246,7 @@ type Liquidation struct {
 	Limit   unit.Ticks // the worst price that it takes; each fill sets it anew
 
 	trader *Trader
-	end    int // the block's count of fills at which to stop
+	end    int // the block's count of matches at which to stop
 }
 
 func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
@@ -284,7 +284,7 @@ func (s *stake) spareEquity() wide.Int {
 // Wants reports whether more is to be closed.
 func (l *Liquidation) Wants() bool {
 	s := l.trader.stake(l.Market)
-	return len(l.trader.draft.fills) < l.end && s.position.Size != 0 && s.health().Shortfall().Remains()
+	return len(l.trader.draft.body.Matches) < l.end && s.position.Size != 0 && s.health().Shortfall().Remains()
 }
 
 // Fill takes up to available lots from a resting order, and returns how many. A

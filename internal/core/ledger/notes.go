@@ -186,7 +186,7 @@ func (n *Notes) Append(b []byte) []byte {
 
 // Read decodes n.
 func (n *Notes) Read(r *wire.Reader) {
-	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, len(r.Rest()))
+	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxFills), wire.List[Transfer](r, len(r.Rest()))
 	n.Funding, n.Holders = wire.List[FundingPaid](r, genesis.MaxMarkets), wire.List[Holder](r, math.MaxInt32)
 	n.ContinuesRoll = len(r.Rest())%len(unit.Hash{}) == 1 && r.Bool() // Only hashes may follow, and both are optional.
 	n.Digests = nil

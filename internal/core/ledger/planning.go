@@ -1,84 +1,73 @@
 package ledger
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
-// This file spreads the making of a settlement's plan over as many blocks as it needs.
+// This file decides in which blocks a plan's fills are made. Those that one block has no room for wait in a table of the state.
 //
-// No fill's amount is final until the whole plan is, so no fill is made until then. Meanwhile the exchange
-// is settling and nobody trades, so nothing that the plan depends on can change: prices, positions, balances, the fund and its limits.
-// So the plan is the same from whichever of those blocks it is begun. The state holds only how many blocks
-// it has had. The planner's progress is kept beside the state, and one that was just loaded does that work again.
-//
-// The finished plan is then written to the state, a part in each block, since the first fill changes what it was made from.
-//
-// A plan whose fills fit in one block is made at once, however many positions there are to rank. A settling block liquidates
-// nobody, so in a falling market each move would otherwise bankrupt one more due pool, and the exchange would never cease to settle.
+// Before protocol 4, a large plan is written to that table over several blocks, and no fill is made until all of it is there. Nobody trades
+// meanwhile, so nothing that the plan depends on can change, and it is the same from whichever of those blocks it is made.
+// The state holds only how many it has had. The plan is kept beside the state, and one that was just loaded makes it again.
 
-// Work is counted in units of roughly equal time. The plan's total decides in which block its fills begin, so these are rules.
+// A plan is all the fills of a settlement, in order.
+type plan struct {
+	handovers     []*handover
+	bankruptPools int
+}
+
+// A sharedPlan is made once, for all the states and drafts of a settlement. It is safe for concurrent use.
+type sharedPlan struct {
+	once sync.Once
+	*plan
+}
+
+// A plan's count of work decides in which block its fills begin, so these are rules of those protocols.
 const (
 	planWorkPerBlock = 1 << 21
 
-	workPerPosition = 2 // to value and rank each open position of the exchange
-	workToPlan      = 8 // each handover
-	workToRefund    = 8 // for each handover, whether or not its refunds take that much
-	workToWrite     = 8 // each handover
+	workPerPosition = 2  // for each open position of the exchange
+	workToPlan      = 16 // each handover
+	workToWrite     = 8  // each handover
 )
 
-// A sharedPlan is the planner that all the states and drafts of one settlement use. It is safe for concurrent use.
-// Its answers do not depend on how far other callers have taken it.
-type sharedPlan struct {
-	mu      sync.Mutex
-	planner *planner // nil until the first call
+// writtenBy is how many of a plan's handovers the state holds after so many blocks.
+func (d *Draft) writtenBy(p *plan, blocks uint32) int {
+	all := len(p.handovers)
+	if d.protocol >= genesis.Protocol4 || max(p.bankruptPools, all) <= block.MaxMatches {
+		return all
+	}
+	work := int64(blocks)*planWorkPerBlock - workPerPosition*int64(d.parent.directory.top.open) - workToPlan*int64(all)
+	return int(min(max(work, 0)/workToWrite, int64(all)))
 }
 
-// writtenWithin returns the handovers that so much work can plan and write, and whether those are all.
-func (s *sharedPlan) writtenWithin(d *Draft, suspects func() []addressedAccount, work int64) (written []*handover, all bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.planner == nil {
-		frozen := d.head
-		frozen.markets = slices.Clone(d.markets)
-		s.planner = newPlanner(&frozen, d.parent.directory, suspects())
-	}
-	p := s.planner
-	for !p.finished && (p.work <= work || p.mayFitOneBlock()) {
-		p.step()
-	}
-	if p.mayFitOneBlock() {
-		return p.handovers, true
-	}
-	if p.work > work {
-		return nil, false
-	}
-	count := min((work-p.work)/workToWrite, int64(len(p.handovers)))
-	return p.handovers[:count], count == int64(len(p.handovers))
-}
-
-// mayFitOneBlock is true until the plan is known to have more fills than a block holds. Each bankrupt pool takes at least one.
-func (p *planner) mayFitOneBlock() bool {
-	return max(p.bankruptFound, len(p.handovers)) <= block.MaxMatches
-}
-
-// advancePlan does one block's work on the plan. If that has no planner yet, suspects must include every bankrupt account.
-func (d *Draft) advancePlan(suspects func() []addressedAccount) {
+// advancePlan does one block's work on the plan, and returns the handovers that are due.
+// If the plan has yet to be made, suspects must include every bankrupt account.
+func (d *Draft) advancePlan(suspects func() []addressedAccount) (due []*handover) {
+	d.plan.once.Do(func() { d.plan.plan = d.planSettlement(suspects()) })
+	all := d.plan.handovers
 	d.planningBlocks++
-	written, all := d.plan.writtenWithin(d, suspects, int64(d.planningBlocks)*planWorkPerBlock)
-	for place := d.waiting.Len(); place < len(written); place++ {
-		d.waiting.Set(numberKey(uint64(place)), written[place])
+	written := d.writtenBy(d.plan.plan, d.planningBlocks)
+	next := d.waiting.Len()
+	if written == len(all) {
+		d.planningBlocks, d.plan = 0, nil
+		due = all[:min(len(all), d.settlementShare())]
+		for place := range min(next, len(due)) {
+			d.waiting.Delete(numberKey(uint64(place)))
+		}
+		next = max(next, len(due))
 	}
-	if all {
-		d.planningBlocks = 0
-		d.plan = nil
+	for place := next; place < written; place++ {
+		d.waiting.Set(numberKey(uint64(place)), all[place])
 	}
+	return due
 }
 
-// takeHandovers removes from the plan as many as one block can make.
-func (d *Draft) takeHandovers() (due []*handover) {
+// takeWaitingHandovers removes from the table as many as one block can make.
+func (d *Draft) takeWaitingHandovers() (due []*handover) {
 	var keys [][]byte
 	for key, h := range d.waiting.Range(nil) {
 		if len(due) == d.settlementShare() {

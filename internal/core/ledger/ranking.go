@@ -23,12 +23,24 @@ func (r *ranking[T]) add(item T) {
 // first is valid until the ranking changes.
 func (r *ranking[T]) first() *T { return &r.items[0] }
 
+// order must follow any change that is made to the items directly.
+func (r *ranking[T]) order() {
+	for parent := len(r.items)/2 - 1; parent >= 0; parent-- {
+		r.sink(parent)
+	}
+}
+
 func (r *ranking[T]) dropFirst() {
 	last := len(r.items) - 1
 	r.items[0] = r.items[last]
 	r.items = r.items[:last]
-	for parent, child := 0, 1; child < last; parent, child = child, 2*child+1 {
-		if child+1 < last && r.compare(&r.items[child+1], &r.items[child]) < 0 {
+	r.sink(0)
+}
+
+// sink moves an item down to its place.
+func (r *ranking[T]) sink(parent int) {
+	for child := 2*parent + 1; child < len(r.items); parent, child = child, 2*child+1 {
+		if child+1 < len(r.items) && r.compare(&r.items[child+1], &r.items[child]) < 0 {
 			child++
 		}
 		if !r.swapIfAhead(child, parent) {

@@ -12,41 +12,17 @@ import "github.com/halyard-exchange/halyard/internal/core/wide"
 // Anyone can arrange a path as long as they have pools, and a refund for each pool on it. To walk every
 // path would take minutes, so the latest payments are kept as the edges of a forest: see forest.go.
 
-// refunds is how far the refunds have got. They go through the pools in the order of their turns.
-type refunds struct {
-	refunded int // turns
-	unlinked int // turns, once all are refunded
-	steps    int64
-}
-
-// continueRefunds takes one step, and finishes the plan if there is none left.
-//
-// A handover has two payments, each of which is linked once and ended once. A turn has a handover and takes
-// three more steps. So a unit of workToRefund is enough for each step, and finishing takes up what is left.
-func (p *planner) continueRefunds() {
-	r := &p.refunds
-	allowed := workToRefund * int64(len(p.handovers))
-	switch {
-	case r.refunded < len(p.turns):
-		paid := p.turns[r.refunded]
-		if paid.equity.Positive() && paid.hasCollected() {
+// refundSurpluses goes through the pools in the order of their turns.
+func refundSurpluses(turns []*plannedPool) {
+	for _, paid := range turns {
+		for paid.equity.Positive() && paid.hasCollected() {
 			paid.refundSome()
-		} else {
-			r.refunded++
 		}
-	case r.unlinked < len(p.turns):
-		if paid := p.turns[r.unlinked]; paid.isLinked {
+	}
+	for _, paid := range turns {
+		if paid.isLinked {
 			paid.unlink()
 		}
-		r.unlinked++
-	default:
-		p.work += allowed - r.steps
-		p.finished = true
-		return
-	}
-	if r.steps < allowed {
-		r.steps++
-		p.work++
 	}
 }
 
@@ -60,7 +36,7 @@ func (p *plannedPool) refundSome() {
 		p.lowerPath(refund)
 		return
 	}
-	latest := end.latestPayment()
+	latest := end.latest
 	closesRing := latest.payer.node.root().pool == end
 	if !closesRing {
 		end.node.link(&latest.payer.node, *latest.amount)
@@ -82,16 +58,14 @@ func (p *plannedPool) lowerPath(by wide.Int) {
 
 // unlink takes the pool's latest payment out of the forest, and writes what is left of it to its handover.
 func (p *plannedPool) unlink() {
-	*p.latestPayment().amount = p.node.cut()
+	*p.latest.amount = p.node.cut()
 	p.isLinked = false
 }
 
-func (p *plannedPool) latestPayment() payment { return p.collected[len(p.collected)-1] }
-
 // hasCollected reports whether any payment to the pool is left. It drops the latest ones that are zero.
 func (p *plannedPool) hasCollected() bool {
-	for len(p.collected) > 0 && !p.latestPayment().amount.Positive() {
-		p.collected = p.collected[:len(p.collected)-1]
+	for p.latest != nil && !p.latest.amount.Positive() {
+		p.latest = p.latest.earlier
 	}
-	return len(p.collected) > 0
+	return p.latest != nil
 }

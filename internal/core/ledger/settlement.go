@@ -1,15 +1,16 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // This file plans a settlement: all the fills that close one move's bankrupt pools, and what each pays.
-// Planning changes no account. It goes in small steps, which planning.go shares among blocks. bankruptcy.go carries the plan out.
+// Planning changes no account. handovers.go carries the plan out.
 //
 // A pool is bankrupt when its equity is below zero. Only a move of the indexes or of
 // funding can make it so, and a block deals with that before anyone can act or trade.
@@ -28,209 +29,158 @@ import (
 
 // A planner works out one settlement.
 type planner struct {
-	*head
-	directory directory
-	work      int64 // done so far; see planning.go
-	finished  bool
-	room      Account // for peek
-
-	unexamined    []directory // its parts whose winners are yet to be ranked
-	bankruptFound int         // pools
-	bankrupt      ranking[duePool]
-	winners       []ranking[winner] // by market
-	isRanked      []bool            // likewise: whether its winners are wanted, since a bankrupt pool has lost there
+	draft   *Draft
+	winners queues
 
 	pools     map[poolID]*plannedPool
-	turns     []*plannedPool // those begun
-	ruined    []*plannedPool // by haircuts, and waiting for their turns
-	turn      turn
+	turns     []*plannedPool // the bankrupt pools, worst first, and then those that haircuts have ruined
 	handovers []*handover
-	refunds   refunds
 
 	// What the fund may still pay, in all and in each market.
 	fund      wide.Int
 	insurable []wide.Int
 	insurer   *plannedPool // stands for the fund as a payer
-}
 
-// A winner is a position that gained in the move.
-type winner struct {
-	holder
-	market   unit.Market
-	isolated bool
-	lots     unit.Lots // that no handover has taken
-}
+	payers []*plannedPool // by queueID: that of the first winner in rank, or nil
 
-// A turn is what is left to do for one bankrupt pool.
-type turn struct {
-	debtor  *plannedPool
-	closing []losingLots
-	loss    wide.Int // of those lots
-	owed    wide.Int // what they are to collect
+	poolRoom     grow.Slab[plannedPool]
+	handoverRoom grow.Slab[handover]
+	paymentRoom  grow.Slab[payment]
 }
 
 // A plannedPool is a pool as the handovers so far would leave it.
 type plannedPool struct {
-	address unit.Address
+	pool
 	equity  wide.Int
-	netLoss wide.Int     // what the move cost the lots that it still holds
-	losing  []losingLots // those still held, largest maintenance margin first
+	netLoss wide.Int     // what the move cost the lots that it still holds. Until addLosses it counts only those that have gone
+	losing  []losingLots // those still held, largest maintenance margin first; see addLosses
 	hadTurn bool
 
-	collected []payment // in the order of its handovers
-	node      treeNode  // see refund.go
-	isLinked  bool      // its latest payment is its node's edge, and the amount in the handover is out of date
+	latest   *payment // the last that it has collected, or nil
+	node     treeNode // see refund.go
+	isLinked bool     // its latest payment is its node's edge, and the amount in the handover is out of date
 }
 
-func newPlannedPool() *plannedPool {
-	p := new(plannedPool)
-	p.node = newRoot(p)
+func newPlannedPool() *plannedPool { return new(plannedPool).of(pool{}, wide.Zero) }
+
+// of sets p up for a pool that no handover has touched.
+func (p *plannedPool) of(real pool, equity wide.Int) *plannedPool {
+	p.pool, p.equity, p.node = real, equity, newRoot(p)
 	return p
 }
 
 // losingLots is a position that lost money in the move.
 type losingLots struct {
-	market     unit.Market
+	queue      queueID // of the winners
 	lots       unit.Lots
 	lossPerLot unit.Micros
 }
 
 // A payment is the haircut of one handover, or the fund's part in it.
 type payment struct {
-	payer  *plannedPool
-	amount *wide.Int // in the handover
+	payer   *plannedPool
+	amount  *wide.Int // in the handover
+	earlier *payment  // to the same pool, or nil
 }
 
-// newPlanner begins the plan that leaves none of those accounts' pools below zero. The head must not change.
-// The suspects must include every bankrupt account.
-func newPlanner(h *head, accounts directory, suspects []addressedAccount) *planner {
-	p := &planner{
-		head:       h,
-		directory:  accounts,
-		unexamined: accounts.parts(),
-		bankrupt:   ranking[duePool]{compare: worstDueFirst, items: make([]duePool, 0, len(suspects))},
-		pools:      make(map[poolID]*plannedPool, min(len(suspects), block.MaxMatches)),
-		fund:       h.insurance,
-		insurer:    newPlannedPool(),
+// planSettlement makes the plan that leaves no pool below zero. The suspects must include every bankrupt account.
+func (d *Draft) planSettlement(suspects []addressedAccount) *plan {
+	p := &planner{draft: d, winners: newQueues(len(d.markets)), fund: d.insurance, insurer: newPlannedPool()}
+	p.payers = make([]*plannedPool, len(p.winners))
+	for i := range d.markets {
+		p.insurable = append(p.insurable, d.markets[i].insurable())
 	}
-	byRank := func(a, b *winner) int { return highestScoreFirst(&a.holder, &b.holder) }
-	for i := range h.markets {
-		p.insurable = append(p.insurable, h.markets[i].insurable())
-		p.winners = append(p.winners, ranking[winner]{compare: byRank})
-	}
-	p.isRanked = make([]bool, len(h.markets))
-	for _, a := range suspects {
-		p.addIfBankrupt(a)
-	}
-	return p
-}
-
-// step does the next small piece of the plan.
-func (p *planner) step() {
-	switch {
-	case len(p.unexamined) > 0:
-		p.examineMore()
-	case len(p.turn.closing) > 0:
-		p.continueTurn()
-	case len(p.bankrupt.items) > 0:
-		p.beginTurn(p.planned(p.bankrupt.first().poolID, p.bankrupt.first().account))
-		p.bankrupt.dropFirst()
-	case len(p.ruined) > 0:
-		p.beginTurn(p.ruined[0])
-		p.ruined = p.ruined[1:]
-	default:
-		p.continueRefunds()
-	}
-}
-
-// addIfBankrupt ranks an account's bankrupt pools, and notes where it has lost.
-func (p *planner) addIfBankrupt(a addressedAccount) {
-	for id, health := range p.poolsOf(a.address, a.Account) {
-		if !health.Equity.Negative() {
-			continue
+	bankrupt := d.bankruptPools(suspects)
+	for _, debtor := range bankrupt {
+		for _, lost := range debtor.losing {
+			p.winners[lost.queue].wanted += lost.lots
 		}
-		p.bankrupt.add(duePool{rate(id, health), a.Account})
-		p.bankruptFound++
-		for i := range a.positions {
-			if position := &a.positions[i]; wide.Product(position.Size, p.markets[position.Market].move).Negative() {
-				p.isRanked[position.Market] = true
+	}
+	scanCrew.Do(func() { d.rankHolders(p.winners) }, func() { p.lineUp(bankrupt) })
+	d.takeUpFronts(p.winners)
+	for turn := 0; turn < len(p.turns); turn++ { // A turn may add others.
+		if turn >= len(bankrupt) && !p.turns[turn].hadTurn {
+			p.turns[turn].addLosses()
+		}
+		p.takeTurn(p.turns[turn])
+	}
+	refundSurpluses(p.turns)
+	return &plan{handovers: p.handovers, bankruptPools: len(bankrupt)}
+}
+
+// A bankruptPool has what decides its turn.
+type bankruptPool struct {
+	*plannedPool
+	rated ratedPool
+}
+
+// bankruptPools finds those of some accounts, side by side.
+func (d *Draft) bankruptPools(suspects []addressedAccount) []bankruptPool {
+	parts := slices.Collect(slices.Chunk(suspects, itemsPerHelper))
+	addresses := make([][]unit.Address, len(parts))
+	scanCrew.Each(len(parts), func(i int) {
+		for _, a := range parts[i] {
+			if d.anyBankrupt(a.Account) {
+				addresses[i] = append(addresses[i], a.address)
 			}
 		}
-	}
-}
-
-// partsPerStep is how many parts of the directory one step examines, side by side.
-const partsPerStep = 2 * int(scanCrew)
-
-// examineMore ranks the winners among the next accounts. Its work counts all their positions, whether or not it reads them.
-func (p *planner) examineMore() {
-	parts := p.unexamined[:min(partsPerStep, len(p.unexamined))]
-	p.unexamined = p.unexamined[len(parts):]
-	p.rankWinners(parts, p.isRanked)
-	for _, part := range parts {
-		p.work += workPerPosition * int64(part.top.open)
-	}
-}
-
-// rankWinners ranks the positions of some accounts that gained in the chosen markets.
-func (p *planner) rankWinners(parts []directory, isChosen []bool) {
-	var wanted traits
-	for m := range isChosen {
-		if isChosen[m] {
-			wanted |= holds(unit.Market(m))
-		}
-	}
-	found := make([][]winner, len(parts))
-	scanCrew.Each(len(parts), func(i int) {
-		var winners []winner
-		gained := func(position *margin.Position) bool {
-			return isChosen[position.Market] && wide.Product(position.Size, p.markets[position.Market].move).Positive()
-		}
-		p.scorePositions(parts[i].scan(wanted), gained, func(h holder, position *margin.Position) {
-			winners = grow.Append(winners, winner{h, position.Market, position.Isolated, position.Lots()})
-		})
-		found[i] = winners
 	})
-	for _, winners := range found {
-		for _, w := range winners {
-			p.winners[w.market].add(w)
+	traders := slices.Collect(slices.Chunk(d.takeUp(slices.Concat(addresses...)), itemsPerHelper))
+	found := make([][]bankruptPool, len(traders))
+	scanCrew.Each(len(traders), func(i int) {
+		room := make([]plannedPool, 0, len(traders[i]))
+		for _, t := range traders[i] {
+			for id, health := range d.poolsOf(t.address, t.account) {
+				if !health.Equity.Negative() {
+					continue
+				}
+				if len(room) == cap(room) {
+					room = make([]plannedPool, 0, len(room))
+				}
+				room = room[:len(room)+1]
+				debtor := room[len(room)-1].of(pool{id, t}, health.Equity)
+				debtor.addLosses()
+				found[i] = append(found[i], bankruptPool{debtor, rate(id, health)})
+			}
 		}
+	})
+	return slices.Concat(found...)
+}
+
+// lineUp gives the bankrupt pools their turns.
+func (p *planner) lineUp(bankrupt []bankruptPool) {
+	order := make([]*bankruptPool, len(bankrupt))
+	for i := range bankrupt {
+		order[i] = &bankrupt[i]
+	}
+	slices.SortFunc(order, func(a, b *bankruptPool) int { return worstFirst(&a.rated, &b.rated) })
+	p.pools = make(map[poolID]*plannedPool, 2*len(order))
+	p.turns = make([]*plannedPool, len(order))
+	for i, debtor := range order {
+		p.turns[i], p.pools[debtor.rated.poolID] = debtor.plannedPool, debtor.plannedPool
 	}
 }
 
-// planned finds a pool in the plan, or adds it as it stands. Its account may be given, to spare the search.
-func (p *planner) planned(id poolID, a *Account) *plannedPool {
-	if known, ok := p.pools[id]; ok {
-		return known
-	}
-	if a == nil {
-		a = p.directory.peek(id.address, &p.room)
-	}
-	added := newPlannedPool()
-	added.address = id.address
-	for each, health := range p.poolsOf(id.address, a) {
-		if each == id {
-			added.equity = health.Equity
-		}
-	}
-	for _, position := range p.closable(id, a) { // stale markets did not move
-		lossPerLot := p.markets[position.Market].move
+// addLosses counts in the pool's positions, which only one that is to have a turn needs.
+func (p *plannedPool) addLosses() {
+	d := p.trader.draft
+	positions := d.closable(p.poolID, p.trader.account) // Stale markets did not move.
+	p.losing = make([]losingLots, 0, len(positions))
+	for i := range positions {
+		position := &positions[i]
+		lossPerLot := d.markets[position.Market].move
 		if position.Size > 0 {
 			lossPerLot = -lossPerLot
 		}
-		added.netLoss = added.netLoss.Add(wide.Product(position.Lots(), lossPerLot))
+		p.netLoss = p.netLoss.Add(wide.Product(position.Lots(), lossPerLot))
 		if lossPerLot > 0 {
-			losing := losingLots{position.Market, position.Lots(), lossPerLot}
-			added.losing = append(added.losing, losing)
+			p.losing = append(p.losing, losingLots{queueFor(position.Market, position.ClosingSide()), position.Lots(), lossPerLot})
 		}
 	}
-	p.pools[id] = added
-	return added
 }
 
-// beginTurn chooses losing lots of a bankrupt pool to close. They collect what its cushion does not cover of their loss.
-func (p *planner) beginTurn(debtor *plannedPool) {
-	p.turns = append(p.turns, debtor)
+// takeTurn closes losing lots of a bankrupt pool. They collect what its cushion does not cover of their loss.
+func (p *planner) takeTurn(debtor *plannedPool) {
 	cushion := debtor.equity.Add(debtor.netLoss)
 
 	// A pool's winning positions may yet be haircut, so its first turn keeps losing lots to match them.
@@ -241,52 +191,71 @@ func (p *planner) beginTurn(debtor *plannedPool) {
 		target = wide.Highest
 	}
 	debtor.hadTurn = true
-	closing, loss := debtor.takeLosingLots(target)
+	var few [8]losingLots
+	closing, loss := debtor.takeLosingLots(few[:0], target)
 
 	owed := loss.Sub(cushion)
 	debtor.equity = debtor.equity.Add(owed)
 	debtor.netLoss = debtor.netLoss.Sub(loss)
-	p.turn = turn{debtor: debtor, closing: closing, loss: loss, owed: owed}
+	for _, c := range closing {
+		for c.lots > 0 {
+			payer, lots := p.takeWinningLots(c.queue, c.lots)
+			lost := wide.Product(lots, c.lossPerLot)
+			share := wide.Ceil(owed, lost, loss)
+			payer.netLoss = payer.netLoss.Add(lost)
+			p.addHandover(debtor, payer, c.queue.market(), lots, share)
+			c.lots -= lots
+			owed, loss = owed.Sub(share), loss.Sub(lost)
+		}
+	}
 }
 
-// continueTurn closes the turn's next lots against the first winner in rank. Longs equal shorts, so there is one.
-func (p *planner) continueTurn() {
-	t := &p.turn
-	c := &t.closing[0]
-	if c.lots == 0 {
-		t.closing = t.closing[1:]
-		return
+// takeWinningLots takes up to the wanted lots from the first winner in a queue.
+func (p *planner) takeWinningLots(id queueID, wanted unit.Lots) (*plannedPool, unit.Lots) {
+	q := &p.winners[id]
+	if q.isEmpty() {
+		p.rankOtherWinners()
 	}
-	payer, lots := p.takeWinningLots(c.market, c.lots)
-	lost := wide.Product(lots, c.lossPerLot)
-	share := wide.Ceil(t.owed, lost, t.loss)
-	payer.netLoss = payer.netLoss.Add(lost)
-	p.addHandover(t.debtor, payer, c.market, lots, share)
-	c.lots -= lots
-	t.owed = t.owed.Sub(share)
-	t.loss = t.loss.Sub(lost)
+	first := q.first()
+	if p.payers[id] == nil {
+		p.payers[id] = p.planned(poolHolding(first.address, &margin.Position{Market: id.market(), Isolated: first.isolated}))
+	}
+	payer, lots := p.payers[id], min(wanted, first.lots)
+	if first.lots -= lots; first.lots == 0 {
+		q.dropFirst()
+		p.payers[id] = nil
+	}
+	return payer, lots
 }
 
-// takeWinningLots takes up to the wanted lots from the first winner in a market.
-func (p *planner) takeWinningLots(market unit.Market, wanted unit.Lots) (*plannedPool, unit.Lots) {
-	if !p.isRanked[market] { // A haircut has ruined a pool that lost here.
-		p.isRanked[market] = true
-		only := make([]bool, len(p.markets))
-		only[market] = true
-		p.rankWinners(p.directory.parts(), only)
+// rankOtherWinners is for when a haircut has ruined a pool that lost where no bankrupt pool did.
+// It ranks all such markets, so that a chain of pools cannot have the accounts read once for each.
+func (p *planner) rankOtherWinners() {
+	for i := range p.draft.markets {
+		losersClose := unit.Sell
+		if p.draft.markets[i].move > 0 {
+			losersClose = unit.Buy
+		}
+		if q := &p.winners[queueFor(unit.Market(i), losersClose)]; q.rest.items == nil && p.draft.markets[i].move != 0 {
+			q.wanted = 1
+		}
 	}
-	first := p.winners[market].first()
-	from := p.planned(poolHolding(first.address, &margin.Position{Market: market, Isolated: first.isolated}), nil)
-	lots := min(wanted, first.lots)
-	first.lots -= lots
-	if first.lots == 0 {
-		p.winners[market].dropFirst()
-	}
-	return from, lots
+	p.draft.rankHolders(p.winners)
 }
 
-// takeLosingLots removes the pool's losing lots until their loss reaches target, and returns that loss too.
-func (p *plannedPool) takeLosingLots(target wide.Int) (taken []losingLots, loss wide.Int) {
+// planned finds a pool in the plan, or adds it as it stands.
+func (p *planner) planned(id poolID) *plannedPool {
+	known, ok := p.pools[id]
+	if !ok {
+		real := pool{id, p.draft.Trader(id.address)}
+		known = p.poolRoom.New().of(real, real.health().Equity)
+		p.pools[id] = known
+	}
+	return known
+}
+
+// takeLosingLots removes the pool's losing lots until their loss reaches target, appends them to taken, and returns that loss too.
+func (p *plannedPool) takeLosingLots(taken []losingLots, target wide.Int) (_ []losingLots, loss wide.Int) {
 	for i := 0; i < len(p.losing) && loss.Less(target); i++ {
 		part := p.losing[i]
 		missing := target.Sub(loss)
@@ -307,17 +276,25 @@ func (p *planner) addHandover(debtor, payer *plannedPool, market unit.Market, lo
 	p.insurable[market] = p.insurable[market].Sub(insured)
 	p.fund = p.fund.Sub(insured)
 
-	h := &handover{
-		taker: debtor.address, maker: payer.address, market: market, lots: lots,
-		insured: insured, haircut: share.Sub(insured),
-	}
-	p.handovers = append(p.handovers, h)
-	p.work += workToPlan
-	debtor.collected = append(debtor.collected, payment{p.insurer, &h.insured}, payment{payer, &h.haircut})
+	h := p.handoverRoom.New()
+	h.taker, h.maker, h.market, h.lots = debtor.address, payer.address, market, lots
+	h.insured, h.haircut = insured, share.Sub(insured)
+	p.handovers = grow.Append(p.handovers, h)
+	p.notePayment(debtor, p.insurer, &h.insured)
+	p.notePayment(debtor, payer, &h.haircut)
 
 	wasSolvent := !payer.equity.Negative()
 	payer.equity = payer.equity.Sub(h.haircut)
 	if wasSolvent && payer.equity.Negative() {
-		p.ruined = append(p.ruined, payer)
+		p.turns = append(p.turns, payer)
+	}
+}
+
+// notePayment keeps it for the refunds, unless there is nothing to refund.
+func (p *planner) notePayment(debtor, payer *plannedPool, amount *wide.Int) {
+	if amount.Positive() {
+		noted := p.paymentRoom.New()
+		noted.payer, noted.amount, noted.earlier = payer, amount, debtor.latest
+		debtor.latest = noted
 	}
 }

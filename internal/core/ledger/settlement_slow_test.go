@@ -112,21 +112,24 @@ func TestAMassLiquidationTakesABoundedShareOfEachBlockWorstFirst(t *testing.T) {
 	}
 }
 
-// Once a settlement fills a block, more bankrupt pools should take more blocks, and not make the first one slower.
-// Otherwise enough of them stop the chain for any length of time. The bytes that a block allocates stand for its work.
-func TestABlocksWorkIsBoundedHoweverManyPoolsAreBankrupt(t *testing.T) {
+// More bankrupt pools than a block can close should take more blocks, and add only their planning to the first.
+// The bytes that a block allocates stand for its work.
+func TestABlocksFillsAreBoundedHoweverManyPoolsAreBankrupt(t *testing.T) {
 	firstBlockBytes := func(pools int) uint64 {
 		g, prices := chainOfPools(pools)
-		c := newChain(t, g)
+		c := newSettlingChain(t, g)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		c.open(0, prices)
 		runtime.ReadMemStats(&after)
+		if fills := len(c.draft.OpeningFills()); fills != smallShare {
+			t.Errorf("the first block of %d pools makes %d fills", pools, fills)
+		}
 		return after.TotalAlloc - before.TotalAlloc
 	}
-	const fullBlock = block.MaxMatches / 2 // Each pool takes two fills.
-	if few, many := firstBlockBytes(fullBlock), firstBlockBytes(4*fullBlock); many > few*3/2 {
-		t.Errorf("the first block of a settlement allocates %d MiB for %d pools, and %d MiB for four times as many", few>>20, fullBlock, many>>20)
+	const few, many, mostForAPool = smallShare, 4 * smallShare, 4096
+	if each := (firstBlockBytes(many) - firstBlockBytes(few)) / (many - few); each > mostForAPool {
+		t.Errorf("each further pool adds %d bytes to the first block of a settlement", each)
 	}
 }
 
@@ -148,6 +151,7 @@ func reloaded(s *ledger.State) *ledger.State {
 func TestAPlanIsTheSameForAValidatorThatRestartsWhileItIsMade(t *testing.T) {
 	const pools = 140_000
 	g, prices := chainOfPools(pools)
+	g.Upgrade.Founding = genesis.Protocol3 // Later ones spend no block on planning.
 	g.Insurance = 1000 * unit.USD
 	g.Markets[2].InsurancePerDay = unit.USD
 	for name, dollars := range map[string]unit.Micros{"ana": 10_000, "ben": 600} {

@@ -14,10 +14,7 @@ import (
 // A complete plan depends only on the indexes and on its parties: the accounts that it has yet to close or to haircut.
 // So the indexes stand, the parties wait, and everybody else trades. No winner can pass on a gain that it is to give back.
 
-// MaxSettlementFills is a block's share of a settlement. It leaves the block room and time for trading.
-const MaxSettlementFills = block.MaxMatches / 2
-
-// WithSettlementShare is s with another share in place of MaxSettlementFills, for it and the states that follow it.
+// WithSettlementShare is s with another bound on a block's share of a settlement, for it and the states that follow it.
 // The share is a rule, so this is only for tests, which can then reach it with few accounts.
 func (s *State) WithSettlementShare(fills int) *State {
 	changed := *s
@@ -25,15 +22,17 @@ func (s *State) WithSettlementShare(fills int) *State {
 	return &changed
 }
 
-// settlementShare is how many of a plan's fills the block may make. Protocol 1 gives it all the block's room.
+// settlementShare is how many of a plan's fills the block may make.
 func (d *Draft) settlementShare() int {
 	switch {
 	case d.testedShare > 0:
 		return d.testedShare
 	case d.protocol < genesis.Protocol2:
 		return block.MaxMatches
+	case d.protocol < genesis.Protocol4:
+		return block.MaxMatches / 2
 	}
-	return MaxSettlementFills
+	return block.MaxBankruptcyFills
 }
 
 // settling reports whether the block is one of several that a settlement takes. Meanwhile prices stand still, and no

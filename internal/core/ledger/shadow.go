@@ -48,7 +48,7 @@ func (d *Draft) BeginShadow(known *signature.Memory) {
 	d.shadow = s
 	// These follow from the parent, the time, the marks and which are stale, and sealShadow compares the last two.
 	s.draft.survey, s.draft.watching = d.survey, d.watching
-	s.draft.parentsQueues, s.draft.ownPlan = d.parentsQueues, d.ownPlan
+	s.draft.ownPlan = d.ownPlan
 	s.idle.Go(func() {
 		var body *block.Body
 		if body, s.err = wire.Decode[block.Body](s.opening); s.err == nil {

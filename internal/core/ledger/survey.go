@@ -83,9 +83,6 @@ type survey struct {
 // Call it after Open, when there are cores to spare. It changes nothing but speed.
 func (d *Draft) BeginSurvey() {
 	go d.watching()
-	if !d.liquidationsWait() {
-		go d.rankAhead()
-	}
 }
 
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,

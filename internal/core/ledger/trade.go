@@ -29,9 +29,9 @@ func (d *Draft) TradeRoom() int {
 	if d.settlementStopsTrading() {
 		return 0
 	}
-	byCount := MaxTrades - len(d.fills)
+	byCount := MaxTrades - len(d.body.Matches)
 	if d.settling() { // Liquidations wait, so the settlement has their room.
-		byCount += min(d.openingFills, block.MaxMatches-MaxTrades)
+		byCount += min(d.openingFills-d.body.Unmatched(len(d.fills)), block.MaxMatches-MaxTrades)
 	}
 	byBytes := (block.MaxTradeBytes - d.orderBytes) / largestTrade
 	return max(min(byCount, byBytes), 0)
@@ -314,8 +314,8 @@ func (d *Draft) Mark() Mark {
 // Rollback undoes the trades since mark. There must have been no other step since.
 func (d *Draft) Rollback(mark Mark) {
 	for i := len(d.undo) - 1; i >= int(mark); i-- {
-		last := len(d.fills) - 1
-		u, match := &d.undo[i], d.body.Matches[last]
+		last, lastMatch := len(d.fills)-1, len(d.body.Matches)-1
+		u, match := &d.undo[i], d.body.Matches[lastMatch]
 		m, fill := u.stakes[0].market, &d.fills[last]
 		m.paidIn = m.paidIn.Sub(wide.Of(fill.Maker.Fee + fill.Taker.Fee))
 		u.stakes[0].store()
@@ -330,6 +330,6 @@ func (d *Draft) Rollback(mark Mark) {
 		d.closed = d.closed[:u.closed]
 		d.orderBytes = u.orderBytes
 		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
-		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:last], d.fills[:last]
+		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:lastMatch], d.fills[:last]
 	}
 }

@@ -22,14 +22,13 @@ const (
 // keeps its standing at hand so that a check costs the same however many
 // positions it holds.
 type Trader struct {
-	draft      *Draft
-	address    unit.Address
-	account    *Account
-	owned      bool     // this Draft may have changed account
-	isCopy     bool     // account is this Draft's own copy, changed or not
-	isRescored bool     // it had changed when the counterparties were ranked
-	twin       *Trader  // the same account in the shadow, or nil; see ExpectFill
-	before     *Account // as the block found it, or nil if the block has opened it
+	draft   *Draft
+	address unit.Address
+	account *Account
+	owned   bool     // this Draft may have changed account
+	isCopy  bool     // account is this Draft's own copy, changed or not
+	twin    *Trader  // the same account in the shadow, or nil; see ExpectFill
+	before  *Account // as the block found it, or nil if the block has opened it
 	standing
 
 	beganNearlyEmpty bool
@@ -327,11 +326,16 @@ func (s *stake) longsAdded() unit.Lots {
 
 // store writes s to its account. A closed position gives back its margin.
 func (s *stake) store() {
+	s.noteIfClosed()
+	s.market.openInterest += s.longsAdded()
+	s.storeInAccount()
+}
+
+// storeInAccount is the part of store that changes only the Trader, if that has been edited before.
+func (s *stake) storeInAccount() {
 	if s.position.Size == 0 {
 		s.isolate(s.position.Margin.Neg())
 	}
-	s.noteIfClosed()
-	s.market.openInterest += s.longsAdded()
 	a := s.trader.edit()
 	a.setPosition(s.position)
 	a.balance = s.balance

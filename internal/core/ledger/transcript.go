@@ -86,8 +86,9 @@ func (t *transcript) noteFills(h *head, body *block.Body, fills []block.Fill, be
 			note(&n.Taker, f.Taker.Account, f.TakerSide.Signed(f.Size))
 		}
 	})
-	for i := first; i < len(fills); i++ {
-		f, match, n := &fills[i], &body.Matches[i], &t.notes[i]
+	unmatched := body.Unmatched(len(fills))
+	for i := max(first, unmatched); i < len(fills); i++ {
+		f, match, n := &fills[i], &body.Matches[i-unmatched], &t.notes[i]
 		if f.Kind != block.Deleverage {
 			n.Maker.ClientID = body.Orders[match.Maker].Action.Order.ClientID
 		}

@@ -39,7 +39,7 @@ type limits struct {
 	// The account that uses that up is reviewed too, and any others wait.
 	reviews int
 	// stranded is how many orders are dropped because the index has left them
-	// beyond the band. Their side of a market trades again when all are gone.
+	// beyond the band, before protocol 4. Their side of a market trades again when all are gone.
 	stranded int
 	// settled is how many orders of settled markets are dropped.
 	settled int

@@ -716,7 +716,7 @@ func (m *model) dropStranded() {
 	slices.SortStableFunc(turns, func(x, y int) int { return orders(x) - orders(y) })
 	for _, turn := range turns {
 		market, side := unit.Market(turn/2), unit.Side(turn%2)
-		for ; m.room.stranded > 0 && m.stranded(market, side); m.room.stranded-- {
+		for ; (m.room.stranded > 0 || m.draft.Protocol() >= genesis.Protocol4) && m.stranded(market, side); m.room.stranded-- {
 			m.settle(m.side(market, side)[0], block.Dropped, refusal.OutsideBand)
 		}
 	}

@@ -1,6 +1,7 @@
 package match
 
 import (
+	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
@@ -22,8 +23,8 @@ type liquidator struct {
 
 // dropStranded drops the bids that a fall of the index has left above the band,
 // and the asks that a rise has left below it. They cannot trade, and stand in
-// front of those that can. The side with the fewest orders is cleared before the
-// next is begun: if they took turns, none would reopen for several blocks.
+// front of those that can. Before protocol 4 a block has room for only so many,
+// and so the side with the fewest orders is cleared before the next is begun.
 func (r *liquidator) dropStranded() {
 	type side struct {
 		market unit.Market
@@ -41,6 +42,9 @@ func (r *liquidator) dropStranded() {
 	slices.SortStableFunc(sides, func(x, y side) int { return x.orders - y.orders })
 	var drops [shard.Count][]drop
 	room := r.room.stranded
+	if r.hasProtocol4() {
+		room = math.MaxInt
+	}
 	for _, s := range sides {
 		for h := range r.book.Orders(s.market, book.LadderOf(s.side)) {
 			o, owner := r.book.Order(h)

@@ -88,6 +88,9 @@ func (s *script) start(d *datadriven.TestData) {
 			*field = unit.Time(s.number(v)) * unit.Second
 		}
 	}
+	if v, ok := argument(d, "protocol"); ok {
+		g.Upgrade.Founding = genesis.Protocol(s.number(v))
+	}
 	if err := g.Validate(); err != nil {
 		s.t.Fatal(err)
 	}

@@ -26,7 +26,7 @@ func (x *exchange) addOrders(response *pb.GetFillResponse, height unit.Height, s
 	if err != nil {
 		return err
 	}
-	maker, taker := b.Body.OrdersOf(int(sequence))
+	maker, taker := b.Body.OrdersOf(int(sequence) - b.Body.Unmatched(int(b.Header.Fills.Count)))
 	response.Body = txs[1]
 	response.MakerOrder = x.describeSigned(maker)
 	response.TakerOrder = x.describeSigned(taker)

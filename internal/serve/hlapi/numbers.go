@@ -52,9 +52,11 @@ func cloid(id unit.ClientID) *string {
 	return new("0x" + hex.EncodeToString(id[:]))
 }
 
-// tradeID is the same at every validator, and exact in JavaScript for 1,000 years of blocks.
+// tradeID is the same at every validator, and exact in JavaScript for 100 years of blocks.
+// Only a mass bankruptcy has sequences beyond MaxMatches. Theirs are set apart, above all others.
 func tradeID(height unit.Height, sequence uint32) uint64 {
-	return uint64(height)*block.MaxMatches + uint64(sequence)
+	const apart = 1 << 50
+	return uint64(sequence/block.MaxMatches)*apart + uint64(height)*block.MaxMatches + uint64(sequence%block.MaxMatches)
 }
 
 // place stands where clients expect a transaction's hash, which they use only

@@ -114,7 +114,7 @@ func DecodeRecord(h unit.Height, encoded []byte) (*Record, error) {
 		record.Header.Read(r)
 		record.RawHeader = record.Header.Append(nil)
 		r.Fill(record.CertificateHash[:])
-		record.Fills = wire.List[block.Fill](r, block.MaxMatches)
+		record.Fills = wire.List[block.Fill](r, block.MaxFills)
 		record.Withdrawals = wire.List[block.Withdrawal](r, block.MaxActions)
 		record.Index.Read(r)
 	}

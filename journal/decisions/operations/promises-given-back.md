@@ -40,7 +40,7 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 | W27 | Collateral is never negative | Never lost | P11 holds equity after each fill to 0 or more, which is the brief's promise. A pool that a price has bankrupted shows its debt in `equity` |
 | W28 | Outcomes come only from blocks | Never lost | An early answer is asked for by its URL, has no `height`, and says that it is no outcome: [bug 34](../../bugs/fixed/api/bug-34-smaller-false-answers.md) |
 | W29 | Outcomes are kept (P28, P38) | Back in part | The notes were out of date: since [bug 91](../../bugs/fixed/recovery/bug-91-outcomes-lost-with-every-book.md) a witness saves outcomes before it signs, so they go only with their every copy. The hour is a setting. A reset has no book from which to list what it ends, so its header is their outcome (P27) |
-| W30 | Scale (P105) | Stands, and not measured again | P105 names no hardware, and the brief lets orders be shed. Separate machines could not be used, so each page marks those figures as older than the fixes. Bugs [127](../../bugs/open/bug-127-starved-hosts.md), [936](../../bugs/open/bug-936-planning-stops-trading.md) and [952](../../bugs/open/bug-952-longer-blocks-in-a-crash.md) are open |
+| W30 | Scale (P105) | Stands, and not measured again | P105 names no hardware, and the brief lets orders be shed. Separate machines could not be used, so each page marks those figures as older than the fixes. Bugs [127](../../bugs/open/bug-127-starved-hosts.md), [936](../../bugs/fixed/ledger/bug-936-planning-stops-trading.md) and [952](../../bugs/open/bug-952-longer-blocks-in-a-crash.md) are open |
 | W31 | No stale answer (P61, P65, P90) | Back | The notes were out of date since [bug 22](../../bugs/fixed/api/bug-22-stale-answers.md). P91 allows no time. The 4 s are left for a state that a socket pushes, and for an observer whose upstreams all lie |
 
 Of the open bugs, the list names all but 919, 923, 924, 928, 934 and 952. Those stay within the numbered promises.

@@ -22,7 +22,6 @@ type accounts struct {
 	outflow                      unit.Micros              // recent withdrawals less recent deposits
 	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
 	planned                      []*handover              // the fills of a settlement that are still to come
-	planningLeft                 int                      // blocks, up to the one that makes the first of those
 	awaited                      map[unit.Address]int     // how many of those fills each account is party to
 
 	paid charter.Number // the last whose payouts have been made
@@ -127,7 +126,7 @@ func (l *accounts) apply(b *contents, resting *book) {
 func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool) {
 	trades := l.closeBankrupt(b)
 	settling := wasHeld || l.held
-	if wasHeld && l.tradesWhileSettling(b.height) {
+	if wasHeld {
 		l.markDrifted(b.height)
 	}
 	if !settling {
@@ -240,9 +239,6 @@ func (l *accounts) renewLimits(elapsed unit.Time) {
 	const hour, day = 3600 * unit.Second, 24 * 3600 * unit.Second
 	faded := scaled(l.hourlyLimit(), min(elapsed, hour), hour)
 	l.outflow -= max(-faded, min(faded, l.outflow))
-	if l.planningLeft > 0 {
-		return
-	}
 	for i := range l.markets {
 		m := &l.markets[i]
 		m.insured = max(0, m.insured-scaled(m.InsurancePerDay, min(elapsed, day), day))

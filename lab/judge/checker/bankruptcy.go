@@ -5,6 +5,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// The most fills of a plan that one block makes, and for which its body has matches.
+const (
+	maxBankruptcyFills        = 262_144
+	maxMatchedBankruptcyFills = 4096
+)
+
 // closeBankrupt applies and checks the fills with which a block closes bankrupt accounts,
 // and returns how many there are.
 func (l *accounts) closeBankrupt(b *contents) (count int) {
@@ -20,19 +26,9 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 		for _, h := range l.planned {
 			l.countAwaited(h, 1)
 		}
-		l.planningLeft = l.blocksToPlan(len(l.planned))
-	}
-	l.planningLeft = max(l.planningLeft-1, 0)
-	if l.planningLeft > 0 {
-		l.held = true
-		return 0
 	}
 	var covered unit.Micros
-	share := block.MaxMatches / 2
-	if l.Genesis.IsProtocol1(b.height) {
-		share = block.MaxMatches
-	}
-	for ; count < min(len(b.fills), share) && len(l.planned) > 0; count++ {
+	for ; count < min(len(b.fills), maxBankruptcyFills) && len(l.planned) > 0; count++ {
 		f := &b.fills[count]
 		if f.Kind != block.Deleverage || !l.known(b.height, f) {
 			break
@@ -41,10 +37,15 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 		l.countAwaited(l.planned[0], -1)
 		l.planned = l.planned[1:]
 	}
+	unmatched := 0
+	if count > maxMatchedBankruptcyFills {
+		unmatched = count
+	}
+	l.expect(Signed, b.unmatched() == unmatched, b.height, "%d fills have no match, where %d should have none", b.unmatched(), unmatched)
 	if covered >= l.Genesis.Rules.PauseDeficit {
 		l.pausedUntil = l.time + l.Genesis.Rules.WithdrawalPause
 	}
-	l.held = len(l.planned) > 0 && count == share
+	l.held = len(l.planned) > 0 && count == maxBankruptcyFills
 	if l.held {
 		return count
 	}
@@ -62,16 +63,12 @@ func (l *accounts) countAwaited(h *handover, change int) {
 	l.awaited[h.maker.address] += change
 }
 
-func (l *accounts) tradesWhileSettling(h unit.Height) bool {
-	return l.planningLeft == 0 && !l.Genesis.IsProtocol1(h)
-}
-
 // checkFillsWhileSettling checks those that follow a settling block's part of the plan.
 func (l *accounts) checkFillsWhileSettling(h unit.Height, fills []block.Fill) {
 	for i := range fills {
 		f := &fills[i]
 		isAmongOthers := l.awaited[f.Maker.Account] == 0 && l.awaited[f.Taker.Account] == 0
-		if l.fails(Margin, f.Kind == block.Trade && isAmongOthers && l.tradesWhileSettling(h)) {
+		if l.fails(Margin, f.Kind == block.Trade && isAmongOthers) {
 			l.broke(Margin, h, "%+v should have waited for the bankruptcies that were open", *f)
 		}
 	}
@@ -86,23 +83,6 @@ func (p *prices) markDrifted(h unit.Height) {
 		m.stale = m.stale || wasStale || abs(m.index-standing) > allowed
 		m.moveTo(standing)
 	}
-}
-
-// blocksToPlan is how many blocks a plan of that many fills takes. The last of them makes the first fills.
-func (l *accounts) blocksToPlan(fills int) int {
-	const perFill, perBlock = 12, 1_048_576
-	if fills <= block.MaxMatches {
-		return 1
-	}
-	work := perFill * fills
-	for _, a := range l.all {
-		for _, p := range a.positions {
-			if p.size != 0 {
-				work++
-			}
-		}
-	}
-	return (work + perBlock - 1) / perBlock
 }
 
 func (l *accounts) deficit(a *account) unit.Micros { return l.advances[a] - l.standing(a).equity }

@@ -90,7 +90,9 @@ func (c *checker) wasSent(x *carried) bool {
 // checkMatches checks that a block's fills are the ones that it carries, and that it carries nothing else.
 func (b *contents) checkMatches() {
 	matches, orders := b.Body.Matches, b.Body.Orders
-	if len(matches) != len(b.fills) {
+	unmatched := b.unmatched()
+	isMassBankruptcy := unmatched > maxMatchedBankruptcyFills && !slices.ContainsFunc(b.fills[:unmatched], hasAnOrder)
+	if unmatched != 0 && !isMassBankruptcy {
 		b.broke(Signed, b.height, "%d fills have %d matches behind them", len(b.fills), len(matches))
 		return
 	}
@@ -100,11 +102,11 @@ func (b *contents) checkMatches() {
 		return int(i) < len(orders) && orders[i].Account == p.Account && orders[i].ID() == p.Order
 	}
 	for i, m := range matches {
-		f := &b.fills[i]
+		f := &b.fills[unmatched+i]
 		maker := m.Kind != block.Deleverage && behind(f.Maker, m.Maker) || m.Kind == block.Deleverage && f.Maker.Account == m.Counterparty
 		taker := m.Kind == block.Trade && behind(f.Taker, m.Taker) || m.Kind != block.Trade && f.Taker.Account == m.Account
 		if f.Kind != m.Kind || f.Size != m.Size || !maker || !taker {
-			b.broke(Signed, b.height, "fill %d, %+v, is not that of the signed orders in match %+v", i, *f, m)
+			b.broke(Signed, b.height, "fill %d, %+v, is not that of the signed orders in match %+v", unmatched+i, *f, m)
 		}
 	}
 	for i := range orders {
@@ -115,3 +117,8 @@ func (b *contents) checkMatches() {
 		delete(used, party)
 	}
 }
+
+// unmatched is how many of the block's first fills its body leaves out.
+func (b *contents) unmatched() int { return len(b.fills) - len(b.Body.Matches) }
+
+func hasAnOrder(f block.Fill) bool { return f.Kind != block.Deleverage }

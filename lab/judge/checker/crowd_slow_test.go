@@ -29,10 +29,11 @@ func TestTheCheckerFollowsMorePoolsThanOneBlockCanDealWith(t *testing.T) {
 		index unit.Ticks
 		fills []int // in each block after the move
 	}{
-		"the largest plan of one block": {80_658, 80_000, []int{32_768, 32_768, 15_123}},
-		"the smallest plan of two":      {80_659, 80_000, []int{0, 32_768, 32_768, 15_124}},
-		"more are due than are listed":  {9000, 90_000, []int{1, 0, 0, 0, 0, 8192, 808}},
-		"the list stays full":           {18_000, 90_000, []int{1, 0, 0, 0, 0, 8192, 8192, 1616}},
+		"more are due than are listed": {9000, 90_000, []int{1, 0, 0, 0, 0, 8192, 808}},
+		"the list stays full":          {18_000, 90_000, []int{1, 0, 0, 0, 0, 8192, 8192, 1616}},
+		"the most fills with matches":  {4095, 80_000, []int{4096}},
+		"the fewest without":           {4096, 80_000, []int{4097}},
+		"more than a block can close":  {262_200, 80_000, []int{262_144, 57}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := blankStory(t, crowd(test.pools))

@@ -62,7 +62,7 @@ func (p *prices) followCharters(h unit.Height) {
 
 // closeSettled applies and checks the fills that close the positions of settled markets. They follow the first count, and it returns the new count.
 func (l *accounts) closeSettled(b *contents, count int) int {
-	end := count + min(maxClosingFills, block.MaxMatches-count)
+	end := count + min(maxClosingFills, block.MaxMatches-count+b.unmatched())
 	for number := range unit.Market(l.listed) {
 		m := &l.markets[number]
 		if !m.IsSettled() || m.openInterest == 0 {

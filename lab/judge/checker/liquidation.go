@@ -58,11 +58,12 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 			c.fill(i, &b.fills[i])
 		}
 	}
-	if c.liquidations >= min(maxLiquidations, (block.MaxMatches-trades)/2) {
+	last := block.MaxMatches + b.unmatched()
+	if c.liquidations >= min(maxLiquidations, (last-trades)/2) {
 		resting = nil // the block could take no more from it
 	}
 	_, share := l.liquidationShare(b.height)
-	room := min(trades+share, block.MaxMatches) - len(b.fills)
+	room := min(trades+share, last) - len(b.fills)
 	l.expect(OnlyDue, room >= 0, b.height, "%d fills close positions by force, which is over the block's share", len(b.fills)-trades)
 	for a := range c.listed {
 		c.checkDealtWith(a, resting, room)

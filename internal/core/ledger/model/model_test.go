@@ -161,7 +161,7 @@ func newWorldAt(t *testing.T, seed uint64, d dice, g *genesis.Genesis) *world {
 		t.Fatal(err)
 	}
 	x := newExchange(g, tally{})
-	x.share, x.closings = ledger.MaxSettlementFills, ledger.MaxClosingFills
+	x.share, x.closings = block.MaxBankruptcyFills, ledger.MaxClosingFills
 	traffic := newTraffic(d, x)
 	if seed%13 > 10 {
 		traffic.bot = walletKey

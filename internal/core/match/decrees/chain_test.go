@@ -31,6 +31,7 @@ type chain struct {
 	nonce   unit.ID
 	prices  []unit.Ticks          // of the first markets
 	reports func() []block.Report // if set, it takes their place
+	share   int                   // of a settlement, if it is not the usual one
 }
 
 func governed(markets int) *genesis.Genesis {
@@ -71,7 +72,7 @@ func (c *chain) commit(envelopes ...*envelope.Envelope) *match.Result {
 	if c.reports != nil {
 		reports = c.reports()
 	}
-	made := c.matcher.Run(c.state, match.Input{Height: c.height, Time: c.now, Cut: c.state.NextCut(), Reports: reports, Envelopes: envelopes})
+	made := c.matcher.Run(c.withShare(c.state), match.Input{Height: c.height, Time: c.now, Cut: c.state.NextCut(), Reports: reports, Envelopes: envelopes})
 	c.matcher.Commit()
 	b, err := block.Decode(testkit.Certify(made.State.Terms(), made.Header, made.Body).Txs())
 	if err != nil {
@@ -81,7 +82,7 @@ func (c *chain) commit(envelopes ...*envelope.Envelope) *match.Result {
 	if err != nil {
 		c.Fatal(err)
 	}
-	if _, err := voter.Check(c.height, b); err != nil {
+	if _, err := c.withShare(voter).Check(c.height, b); err != nil {
 		c.Fatalf("a voter that has restarted refuses block %d: %v", c.height, err)
 	}
 	c.save(made.State, c.state)
@@ -93,6 +94,13 @@ func (c *chain) commit(envelopes ...*envelope.Envelope) *match.Result {
 		c.Fatal(err)
 	}
 	return made
+}
+
+func (c *chain) withShare(s *ledger.State) *ledger.State {
+	if c.share == 0 {
+		return s
+	}
+	return s.WithSettlementShare(c.share)
 }
 
 // restoreBook replaces the matcher by one from its checkpoint.

@@ -196,7 +196,8 @@ func TestThoseWhomASettlementBankruptsAreClosedFirst(t *testing.T) {
 }
 
 func TestChangesOfMarketsAndMoneyWaitForTheEndOfABankruptcy(t *testing.T) {
-	c := newChain(t, crowd(governed(2), block.MaxMatches+1, 10*unit.USD))
+	c := newChain(t, crowd(governed(2), 5, 10*unit.USD))
+	c.share = 2
 	c.trade(0, "ana", "ben", 100_000, start)
 	a := margins(0, 40_000, 20_000)
 	a.Listings, a.Payouts = testkit.Listing("NEW"), charter.Payouts{{To: testkit.Address("di"), Amount: 100 * unit.USD}}

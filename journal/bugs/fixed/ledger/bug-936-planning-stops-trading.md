@@ -1,10 +1,10 @@
 # Bug 936: nobody trades while a very large bankruptcy is planned
 
-**Status: open.** The reading of the project's own record found it, where it stood as a limit.
+**Status: fixed** in protocol 4. The reading of the project's own record found it, where it stood as a limit.
 
-**How it shows, and why.** The plan depends on every account, so a block that only works on it has no trades. That begins at 65,537 fills. It is what [bug 445](../fixed/ledger/bug-445-mass-bankruptcy-stops-trading.md) left.
+**How it shows, and why.** The plan depends on every account, so a block that only works on it has no trades. That begins at 65,537 fills. It is what [bug 445](bug-445-mass-bankruptcy-stops-trading.md) left.
 
-Two fixes were built, and both failed.
+Two fixes were built at first, and both failed.
 
 **1. Make the whole plan in the block of the move.** The expected failure then passes. But nobody trades while that block is worked out either, and its work has no bound.
 These are seconds of processor time up to the first fill, for the ledger alone. Each was run three times, in turns, on a busy host.
@@ -24,7 +24,6 @@ Two accounts with no position then traded in the planning block. But 70,002 of t
 And a ledger that was reloaded after that trade came to **another root** in the next block than one that kept running: its fund ended at $0, and the other's at $2.70.
 A restarted validator plans again from the present state, which the trade and its fees have changed.
 
-**What is left to try.** The state could keep the fund and each changed account as they were at the move, which would mend that fork, but frees only traders with no position that moved.
-To free the others, a haircut would have to become a debt that is fixed at the move and collected later. That changes who pays what, and was not built.
+**The fix** is the first of those, once the plan had been made cheap enough. A block now also makes eight times as many of its fills, and its body leaves them out.
 
-**The expected failure.** `TestNoBlockIsSpentOnPlanningABankruptcy`, with 70,000 pools.
+**The test.** `TestNoBlockIsSpentOnPlanningABankruptcy`, with 70,000 pools, was the expected failure.
