@@ -3,43 +3,78 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// An edit copies a whole page, so pages are small, and an account with many positions keeps them outside.
 const (
-	maxPageAccounts    = 16
+	// maxPackedPositions is the most that a packed account has. One with more is large.
 	maxPackedPositions = 8
+	// maxNeedlesslyLoose is how many of a page's accounts may be loose only because they have changed.
+	maxNeedlesslyLoose = 8
 )
 
-// An accountPage holds a few accounts whose addresses are neighbours, and never changes.
-// Its entries and positions have no pointers, so the collector does not read them.
+// An accountPage holds up to trie.MaxChunk accounts whose addresses are neighbours, and never changes.
+//
+// Most accounts are packed: they lie in arrays with no pointers, which the collector does not read, and which a page shares with
+// its next version. The others are loose, each in an Account of its own. Those are the accounts that do not fit the arrays, and
+// those that have changed since the page was last packed. So a busy account's change copies none of its neighbours.
 type accountPage struct {
-	entries   []pageEntry       // by address
-	positions []margin.Position // of the packed accounts, in the same order
-	unpacked  []Account         // those with keys, subaccounts, volume or many positions
+	tags [trie.MaxChunk]byte // the last byte of each address, so that a search reads one cache line
+
+	isLoose   slots
+	loose     []*Account        // in order of slot
+	entries   []pageEntry       // by slot; of a loose account only the address counts
+	positions []margin.Position // of the entries, in the same order
+
+	isUnfit   slots // see fitsInPage
+	isLarge   slots
+	isOverdue slots
+	anyTraits traits
+	traits    []traits   // by slot
+	exposures []exposure // of the accounts that are not large, by slot
 }
 
-// A pageEntry is one account of a page.
+// A slot is an account's place in its page.
+type slot = int
+
+// slots has a bit for each.
+type slots uint64
+
+func (s slots) has(i slot) bool { return s>>i&1 != 0 }
+func (s slots) count() int      { return bits.OnesCount64(uint64(s)) }
+
+// rank is how many of the slots come before i.
+func (s slots) rank(i slot) int { return (s & (1<<i - 1)).count() }
+
+// all yields them in order.
+func (s slots) all(yield func(slot) bool) {
+	for s != 0 && yield(bits.TrailingZeros64(uint64(s))) {
+		s &= s - 1
+	}
+}
+
+func (s *slots) set(i slot, to bool) {
+	if *s &^= 1 << i; to {
+		*s |= 1 << i
+	}
+}
+
+// A pageEntry is a packed account.
 type pageEntry struct {
-	address   unit.Address
-	open      uint16 // how many of its positions have a size
-	isPacked  bool
-	positions uint8 // how many it has, if it is packed
-	first     uint8 // the index of its first position, or else its own among the unpacked
-	traits    traits
-	hash      [32]byte // of its leaf
+	address          unit.Address
+	first, positions uint16 // the index of its first position, and how many it has
 	plainFields
 }
 
-// traits say what some accounts may have, so that a walk can pass over the others. Markets share bits.
+// traits say what some accounts may have, so that a scan can pass over the others. Markets share bits.
+// Which markets share one is a rule: see advanceRoll.
 type traits uint64
 
 const (
@@ -55,13 +90,11 @@ const (
 // holds is the trait of an open position in a market.
 func holds(m unit.Market) traits { return firstMarketTrait << (m % marketTraits) }
 
-// traitsOf also counts the open positions.
-func traitsOf(a *Account) (all traits, open uint16) {
-	all = isPresent
+func traitsOf(a *Account) traits {
+	all := isPresent
 	for i := range a.positions {
 		if p := &a.positions[i]; p.Size != 0 {
 			all |= holds(p.Market)
-			open++
 		}
 	}
 	if a.overdue > 0 {
@@ -70,14 +103,36 @@ func traitsOf(a *Account) (all traits, open uint16) {
 	if a.empty() {
 		all |= isEmpty
 	}
-	return all, open
+	return all
 }
 
-// account returns the account of one of the page's entries. It may use room for that.
-func (p *accountPage) account(e *pageEntry, room *Account) *Account {
-	if !e.isPacked {
-		return &p.unpacked[e.first]
+// having is the slots of the accounts that have any of some traits.
+func (p *accountPage) having(wanted traits) (found slots) {
+	if p.anyTraits&wanted == 0 {
+		return 0
 	}
+	for i, own := range p.traits {
+		if own&wanted != 0 {
+			found |= 1 << i
+		}
+	}
+	return found
+}
+
+func (a *Account) isLarge() bool { return len(a.positions) > maxPackedPositions }
+
+func (a *Account) fitsInPage() bool {
+	return !a.isLarge() && len(a.keys) == 0 && a.subaccounts == nil && a.volume == nil
+}
+
+func (p *accountPage) looseAccount(i slot) *Account { return p.loose[p.isLoose.rank(i)] }
+
+// account returns the one in a slot. If that is packed, it uses room.
+func (p *accountPage) account(i slot, room *Account) *Account {
+	if p.isLoose.has(i) {
+		return p.looseAccount(i)
+	}
+	e := &p.entries[i]
 	*room = Account{plainFields: e.plainFields}
 	if e.positions > 0 {
 		room.positions = slices.Clip(p.positions[e.first:][:e.positions])
@@ -85,96 +140,175 @@ func (p *accountPage) account(e *pageEntry, room *Account) *Account {
 	return room
 }
 
-// find returns nil if the page has no such entry.
-func (p *accountPage) find(address unit.Address) *pageEntry {
-	low, high := 0, len(p.entries)
-	for low < high { // slices.BinarySearchFunc would copy each entry that it probes
-		mid := (low + high) / 2
-		switch e := &p.entries[mid]; compareAddresses(e.address, address) {
-		case 0:
-			return e
-		case -1:
-			low = mid + 1
-		default:
-			high = mid
+func tagOf(address *unit.Address) byte { return address[len(address)-1] }
+
+// nextTagged is the first slot from i on that may have an address, or -1.
+func (p *accountPage) nextTagged(i slot, address *unit.Address) slot {
+	if further := bytes.IndexByte(p.tags[i:len(p.entries)], tagOf(address)); further >= 0 {
+		return i + further
+	}
+	return -1
+}
+
+// find returns -1 if the page has no such account.
+func (p *accountPage) find(address *unit.Address) slot {
+	i := p.nextTagged(0, address)
+	for i >= 0 && p.entries[i].address != *address {
+		i = p.nextTagged(i+1, address)
+	}
+	return i
+}
+
+// accountLayout is how the directory's table keeps its pages.
+type accountLayout struct{}
+
+func keyOfAddress(a *unit.Address) trie.Key {
+	return trie.Key{binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(a[8:]), uint64(binary.BigEndian.Uint32(a[16:])) << 32}
+}
+
+func (accountLayout) Key(edit *addressedAccount) trie.Key { return keyOfAddress(&edit.address) }
+func (accountLayout) Deletes(edit *addressedAccount) bool { return edit.Account == nil }
+func (accountLayout) KeyAt(p *accountPage, i slot) trie.Key {
+	return keyOfAddress(&p.entries[i].address)
+}
+
+func (accountLayout) AppendLeaf(b []byte, edits []addressedAccount) []byte {
+	if len(edits) > 4 {
+		prefetch.Of(edits[4].Account)
+		if a := edits[2].Account; a != nil {
+			prefetch.Slice(a.positions)
 		}
 	}
-	return nil
+	return edits[0].AppendTo(trie.LeafPrefix(b, edits[0].address[:]))
 }
 
-// A pageItem is an account on its way into a page: either an entry of another page, or one that a block has edited.
-type pageItem struct {
-	addressedAccount
-	page  *accountPage
-	entry *pageEntry
+func (accountLayout) Search(p *accountPage, edit *addressedAccount) (slot, bool) {
+	if i := p.find(&edit.address); i >= 0 {
+		return i, true
+	}
+	return p.firstFrom(edit.address), false
 }
 
-func (p *accountPage) item(i int) pageItem {
-	e := &p.entries[i]
-	return pageItem{addressedAccount: addressedAccount{address: e.address}, page: p, entry: e}
+// firstFrom is the first slot whose address is not below that one, or the end.
+func (p *accountPage) firstFrom(address unit.Address) slot {
+	i, _ := slices.BinarySearchFunc(p.entries, address, func(e pageEntry, a unit.Address) int { return compareAddresses(e.address, a) })
+	return i
 }
 
-func (a *Account) fitsInPage() bool {
-	return len(a.positions) <= maxPackedPositions && len(a.keys) == 0 && a.subaccounts == nil && a.volume == nil
+func (accountLayout) Prefetch(p *accountPage, edit *addressedAccount) {
+	p.prefetchEntry(p.nextTagged(0, &edit.address))
+	prefetch.Slice(p.loose)
+	prefetch.Slice(p.traits)
+	prefetch.Slice(p.exposures)
 }
 
-// A packer makes pages. It belongs to one goroutine.
-type packer struct {
-	items     []pageItem
-	positions []margin.Position
-	unpacked  []Account
-	encoded   []byte
+func (accountLayout) Build(p, old *accountPage, accounts []trie.Source[addressedAccount], keepsKeys bool) {
+	p.describe(old, accounts)
+	var edited slots
+	for i := range accounts {
+		edited.set(i, accounts[i].Edit != nil)
+	}
+	if !keepsKeys || ((old.isLoose|edited)&^p.isUnfit).count() > maxNeedlesslyLoose {
+		p.pack(old, accounts)
+		return
+	}
+	p.tags, p.entries, p.positions, p.isLoose = old.tags, old.entries, old.positions, old.isLoose|edited
+	p.loose = make([]*Account, 0, p.isLoose.count())
+	for i := range p.isLoose.all {
+		if edited.has(i) {
+			p.loose = append(p.loose, accounts[i].Edit.Account)
+		} else {
+			p.loose = append(p.loose, old.looseAccount(i))
+		}
+	}
 }
 
-// pack makes a page of at most maxPageAccounts items, which are in order of address.
-func (k *packer) pack(items []pageItem) accountPage {
-	entries := make([]pageEntry, len(items))
-	k.positions, k.unpacked = k.positions[:0], k.unpacked[:0]
+// describe sets what scans read of a new page. It reads only the accounts that were edited.
+func (p *accountPage) describe(old *accountPage, accounts []trie.Source[addressedAccount]) {
+	var room [2 * trie.MaxChunk]exposure
+	exposures, kept := room[:0], []exposure(nil)
+	if old != nil {
+		kept = old.exposures
+	}
+	p.traits = make([]traits, len(accounts))
+	for i, from := range accounts {
+		if from.Edit != nil {
+			a := from.Edit.Account
+			p.traits[i] = traitsOf(a)
+			p.isUnfit.set(i, !a.fitsInPage())
+			if p.isLarge.set(i, a.isLarge()); !a.isLarge() {
+				exposures = appendExposures(exposures, a, i)
+			}
+		} else {
+			p.traits[i] = old.traits[from.Slot]
+			p.isUnfit.set(i, old.isUnfit.has(from.Slot))
+			p.isLarge.set(i, old.isLarge.has(from.Slot))
+			for ; len(kept) > 0 && slot(kept[0].slot) <= from.Slot; kept = kept[1:] {
+				if x := kept[0]; slot(x.slot) == from.Slot {
+					x.slot = uint8(i)
+					exposures = append(exposures, x)
+				}
+			}
+		}
+		p.anyTraits |= p.traits[i]
+		p.isOverdue.set(i, p.traits[i]&isOverdue != 0)
+	}
+	p.exposures = append([]exposure(nil), exposures...)
+}
+
+// pack gives a new page arrays of its own, and leaves loose only the accounts that do not fit them.
+func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAccount]) {
+	if old != nil {
+		prefetch.Slice(old.entries)
+		prefetch.Slice(old.positions)
+	}
 	var room Account
-	for i, item := range items {
-		e, a := &entries[i], item.Account
-		if item.entry != nil {
-			*e, a = *item.entry, item.page.account(item.entry, &room)
+	positions := make([]margin.Position, 0, trie.MaxChunk)
+	p.isLoose, p.loose, p.entries = p.isUnfit, make([]*Account, 0, p.isUnfit.count()), make([]pageEntry, len(accounts))
+	for i, from := range accounts {
+		e, a := &p.entries[i], &room
+		if from.Edit != nil {
+			e.address, a = from.Edit.address, from.Edit.Account
 		} else {
-			k.encoded = a.AppendTo(trie.LeafPrefix(k.encoded[:0], item.address[:]))
-			*e = pageEntry{address: item.address, isPacked: a.fitsInPage(), hash: sha256.Sum256(k.encoded), plainFields: a.plainFields}
-			e.traits, e.open = traitsOf(a)
+			e.address, a = old.entries[from.Slot].address, old.account(from.Slot, a)
 		}
-		if e.isPacked {
-			e.first, e.positions = uint8(len(k.positions)), uint8(len(a.positions))
-			k.positions = append(k.positions, a.positions...)
+		p.tags[i] = tagOf(&e.address)
+		if !p.isLoose.has(i) {
+			e.first, e.positions, e.plainFields = uint16(len(positions)), uint16(len(a.positions)), a.plainFields
+			positions = append(positions, a.positions...)
+		} else if from.Edit != nil {
+			p.loose = append(p.loose, from.Edit.Account)
 		} else {
-			e.first = uint8(len(k.unpacked))
-			k.unpacked = append(k.unpacked, *a)
+			p.loose = append(p.loose, old.looseAccount(from.Slot))
 		}
 	}
-	return accountPage{entries, append([]margin.Position(nil), k.positions...), append([]Account(nil), k.unpacked...)}
+	p.positions = append([]margin.Position(nil), positions...)
 }
 
-// rootOfEntries is the hash of the trie that has those leaves. There must be one at least.
-func rootOfEntries(entries []pageEntry) [32]byte {
-	if len(entries) == 1 {
-		return entries[0].hash
+// The three steps by which an account comes to the cache. Each follows what the one before has fetched. A slot may be -1.
+
+func (p *accountPage) prefetchEntry(i slot) {
+	if i >= 0 && p.isLoose.has(i) {
+		prefetch.Line(&p.entries[i])
+		prefetch.Line(&p.loose[p.isLoose.rank(i)])
+	} else if i >= 0 {
+		prefetch.Of(&p.entries[i])
 	}
-	bit := firstDifferentBit(&entries[0].address, &entries[len(entries)-1].address)
-	half := 1
-	for bitOf(&entries[half].address, bit) == 0 {
-		half++
-	}
-	left, right := rootOfEntries(entries[:half]), rootOfEntries(entries[half:])
-	return trie.BranchHash(bit, &left, &right)
 }
 
-// bitOf counts from the highest bit of the first byte.
-func bitOf(address *unit.Address, bit int) int { return int(address[bit/8]>>(7-bit%8)) & 1 }
-
-// firstDifferentBit is for two addresses that do differ.
-func firstDifferentBit(a, b *unit.Address) int {
-	i := 0
-	for a[i] == b[i] {
-		i++
+func (p *accountPage) prefetchAccount(i slot) {
+	if i >= 0 && p.isLoose.has(i) {
+		prefetch.Of(p.looseAccount(i))
+	} else if i >= 0 {
+		e := &p.entries[i]
+		prefetch.Slice(p.positions[e.first:][:e.positions])
 	}
-	return 8*i + bits.LeadingZeros8(a[i]^b[i])
+}
+
+func (p *accountPage) prefetchLoosePositions(i slot) {
+	if i >= 0 && p.isLoose.has(i) {
+		prefetch.Slice(p.looseAccount(i).positions)
+	}
 }
 
 func compareAddresses(a, b unit.Address) int {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -46,27 +44,11 @@ func (d *Draft) closeBankrupt() {
 }
 
 // findBankrupt lists some accounts, among which are all with a bankrupt pool. It lists none if there is no such pool.
-// It waits for the survey only if it must.
 func (d *Draft) findBankrupt() []addressedAccount {
-	if !d.onlyOverdueMayBeBankrupt() {
-		if s := d.survey(); s.anyBankrupt {
-			return s.suspects
-		}
-		return nil
+	if s := d.survey(); s.anyBankrupt {
+		return s.suspects
 	}
-	parts := []directory{d.parent.directory}
-	if d.parent.listOverdue > 0 { // so thousands are overdue
-		parts = d.parent.directory.parts()
-	}
-	found := make([][]addressedAccount, len(parts))
-	scanCrew.Each(len(parts), func(i int) {
-		for address, a := range parts[i].scan(isOverdue) {
-			if d.anyBankrupt(a) {
-				found[i] = append(found[i], addressedAccount{address, new(*a)})
-			}
-		}
-	})
-	return slices.Concat(found...)
+	return nil
 }
 
 func (h *head) anyBankrupt(a *Account) bool {
@@ -76,24 +58,6 @@ func (h *head) anyBankrupt(a *Account) bool {
 		}
 	}
 	return false
-}
-
-// onlyOverdueMayBeBankrupt is true of an ordinary block. If no lot lost more than its maintenance margin, only a pool that was
-// already due can be bankrupt. Its account is then overdue, unless its markets were all stale or the list of due pools was full.
-// Those that a full list left out can bear their share of that margin.
-func (d *Draft) onlyOverdueMayBeBankrupt() bool {
-	share := unit.Decimal(unit.Million)
-	if d.parent.listOverdue > 0 {
-		share = d.parent.unlistedRatio
-	}
-	for i := range d.markets {
-		m, before := &d.markets[i], &d.parent.markets[i]
-		isTooFar := wide.Product(before.mark.Maintenance, share).Less(wide.Of(max(m.move, -m.move)).Mul(unit.Million))
-		if isTooFar || before.stale && !m.stale {
-			return false
-		}
-	}
-	return true
 }
 
 // renewInsurance makes some of what the fund has paid in each market available again.

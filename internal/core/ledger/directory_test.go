@@ -29,7 +29,33 @@ func randomAccount(random *rand.Rand) *Account {
 	return a
 }
 
+// The addresses fill a few sections evenly, and a few others thinly.
+func spreadAddress(random *rand.Rand) (address unit.Address) {
+	address[0], address[1], address[2] = byte(random.IntN(3)*127), byte(random.IntN(256)), byte(random.IntN(4)<<6)
+	if random.IntN(20) == 0 {
+		address = unit.Address{byte(random.IntN(256))}
+	}
+	address[19] = address[1] / 4
+	return address
+}
+
+// The addresses part from each other at every depth, so that new ones often branch off above several pages.
+func ladderAddress(random *rand.Rand) (address unit.Address) {
+	address[19] = byte(random.IntN(100))
+	if bit := random.IntN(200); bit < 152 {
+		address[bit/8] = 0x80 >> (bit % 8)
+		address[19] %= byte(1 + bit%7*12)
+	}
+	return address
+}
+
 func TestADirectoryHasTheRootTheAccountsAndTheChangesOfATrie(t *testing.T) {
+	t.Run("crowded", func(t *testing.T) { followATrie(t, crowdedAddress) })
+	t.Run("spread", func(t *testing.T) { followATrie(t, spreadAddress) })
+	t.Run("ladder", func(t *testing.T) { followATrie(t, ladderAddress) })
+}
+
+func followATrie(t *testing.T, randomAddress func(*rand.Rand) unit.Address) {
 	random := rand.New(rand.NewPCG(1, 1))
 	type version struct {
 		directory
@@ -41,7 +67,7 @@ func TestADirectoryHasTheRootTheAccountsAndTheChangesOfATrie(t *testing.T) {
 		twin := last.twin.Edit()
 		var edits []addressedAccount
 		for range random.IntN(1 << random.IntN(13)) {
-			edit := addressedAccount{address: crowdedAddress(random)}
+			edit := addressedAccount{address: randomAddress(random)}
 			if grows := round/25%2 == 0; random.IntN(20) > 0 == grows {
 				edit.Account = randomAccount(random)
 				twin.Set(edit.address[:], edit.Account)

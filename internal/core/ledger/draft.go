@@ -35,7 +35,7 @@ type Draft struct {
 	height unit.Height
 
 	reports  *trie.Editor[*report]
-	filled   *recordEditor
+	filled   recordTable
 	acted    *trie.Editor[number]
 	deposits *trie.Editor[number]
 	wallets  *trie.Editor[binding]
@@ -45,19 +45,19 @@ type Draft struct {
 	advances *trie.Editor[advance]
 	registry *trie.Editor[entry]
 
-	traders  [shard.Count]map[unit.Address]*Trader
-	edited   []*Trader        // Seal puts their accounts in the directory
-	survey   func() survey    // takeSurvey, run once
-	watching func() watchlist // renewWatchlist, likewise
-	ownPlan  *sharedPlan      // of the settlement that this block begins, if it does
-	unopened func() *Draft    // the block as it began, for Trial to copy
-	due      []pool           // nil until endTrading
-	emptied  []*Trader        // by a payment, or see listEmptied; Seal closes those that stay so
-	lostKeys []unit.Address   // see TakeLostKeys
-	records  []filledOrder    // of body.Orders; see storeRecords
-	spans    []Span           // see review
-	closed   []ClosedPosition
-	undo     []tradeUndo // one for each Trade since the first Mark
+	traders     [shard.Count]map[unit.Address]*Trader
+	edited      []*Trader          // Seal puts their accounts in the directory
+	survey      func() survey      // takeSurvey, run once
+	surveyedDue func() [][]duePool // rateSuspects, likewise
+	ownPlan     *sharedPlan        // of the settlement that this block begins, if it does
+	unopened    func() *Draft      // the block as it began, for Trial to copy
+	due         []pool             // nil until endTrading
+	emptied     []*Trader          // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys    []unit.Address     // see TakeLostKeys
+	records     []filledOrder      // of body.Orders; see storeRecords
+	spans       []Span             // see review
+	closed      []ClosedPosition
+	undo        []tradeUndo // one for each Trade since the first Mark
 
 	tickets [shard.Count]tickets
 
@@ -114,7 +114,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d := &Draft{
 		head: s.head, height: height,
 		reports: s.reports.Edit(),
-		filled:  s.filled.edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
+		filled:  s.filled, acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(), registry: s.registry.Edit(),
 		ownPlan: new(sharedPlan),
@@ -127,7 +127,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.body.Cut = d.cut
 	d.noteStaleness()
 	d.unopened = sync.OnceValue(func() *Draft { return d.parent.Begin(d.height, d.time, nil) })
-	d.survey, d.watching = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.renewWatchlist)
+	d.survey, d.surveyedDue = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.rateSuspects)
 	return d
 }
 
@@ -231,12 +231,12 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	})
 	hashing.Go(func() {
 		d.storeRecords()
-		next.reports, next.filled = d.reports.Freeze(), d.filled.freeze()
+		next.reports, next.filled = d.reports.Freeze(), d.filled
 		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
 		next.switches = d.switches.Freeze()
 	})
 	hashing.Go(func() { next.registry = d.registry.Freeze() })
-	hashing.Go(func() { next.watchlist = d.watching().with(edits) })
+	hashing.Go(func() { next.leftDue = d.listLeftDue() })
 	next.directory = d.parent.directory.with(edits) // They are sorted, so it only reads them.
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()

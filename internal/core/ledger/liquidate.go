@@ -109,7 +109,7 @@ func (d *Draft) ListDue() (offers []Offer) {
 func (d *Draft) liquidationsWait() bool { return d.settling() || d.CancelOnly() }
 
 // overdueAfter is the count of an account that is due in this block. The grace is the book's time to
-// take a position, so it stands still while liquidations wait. But the count is never 0: see onlyOverdueMayBeBankrupt.
+// take a position, so it stands still while liquidations wait. But the count is never 0.
 func (d *Draft) overdueAfter(before uint32) uint32 {
 	if d.liquidationsWait() {
 		return max(before, 1)
@@ -129,10 +129,9 @@ func (d *Draft) waitedUnlisted() uint32 {
 // duePools lists the pools to liquidate, in order, and counts each account's wait. The list is never nil.
 func (d *Draft) duePools() []pool {
 	worst, leftOut := d.worstDue()
-	d.listOverdue, d.unlistedRatio = 0, 0
+	d.listOverdue = 0
 	if leftOut {
 		d.listOverdue = d.overdueAfter(d.parent.listOverdue)
-		d.unlistedRatio = unit.Decimal(wide.Max(worst[len(worst)-1].ratio, wide.Zero).Int64())
 	}
 
 	addresses := make([]unit.Address, len(worst))
@@ -171,19 +170,18 @@ type duePool struct {
 
 func worstDueFirst(a, b *duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) }
 
-// rateDue lists the due pools of some accounts, worst first, and reports whether any of their pools is bankrupt.
-func (h *head) rateDue(accounts []addressedAccount) (due []duePool, anyBankrupt bool) {
-	due = make([]duePool, 0, len(accounts))
+// rateDue lists the due pools of some accounts, worst first.
+func (h *head) rateDue(accounts []addressedAccount) []duePool {
+	due := make([]duePool, 0, len(accounts))
 	for _, a := range accounts {
 		for id, health := range h.poolsOf(a.address, a.Account) {
-			anyBankrupt = anyBankrupt || health.Equity.Negative()
 			if health.Due() && h.hasLiquidable(id, a.Account) {
 				due = grow.Append(due, duePool{rate(id, health), a.Account})
 			}
 		}
 	}
 	slices.SortFunc(due, func(a, b duePool) int { return worstDueFirst(&a, &b) })
-	return due, anyBankrupt
+	return due
 }
 
 // worstDue lists the worst of the due pools, and reports whether there are more. The survey has rated
@@ -208,9 +206,8 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 			changed = append(changed, addressedAccount{t.address, t.account})
 		}
 	}
-	rated, _ := d.rateDue(changed)
-	offer(source{pools: rated})
-	for _, pools := range d.survey().due {
+	offer(source{pools: d.rateDue(changed)})
+	for _, pools := range d.surveyedDue() {
 		offer(source{pools, true})
 	}
 	for most, _ := d.liquidationShare(); len(worst) < most && len(sources.items) > 0; {

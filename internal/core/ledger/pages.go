@@ -5,8 +5,9 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sync/atomic"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -16,8 +17,8 @@ import (
 // This file stores the records of record.go.
 //
 // A busy market adds tens of thousands of records a second, and an account's newest are next to each
-// other. So they are kept in pages, and the trie has a leaf for each page and not for each record.
-// That leaves far fewer nodes to walk, copy, hash, save and collect.
+// other. So they are kept in pages, and the table has an entry for each page and not for each record.
+// That leaves far fewer to find, copy, hash, save and collect.
 
 // A page that would grow past maxPageRecords gives its oldest splitPageRecords to a new page.
 const (
@@ -28,7 +29,7 @@ const (
 // unbounded is the bound of the page that takes an account's newest records.
 const unbounded = unit.ID(math.MaxUint64)
 
-// A page is some records of one account, in order of ID. It is never empty. Its key in the trie is the account and a
+// A page is some records of one account, in order of ID. It is never empty. Its key in the table is the account and a
 // bound: it holds the IDs up to that bound, and above the bound of the page before it.
 type page []pagedRecord
 
@@ -40,14 +41,8 @@ type pagedRecord struct {
 // A recordTable is an immutable map from orderKey to orderRecord. Where its pages begin and end depends
 // on the order of the edits, which is the same on every validator.
 type recordTable struct {
-	pages trie.Trie[page]
+	pages trie.Table[shelf]
 	count int // of records
-}
-
-// A recordEditor makes the next recordTable.
-type recordEditor struct {
-	pages *trie.Editor[page]
-	count int
 }
 
 // A recordEdit sets or deletes one record.
@@ -57,23 +52,25 @@ type recordEdit struct {
 	delete bool
 }
 
-func (t recordTable) edit() *recordEditor {
-	return &recordEditor{pages: t.pages.Edit(), count: t.count}
-}
-
-func (e *recordEditor) freeze() recordTable { return recordTable{e.pages.Freeze(), e.count} }
+func (t recordTable) root() [32]byte { return t.pages.Root() }
 
 // from yields, in order, the records whose key is not below start.
 func (t recordTable) from(start orderKey) iter.Seq2[orderKey, orderRecord] {
 	return func(yield func(orderKey, orderRecord) bool) {
-		for key, p := range t.pages.Range(start.bytes()) {
-			account := unit.Address(key)
-			if account == start.account {
-				p = p.from(start.id)
-			}
-			for _, r := range p {
-				if !yield(orderKey{account, r.id}, r.orderRecord) {
-					return
+		for shelves := range t.pages.From(start.tableKey()) {
+			for _, chunk := range shelves {
+				s := &chunk.Content
+				for i := s.firstFrom(&start); i < len(s.keys); i++ {
+					prefetch.Slice(s.pages[min(i+4, len(s.pages)-1)])
+					account, p := s.keys[i].account, s.pages[i]
+					if account == start.account {
+						p = p.from(start.id)
+					}
+					for _, r := range p {
+						if !yield(orderKey{account, r.id}, r.orderRecord) {
+							return
+						}
+					}
 				}
 			}
 		}
@@ -90,18 +87,23 @@ func (p page) from(id unit.ID) page {
 }
 
 // pageOf returns the page in which k belongs, which is nil if there is none yet, and its bound.
-func (e *recordEditor) pageOf(k orderKey) (p page, bound unit.ID) {
-	key, p, found := e.pages.First(k.bytes())
-	if !found || unit.Address(key) != k.account {
-		return nil, unbounded
+func (t recordTable) pageOf(k orderKey) (p page, bound unit.ID) {
+	for _, chunk := range t.pages.Near(new(k.tableKey())) { // It is on the first or the second.
+		s := &chunk.Content
+		if i := s.firstFrom(&k); i < len(s.keys) {
+			if s.keys[i].account == k.account {
+				return s.pages[i], s.keys[i].id
+			}
+			break
+		}
 	}
-	return p, readOrderKey(key).id
+	return nil, unbounded
 }
 
 // next is the account's first record whose key is not below k.
-func (e *recordEditor) next(k orderKey) (r orderRecord, found bool) {
+func (t recordTable) next(k orderKey) (r orderRecord, found bool) {
 	for {
-		p, bound := e.pageOf(k)
+		p, bound := t.pageOf(k)
 		if p == nil {
 			return orderRecord{}, false
 		}
@@ -115,61 +117,95 @@ func (e *recordEditor) next(k orderKey) (r orderRecord, found bool) {
 	}
 }
 
-// apply makes edits, no two of which may have the same key. It sorts them, so as to copy each page once.
-func (e *recordEditor) apply(edits []recordEdit) {
+// prefetch prepares for reading the pages in which some keys belong. There must be no more than ahead.
+func (t recordTable) prefetch(keys []orderKey) {
+	var shelves [ahead]*shelf
+	for _, k := range keys {
+		t.pages.PrefetchNear(new(k.tableKey()))
+	}
+	for i, k := range keys {
+		if near := t.pages.Near(new(k.tableKey())); len(near) > 0 {
+			shelves[i] = &near[0].Content
+			prefetch.Line(shelves[i])
+		}
+	}
+	for i, s := range shelves[:len(keys)] {
+		if s != nil && (i == 0 || s != shelves[i-1]) {
+			prefetch.Slice(s.keys)
+			prefetch.Slice(s.pages)
+		}
+	}
+	for i, s := range shelves[:len(keys)] {
+		if s != nil {
+			prefetch.Slice(s.pages[min(s.firstFrom(&keys[i]), len(s.pages)-1)])
+		}
+	}
+}
+
+// with returns the table after some edits, no two of which may have the same key.
+func (t recordTable) with(edits []recordEdit) recordTable {
+	if len(edits) == 0 {
+		return t
+	}
+	var ofShard [shard.Count]struct {
+		edits []recordEdit
+		pages []pageEdit
+		added int
+	}
+	var counts [shard.Count]int
+	for i := range edits {
+		counts[shard.Of(edits[i].key.account)]++
+	}
+	for i, room := 0, make([]recordEdit, len(edits)); i < shard.Count; i++ {
+		ofShard[i].edits, room = room[:0:counts[i]], room[counts[i]:]
+	}
+	for i := range edits {
+		own := &ofShard[shard.Of(edits[i].key.account)]
+		own.edits = append(own.edits, edits[i])
+	}
+	crewFor(len(edits)).Each(shard.Count, func(i int) {
+		own := &ofShard[i]
+		own.pages, own.added = t.editPages(own.edits)
+	})
+	var pages []pageEdit
+	for i := range ofShard {
+		pages, t.count = append(pages, ofShard[i].pages...), t.count+ofShard[i].added
+	}
+	t.pages = trie.With(t.pages, shelfLayout{}, pages, crewForEdits(len(pages)))
+	return t
+}
+
+// editPages sorts some edits, so as to copy each page once. It returns what they do to the pages, and how many records they add.
+func (t recordTable) editPages(edits []recordEdit) (pages []pageEdit, added int) {
 	slices.SortFunc(edits, func(a, b recordEdit) int { return a.key.compare(b.key) })
 	for prefetched := 0; len(edits) > 0; {
 		if prefetched <= 0 {
-			prefetched = e.prefetchFirst(edits)
+			prefetched = t.prefetchFirst(edits)
 		}
 		account := edits[0].key.account
-		old, bound := e.pageOf(edits[0].key)
+		old, bound := t.pageOf(edits[0].key)
 		n := 1
 		for n < len(edits) && edits[n].key.account == account && edits[n].key.id <= bound {
 			n++
 		}
 		edited := old.with(edits[:n])
-		e.count += len(edited) - len(old)
-		e.store(orderKey{account, bound}, edited)
+		added += len(edited) - len(old)
+		pages = appendPages(pages, orderKey{account, bound}, edited)
 		edits, prefetched = edits[n:], prefetched-n
 	}
+	return pages, added
 }
 
-// recordsPerWorker is the least editing that pays for a goroutine.
-const recordsPerWorker = 256
-
-// applySideBySide is apply for many edits. It also hashes each part of the table, while that is in the cache.
-func (e *recordEditor) applySideBySide(edits []recordEdit) {
-	crew := min(shard.Crew(len(edits)/recordsPerWorker), scanCrew)
-	if crew <= 1 {
-		e.apply(edits)
-		return
-	}
-	parts := e.pages.Split()
-	var added atomic.Int64
-	crew.Each(len(parts), func(i int) {
-		own := make([]recordEdit, 0, 2*len(edits)/len(parts))
-		for j := range edits {
-			if trie.PartOf(edits[j].key.account[:]) == i {
-				own = append(own, edits[j])
-			}
-		}
-		part := recordEditor{pages: parts[i]}
-		part.apply(own)
-		added.Add(int64(part.freeze().count))
-	})
-	e.pages.Join(parts)
-	e.count += int(added.Load())
-}
-
-// prefetchFirst prepares for the first of some edits, and says for how many.
-func (e *recordEditor) prefetchFirst(edits []recordEdit) int {
+// prefetchFirst prepares for the first of some edits, and says for how many. It passes over all but the first of an account's.
+func (t recordTable) prefetchFirst(edits []recordEdit) (covered int) {
 	keys := make([]orderKey, 0, ahead)
-	for i := range edits[:min(len(edits), ahead)] {
-		keys = append(keys, edits[i].key)
+	for ; covered < len(edits) && len(keys) < ahead; covered++ {
+		if k := edits[covered].key; covered == 0 || k.account != edits[covered-1].key.account {
+			keys = append(keys, k)
+		}
 	}
-	e.prefetch(keys)
-	return len(keys)
+	t.prefetch(keys)
+	return covered
 }
 
 // with returns a copy of p after some edits, which are in order of ID.
@@ -189,30 +225,43 @@ func (p page) with(edits []recordEdit) page {
 	return append(merged, p...)
 }
 
-// store replaces the page at k by any number of records.
-func (e *recordEditor) store(k orderKey, records page) {
+// appendPages appends the edits that replace the page at k by any number of records.
+func appendPages(edits []pageEdit, k orderKey, records page) []pageEdit {
 	if len(records) == 0 {
-		e.pages.Delete(k.bytes())
-		return
+		return grow.Append(edits, pageEdit{key: k})
 	}
 	hasSlack := cap(records) > 2*len(records)
 	for len(records) > maxPageRecords {
 		oldest := slices.Clone(records[:splitPageRecords])
-		e.pages.Set(orderKey{k.account, oldest[len(oldest)-1].id}.bytes(), oldest)
+		edits = grow.Append(edits, pageEdit{orderKey{k.account, oldest[len(oldest)-1].id}, oldest})
 		records = records[splitPageRecords:]
 		hasSlack = true
 	}
 	if hasSlack {
 		records = slices.Clone(records) // or the page would pin a much larger array
 	}
-	e.pages.Set(k.bytes(), records)
+	return grow.Append(edits, pageEdit{k, records})
 }
 
-// load adds a page that was saved. The root does not cover the count, so a page that is given twice must count once.
-func (e *recordEditor) load(key []byte, p page) {
-	replaced, _ := e.pages.Get(key)
-	e.pages.Set(key, p)
-	e.count += len(p) - len(replaced)
+// loadRecords makes the table of some pages that were saved. The root does not cover the count, so a page that is given twice must count once.
+func loadRecords(pages []pageEdit) (t recordTable) {
+	pages = lastOfEach(pages, func(a, b pageEdit) int { return a.key.compare(b.key) })
+	for i := range pages {
+		t.count += len(pages[i].page)
+	}
+	t.pages = trie.With(t.pages, shelfLayout{}, pages, crewForEdits(len(pages)))
+	return t
+}
+
+// changesSince tells visit, in order, of each page that differs from old's. One that is gone is nil.
+func (t recordTable) changesSince(old recordTable, visit func(orderKey, page)) {
+	t.pages.ChangesSince(old.pages, shelfLayout{}.KeyAt, func(e trie.Entry[shelf], isGone bool) {
+		if isGone {
+			visit(e.Content.keys[e.Slot], nil)
+		} else {
+			visit(e.Content.keys[e.Slot], e.Content.pages[e.Slot])
+		}
+	})
 }
 
 // AppendTo encodes p. Each ID is given as its distance from the one before, which takes few bytes.

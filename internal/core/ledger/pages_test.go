@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -30,10 +31,9 @@ func TestPagesOfRecordsAgreeWithAMap(t *testing.T) {
 				delete(want, k)
 			}
 		}
-		editor := table.edit()
-		editor.apply(slices.Collect(maps.Values(edits)))
+		next := table.with(slices.Collect(maps.Values(edits)))
 		checkTable(t, table, before, randomKey())
-		table = editor.freeze()
+		table = next
 		checkTable(t, table, want, randomKey())
 	}
 }
@@ -53,13 +53,19 @@ func checkTable(t *testing.T, table recordTable, want map[orderKey]orderRecord, 
 		t.Fatalf("from %v the table lists %v, and not %v", start, listed, following)
 	}
 	hasNext := len(following) > 0 && following[0].account == start.account
-	if next, found := table.edit().next(start); found != hasNext || found && next != want[following[0]] {
+	if next, found := table.next(start); found != hasNext || found && next != want[following[0]] {
 		t.Fatalf("after %v it finds %+v, %v", start, next, found)
 	}
-	for key, p := range table.pages.Range(nil) {
+	var twin trie.Trie[page]
+	pages := twin.Edit()
+	table.changesSince(recordTable{}, func(key orderKey, p page) {
 		r := wire.NewReader(p.AppendTo(nil))
 		if read := readPage(r); r.Close() != nil || !slices.Equal(read, p) {
-			t.Fatalf("the page at %x does not read back: %v", key, r.Err())
+			t.Fatalf("the page at %v does not read back: %v", key, r.Err())
 		}
+		pages.Set(key.append(nil), p)
+	})
+	if twin = pages.Freeze(); twin.Root() != table.root() {
+		t.Fatalf("the table has the root %x, and a trie of its pages %x", table.root(), twin.Root())
 	}
 }

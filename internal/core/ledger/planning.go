@@ -40,7 +40,7 @@ func (d *Draft) writtenBy(p *plan, blocks uint32) int {
 	if d.protocol >= genesis.Protocol4 || max(p.bankruptPools, all) <= block.MaxMatches {
 		return all
 	}
-	work := int64(blocks)*planWorkPerBlock - workPerPosition*int64(d.parent.directory.top.open) - workToPlan*int64(all)
+	work := int64(blocks)*planWorkPerBlock - workPerPosition*d.parent.directory.openPositions() - workToPlan*int64(all)
 	return int(min(max(work, 0)/workToWrite, int64(all)))
 }
 

@@ -5,172 +5,29 @@ package ledger
 // the waits overlap, as those of package book do. They change nothing but speed.
 
 import (
-	"iter"
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
-	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // ahead is how many chains are followed together.
-const ahead = trie.Ahead
+const ahead = 32
 
 // PrefetchAccounts prepares for the first call of Trader with each address. Any goroutine may call it.
 func (d *Draft) PrefetchAccounts(addresses []unit.Address) {
-	var room [ahead]pageSearch
-	for some := range slices.Chunk(addresses, ahead) {
-		d.parent.directory.findAll(some, &room)
-	}
+	d.parent.directory.prefetch(addresses, (*accountPage).prefetchLoosePositions)
 }
 
 // PrefetchKeys prepares for ReadKeys with each address. Any goroutine may call it.
 func (d *Draft) PrefetchKeys(addresses []unit.Address) {
-	var room [ahead]pageSearch
-	for some := range slices.Chunk(addresses, ahead) {
-		for _, s := range d.parent.directory.findAll(some, &room) {
-			if e := s.found; e != nil && !e.isPacked {
-				prefetch.Slice(s.node.unpacked[e.first].keys)
-			}
+	d.parent.directory.prefetch(addresses, func(p *accountPage, i slot) {
+		if i >= 0 && p.isLoose.has(i) {
+			prefetch.Slice(p.looseAccount(i).keys)
 		}
-	}
-}
-
-// peekAll yields those of some accounts that exist, and reads ahead in them. Each is valid only until the next.
-func (d directory) peekAll(accounts []*watched) iter.Seq2[*watched, *Account] {
-	return func(yield func(*watched, *Account) bool) {
-		var searches [ahead]pageSearch
-		var addresses [ahead]unit.Address
-		var room Account
-		for some := range slices.Chunk(accounts, ahead) {
-			for i := range some {
-				addresses[i] = some[i].address
-			}
-			for i, s := range d.findAll(addresses[:len(some)], &searches) {
-				if s.found != nil && !yield(some[i], s.node.account(s.found, &room)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// A pageSearch is a bisection of a page that has yet to be finished.
-type pageSearch struct {
-	node      *directoryNode
-	low, high int
-	found     *pageEntry
-}
-
-// findAll searches for up to ahead addresses together, and asks for the accounts that it finds.
-func (d directory) findAll(addresses []unit.Address, room *[ahead]pageSearch) []pageSearch {
-	searches := room[:len(addresses)]
-	clear(searches)
-	findPages(d.top, 0, addresses, searches)
-	findEntries(addresses, searches)
-	for _, s := range searches {
-		if e := s.found; e != nil && e.isPacked {
-			prefetch.Of(e)
-			prefetch.Slice(s.node.positions[e.first:][:e.positions])
-		} else if e != nil {
-			prefetch.Of(&s.node.unpacked[e.first])
-		}
-	}
-	for _, s := range searches {
-		if e := s.found; e != nil && !e.isPacked {
-			prefetch.Slice(s.node.unpacked[e.first].positions)
-		}
-	}
-	return searches
-}
-
-// findPages descends from top, which is so deep, to the page of each address.
-func findPages(top *directoryNode, depth int, addresses []unit.Address, searches []pageSearch) {
-	for i := range searches {
-		searches[i].node = top
-	}
-	for descending := true; descending; depth++ {
-		descending = false
-		for i := range searches {
-			if n := searches[i].node; n != nil && (n.child[0] != nil || n.child[1] != nil) {
-				searches[i].node, descending = n.child[bitOf(&addresses[i], depth)], true
-				prefetch.Line(searches[i].node)
-			}
-		}
-	}
-	for i := range searches {
-		if n := searches[i].node; n != nil {
-			searches[i].high = len(n.entries)
-		}
-	}
-}
-
-// prefetchPages prepares for copying the pages of up to ahead edits, which belong below a node of that depth.
-func prefetchPages(n *directoryNode, depth int, edits []addressedAccount) {
-	var addresses [ahead]unit.Address
-	var searches [ahead]pageSearch
-	for i := range edits {
-		addresses[i] = edits[i].address
-	}
-	findPages(n, depth, addresses[:len(edits)], searches[:len(edits)])
-	for i := range edits {
-		prefetch.Of(edits[i].Account)
-		if page := searches[i].node; page != nil {
-			page.prefetch()
-		}
-	}
-}
-
-// prefetch prepares for reading the whole page.
-func (p *accountPage) prefetch() {
-	prefetch.Slice(p.entries)
-	prefetch.Slice(p.positions)
-	prefetch.Slice(p.unpacked)
-}
-
-func findEntries(addresses []unit.Address, searches []pageSearch) {
-	for searching := true; searching; {
-		searching = false
-		for i := range searches {
-			if s := &searches[i]; s.low < s.high {
-				prefetch.Line(&s.node.entries[(s.low+s.high)/2])
-				searching = true
-			}
-		}
-		for i := range searches {
-			s := &searches[i]
-			if s.low >= s.high {
-				continue
-			}
-			mid := (s.low + s.high) / 2
-			switch e := &s.node.entries[mid]; compareAddresses(e.address, addresses[i]) {
-			case 0:
-				s.found, s.high = e, 0
-			case -1:
-				s.low = mid + 1
-			default:
-				s.high = mid
-			}
-		}
-	}
-}
-
-// prefetch prepares for finding the pages in which some keys belong. There must be no more than ahead.
-func (e *recordEditor) prefetch(keys []orderKey) {
-	var room [ahead][orderKeyBytes]byte
-	var encoded [ahead][]byte
-	var pages [ahead]page
-	for i, k := range keys {
-		encoded[i] = k.append(room[i][:0])
-	}
-	e.pages.Nearest(encoded[:len(keys)], pages[:])
-	for _, p := range pages[:len(keys)] {
-		prefetch.Slice(p)
-	}
+	})
 }
 
 // An Expected order is likely to trade in this block.

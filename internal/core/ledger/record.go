@@ -38,11 +38,9 @@ type orderKey struct {
 	id      unit.ID
 }
 
-// bytes sort by account and then by ID.
-func (k orderKey) bytes() []byte { return k.append(make([]byte, 0, orderKeyBytes)) }
-
 const orderKeyBytes = 28
 
+// append gives bytes that sort by account and then by ID.
 func (k orderKey) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(b, k.account[:]...), uint64(k.id))
 }
@@ -52,6 +50,17 @@ func (k orderKey) compare(other orderKey) int {
 		return order
 	}
 	return cmp.Compare(k.id, other.id)
+}
+
+// less is compare for a bisection, which it spares the copying of keys.
+func (k *orderKey) less(other *orderKey) bool {
+	if a, b := binary.BigEndian.Uint64(k.account[:]), binary.BigEndian.Uint64(other.account[:]); a != b {
+		return a < b
+	}
+	if k.account == other.account {
+		return k.id < other.id
+	}
+	return compareAddresses(k.account, other.account) < 0
 }
 
 func readOrderKey(key []byte) orderKey {
@@ -90,7 +99,7 @@ func (d *Draft) storeRecords() {
 	for i, r := range d.records {
 		edits[i] = recordEdit{key: r.key, record: r.orderRecord}
 	}
-	d.filled.applySideBySide(edits)
+	d.filled = d.filled.with(edits)
 }
 
 // raiseUnrecorded keeps each account's bound above the records that storeRecords adds.
@@ -103,7 +112,7 @@ func (d *Draft) raiseUnrecorded() {
 
 // Filled is how much of an order has filled. It is 0 again some time after the order has ended.
 func (s *State) Filled(account unit.Address, id unit.ID) unit.Lots {
-	r, found := s.filled.edit().next(orderKey{account, id})
+	r, found := s.filled.next(orderKey{account, id})
 	if !found || r.first != id {
 		return 0
 	}
@@ -138,11 +147,12 @@ func (d *Draft) review() {
 		previous  Span    // the account's last record that was kept, if any
 		started   bool
 		forgotten []recordEdit
+		room      Account
 	)
 	for k, r := range d.parent.filled.from(from) {
 		if !started || k.account != d.reviewed.account {
 			started, previous, since = true, Span{}, horizon // what it would have if it were opened now
-			if a, ok := d.parent.Account(k.account); ok {
+			if a := d.parent.directory.peek(k.account, &room); a != nil {
 				since = a.since
 			}
 		}
@@ -163,7 +173,7 @@ func (d *Draft) review() {
 	if left > 0 {
 		d.reviewed = orderKey{}
 	}
-	d.filled.apply(forgotten)
+	d.filled = d.filled.with(forgotten)
 }
 
 // Spans lists what this block asks the book about, in order of account and ID. Call it after Open.
@@ -196,5 +206,5 @@ func (d *Draft) fold(isClosed func(span int) bool) {
 		}
 	}
 	store()
-	d.filled.apply(edits)
+	d.filled = d.filled.with(edits)
 }

@@ -46,7 +46,7 @@ type State struct {
 	others   unit.Hash // of all but the prices; with notesHash it gives the index's Rest
 
 	directory directory // the accounts
-	watchlist watchlist
+	leftDue   *leftDue
 
 	viewOf *State // the committed state, if AsOf has made this one from it
 }
@@ -102,9 +102,6 @@ type head struct {
 	// listOverdue counts the blocks in a row that have found more due pools than they could list, as an account's overdue does.
 	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.
 	listOverdue uint32
-	// unlistedRatio is a share of its maintenance margin that each of those pools has. It only spares a search, so
-	// it is no part of the root, and is 0 after a load.
-	unlistedRatio unit.Decimal
 
 	// roll is set while the notes have yet to list some holders of the last payment of funding. See roll.go.
 	roll *roll
@@ -146,14 +143,8 @@ func New(g *genesis.Genesis) *State {
 		accounts = append(accounts, addressedAccount{opening.Address, a})
 		s.custody += opening.Collateral
 	}
-	s.setAccounts(accounts)
-	return s.seal()
-}
-
-// setAccounts gives a new or loaded state its accounts, once it has its markets.
-func (s *State) setAccounts(accounts []addressedAccount) {
 	s.directory = directory{}.with(accounts)
-	s.watchAccounts()
+	return s.seal()
 }
 
 // seal gives a finished state its root.
@@ -165,7 +156,7 @@ func (s *State) seal() *State {
 
 func (s *State) tableRoots() [][32]byte {
 	return withRegistry([][32]byte{
-		s.directory.root(), s.reports.Root(), s.filled.pages.Root(), s.acted.Root(),
+		s.directory.root(), s.reports.Root(), s.filled.root(), s.acted.Root(),
 		s.deposits.Root(), s.wallets.Root(), s.retired.Root(), s.waiting.Root(), s.switches.Root(),
 		s.advances.Root(),
 	}, s.registry.Root())

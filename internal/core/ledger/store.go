@@ -71,7 +71,13 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 		put(slices.Concat([]byte{accountsTable}, address[:]), value)
 	})
 	putChanges(reportsTable, s.reports, since.reports, put)
-	putChanges(filledTable, s.filled.pages, since.filled.pages, put)
+	s.filled.changesSince(since.filled, func(k orderKey, p page) {
+		var value []byte
+		if p != nil {
+			value = p.AppendTo(make([]byte, 0, 16*len(p))) // likewise
+		}
+		put(k.append(append(make([]byte, 0, 1+orderKeyBytes), filledTable)), value)
+	})
 	putChanges(actedTable, s.acted, since.acted, put)
 	putChanges(depositsTable, s.deposits, since.deposits, put)
 	putChanges(walletsTable, s.wallets, since.wallets, put)
@@ -98,7 +104,8 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
 	var accounts []addressedAccount
-	reports, filled, wallets := s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
+	var filled []pageEdit
+	reports, wallets := s.reports.Edit(), s.wallets.Edit()
 	waiting, advances, registry := s.waiting.Edit(), s.advances.Edit(), s.registry.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
@@ -133,7 +140,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			p.Read(r)
 			reports.Set(rest, p)
 		case filledTable:
-			filled.load(rest, readPage(r))
+			filled = grow.Append(filled, pageEdit{readOrderKey(rest), readPage(r)})
 		case walletsTable:
 			wallets.Set(rest, readBinding(r))
 		case waitingTable:
@@ -159,9 +166,9 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	if err := s.bindCharters(); err != nil {
 		return nil, err
 	}
-	s.setAccounts(accounts)
+	s.directory = directory{}.with(accounts)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
-	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
+	s.filled, s.acted, s.deposits = loadRecords(filled), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	s.waiting, s.advances, s.registry = waiting.Freeze(), advances.Freeze(), registry.Freeze()
 	s.switches = numbers[switchesTable].Freeze()
 	return s.seal(), nil

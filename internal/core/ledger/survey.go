@@ -1,154 +1,171 @@
 package ledger
 
+// Every block must find the accounts that are due for liquidation. If any mark has changed, it values them all.
+//
+// That reads little: each page keeps an exposure for every open position of its small accounts, and they stream from memory.
+// Only a large account, or one that turns out to be due, is read itself. If no mark has changed, only an account
+// that was due in the last block or that changed in it can be due now, and the last block has listed those.
+
 import (
-	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Every block must find the accounts that are due for liquidation. It values those whose alarms ring in the
-// dueIndex, and those that have changed lately. A busy account changes in every block, and setting its alarms
-// takes longer than valuing it, so that waits until it has been quiet for a while.
-
-const (
-	// quietBlocks is how long that is, for each of its positions. Valuing it so often takes about as long as setting their alarms.
-	quietBlocks = 8
-	// alarmsPerBlock bounds the alarms that a block sets or removes. Other accounts are valued until their turn comes.
-	alarmsPerBlock = 8192
-)
-
-// A watchlist covers every account that has a position: by its alarms, or else by listing it. It lists all that are overdue.
-// It may list others too, so validators' lists can differ, and it is no part of the ledger's root.
-type watchlist struct {
-	index    dueIndex
-	accounts []watched     // by address; some may have closed
-	marks    []margin.Mark // by market: it lists every account with an alarm that rings at these
-	floors   floors        // see cushion.go
+// An exposure is what a survey needs of one position. Those of a pool come together, and
+// their sum is the pool's equity less its maintenance margin.
+type exposure struct {
+	fixed    wide.Int // the part that no mark changes, which for a cross pool's last includes its balance
+	size     unit.Lots
+	market   unit.Market
+	slot     uint8
+	endsPool bool
 }
 
-type watched struct {
-	address     unit.Address
-	wait        uint8 // for how many more blocks it is listed, at least
-	isCushioned bool
-}
-
-// with also lists the accounts that a block has changed, which come by address.
-func (w watchlist) with(edits []addressedAccount) watchlist {
-	changed := make([]watched, len(edits))
-	for i, edit := range edits {
-		changed[i] = watched{address: edit.address, wait: quietBlocks}
-		if edit.Account != nil {
-			changed[i].wait = uint8(min(quietBlocks*max(len(edit.positions), 1), math.MaxUint8))
+// appendExposures leaves out what could never make a pool due.
+func appendExposures(exposures []exposure, a *Account, i slot) []exposure {
+	for j := range a.positions {
+		if p := &a.positions[j]; p.Isolated && (p.Size != 0 || p.Fixed().Negative()) {
+			exposures = append(exposures, exposure{p.Fixed(), p.Size, p.Market, uint8(i), true})
 		}
 	}
-	w.accounts = mergeWatched(w.accounts, changed)
-	return w
+	before, fixed := len(exposures), a.balance
+	for j := range a.positions {
+		if p := &a.positions[j]; !p.Isolated {
+			if fixed = fixed.Add(p.Fixed()); p.Size != 0 {
+				exposures = append(exposures, exposure{size: p.Size, market: p.Market, slot: uint8(i)})
+			}
+		}
+	}
+	if len(exposures) == before {
+		if !fixed.Negative() {
+			return exposures
+		}
+		exposures = append(exposures, exposure{slot: uint8(i)})
+	}
+	last := &exposures[len(exposures)-1]
+	last.fixed, last.endsPool = fixed, true
+	return exposures
 }
 
-// mergeWatched joins two lists that are in order of address. It keeps each address once, with its longest wait.
-func mergeWatched(a, b []watched) []watched {
-	merged := make([]watched, 0, len(a)+len(b))
-	for len(a)+len(b) > 0 {
-		if len(a) == 0 || len(b) > 0 && compareAddresses(b[0].address, a[0].address) < 0 {
-			a, b = b, a
+// dueAt chooses the accounts that may be suspects at the marks of those markets.
+type dueAt []market
+
+func (dueAt) prefetch(p *accountPage) { prefetch.Slice(p.exposures) }
+
+func (markets dueAt) choose(p *accountPage) slots {
+	chosen := p.isLarge | p.isOverdue
+	var excess wide.Int
+	for i := range p.exposures {
+		x := &p.exposures[i]
+		excess = excess.Add(x.fixed).Add(markets[x.market].mark.ExcessOf(x.size))
+		if x.endsPool {
+			if excess.Negative() {
+				chosen |= 1 << x.slot
+			}
+			excess = wide.Zero
 		}
-		if last := len(merged) - 1; last >= 0 && merged[last].address == a[0].address {
-			merged[last].wait = max(merged[last].wait, a[0].wait)
-			merged[last].isCushioned = merged[last].isCushioned && a[0].isCushioned
-		} else {
-			merged = append(merged, a[0])
-		}
-		a = a[1:]
 	}
-	return merged
+	return chosen
 }
 
 // A survey is what a block finds among its parent's accounts, at its own prices.
 type survey struct {
 	// suspects were due in the last block, or would be in this one if it left them alone.
 	// They are in order of address.
-	suspects []addressedAccount
-	// due are their pools that could be liquidated, in several lists that each have the worst first.
-	due         [][]duePool
+	suspects    []addressedAccount
 	anyBankrupt bool
-	// valued are all the accounts that it looked at, or passed over as cushioned by those floors. They are in order of address.
-	valued []watched
-	floors floors
 }
 
-// BeginSurvey starts to value, on other goroutines, the accounts that may be due. Liquidate would otherwise wait for that.
+// BeginSurvey starts to rate, on other goroutines, the pools that are due. Liquidate would otherwise wait for that.
 // Call it after Open, when there are cores to spare. It changes nothing but speed.
-func (d *Draft) BeginSurvey() {
-	go d.watching()
-}
+func (d *Draft) BeginSurvey() { go d.surveyedDue() }
 
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.
-func (d *Draft) takeSurvey() survey {
-	ringing := d.parent.watchlist.index.ringing(d.markets, d.parent.watchlist.marks)
-	slices.SortFunc(ringing, func(a, b watched) int { return compareAddresses(a.address, b.address) })
-	valued := mergeWatched(d.parent.watchlist.accounts, ringing)
-
-	floors := d.parent.watchlist.floors
-	floorsHold := floors.hold(d.markets)
-	if !floorsHold {
-		floors = floorsBelow(d.markets)
-	}
-	var exposed []*watched
-	for i := range valued {
-		if w := &valued[i]; !floorsHold || !w.isCushioned {
-			exposed = grow.Append(exposed, w)
-		}
-	}
-	parts := slices.Collect(slices.Chunk(exposed, accountsPerPart))
-	suspects := make([][]addressedAccount, len(parts))
-	due, bankrupt := make([][]duePool, len(parts)), make([]bool, len(parts))
-	scanCrew.Each(len(parts), func(i int) {
-		for w, a := range d.parent.directory.peekAll(parts[i]) {
-			w.isCushioned = a.overdue == 0 && floors.cushion(a)
-			if !w.isCushioned && (a.overdue > 0 || d.anyDue(a)) {
-				suspects[i] = grow.Append(suspects[i], addressedAccount{w.address, new(*a)})
+func (d *Draft) takeSurvey() (all survey) {
+	if left := d.parent.leftDue; left.holdsAt(d.markets) {
+		var room Account
+		var copies grow.Slab[Account]
+		for _, address := range left.accounts {
+			if a := d.parent.directory.peek(address, &room); a != nil {
+				all.consider(d, address, a, &copies)
 			}
 		}
-		due[i], bankrupt[i] = d.rateDue(suspects[i])
+		return all
+	}
+	parts := d.parent.directory.parts()
+	found, suspects := make([]survey, len(parts)), make([][]addressedAccount, len(parts))
+	scanCrew.Each(len(parts), func(i int) {
+		var own survey
+		var copies grow.Slab[Account]
+		for address, a := range readChosen(parts[i].pages, dueAt(d.markets)) {
+			own.consider(d, address, a, &copies)
+		}
+		found[i], suspects[i] = own, own.suspects
 	})
-	return survey{slices.Concat(suspects...), due, slices.Contains(bankrupt, true), valued, floors}
+	return survey{slices.Concat(suspects...), slices.ContainsFunc(found, func(s survey) bool { return s.anyBankrupt })}
 }
 
-// renewWatchlist sets the alarms of the surveyed accounts that are quiet and safe, and lists the others.
-// It reads what takeSurvey does, and so knows nothing of this block's changes.
-func (d *Draft) renewWatchlist() watchlist {
-	s := d.survey()
-	next := watchlist{index: d.parent.watchlist.index, accounts: make([]watched, 0, len(s.valued)), floors: s.floors}
-	next.marks = make([]margin.Mark, len(d.markets))
-	for i := range d.markets {
-		next.marks[i] = d.markets[i].mark
+// consider adds a copy of an account, if it is a suspect.
+func (s *survey) consider(d *Draft, address unit.Address, a *Account, copies *grow.Slab[Account]) {
+	if a.overdue > 0 || d.anyDue(a) {
+		kept := copies.New()
+		*kept = *a
+		s.suspects = grow.Append(s.suspects, addressedAccount{address, kept})
+		s.anyBankrupt = s.anyBankrupt || d.anyBankrupt(a)
 	}
-	suspects := s.suspects
-	var alarms []alarm
-	var edits []alarmEdit
-	var account Account
-	for _, w := range s.valued {
-		isSuspect := len(suspects) > 0 && suspects[0].address == w.address
-		if isSuspect {
-			suspects = suspects[1:]
-		}
-		isIndexed := !isSuspect && w.wait == 0 && len(edits) < alarmsPerBlock
-		if isIndexed {
-			alarms = alarms[:0]
-			if a := d.parent.directory.peek(w.address, &account); a != nil {
-				alarms, isIndexed = d.appendAlarms(alarms, w.address, a)
-			}
-		}
-		if isIndexed {
-			edits = next.index.appendEdits(edits, w.address, alarms)
-		} else {
-			next.accounts = append(next.accounts, watched{w.address, max(w.wait, 1) - 1, w.isCushioned})
+}
+
+// rateSuspects lists their pools that could be liquidated, in several lists that each have the worst first.
+func (d *Draft) rateSuspects() [][]duePool {
+	parts := slices.Collect(slices.Chunk(d.survey().suspects, accountsPerPart))
+	due := make([][]duePool, len(parts))
+	scanCrew.Each(len(parts), func(i int) { due[i] = d.rateDue(parts[i]) })
+	return due
+}
+
+// leftDue lists, in order, all the accounts that a block may have left due or overdue at its marks. It only spares
+// the next block a scan, so it is no part of the root. It is nil after a load, and if they were too many.
+type leftDue struct {
+	markets  []market
+	accounts []unit.Address
+}
+
+// maxLeftDue is where looking them up one by one would take as long as the scan.
+const maxLeftDue = 4096
+
+func (l *leftDue) holdsAt(markets []market) bool {
+	if l == nil || len(l.markets) != len(markets) {
+		return false
+	}
+	for i := range markets {
+		if l.markets[i].mark != markets[i].mark {
+			return false
 		}
 	}
-	next.index = next.index.with(edits)
-	return next
+	return true
+}
+
+// listLeftDue is for a block whose accounts will change no more.
+func (d *Draft) listLeftDue() *leftDue {
+	suspects := d.survey().suspects
+	if len(suspects) > maxLeftDue {
+		return nil
+	}
+	left := &leftDue{markets: d.markets}
+	for _, a := range suspects {
+		left.accounts = append(left.accounts, a.address)
+	}
+	for _, t := range d.edited {
+		if t.account.overdue > 0 || t.mayBeDue() && d.anyDue(t.account) {
+			left.accounts = append(left.accounts, t.address)
+		}
+	}
+	slices.SortFunc(left.accounts, compareAddresses)
+	left.accounts = slices.Compact(left.accounts)
+	return left
 }

@@ -10,15 +10,15 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A validator that has just loaded its ledger has set every alarm anew.
+// A validator that has just loaded its ledger has packed every page anew, and knows nothing of who was due.
 // One that has run all along must find the same accounts due, or it would refuse the block.
-func TestAWatchlistMissesNoAccountThatFallsDue(t *testing.T) {
+func TestALoadedLedgerAndARunningOneFindTheSameAccountsDue(t *testing.T) {
 	for seed := range uint64(8) {
-		followWithAWatchlist(t, rand.New(rand.NewPCG(seed, 0)))
+		followWithAndWithoutLoading(t, rand.New(rand.NewPCG(seed, 0)))
 	}
 }
 
-func followWithAWatchlist(t *testing.T, random *rand.Rand) {
+func followWithAndWithoutLoading(t *testing.T, random *rand.Rand) {
 	const traders, lots = 60, 1000 // worth $10,000
 	g := testkit.Genesis(1, 1, "house")
 	g.Markets[0].InitialMargin = 28_000 // so that one trade can leave an account nearly due

@@ -24,13 +24,12 @@ func (d *Draft) takeUp(addresses []unit.Address) []*Trader {
 	}
 	traders := make([]*Trader, len(addresses))
 	crewFor(len(addresses)).Each(shard.Count, func(ofShard int) {
-		var searches [ahead]pageSearch
 		var sought [ahead]unit.Address
 		for some := range slices.Chunk(places[ofShard], ahead) {
 			for i, place := range some {
 				sought[i] = addresses[place]
 			}
-			d.parent.directory.findAll(sought[:len(some)], &searches)
+			d.PrefetchAccounts(sought[:len(some)])
 			for _, place := range some {
 				traders[place] = d.Trader(addresses[place])
 				traders[place].copyAccount(0)

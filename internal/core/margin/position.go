@@ -94,9 +94,18 @@ func (h *Health) Exclude(p *Position, m *Mark) {
 }
 
 // Excess is Health's equity less its maintenance margin, at a fraction of the cost.
-func (p *Position) Excess(m *Mark) wide.Int {
-	value := wide.Of(m.Value).Sub(m.Funding).Add(p.Funding).Mul(int64(p.Size))
-	return value.Sub(p.Cost).Add(p.Margin).Sub(m.MaintenanceOf(p.Lots()))
+func (p *Position) Excess(m *Mark) wide.Int { return p.Fixed().Add(m.ExcessOf(p.Size)) }
+
+// Fixed is the part of Excess that no mark changes.
+func (p *Position) Fixed() wide.Int { return p.Funding.Mul(int64(p.Size)).Sub(p.Cost).Add(p.Margin) }
+
+// ExcessOf is the other part, for a position of that size.
+func (m *Mark) ExcessOf(size unit.Lots) wide.Int {
+	value, lots := wide.Of(m.Value).Sub(m.Funding).Mul(int64(size)), max(size, -size)
+	if m.plain(lots) { // which spares a call
+		return value.Sub(wide.Product(lots, m.Maintenance))
+	}
+	return value.Sub(m.MaintenanceOf(lots))
 }
 
 // Trade changes the size at so much a lot. It settles funding, and returns that

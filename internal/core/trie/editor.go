@@ -34,49 +34,11 @@ func (e *Editor[V]) Range(from []byte) iter.Seq2[[]byte, V] {
 	return func(yield func([]byte, V) bool) { e.draft.Range(from)(yield) }
 }
 
-// First is the entry that Range would yield first, if there is one. It allocates nothing.
-func (e *Editor[V]) First(from []byte) (key []byte, value V, ok bool) {
-	if root := e.draft.root; root != nil {
-		root.walkFrom(from, firstDifference(from, root.nearest(from).key), func(k []byte, v V) bool {
-			key, value, ok = k, v, true
-			return false
-		})
-	}
-	return key, value, ok
-}
-
-// Ahead is the most keys that Nearest takes.
-const Ahead = 32
-
-// Nearest sets, for each key, the value of an entry whose key shares the longest start with it. It sets none if there is no entry.
-// It takes one step for every key at a time, so their cache misses overlap. That leaves their paths in the cache.
-func (e *Editor[V]) Nearest(keys [][]byte, values []V) {
-	if e.draft.root == nil {
-		return
-	}
-	var room [Ahead]*node[V]
-	nodes := room[:len(keys)]
-	for i := range nodes {
-		nodes[i] = e.draft.root
-	}
-	for descending := true; descending; {
-		descending = false
-		for i, n := range nodes {
-			if n.leaf == nil {
-				nodes[i], descending = n.child[n.position.side(keys[i])], true
-			}
-		}
-	}
-	for i, n := range nodes {
-		values[i] = n.leaf.value
-	}
-}
-
 // Set stores value at key. It keeps no reference to key.
 func (e *Editor[V]) Set(key []byte, value V) {
 	e.edits++
 	if e.draft.root == nil {
-		e.draft = Trie[V]{root: newLeaf(key, value), size: e.draft.size + 1} // A part's size may be below zero.
+		e.draft = Trie[V]{root: newLeaf(key, value), size: 1}
 		return
 	}
 	near := e.draft.root.nearest(key)

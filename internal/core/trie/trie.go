@@ -18,6 +18,9 @@
 // j = 1 to 8 it tests that byte's bits from the highest down. So one key may be
 // a prefix of another, and keys come out in the order of bytes.Compare.
 //
+// A Trie keeps that tree as nodes, and suits a small map that is read between its edits.
+// A Table keeps it in arrays, and suits a large one whose edits come together.
+//
 // A path has at most nine nodes per byte of key, so callers bound key length.
 package trie
 

@@ -86,9 +86,6 @@ func checkContents(t *testing.T, tr Trie[text], m model, from []byte) {
 	if start, _ := slices.BinarySearch(keys, string(from)); !slices.Equal(got, keys[start:]) {
 		t.Errorf("Range(%x) = %x, want %x", from, got, keys[start:])
 	}
-	if k, v, ok := tr.Edit().First(from); ok != (len(got) > 0) || ok && (string(k) != got[0] || v != m[got[0]]) {
-		t.Errorf("First(%x) = %x, %q, %v, but Range gave %x", from, k, v, ok, got)
-	}
 }
 
 func checkChanges(t *testing.T, old, next Trie[text], was, now model) {

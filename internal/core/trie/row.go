@@ -1,0 +1,144 @@
+package trie
+
+import "slices"
+
+// A row holds the branches above some neighbouring subtrees, its items, with no pointers. It never changes once it is hashed.
+//
+// A crit-bit tree of n items has n-1 branches, and in order of keys one lies between each two items. So place i has item i,
+// and the branch between that and item i-1. The top of any range of items that forms a subtree is its shallowest branch.
+type row struct {
+	depths []depth // of the branches; rows that have the same keys share them
+	hashes []placeHashes
+}
+
+type placeHashes struct{ item, branch [32]byte }
+
+func (r row) len() int { return len(r.depths) }
+
+// top is the place of the branch above the items from low to high-1, of which there are two or more.
+func (r row) top(low, high int) int {
+	top, least := low+1, r.depths[low+1]
+	for i, d := range r.depths[low+1 : high] {
+		if d < least {
+			top, least = low+1+i, d
+		}
+	}
+	return top
+}
+
+// root is the hash of all the items, of which there must be one at least.
+func (r row) root() *[32]byte {
+	if r.len() == 1 {
+		return &r.hashes[0].item
+	}
+	return &r.hashes[r.top(0, r.len())].branch
+}
+
+// rehash queues the branches above the changed places, among those from low to high-1. It returns
+// where the hash of that subtree will be, and after how many rounds of hashing.
+func (r row) rehash(low, high int, changed []int, q *hashQueue) (hash *[32]byte, rounds int) {
+	if high-low == 1 {
+		return &r.hashes[low].item, 0
+	}
+	top := r.top(low, high)
+	hash = &r.hashes[top].branch
+	if len(changed) == 0 {
+		return hash, 0
+	}
+	onLeft, _ := slices.BinarySearch(changed, top)
+	left, leftRounds := r.rehash(low, top, changed[:onLeft], q)
+	right, rightRounds := r.rehash(top, high, changed[onLeft:], q)
+	rounds = max(leftRounds, rightRounds)
+	q.addBranch(rounds, branch{hash, left, right, r.depths[top]})
+	return hash, rounds + 1
+}
+
+// hasKeysOf reports whether r was made from other, or both from a third, with no item added or dropped.
+func (r row) hasKeysOf(other row) bool { return &r.depths[0] == &other.depths[0] }
+
+// differences tells visit, in order, of the places from low to high-1 whose items differ from those of a row with the same keys.
+func (r row) differences(other row, low, high int, visit func(place int)) {
+	if high-low == 1 {
+		if r.hashes[low].item != other.hashes[low].item {
+			visit(low)
+		}
+	} else if top := r.top(low, high); r.hashes[top].branch != other.hashes[top].branch {
+		r.differences(other, low, top, visit)
+		r.differences(other, top, high, visit)
+	}
+}
+
+// A splice makes new rows from an old one, which it goes through from left to right. It can be used again.
+type splice struct {
+	old     row
+	next    int // the first place of old that is neither kept, replaced nor dropped
+	made    row
+	changed []int // the places of made whose branches above must be hashed again, in order
+	seams   []int // those whose item has a new neighbour on its left
+	ofCut   []int // room for those of changed that are in one cut
+}
+
+func (s *splice) begin(old row) {
+	s.old, s.next, s.made = old, 0, row{s.made.depths[:0], s.made.hashes[:0]}
+	s.changed, s.seams = s.changed[:0], s.seams[:0]
+}
+
+// keepUntil keeps the old items before that place.
+func (s *splice) keepUntil(place int) {
+	s.made.depths = append(s.made.depths, s.old.depths[s.next:place]...)
+	s.made.hashes = append(s.made.hashes, s.old.hashes[s.next:place]...)
+	s.next = place
+}
+
+// replace gives the next old item another hash.
+func (s *splice) replace(hash *[32]byte) {
+	place := s.made.len()
+	s.keepUntil(s.next + 1)
+	s.made.hashes[place].item = *hash
+	s.changed = append(s.changed, place)
+}
+
+// insert adds an item before the next old one.
+func (s *splice) insert(hash *[32]byte) {
+	place := s.made.len()
+	s.made.depths, s.made.hashes = append(s.made.depths, 0), append(s.made.hashes, placeHashes{item: *hash})
+	s.changed, s.seams = append(s.changed, place), append(s.seams, place, place+1)
+}
+
+// drop leaves out the next old item. Every branch that was above it and stays is above one of its neighbours.
+func (s *splice) drop() {
+	place := s.made.len()
+	s.next++
+	s.changed, s.seams = append(s.changed, place-1, place), append(s.seams, place)
+}
+
+// keepsKeys reports whether no item has been added or dropped.
+func (s *splice) keepsKeys() bool { return len(s.seams) == 0 }
+
+// finish keeps the remaining old items. It asks keyAt for a key of each new item beside a seam.
+func (s *splice) finish(keyAt func(place int) Key) {
+	s.keepUntil(s.old.len())
+	for _, place := range s.seams {
+		if place > 0 && place < s.made.len() {
+			left, right := keyAt(place-1), keyAt(place)
+			s.made.depths[place] = depth(sharedBits(&left, &right))
+		}
+	}
+	slices.Sort(s.changed)
+}
+
+// cut returns the new items from low to high-1, which must form a subtree, and queues their branches.
+func (s *splice) cut(low, high int, q *hashQueue) row {
+	r := row{s.old.depths, slices.Clone(s.made.hashes[low:high])}
+	if !s.keepsKeys() {
+		r.depths = slices.Clone(s.made.depths[low:high])
+	}
+	first, _ := slices.BinarySearch(s.changed, low)
+	end, _ := slices.BinarySearch(s.changed, high)
+	s.ofCut = s.ofCut[:0]
+	for _, place := range s.changed[first:end] {
+		s.ofCut = append(s.ofCut, place-low)
+	}
+	r.rehash(0, r.len(), s.ofCut, q)
+	return r
+}

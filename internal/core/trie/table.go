@@ -1,0 +1,222 @@
+package trie
+
+import (
+	"iter"
+
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+)
+
+// A Table is an immutable, ordered map with the root that a Trie of its entries would have. It is for millions of entries, and
+// for edits that come by the thousand. A Trie has several objects for each entry, and a search waits for memory at each level.
+//
+// A Table has three levels. The first byte of a key picks a section, which is a sorted list of chunks. A chunk is a subtree
+// of up to MaxChunk entries, which the caller keeps in a C of its own design. A new version copies the chunks that it
+// changes and their sections' lists. The root does not depend on where the chunks begin.
+//
+// The zero Table is empty. It is cheap to copy and safe for concurrent use.
+type Table[C any] struct {
+	top *top[C] // nil if there is no entry
+}
+
+const (
+	// Sections is how many a Table has.
+	Sections = 256
+	// MaxChunk bounds the entries of a chunk, so that a word has a bit for each.
+	MaxChunk = 64
+)
+
+type top[C any] struct {
+	sections [Sections]*section[C] // nil if empty
+	row      row                   // of the others
+	entries  int
+}
+
+type section[C any] struct {
+	chunks []Chunk[C]
+	row    row
+}
+
+// A Chunk is some entries whose keys are neighbours. Each has a slot, in the order of their keys.
+type Chunk[C any] struct {
+	first Key
+	*stored[C]
+}
+
+type stored[C any] struct {
+	Content C
+	row     row
+}
+
+// Prefetch prepares for reading the Content.
+func (c Chunk[C]) Prefetch() { prefetch.Of(c.stored) }
+
+func sectionOf(key *Key) int { return int(key[0] >> 56) }
+
+// Len is the number of entries.
+func (t Table[C]) Len() int {
+	if t.top == nil {
+		return 0
+	}
+	return t.top.entries
+}
+
+// Root commits to every key and value.
+func (t Table[C]) Root() [32]byte {
+	if t.top == nil {
+		return [32]byte{}
+	}
+	return *t.top.row.root()
+}
+
+func (t Table[C]) section(i int) *section[C] {
+	if t.top == nil {
+		return nil
+	}
+	return t.top.sections[i]
+}
+
+// Section lists the chunks whose keys have that first byte.
+func (t Table[C]) Section(i int) []Chunk[C] {
+	if s := t.section(i); s != nil {
+		return s.chunks
+	}
+	return nil
+}
+
+// Near lists the chunks of key's section, but for those that surely have only lower keys. If key is in the table, it is in the first.
+func (t Table[C]) Near(key *Key) []Chunk[C] {
+	chunks := t.Section(sectionOf(key))
+	return chunks[max(lastNotAbove(chunks, key), 0):]
+}
+
+// PrefetchNear prepares for Near.
+func (t Table[C]) PrefetchNear(key *Key) {
+	if chunks := t.Section(sectionOf(key)); len(chunks) > 0 {
+		likely := guess(key, len(chunks))
+		prefetch.Slice(chunks[max(likely-2, 0):min(likely+3, len(chunks))])
+	}
+}
+
+// From yields Near, and then each later section.
+func (t Table[C]) From(key Key) iter.Seq[[]Chunk[C]] {
+	return func(yield func([]Chunk[C]) bool) {
+		more := yield(t.Near(&key))
+		for i := sectionOf(&key) + 1; more && i < Sections; i++ {
+			if chunks := t.Section(i); len(chunks) > 0 {
+				more = yield(chunks)
+			}
+		}
+	}
+}
+
+// guess is where key would be among so many chunks of a section, if keys were spread evenly.
+func guess(key *Key, chunks int) int { return int(key[0] << 8 >> 32 * uint64(chunks) >> 32) }
+
+// lastNotAbove is the last of a section's chunks that begins at or before key, or -1. It starts from a guess, with steps that
+// double. So evenly spread keys cost a cache line or two, and keys that were chosen to crowd together twice a bisection.
+func lastNotAbove[C any](chunks []Chunk[C], key *Key) int {
+	if len(chunks) == 0 {
+		return -1
+	}
+	low := guess(key, len(chunks))
+	high := low + 1
+	for step := 1; low >= 0 && key.Less(&chunks[low].first); step *= 2 {
+		low, high = max(low-step, -1), low
+	}
+	for step := 1; high < len(chunks) && !key.Less(&chunks[high].first); step *= 2 {
+		low, high = high, min(high+step, len(chunks))
+	}
+	for high-low > 1 {
+		if middle := (low + high) / 2; key.Less(&chunks[middle].first) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return low
+}
+
+// An Entry is one slot of a chunk.
+type Entry[C any] struct {
+	Content *C
+	Slot    int
+}
+
+// ChangesSince tells visit, in order of key, of each entry that old lacks or has with another value, and of each of old's
+// that t lacks. The cost follows the number of changes. KeyAt is that of the Layout.
+func (t Table[C]) ChangesSince(old Table[C], keyAt func(*C, int) Key, visit func(e Entry[C], isDeleted bool)) {
+	for i := range Sections {
+		if t.section(i) == old.section(i) {
+			continue
+		}
+		was, now := old.Section(i), t.Section(i)
+		for len(was)+len(now) > 0 {
+			ofWas, ofNow := untilSameStart(was, now)
+			compareChunks(was[:ofWas], now[:ofNow], keyAt, visit)
+			was, now = was[ofWas:], now[ofNow:]
+		}
+	}
+}
+
+// untilSameStart counts the chunks of two lists before the next two that begin with one key, leaving aside the first of each.
+func untilSameStart[C any](a, b []Chunk[C]) (ofA, ofB int) {
+	for ofA, ofB = 1, 1; ofA < len(a) && ofB < len(b); {
+		switch a[ofA].first.Compare(&b[ofB].first) {
+		case 0:
+			return ofA, ofB
+		case -1:
+			ofA++
+		default:
+			ofB++
+		}
+	}
+	return len(a), len(b)
+}
+
+func compareChunks[C any](was, now []Chunk[C], keyAt func(*C, int) Key, visit func(Entry[C], bool)) {
+	if len(was) == 1 && len(now) == 1 {
+		if a, b := was[0].stored, now[0].stored; a == b {
+			return
+		} else if b.row.hasKeysOf(a.row) {
+			b.row.differences(a.row, 0, b.row.len(), func(slot int) { visit(Entry[C]{&b.Content, slot}, false) })
+			return
+		}
+	}
+	a, b := entryCursor[C]{chunks: was}, entryCursor[C]{chunks: now}
+	for !a.isDone() || !b.isDone() {
+		order := -1
+		if a.isDone() {
+			order = 1
+		} else if !b.isDone() {
+			ofA, ofB := keyAt(&a.chunks[0].Content, a.slot), keyAt(&b.chunks[0].Content, b.slot)
+			order = ofA.Compare(&ofB)
+		}
+		if order < 0 {
+			visit(a.entry(), true)
+		} else if order > 0 || *a.hash() != *b.hash() {
+			visit(b.entry(), false)
+		}
+		if order <= 0 {
+			a.advance()
+		}
+		if order >= 0 {
+			b.advance()
+		}
+	}
+}
+
+// An entryCursor is at a slot of the first of some chunks.
+type entryCursor[C any] struct {
+	chunks []Chunk[C]
+	slot   int
+}
+
+func (c *entryCursor[C]) isDone() bool    { return len(c.chunks) == 0 }
+func (c *entryCursor[C]) entry() Entry[C] { return Entry[C]{&c.chunks[0].Content, c.slot} }
+func (c *entryCursor[C]) hash() *[32]byte { return &c.chunks[0].row.hashes[c.slot].item }
+
+func (c *entryCursor[C]) advance() {
+	if c.slot++; c.slot == c.chunks[0].row.len() {
+		c.chunks, c.slot = c.chunks[1:], 0
+	}
+}
