@@ -17,25 +17,27 @@ func BenchmarkInterval(b *testing.B) {
 			net := newNetwork(b, equalSeats(n))
 			net.validators = net.validators[:1]
 			v, tips, height := net.validators[0], append(block.Cut(nil), net.terms.Cut...), unit.Height(0)
-			var encoded []byte
+			var encoded, sent []byte
 			for b.Loop() {
 				frame := new(Frame)
 				for origin := range unit.Validator(n) {
 					batch := net.batch(origin, tips[origin], 8)
 					v.store.Add(*batch, lane.Direct, 0)
-					frame.Claims = append(frame.Claims, Claim{origin, batch.Tip(), tips[origin].Number})
+					frame.Briefs = append(frame.Briefs, (&Claim{origin, batch.Tip(), tips[origin].Number}).brief(frame.Salt))
 					tips[origin] = batch.Tip()
 				}
 				encoded = frame.Append(encoded[:0])
 				for peer := range unit.Validator(n) {
 					heard, _ := wire.Decode[Frame](encoded)
 					v.Hear(peer, heard, 0)
-					v.Received(0)
+					v.Received()
 				}
 				v.Review(0)
 				_, floors := v.Unsaved()
 				v.Saved(floors)
-				v.Frame(false)
+				for _, f := range v.Frames(false, Salt{}, 0) {
+					sent = f.Append(sent[:0])
+				}
 				if height++; height%8 == 0 {
 					net.terms.Cut = append(block.Cut(nil), tips...)
 					v.store.Commit(height, net.terms.Cut, 0)

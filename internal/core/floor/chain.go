@@ -19,6 +19,10 @@ type chain struct {
 	links     []link
 	// The floor has reached so many of the links, and the disk has so many of those.
 	floored, saved int
+
+	isAwaited bool    // some validator's claim in the lane may be
+	isNewRun  bool    // a block has entered the run since the last frames
+	newUntil  Instant // see addTo
 }
 
 type link struct {
@@ -29,7 +33,9 @@ type link struct {
 
 // isAhead reports whether the ledger has yet to reach the chain's start, which had committed when the chain was saved.
 // The heights that such a ledger votes on are decided, or were given up in a restore. So the chain binds nothing yet.
-func (c *chain) isAhead() bool { return len(c.links) > 0 && c.committed.Before(c.links[0].Parent()) }
+func (c *chain) isAhead() bool {
+	return len(c.links) > 0 && c.committed.Before(block.Tip{Incarnation: c.links[0].Incarnation, Number: c.links[0].Number - 1})
+}
 
 // tipAt is that of the first so many links, or zero if they do not count.
 func (c *chain) tipAt(count int) block.Tip {
@@ -48,6 +54,14 @@ func (c *chain) countUpTo(tip block.Tip) int {
 		return int(i) + 1
 	}
 	return 0
+}
+
+// at is the link with that number, or nil if there is none that counts.
+func (c *chain) at(number uint64) *lane.Batch {
+	if i := number - c.committed.Number - 1; i < uint64(len(c.links)) && c.links[i].Number == number && !c.isAhead() {
+		return c.links[i].Batch
+	}
+	return nil
 }
 
 func (c *chain) has(tip block.Tip) bool { return c.countUpTo(tip) > 0 && !c.isAhead() }
@@ -85,6 +99,7 @@ func (c *chain) flooredBefore(n charter.Number) int {
 
 // commit moves the chain's base to tip. It removes and returns the links that no block can read any more.
 func (c *chain) commit(tip block.Tip) (ended []link) {
+	c.isNewRun = c.isNewRun || tip.Incarnation != c.committed.Incarnation
 	c.committed = tip
 	if len(c.links) == 0 || c.isAhead() || tip == c.links[0].Parent() {
 		return nil

@@ -73,8 +73,6 @@ type View interface {
 	FloorsBefore(charter.Number) block.Cut
 	// Claimed is, in each lane, the newest batch that is held with all before it, and that so much power claims.
 	Claimed(power int64) block.Cut
-	// Floored is Claimed for the floors that validators say they have saved. That is how a refusal names its floors.
-	Floored(power int64) block.Cut
 	// Name says that this validator has heard of a cut, which its proposer was entitled to announce. Its claims will say so.
 	Name(cut unit.Hash)
 	// Named is when the claims of a third of the power had named a cut, if they have.

@@ -60,9 +60,9 @@ func TestAReceiptTakesFortyFloorsOfSixty(t *testing.T) {
 	}
 	net.exchange(upTo(39)...)
 	require.Equal(t, last(batches), net.validators[0].FloorsAt(net.now)[0])
-	require.Zero(t, net.validators[0].Received(net.now), "with 39 floors")
+	require.Zero(t, net.validators[0].Received(), "with 39 floors")
 	net.exchange(upTo(40)...)
-	require.Equal(t, last(batches), net.validators[0].Received(net.now))
+	require.Equal(t, last(batches), net.validators[0].Received())
 }
 
 func TestOneValidatorGivesItsOwnReceiptOnceItHasSaved(t *testing.T) {
@@ -72,9 +72,9 @@ func TestOneValidatorGivesItsOwnReceiptOnceItHasSaved(t *testing.T) {
 	v.Review(5)
 	require.Equal(t, last(batches), v.FloorsAt(5)[0], "a floor binds from memory")
 	require.Zero(t, v.FloorsAt(4)[0])
-	require.Zero(t, v.Received(5))
+	require.Zero(t, v.Received())
 	net.save(0)
-	require.Equal(t, last(batches), v.Received(5))
+	require.Equal(t, last(batches), v.Received())
 }
 
 func TestReceiptsCountPower(t *testing.T) {
@@ -82,9 +82,9 @@ func TestReceiptsCountPower(t *testing.T) {
 	batches := net.stretch(0, 1, 8)
 	net.give(batches, upTo(7)...)
 	net.exchange(upTo(5)...)
-	require.Zero(t, net.validators[0].Received(net.now), "five of seven, with 5 of 13")
+	require.Zero(t, net.validators[0].Received(), "five of seven, with 5 of 13")
 	net.exchange(0, 5, 6)
-	require.Equal(t, last(batches), net.validators[0].Received(net.now), "three of seven, with 9 of 13")
+	require.Equal(t, last(batches), net.validators[0].Received(), "three of seven, with 9 of 13")
 }
 
 func TestAReceiptNeedsBothSetsWhileSeatsChange(t *testing.T) {
@@ -94,11 +94,11 @@ func TestAReceiptNeedsBothSetsWhileSeatsChange(t *testing.T) {
 	batches := net.stretch(0, 1, 8)
 	net.give(batches, upTo(6)...)
 	net.exchange(0, 1, 4, 5)
-	require.Zero(t, net.validators[0].Received(net.now), "the coming set alone")
+	require.Zero(t, net.validators[0].Received(), "the coming set alone")
 	net.exchange(upTo(4)...)
-	require.Zero(t, net.validators[0].Received(net.now), "the sitting set alone")
+	require.Zero(t, net.validators[0].Received(), "the sitting set alone")
 	net.exchange(upTo(5)...)
-	require.Equal(t, last(batches), net.validators[0].Received(net.now))
+	require.Equal(t, last(batches), net.validators[0].Received())
 }
 
 func TestAnOriginThatHasMissedADecreeCountsNoFloorOfThoseWhoKnowIt(t *testing.T) {
@@ -108,7 +108,7 @@ func TestAnOriginThatHasMissedADecreeCountsNoFloorOfThoseWhoKnowIt(t *testing.T)
 	net.validators[2].Committed(later)
 	net.give(net.stretch(0, 1, 8), upTo(3)...)
 	net.exchange(upTo(3)...)
-	require.Zero(t, net.validators[0].Received(net.now))
+	require.Zero(t, net.validators[0].Received())
 }
 
 // The later run is from before its validator's clock was set back. Any cut may enter it, whatever floors are young.
@@ -116,7 +116,7 @@ func TestARunGivesNoReceiptWhileItsLaneHasALaterOne(t *testing.T) {
 	net := newNetwork(t, equalSeats(4))
 	net.give(append(net.stretch(0, 1, 8), net.batch(0, block.Tip{Incarnation: 2}, 8)), upTo(4)...)
 	net.exchange(upTo(4)...)
-	require.Zero(t, net.validators[0].Received(net.now))
+	require.Zero(t, net.validators[0].Received())
 }
 
 func TestWhatIsNotClaimed(t *testing.T) {
@@ -257,25 +257,9 @@ func TestACutIsNamedOnlyByAThirdOfThePower(t *testing.T) {
 	}
 }
 
-func TestAFrameHasOnlyWhatIsNewUnlessItIsWhole(t *testing.T) {
-	net := newNetwork(t, equalSeats(4))
-	v := net.validators[0]
-	for origin := range unit.Validator(4) {
-		batches, name := net.stretch(origin, 1, 8), unit.Hash{byte(origin)}
-		net.give(batches, 0)
-		v.Name(name)
-		v.Review(0)
-		require.Equal(t, &Frame{Names: []unit.Hash{name}, Claims: []Claim{{Origin: origin, Tip: last(batches)}}}, v.Frame(false))
-		require.Nil(t, v.Frame(false))
-	}
-	whole := v.Frame(true)
-	require.Len(t, whole.Claims, 4)
-	require.Len(t, whole.Names, maxNames)
-}
-
 func FuzzFrame(f *testing.F) {
 	tip := block.Tip{Incarnation: 1, Number: 3}
-	f.Add((&Frame{Charter: 1, Names: make([]unit.Hash, 2), Claims: []Claim{{1, tip, 2}, {4, tip, 0}}}).Append(nil))
+	f.Add((&Frame{Charter: 1, Names: make([]unit.Hash, 2), Claims: []Claim{{1, tip, 2}, {4, tip, 0}}, Briefs: []Brief{{1, 1, 3, Tag{}, 9}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		frame, err := wire.Decode[Frame](raw)
 		if err != nil {

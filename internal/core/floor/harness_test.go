@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -69,6 +68,9 @@ func (net *network) restart(i int) {
 	v.Tally = NewTally(unit.Validator(i), store)
 	v.Restore(v.floors, v.batches, 0)
 	v.Committed(net.terms)
+	for origin := range v.chains {
+		v.chains[origin].isNewRun = false // so that its first claims are brief too
+	}
 }
 
 // batch makes a new one of about so much work.
@@ -111,13 +113,38 @@ func (net *network) save(i int) {
 	v.Saved(floors)
 }
 
-// frame is a validator's whole one, as its peers would decode it.
-func (net *network) frame(v int) *Frame { return net.decoded(net.validators[v].Frame(true)) }
+// frames are a validator's next, by recipient, as those would decode them.
+func (net *network) frames(v int, isWhole bool) map[int]*Frame {
+	net.made++
+	var salt Salt
+	binary.LittleEndian.PutUint64(salt[:], net.made)
+	frames := map[int]*Frame{}
+	for to, sent := range net.validators[v].Frames(isWhole, salt, net.now) {
+		f, err := wire.Decode[Frame](sent.Append(nil))
+		require.NoError(net.tb, err)
+		frames[int(to)] = f
+	}
+	return frames
+}
 
-func (net *network) decoded(sent *Frame) *Frame {
-	f, err := wire.Decode[Frame](cmp.Or(sent, new(Frame)).Append(nil))
-	require.NoError(net.tb, err)
+// frame has all of a validator's claims, with their hashes, and its names.
+func (net *network) frame(v int) *Frame {
+	f := &Frame{Names: net.validators[v].names}
+	for origin := range net.validators[v].lanes() {
+		if claim := net.validators[v].ownClaim(origin); claim.Tip != (block.Tip{}) {
+			f.Claims = append(f.Claims, claim)
+		}
+	}
 	return f
+}
+
+// askForHashes is what gossip does as it pulls.
+func (net *network) askForHashes(v int) {
+	for origin := range net.validators[v].lanes() {
+		for _, source := range net.validators[v].Lack(origin, net.now+1).Sources {
+			net.validators[v].AskForHashes(source.Validator, net.now)
+		}
+	}
 }
 
 func (f *Frame) claimIn(origin unit.Validator) block.Tip {
@@ -135,9 +162,12 @@ func (net *network) exchange(validators ...int) {
 		for _, from := range validators {
 			net.validators[from].Review(net.now)
 			net.save(from)
-			frame := net.frame(from)
+			net.askForHashes(from)
+			frames := net.frames(from, true)
 			for _, to := range validators {
-				net.validators[to].Hear(unit.Validator(from), frame, net.now)
+				if frames[to] != nil {
+					net.validators[to].Hear(unit.Validator(from), frames[to], net.now)
+				}
 			}
 		}
 	}

@@ -28,14 +28,18 @@ type Lack struct {
 // A Source is a validator, with the first and the last of its claims that have not been found here.
 type Source struct {
 	Validator   unit.Validator
-	First, Last block.Tip
+	First, Last Awaited
 }
 
 // Lack is what has been awaited in a lane since before an instant.
 func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
 	c := &t.chains[origin]
+	if t.resolve(origin); !c.isAwaited {
+		return Lack{}
+	}
 	isAwaited := func(s *saying) bool { return len(s.awaited) > 0 && c.isBeyond(s.awaited[0].Tip) }
 	isOverdue := func(s *saying) bool { return isAwaited(s) && s.awaited[0].since < before }
+	newest := func(s *saying) *Awaited { return &s.awaited[len(s.awaited)-1] }
 	anyIsOverdue := false
 	for _, s := range t.sayings(origin) {
 		anyIsOverdue = anyIsOverdue || isOverdue(s)
@@ -43,33 +47,38 @@ func (t *Tally) Lack(origin unit.Validator, before Instant) Lack {
 	if !anyIsOverdue {
 		return Lack{}
 	}
-	enough := ThresholdsOf(t.terms.Seats).Pull
 	lack := Lack{
-		Committed: c.committed, Held: cmp.Or(t.backedHere(origin, enough, claimedNumber), c.committed),
-		Limit: min(2*Quota(t.terms.Budget, origin, t.terms.Seats.Sitting()), lane.MaxBlockWork),
+		Committed: c.committed, Held: cmp.Or(t.backedHere(origin, t.seats.Pull, claimedNumber), c.committed),
+		Limit: min(2*Quota(t.terms.Budget, origin, t.seats.sitting), lane.MaxBlockWork),
 	}
-	isMore := func(claim Claim) bool { return c.isBeyond(claim.Tip) && lack.Held.Before(claim.Tip) }
+	isMore := func(tip block.Tip) bool { return c.isBeyond(tip) && lack.Held.Before(tip) }
 	var ahead int64
 	for v, s := range t.sayings(origin) {
-		if isMore(s.known) || isOverdue(s) && isMore(s.newest) {
-			ahead += t.terms.Seats[v].Power
+		if s.known != nil && isMore(s.known.Tip()) || isOverdue(s) && isMore(newest(s).Tip) {
+			ahead += t.seats.powers[v]
 		}
 	}
-	lack.IsWide = ahead >= enough
+	lack.IsWide = ahead >= t.seats.Pull
 	for v, s := range t.sayings(origin) {
-		insists := isOverdue(s) && s.newest.Floor > lack.Held.Number
-		if isAwaited(s) && isMore(s.newest) && (lack.IsWide || insists) {
-			lack.Sources = append(lack.Sources, Source{v, s.awaited[0].Tip, s.newest.Tip})
+		insists := isOverdue(s) && newest(s).floor > lack.Held.Number
+		if isAwaited(s) && isMore(newest(s).Tip) && (lack.IsWide || insists) {
+			lack.Sources = append(lack.Sources, Source{v, s.awaited[0], *newest(s)})
 		}
 	}
 	return lack
 }
 
+// Awaits reports whether a peer's claims in a lane have yet to be found here as far as a number, as of the last Lack.
+func (t *Tally) Awaits(peer, origin unit.Validator, number uint64) bool {
+	s := t.voices[peer].about(origin)
+	return s != nil && len(s.awaited) > 0 && s.awaited[0].Tip.Number <= number
+}
+
 // sayings yields what the sitting validators have said of a lane.
 func (t *Tally) sayings(origin unit.Validator) iter.Seq2[unit.Validator, *saying] {
 	return func(yield func(unit.Validator, *saying) bool) {
-		for v := range unit.Validator(len(t.terms.Seats)) {
-			if s := t.voices[v].about(origin); s != nil && t.terms.Seats[v].Power > 0 && !yield(v, s) {
+		for v, power := range t.seats.powers {
+			if s := t.voices[v].about(origin); s != nil && power > 0 && !yield(unit.Validator(v), s) {
 				return
 			}
 		}

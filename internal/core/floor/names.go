@@ -27,6 +27,16 @@ func (t *Tally) Name(cut unit.Hash) {
 	}
 }
 
+// takeNames lists those that no frame has had, or else all.
+func (t *Tally) takeNames(all bool) []unit.Hash {
+	told := t.toldNames
+	if all {
+		told = 0
+	}
+	t.toldNames = len(t.names)
+	return slices.Clone(t.names[told:])
+}
+
 func (v *voice) noteNames(cuts []unit.Hash, now Instant) {
 	for _, cut := range cuts {
 		if _, found := v.namedAt(cut); !found {

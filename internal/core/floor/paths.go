@@ -3,6 +3,9 @@ package floor
 // This file follows hashes back from a claim. Nearly every claim lies on this validator's own chain, and takes no walk.
 
 import (
+	"cmp"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -15,6 +18,7 @@ type paths struct {
 	tally  *Tally
 	origin unit.Validator
 	chain  *chain
+	beyond []*lane.Batch      // as much of the store's branch after the chain as has been asked for
 	marked map[unit.Hash]bool // so that a liar's long branch is walked once, however many claim it
 }
 
@@ -22,14 +26,47 @@ func (t *Tally) pathsIn(origin unit.Validator) paths {
 	return paths{tally: t, origin: origin, chain: &t.chains[origin]}
 }
 
-// isLinked reports whether a batch is held, with all between it and the committed cut.
-func (p *paths) isLinked(tip block.Tip) bool {
-	c := p.chain
-	if !c.isBeyond(tip) || tip.Number-c.committed.Number > maxClaimed+maxLead {
-		return false
+// find is a claimed batch if that is linked, or nil. A brief claim is looked for only on the store's own branch.
+func (p *paths) find(claim *Awaited) *lane.Batch {
+	switch {
+	case !p.isInReach(claim.Tip):
+	case claim.IsBrief():
+		if b := p.onOwnBranch(claim.Tip.Number); b != nil && claim.Is(b) {
+			return b
+		}
+	case p.leadsBack(claim.Tip):
+		if b := p.tally.store.At(p.origin, claim.Tip); b != nil {
+			return b.Batch
+		}
 	}
-	return p.leadsBack(tip)
+	return nil
 }
+
+func (p *paths) onOwnBranch(number uint64) *lane.Batch {
+	c := p.chain
+	if b := c.at(number); b != nil {
+		return b
+	}
+	end := cmp.Or(c.tipAt(len(c.links)), c.committed)
+	for tip := end; uint64(len(p.beyond)) < number-end.Number; {
+		if n := len(p.beyond); n > 0 {
+			tip = p.beyond[n-1].Tip()
+		}
+		next := p.tally.store.Child(p.origin, tip)
+		if next == nil {
+			return nil
+		}
+		p.beyond = append(p.beyond, next.Batch)
+	}
+	return p.beyond[number-end.Number-1]
+}
+
+func (p *paths) isInReach(tip block.Tip) bool {
+	return p.chain.isBeyond(tip) && tip.Number-p.chain.committed.Number <= maxClaimed+maxLead
+}
+
+// isLinked reports whether a batch is held, with all between it and the committed cut.
+func (p *paths) isLinked(tip block.Tip) bool { return p.isInReach(tip) && p.leadsBack(tip) }
 
 func (p *paths) leadsBack(tip block.Tip) bool {
 	switch c := p.chain; {

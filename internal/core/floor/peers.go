@@ -1,38 +1,53 @@
 package floor
 
-// This file weighs what validators claim. A claim counts for a batch only if the hashes that are held here lead from
+// This file notes what validators claim. A claim counts for a batch only if the hashes that are held here lead from
 // the one to the other. So an origin that forks its lane gains no floor that lacks its honest holders.
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A voice is what one validator has said.
 type voice struct {
 	charter charter.Number
-	said    []saying // by lane
-	named   []naming // see names.go
+	said    []saying  // by lane
+	named   []naming  // see names.go
+	hashes  hashTerms // see tell.go
 }
 
 // A saying is one validator's claims in one lane.
 type saying struct {
-	newest Claim
-	// known is the last whose batches were all found here.
-	known Claim
-	// awaited are those since then, oldest first. A validator whose batches come late would never know the newest.
-	awaited []awaitedClaim
+	// known is the last claimed batch that was found here with all before it, or nil. That claim had floor.
+	known *lane.Batch
+	floor uint64
+	// awaited are the claims since then, oldest first. A validator whose batches come late would never know the newest.
+	awaited []Awaited
 }
 
-type awaitedClaim struct {
-	Claim
+// An Awaited is a claim whose batch has not been found here.
+type Awaited struct {
+	// Tip has no hash if the claim was brief.
+	Tip   block.Tip
+	floor uint64
+	salt  Salt
+	tag   Tag
 	since Instant
+}
+
+// IsBrief reports whether the batch is known only by its number and its tag.
+func (a *Awaited) IsBrief() bool { return a.Tip.Hash == unit.Hash{} }
+
+// Is reports whether b is the batch that was claimed.
+func (a *Awaited) Is(b *lane.Batch) bool {
+	if a.IsBrief() {
+		return b.Number == a.Tip.Number && a.salt.tag(&b.Hash) == a.tag
+	}
+	return b.Tip() == a.Tip
 }
 
 // maxAwaited covers over a second of frames. Beyond it the last place goes to the newest claim.
@@ -46,112 +61,96 @@ func (v *voice) about(origin unit.Validator) *saying {
 	return &v.said[origin]
 }
 
-// Hear takes a peer's frame. It may be a lie.
-func (t *Tally) Hear(from unit.Validator, f *Frame, now Instant) {
+// Hear takes a peer's frame, which may be a lie. It reports whether the peer has begun to want hashes.
+func (t *Tally) Hear(from unit.Validator, f *Frame, now Instant) (isOwed bool) {
 	if from == t.self {
-		return
+		return false
 	}
 	v := &t.voices[from]
 	v.charter = f.Charter
 	for _, claim := range f.Claims {
-		v.said = append(v.said, make([]saying, max(int(claim.Origin)+1-len(v.said), 0))...)
-		v.said[claim.Origin].newest = claim
+		t.note(v, claim.Origin, Awaited{Tip: claim.Tip, floor: claim.Floor, since: now})
+	}
+	for i := range f.Briefs {
+		b := &f.Briefs[i]
+		if run := t.chains[b.Origin].committed.Incarnation; uint8(run) == b.Run {
+			t.note(v, b.Origin, Awaited{block.Tip{Incarnation: run, Number: b.Number}, b.floor(), f.Salt, b.Tag, now})
+		}
 	}
 	v.noteNames(f.Names, now)
+	isOwed = f.WantsHashes && !v.hashes.wants
+	v.hashes.wants, v.hashes.isOwedAll = f.WantsHashes, v.hashes.isOwedAll || isOwed
+	return isOwed
 }
 
-// resolve finds which of each validator's claims in a lane can be weighed by now.
-func (t *Tally) resolve(origin unit.Validator, now Instant) {
-	c, paths := &t.chains[origin], t.pathsIn(origin)
-	for v := range t.lanes() {
-		s := t.voices[v].about(origin)
-		switch {
-		case s == nil:
-		case s.newest == s.known || !c.isBeyond(s.newest.Tip):
-			s.awaited = nil
-		case paths.isLinked(s.newest.Tip):
-			s.known, s.awaited = s.newest, nil
-		default:
-			s.resolveAwaited(&paths, now)
-		}
+func (t *Tally) note(v *voice, origin unit.Validator, claim Awaited) {
+	c := &t.chains[origin]
+	if int(origin) >= len(v.said) {
+		v.said = append(v.said, make([]saying, int(origin)+1-len(v.said))...)
 	}
-}
-
-// resolveAwaited is for a saying whose newest claim is not known.
-func (s *saying) resolveAwaited(paths *paths, now Instant) {
-	for ; len(s.awaited) > 0; s.awaited = s.awaited[1:] {
-		first := s.awaited[0].Claim
-		if paths.isLinked(first.Tip) {
-			s.known = first
-		} else if paths.chain.isBeyond(first.Tip) {
-			break
-		}
-	}
-	if n := len(s.awaited); n == 0 || s.awaited[n-1].Claim != s.newest {
-		s.awaited = append(s.awaited[:min(n, maxAwaited-1)], awaitedClaim{s.newest, now})
-	}
-}
-
-// A figure is the number up to which a saying counts.
-type figure func(*voice, *saying) uint64
-
-func claimedNumber(_ *voice, s *saying) uint64 { return s.known.Tip.Number }
-func flooredNumber(_ *voice, s *saying) uint64 { return s.known.Floor }
-
-// backed is the newest batch of a lane that will do and that so much power stands behind, or zero.
-func (t *Tally) backed(origin unit.Validator, seats genesis.Validators, power int64, upTo figure, willDo func(block.Tip) bool) block.Tip {
-	var scale scale
-	for i := range seats {
-		v := &t.voices[i]
-		if s := v.about(origin); s != nil && t.chains[origin].isBeyond(s.known.Tip) {
-			scale.add(t.ancestor(origin, s.known.Tip, upTo(v, s)), seats[i].Power)
-		}
-	}
-	for len(scale) > 0 {
-		newest := scale[0]
-		if newest.power >= power && willDo(newest.tip) {
-			return newest.tip
-		}
-		scale = scale[1:]
-		scale.add(t.ancestor(origin, newest.tip, newest.tip.Number-1), newest.power)
-	}
-	return block.Tip{}
-}
-
-// A scale has the power behind each of some batches of one run, newest first.
-type scale []weight
-
-type weight struct {
-	tip   block.Tip
-	power int64
-}
-
-// add passes over a zero tip.
-func (s *scale) add(tip block.Tip, power int64) {
-	if tip == (block.Tip{}) {
+	s := &v.said[origin]
+	if b := c.at(claim.Tip.Number); b != nil && claim.Is(b) {
+		s.known, s.floor, s.awaited = b, claim.floor, s.awaited[:0]
 		return
 	}
-	i, found := slices.BinarySearchFunc(*s, tip, func(w weight, tip block.Tip) int {
-		return cmp.Or(cmp.Compare(tip.Number, w.tip.Number), bytes.Compare(tip.Hash[:], w.tip.Hash[:]))
-	})
-	if !found {
-		*s = slices.Insert(*s, i, weight{tip: tip})
+	if !c.committed.Before(claim.Tip) {
+		s.awaited = s.awaited[:0]
+		return
 	}
-	(*s)[i].power += power
+	// A hash takes the place of tags that may never match, and a claim that is made again takes its own.
+	isReplaced := func(earlier Awaited) bool {
+		isSameNumber := earlier.Tip.Number == claim.Tip.Number && earlier.Tip.Incarnation == claim.Tip.Incarnation
+		return isSameNumber || earlier.IsBrief() && !claim.IsBrief()
+	}
+	for n := len(s.awaited); n > 0 && isReplaced(s.awaited[n-1]); n-- {
+		if last := &s.awaited[n-1]; claim.IsBrief() && !last.IsBrief() {
+			claim.Tip = last.Tip
+		}
+		claim.since, s.awaited = s.awaited[n-1].since, s.awaited[:n-1]
+	}
+	s.awaited, c.isAwaited = append(s.awaited[:min(len(s.awaited), maxAwaited-1)], claim), true
 }
 
-// Claimed is that of View.
-func (t *Tally) Claimed(power int64) block.Cut {
-	return t.cutOf(func(origin unit.Validator) block.Tip { return t.backedHere(origin, power, claimedNumber) })
-}
-
-// Floored is that of View.
-func (t *Tally) Floored(power int64) block.Cut {
-	return t.cutOf(func(origin unit.Validator) block.Tip { return t.backedHere(origin, power, flooredNumber) })
-}
-
-// backedHere is backed for a batch that a cut could read from the store.
-func (t *Tally) backedHere(origin unit.Validator, power int64, upTo figure) block.Tip {
+// resolve finds which of each validator's awaited claims in a lane can be weighed by now.
+func (t *Tally) resolve(origin unit.Validator) {
+	c := &t.chains[origin]
+	if !c.isAwaited {
+		return
+	}
+	c.isAwaited = false
 	paths := t.pathsIn(origin)
-	return t.backed(origin, t.terms.Seats, power, upTo, paths.isLinked)
+	for v := range t.lanes() {
+		if s := t.voices[v].about(origin); s != nil && len(s.awaited) > 0 {
+			s.resolve(&paths)
+			c.isAwaited = c.isAwaited || len(s.awaited) > 0
+		}
+	}
+}
+
+func (s *saying) resolve(paths *paths) {
+	isSettled := func(a *Awaited) bool {
+		b := paths.find(a)
+		if b != nil {
+			s.known, s.floor = b, a.floor
+		}
+		return b != nil || !paths.chain.committed.Before(a.Tip)
+	}
+	settled := len(s.awaited)
+	if !isSettled(&s.awaited[settled-1]) {
+		for settled = 0; isSettled(&s.awaited[settled]); {
+			settled++
+		}
+	}
+	s.awaited = slices.Delete(s.awaited, 0, settled)
+}
+
+// forgetCommitted lets go of the batches that a block has read or left behind.
+func (t *Tally) forgetCommitted() {
+	for v := range t.lanes() {
+		for origin := range t.voices[v].said {
+			if s := &t.voices[v].said[origin]; s.known != nil && !t.chains[origin].isBeyond(s.known.Tip()) {
+				s.known, s.floor = nil, 0
+			}
+		}
+	}
 }

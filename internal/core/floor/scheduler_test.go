@@ -31,8 +31,8 @@ type schedule struct {
 }
 
 type sent struct {
-	from  int
-	frame *Frame
+	from   int
+	frames map[int]*Frame // by recipient
 }
 
 func newSchedule(t *testing.T, seats genesis.Validators, seed uint64) *schedule {
@@ -110,8 +110,9 @@ func (s *schedule) step() {
 		s.lie(v)
 	default:
 		for range min(n, len(s.frames)) {
-			m := recent(s, s.frames, 2*n)
-			s.validators[v].Hear(unit.Validator(m.from), m.frame, s.now)
+			if m := recent(s, s.frames, 2*n); m.frames[v] != nil {
+				s.validators[v].Hear(unit.Validator(m.from), m.frames[v], s.now)
+			}
 		}
 	}
 	s.checkReceipt()
@@ -134,8 +135,11 @@ func (s *schedule) lie(to int) {
 // review also checks that enough honest validators have claimed each floor to have it pulled.
 func (s *schedule) review(v int) {
 	s.validators[v].Review(s.now)
-	f := s.decoded(s.validators[v].Frame(s.random.IntN(4) == 0))
-	s.frames = append(s.frames, sent{v, f})
+	if s.random.IntN(200) == 0 {
+		s.askForHashes(v)
+	}
+	f := s.frame(v)
+	s.frames = append(s.frames, sent{v, s.network.frames(v, s.random.IntN(4) == 0)})
 	floors := s.validators[v].FloorsAt(s.now)
 	for _, origin := range s.origins {
 		for _, b := range s.uncommitted(origin, f.claimIn(origin)) {
@@ -165,7 +169,7 @@ func (s *schedule) powerOf(counts func(honest int) bool) (power int64) {
 // even if all have lost power.
 func (s *schedule) checkReceipt() {
 	origin := s.origins[0]
-	tip := s.validators[origin].Received(s.now)
+	tip := s.validators[origin].Received()
 	if tip == (block.Tip{}) {
 		return
 	}
@@ -187,7 +191,7 @@ func (s *schedule) calm() {
 			for _, origin := range s.origins {
 				for _, source := range s.validators[v].Lack(origin, s.now).Sources {
 					if slices.Contains(s.honest, int(source.Validator)) {
-						s.give(s.uncommitted(origin, source.Last), v)
+						s.give(s.uncommitted(origin, source.Last.Tip), v) // That is nothing until it has the hash.
 					}
 				}
 			}

@@ -1,6 +1,6 @@
 package floor
 
-// This file keeps this validator's own claims and floors. peers.go weighs those of all validators.
+// This file keeps this validator's own claims and floors. peers.go notes those of the others, and scale.go weighs them.
 
 import (
 	"math"
@@ -34,6 +34,21 @@ type Terms struct {
 	Seats, NewestSeats genesis.Validators
 }
 
+// An electorate is a set of validators as a Tally counts it.
+type electorate struct {
+	Thresholds
+	powers  []int64
+	sitting int
+}
+
+func electorateOf(validators genesis.Validators) electorate {
+	e := electorate{Thresholds: ThresholdsOf(validators), sitting: validators.Sitting()}
+	for v := range validators {
+		e.powers = append(e.powers, validators[v].Power)
+	}
+	return e
+}
+
 // A Tally turns batches into claims, claims into floors, and floors into receipts. It belongs to its Store's goroutine,
 // and pins there what it claims.
 type Tally struct {
@@ -41,6 +56,8 @@ type Tally struct {
 	store *lane.Store
 	terms Terms
 	liars []unit.Validator
+
+	seats, newestSeats electorate // of the terms
 
 	chains [genesis.MaxValidators]chain
 	voices [genesis.MaxValidators]voice // this validator's among them
@@ -67,7 +84,7 @@ func (t *Tally) cutOf(tip func(unit.Validator) block.Tip) block.Cut {
 // Committed ends the claims and floors that a block has reached, or left in another run or on another branch.
 // The store must have a lane for each seat.
 func (t *Tally) Committed(terms Terms) {
-	t.terms = terms
+	t.terms, t.seats, t.newestSeats = terms, electorateOf(terms.Seats), electorateOf(terms.NewestSeats)
 	for origin, tip := range terms.Cut.Resized(int(t.lanes())) {
 		if terms.Seats.IsRetired(unit.Validator(origin)) {
 			tip = closed
@@ -76,22 +93,34 @@ func (t *Tally) Committed(terms Terms) {
 			t.store.SetPinned(ended.Batch, false)
 		}
 	}
+	t.forgetCommitted()
 	t.speak()
 }
 
-// Review claims what has been stored, and raises the floors. It reports whether any has risen.
-func (t *Tally) Review(now Instant) (floored bool) {
-	sitting, enough := t.terms.Seats.Sitting(), ThresholdsOf(t.terms.Seats).Floor
+// Claim claims what has been stored, and reports whether there was any.
+func (t *Tally) Claim() (claimed bool) {
 	for origin := range t.lanes() {
-		limit := min(Quota(t.terms.Budget, origin, sitting), t.terms.Budget.LaneOf(origin).Credit)
-		t.claim(origin, limit)
+		before := len(t.chains[origin].links)
+		t.claim(origin, min(Quota(t.terms.Budget, origin, t.seats.sitting), t.terms.Budget.LaneOf(origin).Credit))
+		claimed = claimed || len(t.chains[origin].links) > before
 	}
 	t.speak()
-	trusted := t.withoutLiars(t.terms.Seats)
+	return claimed
+}
+
+// Review is Claim, and then raises the floors. It reports whether any has risen.
+func (t *Tally) Review(now Instant) (floored bool) {
+	t.Claim()
+	trusted := slices.Clone(t.seats.powers)
+	for _, v := range t.liars {
+		if int(v) < len(trusted) && v != t.self {
+			trusted[v] = 0
+		}
+	}
 	for origin := range t.lanes() {
-		t.resolve(origin, now)
+		t.resolve(origin)
 		if c := &t.chains[origin]; c.floored < len(c.links) {
-			floored = c.raiseFloor(t.backed(origin, trusted, enough, claimedNumber, c.has), now, t.terms.Newest) || floored
+			floored = c.raiseFloor(t.backed(origin, trusted, t.seats.Floor, claimedNumber, c.has), now, t.terms.Newest) || floored
 		}
 	}
 	return floored
@@ -100,19 +129,6 @@ func (t *Tally) Review(now Instant) (floored bool) {
 // Distrust names the validators that have been caught lying, whose claims raise no floor from now on. They could
 // otherwise keep floors ahead of the laggards, while they withheld the votes that let a block do without those.
 func (t *Tally) Distrust(liars []unit.Validator) { t.liars = liars }
-
-func (t *Tally) withoutLiars(seats genesis.Validators) genesis.Validators {
-	if len(t.liars) == 0 {
-		return seats
-	}
-	seats = slices.Clone(seats)
-	for _, v := range t.liars {
-		if int(v) < len(seats) && v != t.self {
-			seats[v].Power = 0
-		}
-	}
-	return seats
-}
 
 // claim lengthens a lane's chain up to so much work.
 func (t *Tally) claim(origin unit.Validator, limit lane.Work) {
@@ -209,52 +225,40 @@ func (t *Tally) speak() {
 	own.charter, own.said = t.terms.Newest, own.said[:0]
 	for origin := range t.lanes() {
 		c := &t.chains[origin]
-		claim := Claim{Origin: origin, Tip: c.tipAt(len(c.links)), Floor: c.tipAt(c.saved).Number}
-		own.said = append(own.said, saying{newest: claim, known: claim})
+		own.said = append(own.said, saying{known: c.at(c.committed.Number + uint64(len(c.links))), floor: c.tipAt(c.saved).Number})
 	}
 }
 
-// Frame is what to tell the peers: the claims and names that no frame has had, or else all. It is nil if there is no such claim.
-func (t *Tally) Frame(isWhole bool) *Frame {
-	own := &t.voices[t.self]
-	f := &Frame{Charter: own.charter}
-	for origin, s := range own.said {
-		if s.newest.Tip != (block.Tip{}) && (isWhole || s.newest != t.toldClaims[origin]) {
-			f.Claims, t.toldClaims[origin] = append(f.Claims, s.newest), s.newest
-		}
+// FloorInOwnLane is the place that a peer's saved floor is known to have reached in this validator's lane, or zero.
+func (t *Tally) FloorInOwnLane(peer unit.Validator) block.Tip {
+	if s := t.voices[peer].about(t.self); s != nil && s.known != nil {
+		return block.Tip{Incarnation: s.known.Incarnation, Number: s.floor}
 	}
-	if len(f.Claims) == 0 {
-		return nil
-	}
-	if isWhole {
-		t.toldNames = 0
-	}
-	f.Names, t.toldNames = slices.Clone(t.names[t.toldNames:]), len(t.names)
-	return f
+	return block.Tip{}
 }
 
 // Received is the newest batch of this validator's own lane whose cancels may be called received, or zero.
 // While a change of seats is pending that takes enough floors in both sets, since either may decide the next taker's block.
-func (t *Tally) Received(now Instant) block.Tip {
+func (t *Tally) Received() block.Tip {
 	if t.self >= t.lanes() || len(t.chains[t.self].links) == 0 {
 		return block.Tip{}
 	}
 	if head, _ := t.store.Head(t.self); head.Incarnation > t.chains[t.self].committed.Incarnation {
 		return block.Tip{} // A twin has begun a later run, which a cut could enter before the floors are due.
 	}
-	t.resolve(t.self, now)
+	t.resolve(t.self)
 	knowingNoMore := func(v *voice, s *saying) uint64 {
 		if v.charter > t.terms.Newest { // Other seats may be in force, of which this validator has yet to hear.
 			return 0
 		}
 		return flooredNumber(v, s)
 	}
-	among := func(seats genesis.Validators) block.Tip {
-		return t.backed(t.self, seats, ThresholdsOf(seats).Receipt, knowingNoMore, t.chains[t.self].has)
+	among := func(seats electorate) block.Tip {
+		return t.backed(t.self, seats.powers, seats.Receipt, knowingNoMore, t.chains[t.self].has)
 	}
-	tip := among(t.terms.Seats)
+	tip := among(t.seats)
 	if t.terms.Newest != t.terms.Charter {
-		if later := among(t.terms.NewestSeats); later.Before(tip) {
+		if later := among(t.newestSeats); later.Before(tip) {
 			return later
 		}
 	}

@@ -7,15 +7,13 @@ package gossip
 
 import (
 	"context"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -23,28 +21,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-const (
-	// Only a cancel waits for claims. So they are made promptly for hurryFor after a batch with one, and otherwise once
-	// in each claimBeat. Every beat of a hurry repeats all the claims, and at other times every calmBeats-th does.
-	hurryFor  = unit.Second
-	claimBeat = 250 * time.Millisecond
-	calmBeats = 4
-	// A frame waits up to syncWait for the floors that have just risen to be saved, so that it can tell of them too.
-	syncWait = 5 * time.Millisecond
-)
-
-// claimInterval is the least time between frames, and between syncs. Like the seal interval, it grows with the network.
-func claimInterval(validators int) time.Duration {
-	const least, framesPerSecond = 20 * time.Millisecond, 1500
-	return max(least, time.Duration(validators)*time.Second/framesPerSecond)
-}
-
 // A claimer exchanges claims with the peers, and saves this validator's floors. It is idle until a charter has floors.
 type claimer struct {
 	*holdings
 
-	floorsRose  signal // so they must be saved
-	floorsSaved signal
+	floorsRose signal       // so they must be saved
+	syncTakes  atomic.Int64 // about how long that does, in nanoseconds
 
 	// Guarded by mu.
 	isRestored bool
@@ -77,13 +59,6 @@ func (g *claimer) Claimed(power int64) block.Cut {
 	return g.tally.Claimed(power)
 }
 
-// Floored is that of floor.View.
-func (g *claimer) Floored(power int64) block.Cut {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.tally.Floored(power)
-}
-
 // Name is that of floor.View.
 func (g *claimer) Name(cut unit.Hash) {
 	g.mu.Lock()
@@ -101,11 +76,10 @@ func (g *claimer) Named(cut unit.Hash) (floor.Instant, bool) {
 func (g *claimer) onClaims(from unit.Validator, f *floor.Frame) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.tally.Hear(from, f, g.Now())
-	raisesOwnLane := func(c floor.Claim) bool {
-		return c.Origin == g.cfg.Self && g.received.Before(block.Tip{Incarnation: c.Tip.Incarnation, Number: c.Floor})
+	if isOwedHashes := g.tally.Hear(from, f, g.Now()); isOwedHashes {
+		g.claimWake.raise()
 	}
-	if slices.ContainsFunc(f.Claims, raisesOwnLane) {
+	if g.received.Before(g.tally.FloorInOwnLane(from)) {
 		g.giveReceipts()
 	}
 	g.wakeClaims()
@@ -127,7 +101,7 @@ func (g *holdings) wakeClaims() {
 
 // giveReceipts needs the lock.
 func (g *claimer) giveReceipts() {
-	if tip := g.tally.Received(g.Now()); g.received.Before(tip) {
+	if tip := g.tally.Received(); g.received.Before(tip) {
 		g.received = tip
 		g.floorsReached(tip)
 	}
@@ -166,64 +140,6 @@ func (g *claimer) restoreFloors(committed block.Cut) {
 	g.tally.Restore(floors, batches, g.now())
 }
 
-func (g *claimer) claimLoop(ctx context.Context) {
-	beat := time.NewTicker(claimBeat)
-	defer beat.Stop()
-	for beats := 0; ctx.Err() == nil; {
-		isBeat := false
-		select {
-		case <-g.claimWake:
-		case <-beat.C:
-			isBeat = true
-			beats++
-		case <-ctx.Done():
-			return
-		}
-		if !g.charters.Load().haveFloors() {
-			continue
-		}
-		next := time.Now().Add(claimInterval(g.seats().Sitting()))
-		rose, isHurried := g.reviewClaims()
-		if rose || isBeat { // What failed to be saved is tried again.
-			g.awaitSync()
-		}
-		g.sendClaims(isBeat && (isHurried || beats%calmBeats == 0))
-		_ = watch.Sleep(ctx, time.Until(next))
-	}
-}
-
-func (g *claimer) reviewClaims() (floorsRose, isHurried bool) {
-	var liars []unit.Validator
-	if g.cfg.Liars != nil {
-		liars = g.cfg.Liars()
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.tally.Distrust(liars)
-	floorsRose = g.tally.Review(g.Now())
-	g.giveReceipts()
-	return floorsRose, g.now() < g.claimsHurryUntil
-}
-
-// awaitSync has the floors saved, and waits a moment for that.
-func (g *claimer) awaitSync() {
-	g.floorsSaved.clear()
-	g.floorsRose.raise()
-	select {
-	case <-g.floorsSaved:
-	case <-time.After(syncWait):
-	}
-}
-
-func (g *claimer) sendClaims(isWhole bool) {
-	g.mu.Lock()
-	frame := g.tally.Frame(isWhole)
-	g.mu.Unlock()
-	if frame != nil {
-		g.cfg.Orders.Broadcast(mesh.KindClaims, frame.Append(nil))
-	}
-}
-
 func (g *claimer) saveFloorsLoop(ctx context.Context) {
 	seldom := rate.Sometimes{Interval: time.Minute}
 	for g.floorsRose.wait(ctx) {
@@ -232,7 +148,6 @@ func (g *claimer) saveFloorsLoop(ctx context.Context) {
 				g.cfg.Logger.Warn("floors cannot be saved, so this validator counts towards no cancel's receipt", "err", err)
 			})
 		}
-		g.floorsSaved.raise()
 	}
 }
 
@@ -243,8 +158,14 @@ func (g *claimer) saveFloors() error {
 	if len(batches) == 0 {
 		return nil
 	}
+	began := time.Now()
 	if err := g.cfg.Cuts.Hold(batches, wire.AppendList(nil, floors)); err != nil {
 		return err
+	}
+	took := time.Since(began)
+	g.syncTakes.Store(max(int64(took), g.syncTakes.Load()*7/8))
+	if took > claimBeat { // A hurry may have ended meanwhile.
+		defer g.claimWake.raise()
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -189,6 +189,12 @@ func (net *floorNetwork) decree(changes ...charter.Term) {
 	net.commitAllOf(0)
 }
 
+func (s *seat) floored() block.Cut {
+	s.holdings.mu.Lock()
+	defer s.holdings.mu.Unlock()
+	return s.tally.Floored(1)
+}
+
 func (s *seat) floorIn(origin int) block.Tip { return s.FloorsAt(s.Now())[origin] }
 
 func TestAReceiptTakesThreeCrossings(t *testing.T) {
@@ -197,7 +203,7 @@ func TestAReceiptTakesThreeCrossings(t *testing.T) {
 		net.seats[6].stop()
 		e := net.publish(0, lanetest.Cancels)
 		require.False(net, net.awaitReceipt(0, e, 3*crossing))
-		require.True(net, net.awaitReceipt(0, e, defaultSealInterval(7)+gatherTime+2*claimInterval(7)))
+		require.True(net, net.awaitReceipt(0, e, defaultSealInterval(7)+gatherTime+2*claimInterval(net.genesis.Validators)))
 	})
 }
 
@@ -248,8 +254,8 @@ func TestAReceivedCancelOutlivesAPowerCutAndItsOrigin(t *testing.T) {
 
 		net.lose(func(_, _ int, kind mesh.Kind) bool { return kind == mesh.KindAdvert })
 		net.start(3)
-		time.Sleep((calmBeats + 4) * claimBeat)
-		require.Equal(net, cancelled, net.seats[3].Floored(1)[0], "a proposer has not fetched the floor of its only holder")
+		time.Sleep((wholeBeats + 4) * claimBeat)
+		require.Equal(net, cancelled, net.seats[3].floored()[0], "a proposer has not fetched the floor of its only holder")
 	})
 }
 
@@ -259,7 +265,7 @@ func TestALostFrameIsSentAgain(t *testing.T) {
 		e := net.publish(0, lanetest.Cancels)
 		require.False(net, net.awaitReceipt(0, e, time.Second))
 		net.loses.Store(nil)
-		require.True(net, net.awaitReceipt(0, e, (calmBeats+3)*claimBeat))
+		require.True(net, net.awaitReceipt(0, e, (wholeBeats+3)*claimBeat))
 	})
 }
 

@@ -160,7 +160,7 @@ func New(cfg Config) *Gossip {
 	g := &Gossip{holdings: held}
 	g.server = &server{holdings: held, ration: newRation(n)}
 	g.reloader = &reloader{holdings: held, diskWake: newSignal()}
-	g.claimer = &claimer{holdings: held, floorsRose: newSignal(), floorsSaved: newSignal()}
+	g.claimer = &claimer{holdings: held, floorsRose: newSignal()}
 	g.intake = &intake{holdings: held, checkWake: newSignal(), checkNow: newSignal(), inbox: newInbox(n)}
 	g.puller = &puller{
 		holdings: held, intake: g.intake, reloader: g.reloader,
@@ -189,12 +189,11 @@ func New(cfg Config) *Gossip {
 func (g *Gossip) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { g.sealLoop(ctx) })
+	running.Go(func() { g.sendLoop(ctx) })
 	running.Go(func() { g.verifyLoop(ctx) })
 	running.Go(func() { g.followBook(ctx) })
 	running.Go(func() { g.checkDueLoop(ctx) })
 	running.Go(func() { g.reloadLoop(ctx) })
-	running.Go(func() { g.claimLoop(ctx) })
 	running.Go(func() { g.saveFloorsLoop(ctx) })
 	if g.cfg.Cancels != nil {
 		running.Go(func() { g.saveCancelsLoop(ctx) })

@@ -31,13 +31,13 @@ type pursuit struct {
 	narrowUntil unit.Time
 }
 
-// An askedClaimant has a Walk open, so that the store takes its answer however full of a liar's litter the lane is.
+// An askedClaimant whose batch is known by its hash has a Walk open, so that the store takes its answer however full of a
+// liar's litter the lane is.
 type askedClaimant struct {
-	peer unit.Validator
-	walk *lane.Walk
+	peer   unit.Validator
+	number uint64
+	walk   *lane.Walk // nil if the claim was brief
 }
-
-func (a askedClaimant) isDone() bool { return a.walk.Done() }
 
 func (r *round) pullClaimed() {
 	if r.intake.parking || !r.charters.Load().haveFloors() {
@@ -55,7 +55,13 @@ func (r *round) pullClaimed() {
 
 func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 	p := &r.repair.pursuits[origin]
-	allFailed := len(p.asked) > 0 && !slices.ContainsFunc(p.asked, askedClaimant.isDone)
+	isDone := func(a askedClaimant) bool {
+		if a.walk == nil {
+			return !r.tally.Awaits(a.peer, origin, a.number)
+		}
+		return a.walk.Done()
+	}
+	allFailed := len(p.asked) > 0 && !slices.ContainsFunc(p.asked, isDone)
 	if allFailed && r.now < p.until {
 		return
 	}
@@ -65,40 +71,81 @@ func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 		if allFailed {
 			r.peers[a.peer].mistrustedUntil = r.now + mistrustFor
 		}
-		defer r.store.Close(a.walk) // after the next have opened, which keep what has come so far
+		if a.walk != nil {
+			defer r.store.Close(a.walk) // after the next have opened, which keep what has come so far
+		}
 	}
+	sources := r.worthAsking(origin, lack.Sources)
 	count := claimantsAsked << one(allFailed)
 	if !lack.IsWide {
-		if len(lack.Sources) == 0 || r.now < p.narrowUntil {
+		if len(sources) == 0 || r.now < p.narrowUntil {
 			return
 		}
 		count, p.narrowUntil = 1, r.now+narrowPullInterval
 	}
-	for _, source := range r.bestClaimants(lack.Sources, r.peers[origin].supplier, count) {
+	for _, source := range r.bestClaimants(sources, r.peers[origin].supplier, count) {
 		// An answer begins with the newest batch. If the last was cut short, only a goal that stays put is ever reached.
 		goal := source.Last
 		if allFailed {
 			goal = source.First
 		}
-		walk := r.store.Chase(lane.Want{Origin: origin, From: lack.Committed, To: goal}, lack.Limit)
-		for _, gap := range walk.AppendGaps(nil) {
-			if lack.Held.Before(gap.To) {
-				gap.From = lack.Held
-			}
-			if wants := r.wants[source.Validator]; len(wants) < maxWants {
-				r.wants[source.Validator] = append(wants, gap.Want)
-			}
-		}
-		p.asked = append(p.asked, askedClaimant{source.Validator, walk})
+		p.asked = append(p.asked, r.askClaimant(source.Validator, origin, goal, lack))
 	}
 	p.until = r.now + claimGrace + max(r.latency, promptLatency)
 }
 
-// bestClaimants draws so many of the sources. It leaves out those whose batch has come, and waits to be verified.
-func (r *round) bestClaimants(sources []floor.Source, supplier unit.Validator, count int) []floor.Source {
+func (r *round) askClaimant(peer, origin unit.Validator, goal floor.Awaited, lack floor.Lack) askedClaimant {
+	asked := askedClaimant{peer: peer, number: goal.Tip.Number}
+	gaps := []lane.Gap{{Want: lane.Want{Origin: origin, From: lack.Committed, To: goal.Tip}}}
+	if !goal.IsBrief() {
+		asked.walk = r.store.Chase(gaps[0].Want, lack.Limit)
+		gaps = asked.walk.AppendGaps(nil)
+	}
+	for _, gap := range gaps {
+		if lack.Held.Before(gap.To) {
+			gap.From = lack.Held
+		}
+		if wants := r.wants[peer]; len(wants) < maxWants {
+			r.wants[peer] = append(wants, gap.Want)
+		}
+	}
+	return asked
+}
+
+// worthAsking leaves out the sources whose batch has come, and waits to be verified.
+//
+// A brief claim is pulled by its number, which may miss if the lane has forked or is full of litter. So the rest are
+// asked for their hashes too, in time for the next try.
+func (r *round) worthAsking(origin unit.Validator, sources []floor.Source) []floor.Source {
+	if len(sources) == 0 {
+		return nil
+	}
+	queued := r.queuedOf(origin)
 	sources = slices.DeleteFunc(sources, func(s floor.Source) bool {
-		return !r.audible(s.Validator) || r.intake.inbox.find(s.First.Hash) != nil
+		return !r.audible(s.Validator) || slices.ContainsFunc(queued, s.First.Is)
 	})
+	for _, s := range sources {
+		if r.tally.AskForHashes(s.Validator, r.stopwatch.now()) {
+			r.claimWake.raise()
+		}
+	}
+	return sources
+}
+
+// queuedOf lists the batches of a lane that wait to be verified.
+func (r *round) queuedOf(origin unit.Validator) []*lane.Batch {
+	if r.queued == nil {
+		r.queued = map[unit.Validator][]*lane.Batch{}
+		for _, copies := range r.intake.inbox.pending {
+			b := copies[0].checked.Batch
+			r.queued[b.Origin] = append(r.queued[b.Origin], b)
+		}
+	}
+	return r.queued[origin]
+}
+
+// bestClaimants draws so many of the sources.
+func (r *round) bestClaimants(sources []floor.Source, supplier unit.Validator, count int) []floor.Source {
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	rank := func(s floor.Source) int {
 		return 2*one(r.now < r.peers[s.Validator].mistrustedUntil) + one(s.Validator != supplier)

@@ -39,6 +39,7 @@ func TestReceiptTimes(t *testing.T) {
 			t.Run(fmt.Sprintf("%d regions, %d down, protocol %d", c.regions, c.down, protocol), func(t *testing.T) {
 				inFloorNetworkWith(t, size, protocol, delay, func(net *floorNetwork) {
 					for v, s := range net.seats {
+						net.genesis.Validators[v].Region = fmt.Sprint(v % c.regions)
 						if s.syncTakes.Store(int64(2 * time.Millisecond)); v >= size-c.down {
 							s.stop()
 						}

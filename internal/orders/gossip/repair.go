@@ -90,6 +90,7 @@ type round struct {
 	now, latency unit.Time
 	nextBlock    unit.Height // the first of which the book lacks a batch, or 0
 	wants        map[unit.Validator][]lane.Want
+	queued       map[unit.Validator][]*lane.Batch // see queuedOf
 }
 
 func (g *puller) pull() {

@@ -30,9 +30,12 @@ type (
 		Unsaved                optionalPlace
 	}
 	claims struct {
-		Charter uint32
-		Names   []unit.Hash
-		Claims  []floor.Claim
+		Charter     uint32
+		Names       []unit.Hash
+		WantsHashes bool
+		Claims      []floor.Claim
+		Salt        floor.Salt
+		Briefs      []floor.Brief
 	}
 	restart struct {
 		Origin unit.Validator
