@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -70,14 +72,16 @@ func floorOf(b testing.TB, file string, edits ...string) *floor {
 	}
 	f := &floor{Workload: w, span: time.Second, genesis: testkit.Genesis(1, w.Markets.Count), zero: preloadSeconds, nonces: make([]unit.ID, len(w.Population)+1), ids: []unit.ID{0}}
 	f.keys = make([]ed25519.PrivateKey, len(f.nonces))
-	for _, a := range w.Population {
+	accounts := make([]genesis.Account, len(w.Population))
+	shard.Crew(runtime.GOMAXPROCS(0)).Each(len(accounts), func(i int) { // A million keys take half a minute of CPU.
+		a := &w.Population[i]
 		f.keys[a.Number] = testkit.Key(fmt.Sprint(a.Number))
-		account := genesis.Account{Address: signature.KeyOf(f.keys[a.Number]).Address(), Collateral: unit.Micros(a.Collateral)}
+		accounts[i] = genesis.Account{Address: signature.KeyOf(f.keys[a.Number]).Address(), Collateral: unit.Micros(a.Collateral)}
 		for _, p := range a.Positions {
-			account.Positions = append(account.Positions, genesis.Position{Market: unit.Market(p.Market - 1), Size: unit.Lots(p.Size)})
+			accounts[i].Positions = append(accounts[i].Positions, genesis.Position{Market: unit.Market(p.Market - 1), Size: unit.Lots(p.Size)})
 		}
-		f.genesis.Accounts = append(f.genesis.Accounts, account)
-	}
+	})
+	f.genesis.Accounts = append(f.genesis.Accounts, accounts...)
 	return f
 }
 
