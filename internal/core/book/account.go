@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -14,22 +15,32 @@ import (
 
 // Account is one trader's part of the book. It is valid until the next commit.
 type Account struct {
-	ids        idList
+	// What every change to an order reads comes first.
 	hash       uint64
 	lastChange uint64 // see journal.base
-	slot       uint32 // its place in its section, times shard.Count, plus its shard
+	index      accountIndex
 	open       int32
 	bulk       int32 // the sum of its open orders'
-	prefix     prefix
-	hasPrefix  bool
+	unlisted   int32 // how many of its entries still name orders that have ended: see unlist
 	address    unit.Address
+	isInUse    bool
 	totals     marketTotals
-	names      *btree.BTreeG[naming] // of the open orders that have a client ID
-	ties       *btree.BTreeG[tie]    // of those that are tied to a position or a bracket
 
-	sources     map[unit.Hash]source // of those with Bulk
-	extraPlaces int32                // see Places
+	ids       idList
+	orders    *store
+	prefix    prefix
+	hasPrefix bool
+
+	extraPlaces int32                 // see Places
+	sources     map[unit.Hash]source  // of the open orders with Bulk
+	names       *btree.BTreeG[naming] // of those that have a client ID
+	ties        *btree.BTreeG[tie]    // of those that are tied to a position or a bracket
 }
+
+// An accountIndex is an account's place in its section, times shard.Count, plus its shard.
+type accountIndex uint32
+
+func (i accountIndex) shard() int { return int(i % shard.Count) }
 
 type naming struct {
 	name unit.ClientID
@@ -52,7 +63,29 @@ func (a *Account) Weight() int { return int(a.open + a.bulk) }
 // Find returns the account's open order with that ID, or zero.
 func (a *Account) Find(id unit.ID) Handle {
 	e, _ := a.ids.get(id)
+	return a.openIn(e)
+}
+
+// openIn is the open order of one of the account's entries, or zero.
+func (a *Account) openIn(e entry) Handle {
+	if a.unlisted > 0 && e.order != 0 && !a.orders.at(e.order).isOpen {
+		return 0
+	}
 	return Handle(e.order)
+}
+
+// AnyOpen reports whether the account has an open order with an ID from first to last.
+func (b *Book) AnyOpen(address unit.Address, first, last unit.ID) bool {
+	a := b.find(address)
+	if a == nil || a.open == 0 {
+		return false
+	}
+	for e := range a.ids.from(a.ids.start(first)) {
+		if e.id > last || a.openIn(e) != 0 {
+			return e.id <= last
+		}
+	}
+	return false
 }
 
 // Before yields the account's open orders with IDs below limit, lowest first,
@@ -60,7 +93,7 @@ func (a *Account) Find(id unit.ID) Handle {
 func (a *Account) Before(limit unit.ID) iter.Seq2[Handle, Listing] {
 	return func(yield func(Handle, Listing) bool) {
 		for e := range a.ids.all() {
-			if e.id >= limit || (e.order != 0 && !yield(Handle(e.order), Listing{e.id, e.market})) {
+			if e.id >= limit || (a.openIn(e) != 0 && !yield(Handle(e.order), Listing{e.id, e.market})) {
 				return
 			}
 		}
@@ -99,10 +132,12 @@ func (a *Account) AllNamed(name unit.ClientID, limit unit.ID) iter.Seq[Handle] {
 }
 
 // attach lists an order as open in its account.
-func (b *Book) attach(r ref) {
+func (b *Book) attach(a *Account, r ref) {
 	rec := b.orders.at(r)
-	a := b.owner(rec.account)
+	rec.isOpen = true
+	b.orders.noteExpiry(r, rec.Expiry)
 	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
+	a.tally(rec, rec.Left)
 	a.open++
 	a.bulk += int32(rec.Bulk)
 	if rec.Bulk > 0 {
@@ -111,7 +146,7 @@ func (b *Book) attach(r ref) {
 	if rec.tied() {
 		b.tie(a, r)
 	}
-	if rec.evidence.named() {
+	if rec.labels.named() {
 		if a.names == nil {
 			a.names = btree.NewBTreeGOptions(naming.less, btree.Options{NoLocks: true})
 		}
@@ -119,11 +154,11 @@ func (b *Book) attach(r ref) {
 	}
 }
 
-// detach reverses attach, but leaves the ID used.
-func (b *Book) detach(r ref) {
+// detach reverses attach, but for the order's entry.
+func (b *Book) detach(a *Account, r ref) {
 	rec := b.orders.at(r)
-	a := b.owner(rec.account)
-	a.ids.set(entry{id: rec.ID})
+	rec.isOpen = false
+	a.tally(rec, -rec.Left)
 	a.open--
 	a.bulk -= int32(rec.Bulk)
 	if rec.Bulk > 0 {
@@ -132,9 +167,40 @@ func (b *Book) detach(r ref) {
 	if rec.tied() {
 		b.untie(a, r)
 	}
-	if rec.evidence.named() {
+	if rec.labels.named() {
 		a.names.Delete(naming{b.ClientID(Handle(r)), rec.ID})
 	}
+}
+
+// unlist makes the entry of an order that has ended that of a used ID. To find it takes several cache misses, which
+// would hold up the takers. So outside ByShard it is left for closeEntries.
+func (b *Book) unlist(a *Account, r ref) {
+	if b.sharded {
+		a.ids.set(entry{id: b.orders.at(r).ID})
+		return
+	}
+	s := b.sectionOf(a.index)
+	s.unlisted = grow.Append(s.unlisted, r)
+	a.unlisted++
+}
+
+// closeEntries does what unlist has left undone in a section.
+func (b *Book) closeEntries(s *section) {
+	if len(s.unlisted) == 0 {
+		return
+	}
+	for some := range slices.Chunk(s.unlisted, ordersAhead) {
+		var room [ordersAhead]Hint
+		for i, hint := range b.hintsOf(some, room[:0]) {
+			a := hint.Account
+			a.unlisted--
+			hint.Use()
+			if e, _ := a.ids.get(hint.ID); e.order == some[i] { // or else the order has been added again
+				a.ids.set(entry{id: hint.ID})
+			}
+		}
+	}
+	s.unlisted = grow.Reuse(s.unlisted)
 }
 
 // Forget raises the common horizon. Unless a hold keeps them, IDs below it count as used from now on, so their
@@ -150,11 +216,7 @@ func (b *Book) Horizon() unit.ID { return b.horizon }
 
 // Used reports whether the account has used id, or may have.
 func (b *Book) Used(a *Account, id unit.ID) bool {
-	if b.isForgotten(a.address, id) {
-		return true
-	}
-	_, found := a.ids.get(id)
-	return found
+	return b.isForgotten(a.address, id) || a.ids.seek(id)
 }
 
 // UsedAtLeast reports whether the account has used n IDs at or above the horizon.
@@ -178,42 +240,55 @@ func (b *Book) Use(a *Account, id unit.ID) {
 	}
 	a.ids.set(entry{id: id})
 	b.remember(a, mix(a.hash, uint64(id)))
-	s := b.sectionOf(a.slot)
-	s.uses = grow.Append(s.uses, use{id, a.slot})
+	s := b.sectionOf(a.index)
+	s.uses = grow.Append(s.uses, use{id, a.index})
 }
 
 // remember adds a fact about an account to the digest.
 func (b *Book) remember(a *Account, hash uint64) { b.sumsOf(a).history += hash }
 
+// accountsPerPage is the number of accounts by which a section grows.
+const accountsPerPage = 32
+
 // accounts is the table of a shard's accounts that have orders or recent IDs.
 type accounts struct {
-	byAddress map[unit.Address]*Account
-	slots     []*Account // nil where vacant
-	vacant    []uint32
+	byAddress map[unit.Address]accountIndex
+	pages     [][]Account
+	slots     int // how many of the pages' have ever been used
+	vacant    []accountIndex
 	cursor    int // where tidy goes on
 	made      int // since the last tidy
 }
 
+func (t *accounts) at(slot int) *Account {
+	return &t.pages[uint(slot)/accountsPerPage][uint(slot)%accountsPerPage]
+}
+
+func (b *Book) owner(i accountIndex) *Account { return b.sectionOf(i).at(int(i / shard.Count)) }
+
 // find returns the account with that address, or nil if the book holds nothing for it.
 func (b *Book) find(address unit.Address) *Account {
-	return b.sections[shard.Of(address)].byAddress[address]
+	if i, found := b.sections[shard.Of(address)].byAddress[address]; found {
+		return b.owner(i)
+	}
+	return nil
 }
 
 // Account returns the account with that address, which is empty if it is new.
 func (b *Book) Account(address unit.Address) *Account {
-	t := &b.sections[shard.Of(address)].accounts
-	a := t.byAddress[address]
-	if a != nil {
+	if a := b.find(address); a != nil {
 		return a
 	}
-	a = &Account{address: address, hash: mixAddress(address), slot: uint32(len(t.slots)*shard.Count + shard.Of(address))}
+	t := &b.sections[shard.Of(address)].accounts
+	i := accountIndex(t.slots*shard.Count + shard.Of(address))
 	if n := len(t.vacant); n > 0 {
-		a.slot, t.vacant = t.vacant[n-1], t.vacant[:n-1]
-		t.slots[a.slot/shard.Count] = a
-	} else {
-		t.slots = append(t.slots, a)
+		i, t.vacant = t.vacant[n-1], t.vacant[:n-1]
+	} else if t.slots++; t.slots > len(t.pages)*accountsPerPage {
+		t.pages = append(t.pages, make([]Account, accountsPerPage))
 	}
-	t.byAddress[address] = a
+	a := b.owner(i)
+	*a = Account{address: address, hash: mixAddress(address), index: i, isInUse: true, orders: &b.orders}
+	t.byAddress[address] = i
 	t.made++
 	return a
 }
@@ -225,14 +300,15 @@ const tidyPerCommit = 256 / shard.Count
 // tidy gives back the memory of accounts that have gone quiet. Nothing that a
 // caller can observe depends on how far it has got.
 func (t *accounts) tidy(committed *head, committedChanges uint64) {
-	for range min(len(t.slots), tidyPerCommit+2*t.made) {
-		t.cursor = (t.cursor + 1) % len(t.slots)
-		a := t.slots[t.cursor]
+	for range min(t.slots, tidyPerCommit+2*t.made) {
+		t.cursor = (t.cursor + 1) % t.slots
+		a := t.at(t.cursor)
 		switch {
-		case a == nil || a.lastChange > committedChanges || !committed.isForgotten(a.address, a.ids.last):
+		case !a.isInUse || a.lastChange > committedChanges || !committed.isForgotten(a.address, a.ids.last):
 		case a.open == 0:
 			delete(t.byAddress, a.address)
-			t.slots[a.slot/shard.Count], t.vacant = nil, append(t.vacant, a.slot)
+			t.vacant = append(t.vacant, a.index)
+			*a = Account{}
 		case a.ids.len > 2*int(a.open):
 			a.ids.compact(committed.horizonOf(a.address))
 		}

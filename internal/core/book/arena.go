@@ -25,7 +25,7 @@ const (
 // reusing it reads that memory, which is usually cold. When traders turn to
 // shorter strings, the rooms of the longer ones are split before the arena grows.
 //
-// Like a slab, it has a view that another goroutine may read while it grows.
+// Like a store, it has a view that another goroutine may read while it grows.
 type arena struct {
 	pages [][]byte
 	next  ref // the first grain never handed out
@@ -60,7 +60,7 @@ func (a *arena) alloc(length uint16) ref {
 		if end+grainsPerPage > int(^ref(0)) {
 			panic("book: the arena is full")
 		}
-		a.pages, a.next = append(a.pages, offheap.Make[byte](&a.pool, arenaPageBytes)), ref(end)
+		a.pages, a.next = append(a.pages, offheap.Make[byte](&a.pool, arenaPageBytes)), max(ref(end), 1)
 	}
 	a.next += grains
 	return a.next - grains
@@ -73,11 +73,7 @@ func (a *arena) reuse(class int) ref {
 	return r
 }
 
-func (a *arena) bytes(r ref, length uint16) []byte {
-	return a.pages[r/grainsPerPage][r%grainsPerPage*grain:][:length]
-}
+// from is the bytes from the start of a string to the end of its page.
+func (a *arena) from(r ref) []byte { return a.pages[r/grainsPerPage][r%grainsPerPage*grain:] }
 
-func (a *arena) free(r ref, length uint16) {
-	class, _ := sizeClass(length)
-	a.freed[class] = append(a.freed[class], r)
-}
+func (a *arena) bytes(r ref, length uint16) []byte { return a.from(r)[:length] }

@@ -2,6 +2,7 @@ package book
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -12,9 +13,8 @@ func TestShortStringsTakeTheRoomOfLongOnesThatWent(t *testing.T) {
 	for i := range rooms {
 		rooms[i] = a.alloc(long)
 	}
-	for _, r := range rooms {
-		a.free(r, long)
-	}
+	class, _ := sizeClass(long)
+	a.freed[class] = slices.Clone(rooms)
 	end, rooms := a.next, rooms[:count-glut] // so many are kept for their own class
 
 	text := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 90+i%4*32) }

@@ -10,7 +10,7 @@
 //
 // A Book is not safe for concurrent use, except that those three may run beside
 // each other, that a [Checkpoint] may be written out at any time, and as
-// [Book.ByShard], [Book.ExpectTakersUpTo] and [Book.FileExpiries] say.
+// [Book.ByShard] says.
 //
 // A large Book keeps its orders outside the heap, and that memory goes when the
 // Book and its checkpoints are unreachable. So a caller whose last use of a Book
@@ -18,10 +18,9 @@
 package book
 
 import (
-	"math"
+	"slices"
 	"sync"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -30,24 +29,26 @@ import (
 
 // Book holds resting orders.
 type Book struct {
-	// Crew does the work that is split by shard or by ladder. It affects nothing but speed.
-	Crew shard.Crew
+	// Crew does the work of ByShard. The book picks its own crew for the rest, by how much there is to do, up to
+	// the larger of these two. They affect nothing but speed.
+	Crew, LargestCrew shard.Crew
 
-	orders   slab[record]
-	evidence arena
-	levels   slab[level]
-	ladders  []*ladder // by market and kind
-	sections [shard.Count]section
+	orders    store
+	evidence  arena
+	ladders   []*ladder // by ladderIndex
+	racks     [rackCount]rack
+	sections  [shard.Count]section
+	postponed int // orders that have arrived and are not yet linked
 
 	sharded  bool          // within ByShard
-	epoch    uint64        // numbers the newest speculation
 	lower    *boundary     // where the first speculation ends, if there is a second
 	captures []*Checkpoint // not yet seen to be released
+	moved    []block.Level // room for Changes
 
 	head
 	committed head
 
-	storageMu sync.Mutex // guards taking from orders, evidence and levels, and giving back
+	storageMu sync.Mutex // guards taking from orders and evidence, and giving back
 }
 
 // sums describe all orders and all history. A section counts its changes to them apart within ByShard.
@@ -95,8 +96,7 @@ func New() *Book {
 	b := new(Book)
 	b.protocol = genesis.Protocol2
 	for i := range b.sections {
-		b.sections[i].byAddress = map[unit.Address]*Account{}
-		b.sections[i].queues = map[unit.Height]*queue{}
+		b.sections[i].byAddress = map[unit.Address]accountIndex{}
 	}
 	b.marks, b.deadlines = newTimetable(), newTimetable()
 	b.memos = newTimetable()
@@ -116,7 +116,7 @@ func (b *Book) Committed() block.BookSummary { return b.committed.summary() }
 
 // Mapped is how many bytes the book occupies outside the heap.
 func (b *Book) Mapped() int {
-	return b.orders.pool.Mapped() + b.evidence.pool.Mapped() + b.levels.pool.Mapped()
+	return b.orders.pool.Mapped() + b.evidence.pool.Mapped()
 }
 
 // Order is an order as it rests.
@@ -145,27 +145,16 @@ const (
 	Hidden            // open, but not in the depth: see Book.SetHidden
 )
 
-// shown is what lots of the order add to the size of its level, and what it adds to that level's count of orders.
-func (o *Order) shown(lots unit.Lots) (unit.Lots, int32) {
-	if o.Visibility != Shown {
-		return 0, 0
+// inDepth is 1 if the depth shows orders of that visibility, and otherwise 0.
+func (v Visibility) inDepth() int8 {
+	if v == Shown {
+		return 1
 	}
-	return lots, 1
+	return 0
 }
 
 // Filled is how much of the order has traded.
 func (o Order) Filled() unit.Lots { return o.Size - o.Left }
-
-// A record is the stored form of an order. From its commit until it is freed, only
-// Size, Left, Visibility and the links change: a checkpoint reads the rest without a lock.
-type record struct {
-	Order
-	arrival  uint64 // or notArrived
-	links    [queueKinds]links
-	account  uint32
-	level    ref // zero until the order is linked to it
-	evidence Evidence
-}
 
 // Handle names a resting order until it is removed. The zero Handle names none.
 type Handle ref
@@ -196,10 +185,8 @@ type Staged struct {
 	Handle   Handle
 	Market   unit.Market
 	Ladder   Ladder
+	inDepth  int8
 }
-
-// notArrived is the arrival number of an order that is not yet linked to its level.
-const notArrived = math.MaxUint64
 
 // Stage does the part of adding an order that concerns only its account. The account must have
 // used its ID, and have no other order under it. The evidence must have been kept
@@ -207,136 +194,164 @@ const notArrived = math.MaxUint64
 //
 // Before the speculation ends, the caller must let the order Arrive, or Unstage it.
 func (b *Book) Stage(a *Account, o Order, evidence Evidence) Staged {
-	if o.Left <= 0 {
-		panic("book: an order has no size")
+	if o.Left <= 0 || o.Price < 0 {
+		panic("book: an order has no size, or a negative price")
 	}
-	r := b.store(a, o, evidence)
-	b.sectionOf(a.slot).log(a, change{kind: added, order: r, left: o.Left, evidence: evidence})
-	return Staged{
-		Handle: Handle(r), Market: o.Market, Ladder: o.Ladder, Price: o.Price,
-		left: o.Left, identity: b.orders.at(r).identity(a),
-	}
+	staged := b.store(a, &o, evidence)
+	b.log(a, ref(staged.Handle), added)
+	return staged
 }
-
-// Arrive puts a staged order behind all others at its price. It seldom touches the order's record,
-// and never its account, which are in another core's cache.
-func (b *Book) Arrive(s *Staged) {
-	b.arrivals++
-	b.digest += mix(s.identity, b.arrivals)
-	d := b.ladder(s.Market, s.Ladder)
-	b.receive(d, newcomer{rank: d.rank(s.Price), left: s.left, arrival: b.arrivals, order: ref(s.Handle)})
-}
-
-// Unstage removes a staged order that has not arrived. Its ID stays used.
-func (b *Book) Unstage(s *Staged) { b.discard(ref(s.Handle)) }
 
 // store makes an order's record, and gives it to its account.
-func (b *Book) store(a *Account, o Order, evidence Evidence) ref {
-	r := b.newRecord(b.sectionOf(a.slot))
+func (b *Book) store(a *Account, o *Order, e Evidence) Staged {
+	r := b.newRef(b.sectionOf(a.index))
 	rec := b.orders.at(r)
-	*rec = record{Order: o, arrival: notArrived, account: a.slot, evidence: evidence}
-	b.attach(r)
-	a.tally(rec, o.Left)
+	*rec = record{Order: *o, account: a.index, own: e.own, common: e.common, ownLength: e.ownLength, labels: e.labels}
+	b.orders.place(r).arrival = notArrived
+	b.attach(a, r)
 	sums := b.sumsOf(a)
 	sums.count++
 	sums.digest += rec.mix(a)
-	return r
+	return Staged{
+		Handle: Handle(r), Market: o.Market, Ladder: o.Ladder, Price: o.Price,
+		left: o.Left, identity: rec.identity(a), inDepth: o.Visibility.inDepth(),
+	}
 }
 
-func (b *Book) newRecord(s *section) ref {
-	if len(s.spareRecords) == 0 {
-		if !b.sharded {
-			b.orders.reserve(sparesAtOnce)
-		}
-		b.storageMu.Lock()
-		s.spareRecords = b.orders.takeSpares(s.spareRecords)
-		b.storageMu.Unlock()
-		b.prefetchRecords(s.spareRecords)
-	}
-	return pop(&s.spareRecords)
+// Arrive puts a staged order behind all others at its price. It touches neither the order nor its account,
+// which are in another core's cache.
+func (b *Book) Arrive(s *Staged) {
+	b.arrivals++
+	b.arriveAs(s, b.arrivals)
+}
+
+func (b *Book) arriveAs(s *Staged, arrival uint64) {
+	b.digest += mix(s.identity, arrival)
+	b.postpone(edit{
+		shift{rank: s.Ladder.rank(s.Price), lots: s.left, order: ref(s.Handle), ladder: indexOf(s.Market, s.Ladder), kind: added, sign: s.inDepth},
+		arrival,
+	})
+}
+
+// Unstage removes a staged order that has not arrived. Its ID stays used.
+func (b *Book) Unstage(s *Staged) {
+	b.discard(b.owner(b.orders.at(ref(s.Handle)).account), ref(s.Handle))
 }
 
 // Reduce takes lots that have filled off an order, which keeps its place. Some must be left.
-func (b *Book) Reduce(h Handle, by unit.Lots) { b.shrink(h, by, reduced) }
+func (b *Book) Reduce(h Handle, by unit.Lots) { b.shrink(ref(h), by, reduced) }
 
 // Cut is Reduce for lots that have not filled: the order's Size falls too.
-func (b *Book) Cut(h Handle, by unit.Lots) { b.shrink(h, by, cut) }
+func (b *Book) Cut(h Handle, by unit.Lots) { b.shrink(ref(h), by, cut) }
 
-func (b *Book) shrink(h Handle, by unit.Lots, kind changeKind) {
-	rec := b.orders.at(ref(h))
+func (b *Book) shrink(r ref, by unit.Lots, kind changeKind) {
+	rec := b.orders.at(r)
 	if by <= 0 || by >= rec.Left {
 		panic("book: a reduction is out of range")
 	}
-	a := b.owner(rec.account)
-	d := b.linked(rec)
-	b.sectionOf(a.slot).log(a, change{kind: kind, order: ref(h), left: rec.Left, by: by, evidence: rec.evidence})
-	d.changes = grow.Append(d.changes, ladderChange{kind: kind, order: ref(h), by: by})
-	a.tally(rec, -by)
-	b.digest -= rec.mix(a)
-	b.setLeft(d, ref(h), rec.Left-by)
+	after := rec.sizes()
+	after.left -= by
 	if kind == cut {
-		rec.Size -= by // setLeft has told the checkpoints the old size
+		after.size -= by
 	}
-	b.digest += rec.mix(a)
+	b.alter(rec.shift(r, kind, by, -rec.Visibility.inDepth()), after)
+}
+
+// shift describes a change to the order, whose ref is r, to its ladder.
+func (rec *record) shift(r ref, kind changeKind, lots unit.Lots, sign int8) shift {
+	return shift{rank: rec.Ladder.rank(rec.Price), lots: lots, order: r, ladder: indexOf(rec.Market, rec.Ladder), kind: kind, sign: sign}
+}
+
+// alter changes an order that has arrived, and that keeps its place.
+func (b *Book) alter(s shift, to sizes) {
+	rec := b.orders.at(s.order)
+	a := b.owner(rec.account)
+	b.log(a, s.order, s.kind)
+	sums := b.sumsOf(a)
+	sums.digest -= rec.mix(a)
+	b.setSizes(a, s.order, to)
+	sums.digest += rec.mix(a)
+	b.editLadder(a, edit{shift: s})
+}
+
+// setSizes changes an open order's record and its account's totals, out of sight of any checkpoint.
+func (b *Book) setSizes(a *Account, r ref, to sizes) {
+	b.saveSizes(r)
+	rec := b.orders.at(r)
+	a.tally(rec, to.left-rec.Left)
+	rec.Size, rec.Left, rec.Visibility = to.size, to.left, to.visibility
 }
 
 // MarkDead takes an order out of the depth, because it can never fill. It keeps its place
 // until it is removed, which costs the caller far more than this does.
-func (b *Book) MarkDead(h Handle) { b.changeVisibility(h, Dead) }
+func (b *Book) MarkDead(h Handle) { b.changeVisibility(ref(h), Dead) }
+
+// MarkAllDead is MarkDead for some orders of each shard. A million may die at once.
+func (b *Book) MarkAllDead(ofShard [shard.Count][]Handle) {
+	dying := 0
+	for _, orders := range ofShard {
+		dying += len(orders)
+	}
+	if dying == 0 {
+		return
+	}
+	b.byShard(b.crewFor(dying), func(i int) {
+		for some := range slices.Chunk(ofShard[i], ordersAhead) {
+			b.prefetchOwners(some)
+			for _, h := range some {
+				b.MarkDead(h)
+			}
+		}
+	})
+}
 
 // SetHidden takes an open order out of the depth, or puts it back. A dead order stays dead.
 func (b *Book) SetHidden(h Handle, hidden bool) {
 	if hidden {
-		b.changeVisibility(h, Hidden)
+		b.changeVisibility(ref(h), Hidden)
 	} else {
-		b.changeVisibility(h, Shown)
+		b.changeVisibility(ref(h), Shown)
 	}
 }
 
-// Arrival is an order's number among all that were ever added.
+func (b *Book) changeVisibility(r ref, to Visibility) {
+	if rec := b.orders.at(r); rec.Visibility != to && rec.Visibility != Dead {
+		b.alter(rec.shift(r, marked, rec.Left, to.inDepth()-rec.Visibility.inDepth()), sizes{rec.Size, rec.Left, to})
+	}
+}
+
+// Arrival is an order's number among all that were ever added. For one that is only staged, it is above Arrivals.
 func (b *Book) Arrival(h Handle) uint64 {
-	rec := b.orders.at(ref(h))
-	b.linked(rec)
-	return rec.arrival
+	at := b.orders.place(ref(h))
+	if at.arrival == notArrived {
+		rec := b.orders.at(ref(h))
+		if d := b.findLadder(rec.Market, rec.Ladder); d != nil {
+			b.linkUpTo(d, rec.Ladder.rank(rec.Price))
+		}
+	}
+	return at.arrival
 }
 
 // Arrivals is the Arrival of the order that was added last.
 func (b *Book) Arrivals() uint64 { return b.arrivals }
 
 // ShardOf is the shard of an order's account.
-func (b *Book) ShardOf(h Handle) int { return int(b.orders.at(ref(h)).account % shard.Count) }
+func (b *Book) ShardOf(h Handle) int { return b.orders.at(ref(h)).account.shard() }
 
 // Remove takes an order that has arrived out of the book. Its ID stays used.
 func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
 	a := b.owner(rec.account)
-	if b.sharded {
-		s := b.sectionOf(a.slot)
-		s.leavers = grow.Append(s.leavers, leaver{order: ref(h), ladder: uint32(ladderIndex(rec.Market, rec.Ladder))})
-	} else {
-		b.leave(b.linked(rec), ref(h))
-	}
-	b.sumsOf(a).digest -= mix(rec.identity(a), rec.arrival)
-	b.discard(ref(h))
+	b.editLadder(a, edit{rec.shift(ref(h), removed, rec.Left, -rec.Visibility.inDepth()), rec.identity(a)})
+	b.discard(a, ref(h))
 }
 
 // discard reverses store, but keeps the record for an undo.
-func (b *Book) discard(r ref) {
-	rec := b.orders.at(r)
-	a := b.owner(rec.account)
-	b.detach(r)
-	a.tally(rec, -rec.Left)
-	b.sectionOf(a.slot).log(a, change{kind: removed, order: r, left: rec.Left, evidence: rec.evidence})
+func (b *Book) discard(a *Account, r ref) {
+	b.log(a, r, removed)
+	b.detach(a, r)
+	b.unlist(a, r)
 	sums := b.sumsOf(a)
 	sums.count--
-	sums.digest -= rec.mix(a)
-}
-
-// linked returns the ladder of an order that has arrived, and sees to it that the order is in its level.
-func (b *Book) linked(rec *record) *ladder {
-	d := b.ladder(rec.Market, rec.Ladder)
-	if rec.level == 0 {
-		b.linkPostponed(d)
-	}
-	return d
+	sums.digest -= b.orders.at(r).mix(a)
 }

@@ -135,7 +135,7 @@ func checkLive(t *testing.T, b *Book, list []listed) {
 		same(t, "ladder", got, want)
 	}
 	var got, want []Order
-	for h := range b.Expiring(3, 27) {
+	for _, h := range b.Expiring(3, 27) {
 		o, _ := b.Order(h)
 		got = append(got, o)
 	}
@@ -299,16 +299,20 @@ func TestMemoryIsReused(t *testing.T) {
 	ids, accounts, grains := 0, 0, int(b.evidence.next)
 	for i := range b.sections {
 		for class, rooms := range b.sections[i].rooms {
-			grains -= class * len(rooms) // taken ahead, and a fine class is its count of grains
+			grains -= class * len(rooms.refs) // taken ahead, and a fine class is its count of grains
 		}
-		accounts += len(b.sections[i].slots)
+		accounts += b.sections[i].slots
 		for _, a := range b.sections[i].byAddress {
-			ids += a.ids.len
+			ids += b.owner(a).ids.len
 		}
 	}
-	if b.orders.last > 500 || grains > grainsPerPage || len(b.evidence.pages) > 2 || b.levels.last > 300 || accounts > 20 || ids > 1000 {
+	levels := 0
+	for _, d := range b.ladders {
+		levels += d.levels.len
+	}
+	if b.orders.last > 500 || grains > grainsPerPage || len(b.evidence.pages) > 2 || levels > 300 || accounts > 20 || ids > 1000 {
 		t.Errorf("for %d orders: %d records, %d grains in %d pages of evidence, %d levels, %d accounts and %d IDs",
-			b.count, b.orders.last, grains, len(b.evidence.pages), b.levels.last, accounts, ids)
+			b.count, b.orders.last, grains, len(b.evidence.pages), levels, accounts, ids)
 	}
 }
 
@@ -358,7 +362,11 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, h := range slices.Collect(b.Expiring(0, 1<<62)) {
+		var all []Handle
+		for _, h := range b.Expiring(0, 1<<62) {
+			all = append(all, h)
+		}
+		for _, h := range all {
 			b.Remove(h)
 		}
 		b.Forget(unit.MaxID)

@@ -11,7 +11,7 @@ const sourceBytes = 128
 // A source is what an account's open orders from one request have in common.
 type source struct {
 	orders int
-	common span // that all of them use, or empty if they differ
+	common ref // the string that all of them use, or zero if they differ
 }
 
 func sourceOf(evidence []byte) unit.Hash { return unit.Sum(evidence[:min(len(evidence), sourceBytes)]) }
@@ -60,9 +60,9 @@ func (b *Book) joinSource(a *Account, r ref) {
 	rec, key := b.orders.at(r), b.sourceAt(Handle(r))
 	s := a.sources[key]
 	if s.orders == 0 {
-		s.common = rec.evidence.common
-	} else if s.common != rec.evidence.common {
-		s.common = span{}
+		s.common = rec.common
+	} else if s.common != rec.common {
+		s.common = 0
 	}
 	a.extraPlaces += int32(marginalPlaces(s.orders, rec.Bulk) - 1)
 	s.orders++
@@ -93,7 +93,7 @@ func (l *locker) recallSource(a *Account, evidence []byte) {
 	if len(a.sources) == 0 {
 		return
 	}
-	if common := a.sources[sourceOf(evidence)].common; common.length > 0 {
+	if common := a.sources[sourceOf(evidence)].common; common != 0 {
 		l.common = common
 	}
 }

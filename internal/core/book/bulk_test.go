@@ -12,7 +12,7 @@ func TestTheOrdersOfOneSourceShareItWheneverTheyAreAdded(t *testing.T) {
 	const length, bulk, each = 1200, 3, 10
 	b := New()
 	a := b.Account(unit.Address{1})
-	copies := map[span]bool{}
+	copies := map[ref]bool{}
 	for i := range 2 * each {
 		evidence := append(bytes.Repeat([]byte{byte(i % 2)}, length), byte(i))
 		kept := b.Keep(a, unit.ClientID{}, evidence, Ends{Front: length})

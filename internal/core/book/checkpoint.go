@@ -11,8 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -26,10 +25,10 @@ import (
 // them, and tells it the old size of any order that it reduces.
 type Checkpoint struct {
 	head     head
-	accounts []capturedAccount
-	orders   slab[record]
+	accounts [shard.Count][]capturedAccount
+	orders   store
 	evidence arena
-	released *atomic.Bool
+	released atomic.Bool
 
 	mu    sync.Mutex    // guards sizes, and Size, Left and Visibility in every record
 	sizes map[ref]sizes // of the orders reduced or marked since
@@ -38,7 +37,7 @@ type Checkpoint struct {
 type capturedAccount struct {
 	address unit.Address
 	prefix  prefix
-	ids     idList
+	ids     []idRun
 }
 
 // Checkpoint captures the committed book, after undoing any outstanding changes.
@@ -46,9 +45,10 @@ type capturedAccount struct {
 func (b *Book) Checkpoint() *Checkpoint {
 	b.Undo()
 	c := b.view()
-	for i := range b.sections {
-		c.takeAccounts(&b.sections[i])
-	}
+	const accountsPerHelper = 256 // of one section
+	b.crewOf(b.sections[0].slots/accountsPerHelper).Each(shard.Count, func(i int) {
+		c.accounts[i] = b.sections[i].capture((*idList).lend)
+	})
 	b.captures = append(b.captures, c)
 	return c
 }
@@ -56,17 +56,20 @@ func (b *Book) Checkpoint() *Checkpoint {
 // view is a checkpoint with no accounts yet, of which the book does not know.
 func (b *Book) view() *Checkpoint {
 	return &Checkpoint{
-		head: b.clone(), released: new(atomic.Bool), sizes: map[ref]sizes{},
+		head: b.clone(), sizes: map[ref]sizes{},
 		orders: b.orders.view(), evidence: b.evidence.view(),
 	}
 }
 
-func (c *Checkpoint) takeAccounts(s *section) {
-	for _, a := range s.slots {
-		if a != nil {
-			c.accounts = grow.Append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
+// capture lists the accounts, each with what copyOf makes of its IDs.
+func (t *accounts) capture(copyOf func(*idList) []idRun) []capturedAccount {
+	captured := make([]capturedAccount, 0, t.slots)
+	for i := range t.slots {
+		if a := t.at(i); a.isInUse {
+			captured = append(captured, capturedAccount{a.address, a.prefix, copyOf(&a.ids)})
 		}
 	}
+	return captured
 }
 
 // Release lets the book reuse its storage. Any goroutine may call it, once
@@ -74,15 +77,6 @@ func (c *Checkpoint) takeAccounts(s *section) {
 func (c *Checkpoint) Release() { c.released.Store(true) }
 
 func (c *Checkpoint) isReleased() bool { return c.released.Load() }
-
-// setLeft changes the size of a resting order, out of sight of any checkpoint.
-func (b *Book) setLeft(d *ladder, r ref, left unit.Lots) {
-	rec := b.orders.at(r)
-	lots, _ := rec.shown(left - rec.Left)
-	b.resize(d, d.rank(rec.Price), rec.level, lots)
-	b.saveSizes(r)
-	rec.Left = left
-}
 
 // saveSizes gives each checkpoint an order's sizes, so that none reads them from its record again.
 func (b *Book) saveSizes(r ref) {
@@ -148,7 +142,9 @@ func (c *Checkpoint) WriteDelta(w io.Writer, baseArrivals uint64) (int64, error)
 	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
 	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
 	c.writeHead(out)
-	c.writeAccounts(out, baseArrivals)
+	for i := range c.accounts {
+		c.writeAccounts(out, c.accounts[i], baseArrivals)
+	}
 	c.writeNotes(out)
 	err := out.w.Flush()
 	return out.written - int64(out.w.Buffered()), err
@@ -162,10 +158,10 @@ func (c *Checkpoint) writeHead(out *frameWriter) {
 	out.end(f)
 }
 
-func (c *Checkpoint) writeAccounts(out *frameWriter, baseArrivals uint64) {
-	slices.SortFunc(c.accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
-	for i := 0; i < len(c.accounts) && out.err == nil; i++ {
-		c.writeAccount(out, &c.accounts[i], baseArrivals)
+func (c *Checkpoint) writeAccounts(out *frameWriter, accounts []capturedAccount, baseArrivals uint64) {
+	slices.SortFunc(accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
+	for i := 0; i < len(accounts) && out.err == nil; i++ {
+		c.writeAccount(out, &accounts[i], baseArrivals)
 	}
 }
 
@@ -195,7 +191,7 @@ func (c *Checkpoint) writeNotes(out *frameWriter) {
 func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals uint64) {
 	previous, named := unit.ID(0), false
 	horizon := c.head.horizonOf(a.address)
-	for e := range c.readingAhead(&a.ids, baseArrivals) {
+	for e := range c.readingAhead(a.ids, baseArrivals) {
 		if e.order == 0 && e.id < horizon {
 			continue // another validator may have forgotten it already
 		}
@@ -206,7 +202,7 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArri
 		switch {
 		case e.order == 0:
 			out.end(wire.AppendUint(out.begin(usedFrame), e.id-previous))
-		case baseArrivals > 0 && c.orders.at(e.order).arrival <= baseArrivals:
+		case baseArrivals > 0 && c.orders.place(e.order).arrival <= baseArrivals:
 			out.end(c.appendKept(wire.AppendUint(out.begin(keptFrame), e.id-previous), e.order))
 		default:
 			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), &out.evidence, a, e.order))
@@ -216,15 +212,11 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArri
 }
 
 // readingAhead yields a list's entries. It first fetches the orders of each run, so that their cache misses overlap.
-func (c *Checkpoint) readingAhead(l *idList, baseArrivals uint64) iter.Seq[entry] {
+func (c *Checkpoint) readingAhead(runs []idRun, baseArrivals uint64) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for i := 0; i <= len(l.older); i++ {
-			run := l.tail
-			if i < len(l.older) {
-				run = l.older[i].entries
-			}
-			c.prefetch(run, baseArrivals)
-			for _, e := range run {
+		for _, run := range runs {
+			c.prefetch(run.entries, baseArrivals)
+			for _, e := range run.entries {
 				if !yield(e) {
 					return
 				}
@@ -234,42 +226,33 @@ func (c *Checkpoint) readingAhead(l *idList, baseArrivals uint64) iter.Seq[entry
 }
 
 func (c *Checkpoint) prefetch(run []entry, baseArrivals uint64) {
+	c.orders.prefetchOpen(run)
 	for _, e := range run {
-		if e.order != 0 {
-			prefetch.Of(c.orders.at(e.order))
-		}
-	}
-	for _, e := range run {
-		if e.order == 0 || c.orders.at(e.order).arrival <= baseArrivals {
-			continue
-		}
-		evidence := &c.orders.at(e.order).evidence
-		prefetch.Slice(evidence.own.in(&c.evidence))
-		if evidence.common.length > 0 {
-			prefetch.Slice(evidence.common.in(&c.evidence))
+		if e.order != 0 && c.orders.place(e.order).arrival > baseArrivals {
+			c.orders.at(e.order).evidence().prefetch(&c.evidence)
 		}
 	}
 }
 
 func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {
 	rec := c.orders.at(r)
-	f = wire.AppendUint(wire.AppendUint(wire.AppendUint(f, rec.arrival), rec.Market), rec.Ladder)
+	f = wire.AppendUint(wire.AppendUint(wire.AppendUint(f, c.orders.place(r).arrival), rec.Market), rec.Ladder)
 	f = wire.AppendUint(f, rec.Tag)
 	f = wire.AppendUint(f, rec.Bulk)
 	was := c.sizesOf(r)
 	f = wire.AppendInt(wire.AppendInt(wire.AppendInt(f, rec.Price), was.size), was.left)
 	f = wire.AppendUint(f, was.visibility)
 	f = wire.AppendUint(f, rec.Expiry)
-	f = wire.AppendUint(f, uint8(rec.TiedTo)<<tiedToShift|rec.evidence.labels)
-	if rec.evidence.named() {
-		name := rec.evidence.name(&c.evidence)
+	f = wire.AppendUint(f, labels(rec.TiedTo)<<tiedToShift|rec.labels&^hasPrefix)
+	if rec.labels.named() {
+		name := rec.evidence().name(&c.evidence)
 		f = append(f, name[:]...)
 	}
-	if rec.evidence.inBracket() {
-		f = wire.AppendUint(f, rec.evidence.bracket(&c.evidence))
+	if rec.labels.inBracket() {
+		f = wire.AppendUint(f, rec.evidence().bracket(&c.evidence))
 	}
 	var stack [512]byte
-	return evidence.append(f, rec.evidence.appendTo(stack[:0], &c.evidence, &a.prefix))
+	return evidence.append(f, rec.evidence().appendTo(stack[:0], &c.evidence, &a.prefix))
 }
 
 type frameWriter struct {

@@ -7,10 +7,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// golden is odd, and has no pattern in its bits.
+const golden = 0x9e3779b97f4a7c15
+
 // mix hashes a few words. The book's digest is a sum of such hashes, so that a
 // change updates it in constant time. It catches bugs, not adversaries.
 func mix(words ...uint64) (h uint64) {
-	const golden = 0x9e3779b97f4a7c15 // odd, with no pattern in its bits
 	for _, w := range words {
 		hi, lo := bits.Mul64((h^w)+golden, golden)
 		h = hi ^ lo

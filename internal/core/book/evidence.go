@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -27,58 +28,90 @@ type Ends struct{ Front, Back int }
 // Evidence locates an order's evidence, which is in up to four parts: the account's
 // prefix, the front of a common string, its own bytes, and the rest of the common string.
 type Evidence struct {
-	own      span // its labels, and then its own bytes
-	common   span // a count of its users, and then both ends; or empty
-	front    uint16
-	labels   uint8 // which it has
-	prefixed bool
+	own       ref // its client ID and its bracket, if it has them, and then its own bytes
+	common    ref // or zero
+	ownLength uint16
+	labels    labels
 }
 
-// An order's labels are stored with its evidence, in this order, so that an order without them pays nothing.
+// labels say which parts an order's evidence has, so that an order without them pays nothing.
+type labels uint8
+
 const (
-	hasClientID = 1 << iota
+	hasClientID labels = 1 << iota
 	hasBracket
+	hasPrefix
 )
 
-func (s Evidence) named() bool { return s.labels&hasClientID != 0 }
+func (l labels) named() bool { return l&hasClientID != 0 }
 
-func (s Evidence) inBracket() bool { return s.labels&hasBracket != 0 }
+func (l labels) inBracket() bool { return l&hasBracket != 0 }
 
-// A span is a string in the arena. Its ref is in halves so that it packs into six bytes.
-type span struct{ high, low, length uint16 }
+func (l labels) nameLen() int {
+	if l.named() {
+		return len(unit.ClientID{})
+	}
+	return 0
+}
 
-func (s span) at() ref { return ref(s.high)<<16 | ref(s.low) }
+// len is how many bytes the client ID and the bracket take.
+func (l labels) len() int {
+	if l.inBracket() {
+		return l.nameLen() + bracketBytes
+	}
+	return l.nameLen()
+}
 
-func (s span) in(a *arena) []byte { return a.bytes(s.at(), s.length) }
+func (s Evidence) ownIn(a *arena) []byte { return a.bytes(s.own, s.ownLength) }
 
-// A locker is a shard's access to the arena. It takes rooms a few at a time, so
-// that shards seldom meet there, and so that their cache misses overlap.
+// A commonString begins with a count of its users in one byte, and the lengths of its front and its back in two each.
+// A checkpoint may be reading any of it but the count.
+type commonString []byte
+
+const commonHeader = 5
+
+func (c commonString) users() *byte { return &c[0] }
+
+func (c commonString) ends() (front, back []byte) {
+	frontLen, backLen := binary.LittleEndian.Uint16(c[1:]), binary.LittleEndian.Uint16(c[3:])
+	return c[commonHeader:][:frontLen], c[commonHeader+frontLen:][:backLen]
+}
+
+// ends returns those of the evidence's common string, if it has one.
+func (s Evidence) ends(a *arena) (front, back []byte) {
+	if s.common == 0 {
+		return nil, nil
+	}
+	return commonString(a.from(s.common)).ends()
+}
+
+// A locker is a shard's access to the arena.
 type locker struct {
 	view   arena // covers all that the locker has been given
-	rooms  [sizeClasses][]ref
-	common span // the latest string that orders may share, unless it is freed
+	rooms  [sizeClasses]stock
+	common ref // the latest string that orders may share, unless it is freed
 }
 
-func (b *Book) newSpan(s *section, length int) span {
-	class, _ := sizeClass(uint16(length))
-	rooms := &s.rooms[class]
-	if len(*rooms) == 0 {
-		*rooms = b.takeRooms(s, (*rooms)[:0], uint16(length))
+// newRoom returns room for a string of that length.
+func (b *Book) newRoom(l *locker, length uint16) ref {
+	if length > fineBytes { // Those are too rare and too large to keep in stock.
+		b.storageMu.Lock()
+		defer b.storageMu.Unlock()
+		r := b.evidence.alloc(length)
+		l.view = b.evidence.view()
+		return r
 	}
-	at := (*rooms)[len(*rooms)-1]
-	*rooms = (*rooms)[:len(*rooms)-1]
-	return span{uint16(at >> 16), uint16(at), uint16(length)}
-}
-
-func (b *Book) takeRooms(s *section, rooms []ref, length uint16) []ref {
-	b.storageMu.Lock()
-	for len(rooms) == 0 || len(rooms) < sparesAtOnce && length <= fineBytes {
-		rooms = append(rooms, b.evidence.alloc(length))
+	class, _ := sizeClass(length)
+	rooms := &l.rooms[class]
+	for rooms.isLow() {
+		b.storageMu.Lock()
+		rooms.refill(len(b.evidence.freed[class]), func() ref { return b.evidence.alloc(length) })
+		l.view = b.evidence.view()
+		b.storageMu.Unlock()
 	}
-	s.view = b.evidence.view()
-	b.storageMu.Unlock()
-	s.prefetchRooms(rooms, length)
-	return rooms
+	r, later := rooms.take()
+	prefetch.Slice(l.view.bytes(later, length))
+	return r
 }
 
 // Keep stores the client ID and the evidence of an order that the account is
@@ -93,18 +126,19 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 	if len(evidence) > MaxEvidence {
 		panic("book: an order has too much evidence")
 	}
-	home := b.sectionOf(a.slot)
+	home := &b.sectionOf(a.index).locker
 	home.recallSource(a, evidence)
 	if len(evidence) >= len(prefix{}) {
 		if !a.hasPrefix {
 			a.prefix, a.hasPrefix = prefix(evidence), true
 		}
-		if s.prefixed = a.prefix == prefix(evidence); s.prefixed {
+		if bytes.HasPrefix(evidence, a.prefix[:]) {
+			s.labels |= hasPrefix
 			evidence, ends.Front = evidence[len(prefix{}):], max(ends.Front-len(prefix{}), 0)
 		}
 	}
 	if back := len(evidence) - ends.Back; ends != (Ends{}) && ends.Front <= back {
-		s.common, s.front = b.share(home, evidence[:ends.Front], evidence[back:]), uint16(ends.Front)
+		s.common = b.share(home, evidence[:ends.Front], evidence[back:])
 		evidence = evidence[ends.Front:back]
 	}
 	if name != (unit.ClientID{}) {
@@ -113,13 +147,14 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 	if bracket != 0 {
 		s.labels |= hasBracket
 	}
-	s.own = b.newSpan(home, s.labelsLen()+len(evidence))
-	room := s.own.in(&home.view)
-	copy(room, name[:s.nameLen()])
+	s.ownLength = uint16(s.labels.len() + len(evidence))
+	s.own = b.newRoom(home, s.ownLength)
+	room := s.ownIn(&home.view)
+	copy(room, name[:s.labels.nameLen()])
 	if bracket != 0 {
-		binary.BigEndian.PutUint64(room[s.nameLen():], uint64(bracket))
+		binary.BigEndian.PutUint64(room[s.labels.nameLen():], uint64(bracket))
 	}
-	copy(room[s.labelsLen():], evidence)
+	copy(room[s.labels.len():], evidence)
 	return s
 }
 
@@ -127,12 +162,12 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 // added again. The copy shares what the original does. It may overwrite scratch.
 func (b *Book) KeepAgain(h Handle, scratch *[]byte) Evidence {
 	rec := b.orders.at(ref(h))
-	old := rec.evidence
 	var ends Ends
-	if old.common.length > 0 {
-		b.sectionOf(rec.account).common = old.common
-		ends = Ends{Front: int(old.front), Back: int(old.common.length-old.front) - 1}
-		if old.prefixed {
+	if home := b.sectionOf(rec.account); rec.common != 0 {
+		home.common = rec.common
+		front, back := rec.evidence().ends(&home.view)
+		ends = Ends{Front: len(front), Back: len(back)}
+		if rec.labels&hasPrefix != 0 {
 			ends.Front += len(prefix{})
 		}
 	}
@@ -141,86 +176,77 @@ func (b *Book) KeepAgain(h Handle, scratch *[]byte) Evidence {
 }
 
 // share returns a common string with those ends: the latest, if it has them.
-func (b *Book) share(s *section, front, back []byte) span {
-	length := 1 + len(front) + len(back)
-	if int(s.common.length) == length {
-		room := s.common.in(&s.view)
-		if room[0] < math.MaxUint8 && bytes.HasPrefix(room[1:], front) && bytes.HasSuffix(room, back) {
-			room[0]++ // a checkpoint may be reading the other bytes, but never this one
-			return s.common
+func (b *Book) share(l *locker, front, back []byte) ref {
+	if l.common != 0 {
+		c := commonString(l.view.from(l.common))
+		if itsFront, itsBack := c.ends(); *c.users() < math.MaxUint8 && bytes.Equal(itsBack, back) && bytes.Equal(itsFront, front) {
+			*c.users()++
+			return l.common
 		}
 	}
-	s.common = b.newSpan(s, length)
-	room := s.common.in(&s.view)
-	room[0] = 1
-	copy(room[1:], front)
-	copy(room[1+len(front):], back)
-	return s.common
+	l.common = b.newRoom(l, uint16(commonHeader+len(front)+len(back)))
+	c := append(l.view.from(l.common)[:0], 1)
+	c = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(c, uint16(len(front))), uint16(len(back)))
+	_ = append(append(c, front...), back...)
+	return l.common
 }
 
-// release counts one user fewer of e's common string. If others still use it, e lets go of it,
-// so that freeing e leaves it alone.
-func (l *locker) release(e *Evidence) {
-	if e.common.length == 0 {
+// release puts the rooms of some evidence back in stock, but for a common string that others still use.
+func (l *locker) release(e Evidence) {
+	l.restock(e.own, e.ownLength)
+	if e.common == 0 {
 		return
 	}
-	users := &e.common.in(&l.view)[0]
-	*users--
-	if *users > 0 {
-		e.common = span{}
-	} else if l.common == e.common {
-		l.common = span{}
+	c := commonString(l.view.from(e.common))
+	if *c.users()--; *c.users() > 0 {
+		return
+	}
+	front, back := c.ends()
+	l.restock(e.common, uint16(commonHeader+len(front)+len(back)))
+	if l.common == e.common {
+		l.common = 0
 	}
 }
 
-// free gives back the rooms of evidence that has been released.
-func (s Evidence) free(to *arena) {
-	to.free(s.own.at(), s.own.length)
-	if s.common.length > 0 {
-		to.free(s.common.at(), s.common.length)
-	}
+func (l *locker) restock(r ref, length uint16) {
+	class, _ := sizeClass(length)
+	l.rooms[class].refs = append(l.rooms[class].refs, r)
 }
 
-func (s Evidence) nameLen() int {
-	if s.named() {
-		return len(unit.ClientID{})
+// giveBackRooms returns to the arena what the locker does not need in stock.
+func (l *locker) giveBackRooms(to *arena) {
+	for class := range l.rooms {
+		if rooms := &l.rooms[class]; class <= fineBytes/grain {
+			rooms.giveBack(&to.freed[class])
+		} else {
+			to.freed[class], rooms.refs = append(to.freed[class], rooms.refs...), nil
+		}
 	}
-	return 0
-}
-
-func (s Evidence) labelsLen() int {
-	if s.inBracket() {
-		return s.nameLen() + bracketBytes
-	}
-	return s.nameLen()
 }
 
 func (s Evidence) name(from *arena) unit.ClientID {
-	if !s.named() {
+	if !s.labels.named() {
 		return unit.ClientID{}
 	}
-	return unit.ClientID(s.own.in(from))
+	return unit.ClientID(s.ownIn(from))
 }
 
 func (s Evidence) appendTo(dst []byte, from *arena, p *prefix) []byte {
-	if s.prefixed {
+	if s.labels&hasPrefix != 0 {
 		dst = append(dst, p[:]...)
 	}
-	var ends []byte
-	if s.common.length > 0 {
-		ends = s.common.in(from)[1:]
-	}
-	return append(append(append(dst, ends[:s.front]...), s.own.in(from)[s.labelsLen():]...), ends[s.front:]...)
+	front, back := s.ends(from)
+	return append(append(append(dst, front...), s.ownIn(from)[s.labels.len():]...), back...)
 }
 
 // ClientID returns the name that its owner gave an order, or zero.
 func (b *Book) ClientID(h Handle) unit.ClientID {
 	rec := b.orders.at(ref(h))
-	return rec.evidence.name(&b.sectionOf(rec.account).view)
+	return rec.evidence().name(&b.sectionOf(rec.account).view)
 }
 
 // AppendEvidence appends the bytes that were stored with an order to dst.
 func (b *Book) AppendEvidence(dst []byte, h Handle) []byte {
 	rec := b.orders.at(ref(h))
-	return rec.evidence.appendTo(dst, &b.sectionOf(rec.account).view, &b.owner(rec.account).prefix)
+	return rec.evidence().appendTo(dst, &b.sectionOf(rec.account).view, &b.owner(rec.account).prefix)
 }

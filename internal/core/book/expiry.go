@@ -1,194 +1,217 @@
 package book
 
+// No index lists the orders by expiry: nearly all end before then, and each would cost two insertions' worth of cache
+// misses for nothing. Instead each group of neighbouring records has a bound, before which none of its orders expires,
+// and so has each page. An order that opens lowers them if it must, and one that ends leaves them alone.
+// A search reads the groups whose bounds it has reached, and makes those bounds exact again.
+
 import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync/atomic"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Expiring yields the orders whose expiry is at least first and below limit: soonest first, and
-// then in order of arrival. No order may be added or removed meanwhile.
-func (b *Book) Expiring(first, limit unit.Height) iter.Seq[Handle] {
-	return func(yield func(Handle) bool) {
-		b.FileExpiries()
-		var heads [shard.Count]ref // the next order of each section, or zero
-		for i := range heads {
-			heads[i] = b.sections[i].firstExpiring(first, limit)
+// groupSize is how many records have their bounds in common.
+const groupSize = 16
+
+// bounds are the soonest expiry that is a height, and the soonest that is a deadline. Each is kept with its bits
+// inverted, so that zero means never. They are atomic because a group can have orders of several shards.
+type bounds [2]atomic.Uint64
+
+type expiryPage struct {
+	all    bounds
+	groups [pageSize / groupSize]bounds
+}
+
+func (s *store) boundsOf(r ref) *bounds { return &s.expiries[r/pageSize].groups[r%pageSize/groupSize] }
+
+func kindOfExpiry(expiry unit.Height) int {
+	if expiry >= envelope.FirstDeadline {
+		return 1
+	}
+	return 0
+}
+
+// lower makes the bounds cover an expiry, and reports whether they had to change.
+func (b *bounds) lower(expiry unit.Height) bool {
+	bound := &b[kindOfExpiry(expiry)]
+	for old := bound.Load(); old < ^uint64(expiry); old = bound.Load() {
+		if bound.CompareAndSwap(old, ^uint64(expiry)) {
+			return true
 		}
-		for {
-			i := b.soonest(&heads)
-			if heads[i] == 0 || !yield(Handle(heads[i])) {
+	}
+	return false
+}
+
+// noteExpiry is for an order that opens.
+func (s *store) noteExpiry(r ref, expiry unit.Height) {
+	if s.boundsOf(r).lower(expiry) {
+		s.expiries[r/pageSize].all.lower(expiry)
+	}
+}
+
+// An expiryRange is the expiries that are at least first and below limit.
+type expiryRange struct{ first, limit unit.Height }
+
+// reaches is false if no order within those bounds can expire in the range.
+func (e expiryRange) reaches(b *bounds) bool {
+	hasHeights := e.first < envelope.FirstDeadline
+	return hasHeights && ^b[0].Load() < uint64(e.limit) || ^b[1].Load() < uint64(e.limit)
+}
+
+// An expiringOrder has all that decides its turn.
+type expiringOrder struct {
+	expiry  unit.Height
+	arrival uint64
+	order   Handle
+	shard   uint8
+}
+
+func (x *expiringOrder) compare(y *expiringOrder) int {
+	if x.expiry != y.expiry {
+		return cmp.Compare(x.expiry, y.expiry)
+	}
+	return cmp.Compare(x.arrival, y.arrival)
+}
+
+// searchPage returns a page's orders that expire in a range.
+func (s *store) searchPage(page int, within expiryRange) (found []expiringOrder) {
+	p := s.expiries[page]
+	var room [len(p.groups)]ref
+	reached := room[:0] // the first ref of each group
+	for i := range p.groups {
+		if within.reaches(&p.groups[i]) {
+			reached = append(reached, ref(page*pageSize+i*groupSize))
+		}
+	}
+	for i, first := range reached {
+		if i+1 < len(reached) {
+			prefetch.Slice(s.records[page][reached[i+1]%pageSize:][:groupSize])
+		}
+		found = s.searchGroup(found, first, within)
+	}
+	for i := range found {
+		found[i].arrival = s.place(ref(found[i].order)).arrival
+	}
+	for kind := range p.all {
+		var soonest uint64
+		for i := range p.groups {
+			soonest = max(soonest, p.groups[i][kind].Load())
+		}
+		p.all[kind].Store(soonest)
+	}
+	return found
+}
+
+func (s *store) searchGroup(found []expiringOrder, first ref, within expiryRange) []expiringOrder {
+	var soonest [len(bounds{})]uint64
+	for r := first; r < first+groupSize; r++ {
+		rec := s.at(r)
+		if !rec.isOpen {
+			continue
+		}
+		kind := kindOfExpiry(rec.Expiry)
+		soonest[kind] = max(soonest[kind], ^uint64(rec.Expiry))
+		if within.first <= rec.Expiry && rec.Expiry < within.limit {
+			prefetch.Line(s.place(r))
+			found = append(found, expiringOrder{expiry: rec.Expiry, order: Handle(r), shard: uint8(rec.account.shard())})
+		}
+	}
+	for kind, exact := range soonest {
+		s.boundsOf(first)[kind].Store(exact)
+	}
+	return found
+}
+
+// pagesPerHelper is how many pages are worth another goroutine's search.
+const pagesPerHelper = 16
+
+// search returns the orders that expire in a range, by shard, and a crew that suits their number.
+// Every staged order must have arrived, or been unstaged.
+func (b *Book) search(within expiryRange) (ofShard [shard.Count][]expiringOrder, crew shard.Crew) {
+	var pages []int
+	for i, p := range b.orders.expiries {
+		if within.first < within.limit && within.reaches(&p.all) {
+			pages = append(pages, i)
+		}
+	}
+	if len(pages) == 0 {
+		return ofShard, 1
+	}
+	b.LinkPostponed() // which gives them their arrival numbers
+	found := make([][]expiringOrder, len(pages))
+	crew = b.crewOf(len(pages) / pagesPerHelper)
+	crew.Each(len(pages), func(i int) { found[i] = b.orders.searchPage(pages[i], within) })
+
+	var counts [shard.Count]int
+	total := 0
+	for _, some := range found {
+		total += len(some)
+		for i := range some {
+			counts[some[i].shard]++
+		}
+	}
+	room := make([]expiringOrder, total)
+	for i, count := range counts {
+		ofShard[i], room = room[:0:count], room[count:]
+	}
+	for _, some := range found {
+		for _, o := range some {
+			ofShard[o.shard] = append(ofShard[o.shard], o)
+		}
+	}
+	return ofShard, min(crew, shard.Crew(1+total/pageSize))
+}
+
+// Expiring yields the orders whose expiry is at least first and below limit, each after its shard: soonest first, and
+// then in order of arrival. No order may be added or removed meanwhile.
+func (b *Book) Expiring(first, limit unit.Height) iter.Seq2[int, Handle] {
+	return func(yield func(int, Handle) bool) {
+		ofShard, crew := b.search(expiryRange{first, limit})
+		lists := slices.DeleteFunc(ofShard[:], func(orders []expiringOrder) bool { return len(orders) == 0 })
+		crew.Each(len(lists), func(i int) {
+			slices.SortFunc(lists[i], func(x, y expiringOrder) int { return x.compare(&y) })
+		})
+		for len(lists) > 0 {
+			soonest := 0
+			for i := range lists {
+				if lists[i][0].compare(&lists[soonest][0]) < 0 {
+					soonest = i
+				}
+			}
+			if o := &lists[soonest][0]; !yield(int(o.shard), o.order) {
 				return
 			}
-			rec := b.orders.at(heads[i])
-			heads[i] = rec.links[byExpiry].next
-			if heads[i] == 0 {
-				heads[i] = b.sections[i].firstExpiring(rec.Expiry+1, limit)
+			if lists[soonest] = lists[soonest][1:]; len(lists[soonest]) == 0 {
+				lists = slices.Delete(lists, soonest, soonest+1)
 			}
-			prefetch.Of(b.orders.at(b.orders.at(heads[i]).links[byExpiry].next))
 		}
 	}
 }
 
-// MarkExpired marks as dead the orders that expire before a height, or before a deadline. Expiries from
-// firstDeadline on are deadlines. No order may come later that expires so soon, unless it is marked already.
-func (b *Book) MarkExpired(height, firstDeadline, deadline unit.Height) {
-	for h := range b.Expiring(b.markedHeight, height) {
-		b.MarkDead(h)
+// MarkExpired marks as dead the orders that expire before a height, or before a deadline.
+// No order may come later that expires so soon, unless it is marked already.
+func (b *Book) MarkExpired(height, deadline unit.Height) {
+	var dying [shard.Count][]Handle
+	for _, within := range []expiryRange{{b.markedHeight, height}, {max(b.markedDeadline, envelope.FirstDeadline), deadline}} {
+		ofShard, _ := b.search(within)
+		for i, orders := range ofShard {
+			dying[i] = slices.Grow(dying[i], len(orders))
+			for _, o := range orders {
+				dying[i] = append(dying[i], o.order)
+			}
+		}
 	}
-	for h := range b.Expiring(max(b.markedDeadline, firstDeadline), deadline) {
-		b.MarkDead(h)
-	}
+	b.MarkAllDead(dying)
 	b.markedHeight = height
 	b.markedDeadline = deadline
 }
 
 // MarkedBelow is a height such that every order which expires before it is marked as dead.
 func (b *Book) MarkedBelow() unit.Height { return b.markedHeight }
-
-// firstExpiring is the first of the section's orders that Expiring would yield, or zero.
-func (s *section) firstExpiring(first, limit unit.Height) (r ref) {
-	s.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {
-		if expiry < limit {
-			r = q.head
-		}
-		return false
-	})
-	return r
-}
-
-// soonest is the index of the order that comes first, if there is any.
-func (b *Book) soonest(orders *[shard.Count]ref) (index int) {
-	var best *record
-	for i, r := range orders {
-		if r == 0 {
-			continue
-		}
-		rec := b.orders.at(r)
-		if best == nil || rec.Expiry < best.Expiry || rec.Expiry == best.Expiry && rec.arrival < best.arrival {
-			best = rec
-			index = i
-		}
-	}
-	return index
-}
-
-// A filing is a change to a section's queues by expiry.
-type filing struct {
-	order   ref
-	removed bool
-}
-
-// FileExpiries brings the queues by expiry up to date with the journals. A block
-// reads them only at its start, so adding or removing an order leaves them alone,
-// and whatever needs them calls this first. Calling it sooner changes nothing
-// but who waits: it may run beside any call that reads something else.
-//
-// Every staged order must have arrived, or been unstaged.
-func (b *Book) FileExpiries() {
-	b.LinkPostponed() // which gives them their arrival numbers
-	var behind []*section
-	for i := range b.sections {
-		if s := &b.sections[i]; s.filed < len(s.changes) {
-			behind = append(behind, s)
-		}
-	}
-	b.Crew.Each(len(behind), func(i int) { b.fileExpiries(behind[i]) })
-}
-
-// fileExpiries files the additions first, and by arrival, which is not the order in which they were staged.
-func (b *Book) fileExpiries(s *section) {
-	changes := s.changes[s.filed:]
-	s.filed = len(s.changes)
-	for i := range changes {
-		if c := &changes[i]; c.kind == added {
-			s.additions = grow.Append(s.additions, arrival{order: c.order})
-		}
-	}
-	for i := range s.additions {
-		a := &s.additions[i]
-		a.number = b.orders.at(a.order).arrival
-	}
-	// Those that were unstaged are about to be unlinked again. If they keep their places, the list is nearly in order.
-	for i := 1; i < len(s.additions); i++ {
-		if s.additions[i].number == notArrived {
-			s.additions[i].number = s.additions[i-1].number
-		}
-	}
-	slices.SortStableFunc(s.additions, byArrival)
-	for additions := range slices.Chunk(s.additions, ordersAhead) {
-		b.prefetchTails(s, additions)
-		for _, a := range additions {
-			b.pushExpiry(s, a.order)
-			s.filings = grow.Append(s.filings, filing{order: a.order})
-		}
-	}
-	s.additions = grow.Reuse(s.additions)
-
-	firstRemoval := len(s.filings)
-	for i := range changes {
-		if c := &changes[i]; c.kind == removed {
-			s.filings = grow.Append(s.filings, filing{order: c.order, removed: true})
-		}
-	}
-	for removals := range slices.Chunk(s.filings[firstRemoval:], ordersAhead) {
-		b.prefetchExpiries(removals)
-		for _, f := range removals {
-			b.unlinkExpiry(s, f.order)
-		}
-	}
-}
-
-// An arrival is an order and its number.
-type arrival struct {
-	number uint64
-	order  ref
-}
-
-func byArrival(x, y arrival) int { return cmp.Compare(x.number, y.number) }
-
-// unfileExpiries takes a section's queues by expiry back to a boundary.
-func (b *Book) unfileExpiries(s *section, to sectionLengths) {
-	for _, f := range slices.Backward(s.filings[to.filings:]) {
-		if f.removed {
-			b.link(s.expiring(b.orders.at(f.order).Expiry), byExpiry, f.order)
-		} else {
-			b.unlinkExpiry(s, f.order)
-		}
-	}
-	s.filings = s.filings[:to.filings]
-	s.filed = to.changes
-}
-
-func (b *Book) pushExpiry(s *section, r ref) { b.push(s.expiring(b.orders.at(r).Expiry), byExpiry, r) }
-
-// expiring returns the queue for an expiry height, which the caller must leave
-// with an order in it.
-func (s *section) expiring(height unit.Height) *queue {
-	q := s.queues[height]
-	if q == nil {
-		q = new(queue)
-		s.queues[height] = q
-		s.expiries.Set(height, q)
-	}
-	return q
-}
-
-func (b *Book) unlinkExpiry(s *section, r ref) {
-	rec := b.orders.at(r)
-	if at := rec.links[byExpiry]; at.prev != 0 && at.next != 0 {
-		b.unlink(nil, byExpiry, r) // the usual case, which needs no search
-		return
-	}
-	q := s.expiring(rec.Expiry)
-	b.unlink(q, byExpiry, r)
-	if q.head == 0 {
-		delete(s.queues, rec.Expiry)
-		s.expiries.Delete(rec.Expiry)
-	}
-}

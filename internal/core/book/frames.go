@@ -233,7 +233,7 @@ func (d *frameDecoder) readID(r *wire.Reader) unit.ID {
 func (d *frameDecoder) readOrder(f *frame, r *wire.Reader) {
 	o := &f.order
 	f.arrival = wire.UpTo(r, d.head.arrivals)
-	o.Market = wire.Uint[unit.Market](r)
+	o.Market = wire.UpTo(r, unit.Market(genesis.MaxMarkets-1))
 	o.Ladder = wire.UpTo(r, ladderKinds-1)
 	o.Tag = wire.Uint[uint16](r)
 	o.Bulk = wire.Uint[uint8](r)
@@ -242,7 +242,7 @@ func (d *frameDecoder) readOrder(f *frame, r *wire.Reader) {
 	o.Left = wire.Int[unit.Lots](r)
 	o.Visibility = wire.UpTo(r, Hidden)
 	o.Expiry = wire.Uint[unit.Height](r)
-	labels := wire.UpTo(r, uint8(Short)<<tiedToShift|hasBracket|hasClientID)
+	labels := wire.UpTo(r, labels(Short)<<tiedToShift|hasBracket|hasClientID)
 	o.TiedTo = Position(labels >> tiedToShift)
 	if labels&hasClientID != 0 {
 		r.Fill(o.ClientID[:])

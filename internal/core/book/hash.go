@@ -13,14 +13,15 @@ import (
 // Summary it cannot be forged, but it reads every order. Call it between two blocks.
 func (b *Book) Hash(crew shard.Crew) unit.Hash {
 	defer runtime.KeepAlive(b)
+	b.LinkPostponed()
 	whole := b.view()
 	var ofShards [shard.Count]unit.Hash
 	crew.Each(shard.Count, func(i int) {
-		part := &Checkpoint{head: whole.head, orders: whole.orders, evidence: whole.evidence, released: whole.released}
-		part.takeAccounts(&b.sections[i])
-		ofShards[i] = hashFrames(func(out *frameWriter) { part.writeAccounts(out, 0) })
+		b.closeEntries(&b.sections[i])
+		part := &Checkpoint{head: whole.head, orders: whole.orders, evidence: whole.evidence} // with a lock of its own
+		accounts := b.sections[i].capture(func(l *idList) []idRun { return l.runs })
+		ofShards[i] = hashFrames(func(out *frameWriter) { part.writeAccounts(out, accounts, 0) })
 	})
-	whole.Release()
 	return hashFrames(func(out *frameWriter) {
 		whole.writeHead(out)
 		for i := range ofShards {

@@ -1,10 +1,10 @@
 package book
 
 import (
-	"cmp"
 	"iter"
+	"math"
+	"math/bits"
 	"slices"
-	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -13,16 +13,15 @@ import (
 // finds an order, refuses a replay, measures the message rate and lists the open
 // orders.
 //
-// IDs are clock readings, so a new one nearly always goes at the end, and those
-// that are cancelled most are near the end too, however many deep orders come
-// before them. The list is cut into runs so that a backdated ID moves few others.
+// IDs are clock readings, so a new one nearly always goes at the end or near it. The list is cut into runs so that
+// a backdated ID moves few others, and so that a change copies little of a list that a checkpoint is reading.
 type idList struct {
+	runs      []idRun
 	last      unit.ID // no entry is above it
-	tail      []entry // the last run
+	finger    spot    // where the next search should begin: any spot is safe
 	len       int
 	compactAt int
-	lent      *atomic.Bool // if set, a checkpoint reads the runs until this turns true
-	older     []idRun      // the others
+	isLent    bool // a checkpoint may be reading runs
 }
 
 type entry struct {
@@ -31,135 +30,168 @@ type entry struct {
 	market unit.Market
 }
 
-// An idRun holds the IDs above the run before it, up to its bound.
+// An idRun holds the IDs above the run before it, up to its bound. That of the last run is noBound.
+// Only a run with room to spare is changed in place: one that is full may be a checkpoint's too.
 type idRun struct {
 	bound   unit.ID
 	entries []entry
 }
 
+const noBound = math.MaxUint64
+
+// A spot is a run of a list, and an index in that run.
+type spot struct{ run, at int32 }
+
 const (
-	runLength    = 128
+	// A block uses its cancels' IDs first, and then its orders' IDs in between. So a run is begun anew well before it is too long.
+	appendedRun = 31
+	longestRun  = 71
+
 	searchStride = 4 // entries to a cache line
 )
 
-// run returns the run to which id belongs, and its place among the runs.
-func (l *idList) run(id unit.ID) (*[]entry, int) {
-	i := len(l.older)
-	if i == 0 || id > l.older[i-1].bound {
-		return &l.tail, i
+// runOf is the run to which id belongs. It bisects without branching, since no branch could be predicted.
+func (l *idList) runOf(id unit.ID) int {
+	low := 0
+	for n := len(l.runs); n > 1; n -= n / 2 {
+		_, isAbove := bits.Sub64(uint64(l.runs[low+n/2-1].bound), uint64(id), 0)
+		low += n / 2 & -int(isAbove)
 	}
-	low := i - 1 // look back from the end in growing strides, then bisect
-	for stride := 1; low > 0 && id <= l.older[low].bound; stride *= 4 {
-		i, low = low+1, max(low-stride, 0)
-	}
-	i, _ = slices.BinarySearchFunc(l.older[low:i], id, func(r idRun, id unit.ID) int { return cmp.Compare(r.bound, id) })
-	i += low
-	return &l.older[i].entries, i
+	return low
 }
 
-// search finds where id is or belongs. Since IDs are spread about evenly in
-// time, it guesses by interpolation and then looks around the guess, which
-// touches fewer cache lines than bisecting would.
-func search(run []entry, id unit.ID) (int, bool) {
-	switch n := len(run); {
-	case n == 0 || id > run[n-1].id:
-		return n, false
-	case id == run[n-1].id:
-		return n - 1, true
+// guess returns a spot near an ID that is at most l.last. It reads no entry. IDs are spread about evenly in time, so it interpolates.
+func (l *idList) guess(id unit.ID) spot {
+	i := l.runOf(id)
+	run := &l.runs[i]
+	if i == 0 {
+		return spot{0, int32(len(run.entries) / 2)}
 	}
-	// The orders of one envelope have neighbouring IDs, so the guess can be far out. Strides of a cache line come first.
-	i := guess(run, id)
-	for i+searchStride < len(run) && run[i+searchStride].id <= id {
-		i += searchStride
-	}
-	for i >= searchStride && run[i-searchStride].id >= id {
-		i -= searchStride
-	}
-	for run[i].id < id {
-		i++
-	}
-	for i > 0 && run[i-1].id >= id {
-		i--
-	}
-	return i, run[i].id == id
+	below := l.runs[i-1].bound
+	part := float32(int64(id-below)) / float32(int64(min(run.bound, l.last)-below))
+	return spot{int32(i), int32(part * float32(len(run.entries)))}
 }
 
-// guess is a place in a run that is not empty.
-func guess(run []entry, id unit.ID) int {
-	first, last := run[0].id, run[len(run)-1].id
-	return int(uint64(len(run)-1) * uint64(min(max(id, first), last)-first) / uint64(max(last-first, 1)))
+// locate finds where an ID that is at most l.last is or belongs. It is quick if that is near the given spot.
+func (l *idList) locate(id unit.ID, near spot) (_ spot, found bool) {
+	i := int(near.run)
+	if i >= len(l.runs) || id > l.runs[i].bound || i > 0 && id <= l.runs[i-1].bound {
+		near = l.guess(id)
+	}
+	run := l.runs[near.run].entries
+	at := min(int(near.at), len(run))
+	if at < len(run) && run[at].id == id {
+		return spot{near.run, int32(at)}, true
+	}
+	for at+searchStride < len(run) && run[at+searchStride].id <= id {
+		at += searchStride
+	}
+	for at >= searchStride && run[at-searchStride].id >= id {
+		at -= searchStride
+	}
+	for at < len(run) && run[at].id < id {
+		at++
+	}
+	for at > 0 && run[at-1].id >= id {
+		at--
+	}
+	return spot{near.run, int32(at)}, at < len(run) && run[at].id == id
 }
 
+// mayHave is false for an ID that is above all entries.
+func (l *idList) mayHave(id unit.ID) bool { return id <= l.last && l.len > 0 }
+
+// get writes nothing, so that several goroutines may call it.
 func (l *idList) get(id unit.ID) (entry, bool) {
-	if id <= l.last {
-		run, _ := l.run(id)
-		if i, ok := search(*run, id); ok {
-			return (*run)[i], true
+	if l.mayHave(id) {
+		if s, found := l.locate(id, l.finger); found {
+			return l.runs[s.run].entries[s.at], true
 		}
 	}
 	return entry{}, false
 }
 
+// seek reports whether the list has an ID, and prepares for setting it.
+func (l *idList) seek(id unit.ID) (found bool) {
+	if l.mayHave(id) {
+		l.finger, found = l.locate(id, l.finger)
+	}
+	return found
+}
+
 // set writes an entry, making room if its ID is new.
 func (l *idList) set(e entry) {
 	l.own()
-	if e.id > l.last {
+	if e.id > l.last || len(l.runs) == 0 {
 		l.push(e)
 		return
 	}
-	run, place := l.run(e.id)
-	i, ok := search(*run, e.id)
-	if ok {
-		(*run)[i] = e
-		return
-	}
-	if len(*run) >= runLength {
-		// The later half keeps the room, since that is where the next IDs will go.
-		front := slices.Clone((*run)[:runLength/2])
-		*run = dropFront(*run, runLength/2)
-		l.older = slices.Insert(l.older, place, idRun{front[len(front)-1].id, front})
+	s, found := l.locate(e.id, l.finger)
+	l.finger = s
+	switch run := &l.runs[s.run]; {
+	case found:
+		run.own(0)
+		run.entries[s.at] = e
+	case len(run.entries) >= longestRun:
+		l.split(int(s.run))
 		l.set(e)
-		return
+	default:
+		run.own(1)
+		run.entries = run.entries[:len(run.entries)+1]
+		copy(run.entries[s.at+1:], run.entries[s.at:])
+		run.entries[s.at] = e
+		l.len++
 	}
-	*run = slices.Insert(withRoom(*run), i, e)
-	l.len++
 }
 
-// withRoom makes room for one more entry in a run that is not at its full length.
-func withRoom(run []entry) []entry {
-	if n := len(run); n == cap(run) {
-		return append(make([]entry, 0, min(n+n/2+8, runLength)), run...)
+// own makes a run safe to write, with room for so many more entries. A run that has to grow doubles.
+func (r *idRun) own(added int) {
+	if n := len(r.entries); n+added >= cap(r.entries) {
+		r.entries = append(make([]entry, 0, min(n+1+added*(n+2), longestRun+1)), r.entries...)
 	}
-	return run
+}
+
+// split cuts a run in two.
+func (l *idList) split(i int) {
+	entries := l.runs[i].entries
+	half := len(entries) / 2
+	l.runs[i].entries = entries[half:]
+	l.runs = slices.Insert(l.runs, i, idRun{entries[half-1].id, entries[:half:half]})
 }
 
 // push adds an entry above all others.
 func (l *idList) push(e entry) {
-	if len(l.tail) >= runLength {
-		l.older = append(l.older, idRun{l.last, l.tail})
-		l.tail = make([]entry, 0, runLength)
+	switch n := len(l.runs); {
+	case n == 0:
+		l.runs = []idRun{{bound: noBound}}
+	case len(l.runs[n-1].entries) >= appendedRun:
+		l.runs[n-1].bound = l.last
+		l.runs = append(l.runs, idRun{noBound, make([]entry, 0, appendedRun+1)})
 	}
-	l.tail, l.last = append(withRoom(l.tail), e), e.id
+	run := &l.runs[len(l.runs)-1]
+	run.own(1)
+	run.entries = append(run.entries, e)
+	l.last = e.id
 	l.len++
 }
 
 // delete removes an entry that is there.
 func (l *idList) delete(id unit.ID) {
 	l.own()
-	run, _ := l.run(id)
-	i, _ := search(*run, id)
-	*run = slices.Delete(*run, i, i+1)
+	l.seek(id)
+	run := &l.runs[l.finger.run]
+	run.own(0)
+	run.entries = slices.Delete(run.entries, int(l.finger.at), int(l.finger.at)+1)
 	l.len--
 }
 
-func (l *idList) all() iter.Seq[entry] {
+func (l *idList) all() iter.Seq[entry] { return l.from(spot{}) }
+
+// from yields the entries from a spot on. Meanwhile the caller may set those that it has been given, and no others.
+func (l *idList) from(s spot) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for i := 0; i <= len(l.older); i++ {
-			run := l.tail
-			if i < len(l.older) {
-				run = l.older[i].entries
-			}
-			for _, e := range run {
+		for i, at := int(s.run), s.at; i < len(l.runs); i, at = i+1, 0 {
+			for _, e := range l.runs[i].entries[at:] {
 				if !yield(e) {
 					return
 				}
@@ -168,58 +200,73 @@ func (l *idList) all() iter.Seq[entry] {
 	}
 }
 
+// start is the spot of the first entry at or above id.
+func (l *idList) start(id unit.ID) spot {
+	if !l.mayHave(id) {
+		return spot{run: int32(len(l.runs))}
+	}
+	s, _ := l.locate(id, l.guess(id))
+	return s
+}
+
 // countFrom counts the entries at or above id.
 func (l *idList) countFrom(id unit.ID) int {
-	run, place := l.run(id)
-	i, _ := search(*run, id)
-	n := len(l.tail) - i
-	for _, r := range l.older[place:] {
-		n += len(r.entries)
+	s := l.start(id)
+	n := -int(s.at)
+	for i := int(s.run); i < len(l.runs); i++ {
+		n += len(l.runs[i].entries)
 	}
 	return n
 }
 
 // compact forgets closed IDs below horizon. It is due again when the list has
-// grown by half, so its cost for each ID used is constant.
+// grown by a quarter, so its cost for each ID used is constant.
 func (l *idList) compact(horizon unit.ID) {
-	l.own()
-	runs := append(l.older, idRun{l.last, l.tail})
-	packed := runs[:0]
-	l.len = 0
-	for _, r := range runs {
-		r.entries = slices.DeleteFunc(r.entries, func(e entry) bool { return e.order == 0 && e.id < horizon })
-		l.len += len(r.entries)
-		if n := len(packed); n > 0 && len(packed[n-1].entries)+len(r.entries) <= runLength {
-			r.entries, packed = append(packed[n-1].entries, r.entries...), packed[:n-1]
-		}
-		packed = append(packed, r)
-	}
-	n := len(packed) - 1
-	l.tail, l.older, l.compactAt = packed[n].entries, packed[:n], l.len+l.len/2+8
-	clear(runs[n:])
-	if cap(l.tail) > 2*l.compactAt {
-		l.tail = slices.Clone(l.tail)
-	}
-}
-
-// lend returns a copy that shares the list's memory, and stays as it is until
-// released turns true.
-func (l *idList) lend(released *atomic.Bool) idList {
-	l.own() // it is lent to one checkpoint at a time
-	l.lent = released
-	return *l
-}
-
-// own makes the runs safe to write.
-func (l *idList) own() {
-	if l.lent == nil {
+	if len(l.runs) == 0 {
 		return
 	}
-	if !l.lent.Load() {
-		l.tail, l.older = slices.Clone(l.tail), slices.Clone(l.older)
-		for i := range l.older {
-			l.older[i].entries = slices.Clone(l.older[i].entries)
+	l.own()
+	old := l.runOf(horizon) + 1 // runs that may have such IDs
+	packed := l.runs[:0]
+	var room [longestRun]entry
+	kept := room[:0]
+	pack := func(bound unit.ID) {
+		packed = append(packed, idRun{bound, append(make([]entry, 0, len(kept)+1), kept...)})
+		kept = kept[:0]
+	}
+	for i, run := range l.runs[:old] {
+		l.prefetchRun(min(i+runsAhead, old-1))
+		for _, e := range run.entries {
+			if e.order == 0 && e.id < horizon {
+				l.len--
+				continue
+			}
+			if len(kept) == longestRun { // which takes more than one run, so no run is overwritten before it is read
+				pack(kept[len(kept)-1].id)
+			}
+			kept = append(kept, e)
+		}
+		if i == old-1 {
+			pack(run.bound)
 		}
 	}
-	l.lent = nil
+	packed = append(packed, l.runs[old:]...)
+	clear(l.runs[len(packed):])
+	l.runs, l.compactAt = packed, l.len+l.len/4+8
+}
+
+// lend returns the runs, which will stay as they are.
+func (l *idList) lend() []idRun {
+	l.isLent = true
+	return l.runs
+}
+
+// own makes the list of runs safe to write.
+func (l *idList) own() {
+	if l.isLent {
+		l.runs, l.isLent = slices.Clone(l.runs), false
+		for i := range l.runs {
+			l.runs[i].entries = slices.Clip(l.runs[i].entries)
+		}
+	}
 }

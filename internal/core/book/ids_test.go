@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -43,10 +42,10 @@ func TestIDListAgreesWithAMap(t *testing.T) {
 		if from := len(entries) / 3; list.len != len(entries) || list.countFrom(entries[from].id) != len(entries)-from {
 			t.Fatalf("step %d: the counts are wrong", step)
 		}
-		lent, lentEntries = list.lend(new(atomic.Bool)), entries
+		lent, lentEntries = idList{runs: list.lend()}, entries
 	}
-	if len(list.older) < 4 {
-		t.Errorf("only %d runs were tested", len(list.older)+1)
+	if len(list.runs) < 5 {
+		t.Errorf("only %d runs were tested", len(list.runs))
 	}
 }
 

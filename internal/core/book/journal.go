@@ -10,38 +10,24 @@ import (
 )
 
 // A journal records what has changed in a section since the last commit. A removed order
-// keeps its record until then, and an emptied level too, so an undo has only to
-// link them in again.
+// keeps its record and its place until then, so an undo has only to link it in again.
 type journal struct {
-	base    uint64 // changes[i] has the number base+i+1, among the section's changes that were not undone
-	changes []change
-	uses    []use
-	filed   int // how many of the changes the queues by expiry have followed
-	filings []filing
+	base       uint64 // changes[i] has the number base+i+1, among the section's changes that were not undone
+	changes    []change
+	uses       []use
+	ended      []garbage // the orders that the changes have removed
+	inBrackets []ref     // the changes' orders that are in brackets
 
-	// These are only room to work in.
-	additions []arrival
-	garbage   []garbage
+	held []garbage // of committed changes, and yet to be freed
 }
 
 // A change is what an account has to undo.
 type change struct {
 	left     unit.Lots // before the change; of an addition, after it
-	by       unit.Lots // what a reduction or a cut took off
 	previous uint64    // the number of the account's last change before this
-	evidence Evidence
 	order    ref
 	kind     changeKind
-	was      Visibility // before a marking
-}
-
-// A ladderChange is what a ladder has to undo.
-type ladderChange struct {
-	by      unit.Lots
-	order   ref
-	emptied ref // the level that a removal left empty
-	kind    changeKind
-	was     Visibility // before a marking
+	was      Visibility // before the change
 }
 
 type changeKind uint8
@@ -54,9 +40,28 @@ const (
 	removed
 )
 
+func (k changeKind) shrinks() bool { return k == reduced || k == cut }
+
+// sizes are the fields of an order that can change.
+type sizes struct {
+	size, left unit.Lots
+	visibility Visibility
+}
+
+func (r *record) sizes() sizes { return sizes{r.Size, r.Left, r.Visibility} }
+
+// sizesBefore gives an order's sizes before the change, from those after it.
+func (c *change) sizesBefore(after sizes) sizes {
+	before := sizes{after.size, c.left, c.was}
+	if c.kind == cut {
+		before.size += c.left - after.left
+	}
+	return before
+}
+
 type use struct {
 	id      unit.ID
-	account uint32
+	account accountIndex
 }
 
 // garbage is the storage of an order that is gone.
@@ -65,47 +70,51 @@ type garbage struct {
 	evidence Evidence
 }
 
-func (j *journal) log(a *Account, c change) {
-	c.previous = a.lastChange
-	j.changes = grow.Append(j.changes, c)
+// log notes a change to an order that has just been added, or else one that is about to be made.
+func (b *Book) log(a *Account, r ref, kind changeKind) {
+	j, rec := &b.sectionOf(a.index).journal, b.orders.at(r)
+	j.changes = grow.Append(j.changes, change{left: rec.Left, previous: a.lastChange, order: r, kind: kind, was: rec.Visibility})
 	a.lastChange = j.base + uint64(len(j.changes))
+	if kind == removed {
+		j.ended = grow.Append(j.ended, garbage{r, rec.evidence()})
+	}
+	if rec.labels.inBracket() {
+		j.inBrackets = append(j.inBrackets, r)
+	}
 }
 
-// A boundary is a place between two speculations. It has the length of every journal there.
+// A boundary is a place between two speculations. It has the length of every section's journal there.
+// A ladder keeps its own.
 type boundary struct {
 	head     head
 	sections [shard.Count]sectionLengths
-	ladders  []ladderLengths // missing means empty
 }
 
-type sectionLengths struct{ changes, uses, filings int }
-
-type ladderLengths struct{ changes, touches int }
-
-// on gives a ladder's lengths. A nil boundary stands for the last commit.
-func (e *boundary) on(d *ladder) ladderLengths {
-	if i := ladderIndex(d.market, d.kind); e != nil && i < len(e.ladders) {
-		return e.ladders[i]
-	}
-	return ladderLengths{}
-}
+type sectionLengths struct{ changes, uses, ended, inBrackets int }
 
 // boundary is the place after all changes so far.
 func (b *Book) boundary() *boundary {
-	b.FileExpiries() // and so link the postponed orders
-	e := &boundary{head: b.clone(), sections: b.sectionLengths(), ladders: make([]ladderLengths, len(b.ladders))}
-	for i, d := range b.ladders {
-		e.ladders[i] = ladderLengths{changes: len(d.changes), touches: len(d.touched)}
+	b.LinkPostponed()
+	for _, d := range b.ladders {
+		d.lower = len(d.changes)
 	}
-	return e
+	return &boundary{head: b.clone(), sections: b.sectionLengths()}
 }
 
 func (b *Book) sectionLengths() (lengths [shard.Count]sectionLengths) {
 	for i := range b.sections {
 		s := &b.sections[i]
-		lengths[i] = sectionLengths{changes: len(s.changes), uses: len(s.uses), filings: len(s.filings)}
+		lengths[i] = sectionLengths{len(s.changes), len(s.uses), len(s.ended), len(s.inBrackets)}
 	}
 	return lengths
+}
+
+// outstanding is how many changes to orders have yet to be committed.
+func (b *Book) outstanding() (changes int) {
+	for i := range b.sections {
+		changes += len(b.sections[i].changes)
+	}
+	return changes
 }
 
 // Stack starts a second speculation on top of the outstanding changes. If there
@@ -113,7 +122,6 @@ func (b *Book) sectionLengths() (lengths [shard.Count]sectionLengths) {
 func (b *Book) Stack() {
 	if b.lower == nil {
 		b.lower = b.boundary()
-		b.epoch++
 	} else {
 		b.undoTo(b.lower)
 	}
@@ -124,47 +132,49 @@ func (b *Book) Commit() {
 	end := b.lower
 	if end == nil {
 		end = b.boundary()
-		b.epoch++
 	}
 	b.lower = nil
 	b.committed = end.head
 	b.captures = slices.DeleteFunc(b.captures, (*Checkpoint).isReleased)
-	b.Crew.Each(shard.Count, func(i int) { b.commitSection(&b.sections[i], end.sections[i]) })
-	b.byLadder(
-		func(d *ladder) int { return end.on(d).changes },
-		func(d *ladder) { b.commitLadder(d, end.on(d)) },
-	)
+	const cheaper = 4 // than making the changes
+	b.crewFor(b.outstanding()/cheaper).Each(shard.Count+rackCount, func(i int) {
+		if i < shard.Count {
+			b.commitSection(&b.sections[i], end.sections[i])
+			return
+		}
+		for _, d := range b.racks[i-shard.Count].ladders {
+			d.changes, d.lower = dropFront(d.changes, d.lower), 0
+		}
+	})
 }
+
+// maxFreedAtOnce is how many orders a commit frees in a section beyond those that it has removed itself.
+// So no one block pays for all that were held while a checkpoint was written.
+const maxFreedAtOnce = 1 << 13
 
 // commitSection frees what committed changes have removed, unless a checkpoint may be reading it.
 func (b *Book) commitSection(s *section, end sectionLengths) {
-	for i := range s.changes[:end.changes] {
-		if c := &s.changes[i]; c.kind == removed {
-			s.held = grow.Append(s.held, garbage{c.order, c.evidence})
-		}
-	}
-	if len(b.captures) == 0 {
-		s.garbage, s.held = s.held, s.garbage // which is empty
-		b.freeGarbage(s)
+	b.closeEntries(s)
+	if ended := s.ended[:end.ended]; len(b.captures) > 0 {
+		s.held = append(s.held, ended...)
+	} else {
+		b.free(s, ended)
+		b.freeSomeHeld(s)
 	}
 	s.changes = dropFront(s.changes, end.changes)
 	s.uses = dropFront(s.uses, end.uses)
-	s.filings = dropFront(s.filings, end.filings)
-	s.filed -= end.changes
+	s.ended = dropFront(s.ended, end.ended)
+	s.inBrackets = dropFront(s.inBrackets, end.inBrackets)
 	s.base += uint64(end.changes)
 	s.tidy(&b.committed, s.base)
 }
 
-func (b *Book) commitLadder(d *ladder, end ladderLengths) {
-	var emptied []ref
-	for _, c := range d.changes[:end.changes] {
-		if c.emptied != 0 {
-			emptied = append(emptied, c.emptied)
-		}
+func (b *Book) freeSomeHeld(s *section) {
+	kept := max(len(s.held)-maxFreedAtOnce, 0)
+	b.free(s, s.held[kept:])
+	if s.held = s.held[:kept]; kept == 0 {
+		s.held = nil
 	}
-	b.freeLevels(emptied)
-	d.changes = dropFront(d.changes, end.changes)
-	d.touched = dropFront(d.touched, end.touches)
 }
 
 // dropFront keeps the slice's memory for reuse, unless it is long and now empty.
@@ -175,27 +185,20 @@ func dropFront[T any](s []T, n int) []T {
 	return s[:copy(s, s[n:])]
 }
 
-// freeGarbage gives a section's garbage back to the storage that all sections share.
-func (b *Book) freeGarbage(s *section) {
-	s.prefetchCommon(s.garbage)
-	for i := range s.garbage {
-		s.release(&s.garbage[i].evidence)
+// free gives some of a section's garbage back to the storage that all sections share.
+func (b *Book) free(s *section, freed []garbage) {
+	if len(freed) == 0 {
+		return
 	}
-	b.storageMu.Lock()
-	for _, g := range s.garbage {
-		b.orders.free(g.order)
-		g.evidence.free(&b.evidence)
+	for i := range freed {
+		s.prefetchUsers(freed[min(i+editsAhead, len(freed)-1)].evidence)
+		s.spareOrders.refs = append(s.spareOrders.refs, freed[i].order)
+		s.release(freed[i].evidence)
 	}
-	b.storageMu.Unlock()
-	s.garbage = grow.Reuse(s.garbage)
-}
-
-func (b *Book) freeLevels(levels []ref) {
 	b.storageMu.Lock()
 	defer b.storageMu.Unlock()
-	for _, l := range levels {
-		b.levels.free(l)
-	}
+	s.spareOrders.giveBack(&b.orders.freed)
+	s.giveBackRooms(&b.evidence)
 }
 
 // A Committed is an order as the last commit left it. Its Handle is good for
@@ -214,16 +217,18 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 	changed := b.committedSizes(a)
 	open := make([]Committed, 0, int(a.open)+len(changed))
 	list := func(r ref, was sizes) {
-		if rec := b.orders.at(r); rec.arrival <= b.committed.arrivals {
-			open = append(open, Committed{rec.Order, Handle(r)})
-			open[len(open)-1].Size = was.size
-			open[len(open)-1].Left = was.left
-			open[len(open)-1].Visibility = was.visibility
+		if b.orders.place(r).arrival <= b.committed.arrivals {
+			o := b.orders.at(r).Order
+			o.Size, o.Left, o.Visibility = was.size, was.left, was.visibility
+			open = append(open, Committed{o, Handle(r)})
 		}
 	}
-	for e := range a.ids.all() {
-		if _, since := changed[e.order]; e.order != 0 && !since {
-			list(e.order, b.orders.at(e.order).sizes())
+	for _, run := range a.ids.runs {
+		b.orders.prefetchOpen(run.entries)
+		for _, e := range run.entries {
+			if _, since := changed[e.order]; e.order != 0 && !since {
+				list(e.order, b.orders.at(e.order).sizes())
+			}
 		}
 	}
 	for r, was := range changed {
@@ -233,33 +238,18 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 	return open
 }
 
-// sizes are the fields of an order that can change.
-type sizes struct {
-	size, left unit.Lots
-	visibility Visibility
-}
-
-func (r *record) sizes() sizes { return sizes{r.Size, r.Left, r.Visibility} }
-
 // committedSizes returns the sizes at the last commit of each of the account's
 // orders that has changed since.
 func (b *Book) committedSizes(a *Account) map[ref]sizes {
 	committed := map[ref]sizes{}
-	s := b.sectionOf(a.slot)
+	s := b.sectionOf(a.index)
 	for n := a.lastChange; n > s.base; {
-		c := s.changes[n-s.base-1]
-		was, seen := committed[c.order]
+		c := &s.changes[n-s.base-1]
+		after, seen := committed[c.order]
 		if !seen {
-			was = b.orders.at(c.order).sizes()
+			after = b.orders.at(c.order).sizes()
 		}
-		was.left = c.left
-		if c.kind == cut {
-			was.size += c.by
-		}
-		if c.kind == marked {
-			was.visibility = c.was
-		}
-		committed[c.order] = was
+		committed[c.order] = c.sizesBefore(after)
 		n = c.previous
 	}
 	return committed

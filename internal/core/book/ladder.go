@@ -2,13 +2,8 @@ package book
 
 import (
 	"iter"
-	"math"
-	"slices"
-	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -32,336 +27,241 @@ func LadderOf(side unit.Side) Ladder { return Ladder(side) }
 // Waits reports whether the ladder's orders wait for something, and cannot yet trade.
 func (l Ladder) Waits() bool { return l >= Falling }
 
-// A level is the queue of orders at one price. Its size and its count leave out those that are dead or hidden.
-type level struct {
-	queue
-	size    unit.Lots
-	touched uint64 // the book's epoch when it last changed
-	orders  int32
+func (l Ladder) descends() bool { return l == Bids || l == Falling }
+
+// rank is that of a price, which must not be negative.
+func (l Ladder) rank(price unit.Ticks) rank {
+	if l.descends() {
+		return 1<<63 - rank(price)
+	}
+	return 1 + rank(price)
 }
 
-// A ladder holds levels that have orders. An emptied level leaves it at once,
-// so finding the best price never skips anything, but is freed only when that
-// is committed.
+// price reverses rank.
+func (l Ladder) price(r rank) unit.Ticks {
+	if l.descends() {
+		return unit.Ticks(1<<63 - r)
+	}
+	return unit.Ticks(r - 1)
+}
+
+// A ladderIndex numbers the ladders of all markets.
+type ladderIndex uint16
+
+func indexOf(market unit.Market, kind Ladder) ladderIndex {
+	return ladderIndex(market)*ladderIndex(ladderKinds) + ladderIndex(kind)
+}
+
+// A level is the queue of orders at one price, threaded through their places. Its size and its count leave out those
+// that are dead or hidden.
+type level struct {
+	size       unit.Lots
+	head, tail ref
+	orders     int32
+}
+
+// A ladder holds the levels that have orders. It never reads an order's record.
 type ladder struct {
+	lowest rank // of its levels, or noRank
+	backlog
+	orders int // in its levels
 	market unit.Market
 	kind   Ladder
-	orders int // in its levels
-	levels shelves
-	backlog
 
-	changes     []ladderChange // since the last commit, oldest first
-	touched     []touch        // likewise
-	leaving     []ref          // removed within ByShard
-	spareLevels []ref
+	levels table[level] // by rank
+	ranks  rankSet      // of the levels
 
-	_ shard.Padding
+	changes []ladderChange // since the last commit, oldest first
+	lower   int            // how many of them the first speculation made, if there is a second
 }
 
-// A touch notes a level's size before a speculation first changed it. A price
-// that is emptied and used again gets a new level, and so a second touch.
-type touch struct {
-	rank   unit.Ticks
-	before unit.Lots
-	level  ref
-	orders int32 // how many it had before
-}
-
-// rank maps a price to a key that sorts best first, and back.
-func (d *ladder) rank(price unit.Ticks) unit.Ticks {
-	if d.kind == Bids || d.kind == Falling {
-		return -price
+// findLadder returns nil for a ladder that has never had an order.
+func (b *Book) findLadder(market unit.Market, kind Ladder) *ladder {
+	if i := int(market)*int(ladderKinds) + int(kind); i < len(b.ladders) {
+		return b.ladders[i]
 	}
-	return price
-}
-
-func ladderIndex(market unit.Market, kind Ladder) int {
-	return int(market)*int(ladderKinds) + int(kind)
+	return nil
 }
 
 // ladder returns a ladder, making it if need be.
-func (b *Book) ladder(market unit.Market, kind Ladder) *ladder {
-	for len(b.ladders) <= ladderIndex(market, kind) {
-		n := len(b.ladders)
-		b.ladders = append(b.ladders, &ladder{market: unit.Market(n / int(ladderKinds)), kind: Ladder(n % int(ladderKinds))})
+func (b *Book) ladder(i ladderIndex) *ladder {
+	for n := ladderIndex(len(b.ladders)); n <= i; n++ {
+		d := &ladder{
+			lowest: noRank, backlog: emptyBacklog,
+			market: unit.Market(n / ladderIndex(ladderKinds)), kind: Ladder(n % ladderIndex(ladderKinds)),
+		}
+		b.ladders = append(b.ladders, d)
+		b.rackOf(n).ladders = append(b.rackOf(n).ladders, d)
 	}
-	return b.ladders[ladderIndex(market, kind)]
+	return b.ladders[i]
 }
 
-// enqueue puts an order at the back of its level. If that is new, room for it must have been reserved.
-func (b *Book) enqueue(d *ladder, n newcomer) {
-	slot := d.levels.make(n.rank)
-	if *slot == 0 {
-		*slot = b.newLevel(d)
-	}
-	rec := b.orders.at(n.order)
-	rec.level = *slot
-	rec.arrival = n.arrival
-	lots, count := rec.shown(n.left)
-	l := b.resize(d, n.rank, *slot, lots)
-	b.push(&l.queue, byPrice, n.order)
-	l.orders += count
-	d.orders++
-	d.changes = grow.Append(d.changes, ladderChange{kind: added, order: n.order})
+// A shift is what a change to one order does to its ladder.
+type shift struct {
+	rank   rank
+	lots   unit.Lots // by which the order was reduced or cut, or else all that is left of it
+	order  ref
+	ladder ladderIndex
+	kind   changeKind
+	sign   int8 // 1 if those lots enter the depth, -1 if they leave it, and otherwise 0
 }
 
-func (b *Book) newLevel(d *ladder) ref {
-	if len(d.spareLevels) == 0 {
-		b.storageMu.Lock()
-		d.spareLevels = b.levels.takeSpares(d.spareLevels)
-		b.storageMu.Unlock()
-		b.prefetchSpareLevels(d)
-	}
-	r := pop(&d.spareLevels)
-	*b.levels.at(r) = level{touched: b.epoch - 1}
-	return r
-}
+// sizeAdded is what the shift adds to the size of its level.
+func (s *shift) sizeAdded() unit.Lots { return s.lots * unit.Lots(s.sign) }
 
-// leave is dequeue, with a note for the undo.
-func (b *Book) leave(d *ladder, r ref) {
-	emptied := b.dequeue(d, r)
-	d.changes = grow.Append(d.changes, ladderChange{kind: removed, order: r, emptied: emptied})
-}
-
-// dequeue takes an order out of its level, and returns its level if that is now empty.
-func (b *Book) dequeue(d *ladder, r ref) (emptied ref) {
-	rec := b.orders.at(r)
-	lots, count := rec.shown(rec.Left)
-	l := b.resize(d, d.rank(rec.Price), rec.level, -lots)
-	b.unlink(&l.queue, byPrice, r)
-	l.orders -= count
-	d.orders--
-	if l.head != 0 {
+// ordersAdded is what it adds to that level's count of orders.
+func (s *shift) ordersAdded() int32 {
+	if s.kind.shrinks() {
 		return 0
 	}
-	d.levels.delete(d.rank(rec.Price))
-	return rec.level
+	return int32(s.sign)
 }
 
-// requeue reverses the latest dequeue not yet reversed.
-func (b *Book) requeue(d *ladder, r ref) {
-	rec := b.orders.at(r)
-	lots, count := rec.shown(rec.Left)
-	l := b.resize(d, d.rank(rec.Price), rec.level, lots)
-	l.orders += count
-	d.orders++
+// An edit is a shift that has yet to be made.
+type edit struct {
+	shift
+	number uint64 // the arrival number of an order that is added, or the identity of one that is removed
+}
+
+// A ladderChange is a shift that has been made.
+type ladderChange struct {
+	shift
+	sizeAfter unit.Lots // of its level
+}
+
+// apply makes an edit, and returns what that adds to the book's digest.
+func (b *Book) apply(e *edit) (digest uint64) {
+	d := b.ladders[e.ladder]
+	l := d.levelAt(e.rank)
+	switch e.kind {
+	case added:
+		*b.orders.place(e.order) = place{arrival: e.number, prev: l.tail}
+		b.link(d, l, e.order)
+	case removed:
+		digest -= mix(e.number, b.orders.place(e.order).arrival)
+		b.unlink(d, l, e.order)
+	}
+	l.size += e.sizeAdded()
+	l.orders += e.ordersAdded()
+	d.changes = grow.Append(d.changes, ladderChange{e.shift, l.size})
 	if l.head == 0 {
-		*d.levels.make(d.rank(rec.Price)) = rec.level
+		d.dropLevel(e.rank)
 	}
-	b.link(&l.queue, byPrice, r)
+	return digest
 }
 
-// resize adds to the size of a level, and returns the level.
-func (b *Book) resize(d *ladder, rank unit.Ticks, r ref, by unit.Lots) *level {
-	l := b.levels.at(r)
-	if l.touched != b.epoch {
-		l.touched = b.epoch
-		d.touched = grow.Append(d.touched, touch{rank: rank, before: l.size, orders: l.orders, level: r})
+// revert takes back the ladder's latest shift.
+func (b *Book) revert(d *ladder, s *shift) {
+	l := d.levelAt(s.rank)
+	switch s.kind {
+	case added:
+		b.unlink(d, l, s.order)
+	case removed:
+		b.link(d, l, s.order)
 	}
-	l.size += by
+	l.size -= s.sizeAdded()
+	l.orders -= s.ordersAdded()
+	if l.head == 0 {
+		d.dropLevel(s.rank)
+	}
+}
+
+// levelAt returns a level, making it if need be. The caller must leave an order in it, or drop it.
+func (d *ladder) levelAt(r rank) *level {
+	l := d.levels.insert(uint64(r))
+	if l.head == 0 {
+		d.ranks.add(r)
+		d.lowest = min(d.lowest, r)
+	}
 	return l
+}
+
+func (d *ladder) dropLevel(r rank) {
+	d.levels.delete(uint64(r))
+	d.ranks.remove(r)
+	if r == d.lowest {
+		d.lowest = d.ranks.next(r)
+	}
+}
+
+// link puts an order between the neighbours that its place names. Since unlink leaves those names alone, linking in
+// reverse order of unlinking restores a queue exactly (Knuth's dancing links).
+func (b *Book) link(d *ladder, l *level, r ref) {
+	at := b.orders.place(r)
+	b.setNext(l, at.prev, r)
+	b.setPrev(l, at.next, r)
+	d.orders++
+}
+
+func (b *Book) unlink(d *ladder, l *level, r ref) {
+	at := b.orders.place(r)
+	b.setNext(l, at.prev, at.next)
+	b.setPrev(l, at.next, at.prev)
+	d.orders--
+}
+
+func (b *Book) setNext(l *level, of, to ref) {
+	if of == 0 {
+		l.head = to
+	} else {
+		b.orders.place(of).next = to
+	}
+}
+
+func (b *Book) setPrev(l *level, of, to ref) {
+	if of == 0 {
+		l.tail = to
+	} else {
+		b.orders.place(of).prev = to
+	}
 }
 
 // Count is the number of orders on a ladder.
 func (b *Book) Count(market unit.Market, kind Ladder) int {
-	d := b.ladder(market, kind)
-	return d.orders + len(d.postponed)
+	if d := b.findLadder(market, kind); d != nil {
+		return d.orders + d.postponed
+	}
+	return 0
 }
 
 // BestPrice returns the price of the first order on a ladder, if there is one.
 func (b *Book) BestPrice(market unit.Market, kind Ladder) (unit.Ticks, bool) {
-	index := ladderIndex(market, kind)
-	if index >= len(b.ladders) {
+	d := b.findLadder(market, kind)
+	if d == nil || d.bestRank() == noRank {
 		return 0, false
 	}
-	d := b.ladders[index]
-	rank, found := d.bestRank()
-	return d.rank(rank), found
+	return kind.price(d.bestRank()), true
 }
 
-// Orders yields a ladder's orders in priority. The book must not change meanwhile.
+func (d *ladder) bestRank() rank { return min(d.lowest, d.bestPostponed) }
+
+// First returns the first order on a ladder that has any. Unlike Orders, it never has to link postponed ones.
+func (b *Book) First(market unit.Market, kind Ladder) Handle {
+	d := b.findLadder(market, kind)
+	if d.bestPostponed < d.lowest {
+		return Handle(d.firstPostponed)
+	}
+	return Handle(d.levels.find(uint64(d.lowest)).head)
+}
+
+// Orders yields a ladder's orders in priority. The book must not change meanwhile. A walk that goes far reads ahead.
 func (b *Book) Orders(market unit.Market, kind Ladder) iter.Seq[Handle] {
 	return func(yield func(Handle) bool) {
-		d := b.ladder(market, kind)
-		for rank, l := range d.levels.all() {
-			if d.hides(rank) {
-				break
-			}
-			if !b.yieldLevel(l, yield) {
-				return
-			}
-		}
-		if len(d.postponed) == 0 {
+		d := b.findLadder(market, kind)
+		if d == nil {
 			return
 		}
-		resumeAt := d.bestPostponed
-		b.linkPostponed(d)
-		for rank, l := range d.levels.all() {
-			if rank >= resumeAt && !b.yieldLevel(l, yield) {
-				return
+		passed, fetched := 0, levelsUnfetched
+		for r := d.bestRank(); r != noRank; r = min(d.ranks.next(r+1), d.bestPostponed) {
+			b.linkUpTo(d, r)
+			if passed++; passed > fetched {
+				fetched += b.prefetchLevels(d, r, fetched)
+			}
+			for o := d.levels.find(uint64(r)).head; o != 0; o = b.orders.place(o).next {
+				if !yield(Handle(o)) {
+					return
+				}
 			}
 		}
 	}
-}
-
-// yieldLevel reports false if yield does.
-func (b *Book) yieldLevel(l ref, yield func(Handle) bool) bool {
-	for r := b.levels.at(l).head; r != 0; r = b.orders.at(r).links[byPrice].next {
-		if !yield(Handle(r)) {
-			return false
-		}
-	}
-	return true
-}
-
-// SizeAt is the size that the depth has at one price, with all outstanding changes.
-func (b *Book) SizeAt(market unit.Market, side unit.Side, price unit.Ticks) unit.Lots {
-	b.LinkPostponed()
-	index := ladderIndex(market, LadderOf(side))
-	if index >= len(b.ladders) {
-		return 0
-	}
-	d := b.ladders[index]
-	slot := d.levels.slot(d.rank(price))
-	if slot == nil || *slot == 0 {
-		return 0
-	}
-	return b.levels.at(*slot).size
-}
-
-// Depth returns the best levels on one side of the committed book, at most limit.
-func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Level {
-	index := ladderIndex(market, LadderOf(side))
-	if index >= len(b.ladders) {
-		return nil
-	}
-	d := b.ladders[index]
-	var depth []block.Level
-	add := func(rank unit.Ticks, size unit.Lots, orders int32) {
-		if size != 0 && len(depth) < limit {
-			l := d.level(rank, size)
-			l.Orders = orders
-			depth = append(depth, l)
-		}
-	}
-	// Merge the levels that are as committed with the old sizes of the others.
-	moves := new(sorter).movesOf(d.touched)
-	for rank, r := range d.levels.all() {
-		if len(depth) >= limit {
-			break
-		}
-		moved := false
-		for ; len(moves) > 0 && moves[0].rank <= rank; moves = moves[1:] {
-			add(moves[0].rank, moves[0].before, moves[0].orders)
-			moved = moves[0].rank == rank
-		}
-		if !moved {
-			l := b.levels.at(r)
-			add(rank, l.size, l.orders)
-		}
-	}
-	for _, m := range moves {
-		add(m.rank, m.before, m.orders)
-	}
-	return depth
-}
-
-// A sorter is room in which to sort touches. What it returns lasts until its next use.
-type sorter struct{ from, to []touch }
-
-// movesOf returns one touch for each price, best first, with the size before its
-// first touch and the level of its last.
-func (s *sorter) movesOf(touched []touch) []touch {
-	all := s.byRank(touched)
-	moves := all[:0]
-	for _, t := range all {
-		if n := len(moves); n > 0 && moves[n-1].rank == t.rank {
-			moves[n-1].level = t.level
-		} else {
-			moves = append(moves, t)
-		}
-	}
-	return moves
-}
-
-// byRank returns the touches sorted by rank, and otherwise in the order they had.
-// It is a radix sort, since a block's prices differ in only two or three bytes.
-func (s *sorter) byRank(touched []touch) []touch {
-	lowest, highest := unit.Ticks(math.MaxInt64), unit.Ticks(math.MinInt64)
-	for _, t := range touched {
-		lowest, highest = min(lowest, t.rank), max(highest, t.rank)
-	}
-	s.from = append(s.from[:0], touched...)
-	s.to = slices.Grow(s.to[:0], len(touched))
-	from, to := s.from, s.to[:len(touched)]
-	for shift := 0; len(from) > 1 && uint64(highest-lowest)>>shift != 0; shift += 8 {
-		var next [256]int // where the next touch with each digit goes
-		for _, t := range from {
-			next[byte((t.rank-lowest)>>shift)]++
-		}
-		place := 0
-		for digit, count := range next {
-			next[digit], place = place, place+count
-		}
-		for _, t := range from {
-			digit := byte((t.rank - lowest) >> shift)
-			to[next[digit]] = t
-			next[digit]++
-		}
-		from, to = to, from
-	}
-	return from
-}
-
-// Changes lists the bids and asks whose size the newest speculation has changed,
-// by market, side and rising price. A size of zero means that the level is gone.
-func (b *Book) Changes() []block.Level {
-	b.LinkPostponed()
-	touches := func(d *ladder) int {
-		if d.kind.Waits() {
-			return 0
-		}
-		return len(d.touched) - b.lower.on(d).touches
-	}
-	total := 0
-	for _, d := range b.ladders {
-		total += touches(d)
-	}
-	// Each ladder fills its own stretch of one list, and the gaps are closed afterwards.
-	room := slices.Grow([]block.Level(nil), total)
-	stretches := make([][]block.Level, len(b.ladders))
-	start := 0
-	for i, d := range b.ladders {
-		stretches[i] = room[start:start]
-		start += touches(d)
-	}
-	b.byLadder(touches, func(d *ladder) {
-		i := ladderIndex(d.market, d.kind)
-		stretches[i] = b.changesOn(d, stretches[i])
-	})
-	for _, stretch := range stretches {
-		room = append(room, stretch...)
-	}
-	return room
-}
-
-var sorters = sync.Pool{New: func() any { return new(sorter) }}
-
-// changesOn is Changes for one ladder. It appends them to an empty list.
-func (b *Book) changesOn(d *ladder, changes []block.Level) []block.Level {
-	s := sorters.Get().(*sorter)
-	defer sorters.Put(s)
-	for _, m := range s.movesOf(d.touched[b.lower.on(d).touches:]) {
-		if size := b.levels.at(m.level).size; size != m.before {
-			changes = append(changes, d.level(m.rank, size))
-		}
-	}
-	if d.kind == Bids {
-		slices.Reverse(changes)
-	}
-	return changes
-}
-
-func (d *ladder) level(rank unit.Ticks, size unit.Lots) block.Level {
-	return block.Level{Market: d.market, Side: unit.Side(d.kind), Price: d.rank(rank), Size: size}
 }

@@ -3,7 +3,6 @@ package book
 import (
 	"encoding/binary"
 
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -28,7 +27,7 @@ func memoNote(a *Account, topic Topic, key unit.ID, value int64) note {
 
 // findMemo returns the note of a memo, or the zero note.
 func (b *Book) findMemo(a *Account, topic Topic, key unit.ID) (found note) {
-	notes := b.memos[a.slot%shard.Count].bySubject
+	notes := b.memos[a.index.shard()].bySubject
 	if notes.Len() == 0 {
 		return note{}
 	}

@@ -1,50 +1,111 @@
 package book
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A large book's time goes in waiting for memory: an action follows a handful of
 // references, each to a cold cache line, and each only when the last has arrived.
 // A processor can wait for a dozen lines at once if no load depends on another.
-// So the functions here take a few dozen actions one reference at a time, in
-// tight loops, and the actions then find their memory in the cache.
+// So each function here asks for one link of a chain, some actions ahead of its use.
 //
-// They change nothing but speed.
+// They change nothing but speed. Within ByShard, their accounts and orders must all be of the caller's shard.
 
-// Hint is an order that the caller expects to cancel soon. Any is safe.
+const (
+	ordersAhead     = 64 // how many orders are fetched together, where that is done in batches
+	editsAhead      = 16 // how far a loop over edits reads ahead
+	runsAhead       = 2  // and one over runs of IDs
+	levelsUnfetched = 3  // how many levels a walk passes before it reads ahead
+	maxLevelsAhead  = 32
+)
+
+// A Hint is an order that the caller expects to remove soon. Any is safe.
+// Call PrefetchEntry, then PrefetchOrder, and then Use, with other work in between.
 type Hint struct {
 	Account *Account
 	ID      unit.ID
 
-	run []entry
+	spot spot
 }
 
-// PrefetchCancels prepares for finding and removing orders. It uses hints as
-// scratch space. Within ByShard they must all be of the caller's shard.
-func (b *Book) PrefetchCancels(hints []Hint) {
-	prefetchEntries(hints)
-	for i := range hints {
-		h := &hints[i]
-		if at, ok := search(h.run, h.ID); ok && h.run[at].order != 0 {
-			prefetch.Of(b.orders.at(h.run[at].order))
-			prefetch.Line(b.slotOf(h.Account))
-			h.Account.prefetchTotal(h.run[at].market)
-		}
+// PrefetchEntry asks for the order's entry in its account's list.
+func (h *Hint) PrefetchEntry() {
+	if ids := &h.Account.ids; ids.mayHave(h.ID) {
+		h.spot = ids.guess(h.ID)
+		run, at := ids.runs[h.spot.run].entries, int(h.spot.at)
+		prefetch.Slice(run[max(at-searchStride-1, 0):min(at+searchStride+2, len(run))])
 	}
 }
 
-// slotOf is where an order's record leads to its account.
-func (b *Book) slotOf(a *Account) **Account { return &b.sectionOf(a.slot).slots[a.slot/shard.Count] }
+// PrefetchOrder asks for all else that removing the order reads of its shard. It returns the order's market.
+func (h *Hint) PrefetchOrder() (_ unit.Market, isOpen bool) {
+	a := h.Account
+	if !a.ids.mayHave(h.ID) {
+		return 0, false
+	}
+	if h.spot, isOpen = a.ids.locate(h.ID, h.spot); !isOpen {
+		return 0, false
+	}
+	e := &a.ids.runs[h.spot.run].entries[h.spot.at]
+	if e.order != 0 {
+		prefetch.Line(a.orders.at(e.order))
+		a.PrefetchTotal(e.market)
+	}
+	return e.market, e.order != 0
+}
 
-// PrefetchAccounts prepares for finding accounts. Within ByShard they must all be of the caller's shard.
+// Use spares the account's next search, if that is for the hint's order.
+func (h *Hint) Use() { h.Account.ids.finger = h.spot }
+
+// PrefetchCancels is PrefetchEntry and PrefetchOrder for a batch of hints, whose accounts may be cold too.
+func PrefetchCancels(hints []Hint) {
+	prefetchEntries(hints)
+	for i := range hints {
+		hints[i].PrefetchOrder()
+	}
+}
+
+func prefetchEntries(hints []Hint) {
+	for i := range hints {
+		prefetch.Of(hints[i].Account)
+	}
+	for i := range hints {
+		prefetch.Slice(lastOf(hints[i].Account.ids.runs, 4))
+	}
+	for i := range hints {
+		hints[i].PrefetchEntry()
+	}
+}
+
+// hintsOf appends a hint for each of some orders, and asks for their entries.
+func (b *Book) hintsOf(orders []ref, hints []Hint) []Hint {
+	for _, r := range orders {
+		b.prefetchRecord(r)
+	}
+	for _, r := range orders {
+		rec := b.orders.at(r)
+		hints = append(hints, Hint{Account: b.owner(rec.account), ID: rec.ID})
+	}
+	prefetchEntries(hints)
+	return hints
+}
+
+// PrefetchAccounts prepares for finding accounts.
 func (b *Book) PrefetchAccounts(addresses []unit.Address) {
 	for _, address := range addresses {
 		prefetch.Of(b.find(address))
+	}
+}
+
+// PrefetchRuns prepares for about so many searches among the account's IDs.
+func (a *Account) PrefetchRuns(searches int) { prefetch.Slice(lastOf(a.ids.runs, 2+4*searches)) }
+
+// PrefetchLastIDs follows PrefetchRuns, and prepares for using new IDs.
+func (a *Account) PrefetchLastIDs() {
+	if n := len(a.ids.runs); n > 0 {
+		last := a.ids.runs[n-1].entries
+		prefetch.Slice(lastOf(last[:min(len(last)+searchStride, cap(last))], 2*searchStride))
 	}
 }
 
@@ -54,217 +115,138 @@ func PrefetchOrders(accounts []*Account) {
 		prefetch.Of(a)
 	}
 	for _, a := range accounts {
-		prefetch.Slice(a.ids.tail)
+		a.PrefetchRuns(0)
+	}
+	for _, a := range accounts {
+		a.PrefetchLastIDs()
+	}
+}
+
+// lastOf is the last n items, or all if there are fewer.
+func lastOf[T any](items []T, n int) []T { return items[max(len(items)-n, 0):] }
+
+func (l *idList) prefetchRun(i int) { prefetch.Slice(l.runs[i].entries) }
+
+func (b *Book) prefetchRecord(r ref) { prefetch.Line(b.orders.at(r)) }
+
+// prefetchOpen prepares for reading the open orders among some entries.
+func (s *store) prefetchOpen(entries []entry) {
+	for _, e := range entries {
+		if e.order != 0 {
+			prefetch.Line(s.at(e.order))
+			prefetch.Line(s.place(e.order))
+		}
 	}
 }
 
 // prefetchOwners prepares for reading orders and their accounts.
 func (b *Book) prefetchOwners(orders []Handle) {
 	for _, h := range orders {
-		prefetch.Of(b.orders.at(ref(h)))
-	}
-	for _, h := range orders {
-		slot := b.orders.at(ref(h)).account
-		prefetch.Line(&b.sectionOf(slot).slots[slot/shard.Count])
+		b.prefetchRecord(ref(h))
 	}
 	for _, h := range orders {
 		prefetch.Of(b.owner(b.orders.at(ref(h)).account))
 	}
 }
 
-// prefetchEntries prepares for finding each hint's ID in its account's list, and sets its run.
-func prefetchEntries(hints []Hint) {
-	for i := range hints {
-		prefetch.Of(hints[i].Account)
+// prefetchEdits is called before the i-th of some edits is made, and prepares for later ones. i may be as low as -editsAhead.
+func (b *Book) prefetchEdits(edits []edit, i int) {
+	if far := i + editsAhead; far < len(edits) {
+		b.prefetchShift(&edits[far].shift)
 	}
-	for i := range hints {
-		ids := &hints[i].Account.ids
-		prefetch.Slice(lastOf(ids.older, recentRuns))
-		prefetch.Slice(lastOf(ids.tail, 1))
+	if near := i + editsAhead/2; near >= 0 && near < len(edits) {
+		b.prefetchNeighbours(&edits[near].shift)
 	}
-	for i := range hints {
-		run, _ := hints[i].Account.ids.run(hints[i].ID)
-		if hints[i].run = *run; len(*run) > 0 {
-			prefetch.Line(&(*run)[0])
-			prefetch.Slice(lastOf(*run, 1))
+}
+
+func (b *Book) prefetchShift(s *shift) {
+	d := b.ladders[s.ladder]
+	d.levels.prefetch(uint64(s.rank))
+	prefetch.Line(d.ranks.words.first(wordKey(0, uint64(s.rank))))
+	prefetch.Line(b.orders.place(s.order))
+}
+
+func (b *Book) prefetchNeighbours(s *shift) {
+	switch s.kind {
+	case added:
+		if l := b.ladders[s.ladder].levels.find(uint64(s.rank)); l != nil {
+			prefetch.Line(b.orders.place(l.tail))
 		}
-	}
-	for i := range hints {
-		if run := hints[i].run; len(run) > 0 {
-			at := guess(run, hints[i].ID)
-			prefetch.Slice(run[max(at-2*searchStride, 0):min(at+2*searchStride, len(run))])
-		}
+	case removed:
+		at := b.orders.place(s.order)
+		prefetch.Line(b.orders.place(at.prev))
+		prefetch.Line(b.orders.place(at.next))
 	}
 }
 
-// recentRuns is how many of an account's older runs have most of the orders that end.
-const recentRuns = 6
-
-// lastOf is the last n items, or all if there are fewer.
-func lastOf[T any](items []T, n int) []T { return items[max(len(items)-n, 0):] }
-
-// ordersAhead is how many orders are fetched together, before they join or leave their queues.
-const ordersAhead = 64
-
-// prefetchLeavers prepares for taking orders off a ladder.
-func (b *Book) prefetchLeavers(d *ladder, leavers []ref) {
-	b.prefetchRecords(leavers)
-	for _, r := range leavers {
-		rec := b.orders.at(r)
-		prefetch.Of(b.levels.at(rec.level))
-		b.prefetchNeighbours(rec, byPrice)
+// prefetchLevels prepares for reading the first orders of about so many levels, from a rank on. It returns how many.
+func (b *Book) prefetchLevels(d *ladder, first rank, levels int) int {
+	var room [maxLevelsAhead]rank
+	ranks := room[:0]
+	for r := first; r != noRank && len(ranks) < min(levels, len(room)); r = d.ranks.next(r + 1) {
+		d.levels.prefetch(uint64(r))
+		ranks = append(ranks, r)
 	}
-	for _, r := range leavers {
-		if rec := b.orders.at(r); rec.links[byPrice] == (links{}) {
-			prefetch.Of(d.levels.byKey[d.rank(rec.Price)>>shelfBits])
-		}
+	for _, r := range ranks {
+		head := d.levels.find(uint64(r)).head
+		b.prefetchRecord(head)
+		prefetch.Line(b.orders.place(head))
 	}
+	return len(ranks)
 }
 
-func (b *Book) prefetchRecords(orders []ref) {
-	for _, r := range orders {
-		prefetch.Of(b.orders.at(r))
-	}
-}
-
-// prefetchLevels prepares for putting orders on a ladder.
-func (b *Book) prefetchLevels(d *ladder, newcomers []newcomer) {
-	var room [ordersAhead]*ref
-	slots := room[:0]
-	for _, n := range newcomers {
-		prefetch.Of(b.orders.at(n.order))
-		if slot := d.levels.slot(n.rank); slot != nil {
-			prefetch.Line(slot)
-			slots = append(slots, slot)
-		}
-	}
-	for _, slot := range slots {
-		prefetch.Of(b.levels.at(*slot))
-	}
-	for _, slot := range slots {
-		if *slot != 0 {
-			prefetch.Line(&b.orders.at(b.levels.at(*slot).tail).links[byPrice])
-		}
-	}
-}
-
-// prefetchTails prepares for adding orders to their queues by expiry.
-func (b *Book) prefetchTails(s *section, additions []arrival) {
-	var room [ordersAhead]*queue
-	queues := room[:0]
-	for _, a := range additions {
-		if q := s.queues[b.orders.at(a.order).Expiry]; q != nil {
-			prefetch.Line(q)
-			queues = append(queues, q)
-		}
-	}
-	for _, q := range queues {
-		prefetch.Line(&b.orders.at(q.tail).links[byExpiry])
-	}
-}
-
-// prefetchExpiries prepares for taking orders out of their queues by expiry.
-func (b *Book) prefetchExpiries(removals []filing) {
-	for _, f := range removals {
-		prefetch.Line(&b.orders.at(f.order).links[byExpiry])
-	}
-	for _, f := range removals {
-		b.prefetchNeighbours(b.orders.at(f.order), byExpiry)
-	}
-}
-
-func (b *Book) prefetchNeighbours(rec *record, kind int) {
-	at := rec.links[kind]
-	prefetch.Line(&b.orders.at(at.prev).links[kind])
-	prefetch.Line(&b.orders.at(at.next).links[kind])
-}
-
-// PrefetchStaging prepares for using a new ID, and for staging an order in that market.
-func (a *Account) PrefetchStaging(market unit.Market) {
-	tail := a.ids.tail
-	prefetch.Slice(lastOf(tail[:min(len(tail)+1, cap(tail))], 2*searchStride))
-	a.prefetchTotal(market)
-}
-
-func (a *Account) prefetchTotal(market unit.Market) {
-	if i, found := a.totals.used.Find(market); found {
-		prefetch.Line(&a.totals.sides[i])
-	}
-}
+// PrefetchTotal prepares for staging an order in that market, or for calling Resting.
+func (a *Account) PrefetchTotal(market unit.Market) { prefetch.Line(a.totalIn(market)) }
 
 // PrefetchTotals prepares for calling Resting in every market.
 func (a *Account) PrefetchTotals() { prefetch.Slice(a.totals.sides) }
 
-// PrefetchEvidence prepares for reading the evidence of orders. Within ByShard they must all be
-// of the caller's shard.
+// PrefetchEvidence prepares for reading the evidence of orders.
 func (b *Book) PrefetchEvidence(orders []Handle) {
 	b.prefetchOwners(orders)
 	for _, h := range orders {
 		rec := b.orders.at(ref(h))
-		view := &b.sectionOf(rec.account).view
-		prefetch.Slice(rec.evidence.own.in(view))
-		if rec.evidence.common.length > 0 {
-			prefetch.Slice(rec.evidence.common.in(view))
-		}
+		rec.evidence().prefetch(&b.sectionOf(rec.account).view)
 	}
 }
 
-// prefetchSpareLevels prepares for making levels.
-func (b *Book) prefetchSpareLevels(d *ladder) {
-	for _, r := range d.spareLevels {
-		prefetch.Of(b.levels.at(r))
+func (s Evidence) prefetch(from *arena) {
+	prefetch.Slice(s.ownIn(from))
+	if s.common != 0 {
+		const usualLength = 160
+		c := from.from(s.common)
+		prefetch.Slice(c[:min(len(c), usualLength)])
 	}
 }
 
-// prefetchCommon prepares for releasing evidence.
-func (s *section) prefetchCommon(freed []garbage) {
-	for i := range freed {
-		if common := freed[i].evidence.common; common.length > 0 {
-			prefetch.Line(&common.in(&s.view)[0])
-		}
+// prefetchUsers prepares for releasing evidence.
+func (l *locker) prefetchUsers(e Evidence) {
+	if e.common != 0 {
+		prefetch.Line(commonString(l.view.from(e.common)).users())
 	}
 }
 
-// prefetchRooms prepares for storing strings of about that length.
-func (s *section) prefetchRooms(rooms []ref, length uint16) {
-	for _, r := range slices.Backward(rooms) { // The last is used first.
-		prefetch.Slice(s.view.bytes(r, length))
-	}
-}
-
-// PlanAccount adds to a plan what a new order in that market reads of its account.
+// PlanAccount adds to a plan what a change to an order in that market reads of its account.
 func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) {
-	prefetch.Add(plan, b.slotOf(a))
-	prefetch.Add(plan, a)
-	if i, found := a.totals.used.Find(market); found {
-		prefetch.Add(plan, &a.totals.sides[i])
-	}
+	prefetch.AddBetween(plan, a, &a.totals.used[market/64%unit.Market(len(a.totals.used))])
+	prefetch.Add(plan, a.totalIn(market))
 }
 
-// PlanLadder adds to a plan what a taker reads of a ladder before its first order.
+// PlanLadder adds to a plan what a taker reads of a ladder that has orders, before it comes to the first.
 func (b *Book) PlanLadder(plan *prefetch.Plan, market unit.Market, kind Ladder) {
-	d := b.ladder(market, kind)
+	d := b.findLadder(market, kind)
 	prefetch.Add(plan, d)
-	if rank, found := d.levels.first(); found {
-		prefetch.Add(plan, d.levels.byKey[rank>>shelfBits])
-	}
+	prefetch.Add(plan, d.ranks.words.first(wordKey(0, uint64(d.lowest))))
+	prefetch.AddSlice(plan, d.changes[len(d.changes):min(len(d.changes)+4, cap(d.changes))])
 }
 
-// PlanRemoval adds to a plan what filling or removing an order reads. Within ByShard it must be of the caller's shard.
+// PlanRemoval adds to a plan what filling or removing an order reads.
 func (b *Book) PlanRemoval(plan *prefetch.Plan, h Handle) {
 	rec := b.orders.at(ref(h))
-	a := b.owner(rec.account)
 	prefetch.Add(plan, rec)
-	b.PlanAccount(plan, a, rec.Market)
-	if rec.level != 0 {
-		prefetch.Add(plan, b.levels.at(rec.level))
+	prefetch.Add(plan, b.orders.place(ref(h)))
+	b.PlanAccount(plan, b.owner(rec.account), rec.Market)
+	if d := b.findLadder(rec.Market, rec.Ladder); d != nil {
+		prefetch.AddSlice(plan, d.levels.near(uint64(rec.Ladder.rank(rec.Price))))
 	}
-	prefetch.AddSlice(plan, lastOf(a.ids.older, recentRuns))
-	at, _ := a.ids.run(rec.ID)
-	run := *at
-	guessed := guess(run, rec.ID)
-	found, _ := search(run, rec.ID)
-	prefetch.Add(plan, &run[0])
-	prefetch.Add(plan, &run[len(run)-1])
-	prefetch.AddSlice(plan, run[max(min(guessed, found)-searchStride, 0):min(max(guessed, found)+searchStride+1, len(run))])
 }

@@ -41,19 +41,18 @@ func ComparePriority(x, y Queued) int {
 //
 // The book may change between two pieces. Every order that is committed throughout is then still in one of them.
 func (b *Book) NextInQueue(market unit.Market, side unit.Side, previous []Queued, limit int) []Queued {
-	index := ladderIndex(market, LadderOf(side))
-	if index >= len(b.ladders) {
+	d := b.findLadder(market, LadderOf(side))
+	if d == nil {
 		return nil
 	}
-	d := b.ladders[index]
 	committed := b.sizesBefore(d.changes)
-	isDue := func(rec *record) bool {
-		isListed := len(previous) > 0 && ComparePriority(rec.place(), previous[len(previous)-1]) <= 0
-		return rec.arrival <= b.committed.arrivals && !isListed
+	isDue := func(r ref) bool {
+		isListed := len(previous) > 0 && ComparePriority(b.standing(r), previous[len(previous)-1]) <= 0
+		return b.orders.place(r).arrival <= b.committed.arrivals && !isListed
 	}
 	var piece []Queued
 	b.walkAfter(d, previous, func(r ref) bool {
-		if isDue(b.orders.at(r)) {
+		if isDue(r) {
 			piece = append(piece, b.queued(r, committed))
 		}
 		return len(piece) < limit
@@ -65,8 +64,7 @@ func (b *Book) NextInQueue(market unit.Market, side unit.Side, previous []Queued
 		if c.kind != removed {
 			continue
 		}
-		rec := b.orders.at(c.order)
-		if isDue(rec) && (isLast || ComparePriority(rec.place(), piece[limit-1]) < 0) {
+		if isDue(c.order) && (isLast || ComparePriority(b.standing(c.order), piece[limit-1]) < 0) {
 			piece = append(piece, b.queued(c.order, committed))
 		}
 	}
@@ -76,16 +74,16 @@ func (b *Book) NextInQueue(market unit.Market, side unit.Side, previous []Queued
 
 // walkAfter visits a ladder's linked orders in priority. It passes over none that follows the previous piece.
 func (b *Book) walkAfter(d *ladder, previous []Queued, visit func(ref) bool) {
-	from, _ := d.levels.first()
+	from := d.lowest
 	if len(previous) > 0 {
-		from = d.rank(previous[len(previous)-1].Price)
+		from = d.kind.rank(previous[len(previous)-1].Price)
 	}
-	for rank, l := range d.levels.from(from) {
-		r := b.levels.at(l).head
-		if rank == from {
+	for at := d.ranks.next(from); at != noRank; at = d.ranks.next(at + 1) {
+		r := d.levels.find(uint64(at)).head
+		if at == from {
 			r = cmp.Or(b.lastSurvivor(previous), r) // one price may have a million orders
 		}
-		for ; r != 0; r = b.orders.at(r).links[byPrice].next {
+		for ; r != 0; r = b.orders.place(r).next {
 			if !visit(r) {
 				return
 			}
@@ -100,7 +98,7 @@ func (b *Book) lastSurvivor(piece []Queued) ref {
 			break
 		}
 		if a := b.find(q.Account); a != nil {
-			if h := a.Find(q.ID); h != 0 && b.orders.at(ref(h)).arrival == q.Arrival {
+			if h := a.Find(q.ID); h != 0 && b.orders.place(ref(h)).arrival == q.Arrival {
 				return ref(h)
 			}
 		}
@@ -115,8 +113,8 @@ func (b *Book) QueueChanges(markets []unit.Market) [][]Queued {
 	changed := make([][]Queued, len(markets))
 	b.Crew.Each(len(markets), func(i int) {
 		for _, kind := range []Ladder{Bids, Asks} {
-			if index := ladderIndex(markets[i], kind); index < len(b.ladders) {
-				changed[i] = b.appendQueueChanges(changed[i], b.ladders[index])
+			if d := b.findLadder(markets[i], kind); d != nil {
+				changed[i] = b.appendQueueChanges(changed[i], d)
 			}
 		}
 	})
@@ -126,7 +124,7 @@ func (b *Book) QueueChanges(markets []unit.Market) [][]Queued {
 func (b *Book) appendQueueChanges(changed []Queued, d *ladder) []Queued {
 	end := len(d.changes)
 	if b.lower != nil {
-		end = b.lower.on(d).changes
+		end = d.lower
 	}
 	atEnd := b.sizesBefore(d.changes[end:])
 	changed = slices.Grow(changed, end)
@@ -140,7 +138,7 @@ func (b *Book) appendQueueChanges(changed []Queued, d *ladder) []Queued {
 	return changed
 }
 
-// sizesBefore gives what was left of each order, and its visibility, before a ladder's latest changes altered those.
+// sizesBefore gives what was left of each order, and whether it was shown, before a ladder's latest changes altered those.
 func (b *Book) sizesBefore(latest []ladderChange) map[ref]sizes {
 	before := map[ref]sizes{}
 	for _, c := range slices.Backward(latest) {
@@ -151,18 +149,23 @@ func (b *Book) sizesBefore(latest []ladderChange) map[ref]sizes {
 		if !seen {
 			was = b.orders.at(c.order).sizes()
 		}
-		was.left += c.by
-		if c.kind == marked {
-			was.visibility = c.was
+		switch {
+		case c.kind.shrinks():
+			was.left += c.lots
+		case c.sign > 0:
+			was.visibility = Hidden
+		case c.sign < 0:
+			was.visibility = Shown
 		}
 		before[c.order] = was
 	}
 	return before
 }
 
-// place has only what ComparePriority reads.
-func (r *record) place() Queued {
-	return Queued{Side: unit.Side(r.Ladder), Price: r.Price, Arrival: r.arrival}
+// standing has only what ComparePriority reads.
+func (b *Book) standing(r ref) Queued {
+	rec := b.orders.at(r)
+	return Queued{Side: unit.Side(rec.Ladder), Price: rec.Price, Arrival: b.orders.place(r).arrival}
 }
 
 // queued describes an order, with its earlier sizes if those are given.
@@ -172,7 +175,7 @@ func (b *Book) queued(r ref, earlier map[ref]sizes) Queued {
 	if !hasChanged {
 		was = rec.sizes()
 	}
-	q := rec.place()
+	q := b.standing(r)
 	q.ID, q.Expiry, q.Tag = rec.ID, rec.Expiry, rec.Tag
 	q.Account = b.owner(rec.account).address
 	q.ClientID = b.ClientID(Handle(r))

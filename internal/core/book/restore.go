@@ -6,8 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -76,17 +74,15 @@ func RestoreDelta(base, r io.Reader, check OrderCheck) (*Book, error) {
 	b.horizon = decoder.head.horizon
 	b.history = decoder.head.history
 	b.Crew = restoringCrew
-	s.queueByPrice()
-	s.queueByExpiry()
+	b.queueRestored()
 	b.Commit()
 	return b, nil
 }
 
 // A restorer builds a book from frames that have been checked. No order can be queued until the last has been read.
 type restorer struct {
-	book     *Book
-	account  *Account               // being read
-	arrivals [shard.Count][]arrival // of the orders of each section
+	book    *Book
+	account *Account // being read
 }
 
 func (s *restorer) apply(f *frame) {
@@ -96,7 +92,6 @@ func (s *restorer) apply(f *frame) {
 	case usedFrame:
 		s.account.ids.set(entry{id: f.order.ID})
 	case orderFrame:
-		s.account.ids.set(entry{id: f.order.ID})
 		s.storeOrder(f)
 	case markFrame:
 		s.book.marks.set(f.note)
@@ -112,60 +107,19 @@ func (s *restorer) apply(f *frame) {
 func (s *restorer) storeOrder(f *frame) {
 	b, o := s.book, &f.order
 	kept := b.KeepInBracket(s.account, o.ClientID, o.Bracket, o.Evidence, f.ends)
-	stored := b.store(s.account, o.Order, kept)
-	rec := b.orders.at(stored)
-	rec.arrival = f.arrival
-	b.digest += mix(rec.identity(s.account), f.arrival)
-
-	section := shard.Of(s.account.address)
-	s.arrivals[section] = grow.Append(s.arrivals[section], arrival{f.arrival, stored})
-	d := b.ladder(o.Market, o.Ladder)
-	d.postponed = grow.Append(d.postponed, newcomer{rank: d.rank(o.Price), left: o.Left, arrival: f.arrival, order: stored})
+	staged := b.store(s.account, &o.Order, kept)
+	b.arriveAs(&staged, f.arrival)
 }
 
-// queueByPrice links every order to its level, ladder by ladder.
-func (s *restorer) queueByPrice() {
-	b := s.book
-	waiting := func(d *ladder) int { return len(d.postponed) }
-	b.byLadder(waiting, func(d *ladder) { slices.SortFunc(d.postponed, byPriority) })
-	levels := 0
-	for _, d := range b.ladders {
-		levels += countLevels(d.postponed) + sparesAtOnce
-	}
-	b.levels.reserve(levels)
-	b.byLadder(waiting, func(d *ladder) {
-		for _, n := range d.postponed {
-			b.enqueue(d, n)
-			d.changes = d.changes[:0] // There is nothing to undo.
-			d.touched = d.touched[:0]
-		}
-		d.postponed = nil
-	})
-}
-
-func byPriority(x, y newcomer) int {
-	if x.rank != y.rank {
-		return cmp.Compare(x.rank, y.rank)
-	}
-	return cmp.Compare(x.arrival, y.arrival)
-}
-
-func countLevels(sorted []newcomer) (levels int) {
-	for i := range sorted {
-		if i == 0 || sorted[i].rank != sorted[i-1].rank {
-			levels++
-		}
-	}
-	return levels
-}
-
-// queueByExpiry puts every order in the queue of its expiry height, section by section.
-func (s *restorer) queueByExpiry() {
-	b := s.book
-	b.Crew.Each(shard.Count, func(i int) {
-		slices.SortFunc(s.arrivals[i], byArrival)
-		for _, a := range s.arrivals[i] {
-			b.pushExpiry(&b.sections[i], a.order)
+// queueRestored links every order to its level. They have been listed by account, and not by arrival.
+func (b *Book) queueRestored() {
+	b.crewFor(b.postponed).Each(rackCount, func(i int) {
+		k := &b.racks[i]
+		slices.SortFunc(k.edits, func(x, y edit) int { return cmp.Compare(x.number, y.number) })
+		b.applyEdits(k)
+		for _, d := range k.ladders {
+			d.changes = nil // There is nothing to undo.
 		}
 	})
+	b.postponed = 0
 }

@@ -7,11 +7,10 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// One book stages its orders shard by shard, takes some back, and postpones those beyond a random
-// price. The other adds the same orders one by one. They must stay alike, and like the list.
+// One book stages its orders shard by shard, takes some back, and links only some of them
+// early. The other adds the same orders one by one. They must stay alike, and like the list.
 func TestStagingAndPostponingChangeNothing(t *testing.T) {
 	d := &driver{Rand: rand.New(rand.NewPCG(6, 1)), clock: 1000, accounts: inThreeShards}
 	b, plain := New(), New()
@@ -61,7 +60,9 @@ func (d *driver) stage(b *Book, others ...*Book) {
 		}
 	})
 	for i, o := range orders {
-		b.ExpectTakersUpTo(o.Market, o.Ladder, unit.Ticks(d.IntN(20)))
+		if d.IntN(10) == 0 {
+			b.linkUpTo(b.ladder(indexOf(o.Market, o.Ladder)), o.Ladder.rank(o.Price))
+		}
 		arrives := d.IntN(5) > 0
 		if arrives {
 			b.Arrive(&staged[i])

@@ -3,11 +3,9 @@ package book
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/tidwall/btree"
 
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -80,7 +78,7 @@ func (a *Account) tiedTo(to anchor) (orders []Handle) {
 // Bracket returns the bracket that an order was kept with, or zero.
 func (b *Book) Bracket(h Handle) unit.ID {
 	rec := b.orders.at(ref(h))
-	return rec.evidence.bracket(&b.sectionOf(rec.account).view)
+	return rec.evidence().bracket(&b.sectionOf(rec.account).view)
 }
 
 // A BracketSide is the part of one account's bracket that rests on one side of one market.
@@ -93,34 +91,30 @@ type BracketSide struct {
 
 // ChangedBrackets lists where the newest speculation has added, changed or removed a bid or an ask
 // of a bracket. It may list one place more than once.
-func (b *Book) ChangedBrackets() []BracketSide {
-	var changed [shard.Count][]BracketSide
-	b.Crew.Each(shard.Count, func(i int) {
-		changes := b.sections[i].changes
+func (b *Book) ChangedBrackets() (changed []BracketSide) {
+	for i := range b.sections {
+		orders := b.sections[i].inBrackets
 		if b.lower != nil {
-			changes = changes[b.lower.sections[i].changes:]
+			orders = orders[b.lower.sections[i].inBrackets:]
 		}
-		for j := range changes {
-			c := &changes[j]
-			if !c.evidence.inBracket() {
-				continue
-			}
-			if o, owner := b.Order(Handle(c.order)); !o.Ladder.Waits() {
-				changed[i] = append(changed[i], BracketSide{owner, b.Bracket(Handle(c.order)), o.Market, unit.Side(o.Ladder)})
+		for j, r := range orders {
+			b.prefetchRecord(orders[min(j+editsAhead, len(orders)-1)])
+			if o, owner := b.Order(Handle(r)); !o.Ladder.Waits() {
+				changed = append(changed, BracketSide{owner, b.Bracket(Handle(r)), o.Market, unit.Side(o.Ladder)})
 			}
 		}
-	})
-	return slices.Concat(changed[:]...)
+	}
+	return changed
 }
 
 func (s Evidence) bracket(from *arena) unit.ID {
-	if !s.inBracket() {
+	if !s.labels.inBracket() {
 		return 0
 	}
-	return unit.ID(binary.BigEndian.Uint64(s.own.in(from)[s.nameLen():]))
+	return unit.ID(binary.BigEndian.Uint64(s.ownIn(from)[s.labels.nameLen():]))
 }
 
-func (r *record) tied() bool { return r.TiedTo != NoPosition || r.evidence.inBracket() }
+func (r *record) tied() bool { return r.TiedTo != NoPosition || r.labels.inBracket() }
 
 // tiesOf lists an order's entries in its account's index.
 func (b *Book) tiesOf(r ref) (ties []tie) {
@@ -128,7 +122,7 @@ func (b *Book) tiesOf(r ref) (ties []tie) {
 	if rec.TiedTo != NoPosition {
 		ties = append(ties, tie{anchor{market: rec.Market, position: rec.TiedTo}, rec.ID})
 	}
-	if rec.evidence.inBracket() {
+	if rec.labels.inBracket() {
 		ties = append(ties, tie{anchor{bracket: b.Bracket(Handle(r))}, rec.ID})
 	}
 	return ties

@@ -22,10 +22,18 @@ type marketTotals struct {
 
 // Resting sums the account's orders on one side of a market. Those that wait are not in it.
 func (a *Account) Resting(market unit.Market, side unit.Side) Totals {
-	if i, found := a.totals.used.Find(market); found {
-		return a.totals.sides[i][side]
+	if sides := a.totalIn(market); sides != nil {
+		return sides[side]
 	}
 	return Totals{}
+}
+
+// totalIn returns nil if the account has had no order in that market.
+func (a *Account) totalIn(market unit.Market) *[2]Totals {
+	if i, found := a.totals.used.Find(market); found {
+		return &a.totals.sides[i]
+	}
+	return nil
 }
 
 // MarketsUsed yields, in order, some markets that include all in which the account has orders resting, with the Totals of each side.
@@ -39,8 +47,7 @@ func (a *Account) MarketsUsed() iter.Seq2[unit.Market, *[2]Totals] {
 	}
 }
 
-// tally adds lots of an order to its account's totals. It reads only the fields that
-// never change, since an undo restores sizes on other goroutines.
+// tally adds lots of an order to its account's totals.
 func (a *Account) tally(rec *record, lots unit.Lots) {
 	if rec.Ladder.Waits() {
 		return

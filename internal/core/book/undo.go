@@ -3,72 +3,62 @@ package book
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 )
 
 // Undo takes back all outstanding changes, if there are any.
 func (b *Book) Undo() {
+	if b.lower != nil {
+		b.lower = nil
+		for _, d := range b.ladders {
+			d.lower = 0
+		}
+	}
 	b.undoTo(&boundary{head: b.committed})
-	b.lower = nil
 }
 
-// undoTo goes back to a boundary. The ladders go first, since the sections free the records.
+// undoTo goes back to a boundary, and takes each ladder back to its lower. The ladders go first, since the sections free the orders.
 func (b *Book) undoTo(e *boundary) {
-	for _, d := range b.ladders {
-		d.postponed = d.postponed[:0]
-	}
-	b.byLadder(
-		func(d *ladder) int { return len(d.changes) - e.on(d).changes },
-		func(d *ladder) { b.undoLadder(d, e.on(d)) },
-	)
 	if e.sections != b.sectionLengths() {
-		b.Crew.Each(shard.Count, func(i int) { b.undoSection(&b.sections[i], e.sections[i]) })
+		changes := b.outstanding()
+		for i := range b.racks {
+			b.racks[i].edits = grow.Reuse(b.racks[i].edits)
+		}
+		b.postponed = 0
+		b.byLadder(changes, b.undoLadder)
+		b.crewFor(changes).Each(shard.Count, func(i int) { b.undoSection(&b.sections[i], e.sections[i]) })
 	}
-	b.epoch++
 	b.head = e.head.clone()
 }
 
-func (b *Book) undoLadder(d *ladder, to ladderLengths) {
-	var emptied []ref
-	for _, c := range slices.Backward(d.changes[to.changes:]) {
-		switch c.kind {
-		case added:
-			if level := b.dequeue(d, c.order); level != 0 {
-				emptied = append(emptied, level)
-			}
-		case reduced, cut:
-			rec := b.orders.at(c.order)
-			b.setLeft(d, c.order, rec.Left+c.by)
-			if c.kind == cut {
-				rec.Size += c.by
-			}
-		case marked:
-			b.showOrHide(d, b.setVisibility(c.order, c.was))
-		case removed:
-			b.requeue(d, c.order)
-		}
+func (b *Book) undoLadder(d *ladder) {
+	for i := len(d.changes) - 1; i >= d.lower; i-- {
+		b.prefetchShift(&d.changes[max(i-editsAhead, d.lower)].shift)
+		b.revert(d, &d.changes[i].shift)
 	}
-	d.changes = d.changes[:to.changes]
-	d.touched = d.touched[:to.touches]
-	b.freeLevels(emptied)
+	d.changes, d.backlog = d.changes[:d.lower], emptyBacklog
 }
 
 func (b *Book) undoSection(s *section, to sectionLengths) {
-	b.unfileExpiries(s, to)
-	for _, c := range slices.Backward(s.changes[to.changes:]) {
+	b.closeEntries(s)
+	s.ended = s.ended[:to.ended]
+	var unmade []garbage
+	for i := len(s.changes) - 1; i >= to.changes; i-- {
+		b.prefetchRecord(s.changes[max(i-editsAhead, to.changes)].order)
+		c := &s.changes[i]
 		rec := b.orders.at(c.order)
 		a := b.owner(rec.account)
 		a.lastChange = c.previous
 		switch c.kind {
 		case added:
-			b.detach(c.order)
-			a.tally(rec, -c.left)
-			s.garbage = append(s.garbage, garbage{c.order, c.evidence})
+			b.detach(a, c.order)
+			a.ids.set(entry{id: rec.ID})
+			unmade = grow.Append(unmade, garbage{c.order, rec.evidence()})
 		case removed:
-			b.attach(c.order)
-			a.tally(rec, c.left)
-		case reduced, cut:
-			a.tally(rec, c.by)
+			b.attach(a, c.order)
+		default:
+			b.setSizes(a, c.order, c.sizesBefore(rec.sizes()))
 		}
 	}
 	for _, u := range slices.Backward(s.uses[to.uses:]) {
@@ -76,5 +66,6 @@ func (b *Book) undoSection(s *section, to sectionLengths) {
 	}
 	s.changes = s.changes[:to.changes]
 	s.uses = s.uses[:to.uses]
-	b.freeGarbage(s)
+	s.inBrackets = s.inBrackets[:to.inBrackets]
+	b.free(s, unmade)
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -58,17 +57,6 @@ func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(mar
 
 // ordersAhead is by how many takers, and by how many makers of each ladder, the goroutine that trades reads ahead.
 const ordersAhead = 2
-
-// expectNoTakers has the ladders link only their best orders at once. The crew links the others before the forecast.
-func (r *forecaster) expectNoTakers() {
-	for market := range unit.Market(len(r.genesis.Markets)) {
-		for _, ladder := range []book.Ladder{book.Bids, book.Asks} {
-			if best, exists := r.book.BestPrice(market, ladder); exists {
-				r.book.ExpectTakersUpTo(market, ladder, best)
-			}
-		}
-	}
-}
 
 // fetchTakers has each desk list its accounts that are likely to take, and fetch their orders in the queue.
 func (r *forecaster) fetchTakers() {

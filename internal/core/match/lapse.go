@@ -35,7 +35,7 @@ func (m *Matcher) PassEmpty(height unit.Height) []block.Level {
 		m.lapses.accounts = map[unit.Address]bool{}
 		m.lapses.lots = lotsByLevel{}
 	}
-	for h := range m.book.Expiring(m.lapses.below, height+1) {
+	for _, h := range m.book.Expiring(m.lapses.below, height+1) {
 		_, owner := m.book.Order(h)
 		m.lapses.accounts[owner.Address()] = true
 	}
@@ -53,7 +53,7 @@ func (m *Matcher) PassEmpty(height unit.Height) []block.Level {
 // It also lists those levels in order, so that nothing depends on the order of a map.
 func expiringLots(b *book.Book, first, limit unit.Height) (levels []block.Level, lots lotsByLevel) {
 	lots = lotsByLevel{}
-	for h := range b.Expiring(max(first, b.MarkedBelow()), limit) {
+	for _, h := range b.Expiring(max(first, b.MarkedBelow()), limit) {
 		if o, _ := b.Order(h); o.Visibility == book.Shown && !o.Ladder.Waits() {
 			l := block.Level{Market: o.Market, Side: unit.Side(o.Ladder), Price: o.Price}
 			if _, isListed := lots[l]; !isListed {

@@ -113,10 +113,8 @@ func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Sid
 	if _, exists := r.book.BestPrice(market, ladder); !exists {
 		return
 	}
-	var last unit.Ticks // a taker looks at one order more than it takes
 	for h := range r.book.Orders(market, ladder) {
-		var left unit.Lots
-		last, left = r.book.Offer(h)
+		last, left := r.book.Offer(h)
 		if len(f.orders) == limit || wanted.lots <= 0 || !takerSide.Accepts(wanted.limit, last) {
 			break
 		}
@@ -126,7 +124,6 @@ func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Sid
 		f.orders, f.reach = append(f.orders, h), last
 	}
 	f.makers = make([]expectedMaker, len(f.orders))
-	r.book.ExpectTakersUpTo(market, ladder, last)
 	if len(f.orders) > 0 {
 		r.book.PlanLadder(&f.ladder, market, ladder)
 		r.draft.PlanMarket(&f.ladder, market)

@@ -139,13 +139,6 @@ func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	return r.finish()
 }
 
-// Tidy does the part of the last match that its Result does not depend on. The next Stack or Commit would
-// otherwise do that, while somebody waits. It changes nothing but speed.
-func (m *Matcher) Tidy() {
-	defer runtime.KeepAlive(m) // see package book
-	m.book.FileExpiries()
-}
-
 // Commit makes the oldest outstanding block final. One stacked on it stays outstanding.
 func (m *Matcher) Commit() {
 	m.book.Commit()

@@ -53,7 +53,6 @@ func (r *frame) needsItsPlacement(t *turn) bool {
 func (r *placer) place() {
 	r.queueTurns()
 	if !r.isProtocol1() {
-		r.forecaster.expectNoTakers()
 		r.placeMakers(postOnlyPass)
 		r.placeMakers(limitPass)
 		r.book.BeginTakers()

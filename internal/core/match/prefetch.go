@@ -121,7 +121,7 @@ func (r *frame) prefetchCancels(d *desk, envelopes []posting, senders []*trader)
 			}
 		}
 	}
-	r.book.PrefetchCancels(d.hints)
+	book.PrefetchCancels(d.hints)
 }
 
 // prefetchDrops looks over orders that are about to be dropped.
@@ -130,7 +130,7 @@ func (r *frame) prefetchDrops(d *desk, drops []drop) {
 	for _, o := range drops {
 		d.hints = append(d.hints, book.Hint{Account: o.trader.Account, ID: o.id})
 	}
-	r.book.PrefetchCancels(d.hints)
+	book.PrefetchCancels(d.hints)
 }
 
 // prefetchPlacements is called before the pre-trade check of the first of some orders. Each of the orders
@@ -152,7 +152,7 @@ func prefetchPlacements(placements []placement) {
 	}
 	if len(placements) > linkAhead {
 		p := &placements[linkAhead]
-		p.trader.PrefetchStaging(p.order.Market)
+		p.trader.PrefetchTotal(p.order.Market)
 		p.trader.funds.PrefetchAccount()
 	}
 	if len(placements) > 1 {
@@ -197,7 +197,7 @@ func (r *frame) prefetchPass(now pass, queue []queuedTurn) {
 		prefetch.Of(p.trader.funds)
 		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, ID: p.id})
 	}
-	r.book.PrefetchCancels(r.hints)
+	book.PrefetchCancels(r.hints)
 	for _, p := range placements {
 		p.trader.funds.PrefetchAccount()
 	}
@@ -243,7 +243,7 @@ func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 
 // prefetchExpected looks over the orders that a desk has just listed for the book and for the ledger.
 func (r *frame) prefetchExpected(d *desk) {
-	r.book.PrefetchCancels(d.hints)
+	book.PrefetchCancels(d.hints)
 	r.draft.PrefetchFills(d.expected)
 	clear(d.expected) // or the buffers would hold on to this block's draft
 }

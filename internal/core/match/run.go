@@ -1,6 +1,7 @@
 package match
 
 import (
+	"math"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
@@ -40,6 +41,7 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	draft := state.Begin(in.Height, in.Time, in.Cut)
 	draft.HashBook(m.hashBook)
 	m.book.Crew = m.crew(len(in.Envelopes))
+	m.book.LargestCrew = m.crew(math.MaxInt32)
 	m.book.EnterProtocol(state.ProtocolAt(in.Height))
 	if m.book.Horizon() == 0 { // Every block raises it, so this is the book's first.
 		armSwitches(m.book, state)

@@ -223,7 +223,7 @@ func (r *sweeper) markDead() {
 	}
 	r.book.MarkAllDead(dying)
 	if r.expiriesLeftOver {
-		r.book.MarkExpired(r.height+1, envelope.FirstDeadline, unit.Height(r.time+r.genesis.Rules.BlockInterval))
+		r.book.MarkExpired(r.height+1, unit.Height(r.time+r.genesis.Rules.BlockInterval))
 	}
 }
 
@@ -326,13 +326,13 @@ func (r *sweeper) sweepAccount(t *trader) {
 func (r *sweeper) listExpiries() {
 	room := r.room.expiries
 	list := func(first, limit unit.Height, note func(*desk, book.Handle)) {
-		for h := range r.book.Expiring(first, limit) {
+		for i, h := range r.book.Expiring(first, limit) {
 			if room == 0 {
 				r.expiriesLeftOver = true
 				return
 			}
 			room--
-			note(&r.desks[r.book.ShardOf(h)], h)
+			note(&r.desks[i], h)
 		}
 	}
 	expired := func(d *desk, h book.Handle) { d.expired = grow.Append(d.expired, h) }

@@ -328,7 +328,7 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 
 // clearDeadInFront removes the dead orders that a post-only order would cross, up to the first live one.
 func (r *walker) clearDeadInFront(o *envelope.Order) {
-	if !r.crosses(o.Market, o.Side, o.Price) {
+	if !r.crosses(o.Market, o.Side, o.Price) || !r.isOver(r.book.First(o.Market, book.LadderOf(o.Side.Opposite()))) {
 		return
 	}
 	r.steps = r.steps[:0]
@@ -347,4 +347,10 @@ func (r *walker) clearDeadInFront(o *envelope.Order) {
 	if len(r.steps) > 0 {
 		r.applySteps()
 	}
+}
+
+func (r *walker) isOver(h book.Handle) bool {
+	_, owner := r.book.Order(h)
+	_, isOver := r.sweeper.endOf(r.trader(owner.Address()), h)
+	return isOver
 }

@@ -46,6 +46,12 @@ type Plan struct {
 // Add puts all of *p in a plan.
 func Add[T any](plan *Plan, p *T) { plan.add(spanOf(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p))) }
 
+// AddBetween puts in a plan the start of *p, as far as the start of a part of it.
+func AddBetween[T, Part any](plan *Plan, p *T, last *Part) {
+	first := uintptr(unsafe.Pointer(p))
+	plan.add(spanOf(first, uintptr(unsafe.Pointer(last))-first+1))
+}
+
 // AddSlice puts in a plan what Slice would ask for.
 func AddSlice[T any](plan *Plan, s []T) {
 	plan.add(spanOf(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(s[0])))

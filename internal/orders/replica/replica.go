@@ -143,14 +143,7 @@ func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	return r.trials[len(r.trials)-1].Result, nil
 }
 
-// Tidy does the work that the last Try has left until its caller no longer waits. It changes nothing but speed.
-func (r *Replica) Tidy() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.matcher != nil {
-		r.matcher.Tidy()
-	}
-}
+
 
 // isTrying reports whether that trial is the match of in. After one parent, a
 // time and a cut fix all the rest.

@@ -163,7 +163,6 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	d.Lanes.Spread(head.State.Cut(), q.Cut)
 	d.noteWitnessed(matched.Header.Hash())
 	q.answer(matched, nil)
-	d.Replica.Tidy()
 	if took >= longMatch {
 		d.prepareNext(ctx, turns, voter.Head{Height: q.Height, State: matched.State})
 	}

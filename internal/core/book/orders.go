@@ -1,0 +1,149 @@
+package book
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/offheap"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+)
+
+// An order is stored in two parts, under one ref. Its record belongs to its account's shard, and its place to its
+// ladder. So a step that is split by shard and one that is split by ladder each wait for one cache line of it.
+
+// A ref names an order, or a string in the arena. The zero ref names nothing.
+type ref uint32
+
+// A record fills one cache line. From its commit until it is freed, only Size, Left, Visibility and isOpen
+// change: a checkpoint reads the rest without a lock.
+type record struct {
+	Order
+	account accountIndex
+
+	// These are its Evidence, laid out so as to leave room for isOpen.
+	own, common ref
+	ownLength   uint16
+	labels      labels
+
+	isOpen bool
+}
+
+func (r *record) evidence() Evidence { return Evidence{r.own, r.common, r.ownLength, r.labels} }
+
+// A place is where an order stands in the queue at its price.
+type place struct {
+	arrival    uint64 // or notArrived
+	prev, next ref
+}
+
+// notArrived is the arrival number of an order that is not yet linked to its level.
+const notArrived = math.MaxUint64
+
+// pageSize is the number of orders by which a store grows.
+const pageSize = 1 << 13
+
+// A store holds orders in pages that never move, so growing copies none and the garbage collector has nothing to scan.
+//
+// A view may be read from another goroutine while the store grows, as long as the orders that it reads are not freed.
+type store struct {
+	records  [][]record // not pointers to arrays, whose nil check would read a second cold line
+	places   [][]place
+	expiries []*expiryPage
+	last     ref   // the highest ref handed out so far
+	freed    []ref // reused newest first
+	pool     offheap.Pool
+}
+
+func (s *store) at(r ref) *record { return &s.records[r/pageSize][r%pageSize] }
+
+func (s *store) place(r ref) *place { return &s.places[r/pageSize][r%pageSize] }
+
+func (s *store) view() store { return store{records: s.records, places: s.places, pool: s.pool} }
+
+// reserve grows the store until it can hand out n more refs.
+func (s *store) reserve(n int) {
+	for highest := int(s.last) + n - len(s.freed); highest >= len(s.records)*pageSize; {
+		if highest > int(^ref(0)) {
+			panic("book: the store of orders is full")
+		}
+		s.records = append(s.records, offheap.Make[record](&s.pool, pageSize))
+		s.places = append(s.places, offheap.Make[place](&s.pool, pageSize))
+		s.expiries = append(s.expiries, new(expiryPage))
+	}
+}
+
+// alloc hands out a ref that has been reserved. Its record still holds whatever it held when it was freed.
+func (s *store) alloc() ref {
+	if len(s.freed) > 0 {
+		return pop(&s.freed)
+	}
+	s.last++
+	return s.last
+}
+
+// pop takes the last of some refs.
+func pop(refs *[]ref) ref {
+	last := len(*refs) - 1
+	r := (*refs)[last]
+	*refs = (*refs)[:last]
+	return r
+}
+
+// A stock is the free refs of one size that a section has taken from the storage that all sections share. It takes
+// many at a time, so that sections seldom meet at the lock, and knows which it will use next, so that it can ask for them.
+type stock struct {
+	refs  []ref // the last is used first
+	batch int   // how many it took last time: a quiet section takes few
+}
+
+const (
+	maxBatch   = 64
+	stockAhead = 4 // how many uses before its turn a ref's memory is asked for
+)
+
+func (s *stock) isLow() bool { return len(s.refs) <= stockAhead }
+
+// refill adds refs that will be used after those that it has. While alloc has any that were freed, it takes only those.
+func (s *stock) refill(freed int, alloc func() ref) {
+	s.batch = min(2*s.batch+stockAhead+1, maxBatch)
+	var room [maxBatch]ref
+	fresh := room[:min(s.batch, cmp.Or(freed, maxBatch))]
+	for i := range slices.Backward(fresh) {
+		fresh[i] = alloc()
+	}
+	s.refs = slices.Insert(s.refs, 0, fresh...)
+}
+
+// take returns the next ref of a stock that is not low, and the one that comes stockAhead later.
+func (s *stock) take() (next, later ref) {
+	next = pop(&s.refs)
+	return next, s.refs[len(s.refs)-stockAhead]
+}
+
+// giveBack moves all but one batch to a list of free refs.
+func (s *stock) giveBack(freed *[]ref) {
+	if len(s.refs) > maxBatch {
+		*freed = append(*freed, s.refs[maxBatch:]...)
+		s.refs = s.refs[:maxBatch]
+	}
+	if cap(s.refs) > maxFreedAtOnce {
+		s.refs = slices.Clone(s.refs)
+	}
+}
+
+func (b *Book) newRef(s *section) ref {
+	for s.spareOrders.isLow() {
+		if !b.sharded {
+			b.orders.reserve(maxBatch)
+		}
+		b.storageMu.Lock()
+		s.spareOrders.refill(len(b.orders.freed), b.orders.alloc)
+		b.storageMu.Unlock()
+	}
+	r, later := s.spareOrders.take()
+	prefetch.Line(b.orders.at(later))
+	prefetch.Line(b.orders.place(later))
+	prefetch.Line(b.orders.boundsOf(later))
+	return r
+}
