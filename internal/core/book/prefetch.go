@@ -129,6 +129,17 @@ func (l *idList) prefetchRun(i int) { prefetch.Slice(l.runs[i].entries) }
 
 func (b *Book) prefetchRecord(r ref) { prefetch.Line(b.orders.at(r)) }
 
+// PrefetchOrder prepares for reading an order.
+func (b *Book) PrefetchOrder(h Handle) { b.prefetchRecord(ref(h)) }
+
+// PrefetchFirst prepares for calling First.
+func (b *Book) PrefetchFirst(market unit.Market, kind Ladder) {
+	if d := b.findLadder(market, kind); d != nil {
+		d.levels.prefetch(uint64(d.lowest))
+		b.prefetchRecord(d.firstPostponed)
+	}
+}
+
 // prefetchOpen prepares for reading the open orders among some entries.
 func (s *store) prefetchOpen(entries []entry) {
 	for _, e := range entries {
@@ -240,12 +251,18 @@ func (b *Book) PlanLadder(plan *prefetch.Plan, market unit.Market, kind Ladder) 
 	prefetch.AddSlice(plan, d.changes[len(d.changes):min(len(d.changes)+4, cap(d.changes))])
 }
 
-// PlanRemoval adds to a plan what filling or removing an order reads.
-func (b *Book) PlanRemoval(plan *prefetch.Plan, h Handle) {
+// PlanOrder adds to a plan what a change to an order reads of its shard.
+func (b *Book) PlanOrder(plan *prefetch.Plan, h Handle) {
 	rec := b.orders.at(ref(h))
 	prefetch.Add(plan, rec)
-	prefetch.Add(plan, b.orders.place(ref(h)))
 	b.PlanAccount(plan, b.owner(rec.account), rec.Market)
+}
+
+// PlanRemoval adds to a plan what filling or removing an order reads.
+func (b *Book) PlanRemoval(plan *prefetch.Plan, h Handle) {
+	b.PlanOrder(plan, h)
+	rec := b.orders.at(ref(h))
+	prefetch.Add(plan, b.orders.place(ref(h)))
 	if d := b.findLadder(rec.Market, rec.Ladder); d != nil {
 		prefetch.AddSlice(plan, d.levels.near(uint64(rec.Ladder.rank(rec.Price))))
 	}

@@ -22,6 +22,19 @@ func Append[T any](s []T, item T) []T {
 	return append(s, item)
 }
 
+// Extend is Append for an item that the caller writes in place. It may hold anything until then.
+func Extend[T any](s *[]T) *T {
+	n := len(*s)
+	if n == cap(*s) {
+		*s = slices.Grow(*s, n+1)
+	}
+	if later := n + 2; later < cap(*s) {
+		prefetch.Of(&(*s)[:cap(*s)][later])
+	}
+	*s = (*s)[:n+1]
+	return &(*s)[n]
+}
+
 // bytesAhead is about how far on that room is.
 const bytesAhead = 128
 
@@ -35,6 +48,14 @@ func Reuse[T any](s []T) []T {
 		return nil
 	}
 	return s[:0]
+}
+
+// Resize is Reuse for a list whose length is known. The caller must write every item.
+func Resize[T any](s []T, n int) []T {
+	if n > cap(s) || cap(s) > max(maxReused, 4*n) {
+		return make([]T, n, n+n/4)
+	}
+	return s[:n]
 }
 
 // A Slab hands out items that are all dropped together, many to an allocation. The zero Slab is ready for use.

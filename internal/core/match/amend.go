@@ -168,15 +168,13 @@ func (r *frame) lowerSize(p *placement, size unit.Lots) {
 	}
 }
 
-// cutShrunk cuts the open orders that the block has shrunk. That changes ladders, so the desks cannot do it side by side.
-func (r *canceller) cutShrunk() {
-	for i := range r.desks {
-		for _, s := range r.desks[i].shrunk {
-			if h := s.trader.Find(s.id); h != 0 {
-				o, _ := r.book.Order(h)
-				if excess := o.Size - r.heldSize(s.trader, s.id, o.Size); excess > 0 {
-					r.book.Cut(h, excess)
-				}
+// cutShrunk cuts a desk's open orders that the block has shrunk.
+func (r *canceller) cutShrunk(d *desk) {
+	for _, s := range d.shrunk {
+		if h := s.trader.Find(s.id); h != 0 {
+			o, _ := r.book.Order(h)
+			if excess := o.Size - r.heldSize(s.trader, s.id, o.Size); excess > 0 {
+				r.book.Cut(h, excess)
 			}
 		}
 	}

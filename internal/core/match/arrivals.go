@@ -8,7 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// arrivals is an index of the orders in a desk's inbox.
+// arrivals is an index of the orders in the letters of the account at hand.
 type arrivals struct {
 	byID map[subject]inboxOrder
 	// byName has the highest ID under each client ID, of the orders that replace none and are in no bracket.
@@ -31,12 +31,12 @@ func (a inboxOrder) standsAlone() bool {
 	return !modifies && a.order.Replaces == 0 && a.order.Link == envelope.Unlinked
 }
 
-// arrivalsAt returns a desk's index. Few blocks need it, so it is built at the first question.
+// arrivalsAt returns a desk's index. Few accounts need it, so it is built at the first question.
 func (r *canceller) arrivalsAt(d *desk) *arrivals {
 	if d.arrivals == nil {
 		d.arrivals = &arrivals{byID: map[subject]inboxOrder{}, byName: map[naming]inboxOrder{}, waiting: map[subject][]placement{}}
-		for _, e := range d.inbox {
-			if sender := r.sender(e.Envelope); sender != nil && !e.CancelsOnly {
+		for _, e := range d.letters {
+			if sender := e.sender(); sender != nil && !e.CancelsOnly {
 				d.arrivals.add(sender, e.Envelope)
 			}
 		}

@@ -29,12 +29,6 @@ type reviewer struct {
 	protector *protector
 }
 
-// A cut takes lots off a reduce-only order, which keeps its place.
-type cut struct {
-	order book.Handle
-	lots  unit.Lots
-}
-
 // A lastChance is an order for which this block is the last.
 type lastChance struct {
 	trader *trader
@@ -70,11 +64,6 @@ func (r *reviewer) tidyAccounts() {
 		}
 	}
 	r.byShard(r.reviewAt)
-	for i := range r.desks { // a cut changes a ladder, which the shards have in common
-		for _, c := range r.desks[i].cuts {
-			r.book.Cut(c.order, c.lots)
-		}
-	}
 }
 
 // noteDeleveraged marks a desk's parties to the fills that no order was behind.
@@ -331,7 +320,7 @@ func (r *reviewer) fitSide(t *trader, market unit.Market, side unit.Side, held u
 		case held == 0:
 			r.end(t, h, block.Dropped, refusal.NothingToReduce)
 		case held < o.Left:
-			t.desk.cuts = append(t.desk.cuts, cut{h, o.Left - held})
+			r.book.Cut(h, o.Left-held)
 		}
 		held -= min(held, o.Left)
 	}

@@ -21,40 +21,53 @@ type canceller struct {
 	protector *protector
 }
 
-// cancelAt carries out the cancels in a desk's inbox, and lists its placements.
-func (r *canceller) cancelAt(d *desk) {
-	var unheeded []posting
-	for first := 0; first < len(d.inbox); first += envelopesAhead {
-		postings := d.inbox[first:min(first+envelopesAhead, len(d.inbox))]
-		var senders [envelopesAhead]*trader
-		r.prefetchSenders(d, d.inbox[first:])
-		for i, e := range postings {
-			senders[i] = r.sender(e.Envelope)
-		}
-		r.prefetchCancels(d, postings, senders[:])
-		for i, e := range postings {
-			if senders[i] == nil {
-				unheeded = append(unheeded, e)
-			} else if e = r.ids.noteRead(senders[i], e); !e.CancelsOnly {
-				r.noting(senders[i], e, r.cancelFrom)
-			}
+// The kinds of letter, in the order in which an account's are read.
+const (
+	wholeLetter = iota
+	cancelsOnlyLetter
+	unheededLetter // its signer may not trade for the account
+)
+
+// cancelFor carries out the cancels in one account's letters, which begin at that place in a desk's inbox,
+// and lists its placements.
+func (r *canceller) cancelFor(d *desk, first int, letters []letter) {
+	d.letters, d.arrivals = letters, nil
+	areAllWhole := true
+	for i := range letters {
+		d.readAhead(first + i)
+		t := letters[i].sender()
+		if t == nil {
+			areAllWhole = false
+		} else if e := r.ids.noteRead(t, letters[i].posting); e.CancelsOnly {
+			areAllWhole = false
+		} else {
+			d.reading = keyed(wholeLetter, e.position)
+			r.noting(t, e, r.cancelFrom)
 		}
 	}
-	// These come last, so that if another lane has carried the same envelope whole,
-	// its replacements find their old orders still open.
-	for _, e := range d.inbox {
-		if !e.CancelsOnly {
+	if !areAllWhole {
+		r.cancelLast(d, letters)
+	}
+}
+
+// cancelLast carries out the cancels of the envelopes that place nothing. They come last, so that if another lane
+// has carried the same envelope whole, its replacements find their old orders still open.
+func (r *canceller) cancelLast(d *desk, letters []letter) {
+	for _, e := range letters {
+		if t := e.sender(); t != nil && e.CancelsOnly {
+			d.reading = keyed(cancelsOnlyLetter, e.position)
+			r.noting(t, e.posting, r.cancelAlone)
+		}
+	}
+	for _, e := range letters {
+		if e.sender() != nil {
 			continue
 		}
-		if t := r.sender(e.Envelope); t != nil {
-			r.noting(t, e, r.cancelAlone)
-		}
-	}
-	for _, e := range unheeded {
+		d.reading = keyed(unheededLetter, e.position)
 		d.noteUnheeded(e.Envelope)
 		if t := r.formerSender(e.Envelope); t != nil {
 			r.switches.fireIfLapsed(t)
-			r.noting(t, r.ids.noteRead(t, e), r.cancelByLostKey)
+			r.noting(t, r.ids.noteRead(t, e.posting), r.cancelByLostKey)
 		}
 	}
 }
@@ -80,7 +93,7 @@ func (r *canceller) cancelFrom(t *trader, e posting) {
 		case a.Kind == envelope.Place && a.Order.Replaces != 0:
 			r.replaceInTurn(e.placement(t, i))
 		case a.Kind == envelope.Place:
-			t.desk.placements = grow.Append(t.desk.placements, e.placement(t, i))
+			e.putPlacement(grow.Extend(&t.desk.placements), t, i)
 		}
 	}
 }

@@ -105,42 +105,43 @@ const (
 	longEvidence       = 512
 )
 
-// An excerptReader decodes the evidence of resting orders, for one goroutine and one block.
+// An excerptReader decodes the evidence of resting orders, for one desk and one block.
 type excerptReader struct {
-	book     *book.Book
 	evidence []byte                       // of the last order read
 	requests map[string]*envelope.Excerpt // an order of each request that it remembers, by encoding
 }
 
-func newExcerptReader(b *book.Book) *excerptReader {
-	return &excerptReader{book: b, requests: map[string]*envelope.Excerpt{}}
+// excerptOf returns a resting order with its proof, in memory that lasts until the block's end.
+func (r *frame) excerptOf(h book.Handle) *envelope.Excerpt {
+	d := &r.desks[r.book.ShardOf(h)]
+	d.excerpts.evidence = r.book.AppendEvidence(d.excerpts.evidence[:0], h)
+	o, _ := r.book.Order(h)
+	return d.excerpts.decode(d.excerptRoom.New(), tagged(o.Tag))
 }
 
-// read returns a resting order with its proof, in memory that nothing will change.
-func (r *excerptReader) read(h book.Handle) *envelope.Excerpt {
-	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
+// decode makes x the excerpt of the last evidence, which is that of an order with those terms.
+func (r *excerptReader) decode(x *envelope.Excerpt, terms Terms) *envelope.Excerpt {
 	if len(r.evidence) < longEvidence {
-		return mustDecode(r.evidence)
+		return mustDecodeInto(x, r.evidence)
 	}
 	end := len(r.evidence) - 1 // where a request's order has its index, which fits one byte
-	if o, _ := r.book.Order(h); hasTrailer(tagged(o.Tag)) {
+	if hasTrailer(terms) {
 		end -= trailerBytes
 	}
 	if known := r.requests[string(r.evidence[:end])]; known != nil {
-		return new(known.Sibling(r.evidence[end]))
+		*x = known.Sibling(r.evidence[end])
+		return x
 	}
-	x := mustDecode(r.evidence)
-	if x.Request != nil && len(r.requests) < rememberedRequests {
-		r.requests[x.Request.Encoding()] = new(*x)
+	if mustDecodeInto(x, r.evidence); x.Request != nil && len(r.requests) < rememberedRequests {
+		if r.requests == nil {
+			r.requests = map[string]*envelope.Excerpt{}
+		}
+		r.requests[x.Request.Encoding()] = x
 	}
 	return x
 }
 
-// mustDecode reads evidence that this package encoded, or that Restore checked.
-func mustDecode(evidence []byte) *envelope.Excerpt {
-	return mustDecodeInto(new(envelope.Excerpt), evidence)
-}
-
+// mustDecodeInto reads evidence that this package encoded, or that Restore checked.
 func mustDecodeInto(x *envelope.Excerpt, evidence []byte) *envelope.Excerpt {
 	if err := readEvidence(wire.NewReader(evidence), x); err != nil {
 		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
@@ -152,8 +153,8 @@ func mustDecodeInto(x *envelope.Excerpt, evidence []byte) *envelope.Excerpt {
 func (r *frame) stage(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots, s *scratch) book.Staged {
 	t, o := p.trader, &p.order
 	x := p.excerpt(s)
-	s.evidence = appendEvidence(s.evidence[:0], &x)
-	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(&x, s.evidence))
+	s.evidence = appendEvidence(s.evidence[:0], x)
+	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(x, s.evidence))
 	return r.book.Stage(t.Account, book.Order{
 		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
 		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Visibility: p.visibility,

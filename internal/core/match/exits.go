@@ -125,7 +125,7 @@ func (r *exitKeeper) armExit(t *trader, h book.Handle) {
 // whole position is spared as long as some of the position is left for it to protect.
 func (r *exitKeeper) dropSiblings(t *trader, bracket unit.ID) {
 	for _, h := range t.InBracket(bracket) {
-		sibling := &r.excerpts.read(h).Action.Order
+		sibling := &r.excerptOf(h).Action.Order
 		if !sibling.ClosesWholePosition() || r.tradable(t, sibling, sibling.Size) == 0 {
 			r.end(t, h, block.Dropped, refusal.SiblingFilled)
 		}

@@ -1,6 +1,8 @@
 package match
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -73,11 +75,24 @@ func (r *switchKeeper) fireIfLapsed(t *trader) {
 
 // fireForSenders is fireIfDue for each account that has an envelope in a desk's inbox.
 func (r *switchKeeper) fireForSenders(d *desk, upTo unit.Time) {
-	for _, e := range d.inbox {
-		if t := r.sender(e.Envelope); t != nil {
-			r.fireIfDue(t, upTo)
+	var last *trader
+	for i := range d.inbox {
+		if e := &d.inbox[i]; e.owner != last && e.sender() != nil {
+			last = e.owner
+			r.fireIfDue(last, upTo)
 		}
 	}
+}
+
+// hasDueDeadline reports whether one of a trader's deadlines may yet fire in this block.
+func (r *switchKeeper) hasDueDeadline(t *trader) bool {
+	if _, _, soonest, exists := r.book.NextDeadline(t.desk.shard); !exists || soonest > r.time {
+		return false
+	}
+	return slices.ContainsFunc(deadlineScopes[:], func(scope book.Scope) bool {
+		deadline := r.book.Deadline(t.Account, scope)
+		return deadline != 0 && deadline <= r.time
+	})
 }
 
 // fireBeforeCancels keeps a renewal that comes too late from saving any order.

@@ -24,7 +24,8 @@ import (
 type forecaster struct {
 	*frame
 
-	lastForeseen uint64 // the arrival number of the last order that the forecasts could see
+	lastOld      uint64 // the arrival number of the last order from an earlier block
+	lastForeseen uint64 // and of the last that the forecasts could see
 }
 
 // A takerPlan is what one turn of the takers' pass will read.
@@ -40,6 +41,12 @@ type demand struct {
 	limit  unit.Ticks // the furthest price that any of them accepts
 }
 
+// A sidedDemand is a demand with its demandIndex.
+type sidedDemand struct {
+	demand
+	index int
+}
+
 // add counts more takers of that side. The lots stop growing long before they could overflow.
 func (d *demand) add(takerSide unit.Side, more demand) {
 	if more.takers == 0 {
@@ -52,7 +59,7 @@ func (d *demand) add(takerSide unit.Side, more demand) {
 	d.lots = min(d.lots+more.lots, envelope.WholePosition)
 }
 
-// demandIndex is where a desk keeps the demand of takers of that side.
+// demandIndex is the place of the forecast, and of the demand, for takers of that side.
 func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(market) + int(takerSide) }
 
 // ordersAhead is by how many takers, and by how many makers of each ladder, the goroutine that trades reads ahead.
@@ -60,29 +67,26 @@ const ordersAhead = 2
 
 // fetchTakers has each desk list its accounts that are likely to take, and fetch their orders in the queue.
 func (r *forecaster) fetchTakers() {
-	r.takerPlans = slices.Grow(grow.Reuse(r.takerPlans), len(r.queue))[:len(r.queue)]
+	r.takerPlans = grow.Resize(r.takerPlans, len(r.queue))
+	for i := range r.queue {
+		d := &r.desks[r.queue[i].desk]
+		d.queued = append(d.queued, uint32(i))
+	}
 	r.book.LinkPostponed() // while the shadow opens the block
 	r.draft.AwaitShadow()
 	r.byShard(r.fetchTakersAt)
 }
 
 func (r *forecaster) fetchTakersAt(d *desk) {
-	for i, q := range r.queue {
-		if int(q.desk) == d.shard {
-			r.takerPlans[i].Clear()
-			r.takerPlans[i].meets = nil
-		}
+	for _, i := range d.queued {
+		r.takerPlans[i].Clear()
+		r.takerPlans[i].meets = nil
 	}
 	for i, p := range r.queuedAt(d, r.needsItsPlacement) {
-		if !r.isLikelyToTake(&p.order) {
-			continue
+		if r.isLikelyToTake(&p.order) {
+			r.fetchTaker(i, p)
 		}
-		if t := p.trader; !t.takes {
-			t.takes = true
-			t.tradeShare.stake = stakeOf(t.funds.Equity())
-			d.takers = append(d.takers, t)
-		}
-		r.fetchTaker(i, p)
+		r.planTurn(i, p)
 	}
 	slices.SortFunc(d.takers, byAddress)
 	r.draft.TellShadow(d.shard)
@@ -91,19 +95,21 @@ func (r *forecaster) fetchTakersAt(d *desk) {
 // queuedAt yields the placements of some of a desk's turns, with their places in the queue. It reads ahead in them.
 func (r *forecaster) queuedAt(d *desk, wanted func(*turn) bool) iter.Seq2[int, *placement] {
 	return func(yield func(int, *placement) bool) {
-		var places []int
-		var placements []*placement
-		for i, q := range r.queue {
-			if int(q.desk) == d.shard && wanted(&d.turns[q.index]) {
-				places, placements = append(places, i), append(placements, &d.placements[d.turns[q.index].placement])
+		for some := range slices.Chunk(d.queued, placementsAhead) {
+			for _, i := range some {
+				prefetch.Of(&r.queue[i])
 			}
-		}
-		for i, p := range placements {
-			if i%placementsAhead == 0 {
-				r.prefetchNew(d, placements[i:])
+			places, placements := make([]int, 0, placementsAhead), make([]*placement, 0, placementsAhead)
+			for _, i := range some {
+				if t := &r.queue[i]; wanted(t) {
+					places, placements = append(places, int(i)), append(placements, r.placementOf(t))
+				}
 			}
-			if !yield(places[i], p) {
-				return
+			r.prefetchNew(d, placements)
+			for i, p := range placements {
+				if !yield(places[i], p) {
+					return
+				}
 			}
 		}
 	}
@@ -115,27 +121,39 @@ func (r *forecaster) isLikelyToTake(o *envelope.Order) bool {
 	return mayTake && (!o.TimeInForce.Rests() || r.crosses(o.Market, o.Side, o.Price))
 }
 
-// fetchTaker adds an order to the demand. One that its account cannot afford does not count, or anybody could inflate the forecast.
+// fetchTaker lists an order's account among the takers, and adds the order to the demand. One that its account cannot afford
+// does not count there, or anybody could inflate the forecast.
 func (r *forecaster) fetchTaker(i int, p *placement) {
 	t, o := p.trader, &p.order
+	if !t.takes {
+		t.takes = true
+		t.tradeShare.stake = stakeOf(t.funds.Equity())
+		t.desk.takers = append(t.desk.takers, t)
+	}
 	if r.draft.CheckOrder(t.funds, p.id, o) != refusal.None {
 		return
 	}
-	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price})
-	r.takerPlans[i].meets = &r.forecasts[demandIndex(o.Market, o.Side)]
-	r.fetchTurn(i, p)
+	wanted := sidedDemand{demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price}, demandIndex(o.Market, o.Side)}
+	t.desk.demands = append(t.desk.demands, wanted)
+	r.takerPlans[i].meets = &r.forecasts[wanted.index]
+	p.fetch()
 }
 
-// fetchTurn fetches the placement of the queue's i-th turn, and makes the plan for that turn.
-func (r *forecaster) fetchTurn(i int, p *placement) {
-	_, turn := r.turnOf(r.queue[i])
+// planTurn makes the plan for the queue's i-th turn, which is that placement's.
+func (r *forecaster) planTurn(i int, p *placement) {
 	t, plan := p.trader, &r.takerPlans[i].Plan
-	p.fetch()
 	prefetch.Add(plan, p)
-	prefetch.Add(plan, p.Envelope)
-	planTrade(plan, t, p.fetched)
-	if turn.approved() {
-		r.book.PlanRemoval(plan, turn.staged.Handle)
+	prefetch.AddBetween(plan, p.Envelope, &p.Nonce)
+	prefetch.Add(plan, &p.Actions)
+	prefetch.Add(plan, &p.Actions[max(p.index-1, 0)].Options)
+	if p.fetched.Excerpt != nil {
+		planTrade(plan, t, p.fetched)
+	} else {
+		prefetch.Add(plan, t)
+		prefetch.Add(plan, t.funds)
+	}
+	if turn := &r.queue[i]; turn.approved() {
+		r.book.PlanOrder(plan, turn.staged.Handle)
 	} else {
 		r.book.PlanAccount(plan, t.Account, p.order.Market)
 	}
@@ -145,7 +163,7 @@ func (r *forecaster) fetchTurn(i int, p *placement) {
 func (p *placement) fetch() {
 	d := p.trader.desk
 	x := d.excerptRoom.New()
-	*x = p.excerpt(&d.scratch)
+	*x = *p.excerpt(&d.scratch)
 	x.Path = append(d.pathRoom.Take(len(x.Path))[:0], x.Path...)
 	p.fetched = ledger.Order{Excerpt: x, Ticket: p.trader.funds.ExpectFill(p.id, p.order.Market)}
 }
@@ -175,8 +193,6 @@ func (r *forecaster) readAheadOfTurn(i int) {
 		}
 	}
 	if later := i + 2*ordersAhead + 1; later < len(r.takerPlans) {
-		_, turn := r.turnOf(r.queue[later])
-		prefetch.Of(turn)
 		prefetch.Of(&r.takerPlans[later])
 	}
 }

@@ -30,9 +30,9 @@ type frame struct {
 
 	inheritedDueTimes book.DueTimes // of the triggers that have replaced due ones in this block
 
-	crew     shard.Crew
-	crewFor  func(envelopes int) shard.Crew
-	excerpts *excerptReader
+	crew      shard.Crew
+	crewFor   func(envelopes int) shard.Crew
+	envelopes []*envelope.Envelope // the block's
 	*buffers
 }
 
@@ -45,8 +45,9 @@ type subject struct {
 // buffers are kept from block to block, to spare the garbage collector.
 type buffers struct {
 	desks      [shard.Count]desk
-	routes     []uint8      // the shard of each envelope
-	queue      []queuedTurn // in the block's order
+	routes     []uint8  // the shard of each envelope
+	leads      []uint32 // and its account's lead
+	queue      []turn   // in the block's order
 	steps      []step
 	takerPlans []takerPlan // of each turn in the takers' queue
 	forecasts  []forecast  // by demandIndex
@@ -60,45 +61,51 @@ type buffers struct {
 // A desk is a run's part for the accounts of one shard. An account's cancels and the pre-trade checks
 // of its orders depend on no other account, so the desks do them side by side; see byShard.
 type desk struct {
-	shard             int
-	inbox             []posting
-	traders           map[unit.Address]*trader
-	roster            []*trader            // in order of first mention, which no result depends on
-	overflow          map[subject]struct{} // IDs used beyond their account's message rate
-	replacing         map[subject]int      // the placements whose ID is used already, by index
-	lastNamed         map[naming]unit.ID   // the last of those to be listed under each client ID
-	excessNames       map[naming]unit.ID   // the cancels by client ID that have no room for a mark: see markExcessName
-	arrivals          *arrivals            // nil until arrivalsAt needs it
-	closing           map[holding]bool     // the positions for which an order has passed beyond the message rate
-	expired, expiring []book.Handle        // see listExpiries
-	placements        []placement
-	turns             []turn
-	turnsQueued       int
-	prechecked        bool
-	hasFarTarget      bool                  // see recordFarTargets
-	clearance         clearance             // the last that isClear has worked out
-	passedOver        marketSets            // where the present pass has left an order of each trader
-	rested            []uint32              // the approved placements that have come to rest, by index, in the order in which they did
-	demands           []demand              // by demandIndex
-	takers            []*trader             // those with a placement that is likely to trade, by address
-	lateMakers        map[book.Handle]maker // see fetchLateMakers
-	traderRoom        grow.Slab[trader]
-	excerptRoom       grow.Slab[envelope.Excerpt] // see forecast.go
-	pathRoom          grow.Slab[unit.Hash]        // likewise
-	nonces            []walletNonce               // for moveHorizons
-	unheeded          []*envelope.Envelope        // see Result.Unheeded
-	ranOnce           map[signedAction]bool       // the settings and noops that this block has carried out
-	reports           []report
-	ended             []ending
-	outcomes          int // in reports, and of approved orders
-	reported          int // traders with an outcome
+	shard                  int
+	dealt                  []keyedIndex // the positions of its envelopes, under their leads
+	inbox                  []letter     // see fillInbox
+	letters                []letter     // those of the account whose cancels are being carried out
+	cancelHints, nextHints []book.Hint  // see readAhead
+	traders                map[unit.Address]*trader
+	roster                 []*trader            // in order of first mention, which no result depends on
+	overflow               map[subject]struct{} // IDs used beyond their account's message rate
+	replacing              map[subject]int      // the placements whose ID is used already, by index
+	lastNamed              map[naming]unit.ID   // the last of those to be listed under each client ID
+	excessNames            map[naming]unit.ID   // the cancels by client ID that have no room for a mark: see markExcessName
+	arrivals               *arrivals            // nil until arrivalsAt needs it
+	closing                map[holding]bool     // the positions for which an order has passed beyond the message rate
+	expired, expiring      []book.Handle        // see listExpiries
+	placements             []placement
+	turns                  []turn
+	turnsInOrder           []keyedIndex          // their indexes, under their positions
+	queued                 []uint32              // the places of its turns in the takers' queue
+	unchecked              []span                // the placements of each account that must wait for its sweep
+	hasFarTarget           bool                  // see recordFarTargets
+	clearance              clearance             // the last that isClear has worked out
+	passedOver             marketSets            // where the present pass has left an order of each trader
+	rested                 []restedOrder         // the approved placements that have come to rest, in the order in which they did
+	demands                []sidedDemand         // of its takers
+	takers                 []*trader             // those with a placement that is likely to trade, by address
+	lateMakers             map[book.Handle]maker // see fetchLateMakers
+	foreseen               []foreseenMaker       // for fetchMakersAt
+	excerpts               excerptReader
+	traderRoom             grow.Slab[trader]
+	excerptRoom            grow.Slab[envelope.Excerpt] // see forecast.go
+	pathRoom               grow.Slab[unit.Hash]        // likewise
+	nonces                 []walletNonce               // for moveHorizons
+	unheeded               []unheeded                  // see Result.Unheeded
+	reading                keyedIndex                  // the position of the letter at hand, under its kind
+	ranOnce                map[signedAction]bool       // the settings and noops that this block has carried out
+	reports                []report
+	ended                  []ending
+	outcomes               int // in reports, and of approved orders
+	reported               int // traders with an outcome
 
 	replacedExits    []int         // the placements that are exits and replacements, by index
 	filledInBrackets []bracketNote // for settleExits
 	maybeOrphaned    []bracketNote // for dropOrphans
 	lastChances      []lastChance  // for expireLastChances
 	deleveraged      []*trader     // for noteDeleveraged
-	cuts             []cut         // for reviewAt
 	shrunk           []subject     // for cutShrunk
 
 	massCancels    []massCancel     // for countDead
@@ -124,11 +131,12 @@ type desk struct {
 // scratch is room for one goroutine, whose contents mean nothing between uses.
 type scratch struct {
 	evidence  []byte
-	path      []unit.Hash
+	excerpt   envelope.Excerpt
 	hints     []book.Hint
 	expected  []ledger.Expected
 	addresses []unit.Address
 	accounts  []*book.Account
+	sorter    sorter
 }
 
 func newBuffers() *buffers {
@@ -144,12 +152,8 @@ func newBuffers() *buffers {
 
 // fit sizes the buffers for so many markets.
 func (b *buffers) fit(markets int) {
-	if len(b.forecasts) == 2*markets {
-		return
-	}
-	b.forecasts = make([]forecast, 2*markets)
-	for i := range b.desks {
-		b.desks[i].demands = make([]demand, 2*markets)
+	if len(b.forecasts) != 2*markets {
+		b.forecasts = make([]forecast, 2*markets)
 	}
 }
 
@@ -160,7 +164,7 @@ func (d *desk) empty() {
 	clear(d.roster)
 	clear(d.nonces)
 	clear(d.placements)
-	clear(d.demands)
+	clear(d.cancelHints)
 	clear(d.lateMakers)
 	d.traderRoom.Reuse()
 	d.excerptRoom.Reuse()
@@ -169,10 +173,11 @@ func (d *desk) empty() {
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
+		dealt: grow.Reuse(d.dealt), cancelHints: grow.Reuse(d.cancelHints), turnsInOrder: d.turnsInOrder, queued: grow.Reuse(d.queued),
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested), nonces: grow.Reuse(d.nonces),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
-		demands: d.demands, lateMakers: d.lateMakers, scratch: d.scratch,
+		demands: grow.Reuse(d.demands), lateMakers: d.lateMakers, foreseen: grow.Reuse(d.foreseen), scratch: d.scratch,
 		traderRoom: d.traderRoom, excerptRoom: d.excerptRoom, pathRoom: d.pathRoom,
 	}
 }

@@ -130,13 +130,13 @@ func TestRememberedRequestsGiveEachOrderItsOwnExcerpt(t *testing.T) {
 		h := newHoard(t, 2, o)
 		r := h.begin(h.state, h.input())
 		for _, open := range h.book.OpenOrders(h.owner) {
-			got, want := r.excerpts.read(open.Handle), mustDecode(h.book.AppendEvidence(nil, open.Handle))
+			got, want := r.excerptOf(open.Handle), mustDecodeInto(new(envelope.Excerpt), h.book.AppendEvidence(nil, open.Handle))
 			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("order %d is read as %d", want.ID(), got.ID())
 			}
 		}
-		if len(r.excerpts.requests) != 2 {
-			t.Errorf("%d requests are remembered", len(r.excerpts.requests))
+		if len(r.desk(h.owner).excerpts.requests) != 2 {
+			t.Errorf("%d requests are remembered", len(r.desk(h.owner).excerpts.requests))
 		}
 	}
 }

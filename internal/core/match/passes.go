@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -36,13 +37,8 @@ func firstPassFor(o *envelope.Order) pass {
 	return takersPass
 }
 
-// A queuedTurn is a turn that has yet to be taken: its desk, and its index there.
-type queuedTurn struct{ desk, index uint32 }
-
-func (r *frame) turnOf(q queuedTurn) (*desk, *turn) {
-	d := &r.desks[q.desk]
-	return d, &d.turns[q.index]
-}
+// placementOf is the placement that has that turn.
+func (r *frame) placementOf(t *turn) *placement { return &r.desks[t.desk].placements[t.placement] }
 
 // needsItsPlacement is false if a turn would now only let an approved order arrive.
 func (r *frame) needsItsPlacement(t *turn) bool {
@@ -60,25 +56,52 @@ func (r *placer) place() {
 	r.forecaster.fetchTakers()
 	r.forecaster.fetchMakers()
 	r.reserveRoomForTakers()
-	for i, q := range r.queue {
+	for i := range r.queue {
 		r.forecaster.readAheadOfTurn(i)
-		r.takeTurn(q)
+		r.takeTurn(&r.queue[i])
 	}
 	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
 }
 
-// queueTurns merges the desks' turns into the block's order.
+// sortTurns lists a desk's turns in the block's order.
+func (d *desk) sortTurns() {
+	d.turnsInOrder = grow.Resize(d.turnsInOrder, len(d.turns))
+	for i := range d.turns {
+		d.turnsInOrder[i] = keyed(d.turns[i].position, i)
+	}
+	d.sorter.sort(d.turnsInOrder)
+}
+
+// queueTurns merges the desks' turns into the block's order. Each task does those of one stretch of envelopes.
 func (r *placer) queueTurns() {
-	r.queue = grow.Reuse(r.queue)
-	for position, i := range r.routes {
-		d := &r.desks[i]
-		if next := d.turnsQueued + turnsAhead; next < len(d.turns) {
-			prefetch.Slice(d.turns[next:min(next+2, len(d.turns))])
+	const envelopesPerTask = 2048
+	turns := 0
+	for i := range r.desks {
+		turns += len(r.desks[i].turns)
+	}
+	r.queue = grow.Resize(r.queue, turns)
+	r.crew.Each((len(r.routes)+envelopesPerTask-1)/envelopesPerTask, func(task int) {
+		r.queueStretch(task*envelopesPerTask, min((task+1)*envelopesPerTask, len(r.routes)))
+	})
+}
+
+func (r *placer) queueStretch(first, end int) {
+	var waiting [shard.Count][]keyedIndex
+	next := 0 // in the queue
+	for i := range r.desks {
+		earlier, _ := slices.BinarySearch(r.desks[i].turnsInOrder, keyed(uint32(first), 0))
+		waiting[i] = r.desks[i].turnsInOrder[earlier:]
+		next += earlier
+	}
+	for position := first; position < end; position++ {
+		i := r.routes[position]
+		turns, its := r.desks[i].turns, waiting[i]
+		for ; len(its) > 0 && its[0].key() == uint32(position); its = its[1:] {
+			prefetch.Of(&turns[its[min(turnsAhead, len(its)-1)].index()])
+			r.queue[next] = turns[its[0].index()]
+			next++
 		}
-		for d.turnsQueued < len(d.turns) && d.turns[d.turnsQueued].position == uint32(position) {
-			r.queue = grow.Append(r.queue, queuedTurn{desk: uint32(i), index: uint32(d.turnsQueued)})
-			d.turnsQueued++
-		}
+		waiting[i] = its
 	}
 }
 
@@ -89,16 +112,16 @@ func (r *placer) placeMakers(now pass) {
 		d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
 	}
 	left := r.queue[:0]
-	for i, q := range r.queue {
+	for i := range r.queue {
 		if i%passAhead == 0 {
 			r.prefetchPass(now, r.queue[i:min(i+passAhead, len(r.queue))])
 		}
-		d, t := r.turnOf(q)
-		if t.firstPass > now || d.followsPassedOverOrder(t) || r.isMarketableLimit(d, t) {
+		t := &r.queue[i]
+		if d := &r.desks[t.desk]; t.firstPass > now || d.followsPassedOverOrder(t) || r.isMarketableLimit(d, t) {
 			d.passedOver.add(t.trader, t.market)
-			left = append(left, q)
+			left = append(left, *t)
 		} else {
-			r.takeTurn(q)
+			r.takeTurn(t)
 		}
 	}
 	r.queue = left

@@ -2,7 +2,6 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/core/book"
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -50,35 +49,42 @@ type placement struct {
 	visibility book.Visibility // an order that was marked as dead stays so if it moves to another ladder
 }
 
-func (e posting) placement(t *trader, i int) placement {
-	p := placement{trader: t, posting: e, index: i, id: e.ID(i), order: e.Actions[i].Order, source: e.Fingerprint}
-	if e.extendedBy != nil {
-		p.order.Expiry = e.extendedBy.LatestExpiry(&e.Seal, &p.order)
-	}
+func (e posting) placement(t *trader, i int) (p placement) {
+	e.putPlacement(&p, t, i)
 	return p
 }
 
+// putPlacement is placement, and spares a copy.
+func (e posting) putPlacement(p *placement, t *trader, i int) {
+	*p = placement{}
+	p.trader, p.posting, p.index, p.id, p.order, p.source = t, e, i, e.ID(i), e.Actions[i].Order, e.Fingerprint
+	if e.extendedBy != nil {
+		p.order.Expiry = e.extendedBy.LatestExpiry(&e.Seal, &p.order)
+	}
+}
+
 // excerpt is the order with its proof, which lasts until the next use of s.
-func (p *placement) excerpt(s *scratch) envelope.Excerpt {
+func (p *placement) excerpt(s *scratch) *envelope.Excerpt {
 	if p.fired != nil {
-		return *p.fired
+		return p.fired
 	}
 	if p.fetched.Excerpt != nil {
-		return *p.fetched.Excerpt
+		return p.fetched.Excerpt
 	}
-	s.path = p.Tree.AppendPath(s.path[:0], p.index)
-	return envelope.Excerpt{Seal: p.Seal, Index: uint8(p.index), Action: p.Actions[p.index], Path: s.path}
+	x := &s.excerpt
+	x.Seal, x.Index, x.Action = p.Seal, uint8(p.index), p.Actions[p.index]
+	x.Path = p.Tree.AppendPath(x.Path[:0], p.index)
+	return x
 }
 
 // takeTurn lets one placement meet the book.
-func (r *placer) takeTurn(q queuedTurn) {
-	d, t := r.turnOf(q)
-	staged := &t.staged
+func (r *placer) takeTurn(t *turn) {
+	d, staged := &r.desks[t.desk], &t.staged
 	p := &d.placements[t.placement]
 	wasPulled := r.protector.wasPulled(p)
 	if t.approved() && !wasPulled && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
 		r.book.Arrive(staged)
-		d.rested = grow.Append(d.rested, t.placement)
+		d.rested = append(d.rested, restedOrder{t.placement, t.trader})
 		return
 	}
 	if t.approved() { // it was approved only to rest, so it starts again like any other
@@ -214,7 +220,7 @@ func statusOn(ladder book.Ladder) block.Status {
 // the order before it is added again.
 func (r *placer) recall(h book.Handle) *placement {
 	o, _ := r.book.Order(h)
-	x := r.excerpts.read(h)
+	x := r.excerptOf(h)
 	p := &placement{trader: r.trader(x.Account), id: x.ID(), order: x.Action.Order, fired: x, filled: o.Filled(), visibility: o.Visibility}
 	p.order.Link = tagged(o.Tag).Link
 	p.bracket = r.book.Bracket(h)

@@ -31,32 +31,55 @@ type turn struct {
 	trader    uint32      // its owner's number there
 	market    unit.Market
 	firstPass pass
+	desk      uint8
 }
 
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
 
-// precheckUnlessSweeping is precheckAt straight after a desk's cancels, while its accounts and envelopes are
-// still in the cache. A desk with dead orders must wait until the block has chosen which to sweep.
-func (r *prechecker) precheckUnlessSweeping(d *desk) {
-	if len(d.sweeping) == 0 && len(d.carried) == 0 {
-		r.precheckAt(d)
+// A span is some neighbours in a list.
+type span struct{ first, end int }
+
+// readInbox carries out a desk's cancels, account by account. It checks each account's placements straight after,
+// while its envelopes are still in the cache. One that may have dead orders must wait until the block has chosen which to sweep.
+func (r *prechecker) readInbox(d *desk) {
+	d.beginReading()
+	for first := 0; first < len(d.inbox); {
+		t := d.inbox[first].owner
+		letters := d.inbox[first:][:leadingRun(d.inbox[first:], func(l *letter) bool { return l.owner == t })]
+		listed, massCancels := len(d.placements), len(d.massCancels)
+		r.cancels.cancelFor(d, first, letters)
+		first += len(letters)
+
+		switch its := (span{listed, len(d.placements)}); {
+		case its.first == its.end:
+		case t.sweep != nil || len(d.massCancels) > massCancels || r.cancels.switches.hasDueDeadline(t):
+			d.unchecked = append(d.unchecked, its)
+		default:
+			r.precheckAll(d, its, its.end-its.first <= warmPlacements)
+		}
 	}
 }
 
-// precheckAt checks a desk's placements, and lists the turns of those that are to meet the book.
-// It does nothing the second time.
-func (r *prechecker) precheckAt(d *desk) {
-	if d.prechecked {
-		return
+// precheckTheRest checks the placements that readInbox has left.
+func (r *prechecker) precheckTheRest(d *desk) {
+	for _, its := range d.unchecked {
+		r.precheckAll(d, its, false)
 	}
-	d.prechecked = true
-	for i := range d.placements {
+}
+
+// precheckAll checks all of one account's placements, and lists the turns of those that are to meet the book.
+func (r *prechecker) precheckAll(d *desk, its span, areInCache bool) {
+	t, weight := d.placements[its.first].trader, 0
+	for i := its.first; i < its.end; i++ {
 		if p := &d.placements[i]; !p.concluded {
-			p.trader.placing += uint32(p.weight())
+			weight += p.weight()
 		}
 	}
-	for i := range d.placements {
-		prefetchPlacements(d.placements[i:])
+	t.roomForAll = r.placesOf(t)+weight <= t.funds.MaxOpenOrders()
+	for i := its.first; i < its.end; i++ {
+		if !areInCache {
+			prefetchPlacements(d.placements[i:])
+		}
 		r.precheck(&d.placements[i], uint32(i))
 	}
 }
@@ -66,10 +89,6 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 		return
 	}
 	t := p.trader
-	if t.placing > 0 { // this is the first of them
-		t.roomForAll = r.placesOf(t)+int(t.placing) <= t.funds.MaxOpenOrders()
-		t.placing = 0
-	}
 	r.useID(p)
 	if !p.concluded {
 		r.shrinkOnArrival(p)
@@ -77,7 +96,10 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 	if p.concluded || p.replacesExit {
 		return
 	}
-	next := turn{position: uint32(p.position), placement: index, trader: t.number, market: p.order.Market, firstPass: firstPassFor(&p.order)}
+	next := turn{
+		position: uint32(p.position), placement: index, trader: t.number,
+		market: p.order.Market, firstPass: firstPassFor(&p.order), desk: uint8(t.desk.shard),
+	}
 	if r.mayApprove(p) {
 		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
 		t.hasApproved = true

@@ -12,11 +12,15 @@ import (
 // their cache misses overlap; see book.Hint. Nothing here changes a result.
 const (
 	envelopesAhead  = 32
+	accountsAhead   = 32
 	placementsAhead = 48
 	dropsAhead      = 64
 	passAhead       = 512
 	linkAhead       = 2
-	turnsAhead      = 6
+	turnsAhead      = 3
+
+	// warmPlacements is how many of one account's are still in the cache after its cancels.
+	warmPlacements = 512
 )
 
 // prefetchRouting is called before the first of some envelopes is routed, and prepares for later ones.
@@ -27,27 +31,103 @@ func prefetchRouting(envelopes []*envelope.Envelope) {
 	}
 }
 
-// prefetchSenders looks over the first of some envelopes, whose senders are about to be found. It also asks for the next ones.
-func (r *frame) prefetchSenders(d *desk, envelopes []posting) {
-	envelopes, next := envelopes[:min(len(envelopes), envelopesAhead)], envelopes[min(len(envelopes), envelopesAhead):]
-	var known [envelopesAhead]*trader
-	d.addresses = d.addresses[:0]
-	for i, e := range envelopes {
-		prefetch.Slice(e.Actions)
-		if known[i] = d.traders[e.Account]; known[i] != nil {
-			prefetch.Of(known[i])
-		} else {
-			d.addresses = append(d.addresses, e.Account)
+// Each letter of an inbox passes these stages on its way into the cache. They say by how many letters each is ahead of the one being read.
+const (
+	ownerStage    = 14
+	envelopeStage = 11
+	actionsStage  = 8
+	entriesStage  = 5
+	ordersStage   = 2
+)
+
+// beginReading prepares for the first letters of the inbox.
+func (d *desk) beginReading() {
+	for i := -ownerStage; i < 0; i++ {
+		d.readAhead(i)
+	}
+}
+
+// readAhead is called before the i-th letter of the inbox is read. It brings some later ones a stage nearer.
+func (d *desk) readAhead(i int) {
+	if l, isFirst := d.letterAt(i + ownerStage); isFirst {
+		prefetch.Of(l.owner)
+	}
+	if l, isFirst := d.letterAt(i + envelopeStage); l != nil {
+		prefetch.Of(l.Envelope)
+		if isFirst {
+			prefetch.Of(l.owner.Account)
+			prefetch.Of(l.owner.funds)
 		}
 	}
-	r.prefetchAccounts(d.addresses)
-	for _, t := range known {
-		if t != nil {
-			prefetch.Of(t.funds)
+	if l, isFirst := d.letterAt(i + actionsStage); l != nil {
+		prefetch.Slice(l.Actions)
+		if isFirst {
+			rest := d.inbox[i+actionsStage:]
+			l.owner.PrefetchRuns(leadingRun(rest[:min(len(rest), 32)], func(next *letter) bool { return next.owner == l.owner }))
+			l.owner.funds.PrefetchAccount()
 		}
 	}
-	for _, e := range next[:min(len(next), envelopesAhead)] {
-		prefetch.Of(e.Envelope)
+	if l, isFirst := d.letterAt(i + entriesStage); l != nil {
+		if isFirst {
+			l.owner.PrefetchLastIDs()
+		}
+		d.listHints(l)
+	}
+	if l, _ := d.letterAt(i + ordersStage); l != nil {
+		hints := d.hintsOf(i + ordersStage)
+		for j := range hints {
+			if market, isOpen := hints[j].PrefetchOrder(); isOpen {
+				l.owner.funds.PrefetchPosition(market)
+			}
+		}
+	}
+	if i >= 0 {
+		d.nextHints = d.hintsOf(i)
+	}
+}
+
+// letterAt returns nil for a place outside the inbox. It also reports whether the letter is the first of an owner's.
+func (d *desk) letterAt(i int) (_ *letter, isFirst bool) {
+	if i < 0 || i >= len(d.inbox) {
+		return nil, false
+	}
+	l := &d.inbox[i]
+	return l, l.owner != nil && (i == 0 || d.inbox[i-1].owner != l.owner)
+}
+
+// listHints makes a hint for each order that a letter cancels by ID, and prepares for its placements.
+func (d *desk) listHints(l *letter) {
+	places := false
+	for i := 0; l.owner != nil && i < len(l.Actions); i++ {
+		a := &l.Actions[i]
+		if a.Kind == envelope.Cancel || a.Order.Replaces != 0 {
+			d.cancelHints = append(d.cancelHints, book.Hint{Account: l.owner.Account, ID: a.Target + a.Order.Replaces})
+			d.cancelHints[len(d.cancelHints)-1].PrefetchEntry()
+		}
+		if a.Kind == envelope.Place {
+			places = true
+			l.owner.PrefetchTotal(a.Order.Market)
+			l.owner.funds.PrefetchPosition(a.Order.Market)
+		}
+	}
+	if places {
+		prefetch.Slice(l.Tree.Nodes())
+	}
+	l.hints = uint32(len(d.cancelHints))
+}
+
+func (d *desk) hintsOf(i int) []book.Hint {
+	if i == 0 {
+		return d.cancelHints[:d.inbox[0].hints]
+	}
+	return d.cancelHints[d.inbox[i-1].hints:d.inbox[i].hints]
+}
+
+// useHint spares the search for an order, if it is the next that the present letter cancels.
+func (d *desk) useHint(target unit.ID) {
+	if len(d.nextHints) > 0 && d.nextHints[0].ID == target {
+		d.nextHints[0].Use()
+		d.nextHints = d.nextHints[1:]
 	}
 }
 
@@ -111,19 +191,6 @@ func (r *frame) prefetchBest(market unit.Market, side unit.Side, lots unit.Lots)
 	r.draft.PrefetchAccounts(owners)
 }
 
-// prefetchCancels looks over envelopes whose cancels are about to run.
-func (r *frame) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
-	d.hints = d.hints[:0]
-	for i, e := range envelopes {
-		for j := range e.Actions {
-			if a := &e.Actions[j]; senders[i] != nil && (a.Kind == envelope.Cancel || a.Order.Replaces != 0) {
-				d.hints = append(d.hints, book.Hint{Account: senders[i].Account, ID: a.Target + a.Order.Replaces})
-			}
-		}
-	}
-	book.PrefetchCancels(d.hints)
-}
-
 // prefetchDrops looks over orders that are about to be dropped.
 func (r *frame) prefetchDrops(d *desk, drops []drop) {
 	d.hints = d.hints[:0]
@@ -181,34 +248,38 @@ func prefetchRoster(traders []*trader) {
 
 // prefetchPass looks over turns that a makers' pass is about to take. Few do more than arrive,
 // but those start again from their placements, and would take most of the pass.
-func (r *frame) prefetchPass(now pass, queue []queuedTurn) {
+func (r *frame) prefetchPass(now pass, queue []turn) {
 	placements := make([]*placement, 0, placementsAhead)
-	for _, q := range queue {
-		if d, t := r.turnOf(q); t.firstPass == now && r.needsItsPlacement(t) {
-			placements = append(placements, &d.placements[t.placement])
-			prefetch.Of(&d.placements[t.placement])
+	for i := range queue {
+		if t := &queue[i]; t.firstPass == now && r.needsItsPlacement(t) {
+			placements = append(placements, r.placementOf(t))
+			prefetch.Of(r.placementOf(t))
+			if t.approved() {
+				r.book.PrefetchOrder(t.staged.Handle)
+			}
 		}
 	}
 	for _, p := range placements {
 		prefetch.Of(p.trader)
+		prefetch.Of(p.Envelope)
 	}
-	r.hints = r.hints[:0]
 	for _, p := range placements {
 		prefetch.Of(p.trader.funds)
-		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, ID: p.id})
+		prefetch.Of(p.trader.Account)
+		prefetch.Of(&p.Actions[p.index])
 	}
-	book.PrefetchCancels(r.hints)
 	for _, p := range placements {
 		p.trader.funds.PrefetchAccount()
+		p.trader.PrefetchTotal(p.order.Market)
+		r.book.PrefetchFirst(p.order.Market, book.LadderOf(p.order.Side.Opposite()))
 	}
 	for _, p := range placements {
 		p.trader.funds.PrefetchPosition(p.order.Market)
 	}
 }
 
-// prefetchNew looks over the first of some placements that the forecast is about to fetch.
+// prefetchNew looks over some placements that the forecast is about to fetch.
 func (r *frame) prefetchNew(d *desk, placements []*placement) {
-	placements = placements[:min(len(placements), placementsAhead)]
 	for _, p := range placements {
 		prefetch.Of(p)
 	}
@@ -216,24 +287,23 @@ func (r *frame) prefetchNew(d *desk, placements []*placement) {
 		prefetch.Of(p.Envelope)
 		prefetch.Of(p.trader)
 	}
-	d.hints, d.expected = d.hints[:0], d.expected[:0]
+	d.expected = d.expected[:0]
 	for _, p := range placements {
 		prefetch.Of(&p.Actions[p.index])
-		d.path = p.Tree.AppendPath(d.path[:0], p.index)
-		d.hints = append(d.hints, book.Hint{Account: p.trader.Account, ID: p.id})
+		prefetch.Of(p.trader.Account)
+		prefetch.Slice(p.Tree.Nodes()[:min(len(p.Tree.Nodes()), 16)])
 		d.expected = append(d.expected, ledger.Expected{Trader: p.trader.funds, ID: p.id})
 	}
 	r.prefetchExpected(d)
 }
 
-// prefetchResting looks over orders of earlier blocks that the forecast is about to fetch.
+// prefetchResting looks over resting orders that the forecast is about to fetch.
 func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 	r.book.PrefetchEvidence(makers)
 	r.prefetchOwners(d, makers)
-	d.hints, d.expected = d.hints[:0], d.expected[:0]
+	d.expected = d.expected[:0]
 	for _, h := range makers {
 		o, owner := r.book.Order(h)
-		d.hints = append(d.hints, book.Hint{Account: owner, ID: o.ID})
 		if funds := r.funds(r.trader(owner.Address())); funds != nil {
 			d.expected = append(d.expected, ledger.Expected{Trader: funds, ID: o.ID})
 		}
@@ -241,9 +311,8 @@ func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 	r.prefetchExpected(d)
 }
 
-// prefetchExpected looks over the orders that a desk has just listed for the book and for the ledger.
+// prefetchExpected looks over the orders that a desk has just listed for the ledger.
 func (r *frame) prefetchExpected(d *desk) {
-	book.PrefetchCancels(d.hints)
 	r.draft.PrefetchFills(d.expected)
 	clear(d.expected) // or the buffers would hold on to this block's draft
 }

@@ -51,7 +51,7 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	return newRun(&frame{
 		genesis: draft.Terms(), book: m.book, draft: draft,
 		height: in.Height, time: in.Time, lastTime: state.Time(), newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
-		crew: m.book.Crew, crewFor: m.crew, excerpts: newExcerptReader(m.book), buffers: m.spare,
+		crew: m.book.Crew, crewFor: m.crew, buffers: m.spare,
 	})
 }
 
@@ -63,7 +63,7 @@ func newRun(f *frame) *run {
 	r.switches = &switchKeeper{frame: f, ids: r.ids, sweeper: r.sweeper}
 	r.protector = &protector{frame: f, ids: r.ids, sweeper: r.sweeper}
 	r.impact = &impactMeter{frame: f, sweeper: r.sweeper}
-	r.forecaster = &forecaster{frame: f}
+	r.forecaster = &forecaster{frame: f, lastOld: f.book.Arrivals()}
 	r.accounts = &accountActor{frame: f, ids: r.ids}
 	r.exits = &exitKeeper{frame: f, sweeper: r.sweeper}
 	r.cancels = &canceller{frame: f, ids: r.ids, sweeper: r.sweeper, switches: r.switches, accounts: r.accounts, protector: r.protector}
@@ -164,7 +164,7 @@ func (r *run) finish() *Result {
 	r.forecaster.forget()
 	var result Result
 	for i := range r.desks {
-		result.Unheeded = append(result.Unheeded, r.desks[i].unheeded...)
+		result.Unheeded = r.desks[i].appendUnheeded(result.Unheeded)
 	}
 	var statements block.List
 	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
@@ -185,12 +185,12 @@ func (r *run) prepare(in Input) {
 	r.enlargeCrew(r.book.CountDue(r.time, r.room.sweeps))
 	r.byShard(func(d *desk) {
 		r.sweeper.expireAt(d)
+		r.fillInbox(d)
 		r.switches.fireBeforeCancels(d)
-		r.cancels.cancelAt(d)
+		r.prechecks.readInbox(d)
 		r.switches.listSwitches(d)
 		r.switches.fireDeadlines(d)
 		r.sweeper.countDead(d)
-		r.prechecks.precheckUnlessSweeping(d)
 	})
 	r.switches.noteLapsedDeadlines(r.time)
 	r.switches.recordSwitches()
@@ -200,13 +200,14 @@ func (r *run) prepare(in Input) {
 	}
 	r.sweeper.chooseSweeps()
 	r.byShard(r.prepareAt)
-	r.cancels.cutShrunk()
 }
 
 // prepareAt does the last of that for one desk's accounts.
 func (r *run) prepareAt(d *desk) {
 	r.sweeper.sweepChosen(d)
-	r.prechecks.precheckAt(d)
+	r.prechecks.precheckTheRest(d)
+	r.cancels.cutShrunk(d)
+	d.sortTurns()
 }
 
 // resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.

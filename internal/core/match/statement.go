@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
@@ -50,27 +51,38 @@ func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, ter
 		statements[i] = block.Statement{Account: l.account, First: first, Outcomes: outcomes[first:end:end]}
 		next[l.number], first = first, end
 	}
-	write := func(trader uint32, outcome *block.Outcome, its *Terms) {
-		outcomes[next[trader]] = *outcome
-		terms[next[trader]] = *its
+	place := func(trader uint32) uint32 {
 		next[trader]++
+		return next[trader] - 1
 	}
 	// An approved order that came to rest made no report, to spare the goroutine that took the turns.
-	written := uint32(0)
-	writeRested := func(end uint32) {
-		for ; written < end; written++ {
-			p := &d.placements[d.rested[written]]
-			rested := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
-			write(p.trader.number, &rested, new(TermsOf(&p.order)))
+	// Their places are worked out first, so that the placements can be read in the order in which they lie.
+	const didNotRest = math.MaxUint32
+	places := slices.Repeat([]uint32{didNotRest}, len(d.placements))
+	placed := uint32(0)
+	placeRested := func(end uint32) {
+		for ; placed < end; placed++ {
+			places[d.rested[placed].placement] = place(d.rested[placed].trader)
 		}
 	}
 	for i := range d.reports {
 		p := &d.reports[i]
-		writeRested(p.after)
-		write(p.trader, &p.Outcome, &p.terms)
+		placeRested(p.after)
+		at := place(p.trader)
+		outcomes[at], terms[at] = p.Outcome, p.terms
 	}
-	writeRested(uint32(len(d.rested)))
+	placeRested(uint32(len(d.rested)))
+	for i, at := range places {
+		if at != didNotRest {
+			p := &d.placements[i]
+			outcomes[at] = block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
+			terms[at] = TermsOf(&p.order)
+		}
+	}
 }
+
+// A restedOrder is an approved order that has come to rest: its index among its desk's placements, and its trader's number.
+type restedOrder struct{ placement, trader uint32 }
 
 // A listing is what it takes to sort a trader, in one place.
 type listing struct {

@@ -197,7 +197,7 @@ func (r *walker) applySteps() {
 type arrival struct {
 	walker  *walker
 	trader  *trader
-	excerpt envelope.Excerpt
+	excerpt *envelope.Excerpt
 	ticket  *ledger.Ticket // may be nil
 	share   *share         // nil unless its trigger has fired
 	limit   unit.Ticks     // as signed, or that of a TWAP's slice
@@ -264,7 +264,7 @@ func (k *arrival) fill(maker ledger.Order, offered unit.Lots) (unit.Lots, refusa
 		return 0, refusal.None
 	}
 	size := min(offered, r.tradable(k.trader, o, k.left))
-	makerCode, takerCode := r.draft.TradeOrders(maker, ledger.Order{Excerpt: &k.excerpt, Ticket: k.ticket}, size)
+	makerCode, takerCode := r.draft.TradeOrders(maker, ledger.Order{Excerpt: k.excerpt, Ticket: k.ticket}, size)
 	if takerCode == refusal.OpenInterestCap && r.givesWayAtCap(&maker.Action.Order) {
 		k.metCap = true
 		return 0, refusal.OpenInterestCap

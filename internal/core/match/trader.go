@@ -25,12 +25,11 @@ type trader struct {
 	overflow       []unit.ID // the IDs used beyond its rate in this block
 	sweep          *sweep    // nil unless some of its orders may be dead
 
-	placing     uint32 // the weight of its placements, until the first is checked
-	roomForAll  bool   // its limit of open orders would allow them all
-	hasApproved bool   // one of them has been approved
-	setSwitch   bool   // it has set its dead-man switch
-	mayBePoorer bool   // it has had a fill of any kind, or has sent money
-	isTripped   bool   // the present taker has brought it to the limit of its protection
+	roomForAll  bool // its limit of open orders would allow all its placements
+	hasApproved bool // one of them has been approved
+	setSwitch   bool // it has set its dead-man switch
+	mayBePoorer bool // it has had a fill of any kind, or has sent money
+	isTripped   bool // the present taker has brought it to the limit of its protection
 
 	takes      bool  // one of its placements is likely to trade
 	tradeShare share // of the placements' room for trades
@@ -74,18 +73,23 @@ func (r *frame) funds(t *trader) *ledger.Trader {
 // sender returns the trader for whom an envelope speaks, or nil if its signer
 // may not. Such an envelope leaves no trace, or a stranger could use up IDs.
 func (r *frame) sender(e *envelope.Envelope) *trader {
-	t := r.desk(e.Account).traders[e.Account]
-	if t == nil {
-		funds := r.draft.Trader(e.Account)
-		if funds == nil {
-			return nil
-		}
-		t = r.trader(e.Account)
-		t.funds = funds
+	if t := r.fundedTrader(e.Account); t != nil && t.funds.Heeds(&e.Seal) {
+		return t
 	}
-	if funds := r.funds(t); funds == nil || !funds.Heeds(&e.Seal) {
+	return nil
+}
+
+// fundedTrader returns a trader with its funds, or nil if the ledger has no such account.
+func (r *frame) fundedTrader(address unit.Address) *trader {
+	if t := r.desk(address).traders[address]; t != nil && r.funds(t) != nil {
+		return t
+	}
+	funds := r.draft.Trader(address)
+	if funds == nil {
 		return nil
 	}
+	t := r.trader(address)
+	t.funds = funds
 	return t
 }
 

@@ -3,6 +3,9 @@ package match
 // This file finds the envelopes for Result.Unheeded. Receipts depend on that list, and nothing that a block commits does.
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -10,10 +13,27 @@ import (
 
 // noteUnheeded keeps e from being called received on the strength of this block, if it is meant to end orders.
 func (d *desk) noteUnheeded(e *envelope.Envelope) {
-	isNoted := len(d.unheeded) > 0 && d.unheeded[len(d.unheeded)-1] == e
+	isNoted := len(d.unheeded) > 0 && d.unheeded[len(d.unheeded)-1] == unheeded{d.reading, e}
 	if !isNoted && e.EndsOrders() {
-		d.unheeded = append(d.unheeded, e)
+		d.unheeded = append(d.unheeded, unheeded{d.reading, e})
 	}
+}
+
+// An unheeded envelope was noted during that reading.
+type unheeded struct {
+	reading keyedIndex
+	*envelope.Envelope
+}
+
+// appendUnheeded appends a desk's, as if it had read its inbox in the block's order.
+func (d *desk) appendUnheeded(envelopes []*envelope.Envelope) []*envelope.Envelope {
+	slices.SortStableFunc(d.unheeded, func(x, y unheeded) int { return cmp.Compare(x.reading, y.reading) })
+	for i, u := range d.unheeded {
+		if i == 0 || u.Envelope != d.unheeded[i-1].Envelope {
+			envelopes = append(envelopes, u.Envelope)
+		}
+	}
+	return envelopes
 }
 
 // noteVerdict notes e as unheeded, unless its cancel at index i has been carried out or has no order to end.
@@ -48,5 +68,6 @@ func (r *canceller) claimCancel(t *trader, e *envelope.Envelope, id, target unit
 	if c == early {
 		t.desk.noteUnheeded(e)
 	}
+	t.desk.useHint(target)
 	return c
 }

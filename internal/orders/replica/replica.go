@@ -143,8 +143,6 @@ func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	return r.trials[len(r.trials)-1].Result, nil
 }
 
-
-
 // isTrying reports whether that trial is the match of in. After one parent, a
 // time and a cut fix all the rest.
 func (r *Replica) isTrying(trial int, in match.Input) bool {
