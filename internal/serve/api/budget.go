@@ -21,6 +21,7 @@ import (
 // its vote. So the bytes that calls hold come out of one budget, which is a Bound.
 const (
 	maxConnections = 1 << 13
+	maxUpgrades    = 3 << 12 // beside those
 	maxCalls       = 1 << 15 // in progress, streams included
 	maxHeldBytes   = 256 << 20
 	// freeBytes of each call are outside the budget, so that whoever exhausts it
@@ -38,12 +39,16 @@ var (
 
 // connectionLimit leaves half of the process's file descriptors to its disk and
 // its peers. Without them a validator stops.
-func connectionLimit() int64 {
+func connectionLimit() int64 { return min(openFiles()/2, maxConnections) }
+
+// openFiles is how many file descriptors the process may have.
+func openFiles() int64 {
+	const plenty = 1 << 20
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return maxConnections
+		return plenty
 	}
-	return int64(min(files.Cur/2, maxConnections))
+	return int64(min(files.Cur, plenty))
 }
 
 // connectionCountKey gives a call the *atomic.Int64 that counts its server's open connections.

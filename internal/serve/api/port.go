@@ -31,8 +31,8 @@ func (p *Port) Handle(pattern string, handler http.Handler) { p.calls.Handle(pat
 // no longer counts it: the handler must hold at most UpgradeLimit, and bound their bytes.
 func (p *Port) HandleUpgrade(pattern string, handler http.Handler) { p.all.Handle(pattern, handler) }
 
-// UpgradeLimit is how many connections may be taken over, beside the port's own.
-func UpgradeLimit() int64 { return connectionLimit() / 2 }
+// UpgradeLimit is how many connections may be taken over, beside the port's own. Together they leave the node a quarter of its files.
+func UpgradeLimit() int64 { return min(openFiles()*3/4-connectionLimit(), maxUpgrades) }
 
 // ConfirmCurrent must come before each answer about the present. It returns the
 // height that the answer must take in, or refuses with catching_up.

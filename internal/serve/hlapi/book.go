@@ -117,6 +117,27 @@ func (s *presenter) shownDepth(p present, t topic, prices int) (*depth, bool, er
 	return v.depth, v.isWhole, err
 }
 
+// shownBook is the gist of l2Book. A rounded book has none, since it costs too much to read in every block.
+func (s *presenter) shownBook(p present, t topic) []block.Level {
+	if t.rounding != (rounding{}) {
+		return nil
+	}
+	return s.topLevels(p, t.market, shownLevels)
+}
+
+// bestLevels is the gist of bbo.
+func (s *presenter) bestLevels(p present, t topic) []block.Level { return s.topLevels(p, t.market, 1) }
+
+// topLevels has up to so many levels of each side. It is nil only if the book cannot be read.
+func (s *presenter) topLevels(p present, market unit.Market, levels int) []block.Level {
+	d, err := s.depth(p, market, shownLevels)
+	if err != nil {
+		return nil
+	}
+	top := append([]block.Level{}, d.bids[:min(levels, len(d.bids))]...)
+	return append(top, d.asks[:min(levels, len(d.asks))]...)
+}
+
 // best is the first level of each side, or nil.
 func (d *depth) best(m *genesis.Market) (best [2]*level) {
 	for i, levels := range [2][]block.Level{d.bids, d.asks} {

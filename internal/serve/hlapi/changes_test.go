@@ -1,11 +1,14 @@
 package hlapi
 
 import (
+	"bytes"
 	"context"
+	"runtime/debug"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,7 +27,15 @@ func (h *hook) pass() {
 // A hookedNode lets a test act in the middle of a subscription, or of the feed's work on a block.
 type hookedNode struct {
 	*chain
-	onBookLag, onDepth hook
+	onBookLag, onDepth, onEvents hook
+}
+
+// Ledger is asked while the feed describes a block's events, and so before it has queued them.
+func (n *hookedNode) Ledger() (*ledger.State, unit.Height) {
+	if bytes.Contains(debug.Stack(), []byte("(*feed).events")) {
+		n.onEvents.pass()
+	}
+	return n.chain.Ledger()
 }
 
 func (n *hookedNode) BookLag() time.Duration {
@@ -40,7 +51,7 @@ func (n *hookedNode) Depth(m unit.Market, levels int) (bids, asks []block.Level,
 // A bot renews its subscription and then trades. The feed is at work on that trade's block when the renewal is answered.
 func TestASubscriptionThatIsRenewedHearsOfAnOrderThatOvertookIt(t *testing.T) {
 	node := &hookedNode{chain: newChain(t)}
-	v := node.serve(func(s *Server) { s.Node = node })
+	v := node.serve(func(s *Server) { s.Node, s.ledger = node, node.Ledger })
 	bystander := v.dial().subscribe(`{"type":"bbo","coin":"M0"}`)
 	socket := v.dial().subscribe(`{"type":"orderUpdates","user":"%v"}`, ana.Address())
 	v.rest(ben, sell(1, 1001))
@@ -55,7 +66,7 @@ func TestASubscriptionThatIsRenewedHearsOfAnOrderThatOvertookIt(t *testing.T) {
 	socket.say(postFormat, 1, "action", order.json)
 	eventually(t, "the order is gossiped", func() bool { return v.Gossiped() == 1 })
 	feedIsAtWork, feedMayGoOn := make(chan struct{}), make(chan struct{})
-	node.onDepth.set(func() {
+	node.onEvents.set(func() {
 		close(feedIsAtWork)
 		select {
 		case <-feedMayGoOn:
@@ -152,4 +163,19 @@ func TestSubscriptionsThatWaitTogetherShareOneRoundTrip(t *testing.T) {
 	if node.roundTrips.Load() == 0 {
 		t.Error("a subscription was answered on a confirmation from before it came")
 	}
+}
+
+func TestAFillDoesNotWaitForTheBookToBeRead(t *testing.T) {
+	node := &hookedNode{chain: newChain(t)}
+	v := node.serve(func(s *Server) { s.Node = node })
+	v.rest(ben, sell(1, 1001))
+	bystander := v.dial().subscribe(`{"type":"bbo","coin":"M0"}`)
+	bystander.next()
+	taker := v.dial().subscribe(`{"type":"userEvents","user":"%v"}`, ana.Address())
+	v.rest(ben, sell(1, 1000))
+	for bystander.next().at("data.bbo.1.px") != "1000.0" {
+	}
+	node.onDepth.set(func() { <-t.Context().Done() })
+	v.rest(ana, buy(1, 1000))
+	taker.next().has("data.fills.0.px", 1000)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -20,6 +21,10 @@ type channel struct {
 	// whenever the topic's user has a fill.
 	state func(*presenter, present, topic) (any, error)
 	pace  unit.Time
+	// gist, if any, gives the part of a state whose change has it sent in any block. With no pace, nothing else has it sent.
+	gist func(*presenter, present, topic) []block.Level
+	// onlyNewest says that a socket which has fallen behind is sent only the newest of the states that wait for it.
+	onlyNewest bool
 
 	// events gives a message for each thing that a block did. An error ends the
 	// subscribers' sockets. backlog, if any, gives those before the subscription.
@@ -35,14 +40,14 @@ type channel struct {
 const halfSecond = unit.Second / 2
 
 var channels = map[string]channel{
-	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
+	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, gist: (*presenter).shownBook, onlyNewest: true, state: func(s *presenter, p present, t topic) (any, error) {
 		return s.l2Book(p, t)
 	}},
-	"l2": {name: "l2", takes: aCoin | aRounding, pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
+	"l2": {name: "l2", takes: aCoin | aRounding, pace: halfSecond, gist: (*presenter).shownBook, onlyNewest: true, state: func(s *presenter, p present, t topic) (any, error) {
 		book, err := s.l2Book(p, t)
 		return object{"s": book}, err // always a snapshot, since a state that has grown old is skipped
 	}},
-	"bbo": {name: "bbo", takes: aCoin, state: (*presenter).bbo},
+	"bbo": {name: "bbo", takes: aCoin, gist: (*presenter).bestLevels, state: (*presenter).bbo},
 	"allMids": {name: "allMids", pace: halfSecond, state: func(s *presenter, p present, t topic) (any, error) {
 		mids, err := s.allMids(p, t)
 		return object{"mids": mids}, err

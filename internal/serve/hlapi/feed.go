@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,8 +26,8 @@ import (
 const (
 	maxSocketTopics  = 1000
 	maxSocketUsers   = 10
-	maxTopics        = 1 << 14
-	maxSubscriptions = 1 << 16
+	maxTopics        = 1 << 16
+	maxSubscriptions = 1 << 17
 )
 
 // accountsBudget bounds the time that one block spends on valuing accounts, whose cost their owners choose.
@@ -58,6 +59,7 @@ type feed struct {
 	audiences     map[topic]*audience
 	subscriptions int
 	height        unit.Height // the last block taken up, if there are subscriptions
+	rounds        uint64      // of queueAll
 }
 
 // An audience is the subscribers of one topic.
@@ -70,8 +72,8 @@ type audience struct {
 	isPutOff atomic.Bool // its state is in the overflow, whose goroutine then owns slot
 
 	// These belong to the feed's goroutine.
-	slot unit.Time // the span of its channel's pace in which it last heard
-	best string    // the bid and ask that it last heard, as those are sent only when they change
+	slot unit.Time     // the span of its channel's pace in which it last heard
+	gist []block.Level // of the state that it last heard, or nil
 }
 
 func newFeed(s *Server) *feed {
@@ -301,14 +303,24 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 	defer cancel()
 	err := f.Archive.AwaitBook(ctx, height)
 	record, missing := f.Archive.Block(height)
-	audiences := f.takeUp(height, err == nil)
+	ofAccounts, others := f.takeUp(height, err == nil)
 	if err != nil || missing != nil || time.Since(record.Time.Clock()) > f.times.silence {
-		f.evict(height, errFeedBroken, audiences...)
+		f.evict(height, errFeedBroken, append(ofAccounts, others...)...)
 		return
 	}
+	// Accounts' own events leave first, so that no fill waits for the book to be read or for the crowd's prices.
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
-	letters, budget := make([][]letter, len(audiences)), f.statesBudget
 	failures := map[*audience]error{}
+	f.serve(ofAccounts, record, happened, failures)
+	f.serve(others, record, happened, failures)
+	for a, why := range failures {
+		f.evict(height, why, a)
+	}
+}
+
+// serve sends some audiences what a block has for them, and notes those that cannot go on.
+func (f *feed) serve(audiences []*audience, record *archive.Record, happened func() (*happenings, error), failures map[*audience]error) {
+	letters, budget := make([][]letter, len(audiences)), f.statesBudget
 	for i, a := range audiences {
 		var messages []any
 		var broken error
@@ -323,7 +335,7 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 		case a.isPutOff.Load():
 		case isOfAccount && budget <= 0:
 			f.putOff(a, record)
-		case a.isDue(record):
+		case a.isDue(record) || c.gist != nil:
 			messages, broken = f.showNow(a, record)
 		}
 		if broken != nil {
@@ -333,9 +345,8 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 			budget -= time.Since(began)
 		}
 	}
-	f.deliver(audiences, letters, height)
-	for a, why := range failures {
-		f.evict(height, why, a)
+	for _, k := range f.queueAll(audiences, letters, record.Height) {
+		signal(k.outbox.ready)
 	}
 }
 
@@ -360,39 +371,43 @@ func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any,
 }
 
 // takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
-// The audiences of orders come first, since a bot drops a fill of an order that it has not heard of.
-func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
+// Of the audiences of accounts' events, those of orders come first, since a bot drops a fill of an order that it has not heard of.
+func (f *feed) takeUp(height unit.Height, arrived bool) (ofAccounts, others []*audience) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if height <= f.height { // all who wanted it have left
-		return nil
+		return nil, nil
 	} else if arrived {
 		f.height = height
 	}
-	var ofOrders, others []*audience
+	var ofOrders []*audience
 	for _, a := range f.audiences {
 		if a.repeat { // not all were last shown the same
-			a.repeat, a.best = false, ""
+			a.repeat, a.gist = false, nil
 		}
-		if channels[a.topic.kind].tellsOfEnds {
+		switch c := channels[a.topic.kind]; {
+		case c.tellsOfEnds:
 			ofOrders = append(ofOrders, a)
-		} else {
+		case c.events != nil && c.takes&aUser != 0:
+			ofAccounts = append(ofAccounts, a)
+		default:
 			others = append(others, a)
 		}
 	}
-	return append(ofOrders, others...)
+	return append(ofOrders, ofAccounts...), others
 }
 
 func (a *audience) slotOf(record *archive.Record) unit.Time {
 	return record.Time / max(1, channels[a.topic.kind].pace)
 }
 
-// isDue reports whether a block calls for a topic's state.
+// isDue reports whether a block calls for a topic's state, whether or not its gist has changed.
 func (a *audience) isDue(record *archive.Record) bool {
-	return a.slotOf(record) != a.slot || channels[a.topic.kind].takes&aUser != 0 && len(record.FillsOf(a.topic.user)) > 0
+	c := channels[a.topic.kind]
+	return c.pace > 0 && a.slotOf(record) != a.slot || c.takes&aUser != 0 && len(record.FillsOf(a.topic.user)) > 0
 }
 
-// showNow gives a topic's present state. Each replaces the last, so one may be left out.
+// showNow gives a topic's present state, if it is due or its gist has changed. Each replaces the last, so one may be left out.
 // It fails if later ones would be left out too.
 func (f *feed) showNow(a *audience, record *archive.Record) ([]any, error) {
 	c := channels[a.topic.kind]
@@ -400,20 +415,20 @@ func (f *feed) showNow(a *audience, record *archive.Record) ([]any, error) {
 	if err != nil || f.wasLeftLongAgo(record.Height) {
 		return nil, nil
 	}
+	var gist []block.Level
+	if c.gist != nil {
+		gist = c.gist(f.presenter, p, a.topic)
+		if hasChanged := gist != nil && (a.gist == nil || !slices.Equal(gist, a.gist)); !hasChanged && !a.isDue(record) {
+			return nil, nil
+		}
+	}
 	state, err := c.state(f.presenter, p, a.topic)
 	if refusal.CodeOf(err).Retryable() {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	a.slot = a.slotOf(record)
-	if b, ok := state.(*bbo); ok {
-		best := string(encode(b.Best))
-		if a.best == best {
-			return nil, nil
-		}
-		a.best = best
-	}
+	a.slot, a.gist = a.slotOf(record), gist
 	return []any{state}, nil
 }
 
@@ -449,16 +464,11 @@ func (f *feed) showAgain(t topic) {
 	}
 }
 
-func (f *feed) deliver(audiences []*audience, letters [][]letter, height unit.Height) {
-	for _, k := range f.queueAll(audiences, letters, height) {
-		signal(k.outbox.ready)
-	}
-}
-
 // queueAll returns the sockets that got a message.
 func (f *feed) queueAll(audiences []*audience, letters [][]letter, height unit.Height) (served []*socket) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.rounds++
 	for i, a := range audiences {
 		if letters[i] == nil {
 			continue
@@ -470,8 +480,8 @@ func (f *feed) queueAll(audiences []*audience, letters [][]letter, height unit.H
 			for _, l := range letters[i] {
 				k.queueOrHold(a.topic, l)
 			}
-			if k.served != height {
-				k.served, served = height, append(served, k)
+			if k.served != f.rounds {
+				k.served, served = f.rounds, append(served, k)
 			}
 		}
 	}

@@ -80,7 +80,7 @@ type socket struct {
 
 	// These belong to the feed's lock.
 	topics  map[topic]struct{}
-	served  unit.Height                  // the last block that brought it a message
+	served  uint64                       // the last of the feed's rounds that brought it a message
 	changes []*change                    // those that have no answer yet, oldest first
 	held    map[topic][]letter           // the events of topics that it has joined ahead of their acknowledgement
 	relays  map[topic]context.CancelFunc // see l4book.go
@@ -188,9 +188,13 @@ func (k *socket) write(ctx context.Context) error {
 }
 
 func (k *socket) writeAll(ctx context.Context, letters []letter) error {
+	newest := newestStates(letters)
 	for _, l := range letters {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if l.state != nil && cmp.Or(newest[l.state.topic], l.state) != l.state {
+			continue
 		}
 		if l.farewell != nil {
 			return l.farewell
@@ -205,6 +209,25 @@ func (k *socket) writeAll(ctx context.Context, letters []letter) error {
 		}
 	}
 	return nil
+}
+
+// newestStates finds the last letter of each topic whose older ones are of no use. It is nil for a socket that keeps up.
+func newestStates(letters []letter) (newest map[topic]*shownState) {
+	var first unit.Height
+	isBehind := false
+	for _, l := range letters {
+		if l.state == nil || !channels[l.state.topic.kind].onlyNewest {
+			continue
+		}
+		first = cmp.Or(first, l.state.height)
+		if !isBehind && l.state.height != first {
+			isBehind, newest = true, map[topic]*shownState{}
+		}
+		if isBehind {
+			newest[l.state.topic] = l.state
+		}
+	}
+	return newest
 }
 
 func (k *socket) writeLetter(l letter) error {

@@ -276,3 +276,26 @@ func TestACancelDoesNotWaitBehindAQuestionOnItsSocket(t *testing.T) {
 		t.Errorf("the answers are of the types %s", answered)
 	}
 }
+
+func TestABookIsSentInEachBlockThatChangesIt(t *testing.T) {
+	v := newChain(t).serve()
+	c := v.dial().subscribe(`{"type":"l2Book","coin":"M0"}`)
+	c.next().has("data.levels", "[[],[]]")
+	for asks := range int64(10) { // which take far less than its pace
+		v.rest(ana, sell(1, 1001+asks))
+		c.next().has("data.levels.1.#", 1+asks)
+	}
+}
+
+func TestASocketThatHasFallenBehindGetsOnlyTheNewestBook(t *testing.T) {
+	stateOf := func(kind string, market unit.Market, height unit.Height) letter {
+		return letter{state: &shownState{topic: topic{kind: kind, market: market}, height: height}}
+	}
+	letters := []letter{stateOf("l2Book", 0, 1), stateOf("l2Book", 1, 1), stateOf("bbo", 0, 1), {}, stateOf("l2Book", 0, 2), stateOf("bbo", 0, 2)}
+	if newest := newestStates(letters[:4]); newest != nil {
+		t.Errorf("a socket that keeps up would skip for %v", newest)
+	}
+	if newest := newestStates(letters); len(newest) != 1 || newest[letters[0].state.topic] != letters[4].state {
+		t.Errorf("the newest are %v", newest)
+	}
+}
