@@ -4,6 +4,7 @@
 
 ## api
 
+- [Fills before the crowd's prices](api/a-crowd-of-sockets.md)
 - [Admitting 15,000 envelopes a second](api/api-admission.md)
 - [Streams that resume, for 3,000 accounts](api/api-streams.md)
 - [Carrying Hyperliquid's signatures](api/eip712.md)
@@ -27,6 +28,7 @@
 
 - [A client that trusts no validator](clients/client-trust.md)
 - [Resending cancels, and backing off from orders](clients/resending.md)
+- [Telling a slow network from a bad validator](clients/slow-network-or-bad-validator.md)
 - [Checking commits in a browser](clients/typescript-client.md)
 
 ## consensus
@@ -170,6 +172,7 @@
 ## testing
 
 - [An adversary that is not a list](testing/adversary.md)
+- [The release itself as the oracle](testing/against-a-release.md)
 - [Checking a market maker's actions through faults](testing/checking-desks.md)
 - [Checking priority without a second matching engine](testing/history-checker.md)
 - [The lab across machines](testing/lab-across-machines.md)

@@ -1,0 +1,6 @@
+# Tests that changed with the feed's rounds and the lab's clients
+
+| Test | Change | Check |
+|---|---|---|
+| `TestASubscriptionThatIsRenewedHearsOfAnOrderThatOvertookIt` | It stopped the feed as that read the book, which now comes after accounts' events have left. It stops it as it describes those events | It fails with `owesEventsToLaterChange` undone |
+| Every run of the lab with `shared` clients, the fault test too | An account no longer moves while no validator has shown a newer block, and keeps its requests for 5 s | No limit, seed or fault changed. There is less load from resending in a halt, as with the SDKs |
