@@ -42,8 +42,9 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 		failure = errors.New("the run failed: " + network.Failure)
 	}
 	figures = sync.OnceValues(figures)
-	go figures() // beside the check
-	defer figures()
+	timed := sync.OnceValue(func() error { return writeTimes(dir, figures) })
+	go timed() // beside the check
+	defer timed()
 	verdict, err := checker.Check(ctx, dir)
 	if err != nil {
 		return errors.Join(failure, fmt.Errorf("the history could not be checked: %w", err))
@@ -62,7 +63,7 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 	failure = errors.Join(failure, r.AddLies(dir, network.Faults, verdict.Findings[checker.Told].Violations))
 	failure = errors.Join(failure, r.Untold())
 	fmt.Fprintf(out, "\n%s\n%s\n", r.Summary(), describeRelays(network.Relays))
-	return errors.Join(failure, r.Write(dir))
+	return errors.Join(failure, r.Write(dir), timed())
 }
 
 func describeRelays(r record.Relays) string {

@@ -35,7 +35,7 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("bad_flag: %w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(runCommand(), drawCommand(), crowdCommand(), waysCommand(), joinCommand(), checkCommand(), rigCommand(), stagesCommand())
+	root.AddCommand(runCommand(), drawCommand(), crowdCommand(), waysCommand(), joinCommand(), checkCommand(), timeCommand(), rigCommand(), stagesCommand())
 	root.AddCommand(relayCommand(), liarCommand(), cappedCommand())
 	return root
 }

@@ -21,6 +21,7 @@ const (
 type Network struct {
 	// Origin is set only in the record of a whole run, and not in one host's part of it.
 	Origin Origin `json:"origin"`
+	Clocks Clocks `json:"clocks,omitzero"`
 	// FaultOrder is the list that the faults' slices were cut from.
 	FaultOrder []int `json:"fault_order"`
 	// Faults has one entry for each of the workload's, in the same order.
@@ -83,6 +84,8 @@ type Sample struct {
 	CPU time.Duration `json:"cpu_ns"` // so far, over all its restarts
 	RSS uint64        `json:"rss"`    // bytes; 0 while it is down
 
+	Host Host `json:"host,omitzero"`
+
 	Received   uint64      `json:"received"` // bytes from other validators so far, over all its restarts
 	Sent       uint64      `json:"sent"`     // bytes to them, likewise
 	Served     uint64      `json:"served"`   // bytes to clients, likewise
@@ -98,6 +101,22 @@ type Sample struct {
 	// Since it last started.
 	Gossip     Gossip      `json:"gossip"`
 	Milestones []Milestone `json:"milestones,omitempty"`
+}
+
+// Host is what a validator's whole machine has done since it booted, in milliseconds. What the system does not say is 0.
+type Host struct {
+	// These are summed over the cores. Stolen time went to other guests of a virtual machine's host.
+	User   int64 `json:"user"`
+	Kernel int64 `json:"kernel"`
+	Stolen int64 `json:"stolen"`
+	Idle   int64 `json:"idle"`
+	// The times in which some thread was waiting for a core, and for a disk.
+	CoreWait int64 `json:"core_wait"`
+	DiskWait int64 `json:"disk_wait"`
+	// These are of the disk that has the validator's home.
+	DiskBusy     int64 `json:"disk_busy"`
+	DiskWrites   int64 `json:"disk_writes"` // a count
+	WrittenBytes int64 `json:"written_bytes"`
 }
 
 // Gossip is what came on a validator's orders connections, and how much of it was new.

@@ -75,18 +75,25 @@ type Run struct {
 
 // Open reads what describes a run. Entries then reads its history.
 func Open(dir string) (*Run, error) {
-	manifestText, err1 := os.ReadFile(filepath.Join(dir, manifestFile))
-	genesisText, err2 := os.ReadFile(filepath.Join(dir, genesisFile))
-	if err := errors.Join(err1, err2); err != nil {
+	run, err := OpenWithoutGenesis(dir)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(dir, genesisFile))
+	if err != nil {
 		return nil, fmt.Errorf("open record: %w", err)
 	}
-	var m manifest
-	if err := json.Unmarshal(manifestText, &m); err != nil {
-		return nil, fmt.Errorf("%s: %w", manifestFile, err)
-	}
-	g, err := genesis.Parse(genesisText)
-	if err != nil {
+	if run.Genesis, err = genesis.Parse(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", genesisFile, err)
+	}
+	return run, nil
+}
+
+// OpenWithoutGenesis is Open for a reader that can do without that large file.
+func OpenWithoutGenesis(dir string) (*Run, error) {
+	m, err := readJSON[manifest](filepath.Join(dir, manifestFile))
+	if err != nil {
+		return nil, fmt.Errorf("open record: %w", err)
 	}
 	w, err := workload.Load(filepath.Join(dir, workloadFile), workload.Overrides{
 		Seed: &m.Seed, Scale: m.Scale, Validators: m.Validators, Observers: m.Observers, VarietyTeams: m.VarietyTeams,
@@ -94,5 +101,5 @@ func Open(dir string) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Run{dir, w, g, m.Zero}, nil
+	return &Run{Dir: dir, Workload: w, Zero: m.Zero}, nil
 }

@@ -228,7 +228,9 @@ func (p *Publisher) sealWaiting(flush bool) (batches []lane.Checked, departures 
 	defer p.mu.Unlock()
 	for some, full := p.writer.Waiting(); full || (some && flush); some, full = p.writer.Waiting() {
 		batch := p.writer.Seal(unit.TimeOf(time.Now()))
-		milestone.Sealed.PassedAt(batch.Stamp, batch.Contents.Envelopes...)
+		if batch.Contents != nil { // A liar's may be void.
+			milestone.Sealed.PassedAt(batch.Stamp, batch.Contents.Envelopes...)
+		}
 		p.queue.Sealed(batch)
 		p.sealedInProtocol3(batch)
 		if hasCancel(batch) {

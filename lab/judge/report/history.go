@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
@@ -40,6 +41,7 @@ type history struct {
 	outside                 tally   // takes what belongs to no phase
 	commits, tradingCommits []time.Duration
 	cancelOnly              []period
+	crossings               []record.Crossing
 	dust                    dustCount
 	timeline                timeline
 }
@@ -68,7 +70,7 @@ func readHistory(
 		timeline:    newTimeline(w.Duration()),
 	}
 	for i, address := range keyring.Addresses(w) {
-		h.accounts[i] = account{Account: &w.Population[i]}
+		h.accounts[i] = account{Account: &w.Population[i], key: milestone.AccountKey(address)}
 		h.byAddress[address] = &h.accounts[i]
 	}
 	for range w.Phases {

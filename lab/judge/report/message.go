@@ -89,6 +89,7 @@ func (m *message) isComplete() bool {
 // An account has the messages of one trader that are not yet counted, in order of ID.
 type account struct {
 	*workload.Account
+	key       int64 // in the validators' traces
 	ids       []unit.ID
 	messages  []message
 	sweepAt   int // the number of messages at which the complete ones are next counted and dropped

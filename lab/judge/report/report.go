@@ -58,9 +58,10 @@ type Report struct {
 	Origin   record.Origin `json:"origin"`
 	Workload string        `json:"workload"`
 
-	commitAt map[unit.Height]time.Duration
-	workload *workload.Workload
-	timeline timeline
+	commitAt  map[unit.Height]time.Duration
+	workload  *workload.Workload
+	timeline  timeline
+	crossings []record.Crossing
 }
 
 // Phase is the figures of one measured phase.
@@ -221,7 +222,7 @@ func (c *Clients) Report(samples []record.Sample, origin record.Origin) (*Report
 	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
 	r.commitAt, r.workload, r.timeline = clients.commitAt, w, clients.timeline
 	r.Observers = w.Network.Observers
-	r.Origin = origin
+	r.Origin, r.crossings = origin, clients.crossings
 	r.Workload = string(w.Text)
 	ofObserver := func(s record.Sample) bool { return w.Network.IsObserver(s.Validator) }
 	r.timeline.addSamples(slices.DeleteFunc(slices.Clone(samples), ofObserver), clients.zero)
@@ -296,6 +297,9 @@ func round(x float64, decimals int) float64 {
 func Remove(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, File)), os.RemoveAll(filepath.Join(dir, PageFile)))
 }
+
+// WriteCrossings saves in dir what package timing needs of the clients' log.
+func (r *Report) WriteCrossings(dir string) error { return record.WriteCrossings(dir, r.crossings) }
 
 // Write saves the report as report.json and report.html in dir.
 func (r *Report) Write(dir string) error {

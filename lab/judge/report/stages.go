@@ -41,6 +41,10 @@ func (t *tally) addCrossing(h *history, a straggler, d *record.Delivery) {
 	a.height = d.Height
 	a.toldBy = d.Validator
 	t.stragglers.addFilled(a)
+	h.crossings = append(h.crossings, record.Crossing{
+		Account: uint32(a.account.Number), AccountKey: a.account.key, ID: a.id,
+		Scheduled: a.scheduled, Sent: a.sentAt(), Held: held, Height: d.Height, ToldBy: d.Validator,
+	})
 	if cut, ok := h.cuts[d.Height]; ok {
 		t.toCut, t.fromCut, t.crossings = t.toCut+cut-a.scheduled, t.fromCut+held-cut, t.crossings+1
 	}

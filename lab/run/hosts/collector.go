@@ -77,7 +77,7 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	applied := me.joinRecords(ends, watch.troubles(), order, t.Zero)
-	applied.Origin = origin
+	applied.Origin, applied.Clocks = origin, watch.allClocks()
 	if err := record.WriteNetwork(me.Dir, applied, watch.samples()); err != nil {
 		return nil, err
 	}

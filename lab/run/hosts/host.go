@@ -15,7 +15,7 @@ import (
 )
 
 // sharedFolders are those of a host that others may read.
-var sharedFolders = []string{record.ServedDir, network.LogsDir}
+var sharedFolders = []string{record.ServedDir, record.LogsDir}
 
 // host runs this machine's validators. One that exits by itself ends the run at once
 // before time 0. Later it fails the run only at the end, so that the rest is not lost.
@@ -99,7 +99,7 @@ func (me *member) restart(ctx context.Context, net *network.Network) error {
 func (me *member) stop(net *network.Network) error {
 	stopErr := net.Stop(nil)
 	applied, readErr := record.ReadNetwork(net.Dir)
-	logs, listErr := listFiles(net.Dir, network.LogsDir)
+	logs, listErr := listFiles(net.Dir, record.LogsDir)
 	if err := errors.Join(stopErr, readErr, listErr); err != nil {
 		return err
 	}

@@ -166,7 +166,7 @@ func (me *member) serve() (*http.Server, error) {
 }
 
 func (me *member) serveStatus(w http.ResponseWriter, r *http.Request) {
-	s := status{Began: unit.TimeOf(me.began)}
+	s := status{Began: unit.TimeOf(me.began), Now: unit.TimeOf(time.Now())}
 	if net := me.net.Load(); net != nil {
 		after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64) // without one, all samples
 		s.Samples = net.Samples(unit.Time(after))

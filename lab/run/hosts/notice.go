@@ -51,7 +51,8 @@ const (
 
 // A status is how a machine is doing just now.
 type status struct {
-	Began   unit.Time     // of this process
+	Began   unit.Time // of this process
+	Now     unit.Time
 	Origin  record.Origin // this machine's part
 	Samples []record.Sample
 	Clients *play.Progress

@@ -33,6 +33,7 @@ type watcher struct {
 	latest  map[*machine]status // without the samples
 	series  []series            // by validator
 	trouble []string            // of every machine
+	clocks  map[*machine][]record.ClockReading
 }
 
 // A series is one validator's samples, with counters that run on when its host restarts.
@@ -46,6 +47,7 @@ func (me *member) watch(ctx context.Context, abort func(error)) *watcher {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	w := &watcher{me: me, latest: map[*machine]status{}, series: make([]series, me.workload.Network.Nodes())}
+	w.clocks = map[*machine][]record.ClockReading{}
 	w.stop = func() {
 		cancel()
 		running.Wait()
@@ -80,11 +82,14 @@ func (w *watcher) pollOne(ctx context.Context, m *machine) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var s status
+	asked := time.Now()
 	if w.me.getJSON(ctx, m, fmt.Sprintf("%s?after=%d", statusPath, w.known(m)), &s) != nil {
 		return // it may be down or cut off on purpose
 	}
+	took := time.Since(asked)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.clocks[m] = withReading(w.clocks[m], asked, took, s.Now)
 	if s.Began != w.latest[m].Began {
 		for _, v := range m.validators {
 			w.series[v].base = w.series[v].last()

@@ -36,9 +36,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// LogsDir is the folder in Config.Dir that takes the validators' logs and profiles.
-const LogsDir = "logs"
-
 const homesDir = "homes"
 
 // Config describes a network. Every field down to Fail is required.
@@ -175,14 +172,14 @@ func (n *Network) build() (err error) {
 // clear removes what an earlier run left.
 func (n *Network) clear() error {
 	if n.resumes() {
-		return errors.Join(record.ClearNetwork(n.Dir), os.MkdirAll(filepath.Join(n.Dir, LogsDir), 0o755))
+		return errors.Join(record.ClearNetwork(n.Dir), os.MkdirAll(filepath.Join(n.Dir, record.LogsDir), 0o755))
 	}
 	return errors.Join(ClearRecord(n.Dir), RemoveHomes(n.disk()))
 }
 
 // ClearRecord makes room in dir for the validators' side of a run and their logs.
 func ClearRecord(dir string) error {
-	logs := filepath.Join(dir, LogsDir)
+	logs := filepath.Join(dir, record.LogsDir)
 	return errors.Join(record.ClearNetwork(dir), removeOurs(logs), os.MkdirAll(logs, 0o755))
 }
 
@@ -192,7 +189,7 @@ func (n *Network) newValidator(i, seat int) *validator {
 	if seat != i {
 		name = validatorName(seat)
 	}
-	home, log := filepath.Join(n.disk(), homesDir, name), filepath.Join(n.Dir, LogsDir, name+".log")
+	home, log := filepath.Join(n.disk(), homesDir, name), filepath.Join(n.Dir, record.LogsDir, name+".log")
 	v := &validator{
 		index: i, seat: seat, home: config.Home{Dir: home},
 		launch: func() (*process, error) {
@@ -226,6 +223,9 @@ func (n *Network) newValidator(i, seat int) *validator {
 func (n *Network) watch(ctx context.Context) {
 	for _, v := range n.validators {
 		n.watchers.Go(func() { v.watch(ctx) })
+		if !n.Workload.Network.IsObserver(v.index) {
+			n.watchers.Go(func() { n.trace(ctx, v) })
+		}
 	}
 	n.watchers.Go(func() {
 		for watch.Sleep(ctx, sampleInterval) == nil {

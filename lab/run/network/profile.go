@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/lab/record"
 )
 
 const profileTime = 15 * time.Second
@@ -55,5 +56,5 @@ func (n *Network) saveProfile(ctx context.Context, v *validator, kind, query str
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(n.Dir, LogsDir, n.nameOf(v.index)+"."+kind+".pprof"), profile, 0o644)
+	return os.WriteFile(filepath.Join(n.Dir, record.LogsDir, n.nameOf(v.index)+"."+kind+".pprof"), profile, 0o644)
 }

@@ -154,7 +154,7 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 	defer v.mu.Unlock()
 	s := v.latest
 	s.At, s.Validator, s.RSS = unit.TimeOf(time.Now()), v.index, 0
-	s.CPU = max(s.CPU, v.pastCPU)
+	s.CPU, s.Host = max(s.CPU, v.pastCPU), readHost(v.home.Dir)
 	if v.process != nil {
 		if cpu, rss, err := usage(v.process.cmd.Process.Pid); err == nil {
 			s.CPU, s.RSS = v.pastCPU+cpu, rss

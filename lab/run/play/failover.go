@@ -2,6 +2,7 @@ package play
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,6 +53,9 @@ func (p *Player) tend(a *account, now time.Time) {
 	down := slices.ContainsFunc(a.lines, (*line).down)
 	if !p.mayMove(a) {
 		if down && now.Sub(a.heard) >= retryDelay {
+			if !p.progress.Running {
+				p.progress.Failure = a.failure()
+			}
 			p.reconnect(a, a.Validators, now, now)
 		}
 		return
@@ -85,6 +89,12 @@ func (p *Player) excuse(a *account, now time.Time) bool {
 	return true
 }
 
+// failure says why a line of a is down. One must be.
+func (a *account) failure() string {
+	l := a.lines[slices.IndexFunc(a.lines, (*line).down)]
+	return fmt.Sprintf("validator %d: %v", l.validator, context.Cause(l.ctx))
+}
+
 func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
 	move := &record.Failover{At: unit.TimeOf(now), Account: uint32(a.Number), From: a.lines[0].validator, Cause: cause}
 	if i := slices.IndexFunc(a.lines, (*line).down); i >= 0 {
@@ -112,12 +122,12 @@ func (p *Player) drawValidators(avoid int) (chosen []int) {
 
 // reconnect moves an account and resends its requests of the last failover_ms. That is
 // counted back from when the move fell due, not from when it was noticed, so that a
-// taker whose silence caused the move is itself sent again.
+// taker whose silence caused the move is itself sent again. It also resends all of the preload that has had no answer.
 func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (resent int) {
 	p.connect(a, validators, now)
 	oldest := due.Add(-p.Workload.Clients.Failover)
 	for _, r := range a.recent {
-		if !r.sent.Before(oldest) {
+		if !r.sent.Before(oldest) || r.holdsUpPreload() {
 			a.submit(r)
 			resent++
 		}
@@ -129,11 +139,16 @@ func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (re
 	return resent
 }
 
+// holdsUpPreload reports whether the preload cannot end unless r reaches a validator.
+func (r *request) holdsUpPreload() bool {
+	return r.source == workload.FromPreload && r.receivedOn == nil && !r.refused
+}
+
 // remember keeps r for resending, and forgets what the shipped clients would call stale.
 func (p *Player) remember(r *request) {
 	const noticedWithin = time.Second
 	a, oldest := r.account, r.sent.Add(-max(p.Workload.Clients.Failover+noticedWithin, client.DefaultStaleAfter))
-	for len(a.recent) > 0 && a.recent[0].sent.Before(oldest) {
+	for len(a.recent) > 0 && a.recent[0].sent.Before(oldest) && !a.recent[0].holdsUpPreload() {
 		a.recent = a.recent[1:]
 	}
 	a.recent = append(a.recent, r)

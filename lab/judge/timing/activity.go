@@ -1,0 +1,119 @@
+package timing
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/base/milestone"
+)
+
+// A kind is what holds a block up at some moment. A validator's other goroutines go on with gossip meanwhile.
+type kind string
+
+const (
+	computing kind = "computing"
+	sending   kind = "sending"
+	onDisk    kind = "on disk"
+	waiting   kind = "waiting"
+)
+
+// The activities that fill a validator's time from a block's cut to its commit, in order. See timesOf.
+var activities = []struct {
+	kind kind
+	what string
+}{
+	{sending, "the cut"},
+	{waiting, "for its book to reach the block before"},
+	{waiting, "for the cut's batches"},
+	{computing, "the match"},
+	{onDisk, "batches and outcomes"},
+	{waiting, "for the proposer"},
+	{sending, "the block"},
+	{waiting, "for the block before to commit"},
+	{waiting, "for the others' word, its floors, or the engine's queue"},
+	{computing, "the check"},
+	{onDisk, "before the prevote"},
+	{waiting, "for others to prevote"},
+	{sending, "prevotes"},
+	{computing, "prevotes, and their queues"},
+	{onDisk, "before the precommit"},
+	{waiting, "for others to precommit"},
+	{sending, "precommits"},
+	{computing, "precommits, and their queues"},
+	{onDisk, "the block"},
+}
+
+// timesOf is when each of a validator's activities began, and then when the last one ended.
+func (r *run) timesOf(b *block, v int) []time.Duration {
+	at := func(name string) time.Duration { return b.at(name, v) }
+	parent := never
+	if commits := r.commits[b.height-1]; commits != nil {
+		parent = commits[v]
+	}
+	prevotesArrive, lastPrevote := r.quorumAt(v, b.passed[milestone.Prevoted.Name])
+	precommitsArrive, lastPrecommit := r.quorumAt(v, b.passed[milestone.Precommitted.Name])
+	// These may come while the validator is busy with something else, and then they did not hold it up.
+	since := func(t, busyUntil time.Duration) time.Duration {
+		if busyUntil == never {
+			return t
+		}
+		return max(t, busyUntil)
+	}
+	matched, prevoted, precommitted := at(milestone.Matched.Name), at(milestone.Prevoted.Name), at(milestone.Precommitted.Name)
+	arrived := since(min(at(milestone.Arrived.Name), at(milestone.Received.Name)), matched)
+	return inOrder([]time.Duration{
+		b.cut, at(milestone.Asked.Name), at(milestone.Ready.Name), at(milestone.Read.Name), at(milestone.Computed.Name), matched,
+		since(b.proposed(), matched), arrived, since(parent, arrived), at(milestone.Received.Name), at(milestone.Checked.Name), prevoted,
+		since(lastPrevote, prevoted), since(prevotesArrive, prevoted), at(milestone.Polka.Name), precommitted,
+		since(lastPrecommit, precommitted), since(precommitsArrive, precommitted), at(milestone.Decided.Name), at(milestone.Committed.Name),
+	})
+}
+
+// split parts the validators that committed a block into the first 90%, and the rest.
+func (b *block) split() (most, last []int) {
+	commits := b.passed[milestone.Committed.Name]
+	edge := rankKnown(commits, 0.9)
+	for v, at := range commits {
+		if at <= edge {
+			most = append(most, v)
+		} else if at != never {
+			last = append(last, v)
+		}
+	}
+	return most, last
+}
+
+func (r *run) describeActivity(p *page, blocks []*block) {
+	var took, used [][]time.Duration
+	for _, b := range blocks {
+		most, _ := b.split()
+		for _, v := range most {
+			times := r.timesOf(b, v)
+			cpu := make([]time.Duration, len(times))
+			for i, at := range times {
+				cpu[i] = r.cpuAt(v, at)
+			}
+			if cpu[0] <= cpu[len(cpu)-1] { // or else it has restarted
+				took, used = append(took, gaps(times)), append(used, gaps(cpu))
+			}
+		}
+	}
+	if len(took) == 0 {
+		return
+	}
+	mean, cpu := means(took), means(used)
+	total, byKind := sum(mean), map[kind]time.Duration{}
+	var rows [][]any
+	for i, a := range activities {
+		byKind[a.kind] += mean[i]
+		cores := ""
+		if mean[i] > 0 {
+			cores = fmt.Sprintf("%.1f", cpu[i].Seconds()/mean[i].Seconds())
+		}
+		rows = append(rows, []any{fmt.Sprint(a.kind, ": ", a.what), mean[i], percent(mean[i].Seconds() / total.Seconds()), cores})
+	}
+	share := func(k kind) string { return percent(byKind[k].Seconds() / total.Seconds()) }
+	p.line("### What held a validator up\n\nThe first 90%% to commit a block took a mean of %s from its cut: %s computing, %s sending, %s on disk and %s waiting.",
+		ms(total), share(computing), share(sending), share(onDisk), share(waiting))
+	p.table("Activity | Mean | Share | Cores that the process used meanwhile", rows)
+}
