@@ -35,7 +35,7 @@ type run struct {
 	overrides workload.Overrides
 	seed      int64
 	settings  []string
-	profileAt time.Duration
+	profileAt []time.Duration
 
 	workload *workload.Workload
 	console  *console
@@ -99,7 +99,7 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
 	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")
 	flags.StringArrayVar(&r.settings, "set", nil, "a line for every validator's config.toml, such as 'gossip.seal_interval=\"10ms\"'; may be repeated")
-	flags.DurationVar(&r.profileAt, "profile-at", 0, "save CPU and heap profiles of every validator beside its log, from this time of the workload")
+	flags.DurationSliceVar(&r.profileAt, "profile-at", nil, "save CPU and heap profiles of every validator beside its log, for 15 s from each of these times of the workload")
 }
 
 // load reads the workload file, as the flags override it.

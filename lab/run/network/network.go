@@ -58,8 +58,8 @@ type Config struct {
 
 	// Settings are lines of TOML that overrule every validator's config.toml.
 	Settings []string
-	// ProfileAt, unless 0, is when in the workload every validator is profiled.
-	ProfileAt time.Duration
+	// ProfileAt lists the times of the workload at which every validator is profiled.
+	ProfileAt []time.Duration
 	// Cores is set if each validator has cores to itself.
 	Cores Cores
 	// Capped, if set, takes the place of the program that runs each validator, and caps its disk.
@@ -269,7 +269,9 @@ func (n *Network) Run(ctx context.Context, zero time.Time, height unit.Height) e
 		return n.watchHeirs(ctx)
 	})
 	group.Go(func() error { return n.sampleAccounts(ctx, zero) })
-	group.Go(func() error { return n.profile(ctx, zero) })
+	for _, from := range n.ProfileAt {
+		group.Go(func() error { return n.profile(ctx, zero, from) })
+	}
 	return group.Wait()
 }
 

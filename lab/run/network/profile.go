@@ -16,11 +16,11 @@ import (
 
 const profileTime = 15 * time.Second
 
-// profile saves a CPU and a heap profile of every validator beside its log, at
-// n.ProfileAt. One that cannot be had, as from a validator that is down, fails nothing.
-func (n *Network) profile(ctx context.Context, zero time.Time) error {
-	at := zero.Add(n.ProfileAt)
-	if n.ProfileAt == 0 || n.ProfileAt >= n.Workload.Duration() || time.Now().After(at) {
+// profile saves a CPU and a heap profile of every validator beside its log, from some time
+// of the workload. One that cannot be had, as from a validator that is down, fails nothing.
+func (n *Network) profile(ctx context.Context, zero time.Time, from time.Duration) error {
+	at := zero.Add(from)
+	if from >= n.Workload.Duration() || time.Now().After(at) {
 		return nil
 	}
 	if watch.Sleep(ctx, time.Until(at)) != nil {
@@ -30,8 +30,8 @@ func (n *Network) profile(ctx context.Context, zero time.Time) error {
 	defer cancel()
 	if err := n.each(func(v *validator) error {
 		return errors.Join(
-			n.saveProfile(ctx, v, "cpu", fmt.Sprint("profile?seconds=", profileTime.Seconds())),
-			n.saveProfile(ctx, v, "heap", "heap"))
+			n.saveProfile(ctx, v, fmt.Sprint(from.Seconds(), "s.cpu"), fmt.Sprint("profile?seconds=", profileTime.Seconds())),
+			n.saveProfile(ctx, v, fmt.Sprint(from.Seconds(), "s.heap"), "heap"))
 	}); err != nil {
 		n.Say("some profiles are missing: %v", err)
 	}
