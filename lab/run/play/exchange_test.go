@@ -138,6 +138,7 @@ type toyValidator struct {
 
 	dropsOrders, silent, forges, forgesProofs, bookless, slow atomic.Bool
 	overloadedFor                                             atomic.Int64 // so many more envelopes
+	turnsAwayAfter                                            atomic.Int64 // if set, its next stream reads for so long, answers nothing and ends
 	outcomesKeptFrom                                          atomic.Uint64
 }
 
@@ -162,6 +163,10 @@ func (v *toyValidator) SubmitStream(_ context.Context, s *connect.BidiStream[hal
 		submission, err := s.Receive()
 		if err != nil {
 			return err
+		}
+		if wait := v.turnsAwayAfter.Swap(0); wait > 0 {
+			time.Sleep(time.Duration(wait))
+			return refuseStream(&halyardv1.Refusal{Code: "catching_up"})
 		}
 		answer := &halyardv1.SubmitResponse{Slow: v.slow.Load()}
 		for _, raw := range submission.Envelopes {

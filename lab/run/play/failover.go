@@ -127,7 +127,7 @@ func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (re
 	p.connect(a, validators, now)
 	oldest := due.Add(-p.Workload.Clients.Failover)
 	for _, r := range a.recent {
-		if !r.sent.Before(oldest) || r.holdsUpPreload() {
+		if !r.sent.Before(oldest) || p.preloadAwaits(r) {
 			a.submit(r)
 			resent++
 		}
@@ -139,16 +139,16 @@ func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (re
 	return resent
 }
 
-// holdsUpPreload reports whether the preload cannot end unless r reaches a validator.
-func (r *request) holdsUpPreload() bool {
-	return r.source == workload.FromPreload && r.receivedOn == nil && !r.refused
+// preloadAwaits reports whether the preload cannot end unless r reaches a validator.
+func (p *Player) preloadAwaits(r *request) bool {
+	return !p.progress.Running && r.receivedOn == nil && !r.refused
 }
 
 // remember keeps r for resending, and forgets what the shipped clients would call stale.
 func (p *Player) remember(r *request) {
 	const noticedWithin = time.Second
 	a, oldest := r.account, r.sent.Add(-max(p.Workload.Clients.Failover+noticedWithin, client.DefaultStaleAfter))
-	for len(a.recent) > 0 && a.recent[0].sent.Before(oldest) && !a.recent[0].holdsUpPreload() {
+	for len(a.recent) > 0 && a.recent[0].sent.Before(oldest) && !p.preloadAwaits(a.recent[0]) {
 		a.recent = a.recent[1:]
 	}
 	a.recent = append(a.recent, r)

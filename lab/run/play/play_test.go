@@ -207,6 +207,16 @@ func TestThePreloadRetriesAndClientsSkipWhatNobodyKept(t *testing.T) {
 	}
 }
 
+func TestThePreloadSendsAgainWhatAFailedConnectionNeverAnswered(t *testing.T) {
+	r := newRig(t, hastyClients)
+	r.validators[0].turnsAwayAfter.Store(int64(3 * r.Workload.Clients.Failover))
+	r.must(r.Preload(t.Context()))
+	progress := r.Progress()
+	if progress.Preloaded != progress.Sent || !strings.HasPrefix(progress.Failure, "validator 0: ") {
+		t.Errorf("%v", progress)
+	}
+}
+
 func TestACrashLosesNothing(t *testing.T) {
 	r := newRig(t, patientClients)
 	r.play(func() {
