@@ -22,6 +22,7 @@
 - [Twice the peak, and what still misses](measurements/twice-the-peak.md)
 - [What a validator costs at the peak](measurements/validator-cost.md)
 - [What the peak takes: upload, memory and cores](measurements/what-the-peak-takes.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 
 ## reviews
 

@@ -19,8 +19,8 @@ const LogsDir = "logs"
 
 const crossingsFile = "crossings.zst"
 
-// tracePath is named as the logs are, so that a later run clears it with them.
-func tracePath(dir string, validator int) string {
+// TracePath is where a validator's trace is. It is named as the logs are, so that a later run clears it with them.
+func TracePath(dir string, validator int) string {
 	return filepath.Join(dir, LogsDir, fmt.Sprintf("validator-%03d.trace", validator))
 }
 
@@ -34,7 +34,7 @@ func AppendTrace(dir string, validator int, events []milestone.Event) error {
 		b = wire.AppendInt(wire.AppendBytes(b, []byte(e.Name)), e.At)
 		b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, e.Of), e.Key), e.CPU.Microseconds())
 	}
-	file, err := os.OpenFile(tracePath(dir, validator), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	file, err := os.OpenFile(TracePath(dir, validator), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func AppendTrace(dir string, validator int, events []milestone.Event) error {
 // ReadTrace reads the events that were kept of a validator, on its own clock. There are none if it never answered.
 func ReadTrace(dir string, validator int) ([]milestone.Event, error) {
 	names := map[string]string{} // so that events share them
-	events, err := readPacked(tracePath(dir, validator), func(r *wire.Reader) (e milestone.Event) {
+	events, err := readPacked(TracePath(dir, validator), func(r *wire.Reader) (e milestone.Event) {
 		name := r.Bytes(anyLength)
 		if e.Name = names[string(name)]; e.Name == "" {
 			e.Name = string(name)

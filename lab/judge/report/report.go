@@ -212,6 +212,11 @@ func ReadClients(
 	return &Clients{history: h, faultOrder: faultOrder, ideals: ideals}, nil
 }
 
+// WriteCrossings saves in dir what package timing needs of the clients' log.
+func (c *Clients) WriteCrossings(dir string) error {
+	return record.WriteCrossings(dir, c.history.crossings)
+}
+
 // Report adds the validators' side to the clients'.
 func (c *Clients) Report(samples []record.Sample, origin record.Origin) (*Report, error) {
 	ideals, err := c.ideals()

@@ -52,8 +52,8 @@ func (r *run) whyLate(b *block, v int, behind time.Duration, lostIn kind, machin
 // isAtFault reports whether a fault held a validator at some time, or had only just ended.
 func (r *run) isAtFault(v int, at time.Duration) bool {
 	const recovery = 30 * time.Second
-	for i, f := range r.Faults {
-		if f.At <= at && at < f.End()+recovery && i < len(r.network.Faults) && slices.Contains(r.network.Faults[i].Validators, v) {
+	for _, f := range r.Faults {
+		if f.At <= at && at < f.End()+recovery && slices.Contains(f.Slice(r.network.FaultOrder), v) {
 			return true
 		}
 	}

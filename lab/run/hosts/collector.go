@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/judge/report"
+	timings "github.com/halyard-exchange/halyard/lab/judge/timing"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/run/network"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -23,6 +25,8 @@ const (
 	headStart = time.Second
 	// auditLead is how far the final height is put beyond the last that was sampled.
 	auditLead = 6 * unit.Second
+	// traceTimeout bounds the wait for the validators' traces when the load ends. They are fetched again with the rest.
+	traceTimeout = 20 * time.Second
 )
 
 // collect keeps the machines in step, and writes the record of the whole run in me.Dir.
@@ -71,6 +75,9 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 		return r, err
 	})
 	go figures() // so that no machine waits for the ideal engine
+	if err := me.timeEarly(ctx, watch, clients, order, origin); err != nil {
+		me.Say("where the time went is not known yet: %v", err)
+	}
 
 	ends, err := me.end(ctx, watch, g.Rules.BlockInterval)
 	if err != nil {
@@ -84,6 +91,29 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 	gathered.post(me.board, nothing{})
 	me.Say("the record is whole, and no other machine is needed any more")
 	return figures()
+}
+
+// timeEarly writes the tables of where the time went as soon as the load is over, since the rest of the record can take minutes.
+func (me *member) timeEarly(ctx context.Context, watch *watcher, clients *report.Clients, order []int, origin record.Origin) error {
+	traces := make([][]string, len(me.hosts))
+	for i, m := range me.hosts {
+		for _, v := range m.validators {
+			if !me.workload.Network.IsObserver(v) {
+				traces[i] = append(traces[i], record.TracePath("", v))
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, traceTimeout)
+	defer cancel()
+	soFar := &record.Network{Origin: origin, Clocks: watch.allClocks(), FaultOrder: order, Failure: "the record was never gathered"}
+	if err := errors.Join(me.fetch(ctx, traces), clients.WriteCrossings(me.Dir), record.WriteNetwork(me.Dir, soFar, watch.samples())); err != nil {
+		return err
+	}
+	if _, err := timings.Write(me.Dir); err != nil {
+		return err
+	}
+	me.Say("%s shows where the time went", filepath.Join(me.Dir, timings.File))
+	return nil
 }
 
 // begin sees the validators started and the book preloaded, and sets time 0.
