@@ -30,7 +30,7 @@ const (
 	MaxFills = MaxBankruptcyFills + MaxMatches
 )
 
-// MaxAttestations bounds those of all a body's deposits. No body reaches it while there are 16 custodians or fewer,
+// MaxAttestations bounds those of all a body's deposits and wrapped actions. No body reaches it while there are 16 custodians or fewer,
 // as there are under protocol 1.
 const MaxAttestations = 16 * MaxActions
 
@@ -83,7 +83,7 @@ func (y *Body) AppendFront(b []byte) []byte {
 
 // AppendBack encodes the rest, which is nearly all.
 func (y *Body) AppendBack(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendList(b, y.Actions), uint64(len(y.Wallets)))
+	b = wire.AppendUint(appendActions(b, y.Actions), uint64(len(y.Wallets)))
 	for i := range y.Wallets {
 		b = append(b, y.Wallets[i][:]...)
 	}
@@ -98,7 +98,7 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Reports = wire.List[Report](r, genesis.MaxValidators)
 	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
 	y.splitClosedAndDecree(y.Digests.cutFrom(r.Bytes(MaxSpans/8), r), r)
-	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
+	y.Actions = readActions(r)
 	y.Wallets = nil
 	for range r.Count(MaxWallets) {
 		var wallet unit.Address

@@ -21,6 +21,7 @@ type Amendment struct {
 	Seats       SeatChanges      `json:"change_seats,omitzero"`
 	Custodians  Custodians       `json:"custodians,omitzero"`
 	Fees        FeeChanges       `json:"change_fees,omitzero"`
+	Sharing     Sharing          `json:"share_fees,omitzero"`
 }
 
 // A clause is the value of one kind of term.
@@ -51,6 +52,7 @@ func (a *Amendment) clauses() []kindOfClause {
 		{KindSeats, &a.Seats},
 		{KindCustodians, &a.Custodians},
 		{KindFees, &a.Fees},
+		{KindSharing, &a.Sharing},
 	}
 }
 

@@ -178,6 +178,8 @@ func (h History) admitChanges(changes Changes, now unit.Time) error {
 		return fmt.Errorf("the decree sets protocol %d, but the next is %d", a.Protocol, next)
 	case a.Protocol != 0 && len(changes) > 1:
 		return errors.New("a decree that begins a protocol can change nothing else")
+	case !a.Sharing.isEmpty() && next <= genesis.Protocol4:
+		return errors.New("fees can be shared from protocol 4")
 	}
 	after := h.Newest().Amendable()
 	if err := changes.amend(after); err != nil {

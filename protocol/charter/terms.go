@@ -25,6 +25,7 @@ const (
 	KindSeats       Kind = 10
 	KindCustodians  Kind = 11
 	KindFees        Kind = 12
+	KindSharing     Kind = 13
 )
 
 // Bounds on a list of terms.

@@ -19,11 +19,12 @@ const (
 	MaxTime = uint64(unit.MaxID)/1000 - 1
 )
 
-// encoded are the types that have an encoding, by their numbers. The others do nothing on Halyard.
+// encoded are the types that have an encoding, by their numbers.
 var encoded = []Type{
 	Order, Cancel, CancelByCloid, Modify, BatchModify, ScheduleCancel, UpdateLeverage, UpdateIsolatedMargin,
 	USDSend, Withdraw, ApproveAgent, Noop, TWAPOrder, TWAPCancel,
 	CreateSubAccount, SubAccountModify, SubAccountTransfer,
+	CreateVault, VaultTransfer, VaultModify, VaultDistribute, ApproveBuilderFee, RegisterReferrer, SetReferrer, ClaimRewards,
 }
 
 // An order's flags, above the three bits of its Kind.
@@ -68,13 +69,21 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.AppendInt(wire.AppendBool(wire.AppendUint(b, m.Asset), m.Buy), m.Margin)
 	case USDSend, Withdraw:
 		b = wire.AppendBytes(wire.AppendBytes(b, m.Destination), m.Amount)
-	case CreateSubAccount:
+	case CreateSubAccount, RegisterReferrer, SetReferrer:
 		b = wire.AppendBytes(b, m.Name)
-	case SubAccountTransfer:
+	case SubAccountTransfer, VaultTransfer:
 		b = wire.AppendBool(append(b, m.Address[:]...), m.Deposit)
 		b = wire.AppendInt(b, m.USD)
 	case ApproveAgent, SubAccountModify:
 		b = wire.AppendBytes(append(b, m.Address[:]...), m.Name)
+	case CreateVault:
+		b = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(b, m.Name), m.Description), m.USD)
+	case VaultModify:
+		b = wire.AppendUint(wire.AppendUint(append(b, m.Address[:]...), m.AllowDeposits), m.AlwaysClose)
+	case VaultDistribute:
+		b = wire.AppendInt(append(b, m.Address[:]...), m.USD)
+	case ApproveBuilderFee:
+		b = wire.AppendBytes(append(b, m.Address[:]...), m.Amount)
 	}
 	return b
 }
@@ -118,15 +127,27 @@ func (m *Message) Read(r *wire.Reader) {
 		m.Asset, m.Buy, m.Margin = wire.Uint[uint32](r), r.Bool(), wire.Int[unit.Micros](r)
 	case USDSend, Withdraw:
 		m.Destination, m.Amount = readText(r), readText(r)
-	case CreateSubAccount:
+	case CreateSubAccount, RegisterReferrer, SetReferrer:
 		m.Name = readText(r)
-	case SubAccountTransfer:
+	case SubAccountTransfer, VaultTransfer:
 		r.Fill(m.Address[:])
 		m.Deposit = r.Bool()
 		m.USD = wire.Int[unit.Micros](r)
 	case ApproveAgent, SubAccountModify:
 		r.Fill(m.Address[:])
 		m.Name = readText(r)
+	case CreateVault:
+		m.Name, m.Description = string(r.Bytes(MaxVaultName)), string(r.Bytes(MaxVaultDescription))
+		m.USD = wire.Int[unit.Micros](r)
+	case VaultModify:
+		r.Fill(m.Address[:])
+		m.AllowDeposits, m.AlwaysClose = ReadChoice(r), ReadChoice(r)
+	case VaultDistribute:
+		r.Fill(m.Address[:])
+		m.USD = wire.Int[unit.Micros](r)
+	case ApproveBuilderFee:
+		r.Fill(m.Address[:])
+		m.Amount = readText(r)
 	}
 }
 

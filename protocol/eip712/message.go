@@ -23,6 +23,8 @@ const (
 	UpdateLeverage       Type = "updateLeverage"       // Asset, Cross, Leverage
 	UpdateIsolatedMargin Type = "updateIsolatedMargin" // Asset, Buy, Margin
 	SetReferrer          Type = "setReferrer"          // Name
+	RegisterReferrer     Type = "registerReferrer"     // Name
+	ClaimRewards         Type = "claimRewards"
 	Noop                 Type = "noop"
 	TWAPOrder            Type = "twapOrder"  // one of Items, with no Kind, Price or ClientID; Minutes, Randomize
 	TWAPCancel           Type = "twapCancel" // one of Items
@@ -85,8 +87,11 @@ type Message struct {
 	Margin       unit.Micros
 	Minutes      uint32
 	Randomize    bool
-	Deposit      bool // to the subaccount, and not from it
+	Deposit      bool // to the subaccount or vault, and not from it
 	USD          unit.Micros
+
+	Description                string
+	AllowDeposits, AlwaysClose Choice
 
 	ChainID     uint64
 	Destination string // as written, since its case is signed
@@ -157,7 +162,7 @@ const (
 // Groupings are their names.
 var Groupings = []string{Ungrouped: "na", NormalTPSL: "normalTpsl", PositionTPSL: "positionTpsl"}
 
-// Builder is a fee for the author of the client. Halyard charges none.
+// Builder is a fee for the author of the client, in tenths of a basis point.
 type Builder struct {
 	Address unit.Address
 	Fee     uint32
@@ -176,5 +181,5 @@ func (m *Message) Names(signer unit.Address) (account unit.Address, named bool) 
 			return signer.Subaccount(n), true
 		}
 	}
-	return signer, m.Type.ByOwner() || m.Type.OnSubaccounts()
+	return signer, m.Type.ByOwner() || m.Type.OnSubaccounts() || m.Type.OnVaults()
 }

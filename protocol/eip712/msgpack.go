@@ -45,8 +45,19 @@ func (m *Message) AppendMsgpack(b []byte) []byte {
 	case SubAccountTransfer:
 		p := begin(3).text("subAccountUser").hex(m.Address[:])
 		return p.text("isDeposit").bool(m.Deposit).text("usd").int(int64(m.USD))
-	case SetReferrer:
+	case SetReferrer, RegisterReferrer:
 		return begin(1).text("code").text(m.Name)
+	case CreateVault:
+		p := begin(4).text("name").text(m.Name).text("description").text(m.Description)
+		return p.text("initialUsd").int(int64(m.USD)).text("nonce").uint(m.Nonce)
+	case VaultTransfer:
+		p := begin(3).text("vaultAddress").hex(m.Address[:])
+		return p.text("isDeposit").bool(m.Deposit).text("usd").int(int64(m.USD))
+	case VaultModify:
+		p := begin(3).text("vaultAddress").hex(m.Address[:])
+		return p.text("allowDeposits").choice(m.AllowDeposits).text("alwaysCloseOnWithdraw").choice(m.AlwaysClose)
+	case VaultDistribute:
+		return begin(2).text("vaultAddress").hex(m.Address[:]).text("usd").int(int64(m.USD))
 	}
 	return begin(0)
 }
@@ -116,7 +127,10 @@ func (p pack) textOf(n int) pack {
 	if n < 32 {
 		return append(p, 0xa0|byte(n))
 	}
-	return append(p, 0xd9, byte(n))
+	if n <= math.MaxUint8 {
+		return append(p, 0xd9, byte(n))
+	}
+	return binary.BigEndian.AppendUint16(append(p, 0xda), uint16(n))
 }
 
 func (p pack) text(s string) pack { return append(p.textOf(len(s)), s...) }
@@ -124,6 +138,14 @@ func (p pack) text(s string) pack { return append(p.textOf(len(s)), s...) }
 func (p pack) hex(b []byte) pack { return hex.AppendEncode(append(p.textOf(2+2*len(b)), "0x"...), b) }
 
 func (p pack) bool(v bool) pack { return append(p, 0xc2+byte(count(v))) }
+
+// choice is nil if it is Unchanged.
+func (p pack) choice(c Choice) pack {
+	if c == Unchanged {
+		return append(p, 0xc0)
+	}
+	return p.bool(c == Yes)
+}
 
 // flag is a key that is left out unless it is true.
 func (p pack) flag(key string, v bool) pack {

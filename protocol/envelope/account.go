@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -29,11 +30,36 @@ type AccountAction struct {
 	Attestations []Attestation
 	Destination  string // where a custodian should pay; it means nothing to Halyard
 	Until        unit.Time
-	Name         string // of an API wallet or a subaccount, which only a Request can give
+	Name         string // of a vault; a referral code; or of an API wallet or a subaccount, which only a Request can give
 	Market       unit.Market
 	Leverage     uint16
 	Isolated     bool
 	Decree       *charter.Decree
+
+	Description                 string
+	Terms                       VaultTerms
+	TakesDeposits, AlwaysCloses eip712.Choice
+	Rate                        unit.Decimal
+	Key                         unit.Address
+}
+
+// CheckArguments returns a refusal if an action of protocol 4 could succeed in no block. It passes all others.
+func (a *Action) CheckArguments() error {
+	switch args := a.Account; {
+	case a.Kind == OpenVault:
+		return args.checkOpening()
+	case a.Kind == VaultDeposit && args.Amount < MinVaultDeposit:
+		return refusal.Errorf(refusal.BadAmount, "a deposit in a vault must be at least $%v", MinVaultDeposit)
+	case a.Kind == VaultWithdraw && args.Amount < 1, a.Kind == VaultDistribute && args.Amount < 0:
+		return refusal.Errorf(refusal.BadAmount, "the amount is %v, and must be above 0", args.Amount)
+	case a.Kind == VaultWithdraw && (args.Rate < 0 || args.Rate > MaxClosingCost):
+		return refusal.Errorf(refusal.BadRequest, "closing positions may cost from 0 to 50%% of a withdrawal")
+	case a.Kind == ApproveBuilder:
+		return args.checkApproval()
+	case a.Kind == RegisterReferrer, a.Kind == SetReferrer:
+		return checkCode(args.Name)
+	}
+	return nil
 }
 
 // CheckAmount refuses a payment of less than nothing. Blocks refuse one too, so this only tells its sender sooner.
@@ -95,7 +121,7 @@ func (a *AccountAction) append(b []byte, kind Kind) []byte {
 		b = wire.AppendList(wire.AppendInt(b, a.Amount), a.Attestations)
 	case Withdraw:
 		b = wire.AppendBytes(wire.AppendInt(b, a.Amount), a.Destination)
-	case Transfer:
+	case Transfer, VaultDeposit, VaultDistribute:
 		b = wire.AppendInt(append(b, a.Address[:]...), a.Amount)
 	case OpenSubaccount:
 		b = wire.AppendInt(wire.AppendUint(b, a.Number), a.Amount)
@@ -111,6 +137,16 @@ func (a *AccountAction) append(b []byte, kind Kind) []byte {
 		if a.Decree != nil { // or else it is not a valid action, which read will say
 			b = a.Decree.Append(b)
 		}
+	case OpenVault:
+		b = a.Terms.Append(wire.AppendInt(wire.AppendBytes(wire.AppendBytes(b, a.Name), a.Description), a.Amount))
+	case VaultWithdraw:
+		b = wire.AppendInt(wire.AppendInt(append(b, a.Address[:]...), a.Amount), a.Rate)
+	case ConfigureVault:
+		b = wire.AppendUint(wire.AppendUint(append(b, a.Address[:]...), a.TakesDeposits), a.AlwaysCloses)
+	case ApproveBuilder:
+		b = append(wire.AppendInt(append(b, a.Address[:]...), a.Rate), a.Key[:]...)
+	case RegisterReferrer, SetReferrer:
+		b = wire.AppendBytes(b, a.Name)
 	}
 	return b
 }
@@ -125,7 +161,7 @@ func (a *AccountAction) read(r *wire.Reader, kind Kind) {
 	case Withdraw:
 		a.Amount = wire.Int[unit.Micros](r)
 		a.Destination = string(r.Bytes(MaxDestinationLen))
-	case Transfer:
+	case Transfer, VaultDeposit, VaultDistribute:
 		r.Fill(a.Address[:])
 		a.Amount = wire.Int[unit.Micros](r)
 	case OpenSubaccount:
@@ -146,6 +182,23 @@ func (a *AccountAction) read(r *wire.Reader, kind Kind) {
 	case Decree:
 		a.Decree = new(charter.Decree)
 		a.Decree.Read(r)
+	case OpenVault:
+		a.Name, a.Description = string(r.Bytes(eip712.MaxVaultName)), string(r.Bytes(eip712.MaxVaultDescription))
+		a.Amount = wire.Int[unit.Micros](r)
+		a.Terms.Read(r)
+	case VaultWithdraw:
+		r.Fill(a.Address[:])
+		a.Amount, a.Rate = wire.Int[unit.Micros](r), wire.Int[unit.Decimal](r)
+	case ConfigureVault:
+		r.Fill(a.Address[:])
+		a.TakesDeposits, a.AlwaysCloses = eip712.ReadChoice(r), eip712.ReadChoice(r)
+	case ApproveBuilder:
+		r.Fill(a.Address[:])
+		a.Rate = wire.Int[unit.Decimal](r)
+		r.Fill(a.Key[:])
+	case RegisterReferrer, SetReferrer:
+		a.Name = string(r.Bytes(eip712.MaxText))
+	case ClaimRewards:
 	default:
 		r.Fail("unknown action %d", kind)
 	}

@@ -40,6 +40,17 @@ const (
 	MoveMargin                      // Market, Amount (into the isolated position; out if negative)
 	NameSubaccount                  // Name; Address and Number, unless it is a new one. Only a Request can say it.
 	Decree                          // Decree. It must be alone in its envelope.
+
+	// These need protocol 4. The Address in an action on a vault is the vault's.
+	OpenVault        // Name, Description, Amount, Terms
+	VaultDeposit     // Address, Amount
+	VaultWithdraw    // Address, Amount (at most), Rate (the share of it that closing positions may cost)
+	ConfigureVault   // Address, TakesDeposits, AlwaysCloses
+	VaultDistribute  // Address, Amount (0 closes the vault)
+	ApproveBuilder   // Address, Rate (0 revokes), Key (whose orders all pay that rate; or zero, for orders that name the builder)
+	RegisterReferrer // Name (the code)
+	SetReferrer      // Name (the code)
+	ClaimRewards
 )
 
 // IsCancel reports whether k can only remove orders or make them smaller, or keep them from being placed.
@@ -48,11 +59,14 @@ func (k Kind) IsCancel() bool { return k >= Cancel && k <= Protect }
 // SetsSafeguard reports whether k sets a switch or a maker's protection. It counts as a cancel, but ends no order at once.
 func (k Kind) SetsSafeguard() bool { return k == CancelAfter || k == CancelQuotesAfter || k == Protect }
 
-// needsProtocol2 reports whether k is one of the actions on the book that protocol 1 could not read.
-func (k Kind) needsProtocol2() bool { return k > Noop && k <= WithOptions }
+// needsProtocol2 reports whether k is one of the actions that protocol 1 could not read.
+func (k Kind) needsProtocol2() bool { return k > Noop && k <= WithOptions || k.NeedsProtocol4() }
+
+// NeedsProtocol4 reports whether k is one of the account actions that protocol 3 could not read.
+func (k Kind) NeedsProtocol4() bool { return k > Decree && k <= ClaimRewards }
 
 // IsAccount reports whether k is an account action.
-func (k Kind) IsAccount() bool { return k >= Deposit && k <= Decree }
+func (k Kind) IsAccount() bool { return k >= Deposit && k <= ClaimRewards }
 
 // AnyoneMaySend reports whether an action of kind k carries its own authority, so that its sender needs no account.
 func (k Kind) AnyoneMaySend() bool { return k == Deposit || k == Decree }

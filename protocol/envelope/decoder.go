@@ -78,7 +78,7 @@ func (d *Decoder) Read(raw []byte) (*Envelope, error) {
 	e.Raw, *r = raw, *wire.NewReader(raw)
 	if e.Seal.readUnnamed(r); e.Request != nil {
 		e.Actions = e.Request.actions
-		e.NeedsProtocol2 = e.Request.Slot != NoSlot || e.IsSalted()
+		e.NeedsProtocol2 = e.Request.Slot != NoSlot || e.IsSalted() || len(e.Actions) > 0 && e.Actions[0].Kind.needsProtocol2()
 	} else {
 		d.readActions(e, r)
 	}

@@ -34,6 +34,11 @@ func (e *Envelope) IsEdit(i int) bool { return e.OptionsOf(i).Has(OrKeepOld) }
 // HasEdit reports whether any action IsEdit. The protocols before 4 find such an envelope malformed.
 func (e *Envelope) HasEdit() bool { return e.NeedsProtocol2 && e.hasAction(e.IsEdit) }
 
+// NeedsProtocol4 reports whether e has an edit, or an action on vaults or rewards.
+func (e *Envelope) NeedsProtocol4() bool {
+	return e.NeedsProtocol2 && e.hasAction(func(i int) bool { return e.IsEdit(i) || e.Actions[i].Kind.NeedsProtocol4() })
+}
+
 // checkOptions says what is wrong with the options among an envelope's actions, if anything is.
 func checkOptions(actions []Action) error {
 	for i := range actions {

@@ -34,6 +34,13 @@ func translate(m *eip712.Message, t *terms, signer unit.Address) ([]Action, erro
 	case m.Type.OnSubaccounts():
 		a, err := translateSubaccountAction(m, signer)
 		return []Action{a}, err
+	case m.Vault != nil && (m.Type.OnVaults() || m.Type.OnRewards()):
+		return nil, refusal.Errorf(refusal.BadRequest, "%s cannot be for a vaultAddress: an account signs it for itself", m.Type)
+	case m.Type.OnVaults():
+		return []Action{translateVaultAction(m)}, nil
+	case m.Type.OnRewards():
+		a, err := translateRewardsAction(m)
+		return []Action{a}, err
 	case m.Type.MaxItems() == 0:
 		a, err := translateAccountAction(m)
 		return []Action{a}, err

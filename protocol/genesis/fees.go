@@ -64,3 +64,18 @@ func (ts FeeTiers) Check() error {
 		}
 	})
 }
+
+// FeeShares are the shares of trading fees that go to others from protocol 4. They come out of the treasury's part, as far as that goes.
+type FeeShares struct {
+	Referrers  unit.Decimal // of what the traders whom they have referred pay
+	Validators unit.Decimal
+	Payees     map[unit.Validator]unit.Address // those that decrees have named; never changed in place
+}
+
+// FeeShares are those in force. Until a decree says otherwise, referrers get a tenth and validators nothing.
+func (g *Genesis) FeeShares() FeeShares {
+	if g.Shares == nil {
+		return FeeShares{Referrers: unit.Million / 10}
+	}
+	return *g.Shares
+}

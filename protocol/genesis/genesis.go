@@ -32,6 +32,7 @@ type Genesis struct {
 	// Only a charter sets these. WithdrawalFee goes to the treasury, on top of each withdrawal.
 	FeeTiers      FeeTiers    `json:"-"`
 	WithdrawalFee unit.Micros `json:"-"`
+	Shares        *FeeShares  `json:"-"` // read it through FeeShares
 
 	founding *Genesis // nil, except in an Amendable
 	frozen   frozenHash

@@ -69,6 +69,18 @@ const (
 	UnknownOutcome // not a no: the node cannot say whether the envelope will reach a block
 	Protection
 	OrderUnseen
+	UnknownVault
+	NotForVault
+	VaultLocked
+	VaultClosed
+	VaultBusy
+	VaultLimit
+	LeaderStake
+	TooManyVaults
+	TooManyBuilders
+	UnknownCode
+	CodeTaken
+	AlreadySet
 )
 
 var names = [...]string{
@@ -91,6 +103,9 @@ var names = [...]string{
 	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
 	CancelOnly: "cancel_only", PlacementsShed: "placements_shed", UnknownOutcome: "unknown_outcome",
 	Protection: "protection", OrderUnseen: "order_unseen",
+	UnknownVault: "unknown_vault", NotForVault: "not_for_vault", VaultLocked: "vault_locked", VaultClosed: "vault_closed",
+	VaultBusy: "vault_busy", VaultLimit: "vault_limit", LeaderStake: "leader_stake", TooManyVaults: "too_many_vaults",
+	TooManyBuilders: "too_many_builders", UnknownCode: "unknown_code", CodeTaken: "code_taken", AlreadySet: "already_set",
 }
 
 func (c Code) String() string {

@@ -4,6 +4,7 @@ package unit
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -129,6 +130,12 @@ func ParseAddress(s string) (a Address, err error) {
 // Subaccount is the address of a's n-th subaccount. No key hashes to it.
 func (a Address) Subaccount(n uint16) Address {
 	h := Sum(append(append([]byte("halyard/subaccount"), a[:]...), byte(n>>8), byte(n)))
+	return Address(h[:len(a)])
+}
+
+// Vault is the address of the vault that a opens by the action with that ID. No key hashes to it.
+func (a Address) Vault(opening ID) Address {
+	h := Sum(binary.BigEndian.AppendUint64(append([]byte("halyard/vault"), a[:]...), uint64(opening)))
 	return Address(h[:len(a)])
 }
 

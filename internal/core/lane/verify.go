@@ -84,9 +84,9 @@ func (c *Checked) isAheadOfItsProtocol(charters charter.History) bool {
 	})
 }
 
-// needsLaterProtocol reports whether an envelope has a salt or an edit, and the protocol of charter n has none.
+// needsLaterProtocol reports whether an envelope has something that the protocol of charter n lacks.
 func needsLaterProtocol(e *envelope.Envelope, charters charter.History, n charter.Number) bool {
-	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3 || e.HasEdit() && charters.Protocol(n) < genesis.Protocol4
+	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3 || e.NeedsProtocol4() && charters.Protocol(n) < genesis.Protocol4
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first.
