@@ -457,4 +457,5 @@ export const REASONS =
   bad_leverage bad_deposit too_many_keys book_reset overloaded catching_up not_kept bad_request
   not_triggered match_limit position_closed sibling_filled entry_unfilled exit_refused open_interest_cap
   withdrawals_paused withdrawal_limit settling cancel_only placements_shed unknown_outcome protection
-  order_unseen`.split(/\s+/);
+  order_unseen unknown_vault not_for_vault vault_locked vault_closed vault_busy vault_limit
+  leader_stake too_many_vaults too_many_builders unknown_code code_taken already_set`.split(/\s+/);

@@ -68,6 +68,11 @@ func (k Kind) NeedsProtocol4() bool { return k > Decree && k <= ClaimRewards }
 // IsAccount reports whether k is an account action.
 func (k Kind) IsAccount() bool { return k >= Deposit && k <= ClaimRewards }
 
+// TradingKeyMaySign reports whether an action of kind k can take no money out of its account, and gives nobody the right to.
+func (k Kind) TradingKeyMaySign() bool {
+	return !k.IsAccount() || k == SetLeverage || k == MoveMargin || k == RegisterReferrer || k == SetReferrer || k == ClaimRewards
+}
+
 // AnyoneMaySend reports whether an action of kind k carries its own authority, so that its sender needs no account.
 func (k Kind) AnyoneMaySend() bool { return k == Deposit || k == Decree }
 

@@ -61,7 +61,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 	case is(envelope.Place, refusal.BelowMinimum):
 		return fmt.Sprintf("an order must be worth at least $%v unless it is reduce-only; send a larger one", rules.MinOrderValue)
 	case is(envelope.GrantKey, refusal.InsufficientFunds), is(envelope.SetLeverage, refusal.InsufficientFunds),
-		is(envelope.NameSubaccount, refusal.InsufficientFunds):
+		is(envelope.NameSubaccount, refusal.InsufficientFunds), is(envelope.ApproveBuilder, refusal.InsufficientFunds),
+		is(envelope.RegisterReferrer, refusal.InsufficientFunds), is(envelope.SetReferrer, refusal.InsufficientFunds):
 		return fmt.Sprintf("an account needs $%v for that; deposit first", rules.DustBelow())
 	case is(envelope.SetLeverage, refusal.InsufficientMargin):
 		return "a lower leverage needs more margin than the account could move or has free; deposit, or reduce the position first"
@@ -78,7 +79,7 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 	case is(envelope.Withdraw, refusal.BadAmount):
 		return "the amount must be above 0"
 	case is(envelope.Deposit, refusal.KeyNotAllowed):
-		return "the address is an API wallet in use, or a trading key sent the deposit; have its key free itself, and send the deposit again in your own name"
+		return "the address is a vault or an API wallet in use, or a trading key sent the deposit; have its key free itself, and send the deposit again in your own name"
 	case is(envelope.Transfer, refusal.KeyNotAllowed):
 		return "only the account's own key may pay, and not to another account's API wallet; sign with that key, or have the payee free its key (halyard apikey free)"
 	case is(envelope.GrantKey, refusal.KeyNotAllowed):
@@ -115,6 +116,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "the decree has expired; draft it again"
 	case is(envelope.Decree, refusal.BadRequest):
 		return "a decree must be for this network and set the next protocol, while no other is pending; list the charters"
+	case ofVaultsAndRewards[kindAndCode{a.Kind, code}] != "":
+		return ofVaultsAndRewards[kindAndCode{a.Kind, code}]
 	case a.Kind.IsAccount() && code == refusal.Replaced:
 		return "an action with a later nonce has set the same thing, and stands; to change it, check your clock and sign again"
 	case a.Kind.IsAccount() && code == refusal.RateLimited:
@@ -210,4 +213,16 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.Settling:          "the exchange was closing bankrupt accounts, and this had to wait for that; sign it again",
 	refusal.CancelOnly:        "it would have traded in a block that was cancel-only, so that makers' cancels could catch up; nothing filled, so sign it again",
 	refusal.PlacementsShed:    "the exchange was busy, so it cancelled the old order and had no room for the new; check your open orders before you place that again",
+	refusal.UnknownVault:      "there is no vault at that address; list the vaults",
+	refusal.NotForVault:       "a vault trades in its cross pool only, and money enters and leaves it only for shares; deposit in it, or withdraw from it",
+	refusal.VaultLocked:       "the vault's lock on the last deposit has yet to end; the account's holdings say when it does",
+	refusal.VaultClosed:       "the vault is closed or ruined, or its leader takes no deposits; choose another",
+	refusal.VaultBusy:         "the account's last deposit or withdrawal there waits for a fair price; send this once that is done",
+	refusal.VaultLimit:        "the fill would pass the vault's cost limit, or add to a position below its loss limit; trade less or nearer the index, or wait",
+	refusal.LeaderStake:       "the leader would hold under 5% of the vault; deposit less, or ask the leader to add to its stake",
+	refusal.TooManyVaults:     "an account may lead 10 vaults, and have shares in 100; leave one first",
+	refusal.TooManyBuilders:   "an account may have 16 approvals of builders; revoke one with a rate of 0",
+	refusal.UnknownCode:       "no other account has that referral code; check its spelling",
+	refusal.CodeTaken:         "another account has that referral code; choose another",
+	refusal.AlreadySet:        "an account's referral code and its referrer can each be set only once",
 }

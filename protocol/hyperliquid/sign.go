@@ -125,6 +125,36 @@ func express(g *genesis.Genesis, m *eip712.Message, a *envelope.Action) eip712.T
 		}
 		return eip712.ApproveAgent
 	}
+	if a.Kind.NeedsProtocol4() {
+		return expressVaultOrReward(m, a.Kind, a.Account)
+	}
+	return ""
+}
+
+// expressVaultOrReward can say only the terms and the closing cost that all requests have, and no approval for a key.
+func expressVaultOrReward(m *eip712.Message, kind envelope.Kind, a *envelope.AccountAction) eip712.Type {
+	m.Address, m.Name, m.Description, m.USD = a.Address, a.Name, a.Description, a.Amount
+	switch {
+	case kind == envelope.OpenVault && a.Terms == envelope.UsualVaultTerms:
+		return eip712.CreateVault
+	case kind == envelope.VaultDeposit, kind == envelope.VaultWithdraw && a.Rate == envelope.UsualClosingCost:
+		m.Deposit = kind == envelope.VaultDeposit
+		return eip712.VaultTransfer
+	case kind == envelope.ConfigureVault:
+		m.AllowDeposits, m.AlwaysClose = a.TakesDeposits, a.AlwaysCloses
+		return eip712.VaultModify
+	case kind == envelope.VaultDistribute:
+		return eip712.VaultDistribute
+	case kind == envelope.ApproveBuilder && a.Key == unit.Address{} && a.Rate <= envelope.MaxBuilderFee:
+		m.Amount = unit.FormatSteps(int64(a.Rate), 100) + "%"
+		return eip712.ApproveBuilderFee
+	case kind == envelope.RegisterReferrer:
+		return eip712.RegisterReferrer
+	case kind == envelope.SetReferrer:
+		return eip712.SetReferrer
+	case kind == envelope.ClaimRewards:
+		return eip712.ClaimRewards
+	}
 	return ""
 }
 
@@ -221,8 +251,17 @@ func (r *Request) action() object {
 		a = object{"subAccountUser": r.Address, "name": r.Name}
 	case eip712.SubAccountTransfer:
 		a = object{"subAccountUser": r.Address, "isDeposit": r.Deposit, "usd": int64(r.USD)}
-	case eip712.SetReferrer:
+	case eip712.SetReferrer, eip712.RegisterReferrer:
 		a["code"] = r.Name
+	case eip712.CreateVault:
+		a = object{"name": r.Name, "description": r.Description, "initialUsd": int64(r.USD), "nonce": r.Nonce}
+	case eip712.VaultTransfer:
+		a = object{"vaultAddress": r.Address, "isDeposit": r.Deposit, "usd": int64(r.USD)}
+	case eip712.VaultModify:
+		flags := [...]any{eip712.Unchanged: nil, eip712.No: false, eip712.Yes: true}
+		a = object{"vaultAddress": r.Address, "allowDeposits": flags[r.AllowDeposits], "alwaysCloseOnWithdraw": flags[r.AlwaysClose]}
+	case eip712.VaultDistribute:
+		a = object{"vaultAddress": r.Address, "usd": int64(r.USD)}
 	case eip712.USDSend, eip712.Withdraw:
 		a = object{"destination": r.Destination, "amount": r.Amount, "time": r.Nonce}
 	case eip712.ApproveAgent:

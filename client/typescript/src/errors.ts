@@ -55,6 +55,18 @@ export const REASONS: readonly string[] = [
   "unknown_outcome",
   "protection",
   "order_unseen",
+  "unknown_vault",
+  "not_for_vault",
+  "vault_locked",
+  "vault_closed",
+  "vault_busy",
+  "vault_limit",
+  "leader_stake",
+  "too_many_vaults",
+  "too_many_builders",
+  "unknown_code",
+  "code_taken",
+  "already_set",
 ];
 
 const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "unknown_outcome"];

@@ -112,6 +112,12 @@ func KeyNamed(name string) Scope { return hashedScope(24, []byte(name)) }
 // SubaccountName is the scope of the last renaming of a subaccount.
 func SubaccountName(address unit.Address) Scope { return hashedScope(25, address[:]) }
 
+// BuilderAt is the scope of the last approval of that builder, or for that key's orders.
+func BuilderAt(address unit.Address) Scope { return hashedScope(25, append(address[:], 'b')) }
+
+// VaultAt is the scope of the last change to a vault's settings.
+func VaultAt(address unit.Address) Scope { return hashedScope(25, append(address[:], 'v')) }
+
 // hashedScope is for a subject that is too long for a scope's name.
 func hashedScope(kind uint8, subject []byte) Scope {
 	hash := unit.Sum(subject)

@@ -36,7 +36,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed
 	}
-	attestations := d.attestations + len(x.Action.Account.Attestations)
+	attestations := d.attestations + block.Attestations(x)
 	if len(d.body.Actions) == block.MaxActions || attestations > block.MaxAttestations {
 		return refusal.BlockFull
 	}
@@ -67,7 +67,7 @@ func authorize(a *Account, wallets bindings, seal *envelope.Seal, kind envelope.
 		allowed = true
 	case a == nil:
 		return refusal.UnknownAccount
-	case !kind.IsAccount() || kind == envelope.SetLeverage || kind == envelope.MoveMargin:
+	case kind.TradingKeyMaySign():
 		allowed = a.mayTrade(seal.Account, seal.Signer, now)
 	default:
 		allowed = a.owns(seal.Account, seal.Signer)
@@ -82,6 +82,12 @@ func (d *Draft) perform(x *envelope.Excerpt) refusal.Code {
 	t, a := d.Trader(x.Account), x.Action.Account
 	if d.settling() && movesMoney(x.Action.Kind) {
 		return refusal.Settling
+	}
+	if x.Action.Kind != envelope.Deposit && t.vault != nil && !vaultMayTake(&x.Action) {
+		return refusal.NotForVault
+	}
+	if x.Action.Kind.NeedsProtocol4() {
+		return d.performLater(t, x)
 	}
 	switch x.Action.Kind {
 	case envelope.Deposit:

@@ -29,6 +29,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if e.HasEdit() && s.ProtocolAt(height+1) < genesis.Protocol4 {
 		return refusal.Errorf(refusal.BadRequest, "a replacement that keeps its old order needs protocol 4, which this network has yet to begin")
 	}
+	if e.NeedsProtocol4() && s.ProtocolAt(height+1) < genesis.Protocol4 {
+		return refusal.Errorf(refusal.BadRequest, "vaults, builders and referrers need protocol 4, which this network has yet to begin")
+	}
 	if e.NeedsProtocol2 && s.ProtocolAt(height+1) < genesis.Protocol2 {
 		return refusal.Errorf(refusal.BadRequest, "an action needs protocol 2, and this network has yet to be upgraded")
 	}
@@ -145,7 +148,7 @@ func (s *State) admitAction(e *envelope.Envelope, a *envelope.Action, height uni
 			return refusal.Errorf(refusal.BadDeposit, "a deposit needs a number from 1 and good signatures of %d custodians", s.genesis.Custodians.Threshold)
 		}
 	}
-	return nil
+	return a.CheckArguments()
 }
 
 // admitFunding refuses an envelope of nothing but orders that each need more

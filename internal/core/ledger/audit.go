@@ -12,7 +12,7 @@ import (
 // money is conserved to the micro, longs equal shorts, the fund is not in debt, and
 // no pool is below zero unless the next block is to close it.
 func (s *State) Audit() error {
-	money := s.insurance.Add(s.treasury).Sub(s.advanced)
+	money := s.insurance.Add(s.treasury).Add(heldIn(&s.registry)).Sub(s.advanced)
 	long, short := make([]unit.Lots, len(s.markets)), make([]unit.Lots, len(s.markets))
 	for address, a := range s.directory.scan(isPresent) {
 		money = money.Add(s.standing(a).equity())
@@ -46,7 +46,7 @@ func (s *State) Audit() error {
 	if money != wide.Of(s.custody) {
 		return fmt.Errorf("the ledger holds %v micros, but %d are in custody", money, int64(s.custody))
 	}
-	return errors.Join(s.auditAdvances(), s.auditWallets())
+	return errors.Join(s.auditAdvances(), s.auditWallets(), s.auditRegistry())
 }
 
 func (s *State) auditAdvances() error {

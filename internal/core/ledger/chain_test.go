@@ -24,8 +24,9 @@ type chain struct {
 	height unit.Height
 	nonce  unit.ID
 	disk   map[string][]byte
-	silent bool // validators send no reports
-	share  int  // of a settlement, if it is not the usual one
+	silent bool     // validators send no reports
+	absent []string // nor do those with these names
+	share  int      // of a settlement, if it is not the usual one
 
 	draft   *ledger.Draft
 	book    []*order // oldest first
@@ -52,6 +53,7 @@ func (c *chain) open(wait unit.Time, prices []unit.Ticks, impacts ...block.Impac
 	var reports []block.Report
 	if !c.silent {
 		reports = testkit.Reports(c.g, now, prices...)
+		reports = slices.DeleteFunc(reports, func(p block.Report) bool { return slices.Contains(c.absent, c.g.Validators[p.Validator].Name) })
 	}
 	c.height++
 	c.nonce = max(c.nonce, unit.ID(now))

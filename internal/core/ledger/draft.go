@@ -78,6 +78,9 @@ type Draft struct {
 	transcript transcript
 	receipts   []block.Withdrawal
 	payouts    charter.Payouts
+	dealings
+	editedVaults []*Trader      // see sealVaults
+	paidVaults   []unit.Address // see TakePaidVaults
 
 	attestations int // in the body's deposits
 
@@ -105,6 +108,7 @@ type Result struct {
 	Payouts     charter.Payouts
 	ProvenNotes []byte // see ProvesNotes
 
+	dealings dealings
 	replayed *replayed // nil unless a shadow sealed it
 }
 
@@ -153,6 +157,8 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 		d.closeSettled()
 		d.payOut()
 	}
+	d.payValidators()
+	d.forgiveOpening()
 	d.listEmptied()
 	d.forgetWallets()
 	d.forgetActions()
@@ -209,6 +215,8 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	parties := d.parties()
 	d.advanceRoll(parties)
 	d.countVolume()
+	d.shareFees()
+	d.sealVaults(parties)
 	d.stripDust(parties)
 	d.resetAllowances(parties)
 	d.disarmEmptied(parties)
@@ -218,10 +226,10 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	if len(d.fills) == 0 {
 		d.fills = nil // whether or not some were rolled back
 	}
-	next := &State{head: d.head}
-	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts}
-	r.Header.CancelOnly = d.mode.CancelOnly
 	edits := d.accountEdits() // It may add traders, which the notes read.
+	next := &State{head: d.head}
+	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts, dealings: d.dealings}
+	r.Header.CancelOnly = d.mode.CancelOnly
 	var hashing sync.WaitGroup
 	var notesHash unit.Hash
 	hashing.Go(func() { r.hashBody(digests) })
@@ -278,7 +286,8 @@ func (d *Draft) accountEdits() []addressedAccount {
 		edits[shard.Of(edit.address)] = grow.Append(edits[shard.Of(edit.address)], edit)
 	}
 	for _, t := range d.emptied {
-		if t.account.empty() && !t.walletsServeSubaccounts() {
+		if t.account.empty() && !closed[t] && !t.walletsServeSubaccounts() && !t.hasMoneyElsewhere() {
+			d.forgetAffiliate(t.address)
 			d.setWallets(t, nil)
 			d.reserveKey(t)
 			closed[t] = true

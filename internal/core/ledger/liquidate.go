@@ -67,6 +67,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 			}
 		}
 	}
+	d.serveVaults(sweep, end)
 	d.offerTheRest()
 	d.deleverage(due, lastEnd)
 }
@@ -244,6 +245,8 @@ type Liquidation struct {
 
 	trader *Trader
 	end    int // the block's count of matches at which to stop
+
+	exitLots *unit.Lots // nil, or those left to close for a withdrawal from a vault; see vaultexit.go
 }
 
 func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
@@ -275,11 +278,17 @@ func (s *stake) spareEquity() wide.Int {
 	if !s.position.Isolated && s.trader.draft.anyStale {
 		spare = spare.Sub(s.trader.staleValue())
 	}
+	if v := s.trader.vault; v != nil {
+		spare = wide.Min(spare, v.costRoom(s.trader.draft.time, s.equity(), true))
+	}
 	return wide.Max(wide.Min(spare, s.aboveDust()), wide.Zero)
 }
 
 // Wants reports whether more is to be closed.
 func (l *Liquidation) Wants() bool {
+	if l.exitLots != nil {
+		return len(l.trader.draft.body.Matches) < l.end && *l.exitLots > 0
+	}
 	s := l.trader.stake(l.Market)
 	return len(l.trader.draft.body.Matches) < l.end && s.position.Size != 0 && s.health().Shortfall().Remains()
 }
@@ -301,28 +310,43 @@ func (l *Liquidation) FillOrder(maker Order, available unit.Lots) (unit.Lots, re
 	if code := d.checkLive(d.ownerOf(maker), maker.Excerpt, false); code != refusal.None {
 		return 0, code
 	}
+	if l.exitLots != nil {
+		return l.fillExit(maker, available)
+	}
 	taker := l.trader.stake(l.Market)
 	m := taker.market
 	cost := margin.LotValue(m.spec, m.slippage(l.Side, min(price, m.maxPrice))) + d.liquidationFee(m)
 	size := min(available, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
 
 	var resting leg
-	if code := d.checkMaker(&resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
-		return 0, code
-	}
-	if code := resting.try(size, price, max(resting.makerFee(), 0)); code != refusal.None {
+	if code := d.tryLiquidationsMaker(&resting, l, maker, size); code != refusal.None {
 		return 0, code
 	}
 	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))
 	taker.store()
 	l.setLimit()
 	d.collectCharge(m, fee)
+	d.recordLiquidation(l, &resting, size, fee)
+	return size, refusal.None
+}
+
+// tryLiquidationsMaker works out the resting order's side of a fill. It gets no rebate.
+func (d *Draft) tryLiquidationsMaker(resting *leg, l *Liquidation, maker Order, size unit.Lots) refusal.Code {
+	if code := d.checkMaker(resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
+		return code
+	}
+	return resting.try(size, maker.Action.Order.Price, max(resting.makerFee(), 0))
+}
+
+// recordLiquidation stores that side, once the other has been stored and charged that fee.
+func (d *Draft) recordLiquidation(l *Liquidation, resting *leg, size unit.Lots, fee wide.Int) {
+	price := resting.excerpt.Action.Order.Price
+	d.noteBuilderFee(resting, false)
 	d.record(
-		block.Match{Kind: block.Liquidation, Size: size, Maker: d.settle(&resting, size), Account: l.Account},
+		block.Match{Kind: block.Liquidation, Size: size, Maker: d.settle(resting, size), Account: l.Account},
 		block.Fill{Market: l.Market, TakerSide: l.Side, Price: price, Maker: resting.party(), Taker: block.Party{Account: l.Account, Fee: fee.Micros()}},
 	)
-	d.collect(m, resting.fee)
-	return size, refusal.None
+	d.collect(resting.market, resting.fee)
 }
 
 // collectCharge gives the fund what a pool has paid for being closed by force.

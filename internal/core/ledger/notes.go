@@ -58,18 +58,31 @@ type Effect struct {
 	StartPosition unit.Lots
 	ClosedPnL     unit.Micros // before fees and funding
 	ClientID      unit.ClientID
-	Index         unit.Ticks // at which the party was liquidated into the book; otherwise 0
-	Slice         bool       // the party's order is a TWAP
+	Index         unit.Ticks  // at which the party was liquidated into the book; otherwise 0
+	Slice         bool        // the party's order is a TWAP
+	BuilderFee    unit.Micros // the part of its fee that went to a builder
+	ForWithdrawal bool        // it is a vault, and was not liquidated: a depositor has withdrawn
 }
 
 // Transfer is money that moved other than by trading.
+//
+// A deposit in a vault is two, since it may wait between them: one with no To, and then one with no From, which is to the
+// vault or else back to the depositor. The Destination of each is the address of the other party.
 type Transfer struct {
-	Kind        envelope.Kind // Deposit, Withdraw, Transfer or OpenSubaccount
+	Kind        envelope.Kind // of the action that moved it
 	ID          unit.ID       // of the action, among its sender's
 	From, To    unit.Address  // a deposit has no From, and a withdrawal no To
 	Amount      unit.Micros   // debited or credited
 	Number      uint64        // of a deposit or withdrawal
 	Destination string        // of a withdrawal
+	Redeemed    Redeemed      `json:",omitzero"` // of a VaultWithdraw or VaultDistribute
+}
+
+// Redeemed explains a payment for a vault's shares. They were worth its Amount, ClosingCost and Commission together.
+type Redeemed struct{ Asked, Basis, ClosingCost, Commission unit.Micros }
+
+func (t *Transfer) redeems() bool {
+	return t.Kind == envelope.VaultWithdraw || t.Kind == envelope.VaultDistribute
 }
 
 // FundingPaid is one payment of funding in one market.
@@ -107,6 +120,7 @@ func (d *Draft) accountBefore(address unit.Address) (*Account, bool) {
 
 func (r *Result) notes(parent *State, fills []FillNote) *Notes {
 	parent = parent.knowing(r.State.genesis)
+	r.dealings.annotate(fills)
 	n := &Notes{Fills: fills, Transfers: r.transfers()}
 	if called := r.State.rollOf(parent); called != nil && !r.Header.Reset {
 		n.Funding, n.Holders, n.ContinuesRoll = called.paid, r.holders(parent, called), parent.IsCallingRoll()
@@ -169,7 +183,7 @@ func (r *Result) transfers() (transfers []Transfer) {
 			transfers = append(transfers, Transfer{Kind: envelope.Transfer, From: t.From, To: genesis.TreasuryAddress, Amount: fee})
 		}
 	}
-	return transfers
+	return append(transfers, r.dealings.movements...)
 }
 
 // Append encodes n.
@@ -210,6 +224,8 @@ const (
 	hasClientID uint8 = 1 << iota
 	hasIndex
 	isSlice
+	hasBuilderFee
+	isForWithdrawal
 )
 
 // Append encodes e.
@@ -224,12 +240,21 @@ func (e *Effect) Append(b []byte) []byte {
 	if e.Slice {
 		flags |= isSlice
 	}
+	if e.BuilderFee != 0 {
+		flags |= hasBuilderFee
+	}
+	if e.ForWithdrawal {
+		flags |= isForWithdrawal
+	}
 	b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), flags)
 	if flags&hasClientID != 0 {
 		b = append(b, e.ClientID[:]...)
 	}
 	if flags&hasIndex != 0 {
 		b = wire.AppendInt(b, e.Index)
+	}
+	if flags&hasBuilderFee != 0 {
+		b = wire.AppendInt(b, e.BuilderFee)
 	}
 	return b
 }
@@ -238,20 +263,27 @@ func (e *Effect) Append(b []byte) []byte {
 func (e *Effect) Read(r *wire.Reader) {
 	e.StartPosition = wire.Int[unit.Lots](r)
 	e.ClosedPnL = wire.Int[unit.Micros](r)
-	flags := wire.UpTo(r, hasClientID|hasIndex|isSlice)
-	e.Slice = flags&isSlice != 0
+	flags := wire.UpTo(r, hasClientID|hasIndex|isSlice|hasBuilderFee|isForWithdrawal)
+	e.Slice, e.ForWithdrawal = flags&isSlice != 0, flags&isForWithdrawal != 0
 	if flags&hasClientID != 0 {
 		r.Fill(e.ClientID[:])
 	}
 	if flags&hasIndex != 0 {
 		e.Index = wire.Int[unit.Ticks](r)
 	}
+	if flags&hasBuilderFee != 0 {
+		e.BuilderFee = wire.Int[unit.Micros](r)
+	}
 }
 
 // Append encodes t.
 func (t *Transfer) Append(b []byte) []byte {
 	b = append(append(wire.AppendUint(wire.AppendUint(b, t.Kind), t.ID), t.From[:]...), t.To[:]...)
-	return wire.AppendBytes(wire.AppendUint(wire.AppendInt(b, t.Amount), t.Number), t.Destination)
+	b = wire.AppendBytes(wire.AppendUint(wire.AppendInt(b, t.Amount), t.Number), t.Destination)
+	if x := &t.Redeemed; t.redeems() {
+		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, x.Asked), x.Basis), x.ClosingCost), x.Commission)
+	}
+	return b
 }
 
 // Read decodes t.
@@ -260,6 +292,9 @@ func (t *Transfer) Read(r *wire.Reader) {
 	r.Fill(t.From[:])
 	r.Fill(t.To[:])
 	t.Amount, t.Number, t.Destination = wire.Int[unit.Micros](r), wire.Uint[uint64](r), string(r.Bytes(envelope.MaxDestinationLen))
+	if t.redeems() {
+		t.Redeemed = Redeemed{wire.Int[unit.Micros](r), wire.Int[unit.Micros](r), wire.Int[unit.Micros](r), wire.Int[unit.Micros](r)}
+	}
 }
 
 // Append encodes p.

@@ -36,6 +36,7 @@ import (
 //
 // A line may end with by=KEY. An index of 0 is not reported, and silence is no
 // reports at all. A block prints its refusals, then its receipts and fills.
+// There are more words in script_vaults_test.go.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) { datadriven.RunTest(t, path, new(script).run) })
 }
@@ -85,6 +86,9 @@ func option(words []string, key string) string {
 func (s *script) address(name string) unit.Address {
 	owner, n, sub := strings.Cut(name, "/")
 	address := testkit.Address(owner)
+	if later, isLater := s.laterAddress(owner); isLater {
+		address = later
+	}
 	if sub {
 		address = address.Subaccount(uint16(integer(n)))
 	}
@@ -109,6 +113,10 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		s.genesis(t, args, lines)
 	case "block":
 		s.block(lines)
+	case "idle":
+		for range integer(args[0]) {
+			s.block(nil)
+		}
 	case "show":
 		for _, what := range args {
 			s.show(what)
@@ -120,7 +128,8 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 }
 
 func (s *script) genesis(t *testing.T, args []string, lines [][]string) {
-	g := testkit.Genesis(4, 3)
+	g := testkit.WithOperators(testkit.Genesis(4, 3))
+	g.Rules.DecreeNotice = 16
 	g.Insurance = usd(cmp.Or(option(args, "insurance"), "0"))
 	if rate := option(args, "maker_fee"); rate != "" {
 		g.Markets[0].MakerFee = unit.Decimal(usd(rate))
@@ -177,6 +186,8 @@ func (s *script) block(lines [][]string) {
 			wait = span(w[1])
 		case "silence":
 			s.silent = true
+		case "absent":
+			s.absent = w[1:]
 		case "impact":
 			impacts = append(impacts, block.Impact{Market: market(w[1]), Bid: price(w[2]), Ask: price(w[3])})
 		case "index":
@@ -194,23 +205,28 @@ func (s *script) block(lines [][]string) {
 			s.printf("%s: %v\n", strings.Join(w, " "), code)
 		}
 	}
-	s.printBlock(s.commit(s.seal()))
+	parent := s.state
+	r := s.commit(s.seal())
+	s.printBlock(r)
+	s.printMovements(r.Notes(parent))
 }
 
 func (s *script) send(w []string) refusal.Code {
 	switch w[0] {
 	case "replay":
 		return s.draft.Act(s.last)
+	case "share":
+		return s.shareFees(w)
 	case "cancel":
 		s.book = slices.DeleteFunc(s.book, func(o *order) bool { return o.Account == s.address(w[1]) })
 		return refusal.None
 	}
-	owner, _, _ := strings.Cut(w[0], "/")
+	owner, _, _ := strings.Cut(strings.Replace(w[0], ":", "/", 1), "/")
 	signer, account := cmp.Or(option(w, "by"), owner), s.address(w[0])
 	if w[1] == "buy" || w[1] == "sell" {
-		return s.place(s.sign(signer, account, testkit.Place(parseOrder(w))))
+		return s.place(s.signLine(w, signer, account, testkit.Place(parseOrder(w))))
 	}
-	s.last = s.sign(signer, account, s.parseAction(account, w[1], w[2:]))
+	s.last = s.signLine(w, signer, account, s.parseAction(account, w[1], w[2:]))
 	return s.draft.Act(s.last)
 }
 
@@ -254,7 +270,7 @@ func (s *script) parseAction(account unit.Address, verb string, w []string) enve
 	case "margin":
 		return action(envelope.MoveMargin, args{Market: market(w[0]), Amount: usd(w[1])})
 	}
-	panic("unknown action " + verb)
+	return s.parseLaterAction(account, verb, w)
 }
 
 func (s *script) printBlock(r *ledger.Result) {
@@ -269,6 +285,7 @@ func (s *script) printBlock(r *ledger.Result) {
 
 func (s *script) show(what string) {
 	switch {
+	case s.showLater(what):
 	case what == "funds":
 		f := s.state.Funds()
 		s.printf("insurance %v, treasury %v, custody %v\n", f.Insurance, f.Treasury, f.Custody)

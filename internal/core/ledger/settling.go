@@ -46,7 +46,8 @@ func (d *Draft) settlementStopsTrading() bool {
 
 func movesMoney(kind envelope.Kind) bool {
 	switch kind {
-	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin:
+	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin,
+		envelope.OpenVault, envelope.VaultDeposit, envelope.VaultWithdraw, envelope.VaultDistribute, envelope.ClaimRewards:
 		return true
 	}
 	return false

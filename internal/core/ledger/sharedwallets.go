@@ -29,11 +29,16 @@ func (a *Account) countOwn(keys []Key) int {
 	return len(slices.DeleteFunc(slices.Clone(keys), isShared))
 }
 
-// subaccounts yields the open ones that requests can reach. An owner that can approve a wallet can open no others.
+// subaccounts yields the open ones that requests can reach, and the vaults that t leads. An owner that can approve a wallet can open no others.
 func (t *Trader) subaccounts() iter.Seq[*Trader] {
 	return func(yield func(*Trader) bool) {
 		for n := range uint16(eip712.MaxSubaccounts) {
 			if sub := t.draft.Trader(t.address.Subaccount(n)); sub != nil && sub.account.owner == t.address && !yield(sub) {
+				return
+			}
+		}
+		for _, vault := range t.vaultsLed() {
+			if !yield(vault) {
 				return
 			}
 		}

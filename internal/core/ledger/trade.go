@@ -60,8 +60,9 @@ type leg struct {
 	stake
 	excerpt     *envelope.Excerpt
 	ticket      *Ticket
-	orderRecord // before this fill
-	fee         wide.Int
+	orderRecord          // before this fill
+	fee         wide.Int // the venue's
+	toBuilder   builderFee
 }
 
 // Trade fills size between two orders at the maker's price, after every check
@@ -116,6 +117,8 @@ func (d *Draft) TradeOrders(maker, taker Order, size unit.Lots) (makerCode, take
 		before := [2]stake{resting.trader.stake(t.Market), arriving.trader.stake(t.Market)}
 		d.undo = grow.Append(d.undo, tradeUndo{before, d.funds, len(d.body.Orders), len(d.closed), d.orderBytes})
 	}
+	d.noteBuilderFee(&resting, false)
+	d.noteBuilderFee(&arriving, true)
 	d.record(
 		block.Match{Kind: block.Trade, Size: size, Maker: d.settle(&resting, size), Taker: d.settle(&arriving, size)},
 		block.Fill{Market: t.Market, TakerSide: t.Side, Price: price, Maker: resting.party(), Taker: arriving.party()},
@@ -215,6 +218,9 @@ func (d *Draft) checkLive(t *Trader, x *envelope.Excerpt, arriving bool) refusal
 // try works the fill out on the leg's stake.
 func (l *leg) try(size unit.Lots, price unit.Ticks, feeRate unit.Decimal) (code refusal.Code) {
 	l.fee, code = l.tryAsOrder(l.excerpt.Action.Order.Side, size, price, feeRate)
+	if code == refusal.None {
+		l.chargeBuilder(size, price)
+	}
 	return code
 }
 
@@ -239,11 +245,14 @@ func (s *stake) tryAsOrder(
 	if s.drainsStalePool(reduces, slippage) {
 		return wide.Zero, refusal.StalePrices
 	}
+	if s.trader.vault != nil {
+		return fee, s.checkVault(reduces)
+	}
 	return fee, refusal.None
 }
 
 func (l *leg) party() block.Party {
-	return block.Party{Account: l.excerpt.Account, Order: l.excerpt.ID(), Fee: l.fee.Micros()}
+	return block.Party{Account: l.excerpt.Account, Order: l.excerpt.ID(), Fee: l.fee.Micros() + l.toBuilder.amount}
 }
 
 // settle stores a leg that has passed, and returns its order's index in the body.
@@ -317,7 +326,7 @@ func (d *Draft) Rollback(mark Mark) {
 		last, lastMatch := len(d.fills)-1, len(d.body.Matches)-1
 		u, match := &d.undo[i], d.body.Matches[lastMatch]
 		m, fill := u.stakes[0].market, &d.fills[last]
-		m.paidIn = m.paidIn.Sub(wide.Of(fill.Maker.Fee + fill.Taker.Fee))
+		m.paidIn = m.paidIn.Sub(wide.Of(fill.Maker.Fee + fill.Taker.Fee - d.undoBuilderFees()))
 		u.stakes[0].store()
 		u.stakes[1].store()
 		d.records[match.Maker].filled -= match.Size

@@ -31,6 +31,9 @@ type Trader struct {
 	before  *Account // as the block found it, or nil if the block has opened it
 	standing
 
+	vault  *vault     // nil unless it is one
+	agreed *affiliate // see agreements
+
 	beganNearlyEmpty bool
 	isParty          bool // see Draft.parties
 	isListed         bool // one of its pools is on the block's list of those that are due
@@ -63,6 +66,7 @@ func (d *Draft) traderOf(a addressedAccount) *Trader {
 func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
 	t.beganNearlyEmpty = t.nearlyEmpty()
+	t.findVault()
 	traders := &d.traders[shard.Of(address)]
 	if *traders == nil {
 		*traders = make(map[unit.Address]*Trader, d.tradersPerShard)
@@ -335,6 +339,9 @@ func (s *stake) store() {
 func (s *stake) storeInAccount() {
 	if s.position.Size == 0 {
 		s.isolate(s.position.Margin.Neg())
+	}
+	if v := s.trader.vault; v != nil {
+		v.lost = v.lost.Add(s.trader.equity()).Sub(s.equity())
 	}
 	a := s.trader.edit()
 	a.setPosition(s.position)

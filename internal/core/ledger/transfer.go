@@ -36,7 +36,7 @@ func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
 		return refusal.BadAmount
 	case len(a.Attestations) < d.genesis.Custodians.Threshold:
 		return refusal.BadDeposit
-	case isWallet:
+	case isWallet || isVault(d.registry, a.Address):
 		return refusal.KeyNotAllowed
 	}
 	return refusal.None
@@ -134,6 +134,9 @@ func (h *head) allStale() (anyOpen bool) {
 func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros, isOwnSubaccount bool) refusal.Code {
 	if to == from.address || !d.mayReceive(to, amount) {
 		return refusal.BadAmount
+	}
+	if isVault(d.registry, to) {
+		return refusal.NotForVault // It would get no shares.
 	}
 	if d.isAnothersWallet(to, from, isOwnSubaccount) {
 		return refusal.KeyNotAllowed

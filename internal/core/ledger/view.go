@@ -233,9 +233,10 @@ func (s *State) Market(id unit.Market) MarketView {
 
 // FundsView is the money that is in no account, and the total.
 type FundsView struct {
-	Custody   unit.Micros // deposits less withdrawals: all equity, Insurance and Treasury, less Advanced
+	Custody   unit.Micros // deposits less withdrawals: all equity, Insurance, Treasury and Held, less Advanced
 	Insurance unit.Micros
 	Treasury  unit.Micros // the fees that did not go to the fund
+	Held      unit.Micros // deposits that wait for a vault's price, unclaimed rewards, and validators' pay
 
 	// Settling is set if the last block could not close every bankrupt pool. Advanced
 	// is what those pools have been credited ahead of the haircuts that will pay for it.
@@ -249,7 +250,7 @@ type FundsView struct {
 // Funds describes them.
 func (s *State) Funds() FundsView {
 	return FundsView{
-		Custody: s.custody, Insurance: s.insurance.Micros(), Treasury: s.treasury.Micros(),
+		Custody: s.custody, Insurance: s.insurance.Micros(), Treasury: s.treasury.Micros(), Held: heldIn(&s.registry).Micros(),
 		Settling: s.unsettled, Advanced: s.advanced.Micros(),
 		WithdrawalsResume: s.pausedUntil, WithdrawalRoom: s.withdrawalRoom(),
 	}

@@ -137,8 +137,10 @@ func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 	}
 	r.room.actions--
 	switch x.Action.Kind {
-	case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount:
+	case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.OpenVault, envelope.VaultDeposit:
 		t.mayBePoorer = true
+	case envelope.VaultWithdraw:
+		r.notePaidVaults()
 	case envelope.SetLeverage, envelope.MoveMargin:
 		t.positionsChanged = true
 	}
@@ -146,6 +148,13 @@ func (r *accountActor) perform(t *trader, x *envelope.Excerpt) refusal.Code {
 		r.trader(account).keysChanged = true
 	}
 	return refusal.None
+}
+
+// notePaidVaults has the orders of the vaults that have paid a holder looked at again.
+func (r *frame) notePaidVaults() {
+	for _, vault := range r.draft.TakePaidVaults() {
+		r.trader(vault).mayBePoorer = true
+	}
 }
 
 // mayReviveOrders reports whether an account that a grant reaches still has orders of a key that it has lost.

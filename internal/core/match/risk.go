@@ -74,6 +74,7 @@ func (r *liquidator) liquidate() {
 		r.exits.settleExits()
 		r.trader(l.Account).mayBePoorer = true
 	})
+	r.notePaidVaults()
 	r.takeUpParties(r.draft.Fills()[trades:])
 }
 

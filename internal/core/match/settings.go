@@ -30,6 +30,12 @@ func settingsOf(x *envelope.Excerpt) []book.Scope {
 		return []book.Scope{book.Leverage(a.Market)}
 	case kind == envelope.NameSubaccount && a.Address != unit.Address{}: // With no address, it makes a new one.
 		return []book.Scope{book.SubaccountName(a.Address)}
+	case kind == envelope.ApproveBuilder && a.Key != unit.Address{}:
+		return []book.Scope{book.BuilderAt(a.Address), book.BuilderAt(a.Key)}
+	case kind == envelope.ApproveBuilder:
+		return []book.Scope{book.BuilderAt(a.Address)}
+	case kind == envelope.ConfigureVault:
+		return []book.Scope{book.VaultAt(a.Address)}
 	}
 	return nil
 }

@@ -1,0 +1,94 @@
+package ledger
+
+// A withdrawal that needs margin offers its share of each of the vault's positions to the book, once, and bears what that costs.
+// It is then paid as far as the closing has freed money, and keeps the rest of its shares. All of this happens in one block,
+// so the leader cannot open the positions again in between, and no stranger is ever deleveraged for it.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// closingRoom is a block's access to the book, for withdrawals.
+type closingRoom struct {
+	sweep func(*Liquidation)
+	end   int       // as in a Liquidation
+	used  []*Trader // A voter could not tell apart two offers of one position, so a vault closes for one withdrawal in a block.
+}
+
+// leastClosingRoom is the room for fills without which a withdrawal waits, so that a crowded block does not cut it short.
+const leastClosingRoom = maxLiquidationFills / 4
+
+// closeFor closes r's share of t's positions, at a cost of at most that rate of r's worth, and sets r.cost and r.most.
+// It reports false if r must wait for another block.
+func (b *closingRoom) closeFor(t *Trader, r *redemption, rate unit.Decimal) bool {
+	d, v := t.draft, t.editVault()
+	if b.end-len(d.body.Matches) < leastClosingRoom || slices.Contains(b.used, t) {
+		return false
+	}
+	b.used = append(b.used, t)
+	var offers []*Liquidation
+	var notional wide.Int
+	for i := range t.account.positions {
+		p := &t.account.positions[i]
+		if lots := unit.Lots(wide.Ceil(wide.Of(p.Lots()), r.shares, v.shares).Int64()); lots > 0 {
+			offers = append(offers, &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), trader: t, end: b.end, exitLots: &lots})
+			notional = notional.Add(wide.Product(lots, d.markets[p.Market].mark.Value))
+		}
+	}
+	worth, before := v.worth(r.shares, r.value), t.cross
+	closedAll := true
+	for _, l := range offers {
+		l.setExitLimit(wide.Floor(worth, wide.Of(rate), notional))
+		b.sweep(l)
+		closedAll = closedAll && *l.exitLots == 0
+	}
+	v.lost = wide.Zero // The leaver bears the cost, so it uses none of the leader's limit.
+	r.cost = wide.Max(before.Equity.Sub(t.cross.Equity), wide.Zero)
+	r.most = payableAfter(before, t.cross, closedAll)
+	return true
+}
+
+// payableAfter is the most that may leave a pool once some of its positions have been closed for a withdrawal. If the book has
+// not taken the whole share, what stays must be as well backed as it was, with its open profit and without.
+func payableAfter(before, after margin.Health, closedAll bool) wide.Int {
+	most := after.Equity.Sub(after.Maintenance)
+	if !closedAll {
+		cover := func(h margin.Health) wide.Int { return h.Equity.Sub(wide.Max(h.Unrealised, wide.Zero)) }
+		inProportion := func(amount wide.Int) wide.Int { return wide.Ceil(amount, after.Maintenance, before.Maintenance) }
+		most = wide.Min(after.Equity.Sub(inProportion(before.Equity)), cover(after).Sub(inProportion(wide.Max(cover(before), wide.Zero))))
+	}
+	return wide.Max(most, after.Withdrawable())
+}
+
+// setExitLimit lets each lot cost, with its fee, at most so many millionths of its value at the index. It goes no further than a liquidation could.
+func (l *Liquidation) setExitLimit(rate wide.Int) {
+	s := l.trader.stake(l.Market)
+	m := s.market
+	// A buyer pays its fee on a price above the index, by at most the band.
+	fee := s.takerFee() + unit.Decimal(margin.Share(wide.Of(s.takerFee()), m.spec.Band).Int64())
+	slippage := min(unit.Decimal(wide.Min(rate, margin.Million).Int64())-fee, m.spec.MaintenanceMargin-fee, m.spec.Band)
+	l.Limit = m.index + unit.Ticks(l.Side.Signed(unit.Lots(m.shareOfIndex(slippage))))
+}
+
+// fillExit is the rest of FillOrder for a withdrawal. The vault pays a taker's fee, and no charge for a liquidation.
+func (l *Liquidation) fillExit(maker Order, available unit.Lots) (unit.Lots, refusal.Code) {
+	d, price, size := l.trader.draft, maker.Action.Order.Price, min(available, *l.exitLots)
+	var resting leg
+	if code := d.tryLiquidationsMaker(&resting, l, maker, size); code != refusal.None {
+		return 0, code
+	}
+	taker := l.trader.stake(l.Market)
+	m := taker.market
+	fee := taker.close(size, price, wide.Floor(wide.Product(size, margin.LotValue(m.spec, price)), wide.Of(taker.takerFee()), margin.Million))
+	taker.store()
+	*l.exitLots -= size
+	d.exitFills = append(d.exitFills, len(d.fills))
+	d.recordLiquidation(l, &resting, size, fee)
+	d.collect(m, fee)
+	return size, refusal.None
+}
