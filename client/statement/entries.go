@@ -137,7 +137,7 @@ func (h history) transfers(r *halyardv1.Range) (page []entry, _ *halyardv1.Cover
 		}
 		switch amount := p.micros(t.Amount); {
 		case t.To == h.account.String():
-			e.Transfer, e.Counterparty = amount, t.From
+			e.Transfer, e.Counterparty = amount, cmp.Or(t.From, t.Destination)
 		case t.To == genesis.TreasuryAddress.String() && t.Id == 0:
 			e.Kind, e.Fee = "withdrawal_fee", amount
 		default:

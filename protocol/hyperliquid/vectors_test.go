@@ -105,10 +105,7 @@ func TestEveryVectorHashesAndRecoversAsStated(t *testing.T) {
 
 func TestEveryVectorHasAnEnvelopeOrAReason(t *testing.T) {
 	f := readVectors(t)
-	refused := map[string]refusal.Code{
-		"startup-approveBuilderFee": refusal.BadRequest, "startup-setReferrer": refusal.BadRequest,
-		"tampered-size": refusal.UnknownAccount,
-	}
+	refused := map[string]refusal.Code{"tampered-size": refusal.UnknownAccount}
 	for _, v := range f.Cases {
 		e, err := f.open(v.Body)
 		if refusal.CodeOf(err) != refused[v.Name] {

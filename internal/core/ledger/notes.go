@@ -75,6 +75,7 @@ type Transfer struct {
 	Amount      unit.Micros   // debited or credited
 	Number      uint64        // of a deposit or withdrawal
 	Destination string        // of a withdrawal
+	IsRefund    bool          `json:",omitzero"` // of a VaultDeposit that goes back
 	Redeemed    Redeemed      `json:",omitzero"` // of a VaultWithdraw or VaultDistribute
 }
 
@@ -280,6 +281,9 @@ func (e *Effect) Read(r *wire.Reader) {
 func (t *Transfer) Append(b []byte) []byte {
 	b = append(append(wire.AppendUint(wire.AppendUint(b, t.Kind), t.ID), t.From[:]...), t.To[:]...)
 	b = wire.AppendBytes(wire.AppendUint(wire.AppendInt(b, t.Amount), t.Number), t.Destination)
+	if t.Kind == envelope.VaultDeposit {
+		b = wire.AppendBool(b, t.IsRefund)
+	}
 	if x := &t.Redeemed; t.redeems() {
 		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, x.Asked), x.Basis), x.ClosingCost), x.Commission)
 	}
@@ -292,6 +296,7 @@ func (t *Transfer) Read(r *wire.Reader) {
 	r.Fill(t.From[:])
 	r.Fill(t.To[:])
 	t.Amount, t.Number, t.Destination = wire.Int[unit.Micros](r), wire.Uint[uint64](r), string(r.Bytes(envelope.MaxDestinationLen))
+	t.IsRefund = t.Kind == envelope.VaultDeposit && r.Bool()
 	if t.redeems() {
 		t.Redeemed = Redeemed{wire.Int[unit.Micros](r), wire.Int[unit.Micros](r), wire.Int[unit.Micros](r), wire.Int[unit.Micros](r)}
 	}

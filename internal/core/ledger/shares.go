@@ -121,7 +121,7 @@ func (t *Trader) mint(h *holding, value wide.Int) {
 	d.hold(amount.Neg())
 	if v.closed || !v.canMint(value) {
 		d.pay(h.holder, q.amount)
-		d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Amount: q.amount, Destination: t.address.String()})
+		d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Amount: q.amount, Destination: t.address.String(), IsRefund: true})
 		return
 	}
 	shares := wide.Floor(amount, v.shares, value)

@@ -23,6 +23,8 @@ import (
 
 var transferNames = map[envelope.Kind]string{
 	envelope.Deposit: "deposit", envelope.Withdraw: "withdrawal", envelope.Transfer: "transfer", envelope.OpenSubaccount: "open_subaccount",
+	envelope.OpenVault: "open_vault", envelope.VaultDeposit: "vault_deposit", envelope.VaultWithdraw: "vault_withdrawal",
+	envelope.VaultDistribute: "vault_distribution", envelope.ClaimRewards: "rewards",
 }
 
 // listHistory reads a page of the history of a subject, and describes each item.
@@ -74,6 +76,9 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 		OrderId: uint64(f.Order), Detailed: f.Detailed, Cause: f.Kind.Cause(x.charters(), f.Market, f.Height, f.Fee),
 	}
 	fill.Fee, fill.Haircut = describeFee(f.Kind, f.Fee, f.Taker)
+	if f.ForWithdrawal {
+		fill.Cause = "vault_withdrawal"
+	}
 	if f.Detailed {
 		fill.ClientId, fill.StartPosition, fill.ClosedPnl = clientID(f.ClientID), m.FormatSize(f.StartPosition), f.ClosedPnL.String()
 	}

@@ -83,13 +83,14 @@ func (s *presenter) recentTrades(ctx context.Context, r request) (any, error) {
 
 type fill struct {
 	trade
-	Oid      unit.ID  `json:"oid"`
-	Cloid    *string  `json:"cloid,omitempty"`
-	Crossed  bool     `json:"crossed"`
-	Fee      dollars  `json:"fee"`
-	FeeToken string   `json:"feeToken"`
-	Dir      string   `json:"dir"`
-	TwapID   *unit.ID `json:"twapId"`
+	Oid        unit.ID  `json:"oid"`
+	Cloid      *string  `json:"cloid,omitempty"`
+	Crossed    bool     `json:"crossed"`
+	Fee        dollars  `json:"fee"`
+	FeeToken   string   `json:"feeToken"`
+	BuilderFee dollars  `json:"builderFee,omitzero"` // part of Fee
+	Dir        string   `json:"dir"`
+	TwapID     *unit.ID `json:"twapId"`
 	// Haircut is Halyard's own, in a deleveraging: what the account paid toward a bankruptcy.
 	// Hyperliquid would close at a worse price instead, so ClosedPnl is net of it.
 	Haircut *dollars `json:"haircut,omitempty"`
@@ -111,6 +112,7 @@ func (s *describer) describeFill(f *history.Fill) fill {
 	described := fill{
 		trade: s.describeDeal(f.Place, &f.Deal, f.Side()),
 		Oid:   f.Order, Cloid: cloid(f.ClientID), Crossed: f.Taker, Fee: dollars(fee), FeeToken: "USDC", Dir: direction(f),
+		BuilderFee: dollars(f.BuilderFee),
 	}
 	if f.Slice {
 		described.TwapID = &f.Order
@@ -124,7 +126,7 @@ func (s *describer) describeFill(f *history.Fill) fill {
 	}
 	if s.isSettlement(f) {
 		described.Dir, described.Haircut = "Settlement", nil
-	} else if f.Taker && f.Kind != block.Trade {
+	} else if f.Taker && f.Kind != block.Trade && !f.ForWithdrawal {
 		described.Liquidation = describeLiquidation(m, f)
 	}
 	return described
@@ -291,6 +293,9 @@ func describeTransfer(t *history.Transfer) object {
 		return ledgerEntry(t.Place, object{
 			"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination,
 		})
+	}
+	if t.Kind.NeedsProtocol4() {
+		return ledgerEntry(t.Place, describeVaultMovement(&t.Transfer))
 	}
 	if isSubaccountTransfer(&t.Transfer) {
 		return ledgerEntry(t.Place, object{

@@ -110,7 +110,7 @@ func (s *Server) searchWithinRate(ctx context.Context, e *envelope.Envelope) (us
 
 func isInHistory(e *envelope.Envelope) bool {
 	kind := e.Actions[0].Kind
-	return kind == envelope.Place || kind == envelope.Transfer || kind == envelope.Withdraw || kind == envelope.OpenSubaccount
+	return slices.Contains([]envelope.Kind{envelope.Place, envelope.Transfer, envelope.Withdraw, envelope.OpenSubaccount, envelope.OpenVault, envelope.VaultDeposit}, kind)
 }
 
 // search looks for e's IDs in the history, and reports whether it has found all that there is to find.

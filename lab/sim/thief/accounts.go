@@ -40,6 +40,9 @@ type leg struct {
 	rebate  unit.Micros // as much of a maker's negative fee as its taker has paid for
 	// bargain is what the fill's price gained this side against the index.
 	bargain unit.Micros
+
+	builderFee unit.Micros // part of fee
+	isExit     bool        // a vault is closing a position for a withdrawal
 }
 
 // reduces reports whether the fill shrinks the position without turning it round.
@@ -48,6 +51,7 @@ func (l leg) reduces() bool { return l.held*l.change < 0 && abs(l.change) <= abs
 // blockAccounts is the referee's own bookkeeping for one block.
 type blockAccounts struct {
 	*match.Result
+	notes         *ledger.Notes
 	before, after map[unit.Address]ledger.AccountView
 
 	// opening is each pool's equity once the indexes and funding have moved, before any action or fill.
@@ -95,6 +99,10 @@ func (g *game) keepAccounts(before map[unit.Address]ledger.AccountView, result *
 	}
 	b.paidIn = payments(result.Body.Actions)
 	b.legs = g.legsOf(before, result)
+	if b.notes = new(ledger.Notes); g.vaults != nil {
+		b.notes = result.Notes(g.state)
+	}
+	b.addMovements()
 	return b
 }
 

@@ -49,7 +49,8 @@ type game struct {
 	weather *weather
 	honest  *honest
 	gang    *gang
-	decrees *decrees // or nil
+	decrees *decrees   // or nil
+	vaults  *vaultPlay // or nil
 	referee *referee
 	report  Report
 }
@@ -98,6 +99,9 @@ func newGame(protocol genesis.Protocol, seed uint64) (*game, error) {
 	if seed >= firstSeedWithDecrees && seed != seedOfTheWaitingStop {
 		g.decrees = newDecrees(g)
 	}
+	if hasVaults(seed) && protocol >= genesis.Protocol4 {
+		g.vaults = newVaultPlay(g.gang)
+	}
 	if err := g.genesis.Validate(); err != nil {
 		return nil, err
 	}
@@ -126,6 +130,9 @@ func (g *game) playBlock() error {
 	prices := g.weather.nextPrices()
 	g.weather.advanceBacklog()
 	ofGang := g.gang.play()
+	if g.vaults != nil {
+		ofGang = append(ofGang, g.vaults.play()...)
+	}
 	ofHonest := g.honest.play()
 	if g.decrees != nil {
 		ofHonest = append(ofHonest, g.decrees.play()...)

@@ -49,7 +49,9 @@ func (r *referee) checkCrossPools(b *blockAccounts) {
 		switch {
 		case !l.pool.isolated:
 			explained[account] += l.bargain - l.fee
-		case !l.reduces():
+		case l.reduces():
+			explained[account] -= l.builderFee
+		default:
 			// No margin is more than the whole value of the lots, or else the least that a position needs.
 			// After a leap of the index, the volatility margin may be more.
 			wholeValue := r.value(l.Market, b.State.Price(l.Market), l.Size)
@@ -156,7 +158,7 @@ func (r *referee) checkStaleMarkets(b *blockAccounts) {
 // checkGangsGain works out what the gang took in a block: its gain, less what its net positions
 // made and what it made by trading with the orders of others. Only a bankruptcy may make that positive.
 func (r *referee) checkGangsGain(b *blockAccounts) {
-	var taken unit.Micros
+	taken := r.rewardsEarned(b)
 	for account := range r.gang.owns {
 		taken += b.after[account].Equity
 	}

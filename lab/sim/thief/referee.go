@@ -32,6 +32,9 @@ const (
 	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
 	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
 	OnlyOperatorsDecree   Promise = "no decree is enacted that a quorum of operators has not signed, nor any twice"
+	SharesAreFair         Promise = "nobody gains at the cost of a vault's other holders by coming or going"
+	LeadersAreBounded     Promise = "a leader takes from its vault only what the limit on its fills allows"
+	RewardsAreEarned      Promise = "a builder gets only what was approved, and a referrer only a share of its own traders' fees"
 	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
 )
 
@@ -60,6 +63,8 @@ type referee struct {
 	// lastHalt is the time of the newest block that came after a halt, or 0.
 	lastHalt unit.Time
 
+	vaultRecords
+
 	// Whose resting orders the book has tested for margin since prices last moved.
 	testedAccounts map[unit.Address]bool
 	testedQuoters  map[quoter]bool
@@ -70,6 +75,7 @@ func newReferee(g *game) *referee {
 		game: g, prober: g.open("prober", 100_000_000_000*unit.USD),
 		supposedParties: map[unit.Address]bool{},
 		testedAccounts:  map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
+		vaultRecords: vaultRecords{map[block.Party]unit.Time{}, map[unit.Address]float64{}, map[unit.Address]unit.Decimal{}, map[[2]unit.Address]profit{}},
 	}
 }
 
@@ -106,6 +112,7 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkAddedRisk(b)
 	r.checkGifts(b)
 	r.checkBounds(b)
+	r.checkVaults(b)
 	r.checkCancelOnly(result)
 	r.checkSupposedParties(result)
 	r.checkStops(e.stops, result)

@@ -2,6 +2,7 @@ package thief
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -146,6 +147,20 @@ func TestGamesWithDesks(t *testing.T) {
 	}
 }
 
+func TestGamesWithVaults(t *testing.T) {
+	t.Parallel()
+	seen := playGames(t, firstSeedWithVaults, 12)
+	wanted := []string{"payment of a saver's", "withdrawal that closes positions", "commission", "vault near its cost limit", "builder's fee", "referrer's share"}
+	for _, kind := range vaultKinds {
+		wanted = append(wanted, fmt.Sprint("the gang's account action ", kind))
+	}
+	for _, what := range wanted {
+		if seen[what] == 0 {
+			t.Errorf("no game had a %s", what)
+		}
+	}
+}
+
 func TestGamesInWhichSettlementsTakeSeveralBlocks(t *testing.T) {
 	t.Parallel()
 	seen := playGames(t, firstSeedWithSlowSettlements, 8)
@@ -166,7 +181,7 @@ func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 		}
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
 		inProtocol := onlyInRequests(envelope.Kind(number)) || err == nil || !strings.Contains(err.Error(), "unknown action")
-		if played := slices.Contains(slices.Concat(kinds, deskKinds), envelope.Kind(number)); played != inProtocol {
+		if played := slices.Contains(slices.Concat(kinds, deskKinds, vaultKinds), envelope.Kind(number)); played != inProtocol {
 			t.Errorf("kind %d: in the protocol %t, played by the gang %t", number, inProtocol, played)
 		}
 	}
