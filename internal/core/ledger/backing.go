@@ -15,6 +15,9 @@ import (
 // That is stricter than CouldFill only on a side that reduces a position. There CouldFill lets
 // the margin that the last lots free pay for the first ones, and a taker's fills do not.
 func (t *Trader) SurelyBacks(market unit.Market, side unit.Side, lots unit.Lots, cost wide.Int) bool {
+	if t.vault != nil && t.checkVault(cost, false) != refusal.None {
+		return false
+	}
 	if t.coversOutright(market, side, lots, cost) {
 		return true
 	}
@@ -59,18 +62,22 @@ func (t *Trader) Sweep(market unit.Market, side unit.Side) Sweep {
 	return Sweep{stake: t.stake(market), side: side}
 }
 
-// Fill tries the next order, as a fill at the index with its MakerCost for a fee. It reports
-// whether margin allows that. An order that fails is left out, as a taker would leave it.
-func (w *Sweep) Fill(price unit.Ticks, lots unit.Lots) bool {
+// Fill tries the next order, as a fill at the index with its MakerCost for a fee. It says
+// whether margin and a vault's limits allow that. An order that fails is left out, as a taker would leave it.
+func (w *Sweep) Fill(price unit.Ticks, lots unit.Lots) refusal.Code {
 	s := w.stake
+	reduces := s.position.ReducedBy(w.side.Signed(lots))
 	cost := s.trader.draft.MakerCost(s.position.Market, w.side, price, lots)
 	allowed := s.tryFill(w.side.Signed(lots), s.market.index, cost)
 	if !allowed || s.givesAwayItsLast(s.market.slippage(w.side, price), wide.Zero) {
-		return false
+		return refusal.InsufficientMargin
+	}
+	if code := s.checkVault(reduces); code != refusal.None {
+		return code
 	}
 	if s.position.Size == 0 {
 		s.isolate(s.position.Margin.Neg())
 	}
 	w.stake = s
-	return true
+	return refusal.None
 }

@@ -245,10 +245,7 @@ func (s *stake) tryAsOrder(
 	if s.drainsStalePool(reduces, slippage) {
 		return wide.Zero, refusal.StalePrices
 	}
-	if s.trader.vault != nil {
-		return fee, s.checkVault(reduces)
-	}
-	return fee, refusal.None
+	return fee, s.checkVault(reduces)
 }
 
 func (l *leg) party() block.Party {

@@ -81,14 +81,20 @@ func (v *vault) floorAt(now unit.Time, equity wide.Int) wide.Int {
 
 // checkVault says whether a vault's limits allow the fill that has just been tried on s.
 func (s *stake) checkVault(reduces bool) refusal.Code {
-	t := s.trader
-	v, now, before, after := t.vault, t.draft.time, t.equity(), s.equity()
-	switch cost := before.Sub(after); {
+	if s.trader.vault == nil {
+		return refusal.None
+	}
+	return s.trader.checkVault(s.trader.equity().Sub(s.equity()), reduces)
+}
+
+// checkVault says whether the limits of the vault t allow fills that lose so much against the index.
+func (t *Trader) checkVault(cost wide.Int, reduces bool) refusal.Code {
+	switch v, now, before := t.vault, t.draft.time, t.equity(); {
 	case v.closed && !reduces:
 		return refusal.VaultClosed
 	case cost.Positive() && v.costRoom(now, before, reduces).Less(cost):
 		return refusal.VaultLimit
-	case !reduces && v.price(after).Less(v.floorAt(now, before)):
+	case !reduces && v.price(before.Sub(cost)).Less(v.floorAt(now, before)):
 		return refusal.VaultLimit
 	}
 	return refusal.None

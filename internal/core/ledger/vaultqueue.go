@@ -3,6 +3,7 @@ package ledger
 // This file takes requests to vaults, and serves them when they have a fair price. One queue, in order of time, holds those of all vaults.
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 
@@ -22,6 +23,9 @@ const (
 
 // everyHolder stands in the queue for the holders of a distribution.
 var everyHolder unit.Address
+
+// afterEveryHolder is where a distribution stands once only the leader is left.
+var afterEveryHolder = unit.Address(bytes.Repeat([]byte{0xff}, len(unit.Address{})))
 
 func (t *Trader) enqueue(holder unit.Address, wait unit.Time) {
 	t.draft.registry.Set(queueSection.key(numberKey(uint64(t.draft.time+wait)), t.address[:], holder[:]), entry{1})
@@ -172,7 +176,8 @@ func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) r
 }
 
 // distribute goes on with a distribution for up to so many holders, and returns how much of that room it has used.
-// The leader comes last, and so keeps its stake. A closed vault's waits until every other holding has gone.
+// The leader comes last, and so keeps its stake. It may take the last share, so it waits
+// for its own request, and in a closed vault for every other holding to go.
 func (t *Trader) distribute(room int) (used int) {
 	v := t.editVault()
 	if !t.hasFairPrice(false) {
@@ -195,7 +200,8 @@ func (t *Trader) distribute(room int) (used int) {
 			t.distributeTo(t.holding(holder), share)
 		}
 	}
-	if leader := t.holding(v.leader); v.closed && (v.holders > 1 || leader.isWaiting()) {
+	v.next = afterEveryHolder
+	if leader := t.holding(v.leader); leader.isWaiting() || v.closed && v.holders > 1 {
 		t.enqueue(everyHolder, retryAfter)
 	} else {
 		v.distributing = 0

@@ -280,9 +280,8 @@ func (r *reviewer) sweepSide(t *trader, market unit.Market, side unit.Side, orde
 	sweep := t.funds.Sweep(market, side)
 	for _, h := range orders {
 		o, _ := r.book.Order(h)
-		filled := sweep.Fill(o.Price, o.Left)
-		if !filled {
-			r.end(t, h, block.Dropped, refusal.InsufficientMargin)
+		if code := sweep.Fill(o.Price, o.Left); code != refusal.None {
+			r.end(t, h, block.Dropped, code)
 		}
 	}
 }

@@ -134,9 +134,9 @@ func (m *model) dropUnbacked(a unit.Address, market unit.Market, side unit.Side)
 	}
 	sweep := m.draft.Trader(a).Sweep(market, side)
 	for _, o := range orders {
-		filled := sweep.Fill(o.Price, o.Size-o.filled)
-		if !filled {
-			m.settle(o, block.Dropped, refusal.InsufficientMargin)
+		code := sweep.Fill(o.Price, o.Size-o.filled)
+		if code != refusal.None {
+			m.settle(o, block.Dropped, code)
 			m.seen["unbacked"]++
 		}
 	}

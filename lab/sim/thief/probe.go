@@ -62,7 +62,7 @@ func (r *referee) noteTestedMargins(result *match.Result) {
 	}
 	for _, x := range result.Body.Actions {
 		switch x.Action.Kind {
-		case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.SetLeverage, envelope.MoveMargin:
+		case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.SetLeverage, envelope.MoveMargin, envelope.OpenVault, envelope.VaultDeposit:
 			r.testedAccounts[x.Account] = true
 		}
 	}
@@ -128,7 +128,7 @@ func (r *referee) isExcused(maker quoter, shown []match.OpenOrder, outcome block
 	hasOthers := slices.ContainsFunc(shown, func(o match.OpenOrder) bool { return !o.Order.ReduceOnly })
 	positionCountsTwice := hasReduceOnly && hasOthers
 	switch outcome.Reason {
-	case refusal.InsufficientMargin:
+	case refusal.InsufficientMargin, refusal.VaultLimit:
 		tested := r.testedAccounts[maker.account] || r.testedQuoters[maker]
 		return !tested || hasReduceOnly
 	case refusal.NothingToReduce, refusal.PositionClosed:

@@ -33,8 +33,9 @@ func (b *blockAccounts) addMovements() {
 		}
 	}
 	for i, n := range b.notes.Fills {
-		b.legs[2*i].builderFee, b.legs[2*i+1].builderFee = n.Maker.BuilderFee, n.Taker.BuilderFee
-		b.legs[2*i+1].isExit = n.Taker.ForWithdrawal
+		maker, taker := &b.legs[2*i], &b.legs[2*i+1]
+		maker.builderFee, taker.builderFee, taker.isExit = n.Maker.BuilderFee, n.Taker.BuilderFee, n.Taker.ForWithdrawal
+		maker.rebate = max(min(maker.builderFee-maker.fee, taker.fee-taker.builderFee), 0)
 	}
 }
 

@@ -114,7 +114,7 @@ func (v *vaultPlay) someVaultAction(p player, kind envelope.Kind) envelope.Actio
 	case envelope.ConfigureVault:
 		a.TakesDeposits, a.AlwaysCloses = pick(v.dice, eip712.Unchanged, eip712.No, eip712.Yes, eip712.Yes), eip712.Choice(v.IntN(3))
 	case envelope.VaultDistribute:
-		a.Amount = pick(v.dice, 0, 1, 1, 1) * someOf(v.view(v.vault).Withdrawable/4)
+		a.Amount = pick[unit.Micros](v.dice, 0, 1, 1, 1) * someOf(v.view(v.vault).Withdrawable/4)
 	case envelope.ApproveBuilder:
 		a.Address, a.Rate = v.someMember().address, pick(v.dice, 0, 10, envelope.MaxBuilderFee, envelope.MaxBuilderFee, 10*envelope.MaxBuilderFee)
 		a.Key = pick(v.dice, unit.Address{}, p.address, v.members[0].address)
