@@ -9,7 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Bounds on builders and referrers. docs/trading/builders.md has their rules.
+// Bounds on builders and referrers. docs/trading/fees.md has their rules.
 const (
 	MaxBuilderFee unit.Decimal = percent / 10
 	MaxApprovals               = 16

@@ -36,6 +36,8 @@ type changeFlags struct {
 
 	rules                   charter.RuleChanges
 	fees                    charter.FeeChanges
+	sharing                 charter.Sharing // with no payees
+	payees                  []string
 	settle, pay, custodians []string
 	threshold               int
 
@@ -73,6 +75,9 @@ func (f *changeFlags) define(into *pflag.FlagSet) {
 	dollars(&f.rules.WithdrawalFloor, "withdrawal-floor", "the `DOLLARS` that may always leave in an hour")
 	dollars(&f.fees.Withdrawal, "withdrawal-fee", "the `DOLLARS` that each withdrawal pays to the treasury")
 	flags.Func("fee-tiers", "all the fee tiers, each as `VOLUME:MAKER:TAKER`, with commas between them; or none", setTo(&f.fees.Tiers, parseFeeTiers))
+	share(&f.sharing.Referrers, "referrers-share", "a referrer's `SHARE` of its traders' fees")
+	share(&f.sharing.Validators, "validators-share", "the validators' `SHARE` of the fees on trades")
+	flags.StringSliceVar(&f.payees, "payee", nil, "send a seat's pay to an address, and not to its operator key's account: `SEAT=ADDRESS`")
 	flags.StringSliceVar(&f.pay, "pay", nil, "pay from the treasury to an address, or to insurance: `TO=DOLLARS`")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "replace all custodians by these public `KEYS`, or by the "+validatorsName)
 	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half, or over two thirds of validators)")
@@ -165,7 +170,7 @@ func (f *changeFlags) amendment(charters charter.History, now, raisesFrom unit.T
 	}
 	a.Rules = cmp.Or(f.rules, a.Rules)
 	a.Fees = charter.FeeChanges{Withdrawal: cmp.Or(f.fees.Withdrawal, a.Fees.Withdrawal), Tiers: cmp.Or(f.fees.Tiers, a.Fees.Tiers)}
-	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.seats.addTo(a, terms), f.addCustodians(a, terms)); err != nil {
+	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.addSharing(&a.Sharing), f.seats.addTo(a, terms), f.addCustodians(a, terms)); err != nil {
 		return nil, err
 	}
 	for i := range a.Margins {
@@ -278,15 +283,35 @@ func (f *changeFlags) addPayouts(a *charter.Amendment) error {
 	return nil
 }
 
+func (f *changeFlags) addSharing(s *charter.Sharing) error {
+	s.Referrers, s.Validators = cmp.Or(f.sharing.Referrers, s.Referrers), cmp.Or(f.sharing.Validators, s.Validators)
+	for _, text := range f.payees {
+		seat, address, _ := strings.Cut(text, "=")
+		to, err := unit.ParseAddress(address)
+		if err != nil {
+			return fmt.Errorf("%w: --payee: %q is not a seat's name, then = and an address", usage.Err, text)
+		}
+		if err := CheckAddress(address); err != nil {
+			return err
+		}
+		s.Payees = append(s.Payees, charter.Payee{Seat: seat, To: to})
+	}
+	return nil
+}
+
 // checkPayeesIn is CheckAddress for a file of changes, whose addresses lose their capitals when they are parsed.
 func checkPayeesIn(text []byte) error {
+	type payee struct {
+		To string `json:"to"`
+	}
 	var file struct {
-		Payouts []struct {
-			To string `json:"to"`
-		} `json:"pay_from_treasury"`
+		Payouts []payee `json:"pay_from_treasury"`
+		Sharing struct {
+			Payees []payee `json:"payees"`
+		} `json:"share_fees"`
 	}
 	err := textfile.UnmarshalJSON(text, &file, textfile.IgnoreUnknown)
-	for _, p := range file.Payouts {
+	for _, p := range slices.Concat(file.Payouts, file.Sharing.Payees) {
 		err = cmp.Or(err, CheckAddress(p.To))
 	}
 	return err
