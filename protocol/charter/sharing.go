@@ -3,7 +3,6 @@ package charter
 import (
 	"errors"
 	"fmt"
-	"maps"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -41,8 +40,8 @@ func (c *Sharing) amend(terms *genesis.Genesis) error {
 	if !isShare(shares.Referrers) || !isShare(shares.Validators) || !isShare(shares.Referrers+shares.Validators) {
 		return errors.New("the shares of referrers and validators must each be at least 0, and together at most 1")
 	}
-	payees := map[unit.Validator]unit.Address{}
-	maps.Copy(payees, shares.Payees)
+	payees := make([]unit.Address, len(terms.Validators))
+	copy(payees, shares.Payees)
 	for _, p := range c.Payees {
 		seat, err := sittingNamed(terms.Validators, p.Seat)
 		if err != nil {
@@ -51,7 +50,7 @@ func (c *Sharing) amend(terms *genesis.Genesis) error {
 		if p.To == (unit.Address{}) {
 			return fmt.Errorf("nobody could spend pay that is sent to %v", p.To)
 		}
-		payees[unit.Validator(seat)] = p.To
+		payees[seat] = p.To
 	}
 	shares.Payees = payees
 	terms.Shares = &shares
@@ -92,8 +91,8 @@ func (p *Payee) Read(r *wire.Reader) {
 
 // PayeeOf is the account that gets a seat's pay under charter n. It is zero if the seat has no operator key, and no decree has named one.
 func (h History) PayeeOf(seat unit.Validator, n Number) unit.Address {
-	if named, found := h.Terms(n).FeeShares().Payees[seat]; found {
-		return named
+	if named := h.Terms(n).FeeShares().Payees; int(seat) < len(named) && named[seat] != (unit.Address{}) {
+		return named[seat]
 	}
 	if keys := h.Operators(n); int(seat) < len(keys) && keys[seat] != (unit.Key{}) {
 		return keys[seat].Address()

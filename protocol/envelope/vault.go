@@ -2,8 +2,6 @@ package envelope
 
 import (
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -87,10 +85,12 @@ func (a *AccountAction) checkOpening() error {
 // isPlainText refuses what could steer a terminal or turn the text round. It uses no table that a later Unicode could change.
 func isPlainText(s string, least, most int) bool {
 	steers := func(r rune) bool {
-		return unicode.IsControl(r) && r != '\n' || r >= 0x202a && r <= 0x202e || r >= 0x2066 && r <= 0x2069
+		const notUTF8 = 0xfffd
+		isControl := r < ' ' && r != '\n' || r >= 0x7f && r <= 0x9f
+		return isControl || r >= 0x202a && r <= 0x202e || r >= 0x2066 && r <= 0x2069 || r == notUTF8
 	}
-	length := utf8.RuneCountInString(s)
-	return utf8.ValidString(s) && length >= least && length <= most && !strings.ContainsFunc(s, steers)
+	length := len([]rune(s))
+	return length >= least && length <= most && !strings.ContainsFunc(s, steers)
 }
 
 // translateVaultAction gives the meaning of a message about a vault.

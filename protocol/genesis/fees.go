@@ -69,7 +69,7 @@ func (ts FeeTiers) Check() error {
 type FeeShares struct {
 	Referrers  unit.Decimal // of what the traders whom they have referred pay
 	Validators unit.Decimal
-	Payees     map[unit.Validator]unit.Address // those that decrees have named; never changed in place
+	Payees     []unit.Address // by seat, or zero where no decree has named one; never changed in place
 }
 
 // FeeShares are those in force. Until a decree says otherwise, referrers get a tenth and validators nothing.

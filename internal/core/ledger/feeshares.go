@@ -7,9 +7,6 @@ package ledger
 // insurance fund will not pay it back a second time.
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -97,13 +94,17 @@ func (d *Draft) undoBuilderFees() (sum unit.Micros) {
 }
 
 // earnings are one account's in a block.
-type earnings struct{ asBuilder, asReferrer unit.Micros }
+type earnings struct {
+	account               unit.Address
+	asBuilder, asReferrer unit.Micros
+}
 
 // feeSharer deals out the fees of one block.
 type feeSharer struct {
 	*Draft
 	referrers, validators unit.Decimal
 	earned                map[unit.Address]*earnings
+	earners               []*earnings // the same, in order
 	pay                   wide.Int
 }
 
@@ -134,11 +135,11 @@ func (d *Draft) shareFees() {
 		s.earningsOf(fee.builder).asBuilder += fee.amount
 	}
 	var held wide.Int
-	for _, account := range slices.SortedFunc(maps.Keys(s.earned), compareAddresses) {
-		if e := s.earned[account]; e.asBuilder+e.asReferrer > 0 {
-			a := affiliateAt(d.registry, account)
+	for _, e := range s.earners {
+		if e.asBuilder+e.asReferrer > 0 {
+			a := affiliateAt(d.registry, e.account)
 			a.asBuilder, a.asReferrer = a.asBuilder.Add(wide.Of(e.asBuilder)), a.asReferrer.Add(wide.Of(e.asReferrer))
-			d.saveAffiliate(account, a)
+			d.saveAffiliate(e.account, a)
 			held = held.Add(wide.Of(e.asBuilder + e.asReferrer))
 			d.treasury = d.treasury.Sub(wide.Of(e.asReferrer))
 		}
@@ -150,10 +151,12 @@ func (d *Draft) shareFees() {
 }
 
 func (s *feeSharer) earningsOf(account unit.Address) *earnings {
-	if s.earned[account] == nil {
-		s.earned[account] = new(earnings)
+	e := s.earned[account]
+	if e == nil {
+		e = &earnings{account: account}
+		s.earned[account], s.earners = e, append(s.earners, e)
 	}
-	return s.earned[account]
+	return e
 }
 
 // share takes the venue's fees on one trade.
