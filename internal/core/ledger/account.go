@@ -135,19 +135,6 @@ func (a *Account) setPosition(p margin.Position) {
 	}
 }
 
-// cloneWithRoom leaves room for so many more positions.
-func (a *Account) cloneWithRoom(room int) *Account {
-	c := *a
-	c.keys = slices.Clone(a.keys)
-	if room > 0 {
-		// slices.Grow would double a maker's hundreds of positions.
-		c.positions = append(make([]margin.Position, 0, len(a.positions)+len(a.positions)/8+room), a.positions...)
-	} else {
-		c.positions = slices.Clone(a.positions)
-	}
-	return &c
-}
-
 // standing is an account valued at the index.
 type standing struct {
 	cross         margin.Health

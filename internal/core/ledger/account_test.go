@@ -18,7 +18,8 @@ func TestAnAccountAndItsEarlierCopyFindEachPosition(t *testing.T) {
 	a := new(Account)
 	for step := range 600 {
 		earlier := a
-		a = a.cloneWithRoom(step % 2)
+		a = new(*a)
+		a.positions = slices.Clone(a.positions)
 		if shrinks := step/30%2 == 1; shrinks && len(a.positions) > 0 {
 			a.setPosition(margin.Position{Market: a.positions[random.IntN(len(a.positions))].Market})
 		} else {

@@ -216,11 +216,20 @@ func (accountLayout) Build(p, old *accountPage, accounts []trie.Source[addressed
 	p.loose = make([]*Account, 0, p.isLoose.count())
 	for i := range p.isLoose.all {
 		if edited.has(i) {
-			p.loose = append(p.loose, accounts[i].Edit.Account)
+			p.loose = append(p.loose, accounts[i].Edit.loosened())
 		} else {
 			p.loose = append(p.loose, old.looseAccount(i))
 		}
 	}
+}
+
+// loosened is a copy for a page to keep. It holds on to none of the memory that a Draft's accounts share.
+func (a *Account) loosened() *Account {
+	kept := *a
+	if cap(a.positions) <= maxPackedPositions {
+		kept.positions = append([]margin.Position(nil), a.positions...)
+	}
+	return &kept
 }
 
 // describe sets what scans read of a new page. It reads only the accounts that were edited.
@@ -263,7 +272,17 @@ func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAcc
 		prefetch.Slice(old.positions)
 	}
 	var room Account
-	positions := make([]margin.Position, 0, trie.MaxChunk)
+	positions := 0
+	for i, from := range accounts {
+		switch {
+		case p.isUnfit.has(i):
+		case from.Edit != nil:
+			positions += len(from.Edit.positions)
+		default:
+			positions += len(old.account(from.Slot, &room).positions)
+		}
+	}
+	p.positions = make([]margin.Position, 0, positions)
 	p.isLoose, p.loose, p.entries = p.isUnfit, make([]*Account, 0, p.isUnfit.count()), make([]pageEntry, len(accounts))
 	for i, from := range accounts {
 		e, a := &p.entries[i], &room
@@ -274,15 +293,14 @@ func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAcc
 		}
 		p.tags[i] = tagOf(&e.address)
 		if !p.isLoose.has(i) {
-			e.first, e.positions, e.plainFields = uint16(len(positions)), uint16(len(a.positions)), a.plainFields
-			positions = append(positions, a.positions...)
+			e.first, e.positions, e.plainFields = uint16(len(p.positions)), uint16(len(a.positions)), a.plainFields
+			p.positions = append(p.positions, a.positions...)
 		} else if from.Edit != nil {
-			p.loose = append(p.loose, from.Edit.Account)
+			p.loose = append(p.loose, from.Edit.loosened())
 		} else {
 			p.loose = append(p.loose, old.looseAccount(from.Slot))
 		}
 	}
-	p.positions = append([]margin.Position(nil), positions...)
 }
 
 // The three steps by which an account comes to the cache. Each follows what the one before has fetched. A slot may be -1.

@@ -98,7 +98,7 @@ func (d directory) prefetch(addresses []unit.Address, lastStep func(*accountPage
 }
 
 // with returns the directory after some edits, which it sorts. A nil account is closed.
-// Of two edits with one address, the later counts. The accounts must never change again.
+// Of two edits with one address, the later counts. What the accounts refer to must never change again.
 func (d directory) with(edits []addressedAccount) directory {
 	edits = lastOfEach(edits, addressedAccount.compare)
 	return directory{trie.With(d.table, accountLayout{}, edits, crewForEdits(len(edits)))}
@@ -133,14 +133,6 @@ func (d directory) changesSince(old directory, visit func(unit.Address, *Account
 			visit(address, e.Content.account(e.Slot, room))
 		}
 	})
-}
-
-// editedTrader returns the account's Trader if this block has changed it, and otherwise nil.
-func (d *Draft) editedTrader(address unit.Address) *Trader {
-	if t := d.traders[shard.Of(address)][address]; t != nil && t.owned {
-		return t
-	}
-	return nil
 }
 
 // accountsOf yields those of some Traders, as they now are.

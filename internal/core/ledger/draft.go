@@ -45,12 +45,12 @@ type Draft struct {
 	advances *trie.Editor[advance]
 	registry *trie.Editor[entry]
 
-	traders     [shard.Count]map[unit.Address]*Trader
+	rosters     [shard.Count]roster
 	edited      []*Trader          // Seal puts their accounts in the directory
 	survey      func() survey      // takeSurvey, run once
 	surveyedDue func() [][]duePool // rateSuspects, likewise
 	ownPlan     *sharedPlan        // of the settlement that this block begins, if it does
-	unopened    func() *Draft      // the block as it began, for Trial to copy
+	unopened    func() *trialBase  // the block as it began, for Trial to copy
 	due         []pool             // nil until endTrading
 	emptied     []*Trader          // by a payment, or see listEmptied; Seal closes those that stay so
 	lostKeys    []unit.Address     // see TakeLostKeys
@@ -59,12 +59,10 @@ type Draft struct {
 	closed      []ClosedPosition
 	undo        []tradeUndo // one for each Trade since the first Mark
 
-	tickets [shard.Count]tickets
-
 	requests     requests
 	orderBytes   int // the sum of block.OrderBytes over body.Orders
 	orderScratch [block.MaxOrderBytes]byte
-	pathRoom     grow.Slab[unit.Hash] // see copyPath
+	pathRoom     grow.Pile[unit.Hash] // see copyPath
 
 	anyStale     bool // some market is
 	marked       bool
@@ -75,6 +73,7 @@ type Draft struct {
 
 	body       block.Body
 	fills      []block.Fill
+	moves      []fillMoves // of the fills
 	transcript transcript
 	receipts   []block.Withdrawal
 	payouts    charter.Payouts
@@ -87,9 +86,9 @@ type Draft struct {
 	shadow *shadow // nil unless BeginShadow was called
 
 	// These change nothing but speed: see prefetch.go and ExpectTraders.
-	tradersPerShard int
-	replayTickets   []*Ticket // of the first orders of the body that a voter is checking
-	hints           []*Ticket // see hintsForShadow
+	tradersPerShard, ticketsPerShard int
+	replayTickets                    []*Ticket // of the first orders of the body that a voter is checking
+	hints                            []*Ticket // see hintsForShadow
 
 	holdsBookHash bool // see bookhash.go
 	votesBits     int  // how many of the Closed bits end with the votes, if there are any; see snapshots.go
@@ -130,7 +129,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.parent, d.rules = s.knowing(d.genesis), &d.genesis.Rules
 	d.body.Cut = d.cut
 	d.noteStaleness()
-	d.unopened = sync.OnceValue(func() *Draft { return d.parent.Begin(d.height, d.time, nil) })
+	d.unopened = sync.OnceValue(func() *trialBase { return newTrialBase(d.parent.Begin(d.height, d.time, nil)) })
 	d.survey, d.surveyedDue = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.rateSuspects)
 	return d
 }
@@ -235,7 +234,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	hashing.Go(func() { r.hashBody(digests) })
 	hashing.Go(func() { r.hashLists(&d.transcript) })
 	hashing.Go(func() {
-		notesHash = r.encodeNotes(d.parent, d.transcript.noteFills(&d.head, &d.body, d.fills, d.accountBefore), digests)
+		notesHash = r.encodeNotes(d.parent, d.noteFills(), digests)
 	})
 	hashing.Go(func() {
 		d.storeRecords()

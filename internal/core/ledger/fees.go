@@ -119,8 +119,8 @@ func (d *Draft) addVolume(owner unit.Address, value unit.Micros) {
 		return
 	}
 	a := t.edit()
-	if isParents := a.volume == nil || t.before != nil && a.volume == t.before.volume; isParents {
-		a.volume = new(a.volume.asOf(d.time))
+	if !t.ownsVolume {
+		a.volume, t.ownsVolume = new(a.volume.asOf(d.time)), true
 	}
 	a.volume.byAge[0] = min(a.volume.byAge[0]+value, maxDailyVolume)
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -19,7 +18,7 @@ type Keyring struct {
 // ReadKeys makes k the Keyring of an account as it stands. It may be called wherever Trader may.
 func (d *Draft) ReadKeys(address unit.Address, k *Keyring) *Keyring {
 	k.address, k.now = address, d.time
-	if t, ok := d.traders[shard.Of(address)][address]; ok {
+	if t := d.knownTrader(&address); t != nil {
 		k.account = t.account
 	} else {
 		k.account = d.parent.directory.peek(address, &k.room)

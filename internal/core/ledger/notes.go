@@ -3,7 +3,6 @@ package ledger
 import (
 	"math"
 
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -107,16 +106,11 @@ type Holding struct {
 
 // Notes describes r, which must be the effect of a block on parent.
 func (r *Result) Notes(parent *State) *Notes {
-	return r.notes(parent, new(transcript).noteFills(&r.State.head, &r.Body, r.Fills, parent.Account))
-}
-
-// An accountFinder gives an account as the parent has it.
-type accountFinder func(unit.Address) (*Account, bool)
-
-// accountBefore is the accountFinder for the parties to d's fills, which spares searching the parent again.
-func (d *Draft) accountBefore(address unit.Address) (*Account, bool) {
-	before := d.traders[shard.Of(address)][address].before
-	return before, before != nil
+	proven, err := DecodeNotes(r.ProvenNotes)
+	if err != nil {
+		panic(err) // The ledger has encoded them.
+	}
+	return r.notes(parent, proven.Fills)
 }
 
 func (r *Result) notes(parent *State, fills []FillNote) *Notes {

@@ -8,7 +8,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -42,9 +41,7 @@ func (d *Draft) PrefetchFills(orders []Expected) {
 		prefetch.Of(o.Trader)
 	}
 	for _, o := range orders {
-		o.Trader.PrefetchAccount()
-	}
-	for _, o := range orders {
+		d.rosterOf(&o.Trader.address).tickets.prefetch(hashOf(&o.Trader.address, o.ID))
 		if !o.Trader.isCopy {
 			o.Trader.PrefetchPositions()
 		}
@@ -68,11 +65,9 @@ func (d *Draft) prefetchRecords(orders []Expected) {
 
 // Plan adds to a plan what a trade of k's order reads of the ledger.
 func (k *Ticket) Plan(plan *prefetch.Plan, market unit.Market) {
-	a := k.trader.account
 	prefetch.Add(plan, k)
 	prefetch.Add(plan, k.trader)
-	prefetch.Add(plan, a)
-	prefetch.AddSlice(plan, a.touchedByFill(market))
+	prefetch.AddSlice(plan, k.trader.account.touchedByFill(market))
 }
 
 // PlanMarket adds to a plan what every trade in a market reads of the ledger.
@@ -91,7 +86,7 @@ func (a *Account) touchedByFill(market unit.Market) []margin.Position {
 }
 
 // PrefetchAccount prepares for reading t's keys, and for PrefetchPositions.
-func (t *Trader) PrefetchAccount() { prefetch.Of(t.account) }
+func (t *Trader) PrefetchAccount() { prefetch.Of(&t.own) }
 
 // PrefetchPositions prepares for reading them all.
 func (t *Trader) PrefetchPositions() { prefetch.Slice(t.account.positions) }
@@ -129,14 +124,9 @@ func (d *Draft) checkHints(orders []envelope.Excerpt, tickets []*Ticket) {
 	}
 	for i, k := range tickets {
 		if k.isOf(d, &orders[i]) {
-			k.trader.PrefetchAccount()
+			prefetch.Slice(k.trader.account.touchedByFill(orders[i].Action.Order.Market))
 		} else {
 			tickets[i] = nil
-		}
-	}
-	for i, k := range tickets {
-		if k != nil {
-			prefetch.Slice(k.trader.account.touchedByFill(orders[i].Action.Order.Market))
 		}
 	}
 }
@@ -145,7 +135,7 @@ func (d *Draft) checkHints(orders []envelope.Excerpt, tickets []*Ticket) {
 func (d *Draft) findTickets(orders []envelope.Excerpt, tickets []*Ticket) {
 	unknown, expected := make([]unit.Address, 0, ahead), make([]Expected, 0, ahead)
 	for i := range orders {
-		if account := orders[i].Account; tickets[i] == nil && d.traders[shard.Of(account)][account] == nil {
+		if account := orders[i].Account; tickets[i] == nil && d.knownTrader(&account) == nil {
 			unknown = append(unknown, account)
 		}
 	}

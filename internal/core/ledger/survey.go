@@ -89,7 +89,7 @@ func (d *Draft) BeginSurvey() { go d.surveyedDue() }
 func (d *Draft) takeSurvey() (all survey) {
 	if left := d.parent.leftDue; left.holdsAt(d.markets) {
 		var room Account
-		var copies grow.Slab[Account]
+		var copies grow.Pile[Account]
 		for _, address := range left.accounts {
 			if a := d.parent.directory.peek(address, &room); a != nil {
 				all.consider(d, address, a, &copies)
@@ -101,7 +101,7 @@ func (d *Draft) takeSurvey() (all survey) {
 	found, suspects := make([]survey, len(parts)), make([][]addressedAccount, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
 		var own survey
-		var copies grow.Slab[Account]
+		var copies grow.Pile[Account]
 		for address, a := range readChosen(parts[i].pages, dueAt(d.markets)) {
 			own.consider(d, address, a, &copies)
 		}
@@ -111,7 +111,7 @@ func (d *Draft) takeSurvey() (all survey) {
 }
 
 // consider adds a copy of an account, if it is a suspect.
-func (s *survey) consider(d *Draft, address unit.Address, a *Account, copies *grow.Slab[Account]) {
+func (s *survey) consider(d *Draft, address unit.Address, a *Account, copies *grow.Pile[Account]) {
 	if a.overdue > 0 || d.anyDue(a) {
 		kept := copies.New()
 		*kept = *a

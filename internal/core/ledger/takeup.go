@@ -44,9 +44,8 @@ const tradersAhead = 4
 
 // prefetchTraders is called before the first of some Traders is changed, and brings later ones a link nearer to the cache.
 func prefetchTraders[T any](items []T, traderOf func(T) *Trader) {
-	if len(items) > 3*tradersAhead {
-		prefetch.Of(traderOf(items[3*tradersAhead]))
-		traderOf(items[2*tradersAhead]).PrefetchAccount()
+	if len(items) > 2*tradersAhead {
+		prefetch.Of(traderOf(items[2*tradersAhead]))
 		positions := traderOf(items[tradersAhead]).account.positions
 		prefetch.Slice(positions[:min(len(positions), maxPackedPositions)])
 	}

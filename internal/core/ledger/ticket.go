@@ -6,7 +6,6 @@ package ledger
 import (
 	"math"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -14,28 +13,16 @@ import (
 
 // A Ticket stands for one ID of one account, within one Draft.
 type Ticket struct {
-	traderOrder
+	trader   *Trader
+	id       unit.ID
 	stored   orderRecord // what the table has for that ID, if isStored
 	isStored bool
 	index    uint32  // of its order in the body, or notInBlock
 	twin     *Ticket // the same order's in the shadow, or nil
 }
 
-type traderOrder struct {
-	trader *Trader
-	id     unit.ID
-}
-
 // notInBlock is the index of an order that has had no fill in this block.
 const notInBlock = math.MaxUint32
-
-// tickets are those of one shard's accounts.
-type tickets struct {
-	byOrder map[traderOrder]*Ticket
-	room    grow.Slab[Ticket]
-	untold  []expectedFill // see TellShadow
-	_       shard.Padding
-}
 
 // An Order is one side of a trade. Its Ticket may be nil, and must otherwise be that of its account and its ID.
 type Order struct {
@@ -53,8 +40,8 @@ func (t *Trader) ExpectFill(id unit.ID, market unit.Market) *Ticket {
 		t.copyAccount(1)
 	}
 	k := t.ticket(id)
-	if s := t.draft.shadow; s != nil && s.isWaiting && t.before != nil {
-		all := &t.draft.tickets[shard.Of(t.address)]
+	if s := t.draft.shadow; s != nil && s.isWaiting && t.page != nil {
+		all := t.draft.rosterOf(&t.address)
 		if all.untold = append(all.untold, expectedFill{k, market}); len(all.untold) == toldTogether {
 			t.draft.TellShadow(shard.Of(t.address))
 		}
@@ -73,15 +60,26 @@ type expectedFill struct {
 
 // TellShadow has the shadow expect the fills that one shard has expected since AwaitShadow. That shard may call it.
 func (d *Draft) TellShadow(shard int) {
-	all := &d.tickets[shard]
+	all := &d.rosters[shard]
 	for _, k := range all.untold {
 		t := k.trader
 		if t.twin == nil {
-			t.twin = d.shadow.draft.traderOf(addressedAccount{t.address, t.before})
+			t.twin = d.shadow.draft.twinOf(t)
 		}
 		k.twin = t.twin.ExpectFill(k.id, k.market)
 	}
 	all.untold = all.untold[:0]
+}
+
+// twinOf is d's Trader for that of another Draft, which has the same parent and the same marks.
+func (d *Draft) twinOf(other *Trader) *Trader {
+	switch t := d.knownTrader(&other.address); {
+	case t != nil:
+		return t
+	case other.owned:
+		return d.traderAt(other.page, other.slot, nil)
+	}
+	return d.traderAt(other.page, other.slot, &other.standing)
 }
 
 // isOf reports whether k, which may be nil, is the Ticket that d has for an order.
@@ -91,20 +89,18 @@ func (k *Ticket) isOf(d *Draft, x *envelope.Excerpt) bool {
 
 // ticket finds or makes one. The table gains no record between Fold and Seal, so it is searched only once.
 func (t *Trader) ticket(id unit.ID) *Ticket {
-	all, order := &t.draft.tickets[shard.Of(t.address)], traderOrder{t, id}
-	if known := all.byOrder[order]; known != nil {
-		return known
+	all, hash := &t.draft.rosterOf(&t.address).tickets, hashOf(&t.address, id)
+	for known := range all.withHash(hash) {
+		if known.trader == t && known.id == id {
+			return known
+		}
 	}
-	k := all.room.New()
-	k.traderOrder, k.index = order, notInBlock
+	k := all.add(hash, max(t.draft.ticketsPerShard, t.draft.tradersPerShard))
+	k.trader, k.id, k.index = t, id, notInBlock
 	if id < t.account.unrecorded {
 		k.stored, k.isStored = t.draft.filled.next(orderKey{t.address, id})
 		k.isStored = k.isStored && k.stored.first <= id
 	}
-	if all.byOrder == nil {
-		all.byOrder = make(map[traderOrder]*Ticket, t.draft.tradersPerShard)
-	}
-	all.byOrder[order] = k
 	return k
 }
 

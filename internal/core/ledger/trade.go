@@ -48,11 +48,12 @@ func (d *Draft) reserveTrades(trades, orders int) {
 	if trades < worthwhile || len(d.records) > 0 {
 		return
 	}
-	d.tradersPerShard = max(d.tradersPerShard, min(orders/2, d.parent.directory.len())/shard.Count)
+	d.tradersPerShard = max(d.tradersPerShard, min(orders/4, d.parent.directory.len())/shard.Count)
+	d.ticketsPerShard = max(d.ticketsPerShard, orders/shard.Count)
 	d.body.Orders = slices.Grow(d.body.Orders, orders)
 	d.records = slices.Grow(d.records, orders)
 	d.body.Matches = slices.Grow(d.body.Matches, trades)
-	d.fills = slices.Grow(d.fills, trades)
+	d.fills, d.moves = slices.Grow(d.fills, trades), slices.Grow(d.moves, trades)
 }
 
 // A leg is one order's side of a fill that is being tried.
@@ -285,10 +286,11 @@ func cloneExcerpt(x *envelope.Excerpt) envelope.Excerpt {
 	return c
 }
 
-// record adds a match and its fill, which has the same kind and size.
+// record adds a match and its fill, which has the same kind and size. Both parties' stakes must have been stored.
 func (d *Draft) record(match block.Match, fill block.Fill) {
 	fill.Kind, fill.Size = match.Kind, match.Size
 	d.body.Matches, d.fills = grow.Append(d.body.Matches, match), grow.Append(d.fills, fill)
+	d.moves = grow.Append(d.moves, fillMoves{d.takeMove(&fill.Maker.Account), d.takeMove(&fill.Taker.Account)})
 }
 
 // collect splits trading fees between the insurance fund and the treasury.
@@ -334,7 +336,7 @@ func (d *Draft) Rollback(mark Mark) {
 		}
 		d.records = d.records[:u.orders]
 		d.closed = d.closed[:u.closed]
-		d.orderBytes = u.orderBytes
+		d.orderBytes, d.moves = u.orderBytes, d.moves[:last]
 		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
 		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:lastMatch], d.fills[:last]
 	}

@@ -24,11 +24,12 @@ const (
 type Trader struct {
 	draft   *Draft
 	address unit.Address
-	account *Account
-	owned   bool     // this Draft may have changed account
-	isCopy  bool     // account is this Draft's own copy, changed or not
-	twin    *Trader  // the same account in the shadow, or nil; see ExpectFill
-	before  *Account // as the block found it, or nil if the block has opened it
+	account *Account     // always its own field, which shares its lists with the parent's until isCopy
+	owned   bool         // this Draft may have changed account
+	isCopy  bool         // the account's positions and keys are this Draft's own copies, changed or not
+	twin    *Trader      // the same account in the shadow, or nil; see ExpectFill
+	page    *accountPage // where the parent has it, or nil if the block has opened it
+	slot    slot
 	standing
 
 	vault  *vault     // nil unless it is one
@@ -39,40 +40,57 @@ type Trader struct {
 	isListed         bool // one of its pools is on the block's list of those that are due
 	knowsTier        bool
 	tier             uint8 // see feeTier
+	ownsVolume       bool  // see addVolume
+
+	own Account
 }
 
 // Trader finds an account, or returns nil. Call it only after Open.
 func (d *Draft) Trader(address unit.Address) *Trader {
-	if t, ok := d.traders[shard.Of(address)][address]; ok {
+	if t := d.knownTrader(&address); t != nil {
 		return t
 	}
-	a, ok := d.parent.directory.find(address)
-	if !ok {
+	page, i := d.parent.directory.locate(&address)
+	if i < 0 {
 		return nil
 	}
-	return d.traderOf(addressedAccount{address, a})
+	return d.traderAt(page, i, nil)
 }
 
-// traderOf is Trader for an account that has been found in the parent already, or that this block has changed.
-func (d *Draft) traderOf(a addressedAccount) *Trader {
-	t, ok := d.traders[shard.Of(a.address)][a.address]
-	if !ok {
-		t = d.newTrader(a.address, a.Account)
-		t.before = a.Account
+// traderAt makes the Trader of one of the parent's accounts. Its standing may be given, to spare valuing it again.
+func (d *Draft) traderAt(page *accountPage, i slot, known *standing) *Trader {
+	t := d.addTrader(&page.entries[i].address)
+	t.page, t.slot = page, i
+	if a := page.account(i, &t.own); a != &t.own {
+		t.own = *a
 	}
+	t.begin(known)
 	return t
 }
 
+// newTrader opens an account.
 func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
-	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
+	t := d.addTrader(&address)
+	t.own = *a
+	t.begin(nil)
+	return t
+}
+
+func (d *Draft) addTrader(address *unit.Address) *Trader {
+	t := d.rosterOf(address).traders.add(hashOf(address, 0), d.tradersPerShard)
+	t.draft, t.address, t.account = d, *address, &t.own
+	return t
+}
+
+// begin readies a Trader that has just been given its account.
+func (t *Trader) begin(known *standing) {
+	if known != nil {
+		t.standing = *known
+	} else {
+		t.standing = t.draft.standing(t.account)
+	}
 	t.beganNearlyEmpty = t.nearlyEmpty()
 	t.findVault()
-	traders := &d.traders[shard.Of(address)]
-	if *traders == nil {
-		*traders = make(map[unit.Address]*Trader, d.tradersPerShard)
-	}
-	(*traders)[address] = t
-	return t
 }
 
 // ExpectTraders makes room for about so many accounts. It changes nothing but speed.
@@ -191,9 +209,17 @@ func (t *Trader) edit() *Account {
 
 // copyAccount gives t its own copy, with room for so many more positions, unless it has one.
 func (t *Trader) copyAccount(room int) {
-	if !t.isCopy {
-		t.account, t.isCopy = t.account.cloneWithRoom(room), true
+	if t.isCopy {
+		return
 	}
+	a, count := t.account, len(t.account.positions)+room
+	var positions []margin.Position
+	if count <= maxPackedPositions { // A page copies these, and keeps a large account's.
+		positions = t.draft.rosterOf(&t.address).positions.Take(count)[:0]
+	} else if room > 0 { // slices.Grow would double a maker's hundreds of positions.
+		positions = make([]margin.Position, 0, count+count/8)
+	}
+	a.positions, a.keys, t.isCopy = append(positions, a.positions...), slices.Clone(a.keys), true
 }
 
 // credit adds to the cross pool's balance.
@@ -210,6 +236,9 @@ type stake struct {
 	position margin.Position
 	balance  wide.Int // the cross pool's
 	rest     standing // without position and balance
+
+	hasTraded bool
+	moved     move // by that trade
 }
 
 func (t *Trader) stake(m unit.Market) (s stake) {
@@ -271,7 +300,10 @@ func (s *stake) isolate(amount wide.Int) {
 
 // trade changes the position at a price, with no check.
 func (s *stake) trade(change unit.Lots, price unit.Ticks) {
-	s.credit(s.position.Trade(&s.market.mark, change, margin.LotValue(s.market.spec, price)))
+	start := s.position.Size
+	closed, funding := s.position.Trade(&s.market.mark, change, margin.LotValue(s.market.spec, price))
+	s.hasTraded, s.moved = true, move{start, closed.Micros()}
+	s.credit(closed.Sub(funding))
 }
 
 // tryFill trades and pays a fee, and reports whether margin allows that.
@@ -347,6 +379,10 @@ func (s *stake) storeInAccount() {
 	a.setPosition(s.position)
 	a.balance = s.balance
 	s.putStanding(&s.trader.standing)
+	if s.hasTraded {
+		r := s.trader.draft.rosterOf(&s.trader.address)
+		r.moves, s.hasTraded = append(r.moves, storedMove{s.trader, s.moved}), false
+	}
 }
 
 // Owner is the account of which t is a subaccount, or else t's own.

@@ -3,10 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/margin"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
-	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -17,31 +13,43 @@ import (
 type transcript struct {
 	notes  []FillNote
 	leaves []unit.Hash // of the tree of fills
-
-	holdings [shard.Count]holdings
 }
 
-// holdings are those of one shard's accounts.
-type holdings struct {
-	places map[holdingKey]int32 // in noted
-	noted  []notedHolding
-	_      shard.Padding
+// A move is what a fill does to one party's position.
+type move struct {
+	start     unit.Lots
+	closedPnL unit.Micros
 }
 
-type holdingKey struct {
-	account unit.Address
-	market  unit.Market
+// fillMoves are those of one fill.
+type fillMoves struct{ maker, taker move }
+
+// A storedMove has been made in an account, and waits for its fill to be recorded.
+type storedMove struct {
+	trader *Trader
+	move
 }
 
-// A notedHolding is a position after the fills that have been noted.
-type notedHolding struct {
-	size unit.Lots
-	cost wide.Int
+// takeMove removes the first of an account's stored moves. Fills are recorded in the order in which
+// they were stored, so only the other party to its fill can come before it.
+func (d *Draft) takeMove(account *unit.Address) move {
+	r := d.rosterOf(account)
+	moves := r.moves[r.movesTaken:]
+	if moves[0].trader.address != *account {
+		moves[0], moves[1] = moves[1], moves[0]
+	}
+	if moves[0].trader.address != *account {
+		panic("a fill was recorded that no stake has stored")
+	}
+	if r.movesTaken++; r.movesTaken == len(r.moves) {
+		r.moves, r.movesTaken = r.moves[:0], 0
+	}
+	return moves[0].move
 }
 
 // transcribe brings d's transcript up to date. No trade so far may be rolled back.
 func (d *Draft) transcribe() {
-	d.transcript.noteFills(&d.head, &d.body, d.fills, d.accountBefore)
+	d.noteFills()
 	d.transcript.hashFills(d.fills)
 }
 
@@ -52,10 +60,12 @@ func (t *transcript) hashFills(fills []block.Fill) {
 	lacking := len(fills) - first
 	crew := crewFor(lacking)
 	crew.Each(int(crew), func(part int) {
-		var encoded []byte
+		forest, encoded := merkle.NewForest(), []byte(nil)
 		for i := first + lacking*part/int(crew); i < first+lacking*(part+1)/int(crew); i++ {
-			t.leaves[i] = merkle.LeafOf(&fills[i], &encoded)
+			encoded = fills[i].Append(encoded[:0])
+			forest.AddLeaf(&t.leaves[i], encoded)
 		}
+		forest.Finish()
 	})
 }
 
@@ -65,27 +75,18 @@ func (t *transcript) treeOf(fills []block.Fill) merkle.Tree {
 	return merkle.Build(len(fills), func(i int) unit.Hash { return t.leaves[i] })
 }
 
-// noteFills adds the notes that are lacking, and returns them all. It takes the fills again, on copies of the positions alone.
-func (t *transcript) noteFills(h *head, body *block.Body, fills []block.Fill, before accountFinder) []FillNote {
+// noteFills adds the notes that are lacking, and returns them all.
+func (d *Draft) noteFills() []FillNote {
+	t, h, body, fills := &d.transcript, &d.head, &d.body, d.fills
 	first := len(t.notes)
-	if t.notes == nil {
-		t.notes = make([]FillNote, 0, cap(fills))
-	}
-	t.notes = append(t.notes, make([]FillNote, len(fills)-first)...)
-	crew := crewFor(len(fills) - first)
-	crew.Each(int(crew), func(part int) {
-		for i := first; i < len(fills); i++ {
-			f, n := &fills[i], &t.notes[i]
-			note := func(effect *Effect, account unit.Address, change unit.Lots) {
-				if own := shard.Of(account); own%int(crew) == part {
-					holding := t.holdings[own].find(holdingKey{account, f.Market}, before, cap(fills)/shard.Count)
-					*effect = holding.trade(change, margin.LotValue(h.markets[f.Market].spec, f.Price))
-				}
-			}
-			note(&n.Maker, f.Maker.Account, -f.TakerSide.Signed(f.Size))
-			note(&n.Taker, f.Taker.Account, f.TakerSide.Signed(f.Size))
+	t.notes = slices.Grow(t.notes, cap(fills)-first)[:len(fills)]
+	for i := first; i < len(fills); i++ {
+		maker, taker := d.moves[i].maker, d.moves[i].taker
+		t.notes[i] = FillNote{
+			Maker: Effect{StartPosition: maker.start, ClosedPnL: maker.closedPnL},
+			Taker: Effect{StartPosition: taker.start, ClosedPnL: taker.closedPnL},
 		}
-	})
+	}
 	unmatched := body.Unmatched(len(fills))
 	for i := max(first, unmatched); i < len(fills); i++ {
 		f, match, n := &fills[i], &body.Matches[i-unmatched], &t.notes[i]
@@ -102,29 +103,4 @@ func (t *transcript) noteFills(h *head, body *block.Body, fills []block.Fill, be
 		}
 	}
 	return t.notes
-}
-
-// find returns a holding that is valid until the next call. The first call makes room for as many as are expected.
-func (hs *holdings) find(key holdingKey, before accountFinder, expected int) *notedHolding {
-	if hs.places == nil {
-		hs.places = make(map[holdingKey]int32, expected)
-	}
-	place, seen := hs.places[key]
-	if !seen {
-		var p margin.Position
-		if a, ok := before(key.account); ok {
-			p = a.position(key.market)
-		}
-		place = int32(len(hs.noted))
-		hs.places[key], hs.noted = place, grow.Append(hs.noted, notedHolding{p.Size, p.Cost})
-	}
-	return &hs.noted[place]
-}
-
-func (h *notedHolding) trade(change unit.Lots, lotValue unit.Micros) Effect {
-	start := h.size
-	p := margin.Position{Size: h.size, Cost: h.cost} // Its funding is zero, as is the mark's, so none is settled.
-	closed := p.Trade(new(margin.Mark), change, lotValue)
-	h.size, h.cost = p.Size, p.Cost
-	return Effect{StartPosition: start, ClosedPnL: closed.Micros()}
 }

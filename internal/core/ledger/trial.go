@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"sort"
+	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -11,13 +13,38 @@ import (
 // A Trial finds out how much of some resting orders could really fill, one after
 // another. It keeps its fills to itself, and changes no block.
 type Trial struct {
+	base    *trialBase
 	scratch *Draft                  // shares its markets with the block's other trials, and changes none
 	markets map[unit.Market]*market // its own copies of those in which it has been asked
 }
 
+// A trialBase is what a block's trials share. The same makers quote many markets, and are valued only once.
+type trialBase struct {
+	blank  *Draft // the block as it began, which never changes
+	valued *Draft // a copy in which accounts are found
+	shards [shard.Count]sync.Mutex
+}
+
+func newTrialBase(blank *Draft) *trialBase { return &trialBase{blank: blank, valued: new(*blank)} }
+
 // Trial starts one at the last block's prices and accounts. It may be called before Open.
 // A block has one for each side of each market, so none may copy all the markets.
-func (d *Draft) Trial() Trial { return Trial{new(*d.unopened()), map[unit.Market]*market{}} }
+func (d *Draft) Trial() Trial {
+	base := d.unopened()
+	return Trial{base, new(*base.blank), map[unit.Market]*market{}}
+}
+
+// trader returns nil if there is no such account.
+func (t Trial) trader(account unit.Address) *Trader {
+	lock := &t.base.shards[shard.Of(account)]
+	lock.Lock()
+	valued := t.base.valued.Trader(account)
+	lock.Unlock()
+	if valued == nil {
+		return nil
+	}
+	return t.scratch.twinOf(valued)
+}
 
 // Fill has a taker ask a resting order for lots, and returns how many it would get. An
 // order fills at its own price and pays its fee, and uses up margin that the next cannot.
@@ -29,7 +56,7 @@ func (t Trial) Fill(account, signer unit.Address, o *envelope.Order, lots unit.L
 	if d.BeyondBand(o.Market, o.Side.Opposite(), o.Price) {
 		return 0 // such an order may rest, but the taker would be refused
 	}
-	owner := d.Trader(account)
+	owner := t.trader(account)
 	if owner == nil || !owner.MayTrade(signer) || envelope.Expired(o.Expiry, d.height, d.time) {
 		return 0
 	}

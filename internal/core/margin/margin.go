@@ -62,10 +62,16 @@ func (m *Mark) perLot(rate unit.Decimal) unit.Micros { return Share(wide.Of(m.Va
 
 // VolatilityOf is the volatility margin of a position of that size.
 func (m *Mark) VolatilityOf(size unit.Lots) wide.Int {
+	return wide.Product(max(size, -size), m.volatilityFor(size))
+}
+
+// volatilityFor is that of each of its lots.
+func (m *Mark) volatilityFor(size unit.Lots) unit.Micros {
+	perLot := m.ShortVolatility
 	if size > 0 {
-		return wide.Product(size, m.LongVolatility)
+		perLot = m.LongVolatility
 	}
-	return wide.Product(-size, m.ShortVolatility)
+	return perLot
 }
 
 // LotValue is the value of one lot at a price of at most m.MaxPrice().

@@ -73,8 +73,12 @@ func (p *Position) Equity(m *Mark) wide.Int {
 // value gives the fields of Health apart, so that they stay in registers. A Health is too large for that,
 // and to copy one that has just been written stalls the processor for longer than the arithmetic takes.
 func (p *Position) value(m *Mark) (equity, unrealised, initial, maintenance wide.Int) {
-	lots := p.Lots()
-	initial, maintenance = wide.Max(m.InitialOf(lots, p.Leverage), m.VolatilityOf(p.Size)), m.MaintenanceOf(lots)
+	if lots := p.Lots(); m.plain(lots) { // as nearly all are; it spares two calls
+		initial = wide.Product(lots, max(m.initialAt(p.Leverage), m.volatilityFor(p.Size)))
+		maintenance = wide.Product(lots, m.Maintenance)
+	} else {
+		initial, maintenance = wide.Max(m.InitialOf(lots, p.Leverage), m.VolatilityOf(p.Size)), m.MaintenanceOf(lots)
+	}
 	unrealised = p.Unrealised(m)
 	return p.Margin.Add(unrealised).Sub(p.FundingOwed(m)), unrealised, initial, maintenance
 }
@@ -108,10 +112,10 @@ func (m *Mark) ExcessOf(size unit.Lots) wide.Int {
 	return value.Sub(m.MaintenanceOf(lots))
 }
 
-// Trade changes the size at so much a lot. It settles funding, and returns that
-// with the profit realised, for the caller to add to the pool's balance.
+// Trade changes the size at so much a lot. It returns the profit realised and the funding
+// that it has settled, for the caller to add to the pool's balance and to take from it.
 // Rounding moves money only between that balance and Cost, never out of equity.
-func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.Int {
+func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) (realised, owed wide.Int) {
 	size := p.Size + change
 	paid := p.Cost.Add(wide.Product(change, lotValue))
 	cost := paid
@@ -121,8 +125,7 @@ func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.I
 	case (size > 0) != (p.Size > 0):
 		cost = wide.Product(size, lotValue)
 	}
-	owed := p.FundingOwed(m)
-	realised := cost.Sub(paid).Sub(owed)
+	realised, owed = cost.Sub(paid), p.FundingOwed(m)
 	p.FundingPaid = p.FundingPaid.With(owed)
 	if ends := size == 0 || (size > 0) != (p.Size > 0); ends {
 		p.FundingPaid.SinceOpen = 0
@@ -131,7 +134,7 @@ func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.I
 	if size == 0 {
 		p.Funding = wide.Zero
 	}
-	return realised
+	return realised, owed
 }
 
 // Append encodes p.

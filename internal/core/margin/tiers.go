@@ -58,13 +58,18 @@ func (m *Mark) tieredMaintenance(lots unit.Lots) (sum wide.Int) {
 	return sum
 }
 
+// initialAt is the initial margin of one lot below the first tier.
+func (m *Mark) initialAt(leverage uint16) unit.Micros {
+	if leverage == 0 {
+		return m.Initial
+	}
+	return max(m.Initial, (m.Value+unit.Micros(leverage)-1)/unit.Micros(leverage))
+}
+
 // InitialOf is the initial margin of a position of so many lots, at a chosen
 // leverage and without its volatility margin. A leverage of 0 means the most that the market allows.
 func (m *Mark) InitialOf(lots unit.Lots, leverage uint16) wide.Int {
-	chosen := m.Initial
-	if leverage != 0 {
-		chosen = max(chosen, (m.Value+unit.Micros(leverage)-1)/unit.Micros(leverage))
-	}
+	chosen := m.initialAt(leverage)
 	if m.plain(lots) || lots == 0 {
 		return wide.Product(lots, chosen)
 	}

@@ -103,7 +103,8 @@ func (p *peak) block(now unit.Time) *match.Result {
 		}
 		r.Fills = append(r.Fills, block.Fill{Market: t.Market, TakerSide: unit.Side(p.random.IntN(2)), Price: t.Price, Size: t.Size, Maker: party(), Taker: party()})
 	}
-	r.ProvenNotes = r.Notes(p.state).Append(make([]byte, len(unit.Hash{}))) // after a blank proof
+	notes := ledger.Notes{Fills: make([]ledger.FillNote, peakFills)}
+	r.ProvenNotes = notes.Append(make([]byte, len(unit.Hash{}))) // after a blank proof
 	return r
 }
 
