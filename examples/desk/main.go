@@ -8,9 +8,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"encoding/hex"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -21,7 +18,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/textfile"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 )
 
 var (
@@ -53,12 +50,9 @@ func connect() (*client.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("-genesis: %w", err)
 	}
-	if text, err = os.ReadFile(*keyFile); err != nil {
+	key, err := keyfile.Read(*keyFile)
+	if err != nil {
 		return nil, fmt.Errorf("-key: %w", err)
 	}
-	seed, err := hex.DecodeString(strings.TrimSpace(string(textfile.Text(text))))
-	if err != nil || len(seed) != ed25519.SeedSize {
-		return nil, errors.New("-key: that is not a key file")
-	}
-	return client.New(client.Config{Genesis: g, Endpoints: strings.Split(*endpoints, ","), Key: ed25519.NewKeyFromSeed(seed), Lifetime: time.Minute})
+	return client.New(client.Config{Genesis: g, Endpoints: strings.Split(*endpoints, ","), Key: key, Lifetime: time.Minute})
 }

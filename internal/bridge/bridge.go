@@ -12,7 +12,7 @@ package bridge
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"log/slog"
 	"net"
@@ -27,6 +27,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
@@ -38,7 +39,7 @@ type Custodian struct {
 	Settings
 	Folder  string // that of bridge.toml, which also takes the handovers
 	Genesis *genesis.Genesis
-	Key     ed25519.PrivateKey   // attests deposits
+	Key     crypto.Signer        // attests deposits
 	HotKey  *signature.WalletKey // signs batches, locks, and pays for gas
 	Log     *slog.Logger
 }
@@ -127,7 +128,7 @@ func Run(ctx context.Context, c Custodian) error {
 	if err := p.awaitContract(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", signature.KeyOf(c.Key))
+	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", keyfile.KeyOf(c.Key))
 	var loops sync.WaitGroup
 	for name, step := range map[string]func(context.Context) error{
 		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,

@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,7 +47,7 @@ func (p *program) creditDeposits(ctx context.Context) error {
 	custodians := inForce.Custodians
 	failure = errors.Join(failure, p.vet(ctx, protocol))
 	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool { return d.clearance != cleared && !d.refused })
-	if p.hasTurn(slices.Index(custodians.Keys, signature.KeyOf(p.Key)), len(custodians.Keys)) {
+	if p.hasTurn(slices.Index(custodians.Keys, keyfile.KeyOf(p.Key)), len(custodians.Keys)) {
 		due = slices.DeleteFunc(due, func(d deposit) bool { return time.Since(d.tried) < p.Turn.Duration })
 	} else {
 		// A custodian attests a refund only once it has met the refusal itself, so each must try.

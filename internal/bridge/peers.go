@@ -18,7 +18,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/outside"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -57,14 +57,18 @@ func (p *program) attest(numbers []uint64) (attestations, error) {
 	if repeats || len(numbers) > depositsPerRound+1 || p.chain.Load() == nil {
 		return attestations{}, errNotProved
 	}
-	answer := attestations{signature.KeyOf(p.Key), make([]attestation, len(numbers))}
+	answer := attestations{keyfile.KeyOf(p.Key), make([]attestation, len(numbers))}
 	for i, number := range numbers {
 		d, _ := p.deposits.get(number)
 		if number == p.terms.DepositBase {
 			d = p.opening()
 		}
 		sign := func(to unit.Address) []byte {
-			sig := signature.Sign(p.Key, p.depositMessage(&d, to))
+			sig, err := keyfile.Sign(p.Key, p.depositMessage(&d, to))
+			if err != nil {
+				p.Log.Error("attesting a deposit", "number", number, "err", err)
+				return nil
+			}
 			return sig[:]
 		}
 		if d.clearance == cleared {

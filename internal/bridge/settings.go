@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"crypto"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -55,7 +57,7 @@ func Load(path string) (c Custodian, err error) {
 	}
 	var badGenesis, badKey, badHotKey error
 	c.Genesis, badGenesis = config.ReadGenesis(beside(c.GenesisFile))
-	c.Key, badKey = config.ReadKey(beside(c.KeyFile))
+	c.Key, badKey = readSigner(beside(c.KeyFile))
 	c.HotKey, badHotKey = ReadWalletKey(beside(c.HotKeyFile))
 	return c, errors.Join(badGenesis, badKey, badHotKey)
 }
@@ -82,6 +84,18 @@ func (s *Settings) validate() error {
 func isURL(text string) bool {
 	u, err := url.Parse(text)
 	return err == nil && u.Host != "" && (u.Scheme == "http" || u.Scheme == "https")
+}
+
+// readSigner tries the key, so that one which its agent lacks is found out at the start.
+func readSigner(path string) (crypto.Signer, error) {
+	signer, err := keyfile.Signer(path)
+	if err == nil {
+		_, err = keyfile.Sign(signer, []byte("halyard/bridge: is the key at hand?"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
+	}
+	return signer, nil
 }
 
 // ReadWalletKey reads an Ethereum key, from a file like that of any other key.

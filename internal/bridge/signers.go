@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 )
 
 // watchSigners finds out whether a decree has changed the custodians and no order the signers, or the other way round.
@@ -22,7 +22,7 @@ func (p *program) watchSigners(ctx context.Context) error {
 	}
 	p.metrics.withdrawalFee.WithLabelValues().Set(dollars(terms.WithdrawalFee))
 	custodians := terms.Custodians.Keys
-	onLedger, inContract := slices.Index(custodians, signature.KeyOf(p.Key)), s.committee.Seat(contract.Signer.HotKey, p.HotKey.Address())
+	onLedger, inContract := slices.Index(custodians, keyfile.KeyOf(p.Key)), s.committee.Seat(contract.Signer.HotKey, p.HotKey.Address())
 	p.metrics.outOfStep.Set(oneIf(len(custodians) != len(s.committee.Signers) || onLedger != inContract))
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node"
@@ -47,20 +48,22 @@ Only the last step changes a home folder.`,
 }
 
 func operatorKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use: "key FILE", Short: "Make an operator key, and print its public half",
 		Long:    "Run this on a machine that is kept offline, and back the file up. It never replaces a file.",
 		Example: "  halyard upgrade key operator.key",
 		Args:    usage.Arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			key := config.NewKey()
-			if err := config.WriteKey(args[0], key); err != nil {
-				return fmt.Errorf("%w: %w", usage.Err, err)
-			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), signature.KeyOf(key))
-			return err
-		},
 	}
+	write := trader.WithLock(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		key := config.NewKey()
+		if err := write(args[0], key); err != nil {
+			return fmt.Errorf("%w: %w", usage.Err, err)
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), signature.KeyOf(key))
+		return err
+	}
+	return cmd
 }
 
 func parseOperatorKey(g *genesis.Genesis, text string) (key unit.Key, err error) {

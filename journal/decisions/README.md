@@ -106,6 +106,7 @@
 - [The collector goes by the memory that is given](operations/collector-by-memory.md)
 - [Decrees, and upgrades that roll](operations/decrees.md)
 - [The first upgrade](operations/first-upgrade.md)
+- [Keys under a passphrase, or in an agent](operations/locked-keys.md)
 - [What an independent operator needs](operations/operators.md)
 - [Promises given back](operations/promises-given-back.md)
 - [How a network comes to have protocol 3](operations/protocol-3.md)

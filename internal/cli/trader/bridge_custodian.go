@@ -53,11 +53,13 @@ func bridgeRunCommand() *cobra.Command {
 }
 
 func bridgeKeyCommand() *cobra.Command {
-	return define(&cobra.Command{
+	cmd := &cobra.Command{
 		Use: "key FILE", Short: "Print an Ethereum key's address, and make the key if there is no such file", Args: usage.Arguments(1, 1),
-	}, needsKeys, func(_ context.Context, s *session, args []string) error {
+	}
+	write := WithLock(cmd)
+	return define(cmd, needsKeys, func(_ context.Context, s *session, args []string) error {
 		if !exists(args[0]) {
-			if err := config.WriteKey(args[0], config.NewKey()); err != nil {
+			if err := write(args[0], config.NewKey()); err != nil {
 				return fmt.Errorf("%w: %w", errKey, err)
 			}
 		}

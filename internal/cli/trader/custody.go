@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
@@ -273,19 +274,22 @@ func signDeposit(_ context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	key, err := loadKey(s.keyFlag)
+	key, err := loadKey(s.keyFlag, keyfile.Signer)
 	if err != nil {
 		return err
 	}
-	index := slices.Index(s.genesis.Custodians.Keys, signature.KeyOf(key))
+	index := slices.Index(s.genesis.Custodians.Keys, keyfile.KeyOf(key))
 	if place, _ := s.cmd.Flags().GetUint8("place"); s.cmd.Flags().Changed("place") {
 		index = int(place)
 	}
 	if index < 0 {
-		return fmt.Errorf("%w: %v is not a custodian's key on %s, unless a decree has made it one: then give --place", errKey, signature.KeyOf(key), s.genesis.ChainID)
+		return fmt.Errorf("%w: %v is not a custodian's key on %s, unless a decree has made it one: then give --place", errKey, keyfile.KeyOf(key), s.genesis.ChainID)
 	}
-	a := client.Attest(s.genesis.AttestedChain(), uint8(index), key, d.Number, d.Address, d.Amount)
-	text := fmt.Sprintf("%d:%x", a.Custodian, a.Signature)
+	sig, err := keyfile.Sign(key, envelope.DepositMessage(s.genesis.AttestedChain(), d.Number, d.Address, d.Amount))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errKey, err)
+	}
+	text := fmt.Sprintf("%d:%x", index, sig)
 	return s.report(map[string]string{"attestation": text}, "%s", text)
 }
 

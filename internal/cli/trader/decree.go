@@ -19,8 +19,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -139,7 +139,7 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	if d.Expires <= unit.TimeOf(time.Now()) {
 		return refusal.Errorf(refusal.Expired, "the decree expired at %s: draft it again", d.Expires.Clock().Format(time.RFC3339))
 	}
-	key, err := loadKey(s.keyFlag)
+	key, err := loadKey(s.keyFlag, keyfile.Signer)
 	if err != nil {
 		return err
 	}
@@ -147,12 +147,16 @@ func signDecree(_ context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(operators, signature.KeyOf(key)) {
-		return fmt.Errorf("%w: %v is not an operator's key on %s", errKey, signature.KeyOf(key), s.genesis.ChainID)
+	if !slices.Contains(operators, keyfile.KeyOf(key)) {
+		return fmt.Errorf("%w: %v is not an operator's key on %s", errKey, keyfile.KeyOf(key), s.genesis.ChainID)
+	}
+	sig, err := keyfile.Sign(key, d.Message(s.genesis.ChainID))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errKey, err)
 	}
 	for seat, operator := range operators {
-		if operator == signature.KeyOf(key) {
-			d.Sign(s.genesis.ChainID, unit.Validator(seat), key)
+		if operator == keyfile.KeyOf(key) {
+			d.Add(charter.Signature{Seat: unit.Validator(seat), Signature: sig})
 		}
 	}
 	if err := writeDecree(args[0], d); err != nil {
@@ -257,7 +261,7 @@ func (s *session) sendDecree(ctx context.Context, d *charter.Decree, view *decre
 	if err != nil {
 		return err
 	}
-	view.Begins, view.Sender = height+view.noticeBlocks, signature.KeyOf(key).Address()
+	view.Begins, view.Sender = height+view.noticeBlocks, keyfile.KeyOf(key).Address()
 	return doneInPart(s.report(view, "%v\nEnacted at height %d.", view, height))
 }
 

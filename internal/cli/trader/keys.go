@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -37,22 +38,40 @@ func defaultKeyName() string {
 	return strings.TrimSpace(string(textfile.Text(name)))
 }
 
-// loadKey reads the key with that name or in that file, or else the default.
-func loadKey(name string) (ed25519.PrivateKey, error) {
-	name = cmp.Or(name, os.Getenv("HALYARD_KEY"), defaultKeyName())
-	path := name
-	if name == "" {
-		return nil, fmt.Errorf("%w: you have no key yet: make one with `halyard keys new NAME`", errKey)
-	} else if !isKeyFile(name) {
-		if path = keyPath(name); !keyNameSyntax.MatchString(name) || !exists(path) {
-			return nil, fmt.Errorf("%w: you have no key named %q; `halyard keys list` shows yours", errKey, name)
-		}
+// findKey gives the file of the key with that name or in that file, or else of the default.
+func findKey(name string) (path string, err error) {
+	switch name = cmp.Or(name, os.Getenv("HALYARD_KEY"), defaultKeyName()); {
+	case name == "":
+		return "", fmt.Errorf("%w: you have no key yet: make one with `halyard keys new NAME`", errKey)
+	case isKeyFile(name):
+		return name, nil
+	case !keyNameSyntax.MatchString(name) || !exists(keyPath(name)):
+		return "", fmt.Errorf("%w: you have no key named %q; `halyard keys list` shows yours", errKey, name)
 	}
-	key, err := config.ReadKey(path)
+	return keyPath(name), nil
+}
+
+// loadKey reads what findKey finds, with one of package keyfile's functions.
+func loadKey[Key any](name string, read func(path string) (Key, error)) (key Key, err error) {
+	path, err := findKey(name)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s", errKey, strings.TrimPrefix(err.Error(), config.ErrInvalid.Error()+": "))
+		return key, err
+	}
+	if key, err = read(path); err != nil {
+		return key, fmt.Errorf("%w: %w", errKey, err)
 	}
 	return key, nil
+}
+
+// WithLock gives a command that makes a key the flag --lock. It returns the function that writes the key as that flag says.
+func WithLock(cmd *cobra.Command) func(string, ed25519.PrivateKey) error {
+	locks := cmd.Flags().Bool("lock", false, "keep the key under a passphrase, which is asked for or read from the file $HALYARD_PASSPHRASE_FILE")
+	return func(path string, key ed25519.PrivateKey) error {
+		if *locks {
+			return config.WriteLockedKey(path, key)
+		}
+		return config.WriteKey(path, key)
+	}
 }
 
 type keyView struct {
@@ -64,21 +83,25 @@ type keyView struct {
 
 func viewKey(name string) (keyView, error) {
 	name = cmp.Or(name, os.Getenv("HALYARD_KEY"), defaultKeyName())
-	key, err := loadKey(name)
+	key, err := loadKey(name, keyfile.PublicKey)
 	if err != nil {
 		return keyView{}, err
 	}
-	return keyView{name, addressOf(key), signature.KeyOf(key), name == defaultKeyName()}, nil
+	return keyView{name, key.Address(), key, name == defaultKeyName()}, nil
 }
 
 func keysCommand() *cobra.Command {
 	return usage.Family("keys", "Make and list signing keys",
 		`Keys are files in $HALYARD_HOME/keys (by default ~/.halyard/keys) that only you can
-read. They are not encrypted. A key's name can stand for its address in any command.`,
+read. They are not encrypted unless you lock them. A key's name can stand for its address in any command.`,
+		newKeyCommand(),
 		define(&cobra.Command{
-			Use: "new NAME", Short: "Make a key; the first becomes the default",
-			Example: "  halyard keys new alice", Args: usage.Arguments(1, 1),
-		}, needsKeys, newKey),
+			Use: "lock KEY", Short: "Put a key under a passphrase, or change that",
+			Long: `Rewrite a key's file in Ethereum's keystore format. KEY is a name, or any .key file: an operator's, a custodian's or a wallet's.
+A passphrase is asked for at the terminal, or read from the file $HALYARD_PASSPHRASE_FILE. A new one may be in $HALYARD_NEW_PASSPHRASE_FILE.
+Earlier copies of the file stay as they were, and a disk may keep its old blocks. A key that is made with --lock never lies in the clear.`,
+			Example: "  halyard keys lock alice\n  halyard keys lock operator.key", Args: usage.Arguments(1, 1),
+		}, needsKeys, lockKey),
 		define(&cobra.Command{Use: "list", Short: "List your keys", Args: usage.Arguments(0, 0)}, needsKeys, listKeys),
 		define(&cobra.Command{
 			Use: "show [NAME]", Short: "Print a key's address, or a subaccount's",
@@ -88,8 +111,32 @@ read. They are not encrypted. A key's name can stand for its address in any comm
 	)
 }
 
-func newKey(_ context.Context, s *session, args []string) error {
-	name := args[0]
+func newKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "new NAME", Short: "Make a key; the first becomes the default",
+		Example: "  halyard keys new alice", Args: usage.Arguments(1, 1),
+	}
+	write := WithLock(cmd)
+	return define(cmd, needsKeys, func(_ context.Context, s *session, args []string) error { return newKey(s, args[0], write) })
+}
+
+func lockKey(_ context.Context, s *session, args []string) error {
+	key, err := loadKey(args[0], keyfile.Read)
+	if err != nil {
+		return err
+	}
+	path, _ := findKey(args[0]) // It has just been found.
+	text, err := keyfile.Locked(key)
+	if err == nil {
+		err = durable.WriteFile(path, text, 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w; the file is as it was", errKey, err)
+	}
+	return s.report(map[string]any{"file": path}, "Locked %s. Without its passphrase it cannot be recovered.", path)
+}
+
+func newKey(s *session, name string, write func(string, ed25519.PrivateKey) error) error {
 	if !keyNameSyntax.MatchString(name) {
 		return fmt.Errorf("%w: a name is a letter and up to 31 more letters, digits or dashes", errKey)
 	}
@@ -101,7 +148,7 @@ func newKey(_ context.Context, s *session, args []string) error {
 		err = durable.MkdirAll(keysDir(), 0o700)
 	}
 	if err == nil {
-		err = config.WriteKey(keyPath(name), key)
+		err = write(keyPath(name), key)
 	}
 	if err == nil && defaultKeyName() == "" {
 		err = durable.WriteFile(defaultKeyPath(), []byte(name+"\n"), 0o600)

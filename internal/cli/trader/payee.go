@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -56,8 +57,8 @@ func (s *session) isTradingKey(ctx context.Context, address unit.Address) (bool,
 func isInKeyFolder(address unit.Address) bool {
 	files, _ := os.ReadDir(keysDir()) // no folder, no keys
 	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
-		key, err := loadKey(filepath.Join(keysDir(), file.Name()))
-		return err == nil && addressOf(key) == address
+		key, err := loadKey(filepath.Join(keysDir(), file.Name()), keyfile.PublicKey)
+		return err == nil && key.Address() == address
 	})
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -156,7 +157,7 @@ func (s *session) connect(signs bool) (err error) {
 	spares := config.Endpoints[1:]
 	rand.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	if signs {
-		if config.Key, err = loadKey(s.keyFlag); err != nil {
+		if config.Key, err = loadKey(s.keyFlag, keyfile.Read); err != nil {
 			return err
 		}
 		s.signer = addressOf(config.Key)
@@ -252,11 +253,11 @@ func (s *session) account(text string) (unit.Address, error) {
 	} else if strings.HasPrefix(text, "0x") {
 		return address, fmt.Errorf("%w: %w", usage.Err, err)
 	}
-	key, err := loadKey(cmp.Or(text, s.keyFlag))
+	key, err := loadKey(cmp.Or(text, s.keyFlag), keyfile.PublicKey)
 	if err != nil {
 		return unit.Address{}, err
 	}
-	return addressOf(key), nil
+	return key.Address(), nil
 }
 
 // nestedSubaccount refuses the name of a subaccount's subaccount.

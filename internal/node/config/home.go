@@ -2,13 +2,11 @@ package config
 
 import (
 	"crypto/ed25519"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -17,8 +15,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
-	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -256,28 +254,32 @@ func WriteGenesis(path string, g *genesis.Genesis) error {
 	return durable.WriteFile(path, append(text, '\n'), 0o644)
 }
 
-// ReadKey reads a key file: a seed in hex, which only its owner may read.
+// ReadKey is keyfile.Read, with errors that wrap ErrInvalid.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("%w: other users can use %s: run chmod 600 on it", ErrInvalid, path)
-	}
-	text, err := os.ReadFile(path)
+	key, err := keyfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	seed, err := hex.DecodeString(strings.TrimPrefix(strings.TrimSpace(string(textfile.Text(text))), "0x")) // wallets export that
-	if err != nil || len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%w: %s must hold %d hex digits", ErrInvalid, path, 2*ed25519.SeedSize)
-	}
-	return ed25519.NewKeyFromSeed(seed), nil
+	return key, nil
 }
 
-// WriteKey writes a key file that does not exist yet.
-func WriteKey(path string, key ed25519.PrivateKey) error {
+// WriteKey writes a key in the clear, to a file that does not exist yet.
+func WriteKey(path string, key ed25519.PrivateKey) error { return writeNew(path, keyfile.Plain(key)) }
+
+// WriteLockedKey is WriteKey under a new passphrase.
+func WriteLockedKey(path string, key ed25519.PrivateKey) error {
+	text, err := keyfile.Locked(key)
+	if err != nil {
+		return err
+	}
+	return writeNew(path, text)
+}
+
+func writeNew(path string, text []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
+	_, err = file.Write(text)
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
 }
