@@ -297,7 +297,7 @@ func (b *Book) MarkAllDead(ofShard [shard.Count][]Handle) {
 	}
 	b.byShard(b.crewFor(dying), func(i int) {
 		for some := range slices.Chunk(ofShard[i], ordersAhead) {
-			b.prefetchOwners(some)
+			b.PrefetchOwners(some)
 			for _, h := range some {
 				b.MarkDead(h)
 			}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -94,24 +93,19 @@ type locker struct {
 
 // newRoom returns room for a string of that length.
 func (b *Book) newRoom(l *locker, length uint16) ref {
-	if length > fineBytes { // Those are too rare and too large to keep in stock.
-		b.storageMu.Lock()
-		defer b.storageMu.Unlock()
-		r := b.evidence.alloc(length)
-		l.view = b.evidence.view()
-		return r
-	}
 	class, _ := sizeClass(length)
 	rooms := &l.rooms[class]
-	for rooms.isLow() {
+	if len(rooms.refs) == 0 {
+		if length > fineBytes { // Those are too rare and too large to keep in stock.
+			rooms.batch = 0
+		}
 		b.storageMu.Lock()
 		rooms.refill(len(b.evidence.freed[class]), func() ref { return b.evidence.alloc(length) })
 		l.view = b.evidence.view()
 		b.storageMu.Unlock()
+		l.prefetchRooms(rooms.refs, length)
 	}
-	r, later := rooms.take()
-	prefetch.Slice(l.view.bytes(later, length))
-	return r
+	return pop(&rooms.refs)
 }
 
 // Keep stores the client ID and the evidence of an order that the account is
@@ -213,14 +207,10 @@ func (l *locker) restock(r ref, length uint16) {
 	l.rooms[class].refs = append(l.rooms[class].refs, r)
 }
 
-// giveBackRooms returns to the arena what the locker does not need in stock.
+// giveBackRooms returns all the locker's stocks to the arena.
 func (l *locker) giveBackRooms(to *arena) {
 	for class := range l.rooms {
-		if rooms := &l.rooms[class]; class <= fineBytes/grain {
-			rooms.giveBack(&to.freed[class])
-		} else {
-			to.freed[class], rooms.refs = append(to.freed[class], rooms.refs...), nil
-		}
+		l.rooms[class].giveBack(&to.freed[class])
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/offheap"
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 )
 
 // An order is stored in two parts, under one ref. Its record belongs to its account's shard, and its place to its
@@ -91,59 +90,40 @@ func pop(refs *[]ref) ref {
 }
 
 // A stock is the free refs of one size that a section has taken from the storage that all sections share. It takes
-// many at a time, so that sections seldom meet at the lock, and knows which it will use next, so that it can ask for them.
+// many at a time, so that sections seldom meet at the lock, and so that their cache misses overlap.
 type stock struct {
 	refs  []ref // the last is used first
 	batch int   // how many it took last time: a quiet section takes few
 }
 
-const (
-	maxBatch   = 64
-	stockAhead = 4 // how many uses before its turn a ref's memory is asked for
-)
+const maxBatch = 32
 
-func (s *stock) isLow() bool { return len(s.refs) <= stockAhead }
-
-// refill adds refs that will be used after those that it has. While alloc has any that were freed, it takes only those.
+// refill is for an empty stock. While alloc has any refs that were freed, it takes only those.
 func (s *stock) refill(freed int, alloc func() ref) {
-	s.batch = min(2*s.batch+stockAhead+1, maxBatch)
-	var room [maxBatch]ref
-	fresh := room[:min(s.batch, cmp.Or(freed, maxBatch))]
-	for i := range slices.Backward(fresh) {
-		fresh[i] = alloc()
+	s.batch = min(2*s.batch+1, maxBatch)
+	s.refs = append(s.refs, make([]ref, min(s.batch, cmp.Or(freed, maxBatch)))...)
+	for i := range slices.Backward(s.refs) {
+		s.refs[i] = alloc()
 	}
-	s.refs = slices.Insert(s.refs, 0, fresh...)
 }
 
-// take returns the next ref of a stock that is not low, and the one that comes stockAhead later.
-func (s *stock) take() (next, later ref) {
-	next = pop(&s.refs)
-	return next, s.refs[len(s.refs)-stockAhead]
-}
-
-// giveBack moves all but one batch to a list of free refs.
+// giveBack empties the stock into a list of free refs.
 func (s *stock) giveBack(freed *[]ref) {
-	if len(s.refs) > maxBatch {
-		*freed = append(*freed, s.refs[maxBatch:]...)
-		s.refs = s.refs[:maxBatch]
-	}
-	if cap(s.refs) > maxFreedAtOnce {
-		s.refs = slices.Clone(s.refs)
+	*freed = append(*freed, s.refs...)
+	if s.refs = s.refs[:0]; cap(s.refs) > maxFreedAtOnce {
+		s.refs = nil
 	}
 }
 
 func (b *Book) newRef(s *section) ref {
-	for s.spareOrders.isLow() {
+	if len(s.spareOrders.refs) == 0 {
 		if !b.sharded {
 			b.orders.reserve(maxBatch)
 		}
 		b.storageMu.Lock()
 		s.spareOrders.refill(len(b.orders.freed), b.orders.alloc)
 		b.storageMu.Unlock()
+		b.orders.prefetchSpares(s.spareOrders.refs)
 	}
-	r, later := s.spareOrders.take()
-	prefetch.Line(b.orders.at(later))
-	prefetch.Line(b.orders.place(later))
-	prefetch.Line(b.orders.boundsOf(later))
-	return r
+	return pop(&s.spareOrders.refs)
 }

@@ -1,6 +1,8 @@
 package book
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -150,8 +152,8 @@ func (s *store) prefetchOpen(entries []entry) {
 	}
 }
 
-// prefetchOwners prepares for reading orders and their accounts.
-func (b *Book) prefetchOwners(orders []Handle) {
+// PrefetchOwners prepares for reading orders and their accounts.
+func (b *Book) PrefetchOwners(orders []Handle) {
 	for _, h := range orders {
 		b.prefetchRecord(ref(h))
 	}
@@ -160,13 +162,13 @@ func (b *Book) prefetchOwners(orders []Handle) {
 	}
 }
 
-// prefetchEdits is called before the i-th of some edits is made, and prepares for later ones. i may be as low as -editsAhead.
-func (b *Book) prefetchEdits(edits []edit, i int) {
-	if far := i + editsAhead; far < len(edits) {
-		b.prefetchShift(&edits[far].shift)
+// prefetchEdits prepares for making the first of some batches of edits, and begins to for the second.
+func (b *Book) prefetchEdits(first, second []edit) {
+	for i := range first {
+		b.prefetchNeighbours(&first[i].shift)
 	}
-	if near := i + editsAhead/2; near >= 0 && near < len(edits) {
-		b.prefetchNeighbours(&edits[near].shift)
+	for i := range second {
+		b.prefetchShift(&second[i].shift)
 	}
 }
 
@@ -214,7 +216,7 @@ func (a *Account) PrefetchTotals() { prefetch.Slice(a.totals.sides) }
 
 // PrefetchEvidence prepares for reading the evidence of orders.
 func (b *Book) PrefetchEvidence(orders []Handle) {
-	b.prefetchOwners(orders)
+	b.PrefetchOwners(orders)
 	for _, h := range orders {
 		rec := b.orders.at(ref(h))
 		rec.evidence().prefetch(&b.sectionOf(rec.account).view)
@@ -227,6 +229,22 @@ func (s Evidence) prefetch(from *arena) {
 		const usualLength = 160
 		c := from.from(s.common)
 		prefetch.Slice(c[:min(len(c), usualLength)])
+	}
+}
+
+// prefetchSpares prepares for storing orders.
+func (s *store) prefetchSpares(spares []ref) {
+	for _, r := range slices.Backward(spares) { // The last is used first.
+		prefetch.Line(s.at(r))
+		prefetch.Line(s.place(r))
+		prefetch.Line(s.boundsOf(r))
+	}
+}
+
+// prefetchRooms prepares for storing strings of about that length.
+func (l *locker) prefetchRooms(rooms []ref, length uint16) {
+	for _, r := range slices.Backward(rooms) {
+		prefetch.Slice(l.view.bytes(r, length))
 	}
 }
 

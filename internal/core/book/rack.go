@@ -81,10 +81,15 @@ func (b *Book) editRacks(edits int) {
 
 // applyEdits makes all of a rack's edits. It may write only the rack's ladders and the places of their orders.
 func (b *Book) applyEdits(k *rack) {
-	for i := -editsAhead; i < len(k.edits); i++ {
-		b.prefetchEdits(k.edits, i)
-		if i < 0 {
-			continue
+	if len(k.edits) == 0 {
+		return
+	}
+	batch := func(first int) []edit { return k.edits[min(first, len(k.edits)):min(first+editsAhead, len(k.edits))] }
+	b.prefetchEdits(nil, batch(0))
+	b.prefetchEdits(batch(0), batch(editsAhead))
+	for i := range k.edits {
+		if i%editsAhead == 0 {
+			b.prefetchEdits(batch(i+editsAhead), batch(i+2*editsAhead))
 		}
 		e := &k.edits[i]
 		k.digest += b.apply(e)

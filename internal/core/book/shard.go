@@ -49,7 +49,7 @@ func (b *Book) editLadder(a *Account, e edit) {
 
 // Reserve lets the next ByShard stage that many orders. The storage of records cannot grow while
 // several goroutines read it.
-func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*(maxBatch+stockAhead)) }
+func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*maxBatch) }
 
 // ByShard calls work for each shard, side by side. The book ends up as if they
 // had been called in turn.

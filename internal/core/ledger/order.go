@@ -60,7 +60,11 @@ func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots, c
 // coversOutright reports whether the cross pool's free margin covers cost, and also the margin of
 // size and of the present position together.
 func (t *Trader) coversOutright(market unit.Market, side unit.Side, size unit.Lots, cost wide.Int) bool {
-	m, p := &t.draft.markets[market], &margin.Position{}
+	m := &t.draft.markets[market]
+	if t.coversEasily(m, side, size, cost) {
+		return true
+	}
+	p := &margin.Position{}
 	if i, ok := t.account.find(market); ok {
 		p = &t.account.positions[i] // a copy would read a second cache line
 	}

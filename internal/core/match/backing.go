@@ -29,28 +29,28 @@ type reviewer struct {
 	protector *protector
 }
 
-// A lastChance is an order for which this block is the last.
-type lastChance struct {
-	trader *trader
-	id     unit.ID
-}
-
+// noteLastChance is for an order for which this block is the last.
 func (t *trader) noteLastChance(id unit.ID) {
-	t.desk.lastChances = append(t.desk.lastChances, lastChance{t, id})
+	t.desk.lastChances = append(t.desk.lastChances, drop{trader: t, id: id})
 }
 
 // expireLastChances ends the orders for which this block was the last. Left for the next block,
 // they would show in the depth when they could no longer fill.
 func (r *reviewer) expireLastChances(d *desk) {
-	for _, e := range d.lastChances {
-		if h := e.trader.Find(e.id); h != 0 {
-			r.end(e.trader, h, block.Expired, refusal.None)
+	for some := range slices.Chunk(d.lastChances, dropsAhead) {
+		r.prefetchDrops(d, some)
+		for i, e := range some {
+			d.hints[i].Use()
+			if h := e.trader.Find(e.id); h != 0 {
+				r.end(e.trader, h, block.Expired, refusal.None)
+			}
 		}
 	}
 }
 
 // tidyAccounts restores those rules, and the limits on open orders, for the accounts that this block has touched.
 func (r *reviewer) tidyAccounts() {
+	r.setTariff(&r.atBestPrices, r.bestPrice)
 	r.byShard(func(d *desk) {
 		r.noteDeleveraged(d)
 		r.expireLastChances(d)
@@ -102,9 +102,10 @@ func (r *reviewer) needsReview(t *trader) bool {
 	case !touched && !t.restedReduceOnly:
 		return false
 	}
+	headroom := r.funds(t).Headroom()
 	for market, resting := range t.MarketsUsed() {
 		for side := range unit.Side(len(resting)) {
-			if resting[side] == (book.Totals{}) {
+			if resting[side].Tied == 0 && r.atBestPrices.covers(headroom, market, side, resting[side].Untied) {
 				continue
 			}
 			if touched && r.mayBeUnbacked(t, market, side, resting[side].Untied) || r.exceedsPosition(t, market, side, resting[side].Tied) {
@@ -192,7 +193,8 @@ func (r *reviewer) reviewAt(d *desk) {
 		}
 		r.fitReduceOnly(t)
 	}
-	for _, t := range d.roster {
+	for i, t := range d.roster {
+		prefetchKeys(d.roster[i:])
 		r.watchKeys(t)
 	}
 	r.watchCarriedKeys(d)
@@ -265,8 +267,7 @@ func (r *reviewer) mayBeUnbacked(t *trader, market unit.Market, side unit.Side, 
 	if resting == 0 {
 		return false
 	}
-	best, _ := r.book.BestPrice(market, book.LadderOf(side))
-	return !r.backsAt(t, market, side, best, resting)
+	return !r.backsAt(t, market, side, r.bestPrice(market, side), resting)
 }
 
 type ladderName struct {

@@ -4,10 +4,10 @@ package match
 
 import (
 	"bytes"
-	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -38,7 +38,7 @@ func (e *Ending) Read(r *wire.Reader) {
 // EncodeEndings lists a block's endings. The terms are those of its outcomes, by sequence.
 func EncodeEndings(statements []block.Statement, terms []Terms) []byte {
 	items, count := appendEndings(nil, statements, terms)
-	return joinList(count, [][]byte{items})
+	return append(wire.AppendUint(nil, uint64(count)), items...)
 }
 
 // appendEndings encodes the endings in some statements, and counts them.
@@ -60,44 +60,66 @@ func appendEndings(b []byte, statements []block.Statement, terms []Terms) (_ []b
 	return b, count
 }
 
-// joinList gives what wire.AppendList would, from the count of the items and their encodings in stretches.
-func joinList(count int, stretches [][]byte) []byte {
-	return bytes.Join(append([][]byte{wire.AppendUint(nil, uint64(count))}, stretches...), nil)
-}
-
 // AppendTerms encodes the terms of a block's outcomes, and its changes of depth.
 func AppendTerms(b []byte, terms []Terms, depth []block.Level) []byte {
 	return wire.AppendList(wire.AppendList(b, terms), depth)
 }
 
-// digestsOf sets a result's EncodedTerms, and returns the hashes of those and of its endings.
-// Every vote waits for it, so the crew encodes both lists in stretches.
-func (r *run) digestsOf(result *Result) block.BookDigests {
-	var endings atomic.Int64
-	r.crew.Each(shard.Count, func(i int) {
-		encoded, terms := r.encodedTerms[i][:0], stretchOf(result.Terms, i)
-		for j := range terms {
-			encoded = terms[j].Append(encoded)
-		}
-		r.encodedTerms[i] = encoded
-		var count int
-		r.encodedEndings[i], count = appendEndings(r.encodedEndings[i][:0], stretchOf(result.Statements, i), result.Terms)
-		endings.Add(int64(count))
-	})
-	const levelBytes = 8 // about; only to spare regrowing
-	depth := wire.AppendList(make([]byte, 0, levelBytes*len(result.Depth)), result.Depth)
-	var digests block.BookDigests
-	r.crew.Do(
-		func() {
-			result.EncodedTerms = joinList(len(result.Terms), append(r.encodedTerms[:], depth))
-			digests.Terms = unit.Sum(result.EncodedTerms)
-		},
-		func() { digests.Endings = unit.Sum(joinList(int(endings.Load()), r.encodedEndings[:])) },
-	)
-	return digests
+// encodings are one desk's stretches of the lists that a result has in encoded form.
+type encodings struct {
+	statements, terms, endings []byte
+	endingCount                int
+
+	_ shard.Padding
 }
 
-// stretchOf is the i-th of shard.Count nearly equal parts of a list.
-func stretchOf[T any](list []T, i int) []T {
-	return list[i*len(list)/shard.Count : (i+1)*len(list)/shard.Count]
+// encode writes them for some statements, while those are still in the cache, and the statements' leaves besides.
+// The terms are those of the whole block.
+func (e *encodings) encode(statements []block.Statement, terms []Terms, leaves []unit.Hash) {
+	encoded, encodedTerms := e.statements[:0], e.terms[:0]
+	forest := merkle.NewForest()
+	for i := range statements {
+		s, start := &statements[i], len(encoded)
+		encoded = s.Append(encoded)
+		forest.AddLeaf(&leaves[i], encoded[start:])
+		for j := range s.Outcomes {
+			encodedTerms = terms[int(s.First)+j].Append(encodedTerms)
+		}
+	}
+	forest.Finish()
+	e.statements, e.terms = encoded, encodedTerms
+	e.endings, e.endingCount = appendEndings(e.endings[:0], statements, terms)
+}
+
+// join gives what wire.AppendList would for so many items, from one stretch of each desk. More bytes may follow.
+func (r *run) join(count int, stretchOf func(*encodings) []byte, more []byte) []byte {
+	parts := [][]byte{wire.AppendUint(nil, uint64(count))}
+	for i := range r.encodings {
+		parts = append(parts, stretchOf(&r.encodings[i]))
+	}
+	return bytes.Join(append(parts, more), nil)
+}
+
+// encodeDepth encodes a block's changes of depth.
+func encodeDepth(depth []block.Level) []byte {
+	const levelBytes = 8 // about; only to spare regrowing
+	return wire.AppendList(make([]byte, 0, levelBytes*len(depth)), depth)
+}
+
+// digestsOf sets a result's EncodedTerms, and returns the hashes of those and of its endings.
+func (r *run) digestsOf(result *Result, encodedDepth []byte) (digests block.BookDigests) {
+	r.crew.Do(
+		func() {
+			result.EncodedTerms = r.join(len(result.Terms), func(e *encodings) []byte { return e.terms }, encodedDepth)
+			digests.Terms = unit.Sum(result.EncodedTerms)
+		},
+		func() {
+			endings := 0
+			for i := range r.encodings {
+				endings += r.encodings[i].endingCount
+			}
+			digests.Endings = unit.Sum(r.join(endings, func(e *encodings) []byte { return e.endings }, nil))
+		},
+	)
+	return digests
 }

@@ -52,8 +52,9 @@ type buffers struct {
 	takerPlans []takerPlan // of each turn in the takers' queue
 	forecasts  []forecast  // by demandIndex
 
-	encodedStatements            [shard.Count][]byte
-	encodedTerms, encodedEndings [shard.Count][]byte // see digestsOf
+	atBandEdges, atBestPrices tariff
+
+	encodings [shard.Count]encodings
 
 	scratch
 }
@@ -104,7 +105,7 @@ type desk struct {
 	replacedExits    []int         // the placements that are exits and replacements, by index
 	filledInBrackets []bracketNote // for settleExits
 	maybeOrphaned    []bracketNote // for dropOrphans
-	lastChances      []lastChance  // for expireLastChances
+	lastChances      []drop        // for expireLastChances
 	deleveraged      []*trader     // for noteDeleveraged
 	shrunk           []subject     // for cutShrunk
 

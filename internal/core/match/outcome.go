@@ -85,10 +85,38 @@ type drop struct {
 func (r *frame) endAll(at *desk, drops []drop, status block.Status, reason refusal.Code) {
 	for drops := range slices.Chunk(drops, dropsAhead) {
 		r.prefetchDrops(at, drops)
-		for _, d := range drops {
+		for i, d := range drops {
+			at.hints[i].Use()
 			r.end(d.trader, d.order, status, reason)
 		}
 	}
+}
+
+// endListed is endAll for orders whose owners have yet to be found. It ends one account's after another,
+// and each account's in the order of the list.
+func (r *frame) endListed(d *desk, orders []book.Handle, status block.Status, reason refusal.Code) {
+	r.endAll(d, r.dropsOf(d, orders), status, reason)
+}
+
+// dropsOf finds the owners of some of a desk's orders, and sorts them by owner.
+func (r *frame) dropsOf(d *desk, orders []book.Handle) []drop {
+	found := make([]drop, 0, len(orders))
+	byOwner := make([]keyedIndex, 0, len(orders))
+	for orders := range slices.Chunk(orders, dropsAhead) {
+		r.prefetchOwners(d, orders)
+		for _, h := range orders {
+			o, owner := r.book.Order(h)
+			t := r.trader(owner.Address())
+			byOwner = append(byOwner, keyed(t.number, len(found)))
+			found = append(found, drop{t, h, o.ID})
+		}
+	}
+	d.sorter.sort(byOwner)
+	drops := make([]drop, len(found))
+	for i, k := range byOwner {
+		drops[i] = found[k.index()]
+	}
+	return drops
 }
 
 // conclude ends an order that never met the book.
@@ -126,7 +154,10 @@ func (r *frame) noteLeaving(t *trader, o *book.Order) {
 	}
 	side := tagged(o.Tag).Side
 	others := t.Resting(o.Market, side).Untied
-	reduces := others > 0 && side.Signed(t.funds.Position(o.Market)) < 0
+	if others == 0 || r.backsEasily(t, o.Market, side, others) {
+		return
+	}
+	reduces := side.Signed(t.funds.Position(o.Market)) < 0
 	if reduces && !r.backsAmply(t, o.Market, side, others) {
 		t.nearItsMargin = true
 	}

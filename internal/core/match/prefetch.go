@@ -31,68 +31,78 @@ func prefetchRouting(envelopes []*envelope.Envelope) {
 	}
 }
 
-// Each letter of an inbox passes these stages on its way into the cache. They say by how many letters each is ahead of the one being read.
+// The letters of an inbox come into the cache in stages, each of which follows the references that the one before has
+// fetched. A stage takes lettersAhead at a time: hints that come close together also overlap their misses in the page tables.
 const (
-	ownerStage    = 14
-	envelopeStage = 11
-	actionsStage  = 8
-	entriesStage  = 5
-	ordersStage   = 2
+	lettersAhead = 16
+	stages       = 5
 )
 
 // beginReading prepares for the first letters of the inbox.
 func (d *desk) beginReading() {
-	for i := -ownerStage; i < 0; i++ {
-		d.readAhead(i)
+	for i := -stages * lettersAhead; i < 0; i += lettersAhead {
+		d.advanceStages(i)
 	}
 }
 
-// readAhead is called before the i-th letter of the inbox is read. It brings some later ones a stage nearer.
+// readAhead is called before the i-th letter of the inbox is read.
 func (d *desk) readAhead(i int) {
-	if l, isFirst := d.letterAt(i + ownerStage); isFirst {
-		prefetch.Of(l.owner)
+	if i%lettersAhead == 0 {
+		d.advanceStages(i)
 	}
-	if l, isFirst := d.letterAt(i + envelopeStage); l != nil {
-		prefetch.Of(l.Envelope)
-		if isFirst {
+	d.nextHints = d.hintsOf(i)
+}
+
+// advanceStages brings the letters that follow the first-th a stage nearer. The last stage is for those that are about to be read.
+func (d *desk) advanceStages(first int) {
+	stage := func(n int) (from, to int) {
+		return max(first+(stages-1-n)*lettersAhead, 0), min(first+(stages-n)*lettersAhead, len(d.inbox))
+	}
+	for i, end := stage(0); i < end; i++ {
+		if d.isFirstOfOwner(i) {
+			prefetch.Of(d.inbox[i].owner)
+		}
+	}
+	for i, end := stage(1); i < end; i++ {
+		l := &d.inbox[i]
+		if prefetch.Of(l.Envelope); d.isFirstOfOwner(i) {
 			prefetch.Of(l.owner.Account)
 			prefetch.Of(l.owner.funds)
 		}
 	}
-	if l, isFirst := d.letterAt(i + actionsStage); l != nil {
-		prefetch.Slice(l.Actions)
-		if isFirst {
-			rest := d.inbox[i+actionsStage:]
-			l.owner.PrefetchRuns(leadingRun(rest[:min(len(rest), 32)], func(next *letter) bool { return next.owner == l.owner }))
+	for i, end := stage(2); i < end; i++ {
+		l := &d.inbox[i]
+		if prefetch.Slice(l.Actions); d.isFirstOfOwner(i) {
+			rest := d.inbox[i:min(i+2*lettersAhead, len(d.inbox))]
+			l.owner.PrefetchRuns(leadingRun(rest, func(next *letter) bool { return next.owner == l.owner }))
 			l.owner.funds.PrefetchAccount()
 		}
 	}
-	if l, isFirst := d.letterAt(i + entriesStage); l != nil {
-		if isFirst {
-			l.owner.PrefetchLastIDs()
+	for i, end := stage(3); i < end; i++ {
+		if d.isFirstOfOwner(i) {
+			d.inbox[i].owner.PrefetchLastIDs()
 		}
-		d.listHints(l)
+		d.listHints(&d.inbox[i])
 	}
-	if l, _ := d.letterAt(i + ordersStage); l != nil {
-		hints := d.hintsOf(i + ordersStage)
+	for i, end := stage(4); i < end; i++ {
+		hints := d.hintsOf(i)
 		for j := range hints {
 			if market, isOpen := hints[j].PrefetchOrder(); isOpen {
-				l.owner.funds.PrefetchPosition(market)
+				d.inbox[i].owner.prefetchPosition(market)
 			}
 		}
 	}
-	if i >= 0 {
-		d.nextHints = d.hintsOf(i)
-	}
 }
 
-// letterAt returns nil for a place outside the inbox. It also reports whether the letter is the first of an owner's.
-func (d *desk) letterAt(i int) (_ *letter, isFirst bool) {
-	if i < 0 || i >= len(d.inbox) {
-		return nil, false
+func (d *desk) isFirstOfOwner(i int) bool {
+	return d.inbox[i].owner != nil && (i == 0 || d.inbox[i-1].owner != d.inbox[i].owner)
+}
+
+// prefetchPosition passes over a trader with headroom, whose positions will hardly be read.
+func (t *trader) prefetchPosition(market unit.Market) {
+	if t.funds.Headroom() == 0 {
+		t.funds.PrefetchPosition(market)
 	}
-	l := &d.inbox[i]
-	return l, l.owner != nil && (i == 0 || d.inbox[i-1].owner != l.owner)
 }
 
 // listHints makes a hint for each order that a letter cancels by ID, and prepares for its placements.
@@ -107,7 +117,7 @@ func (d *desk) listHints(l *letter) {
 		if a.Kind == envelope.Place {
 			places = true
 			l.owner.PrefetchTotal(a.Order.Market)
-			l.owner.funds.PrefetchPosition(a.Order.Market)
+			l.owner.prefetchPosition(a.Order.Market)
 		}
 	}
 	if places {
@@ -139,6 +149,7 @@ func (r *frame) prefetchAccounts(accounts []unit.Address) {
 
 // prefetchOwners is prefetchAccounts for the owners of some resting orders.
 func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
+	r.book.PrefetchOwners(orders)
 	d.addresses = d.addresses[:0]
 	for _, h := range orders {
 		if _, owner := r.book.Order(h); d.traders[owner.Address()] == nil {
@@ -191,7 +202,7 @@ func (r *frame) prefetchBest(market unit.Market, side unit.Side, lots unit.Lots)
 	r.draft.PrefetchAccounts(owners)
 }
 
-// prefetchDrops looks over orders that are about to be dropped.
+// prefetchDrops looks over orders that are about to be dropped, and leaves a hint for each in d.hints.
 func (r *frame) prefetchDrops(d *desk, drops []drop) {
 	d.hints = d.hints[:0]
 	for _, o := range drops {
@@ -223,7 +234,7 @@ func prefetchPlacements(placements []placement) {
 		p.trader.funds.PrefetchAccount()
 	}
 	if len(placements) > 1 {
-		placements[1].trader.funds.PrefetchPosition(placements[1].order.Market)
+		placements[1].trader.prefetchPosition(placements[1].order.Market)
 	}
 }
 
@@ -242,7 +253,20 @@ func prefetchRoster(traders []*trader) {
 	}
 	if t := traders[linkAhead]; t.mayBePoorer && t.funds != nil {
 		t.PrefetchTotals()
-		t.funds.PrefetchPositions()
+		if t.funds.Headroom() == 0 {
+			t.funds.PrefetchPositions()
+		}
+	}
+}
+
+// prefetchKeys is prefetchRoster for watching their keys.
+func prefetchKeys(traders []*trader) {
+	if len(traders) > 4*linkAhead {
+		prefetch.Line(traders[4*linkAhead].Account)
+		prefetch.Line(traders[4*linkAhead].funds)
+	}
+	if len(traders) > 2*linkAhead && traders[2*linkAhead].funds != nil {
+		traders[2*linkAhead].funds.PrefetchAccount()
 	}
 }
 

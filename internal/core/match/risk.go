@@ -26,37 +26,53 @@ type liquidator struct {
 // front of those that can. Before protocol 4 a block has room for only so many,
 // and so the side with the fewest orders is cleared before the next is begun.
 func (r *liquidator) dropStranded() {
-	type side struct {
-		market unit.Market
-		side   unit.Side
-		orders int
-	}
-	var sides []side
+	var sides []strandedSide
+	orders := 0
 	for m := range unit.Market(len(r.genesis.Markets)) {
 		for _, s := range []unit.Side{unit.Buy, unit.Sell} {
 			if r.stranded(m, s) {
-				sides = append(sides, side{m, s, r.book.Count(m, book.LadderOf(s))})
+				sides = append(sides, strandedSide{market: m, side: s, count: r.book.Count(m, book.LadderOf(s))})
+				orders += sides[len(sides)-1].count
 			}
 		}
 	}
-	slices.SortStableFunc(sides, func(x, y side) int { return x.orders - y.orders })
-	var drops [shard.Count][]drop
+	if len(sides) == 0 {
+		return
+	}
+	slices.SortStableFunc(sides, func(x, y strandedSide) int { return x.count - y.count })
 	room := r.room.stranded
 	if r.hasProtocol4() {
 		room = math.MaxInt
 	}
+	r.book.LinkPostponed() // so that the lists only read the ladders
+	r.enlargeCrew(min(orders, room))
+	r.crew.Each(len(sides), func(i int) { r.listStranded(&sides[len(sides)-1-i], room) })
+
+	var dropped [shard.Count][]book.Handle
 	for _, s := range sides {
-		for h := range r.book.Orders(s.market, book.LadderOf(s.side)) {
-			o, owner := r.book.Order(h)
-			if room == 0 || !r.draft.BeyondBand(s.market, s.side, o.Price) {
-				break
-			}
-			i := shard.Of(owner.Address())
-			drops[i], room = grow.Append(drops[i], drop{r.trader(owner.Address()), h, o.ID}), room-1
+		for _, o := range s.orders[:min(len(s.orders), room)] {
+			dropped[o.key()] = append(dropped[o.key()], book.Handle(o.index()))
 		}
+		room -= min(len(s.orders), room)
 	}
-	if len(sides) > 0 {
-		r.book.ByShard(func(i int) { r.endAll(&r.desks[i], drops[i], block.Dropped, refusal.OutsideBand) })
+	r.byShard(func(d *desk) { r.endListed(d, dropped[d.shard], block.Dropped, refusal.OutsideBand) })
+}
+
+// A strandedSide is one whose best order is beyond the band.
+type strandedSide struct {
+	market unit.Market
+	side   unit.Side
+	count  int          // of all its orders
+	orders []keyedIndex // the handles of those beyond the band, in priority, under their shards
+}
+
+// listStranded lists up to so many of a side's orders.
+func (r *liquidator) listStranded(s *strandedSide, most int) {
+	for h := range r.book.Orders(s.market, book.LadderOf(s.side)) {
+		if price, _ := r.book.Offer(h); len(s.orders) == most || !r.draft.BeyondBand(s.market, s.side, price) {
+			return
+		}
+		s.orders = grow.Append(s.orders, keyed(uint32(r.book.ShardOf(h)), int(h)))
 	}
 }
 

@@ -94,6 +94,7 @@ func (r *run) openBlock(in Input) {
 	r.switches.noteLapsedDeadlines(r.lastTime)
 	r.draft.Open(in.Reports, r.impact.impacts())
 	r.genesis = r.draft.Terms()
+	r.setTariff(&r.atBandEdges, r.draft.BandEdge)
 	r.draft.CountVotes(in.Votes)
 	r.draft.Fold(r.closedSpans())
 	r.liquidator.takeUpParties(r.draft.OpeningFills())
@@ -167,15 +168,17 @@ func (r *run) finish() *Result {
 		result.Unheeded = r.desks[i].appendUnheeded(result.Unheeded)
 	}
 	var statements block.List
-	listDepth := sync.OnceFunc(func() { result.Depth = r.depthChanges() })
+	listDepth := sync.OnceValue(func() []byte {
+		result.Depth = r.depthChanges()
+		return encodeDepth(result.Depth)
+	})
 	listOutcomes := sync.OnceFunc(func() { statements = r.statements(&result) })
 	// This does itself whatever the crew has not begun, so a crew of one does not wait for ever.
 	digests := func() block.BookDigests {
 		listOutcomes()
-		listDepth()
-		return r.digestsOf(&result)
+		return r.digestsOf(&result, listDepth())
 	}
-	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, listOutcomes, listDepth)
+	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, listOutcomes, func() { listDepth() })
 	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
 	return &result
 }

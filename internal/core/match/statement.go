@@ -1,55 +1,48 @@
 package match
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// statements groups a result's outcomes by account, in one allocation, lists their terms
-// in the same order, and empties the desks. The shards are ranges of addresses,
-// so each desk writes and hashes its own stretch of the lists.
+// statements groups a result's outcomes by account, lists their terms in the same order, and empties the desks.
+// The shards are ranges of addresses, so each desk writes, encodes and hashes its own stretch of the lists.
 func (r *run) statements(result *Result) block.List {
 	var accountsBefore, outcomesBefore [shard.Count + 1]int
 	for i := range r.desks {
 		d := &r.desks[i]
 		accountsBefore[i+1], outcomesBefore[i+1] = accountsBefore[i]+d.reported, outcomesBefore[i]+d.outcomes
 	}
-	accounts, reports := accountsBefore[shard.Count], outcomesBefore[shard.Count]
+	accounts := accountsBefore[shard.Count]
 	statements, hashes := slices.Grow([]block.Statement(nil), accounts)[:accounts], make([]unit.Hash, merkle.Size(accounts))
-	var outcomes []block.Outcome
-	var terms []Terms
-	r.crew.Do(func() { outcomes = make([]block.Outcome, reports) }, func() { terms = make([]Terms, reports) })
+	terms := make([]Terms, outcomesBefore[shard.Count])
 	r.crew.Each(shard.Count, func(i int) {
-		d := &r.desks[i]
-		d.state(statements[accountsBefore[i]:], outcomes, terms, uint32(outcomesBefore[i]))
-		encoded := r.encodedStatements[i][:0]
-		for j := accountsBefore[i]; j < accountsBefore[i+1]; j++ {
-			hashes[j] = merkle.LeafOf(&statements[j], &d.evidence)
-			encoded = append(encoded, merkle.ItemIn(d.evidence)...)
-		}
-		r.encodedStatements[i] = encoded
+		d, its := &r.desks[i], statements[accountsBefore[i]:accountsBefore[i+1]]
+		d.state(its, terms[outcomesBefore[i]:outcomesBefore[i+1]], uint32(outcomesBefore[i]))
+		r.encodings[i].encode(its, terms, hashes[accountsBefore[i]:])
 		d.empty()
 	})
 	result.Statements, result.Terms = statements, terms
-	result.EncodedStatements = joinList(accounts, r.encodedStatements[:])
+	result.EncodedStatements = r.join(accounts, func(e *encodings) []byte { return e.statements }, nil)
 	return block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
 }
 
-// state writes a desk's statements, and their outcomes and terms from first on.
-func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, terms []Terms, first uint32) {
+// state writes a desk's statements, and the terms of their outcomes. The first of those has that sequence.
+func (d *desk) state(statements []block.Statement, terms []Terms, first uint32) {
+	outcomes := make([]block.Outcome, len(terms))
 	next := make([]uint32, len(d.roster)) // where each trader's next outcome goes
-	for i, l := range d.listings() {
-		end := first + l.outcomes
-		statements[i] = block.Statement{Account: l.account, First: first, Outcomes: outcomes[first:end:end]}
-		next[l.number], first = first, end
+	var start uint32
+	for i, k := range d.listings() {
+		t := d.roster[k.index()]
+		end := start + t.outcomes
+		statements[i] = block.Statement{Account: t.Address(), First: first + start, Outcomes: outcomes[start:end:end]}
+		next[t.number], start = start, end
 	}
 	place := func(trader uint32) uint32 {
 		next[trader]++
@@ -84,27 +77,28 @@ func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, ter
 // A restedOrder is an approved order that has come to rest: its index among its desk's placements, and its trader's number.
 type restedOrder struct{ placement, trader uint32 }
 
-// A listing is what it takes to sort a trader, in one place.
-type listing struct {
-	lead             uint64 // the account's first bytes, which nearly always decide its place
-	account          unit.Address
-	number, outcomes uint32
-}
-
-// listings returns the desk's traders that have outcomes, by address.
-func (d *desk) listings() []listing {
-	listed := make([]listing, 0, d.reported)
-	for _, t := range d.roster {
+// listings returns the numbers of the desk's traders that have outcomes, by address.
+func (d *desk) listings() []keyedIndex {
+	listed := make([]keyedIndex, 0, d.reported)
+	for i, t := range d.roster {
+		prefetch.Line(d.roster[min(i+accountsAhead/2, len(d.roster)-1)].Account)
 		if t.outcomes > 0 {
-			account := t.Address()
-			listed = append(listed, listing{binary.BigEndian.Uint64(account[:]), account, t.number, t.outcomes})
+			listed = append(listed, keyed(leadOf(new(t.Address())), i))
 		}
 	}
-	slices.SortFunc(listed, func(x, y listing) int {
-		if x.lead != y.lead {
-			return cmp.Compare(x.lead, y.lead)
-		}
-		return bytes.Compare(x.account[:], y.account[:])
-	})
+	d.sortByAddress(listed)
 	return listed
+}
+
+// sortByAddress sorts the numbers of some of the desk's traders, which are listed under their leads.
+func (d *desk) sortByAddress(listed []keyedIndex) {
+	d.sorter.sort(listed)
+	for first, end := 0, 0; first < len(listed); first = end {
+		for end < len(listed) && listed[end].key() == listed[first].key() {
+			end++
+		}
+		if end-first > 1 {
+			slices.SortFunc(listed[first:end], func(x, y keyedIndex) int { return byAddress(d.roster[x.index()], d.roster[y.index()]) })
+		}
+	}
 }

@@ -347,24 +347,13 @@ func (r *sweeper) listExpiries() {
 
 // expireAt ends a desk's orders whose last block has passed, and notes those for which this is the last.
 func (r *sweeper) expireAt(d *desk) {
-	r.endAll(d, r.dropsOf(d, d.expired), block.Expired, refusal.None)
+	r.endListed(d, d.expired, block.Expired, refusal.None)
 	for _, o := range r.dropsOf(d, d.expiring) {
 		o.trader.noteLastChance(o.id)
 	}
 }
 
-// dropsOf finds the owners of some of a desk's orders.
-func (r *sweeper) dropsOf(d *desk, orders []book.Handle) []drop {
-	drops := make([]drop, 0, len(orders))
-	for orders := range slices.Chunk(orders, dropsAhead) {
-		r.prefetchOwners(d, orders)
-		for _, h := range orders {
-			o, owner := r.book.Order(h)
-			drops = append(drops, drop{r.trader(owner.Address()), h, o.ID})
-		}
-	}
-	return drops
-}
+
 
 // unsigned yields a trader's orders whose keys have been revoked or have expired. The caller may remove them.
 func (r *sweeper) unsigned(t *trader) iter.Seq[book.Handle] {

@@ -142,7 +142,7 @@ func (r *frame) backsAt(t *trader, market unit.Market, side unit.Side, price uni
 
 // backsAmply reports whether a trader could surely fill lots, at whatever prices they rest.
 func (r *frame) backsAmply(t *trader, market unit.Market, side unit.Side, lots unit.Lots) bool {
-	return r.backsAt(t, market, side, r.draft.BandEdge(market, side), lots)
+	return r.backsEasily(t, market, side, lots) || r.backsAt(t, market, side, r.draft.BandEdge(market, side), lots)
 }
 
 // isSigned reports whether the key behind one of a trader's orders may still trade.
