@@ -93,7 +93,7 @@ func pop(refs *[]ref) ref {
 // many at a time, so that sections seldom meet at the lock, and so that their cache misses overlap.
 type stock struct {
 	refs  []ref // the last is used first
-	batch int   // how many it took last time: a quiet section takes few
+	batch int   // how many it took last time, since the last commit: a quiet section takes few
 }
 
 const maxBatch = 32
@@ -109,7 +109,7 @@ func (s *stock) refill(freed int, alloc func() ref) {
 
 // giveBack empties the stock into a list of free refs.
 func (s *stock) giveBack(freed *[]ref) {
-	*freed = append(*freed, s.refs...)
+	*freed, s.batch = append(*freed, s.refs...), 0
 	if s.refs = s.refs[:0]; cap(s.refs) > maxFreedAtOnce {
 		s.refs = nil
 	}

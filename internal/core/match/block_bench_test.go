@@ -31,6 +31,9 @@ var quarterOfAFall = append([]string{
 	"cross_share = 0.6", "cross_share = 0.8", "taker_size = 1.0", "taker_size = 2.0",
 }, quarterOfThePeak...)
 
+// quiet gives each block a hundred messages.
+var quiet = []string{"rate = 120_000", "rate = 100", "resting_orders = 3_000_000", "resting_orders = 2_500"}
+
 // BenchmarkPhases times each phase of a block that a voter matches. In a CPU profile, the
 // blocks that count have the label phase. It needs about 4 GiB:
 //
@@ -40,6 +43,12 @@ func BenchmarkPhases(b *testing.B) {
 	b.Run("peak", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quarterOfThePeak...).open(b, false)) })
 	b.Run("fall", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quarterOfAFall...).open(b, false)) })
 	b.Run("half-a-million", func(b *testing.B) { benchmarkPhases(b, newFloor(b, halfAMillion...).open(b, false)) })
+	b.Run("peak-by-client-id", func(b *testing.B) {
+		f := newFloor(b, quarterOfThePeak...)
+		f.isNamed = true
+		benchmarkPhases(b, f.open(b, false))
+	})
+	b.Run("quiet", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quiet...).open(b, false)) })
 }
 
 func benchmarkPhases(b *testing.B, f *floor) {

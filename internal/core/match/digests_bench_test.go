@@ -1,9 +1,9 @@
 package match
 
 import (
-"testing"
+	"testing"
 
-"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // BenchmarkDigests encodes and hashes the statements, terms, depth and endings of one second of the peak, on one core.

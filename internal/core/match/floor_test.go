@@ -47,6 +47,7 @@ type floor struct {
 	waiting workload.Request
 	keys    []ed25519.PrivateKey // by account number
 	nonces  []unit.ID            // the next of each account
+	isNamed bool                 // every order has a client ID, and is cancelled by that
 	ids     []unit.ID            // of each placement
 }
 
@@ -141,6 +142,9 @@ func (f *floor) envelope(account int, at unit.Time, messages []workload.Message)
 	for i, m := range messages {
 		if m.Kind == workload.Cancel {
 			actions[i] = envelope.Action{Kind: envelope.Cancel, Target: f.ids[m.Order]}
+			if f.isNamed {
+				actions[i] = envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: nameOf(int(m.Order))}}
+			}
 			continue
 		}
 		f.ids = append(f.ids, nonce+unit.ID(i))
@@ -149,9 +153,18 @@ func (f *floor) envelope(account int, at unit.Time, messages []workload.Message)
 			Market: unit.Market(m.Market - 1), Side: unit.Side(m.Side), TimeInForce: tif, ReduceOnly: m.Kind == workload.ReduceOnly,
 			Price: unit.Ticks(m.Price), Size: unit.Lots(m.Size), Expiry: f.zero + 1 + unit.Height(m.Expires/f.span),
 		})
+		if f.isNamed {
+			actions[i].Order.ClientID = nameOf(len(f.ids) - 1)
+		}
 	}
 	key := signature.KeyOf(f.keys[account])
 	return unsigned(key, key.Address(), nonce, actions...)
+}
+
+// nameOf is a client ID that looks random, as most bots' do.
+func nameOf(order int) unit.ClientID {
+	hash := unit.Sum(binary.AppendUvarint(nil, uint64(order)))
+	return unit.ClientID(hash[:])
 }
 
 // second makes the next block of the flow.

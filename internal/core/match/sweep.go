@@ -353,8 +353,6 @@ func (r *sweeper) expireAt(d *desk) {
 	}
 }
 
-
-
 // unsigned yields a trader's orders whose keys have been revoked or have expired. The caller may remove them.
 func (r *sweeper) unsigned(t *trader) iter.Seq[book.Handle] {
 	return func(yield func(book.Handle) bool) {
