@@ -2,6 +2,7 @@ package timing
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
@@ -83,6 +84,25 @@ func (b *block) split() (most, last []int) {
 	return most, last
 }
 
+// awaitedIn follows, for each block, the validator whose prevote completed the quorum. It returns the
+// mean time of its activities, and how often each validator was that one.
+func (r *run) awaitedIn(blocks []*block) (mean []time.Duration, counts map[int]int) {
+	var took [][]time.Duration
+	counts = map[int]int{}
+	for _, b := range blocks {
+		prevotes := b.passed[milestone.Prevoted.Name]
+		if at := nth(prevotes, r.quorum()); at != never {
+			v := slices.Index(prevotes, at)
+			took = append(took, gaps(r.timesOf(b, v)))
+			counts[v]++
+		}
+	}
+	if len(took) == 0 {
+		return slices.Repeat([]time.Duration{never}, len(activities)), counts
+	}
+	return means(took), counts
+}
+
 func (r *run) describeActivity(p *page, blocks []*block) {
 	var took, used [][]time.Duration
 	for _, b := range blocks {
@@ -103,6 +123,7 @@ func (r *run) describeActivity(p *page, blocks []*block) {
 	}
 	mean, cpu := means(took), means(used)
 	total, byKind := sum(mean), map[kind]time.Duration{}
+	awaited, counts := r.awaitedIn(blocks)
 	var rows [][]any
 	for i, a := range activities {
 		byKind[a.kind] += mean[i]
@@ -110,10 +131,11 @@ func (r *run) describeActivity(p *page, blocks []*block) {
 		if mean[i] > 0 {
 			cores = fmt.Sprintf("%.1f", cpu[i].Seconds()/mean[i].Seconds())
 		}
-		rows = append(rows, []any{fmt.Sprint(a.kind, ": ", a.what), mean[i], percent(mean[i].Seconds() / total.Seconds()), cores})
+		rows = append(rows, []any{fmt.Sprint(a.kind, ": ", a.what), mean[i], percent(mean[i].Seconds() / total.Seconds()), cores, awaited[i]})
 	}
 	share := func(k kind) string { return percent(byKind[k].Seconds() / total.Seconds()) }
 	p.line("### What held a validator up\n\nThe first 90%% to commit a block took a mean of %s from its cut: %s computing, %s sending, %s on disk and %s waiting.",
 		ms(total), share(computing), share(sending), share(onDisk), share(waiting))
-	p.table("Activity | Mean | Share | Cores that the process used meanwhile", rows)
+	p.table("Activity | Mean | Share | Cores that the process used meanwhile | Mean for the quorum's last prevoter", rows)
+	p.line("That last prevoter was most often validator %s.", commonest(counts, 5))
 }

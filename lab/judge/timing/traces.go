@@ -68,6 +68,7 @@ type blockEvent struct {
 	*milestone.Event
 	validator int
 	at        time.Duration
+	started   time.Duration // the time of the first event of that process
 }
 
 func indexTraces(events [][]milestone.Event, since func(validator int, t unit.Time) time.Duration) traces {
@@ -77,6 +78,7 @@ func indexTraces(events [][]milestone.Event, since func(validator int, t unit.Ti
 	}
 	heights := map[unit.Height][]blockEvent{}
 	for v := range events {
+		var started, used time.Duration = never, 0
 		for i := range events[v] {
 			e := &events[v][i]
 			at := since(v, e.At)
@@ -86,7 +88,11 @@ func indexTraces(events [][]milestone.Event, since func(validator int, t unit.Ti
 			case milestone.Verified.Name:
 				t.addBatch(v, e, at, since)
 			default:
-				heights[unit.Height(e.Of)] = append(heights[unit.Height(e.Of)], blockEvent{e, v, at})
+				if hasRestarted := e.CPU < used/2; hasRestarted || started == never {
+					started = at
+				}
+				used = e.CPU
+				heights[unit.Height(e.Of)] = append(heights[unit.Height(e.Of)], blockEvent{e, v, at, started})
 				t.cpu[v] = append(t.cpu[v], cpuReading{at, e.CPU})
 			}
 		}
@@ -127,13 +133,15 @@ func (t *traces) addBatch(v int, e *milestone.Event, at time.Duration, since fun
 	}
 }
 
-// withoutCatchingUp drops the events of validators that only fetched a height's block later, as after a crash.
+// withoutCatchingUp drops the events of validators that were down when a height was decided, and only fetched its block later.
 func withoutCatchingUp(events []blockEvent) []blockEvent {
-	tookPart := map[int]bool{}
+	decided := never
 	for _, e := range events {
-		tookPart[e.validator] = tookPart[e.validator] || e.Name != milestone.Committed.Name
+		if e.Name == milestone.Committed.Name {
+			decided = min(decided, e.at)
+		}
 	}
-	return slices.DeleteFunc(events, func(e blockEvent) bool { return !tookPart[e.validator] })
+	return slices.DeleteFunc(events, func(e blockEvent) bool { return e.started > decided })
 }
 
 // newBlock has a cut of never if the block is empty, or its proposer's trace is missing.
