@@ -34,6 +34,10 @@ type Window struct {
 	cancelOnly bool // the last block was
 	lastCut    unit.Time
 	lastGap    unit.Time
+
+	// See hiccup.go.
+	usualGap unit.Time
+	excused  unit.Work
 }
 
 // Committed notes a block with a cut of that time.
@@ -46,6 +50,9 @@ func (w *Window) Committed(cutTime unit.Time, work unit.Work, fills int, cancelO
 	}
 	w.lastCut = cutTime
 	w.cancelOnly = cancelOnly
+	if w.noteGap(w.lastGap) {
+		return
+	}
 	w.drained = w.averaged(w.drained, work)
 	if cancelOnly {
 		return // Lanes took no placements for it, so it says nothing of what trading costs.
@@ -68,7 +75,7 @@ func (w *Window) Size(b Budget, coresAreFull bool, haltGap unit.Time) unit.Work 
 	return speed(b, w.work, w.expected(b), coresAreFull || blocksAreSlow).During(windowTime)
 }
 
-// CutWork is the most that a proposer puts in one cut.
+// CutWork is the most that a proposer puts in one cut. After a hiccup it is more, until the backlog has gone.
 //
 // While blocks are cancel-only, what waits is cancels, which make no fills. Nothing trades until they have
 // drained, so their cuts are not held to the pace at which trading went.
@@ -76,7 +83,7 @@ func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
 	if w.cancelOnly {
 		return min(speed(b, max(w.work, w.drained), b.Total, coresAreFull).During(windowTime), b.BlockWork())
 	}
-	return speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)
+	return min(speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)+w.excused/backlogParts, b.BlockWork())
 }
 
 // LeastCutWork is what a proposer may put in a cut whatever CutWork says, while so much work is uncommitted.

@@ -27,6 +27,11 @@ func limitsFor(validators int) limits {
 	return limits{quota: quota, held: held}
 }
 
+func (l limits) mostCredit() Work { return l.held * 3 / 4 }
+
+// MostCredit is the most that one of so many lanes keeps uncommitted, whatever credit the ledger gives it.
+func MostCredit(validators int) Work { return limitsFor(validators).mostCredit() }
+
 // reportReserve is the credit that envelopes may not use, so that a lane which is full can still report that.
 const reportReserve Work = 1024
 
@@ -221,7 +226,7 @@ func (w *Writer) seal(h Header, c *Contents) Checked {
 // of an earlier start or of a twin with the same key, nothing that it has sealed
 // can commit. It then starts again in a later incarnation, and carries the cancels again.
 func (w *Writer) Committed(tip block.Tip, credit Work) {
-	w.credit = min(credit, w.limits.held*3/4)
+	w.credit = min(credit, w.limits.mostCredit())
 	if !w.leadsTo(tip) {
 		w.startAfter(tip)
 		return

@@ -10,7 +10,7 @@ import (
 const (
 	// A placement that has waited here for maxPlacementWait is dropped. Its owner may have
 	// sent the cancel to another validator, which knows of no such order.
-	maxPlacementWait = 3 * unit.Second
+	maxPlacementWait = 5 * unit.Second
 
 	// maxCancelWait is how long urgent envelopes may wait before the lane reports that they are backed up.
 	maxCancelWait = 400 * unit.Millisecond
@@ -38,7 +38,7 @@ var (
 		"blocks are not taking what this validator has passed on, so it takes only cancels of open orders until one does")
 
 	errNoQuorum = refusal.Errorf(refusal.Overloaded,
-		"a third of the validators fell silent and may hold makers' cancels, so only cancels are taken until they are back")
+		"a third of the validators have long been silent and may hold makers' cancels, so only cancels are taken until they are back")
 
 	errNoBook = refusal.Errorf(refusal.Overloaded,
 		"trading has stopped and this validator has no book, so a reset may void whatever is signed now; "+
@@ -60,10 +60,12 @@ var (
 type Terms struct {
 	// Rate is this lane's share of the Total. Both are work a second.
 	Rate, Total unit.Work
-	// Backlog is the work that this lane has taken, and that has not committed. TotalBacklog is that of all lanes.
+	// Backlog is the work that this lane has taken, and that has not committed. TotalBacklog is as much of all lanes' as counts.
 	Backlog, TotalBacklog unit.Work
 	// Window is the TotalBacklog at which lanes stop taking placements; see budget.Window. With 0 there is no such bound.
 	Window unit.Work
+	// InHiccup says that blocks have stopped for a moment, or are taking what came meanwhile.
+	InHiccup bool
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.
@@ -90,6 +92,7 @@ type Queue struct {
 	lastTick unit.Time
 
 	pace       pace
+	patience   patience
 	allowance  allowance
 	safeguards allowance
 	window     window
@@ -102,6 +105,7 @@ type Queue struct {
 	ordinary fifo[waiting]
 	early    earlyCancels
 	standby  standby
+	retries  retries
 	due      []Due
 
 	premature prematureCancels
@@ -174,6 +178,9 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	case held:
 		q.hold(w)
 		return
+	case heldRetry:
+		q.holdRetry(w)
+		return
 	}
 	// What another lane has shed was counted there. Counting it again would make copies look like an overload.
 	if !w.letDown || way.entersTheLane() {
@@ -185,6 +192,9 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	case early:
 		q.keepEarly(w, now)
 		return
+	case inTwoParts:
+		q.enter(w, ordinary, now)
+		w.Envelope = w.WithoutPlacements()
 	case urgentCancelsOnly, ordinaryCancelsOnly:
 		w.Envelope = w.WithoutPlacements()
 	}
@@ -225,7 +235,7 @@ func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
 			return e
 		}
 	}
-	for !q.ordinary.empty() && fits(q.ordinary.front()) && q.allowance.isSolvent() {
+	for !q.ordinary.empty() && !q.holdsOrders(now) && fits(q.ordinary.front()) && q.allowance.isSolvent() {
 		w := q.ordinary.pop()
 		if e := q.review(w, now); e != nil {
 			q.allowance.release(e)
@@ -262,8 +272,11 @@ func (q *Queue) Tick(now unit.Time) {
 	q.orders.expire(q.terms.CutTime)
 	q.orders.forgive(now)
 	q.pace.update(q.terms, now)
+	q.earn(now)
+	q.reviewPatience(now)
 	q.noteTrouble(now)
 	q.reviewHeld(now)
+	q.reviewRetries(now)
 	q.reviewEarly(now)
 	q.reviewPremature(now)
 }

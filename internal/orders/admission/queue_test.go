@@ -706,16 +706,28 @@ func TestAMakerCanCancelAllItsOrdersByName(t *testing.T) {
 }
 
 // Half of the validators freeze for 3 s, which is too short for the ledger to call a halt.
-func TestNoOrderIsTakenWhileCancelsMayBeStuckAtSilentValidators(t *testing.T) {
+func TestNoTakerIsCarriedWhileCancelsMayBeStuckAtSilentValidators(t *testing.T) {
 	r := newRig(t)
 	r.rest(1, 7)
+	r.rest(1, 8)
 	r.HeardQuorum(r.now, r.now)
 	r.halt()
 	r.wait(2 * unit.Second)
-	if err := r.offer(r.envelope(2, place)); refusal.CodeOf(err) != refusal.Overloaded {
-		t.Errorf("2 s into the silence an order got %v", err)
+	takers := []*envelope.Envelope{r.envelope(2, place), r.envelope(1, cancel(8), place)}
+	carriedWhole := func() (count int) {
+		for _, e := range r.carried {
+			if mayTakeQuotes(e) {
+				count++
+			}
+		}
+		return count
 	}
-	if e := r.envelope(1, cancel(7)); r.offer(e) != nil || !r.hasCarried(e) {
+	for _, e := range takers {
+		if err := r.offer(e); err != nil || carriedWhole() > 0 {
+			t.Errorf("2 s into the silence an order got %v, and %d were carried", err, carriedWhole())
+		}
+	}
+	if e := r.envelope(1, cancel(7)); r.offer(e) != nil || !r.hasCarried(e) || !r.hasCarried(takers[1]) {
 		t.Error("a cancel was not carried")
 	}
 
@@ -723,24 +735,45 @@ func TestNoOrderIsTakenWhileCancelsMayBeStuckAtSilentValidators(t *testing.T) {
 	r.HeardQuorum(r.now, r.now)
 	r.halted = false
 	r.wait(tick)
-	if err := r.offer(r.envelope(2, place)); refusal.CodeOf(err) != refusal.Overloaded {
-		t.Errorf("before the others can have read their sockets, an order got %v", err)
+	if err := r.offer(r.envelope(2, place)); err != nil || carriedWhole() > 0 {
+		t.Errorf("before the others can have read their sockets, an order got %v, and %d were carried", err, carriedWhole())
 	}
-	r.wait(drainedAfter)
-	if err := r.offer(r.envelope(2, place)); err != nil {
-		t.Errorf("after that an order got %v", err)
+	if r.wait(drainedAfter); carriedWhole() != 3 {
+		t.Errorf("after that %d of 3 were carried", carriedWhole())
 	}
 }
 
-func TestAValidatorThatWasFrozenTakesNoOrderFromItsSockets(t *testing.T) {
+func TestOrdersThatWereHeldForSilentValidatorsDoNotOutlastAHalt(t *testing.T) {
 	r := newRig(t)
 	r.HeardQuorum(r.now, r.now)
-	r.now += 2500 * unit.Millisecond
-	taker := r.envelope(1, place)
-	r.now += 500 * unit.Millisecond
+	r.halted = true
+	r.wait(3 * unit.Second)
+	_ = r.offer(r.envelope(2, place))
+	r.wait(haltGap + commitTime - 3*unit.Second + tick)
+	if err := r.offer(r.envelope(2, place)); err != errNoQuorum {
+		t.Errorf("in the halt an order got %v", err)
+	}
 	r.HeardQuorum(r.now, r.now)
-	if err := r.offer(taker); refusal.CodeOf(err) != refusal.Overloaded {
-		t.Errorf("the order got %v", err)
+	r.halted = false
+	if r.wait(2 * unit.Second); len(r.carried) > 0 {
+		t.Errorf("%d orders were carried", len(r.carried))
+	}
+}
+
+func TestAValidatorThatWasFrozenCarriesNoOrderAheadOfTheCancelsInItsSockets(t *testing.T) {
+	for frozen, isTaken := range map[unit.Time]bool{3 * unit.Second: true, 7 * unit.Second: false} {
+		r := newRig(t)
+		r.HeardQuorum(r.now, r.now)
+		r.now += frozen - 500*unit.Millisecond
+		taker := r.envelope(1, place)
+		r.now += 500 * unit.Millisecond
+		r.HeardQuorum(r.now, r.now)
+		if err := r.offer(taker); (err == nil) != isTaken {
+			t.Errorf("after %v the order got %v", frozen.Duration(), err)
+		}
+		if r.wait(drainedAfter - tick); r.hasCarried(taker) {
+			t.Error("the order was carried at once")
+		}
 	}
 }
 

@@ -34,7 +34,10 @@ func (q *Queue) rewind(now unit.Time) {
 	limit(&t.firstTick, &t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel)
 	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.forgivenAt)
 
+	limit(&q.patience.lastClear, &q.patience.lastFull)
+
 	limitAll(q.ordinary.items)
+	limitAll(q.retries.held)
 	for _, l := range q.urgent.byAccount {
 		limit(&l.wantsTurnSince)
 		limitAll(l.items)

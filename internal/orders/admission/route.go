@@ -3,6 +3,8 @@ package admission
 // This file decides what becomes of an envelope. It changes nothing but the lane's clocks.
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -17,7 +19,7 @@ const (
 	// Cancels that seem to end nothing give way to placements. In an overload most name orders that were shed.
 	idleCancelDebt = placementDebt / 2
 	// An envelope that protects an account is still admitted when all placements are refused.
-	protectiveDebt = 3 * unit.Second
+	protectiveDebt = burstDebt + 2*unit.Second
 )
 
 // A route is what becomes of an envelope.
@@ -30,25 +32,30 @@ const (
 	ordinaryCancelsOnly
 	urgent
 	urgentCancelsOnly
+	inTwoParts // its cancels are urgent, and all of it follows as an ordinary one
 	early
 	held
+	heldRetry
 )
 
-func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly }
+func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly || r == inTwoParts }
 
 func (r route) entersTheLane() bool { return r == ordinary || r == ordinaryCancelsOnly || r.isUrgent() }
 
 // route decides on an envelope that has just come, and gives the answer for its sender.
 func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 	known := q.copies.marksOf(w.Envelope)
-	hasOnlyTheCancels := known.any(carried|committed) && !known.any((carried | committed).ofWhole())
+	const has = carried | committed | retried
+	hasOnlyTheCancels := known.any(has) && !known.any(has.ofWhole())
 	switch {
 	case w.CancelsOnly && hasOnlyTheCancels: // Its sender would take a replay to mean that the rest was received too.
 		return redundant, ErrPlacementsShed
 	case known.any(committed.of(w.Envelope)):
 		return redundant, errCommitted
-	case known.any(carried.of(w.Envelope)), w.IsBackup && known.any(onStandby.of(w.Envelope)):
+	case known.any(has.of(w.Envelope)), w.IsBackup && known.any(onStandby.of(w.Envelope)):
 		return redundant, errHasIt
+	case q.isEarlyRetry(w, known, now):
+		return heldRetry, nil
 	case q.mayHold(w, now):
 		return held, nil
 	}
@@ -66,6 +73,8 @@ func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 	endsAnOrder := isUrgent && !q.goesAsSafeguard(w.Envelope, now) // A renewal buys the orders beside it no room.
 	whyNotWhole := q.whyNotWhole(w, endsAnOrder, now)
 	switch {
+	case whyNotWhole == nil && isUrgent && q.holdsOrders(now) && mayTakeQuotes(w.Envelope):
+		return inTwoParts, nil
 	case whyNotWhole == nil && isUrgent:
 		return urgent, nil
 	case whyNotWhole == nil:
@@ -78,8 +87,11 @@ func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
 
 // needsPriority reports whether w ends an open order or sets a safeguard, and might be held up or refused if it did not go first.
 func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
+	if q.holdsOrders(now) && w.HasCancel() && q.hasSpareRoomFor(w) {
+		return true // Its order may be at a silent validator, or be held there, and must not get to a block first.
+	}
 	owesNothing := q.allowance.debt() <= 0 && q.window.debt() <= 0
-	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && owesNothing && !q.Overloaded()
+	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && owesNothing && !q.Overloaded() && !q.holdsOrders(now)
 	if laneIsIdle && !w.isBacklog && q.whyNoOrders(w, now) == nil {
 		return false
 	}
@@ -101,8 +113,9 @@ func (q *Queue) whyNotWhole(w waiting, isUrgent bool, now unit.Time) error {
 }
 
 // admits reports whether both the budget and the window let an account add to a debt that is payable within limit.
+// In a burst they are not asked.
 func (q *Queue) admits(account unit.Address, limit unit.Time) bool {
-	return q.allowance.admits(account, limit) && q.window.admits(account, limit)
+	return q.hasRoomForBurst() || q.allowance.admits(account, limit) && q.window.admits(account, limit)
 }
 
 // debtLimit ranks the kinds of envelope. As the lane's debt grows, those with the lowest limit are refused first.
@@ -197,7 +210,7 @@ func (q *Queue) closed(now unit.Time) error {
 	switch {
 	case q.stalled(now):
 		return errStalled
-	case q.awaitsSilentValidators():
+	case q.awaitsSilentValidators() && q.gapIsAHalt(now):
 		return errNoQuorum
 	case q.terms.CancelOnly:
 		return errCancelOnly
@@ -205,6 +218,17 @@ func (q *Queue) closed(now unit.Time) error {
 		return errNoBook
 	}
 	return nil
+}
+
+// holdsOrders reports whether ordinary envelopes must wait, because they could take quotes whose cancels are stuck.
+func (q *Queue) holdsOrders(now unit.Time) bool {
+	return q.awaitsSilentValidators() && now < q.trouble.silentUntil+longestHold && q.closed(now) == nil
+}
+
+func mayTakeQuotes(e *envelope.Envelope) bool {
+	return !e.CancelsOnly && slices.ContainsFunc(e.Actions, func(a envelope.Action) bool {
+		return a.Kind == envelope.Place && a.Order.TimeInForce != envelope.PostOnly
+	})
 }
 
 // isUrgent reports whether e cancels an open order that no earlier urgent envelope has.

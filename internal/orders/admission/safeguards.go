@@ -12,6 +12,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// safeguardsDebt is how far settings may run ahead of their rate.
+const safeguardsDebt = 3 * unit.Second
+
 // safeguardsRate is how much of a lane's share may go ahead as safeguards. That leaves urgent cancels more than all of it.
 func (t Terms) safeguardsRate() unit.Work { return t.Rate / 2 }
 
@@ -33,7 +36,7 @@ func (q *Queue) coversSafeguard(e *envelope.Envelope, now unit.Time) bool {
 	if !q.setsSafeguard(e) || q.stalled(now) && !q.hasReserve() {
 		return false
 	}
-	return q.safeguards.admits(e.Account, protectiveDebt) && !q.copies.marksOf(e).any(queued|carried|committed)
+	return q.safeguards.admits(e.Account, safeguardsDebt) && !q.copies.marksOf(e).any(queued|carried|committed)
 }
 
 // goesAsSafeguard reports whether e owes its priority to that allowance alone.

@@ -22,8 +22,15 @@ const (
 	// Faulty validators can make a gap between cuts, but they are too few to silence a quorum.
 	maxSilence = budget.MaxSilence
 
+	// commitTime is how long a cut may take to commit, if it reads a backlog.
+	commitTime = 1500 * unit.Millisecond
+
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond
+
+	// Orders are held for at most longestHold after a silence, however long the backlog takes to commit.
+	// Cuts read the lanes level, so the cancels that entered them meanwhile still go first.
+	longestHold = 2 * drainedAfter
 
 	// A validator is unsettled for settleTime after it has started, or has been out of touch with a quorum. That is for
 	// the others to come back, and for all to read their sockets. It stays so, up to longestSettling, until
@@ -46,7 +53,7 @@ const (
 type trouble struct {
 	// until is the last moment at which the chain was halted, or the lane was stalled or overloaded.
 	until unit.Time
-	// cancelOnlyUntil is the last moment at which blocks were cancel-only, or the lane acted as if they were.
+	// cancelOnlyUntil is the last moment at which blocks were cancel-only, or the lane held orders back.
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
 	haltedUntil unit.Time
@@ -75,10 +82,10 @@ func (q *Queue) isLongAgo(t, now unit.Time) bool { return q.haltGap > 0 && t != 
 // stalled reports whether blocks have long taken nothing of what this lane has sealed, or have left old batches behind.
 // A block that was slow to commit, but took all that it could have, ends a stall. Otherwise slow blocks would carry no orders.
 func (q *Queue) stalled(now unit.Time) bool {
-	if !q.isLongAgo(q.terms.Pending, now) {
+	if !q.isLongAgo(q.terms.Pending, now-commitTime) {
 		return false
 	}
-	return q.terms.leftBehind() > budget.FreshReportAge || now-q.trouble.lastBlock > q.haltGap
+	return q.terms.leftBehind() > budget.FreshReportAge || now-q.trouble.lastBlock > q.haltGap+commitTime
 }
 
 // unsettled reports whether cancels from a time when this validator was out of touch may still be on their way.
@@ -91,7 +98,7 @@ func (q *Queue) unsettled(now unit.Time) bool {
 }
 
 // Overloaded reports whether the lane is offered far more than it has room for.
-func (q *Queue) Overloaded() bool { return q.pace.overloaded(q.terms) }
+func (q *Queue) Overloaded() bool { return !q.isPatient() && q.pace.overloaded(q.terms) }
 
 // HeardQuorum tells the Queue that validators with a quorum of the power have all been heard from since that time.
 func (q *Queue) HeardQuorum(since, now unit.Time) {
@@ -113,10 +120,13 @@ func (q *Queue) Halted(now unit.Time) bool {
 	return q.quorumIsSilent(now) || q.isLongAgo(q.terms.CutTime, now)
 }
 
+// gapIsAHalt reports whether the next cut is sure to come more than the halt gap after the last.
+func (q *Queue) gapIsAHalt(now unit.Time) bool { return q.isLongAgo(q.terms.CutTime, now-commitTime) }
+
 // awaitsSilentValidators reports whether makers' cancels may be stuck in the sockets of validators that fell silent.
 // That lasts until a cut has committed that came after they had had time to read them.
 //
-// It protects makers in a halt that is too short to make blocks cancel-only, and keeps the backlog of a longer one small.
+// It protects makers in a halt that is too short to make blocks cancel-only.
 func (q *Queue) awaitsSilentValidators() bool {
 	return q.trouble.silentUntil != 0 && q.terms.CutTime < q.trouble.silentUntil+drainedAfter
 }
@@ -138,11 +148,10 @@ func (q *Queue) noteTrouble(now unit.Time) {
 	if silent || q.trouble.quorumHeard == 0 {
 		q.trouble.outOfTouchUntil = now
 	}
-	halted := q.Halted(now)
-	if halted {
+	if q.Halted(now) {
 		q.trouble.haltedUntil = now
 	}
-	if halted || q.Overloaded() || q.stalled(now) {
+	if q.gapIsAHalt(now) || q.Overloaded() || q.stalled(now) {
 		q.trouble.until = now
 	}
 	if q.terms.CancelOnly || q.awaitsSilentValidators() {

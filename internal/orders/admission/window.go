@@ -31,6 +31,8 @@ func (t Terms) windowIsFull() bool { return t.Window > 0 && 8*t.TotalBacklog > 7
 // A window is an allowance that earns at the windowRate. It decides only what is admitted, and makes nothing wait.
 type window struct{ allowance }
 
+func (w *window) forgive() { w.earned += max(w.debt(), 0) }
+
 // earn brings the window up to date. Its rate can fall a hundredfold within a moment. The debt then falls with
 // it, since that work is in the backlog already, and would otherwise shut out even revocations for many seconds.
 func (w *window) earn(rate unit.Work, now unit.Time) {

@@ -45,6 +45,7 @@ type Publisher struct {
 	load    block.Load
 	budget  budget.Budget
 	window  budget.Window
+	backlog lane.Work     // of all lanes
 	relayed []*lane.Batch // those that may not have committed, and have gone only through relays
 	cutCame time.Time     // when the last block with a cut did
 
@@ -141,6 +142,8 @@ func (p *Publisher) write(change func(now unit.Time)) {
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
 func (p *Publisher) updateTerms() {
 	p.terms.Window = p.window.Size(p.budget, p.terms.CoresAreFull, p.cfg.Genesis.Rules.HaltGap)
+	p.terms.TotalBacklog = p.window.Counted(p.backlog, span(time.Since(p.cutCame)))
+	p.terms.InHiccup = p.terms.TotalBacklog < p.backlog
 	p.terms.Backlog = p.writer.Backlog()
 	p.terms.Room = p.writer.Room()
 	p.terms.Pending = p.writer.Pending()
@@ -151,7 +154,7 @@ func (p *Publisher) updateTerms() {
 func (p *Publisher) CutWork(b budget.Budget) lane.Work {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	work := max(p.window.CutWork(b, p.terms.CoresAreFull), budget.LeastCutWork(b, p.terms.TotalBacklog))
+	work := max(p.window.CutWork(b, p.terms.CoresAreFull), budget.LeastCutWork(b, p.backlog))
 	return min(work, lane.MaxBlockWork)
 }
 
@@ -174,7 +177,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		}
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.reviewAwaited()
-		p.terms.TotalBacklog = backlog
+		p.backlog = backlog
 		p.updateTerms()
 		p.committedInProtocol3(state.Cut(), now)
 	})
@@ -193,7 +196,7 @@ func tipOf(cut block.Cut, origin unit.Validator) block.Tip {
 // tick gives the backlog of all lanes, and the time since which a quorum has been heard from.
 func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
 	p.write(func(now unit.Time) {
-		p.terms.TotalBacklog = backlog
+		p.backlog = backlog
 		p.updateTerms()
 		p.queue.HeardQuorum(quorumHeard, now)
 		p.queue.Tick(now)

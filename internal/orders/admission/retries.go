@@ -1,0 +1,66 @@
+package admission
+
+// When blocks are slow, so are the receipts of cancels, and their senders try other validators. If each carried its
+// copy, the load would double just when there is least room, and the copy would only queue behind the first.
+// So a retry that another lane already has waits here until blocks have read past the first copy's time.
+// While blocks are prompt they have by the time that a retry comes, and it is carried at once.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// An envelope is a retry once it is retryAge old. A younger copy was sent to several validators at
+	// once, so that none of them could delay it.
+	retryAge = unit.Second
+	// The book says which envelopes have committed. It is not waited for once it trails the ledger by bookWait.
+	bookWait = unit.Second
+)
+
+// retries are those with a cancel that wait for another lane.
+type retries struct {
+	shelf
+	held       []waiting
+	reviewedAt unit.Time // the readUntil of the last review
+}
+
+// readUntil is the time before which blocks have taken all that was signed, if it was sent to a lane that works.
+func (q *Queue) readUntil() unit.Time {
+	return max(q.orders.bookTime, q.terms.CutTime-bookWait) - q.terms.leftBehind() - commitWait
+}
+
+// isEarlyRetry reports whether it is too soon to tell that the lane which has w has failed it.
+func (q *Queue) isEarlyRetry(w waiting, known marks, now unit.Time) bool {
+	signed := w.SignedAt()
+	return known.any(heard.of(w.Envelope)) && now-signed > retryAge && signed >= q.readUntil() &&
+		w.EndsOrders() && q.retries.hasRoom(w) && q.closed(now) == nil
+}
+
+func (q *Queue) holdRetry(w waiting) {
+	q.retries.add(w)
+	q.copies.advance(w.Envelope, retried)
+	q.retries.held = append(q.retries.held, w)
+}
+
+// reviewRetries drops the retries that have committed, and takes over those that blocks have passed by, or that a halt has caught.
+func (q *Queue) reviewRetries(now unit.Time) {
+	r, readUntil, isClosed := &q.retries, q.readUntil(), q.closed(now) != nil
+	if readUntil == r.reviewedAt && !isClosed {
+		return
+	}
+	r.reviewedAt = readUntil
+	r.held = slices.DeleteFunc(r.held, func(w waiting) bool {
+		hasCommitted := !q.IsUncommitted(w.Envelope)
+		if !hasCommitted && !isClosed && w.SignedAt() >= readUntil {
+			return false
+		}
+		r.remove(w)
+		q.copies.unmark(w.Envelope, retried|retried.of(w.Envelope))
+		if !hasCommitted {
+			q.takeOver(w, now)
+		}
+		return true
+	})
+}

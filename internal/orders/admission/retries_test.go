@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// retryLater has another lane show a cancel, and its sender try this one when its receipt has not come.
+func retryLater(t *testing.T, blocksAreSlow bool) (*rig, *envelope.Envelope) {
+	r := newRoomyRig(t)
+	r.rest(1, 7)
+	e := r.envelope(1, cancel(7), place)
+	r.hear(e)
+	r.halted = blocksAreSlow
+	r.wait(1300 * unit.Millisecond)
+	if err := r.offer(e); err != nil {
+		t.Fatal(err)
+	}
+	return r, e
+}
+
+func TestARetryIsCarriedAtOnceIfBlocksHavePassedTheFirstCopyBy(t *testing.T) {
+	if r, e := retryLater(t, false); !r.hasCarried(e) {
+		t.Error("it was held")
+	}
+}
+
+func TestARetryIsNotCarriedWhileTheFirstCopyWaitsForSlowBlocks(t *testing.T) {
+	r, e := retryLater(t, true)
+	r.wait(2 * unit.Second)
+	if r.Standing(e.Fingerprint) != Pending || r.offer(e) != errHasIt || len(r.Outstanding()) != 1 {
+		t.Errorf("it has the standing %d, and %d cancels are outstanding", r.Standing(e.Fingerprint), len(r.Outstanding()))
+	}
+	r.Committed([]*envelope.Envelope{e})
+	r.halted = false
+	if r.wait(unit.Second); r.hasCarried(e) || r.Standing(e.Fingerprint) != Assured || len(r.retries.held) > 0 {
+		t.Errorf("after its commit it has the standing %d; carried: %v", r.Standing(e.Fingerprint), r.hasCarried(e))
+	}
+}
+
+func TestAHeldRetryIsCarriedOnceTheOtherLaneIsSeenToFail(t *testing.T) {
+	for name, fail := range map[string]func(*rig){
+		"a block leaves it out":              func(r *rig) { r.halted = false },
+		"blocks go on, and the book doesn't": func(r *rig) { r.SetTerms(Terms{Rate: rate, CutTime: r.now + 500*unit.Millisecond}) },
+		"the chain halts":                    func(r *rig) { r.halt(); r.wait(haltGap + commitTime) },
+	} {
+		r, e := retryLater(t, true)
+		fail(r)
+		if r.wait(tick); !r.hasCarried(e) {
+			t.Errorf("%s, and the retry is not carried", name)
+		}
+	}
+}
