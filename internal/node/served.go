@@ -25,6 +25,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -76,13 +77,17 @@ func (s served) IsLeaving() bool { return s.retiresWithin(leavingBlocks) }
 
 var _ api.Straggler = served{}
 
-func (s served) IsSlow() bool { return s.census.IsSlow(time.Now()) }
+func (s served) IsSlow() bool { return s.census.IsSlow(time.Now()) || s.gossip.LaneTrails() }
 
 func (s served) TrailsFor() time.Duration { return s.census.TrailsFor(time.Now()) }
 
 var _ gate.Timekeeper = served{}
 
 func (s served) ClockIsWrong() bool { return s.census.ClockIsWrong() }
+
+var _ gate.Rememberer = served{}
+
+func (s served) GoodSignatures() *signature.Memory { return s.voter.Known }
 
 var _ gate.Keeper = served{}
 

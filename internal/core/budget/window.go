@@ -86,6 +86,11 @@ func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
 	return min(speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)+w.excused/backlogParts, b.BlockWork())
 }
 
+// TimeFor is how long blocks would take to read so much work, at their recent pace.
+func (w *Window) TimeFor(work unit.Work) unit.Time {
+	return unit.Time(work) * unit.Second / unit.Time(max(w.drained, 1))
+}
+
 // LeastCutWork is what a proposer may put in a cut whatever CutWork says, while so much work is uncommitted.
 //
 // Blocks can be slow for reasons that have nothing to do with their size. A cut that went only by what they carried

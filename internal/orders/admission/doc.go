@@ -8,6 +8,7 @@
 //     ahead of all others. If there is no room for the placements beside the cancel,
 //     the envelope is carried as "cancels only", and the sender is told so.
 //   - Any other waits its turn for about half a second at most, or is refused.
+//     In a burst or a short silence it may wait for seconds (patience.go).
 //     The accounts that send most are refused first. Its cancels are still kept for
 //     some seconds, and become urgent if their orders appear (early.go).
 //     If they repeat an urgent one, they are carried while the lane has room to spare.
@@ -18,6 +19,7 @@
 //
 // A bot may send an envelope to further validators as a backup. One without a cancel
 // is held back, and carried only if no other lane gets it into a block (standby.go).
+// So is the retry of a cancel, while blocks are slow (retries.go).
 //
 // Most cancels that are kept are never carried, so their signatures may be
 // left unchecked until they are (kept.go).

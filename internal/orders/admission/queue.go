@@ -76,8 +76,8 @@ type Terms struct {
 	Pending unit.Time
 }
 
-// leftBehind is how old the lane's oldest batch was that the block did not take.
-func (t Terms) leftBehind() unit.Time {
+// LeftBehind is how old the lane's oldest batch was that the block did not take.
+func (t Terms) LeftBehind() unit.Time {
 	if t.Pending == 0 {
 		return 0
 	}

@@ -28,7 +28,7 @@ type retries struct {
 
 // readUntil is the time before which blocks have taken all that was signed, if it was sent to a lane that works.
 func (q *Queue) readUntil() unit.Time {
-	return max(q.orders.bookTime, q.terms.CutTime-bookWait) - q.terms.leftBehind() - commitWait
+	return max(q.orders.bookTime, q.terms.CutTime-bookWait) - q.terms.LeftBehind() - commitWait
 }
 
 // isEarlyRetry reports whether it is too soon to tell that the lane which has w has failed it.

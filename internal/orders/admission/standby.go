@@ -106,7 +106,7 @@ func (q *Queue) reviewHeld(now unit.Time) {
 		return
 	}
 	// What came before this should be in a block that the book has followed, and so be marked as committed.
-	overdueBefore := q.orders.knownUntil(q.terms.CutTime) - q.terms.leftBehind() - commitWait
+	overdueBefore := q.orders.knownUntil(q.terms.CutTime) - q.terms.LeftBehind() - commitWait
 	unheardBefore := max(overdueBefore, now-hearWait-s.gossipLag(now))
 
 	for !s.unheard.empty() && s.unheard.front().since < unheardBefore {

@@ -85,7 +85,7 @@ func (q *Queue) stalled(now unit.Time) bool {
 	if !q.isLongAgo(q.terms.Pending, now-commitTime) {
 		return false
 	}
-	return q.terms.leftBehind() > budget.FreshReportAge || now-q.trouble.lastBlock > q.haltGap+commitTime
+	return q.terms.LeftBehind() > budget.FreshReportAge || now-q.trouble.lastBlock > q.haltGap+commitTime
 }
 
 // unsettled reports whether cancels from a time when this validator was out of touch may still be on their way.

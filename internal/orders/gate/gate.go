@@ -87,6 +87,10 @@ func New(node Node) *Gate {
 	keeper, _ := node.(Keeper)
 	appraiser, _ := node.(Appraiser)
 	assurer, _ := node.(Assurer)
+	verifier := newVerifier()
+	if rememberer, remembers := node.(Rememberer); remembers {
+		verifier.known = rememberer.GoodSignatures()
+	}
 	return &Gate{
 		counters:  newCounters(),
 		forwarder: forwarder,
@@ -94,7 +98,7 @@ func New(node Node) *Gate {
 		appraiser: appraiser,
 		assurer:   assurer,
 
-		node: node, verifier: newVerifier(), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
+		node: node, verifier: verifier, doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
 		reserve: newReserve(), lateReserve: newReserve(), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}

@@ -27,11 +27,17 @@ var errUnverified = refusal.Errorf(refusal.Overloaded, "too many signatures wait
 
 var errCheckFailed = refusal.Errorf(refusal.Overloaded, "this validator could not check the signature; send it again, or to another validator")
 
+// A Rememberer is a Node that knows which signatures it has found good. A copy of what another lane has then needs no check.
+type Rememberer interface {
+	GoodSignatures() *signature.Memory
+}
+
 // verifier checks the signatures of all connections in shared batches, which
 // cost less than half as much. It has no goroutine of its own to stop.
 type verifier struct {
 	linger  time.Duration
 	limit   int
+	known   *signature.Memory     // may be nil
 	batches chan *signature.Batch // those not in use; half the cores are left to consensus
 
 	mu      sync.Mutex
@@ -126,6 +132,7 @@ func (v *verifier) check(p *pool) {
 }
 
 func (v *verifier) refuseForged(candidates []candidate, batch *signature.Batch) {
+	batch.Memory = v.known
 	for _, c := range candidates {
 		c.Enlist(batch, c.terms)
 	}

@@ -19,6 +19,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// maxTrail is how much longer than the others' a lane's batches may wait, before its traders are advised to leave.
+const maxTrail = 1500 * unit.Millisecond
+
 // A Publisher is the writing end of this validator's own lane. It takes traders' envelopes, has package admission
 // judge them by what blocks and other lanes have done, and seals them into batches. Any goroutine may call its methods.
 //
@@ -28,6 +31,7 @@ type Publisher struct {
 
 	charters     atomic.Pointer[knownCharters]   // see followCharter
 	seating      atomic.Pointer[genesis.Genesis] // see seats.go
+	trails       atomic.Bool                     // see LaneTrails
 	runIsReached atomic.Bool                     // see protocol3_restarts.go
 
 	sealWake signal
@@ -89,6 +93,10 @@ func (p *Publisher) Admits(e *envelope.Envelope) error {
 	defer p.mu.Unlock()
 	return p.queue.Check(e, unit.TimeOf(time.Now()))
 }
+
+// LaneTrails reports whether the last block left this lane well behind the others, so that traders would do better elsewhere.
+// If all lanes wait alike the network is slow, and a copy in another lane would only make it slower.
+func (p *Publisher) LaneTrails() bool { return p.trails.Load() }
 
 // Appraise says what the cancels of e, which is older than the nonce window, would end.
 func (p *Publisher) Appraise(e *envelope.Envelope) admission.Effect {
@@ -179,6 +187,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.reviewAwaited()
 		p.backlog = backlog
 		p.updateTerms()
+		p.trails.Store(p.terms.LeftBehind() > p.window.TimeFor(backlog)+maxTrail)
 		p.committedInProtocol3(state.Cut(), now)
 	})
 }

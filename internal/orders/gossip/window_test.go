@@ -3,12 +3,15 @@ package gossip
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // The liar's batches never commit, so they cost it no credit. If they counted, it could keep every validator's window full.
@@ -58,5 +61,24 @@ func TestCommittedBatchesTakeNoRoomInTheWindow(t *testing.T) {
 	defer returned.Publisher.mu.Unlock()
 	if counted, want := returned.terms.TotalBacklog, batches[3].Work(); counted != want {
 		t.Errorf("%d of work counted, and %d has not committed", counted, want)
+	}
+}
+
+// Blocks leave 3 s of this lane unread. That is a reason to use another only if they read the others further.
+func TestALaneTrailsOnlyIfTheOthersDoNot(t *testing.T) {
+	const rate, wait = 100_000, 3 * unit.Second
+	for othersWait, want := range map[unit.Time]bool{0: true, wait: false} {
+		net := newNetwork(t, 4, nil)
+		p := newPublisher(&net.nodes[0].holdings.cfg, time.Now())
+		p.committed(1, net.ledger, nil, 0, 0)
+		p.Report(nil)
+		sealed, _ := p.sealWaiting(true)
+		for cutTime := sealed[0].Stamp; cutTime <= sealed[0].Stamp+wait; cutTime += unit.Second / 2 {
+			ledger := datedLedger{net.ledger, cutTime}
+			p.committed(2, ledger, []block.Usage{{Work: rate / 2}}, 0, lane.Work(rate).During(othersWait))
+		}
+		if p.LaneTrails() != want {
+			t.Errorf("while the others wait %v, the lane trails: %v", othersWait.Duration(), !want)
+		}
 	}
 }

@@ -116,9 +116,17 @@ func (p *pipeline) read(ctx context.Context) error {
 // makes the next lot, so small messages batch as well as large ones. What has been read is admitted even if the reader fails.
 func (p *pipeline) admitLots(ctx context.Context) error {
 	defer p.admitted.close()
+	var graceUntil time.Time // A wait for the node to be current is no backlog of this stream's.
 	for range p.unadmitted.news {
 		for waiting := p.unadmitted.takeAll(); len(waiting) > 0; {
+			wasCurrent := !p.gate.Closed()
 			isCurrent := p.awaitCurrent(ctx)
+			if isCurrent && !wasCurrent {
+				graceUntil = time.Now().Add(p.maxBacklog)
+			}
+			for i := 0; i < len(waiting) && waiting[i].givesWayAt.Before(graceUntil); i++ {
+				waiting[i].givesWayAt = graceUntil
+			}
 			mayHaveBacklog := p.patience.mayHaveBacklog(time.Now())
 			if !isCurrent && !mayHaveBacklog || p.isLeaving() {
 				p.turnAway(ctx, waiting)

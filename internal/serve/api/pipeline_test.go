@@ -233,3 +233,15 @@ func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
 	credit.count(append(copies, nil, io.EOF))
 	equal(t, "the pause once one is received", credit.takePause(), 0)
 }
+
+// A wakingNode has been frozen, and takes a moment to find that it is current.
+type wakingNode struct{ *pipeRig }
+
+func (n wakingNode) CatchingUp() bool { return time.Since(n.began) < 2*gate.MaxBacklog }
+
+func TestOrdersThatWaitedForTheNodeToBeCurrentAreNotShed(t *testing.T) {
+	withPipe(t, func(t *testing.T, r *pipeRig) {
+		r.x.gate = gate.New(wakingNode{r})
+		equal(t, "the responses", r.serve(func() { r.send(0, r.order()) }), "0:received")
+	})
+}
