@@ -130,6 +130,7 @@
 - [Nonces that count](ordering/nonces-that-count.md)
 - [Past the limit](ordering/overload.md) (replaced)
 - [Bounding what peers can cost](ordering/peer-bounds.md)
+- [Riding out a pause](ordering/riding-out-a-pause.md)
 - [Saving witnessed cuts](ordering/saving-witnessed-cuts.md)
 - [A budget that keeps blocks short](ordering/short-blocks.md) (replaced)
 - [Cheaper ed25519 signatures](ordering/signatures.md)

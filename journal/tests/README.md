@@ -13,6 +13,7 @@
 - [Tests that changed with the feed's rounds and the lab's clients](feed-and-lab-clients.md)
 - [Flaky Go tests](flaky-go-tests.md)
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
+- [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)

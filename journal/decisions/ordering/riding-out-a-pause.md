@@ -1,0 +1,68 @@
+# Riding out a pause
+
+Status: current. It adds to [the window](window-by-what-commits.md) and to [backups](backups.md).
+
+## The problem
+
+On 60 machines, the crash of 19 at the peak made one block take 3.2 s, and 600,000 refusals followed. In a large fall 2.5 million cancels were sent again and carried twice.
+On one machine, `pauses.toml` (7 validators, scale 0.15, a capacity in proportion) refused 24,000 messages in the phase with a freeze of 4 s, and 522 takers never filled.
+
+Nothing is short in such a pause. At the peak four cores carry 170,000 units a second of a budget of 560,000, so 4 s of backlog is 1.2 s of the budget. Four things refused all the same:
+
+1. The window counted the backlog, and then took the gap for a sign that blocks carry less.
+2. A lane refused whatever it could not pay for in 0.3 s at a share that is a second or two old. A quiet lane that inherits a large maker is short of that at once.
+3. A silent third closed every lane after 1.5 s.
+4. Each of those marked the time as trouble, after which every order over 0.75 s old was refused, and so every retry.
+
+## The design
+
+All four had one fault: they could not tell a queue that will go from one that lasts. That is the question which CoDel asks of a router's queue, and its answer serves: look at the duration, and not at the size.
+
+| Where | The rule | File |
+|---|---|---|
+| The window | A gap that is over twice the recent ones is a hiccup. It teaches nothing, and what comes in it does not count | `budget/hiccup.go` |
+| The lane | While the network has had room, a lane queues 4 s of its share for up to 8 s, and is not overloaded | `admission/patience.go` |
+| A silence | Orders wait in that same queue, until a second after it at most. Cancels go on, and so do the post-only orders beside them | `admission/route.go` |
+| A retry | One with a cancel, which another lane has, is held until blocks have read past its time | `admission/retries.go` |
+
+No rule of the ledger changed, so this works under protocol 3 too.
+
+| Set aside | Why |
+|---|---|
+| A reserve of 4 s that opens whole after a gap of 750 ms, and refills over 30 s | Blocks in an overload reach such gaps too, and cancels would then wait 4 s longer. An excuse that grows with the gap, measured against recent gaps, needs no bank |
+| More credit for quiet lanes, and a dead lane's rate for the living | They are rules of the ledger, and give liars more to put ahead of cancels. In the model the queue suffices for a maker with 5% of the peak on the quietest lane |
+| A halt gap of 6 s | A running network cannot change it. Admission instead allows a cut 1.5 s to commit before it calls a gap a halt |
+| Accounts take turns in the queue, so that a burst delays only its sender | The envelopes of one stream must keep their order. **So a funded flood can delay one lane's orders until its share has grown, which is about a second** |
+| Hold a retry only if a floor has reached the first copy | Then the first copy has a receipt, and there is no retry |
+| Carry held orders when a silence turns into a halt, so that they get an outcome | They would spend the credit that the halt's cancels need. They are dropped |
+
+**What a held retry costs.** A liar that shows a cancel and keeps it from blocks delays its retry, but only while blocks are slow, and by no more than they trail. No receipt is given meanwhile.
+
+## Wrong guesses
+
+- **That orders could be held until a later cut had committed,** as the lane had been closed until then. With larger cuts that took over 5 s on full cores, and the model lost 717 orders that it had taken. The hold now ends by the clock.
+- **That a full budget always means an overload.** What has waited comes all at once, filled the budget for a moment, and ended the lanes' patience. In a hiccup only the window counts.
+- A validator that woke shed its sockets' orders, because its wait to find itself current counted as their wait for its processor.
+
+## What it gains
+
+`TestOrdinaryTroubleAtThePeakLosesNothing` has the real budget, window and queue among 60 lanes, with spare and with full cores. Its 14 cases refuse nothing, and commit all within 3 s more than the gap.
+
+| With one rule switched off | Cases that fail | Envelopes refused in them |
+|---|---|---|
+| No hiccups | 10 | 170,631 |
+| No patience | 3 | 3,531 |
+| A silence closes the lane | 4 | 109,394 |
+
+**On real processes,** on a busy machine: 7 validators at scale 0.15, two crashed and then a third frozen for 4 s. Each is one run. The first froze two, and had a longer phase.
+
+| | Messages refused for want of room | Takers never filled | Stale fills |
+|---|---|---|---|
+| Before | 24,045 | 522 | none |
+| After | 14; 20 | 1; not read | none |
+
+Those that are left were retries over 5 s old, or came just as a lane's queue was full.
+**The lab still calls that phase not sustained, with 97% accepted.** No receipt can be given without a quorum, so an envelope with a cancel is answered `unknown_outcome`.
+If its order is then overtaken by its own cancel, the record cannot show that the order was carried. A build that logged every refusal and drop had none for those.
+
+With over two thirds frozen, the others stop being current after 4 s from the last block, and refuse with `catching_up`. So do the last moments of a freeze of two among four.
