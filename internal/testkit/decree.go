@@ -97,3 +97,8 @@ func Reseated(charters charter.History, a charter.Amendment, begins unit.Height)
 	rules := &charters.Newest().Rules
 	return charters.Enact(Amend(charters, a), begins-charter.NoticeOf(rules), rules)
 }
+
+// AgreeToBackstop is the action by which an account lets a decree make it the backstop, for a hundred years.
+func AgreeToBackstop() envelope.Action {
+	return envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: genesis.BackstopKey, Until: unit.TimeOf(Start.AddDate(100, 0, 0))}}
+}

@@ -22,6 +22,7 @@ type Amendment struct {
 	Custodians  Custodians       `json:"custodians,omitzero"`
 	Fees        FeeChanges       `json:"change_fees,omitzero"`
 	Sharing     Sharing          `json:"share_fees,omitzero"`
+	Backstop    Backstop         `json:"name_backstop,omitzero"`
 }
 
 // A clause is the value of one kind of term.
@@ -53,6 +54,7 @@ func (a *Amendment) clauses() []kindOfClause {
 		{KindCustodians, &a.Custodians},
 		{KindFees, &a.Fees},
 		{KindSharing, &a.Sharing},
+		{KindBackstop, &a.Backstop},
 	}
 }
 

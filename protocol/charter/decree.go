@@ -180,6 +180,8 @@ func (h History) admitChanges(changes Changes, now unit.Time) error {
 		return errors.New("a decree that begins a protocol can change nothing else")
 	case !a.Sharing.isEmpty() && next <= genesis.Protocol4:
 		return errors.New("fees can be shared from protocol 4")
+	case !a.Backstop.isEmpty() && next <= genesis.Protocol4:
+		return errors.New("a backstop can be named from protocol 4")
 	}
 	after := h.Newest().Amendable()
 	if err := changes.amend(after); err != nil {

@@ -26,6 +26,7 @@ const (
 	KindCustodians  Kind = 11
 	KindFees        Kind = 12
 	KindSharing     Kind = 13
+	KindBackstop    Kind = 14
 )
 
 // Bounds on a list of terms.

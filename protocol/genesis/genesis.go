@@ -33,6 +33,7 @@ type Genesis struct {
 	FeeTiers      FeeTiers    `json:"-"`
 	WithdrawalFee unit.Micros `json:"-"`
 	Shares        *FeeShares  `json:"-"` // read it through FeeShares
+	Backstop      *Backstop   `json:"-"` // or nil
 
 	founding *Genesis // nil, except in an Amendable
 	frozen   frozenHash

@@ -9,8 +9,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// deleverage closes, at the index, those of the due pools that have no equity or have
-// waited too long for the book. They are solvent, so their counterparties pay nothing.
+// deleverage closes those of the due pools that have no equity or have waited too long for the book: first against
+// the backstop, and then against the other side at the index. They are solvent, so their counterparties pay nothing.
 // It stops when the block has end matches.
 func (d *Draft) deleverage(due []pool, end int) {
 	due = slices.DeleteFunc(due, func(p pool) bool {
@@ -19,22 +19,39 @@ func (d *Draft) deleverage(due []pool, end int) {
 		mayWait := h.Equity.Positive() && waited <= d.rules.LiquidationGrace
 		return !h.Due() || mayWait
 	})
-	if len(due) == 0 {
+	expected := max(min(2*len(due), end-len(d.body.Matches)), 0) // Most fills close one of their two positions.
+	d.fills, d.body.Matches = slices.Grow(d.fills, expected), slices.Grow(d.body.Matches, expected)
+	if b, isActive := d.backstop(); isActive {
+		d.closeEach(due, end, func(p pool, position *margin.Position, lots unit.Lots) {
+			if p.trader != b.Trader {
+				b.takeOver(p, position, lots)
+			}
+		})
+		due = slices.DeleteFunc(due, func(p pool) bool { return !p.health().Due() })
+	}
+	if len(due) == 0 || len(d.body.Matches) >= end {
 		return
 	}
 	others := d.rankCounterparties(due)
-	expected := max(min(2*len(due), end-len(d.body.Matches)), 0) // Most fills close one of their two positions.
-	d.fills, d.body.Matches = slices.Grow(d.fills, expected), slices.Grow(d.body.Matches, expected)
+	d.closeEach(due, end, func(p pool, position *margin.Position, lots unit.Lots) {
+		d.closeAgainst(&others[queueFor(position.Market, position.ClosingSide())], p, position, lots, end)
+	})
+}
+
+// closeEach tells close, for each position of some pools in turn, how many lots its pool's shortfall calls for.
+func (d *Draft) closeEach(due []pool, end int, close func(pool, *margin.Position, unit.Lots)) {
 	for i, p := range due {
-		if len(d.body.Matches) >= end {
-			return
-		}
 		prefetchTraders(due[i:], pool.owner)
 		if !p.health().Due() {
 			continue // it has been the counterparty to a worse pool
 		}
 		for _, position := range p.liquidable() {
-			d.deleveragePosition(p, &position, others, end)
+			if len(d.body.Matches) >= end {
+				return
+			}
+			if shortfall, m := p.health().Shortfall(), &d.markets[position.Market]; shortfall.Remains() {
+				close(p, &position, shortfall.Close(&m.mark, d.liquidationFee(m), position.Lots()))
+			}
 		}
 	}
 }
@@ -66,33 +83,27 @@ func (d *Draft) nextCounterparty(q *queue, m unit.Market, wanted unit.Lots) (*Tr
 	}
 }
 
-// deleveragePosition closes as much of one position as its pool's shortfall calls for.
-func (d *Draft) deleveragePosition(p pool, position *margin.Position, others queues, end int) {
-	shortfall := p.health().Shortfall()
-	if !shortfall.Remains() {
-		return
-	}
-	m := &d.markets[position.Market]
-	side := position.ClosingSide()
+// closeAgainst closes lots of a position against the first in a queue.
+func (d *Draft) closeAgainst(q *queue, p pool, position *margin.Position, left unit.Lots, end int) {
+	m, side := &d.markets[position.Market], position.ClosingSide()
 	feePerLot := d.liquidationFee(m)
-	left := shortfall.Close(&m.mark, feePerLot, position.Lots())
 	for left > 0 && len(d.body.Matches) < end {
-		to, lots := d.nextCounterparty(&others[queueFor(position.Market, side)], position.Market, left)
+		to, lots := d.nextCounterparty(q, position.Market, left)
 		taker, maker := p.trader.stake(position.Market), to.stake(position.Market)
 		fee := taker.close(lots, m.index, wide.Product(lots, feePerLot))
 		maker.close(lots, m.index, wide.Zero)
 		taker.store()
 		maker.store()
 		d.collectCharge(m, fee)
-		d.recordDeleveraging(position.Market, side, lots,
+		d.recordDeleveraging(position.Market, side, lots, m.index,
 			block.Party{Account: p.trader.address, Fee: fee.Micros()}, block.Party{Account: to.address})
 		left -= lots
 	}
 }
 
-func (d *Draft) recordDeleveraging(m unit.Market, side unit.Side, lots unit.Lots, taker, maker block.Party) {
+func (d *Draft) recordDeleveraging(m unit.Market, side unit.Side, lots unit.Lots, price unit.Ticks, taker, maker block.Party) {
 	d.record(
 		block.Match{Kind: block.Deleverage, Size: lots, Account: taker.Account, Counterparty: maker.Account, Market: m},
-		block.Fill{Market: m, TakerSide: side, Price: d.markets[m].index, Maker: maker, Taker: taker},
+		block.Fill{Market: m, TakerSide: side, Price: price, Maker: maker, Taker: taker},
 	)
 }

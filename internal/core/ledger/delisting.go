@@ -58,7 +58,7 @@ func (d *Draft) closePositions(id unit.Market, most int) (fills int) {
 			s.close(lots, s.market.index, wide.Zero)
 			s.store()
 		}
-		d.recordDeleveraging(id, unit.Sell, lots, block.Party{Account: longs[0].address}, block.Party{Account: shorts[0].address})
+		d.recordDeleveraging(id, unit.Sell, lots, long.market.index, block.Party{Account: longs[0].address}, block.Party{Account: shorts[0].address})
 		if long.position.Size == 0 {
 			longs = longs[1:]
 		}

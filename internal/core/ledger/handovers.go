@@ -50,8 +50,31 @@ func (s *handoverSide) charge() wide.Int {
 	return s.insured.Add(s.haircut).Neg()
 }
 
+// poolAdvances are those of the pools that a block's handovers name, by shard.
+type poolAdvances [shard.Count]map[poolID]wide.Int
+
 // handOver makes some planned fills, and returns what they pay toward deficits.
 func (d *Draft) handOver(due []*handover) (deficit wide.Int) {
+	for _, h := range due {
+		if h.insured != wide.Zero {
+			m := &d.markets[h.market]
+			m.paidIn = m.paidIn.Sub(h.insured)
+			m.insuranceUsed += h.insured.Micros()
+			d.insurance = d.insurance.Sub(h.insured)
+		}
+		deficit = deficit.Add(h.insured).Add(h.haircut)
+	}
+	advances := d.loadAdvances(due)
+	d.closeSideBySide(d.takeOverInsured(due, advances), advances)
+	d.storeAdvances(advances)
+	if d.protocol >= genesis.Protocol4 && len(due) > block.MaxMatchedBankruptcyFills {
+		d.body.Matches = nil // They are the block's first.
+	}
+	return deficit
+}
+
+// closeSideBySide closes the lots of both parties to some handovers, and then records the fills.
+func (d *Draft) closeSideBySide(due []*handover, advances *poolAdvances) {
 	sides := d.sidesOf(due)
 	var ofShard [shard.Count][]*handoverSide
 	for i := range sides {
@@ -59,38 +82,27 @@ func (d *Draft) handOver(due []*handover) (deficit wide.Int) {
 		s.trader.edit()
 		ofShard[shard.Of(s.trader.address)] = grow.Append(ofShard[shard.Of(s.trader.address)], s)
 	}
-	var advances [shard.Count]map[poolID]wide.Int
-	d.loadAdvances(sides, &advances)
 	crewFor(len(due)).Each(shard.Count, func(i int) {
 		for j, s := range ofShard[i] {
 			prefetchTraders(ofShard[i][j:], func(s *handoverSide) *Trader { return s.trader })
-			s.closeAndCharge(advances[i])
+			closed := s.closeAndCharge(advances)
+			closed.storeInAccount()
 		}
 	})
-	d.storeAdvances(&advances)
-
 	d.fills, d.closed = slices.Grow(d.fills, len(due)), slices.Grow(d.closed, len(due))
 	for i, h := range due {
 		taker, maker := &sides[2*i], &sides[2*i+1]
 		m := &d.markets[h.market]
 		m.openInterest -= h.lots
-		m.paidIn = m.paidIn.Sub(h.insured)
-		m.insuranceUsed += h.insured.Micros()
-		d.insurance = d.insurance.Sub(h.insured)
-		deficit = deficit.Add(h.insured).Add(h.haircut)
 		if taker.isFlat {
 			d.closed = append(d.closed, ClosedPosition{h.taker, h.market, taker.closing})
 		}
 		if maker.isFlat {
 			d.closed = append(d.closed, ClosedPosition{h.maker, h.market, maker.closing})
 		}
-		d.recordDeleveraging(h.market, taker.closing, h.lots,
+		d.recordDeleveraging(h.market, taker.closing, h.lots, m.index,
 			block.Party{Account: h.taker, Fee: taker.fee}, block.Party{Account: h.maker, Fee: maker.fee})
 	}
-	if d.protocol >= genesis.Protocol4 && len(due) > block.MaxMatchedBankruptcyFills {
-		d.body.Matches = nil // They are the block's first.
-	}
-	return deficit
 }
 
 // sidesOf lists the taker and then the maker of each handover.
@@ -108,8 +120,9 @@ func (d *Draft) sidesOf(due []*handover) []handoverSide {
 
 // closeAndCharge closes the lots at the index, and takes the charge from the pool. A negative charge first
 // repays the pool's advance. What the pool cannot pay adds to its advance.
-func (s *handoverSide) closeAndCharge(advances map[poolID]wide.Int) {
-	var k stake
+// The caller stores the stake.
+func (s *handoverSide) closeAndCharge(all *poolAdvances) (k stake) {
+	advances := all[shard.Of(s.trader.address)]
 	k.take(s.trader, s.market)
 	id, charge := poolHolding(s.trader.address, &k.position), s.charge()
 	before, hadAdvance := advances[id]
@@ -120,33 +133,36 @@ func (s *handoverSide) closeAndCharge(advances map[poolID]wide.Int) {
 	s.closing = k.position.ClosingSide()
 	paid := k.close(s.lots, k.market.index, wide.Min(due, most))
 	s.fee, s.isFlat = paid.Micros(), k.position.Size == 0
-	k.storeInAccount()
 	if paid != due {
 		advances[id] = due.Sub(paid)
 	} else if hadAdvance {
 		delete(advances, id)
 	}
+	return k
 }
 
-// loadAdvances takes out of the table those that earlier blocks have lent to the pools of some sides.
-func (d *Draft) loadAdvances(sides []handoverSide, advances *[shard.Count]map[poolID]wide.Int) {
+// loadAdvances takes out of the table those that earlier blocks have lent to the pools of some handovers.
+func (d *Draft) loadAdvances(due []*handover) *poolAdvances {
+	advances := new(poolAdvances)
 	for i := range advances {
 		advances[i] = map[poolID]wide.Int{}
 	}
-	for i := 0; i < len(sides) && d.advances.Len() > 0; i++ {
-		t := sides[i].trader
-		position := t.account.position(sides[i].market)
-		id := poolHolding(t.address, &position)
-		if lent, ok := d.advances.Get(id.key()); ok {
-			advances[shard.Of(t.address)][id] = lent.amount
-			d.advances.Delete(id.key())
-			d.advanced = d.advanced.Sub(lent.amount)
+	for i := 0; i < len(due) && d.advances.Len() > 0; i++ {
+		for _, party := range [...]unit.Address{due[i].taker, due[i].maker} {
+			position := d.Trader(party).account.position(due[i].market)
+			id := poolHolding(party, &position)
+			if lent, ok := d.advances.Get(id.key()); ok {
+				advances[shard.Of(party)][id] = lent.amount
+				d.advances.Delete(id.key())
+				d.advanced = d.advanced.Sub(lent.amount)
+			}
 		}
 	}
+	return advances
 }
 
 // storeAdvances puts those that are unpaid in the table.
-func (d *Draft) storeAdvances(advances *[shard.Count]map[poolID]wide.Int) {
+func (d *Draft) storeAdvances(advances *poolAdvances) {
 	for i := range advances {
 		for id, amount := range advances[i] { // The order does not matter.
 			d.advances.Set(id.key(), advance{amount})

@@ -49,6 +49,10 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		d.offerTheRest()
 		return
 	}
+	offer := func(l *Liquidation) {
+		l.trader.wasOffered = true
+		sweep(l)
+	}
 	_, share := d.liquidationShare()
 	lastEnd := min(len(d.body.Matches)+share, block.MaxMatches)
 	// Half the room is kept for deleveraging.
@@ -63,11 +67,12 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		}
 		for _, position := range p.liquidable() {
 			if l := newLiquidation(p.trader, &position, end); l.Wants() {
-				sweep(l)
+				offer(l)
 			}
 		}
 	}
-	d.serveVaults(sweep, end)
+	d.serveVaults(offer, end)
+	d.workOff(offer, end)
 	d.offerTheRest()
 	d.deleverage(due, lastEnd)
 }
@@ -246,7 +251,8 @@ type Liquidation struct {
 	trader *Trader
 	end    int // the block's count of matches at which to stop
 
-	exitLots *unit.Lots // nil, or those left to close for a withdrawal from a vault; see vaultexit.go
+	exitLots *unit.Lots        // nil, or those left to close for a withdrawal from a vault; see vaultexit.go
+	worksOff *genesis.Backstop // nil, or the terms on which the backstop sells all of it, for no fee
 }
 
 func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
@@ -265,6 +271,9 @@ func (l *Liquidation) setLimit() {
 		reach = unit.Ticks(wide.Floor(wide.Of(reach), spare, health.Maintenance).Int64())
 	}
 	reach = min(reach, m.band)
+	if l.worksOff != nil {
+		reach = min(reach, m.shareOfIndex(l.worksOff.Slippage))
+	}
 	if l.Side == unit.Sell {
 		reach = -reach
 	}
@@ -290,7 +299,7 @@ func (l *Liquidation) Wants() bool {
 		return len(l.trader.draft.body.Matches) < l.end && *l.exitLots > 0
 	}
 	s := l.trader.stake(l.Market)
-	return len(l.trader.draft.body.Matches) < l.end && s.position.Size != 0 && s.health().Shortfall().Remains()
+	return len(l.trader.draft.body.Matches) < l.end && s.position.Size != 0 && (l.worksOff != nil || s.health().Shortfall().Remains())
 }
 
 // Fill takes up to available lots from a resting order, and returns how many. A
@@ -315,14 +324,18 @@ func (l *Liquidation) FillOrder(maker Order, available unit.Lots) (unit.Lots, re
 	}
 	taker := l.trader.stake(l.Market)
 	m := taker.market
-	cost := margin.LotValue(m.spec, m.slippage(l.Side, min(price, m.maxPrice))) + d.liquidationFee(m)
-	size := min(available, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
+	size, feePerLot := min(available, taker.position.Lots()), unit.Micros(0)
+	if l.worksOff == nil {
+		feePerLot = d.liquidationFee(m)
+		cost := margin.LotValue(m.spec, m.slippage(l.Side, min(price, m.maxPrice))) + feePerLot
+		size = min(size, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
+	}
 
 	var resting leg
 	if code := d.tryLiquidationsMaker(&resting, l, maker, size); code != refusal.None {
 		return 0, code
 	}
-	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))
+	fee := taker.close(size, price, wide.Product(size, feePerLot))
 	taker.store()
 	l.setLimit()
 	d.collectCharge(m, fee)

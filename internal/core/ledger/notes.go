@@ -57,7 +57,7 @@ type Effect struct {
 	StartPosition unit.Lots
 	ClosedPnL     unit.Micros // before fees and funding
 	ClientID      unit.ClientID
-	Index         unit.Ticks  // at which the party was liquidated into the book; otherwise 0
+	Index         unit.Ticks  // at which the party was liquidated into the book, or taken over at another price; otherwise 0
 	Slice         bool        // the party's order is a TWAP
 	BuilderFee    unit.Micros // the part of its fee that went to a builder
 	ForWithdrawal bool        // it is a vault, and was not liquidated: a depositor has withdrawn

@@ -93,7 +93,7 @@ func (d *Draft) noteFills() []FillNote {
 		if f.Kind != block.Deleverage {
 			n.Maker.ClientID = body.Orders[match.Maker].Action.Order.ClientID
 		}
-		if f.Kind == block.Liquidation {
+		if f.Kind == block.Liquidation || f.Kind == block.Deleverage && f.Price != h.Price(f.Market) {
 			n.Taker.Index = h.Price(f.Market)
 		}
 		if f.Kind == block.Trade {

@@ -168,6 +168,9 @@ func (x *exchange) beginCharter(a *charter.Amendment) {
 	if a.Fees.Tiers != nil {
 		x.g.FeeTiers, x.g.WithdrawalFee = *a.Fees.Tiers, *a.Fees.Withdrawal
 	}
+	if a.Backstop.Account != (unit.Address{}) {
+		x.backstop = a.Backstop
+	}
 	for _, l := range a.Listings {
 		x.seen.count(true, "decree: listing")
 		x.g.Markets = append(x.g.Markets, genesis.Market(l))

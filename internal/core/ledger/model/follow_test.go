@@ -87,13 +87,16 @@ func (w *world) followFills(f *fills) {
 	if w.x.isSettling {
 		list = nil
 	}
+	offered := map[*account]bool{}
 	for _, p := range list {
 		if w.x.standing(p).due() {
+			offered[p.account] = true
 			for _, id := range w.x.liquidable(p) {
 				f.liquidate(p, id)
 			}
 		}
 	}
+	f.workOff(offered)
 	w.x.deleverage(list, f.expect)
 	if f.next < len(made.Fills) {
 		w.failf("the model does not make %+v", made.Fills[f.next])
@@ -142,7 +145,9 @@ func (f *fills) expect(fill block.Fill) {
 // it met. If it stops early, no order that is still resting may be one that it
 // should have met.
 func (f *fills) liquidate(p pool, id unit.Market) {
-	wants := func() bool { return p.positions[id].size.sign() != 0 && f.x.standing(p).shortfall().sign() > 0 }
+	wants := func() bool {
+		return p.positions[id].size.sign() != 0 && (f.x.isWorkingOff || f.x.standing(p).shortfall().sign() > 0)
+	}
 	for wants() && f.nextIs(block.Liquidation) && f.made.Fills[f.next].Taker.Account == p.address && f.made.Fills[f.next].Market == id {
 		f.settle(f.x.offer(p, &f.made.Body.Orders[f.made.Body.Matches[f.next].Maker]))
 	}

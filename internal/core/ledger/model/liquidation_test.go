@@ -58,9 +58,16 @@ func (p position) closingSide() unit.Side {
 func (x *exchange) slippage(p pool, m *market) num {
 	s := x.standing(p)
 	reach := of(m.index).mul(rate(m.MaintenanceMargin)).floor()
-	spare := s.equity.sub(x.staleValue(p)).min(x.equity(p.account).sub(x.dustLine())).max(zero)
-	reach = reach.mul(spare.div(s.maintenance).min(one)).floor()
+	reach = reach.mul(x.spare(p).div(s.maintenance).min(one)).floor()
+	if x.isWorkingOff {
+		reach = reach.min(of(m.index).mul(rate(x.backstop.Slippage)).floor())
+	}
 	return reach.min(of(m.index).mul(rate(m.Band)).floor())
+}
+
+// spare is the equity that a pool may lose by the prices of its forced fills.
+func (x *exchange) spare(p pool) num {
+	return x.standing(p).equity.sub(x.staleValue(p)).min(x.equity(p.account).sub(x.dustLine())).max(zero)
 }
 
 // toClose is how many of the held lots it takes to cover a shortfall, when each costs so much.
@@ -82,9 +89,17 @@ func (m *market) toClose(held, shortfall, cost num) num {
 
 // forceClose closes lots of a position and takes the charge, which it returns.
 func (x *exchange) forceClose(a *account, id unit.Market, lots num, price unit.Ticks) (charge num) {
+	if x.isWorkingOff {
+		return x.closeFor(a, id, lots, price, zero)
+	}
+	return x.closeFor(a, id, lots, price, x.markets[id].f)
+}
+
+// closeFor is forceClose at so much a lot.
+func (x *exchange) closeFor(a *account, id unit.Market, lots num, price unit.Ticks, perLot num) (charge num) {
 	p := a.poolOf(id)
 	x.move(a, id, signed(a.positions[id].closingSide(), lots), price)
-	charge = lots.mul(x.markets[id].f).min(x.standing(p).equity)
+	charge = lots.mul(perLot).min(x.standing(p).equity)
 	p.credit(charge.neg())
 	a.release(id)
 	return charge
@@ -106,6 +121,9 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 	}
 	cost := m.f.add(signed(side, m.value(o.Price).sub(m.v)))
 	lots := m.toClose(held.size.abs(), x.standing(p).shortfall(), cost).min(available)
+	if x.isWorkingOff {
+		lots = held.size.abs().min(available)
+	}
 	fee := m.fee(lots.lots(), o.Price, max(0, x.makerRate(m, maker.Account)))
 	after := p.copy()
 	charge := x.forceClose(after, o.Market, lots, o.Price)
@@ -118,6 +136,7 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 	}
 	return func() block.Fill {
 		x.seen.count(true, "liquidation: fill")
+		x.seen.count(x.isWorkingOff, "backstop: works a position off")
 		x.seen.count(held.isolated, "liquidation: isolated")
 		x.seen.count(lots.less(available.min(held.size.abs())), "liquidation: only a part is needed")
 		x.seen.count(charge.less(lots.mul(m.f)), "liquidation: too little is left for the fee")
@@ -159,6 +178,11 @@ func (x *exchange) deleverage(list []pool, made func(block.Fill)) {
 		s := x.standing(p)
 		return !s.due() || s.equity.sign() > 0 && p.overdue <= x.g.Rules.LiquidationGrace
 	})
+	for _, p := range list {
+		if b := x.activeBackstop(); b != nil && b != p.account && x.standing(p).due() {
+			x.takeOver(b, p, made)
+		}
+	}
 	if len(list) > 0 {
 		d.rank()
 	}
@@ -456,9 +480,10 @@ func (s *settlement) carryOut() {
 		if f.lots.mul(m.move.abs()).less(f.haircut) {
 			panic("a haircut is more than the closed lots gained")
 		}
-
+	}
+	for _, f := range s.takeOverInsured(due) {
 		side := f.taker.positions[f.market].closingSide()
-		takerFee := s.charge(f.taker.account, f.handover, share.neg())
+		takerFee := s.charge(f.taker.account, f.handover, f.insured.add(f.haircut).neg())
 		makerFee := s.charge(f.to, f.handover, f.haircut)
 		s.announce(f.taker, f.handover, side, takerFee, makerFee)
 	}

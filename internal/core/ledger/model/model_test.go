@@ -149,6 +149,7 @@ type world struct {
 	signers map[name]unit.Address // of every order sent
 
 	hasOperators bool // who send decrees
+	hasBackstops bool // whom decrees name
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -166,7 +167,7 @@ func newWorldAt(t *testing.T, seed uint64, d dice, g *genesis.Genesis) *world {
 	if seed%13 > 10 {
 		traffic.bot = walletKey
 	}
-	return &world{t, seed, x, traffic, ledger.New(g), match.New(g), map[name]unit.Address{}, false}
+	return &world{t, seed, x, traffic, ledger.New(g), match.New(g), map[name]unit.Address{}, false, false}
 }
 
 func (w *world) failf(format string, args ...any) {
@@ -190,6 +191,9 @@ func (w *world) step() {
 	reports, envelopes := w.traffic.next()
 	if w.hasOperators && w.x.decreed == nil {
 		envelopes = append(envelopes, w.traffic.decree(w.state.Charters()))
+	}
+	if w.hasBackstops && w.x.decreed == nil && (w.x.height == 0 || w.traffic.oneIn(10)) {
+		envelopes = append(envelopes, w.traffic.nameBackstop(w.state.Charters())...)
 	}
 	in := match.Input{Height: w.x.height + 1, Time: w.traffic.now, Cut: w.state.Cut(), Reports: reports, Envelopes: envelopes}
 	guards := w.guards()

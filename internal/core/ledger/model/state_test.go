@@ -40,6 +40,9 @@ type exchange struct {
 	closings     int  // how many fills of a block may close settled markets
 	closingsWait bool // this block had too few
 
+	backstop     charter.Backstop
+	isWorkingOff bool // the present liquidation is of its position
+
 	decreed *decreed
 	payouts charter.Payouts // of the charter that begins in this block
 

@@ -1,6 +1,6 @@
 # Bug 936: nobody trades while a very large bankruptcy is planned
 
-**Status: fixed** in protocol 4. The reading of the project's own record found it, where it stood as a limit.
+**Status: fixed.** The fix is in protocol 4. The reading of the project's own record found it, where it stood as a limit.
 
 **How it shows, and why.** The plan depends on every account, so a block that only works on it has no trades. That begins at 65,537 fills. It is what [bug 445](bug-445-mass-bankruptcy-stops-trading.md) left.
 

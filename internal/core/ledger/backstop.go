@@ -1,0 +1,136 @@
+package ledger
+
+// The backstop is an account that a decree has named, and that has agreed to it. It takes over the positions that would otherwise
+// be deleveraged, and then sells them to the book. So it lends the book time, which is all that a crash is short of.
+//
+// It never pays a deficit. Anyone can arrange a bankruptcy, and would collect that from its depositors.
+// So the most that can be pushed onto it is a position, up to its cap, at a price no worse than the index.
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+type backstop struct {
+	*Trader
+	terms *genesis.Backstop
+}
+
+// backstop reports false if there is none, or its account has not agreed.
+func (d *Draft) backstop() (b backstop, isActive bool) {
+	if b.terms = d.genesis.Backstop; b.terms != nil {
+		b.Trader = d.Trader(b.terms.Account)
+	}
+	return b, b.Trader != nil && b.MayTrade(genesis.BackstopKey)
+}
+
+// roomFor is how many of the lots that another closes on some side the backstop may take. It always takes those that reduce
+// its own position. Any beyond those must leave it within its cap, and within the share of its equity that may be margin.
+func (b backstop) roomFor(s *stake, closing unit.Side, lots unit.Lots) unit.Lots {
+	if s.position.Isolated {
+		return 0
+	}
+	held := -closing.Signed(s.position.Size) // negative if the lots would reduce it
+	if lots <= -held {
+		return lots
+	}
+	reducing := max(-held, 0)
+	if b.vault != nil && b.checkVault(wide.Zero, false) != refusal.None {
+		return reducing
+	}
+	mark := &s.market.mark
+	marginLeft := wide.Floor(b.cross.Equity, wide.Of(b.terms.MarginShare), margin.Million).Sub(s.rest.cross.Initial)
+	canMargin := func(taken unit.Lots) bool {
+		after := margin.Position{Leverage: s.position.Leverage, Size: -closing.Signed(held + taken)}
+		return !marginLeft.Less(after.Health(mark).Initial)
+	}
+	most := min(lots, unit.Lots(b.terms.CapIn(s.position.Market)/mark.Value)-held)
+	switch {
+	case most <= reducing || !canMargin(reducing+1):
+		return reducing
+	case canMargin(most):
+		return most
+	}
+	return reducing + unit.Lots(sort.Search(int(most-reducing), func(i int) bool { return !canMargin(reducing + unit.Lots(i) + 1) }))
+}
+
+// takeOver gives the backstop what it has room for of the lots that a due pool must close.
+func (b backstop) takeOver(p pool, position *margin.Position, lots unit.Lots) {
+	d, side := b.draft, position.ClosingSide()
+	maker := b.stake(position.Market)
+	if lots = b.roomFor(&maker, side, lots); lots == 0 {
+		return
+	}
+	taker := p.trader.stake(position.Market)
+	m := taker.market
+	charge := wide.Product(lots, d.liquidationFee(m))
+
+	// Its part of the fee is paid as a better price. To clients a negative fee in such a fill would be a haircut.
+	tickOfAll := wide.Product(lots, m.spec.StepValue())
+	earned := wide.Floor(wide.Min(charge, taker.spareEquity()), wide.Of(b.terms.FeeShare), margin.Million)
+	discount := min(unit.Ticks(wide.Floor(earned, wide.Of[int64](1), tickOfAll).Int64()), m.band, m.maxPrice-m.index)
+	price := m.index + unit.Ticks(side.Signed(unit.Lots(discount)))
+
+	fee := taker.close(lots, price, charge.Sub(tickOfAll.Mul(int64(discount))))
+	maker.trade(-side.Signed(lots), price)
+	taker.store()
+	maker.store()
+	d.collectCharge(m, fee)
+	d.recordDeleveraging(position.Market, side, lots, price,
+		block.Party{Account: p.address, Fee: fee.Micros()}, block.Party{Account: b.address})
+}
+
+// takeOverInsured makes, with the backstop as their maker, those of a plan's fills that haircut nobody and that it has room for.
+// It returns the others. Their planned makers keep their lots, on which nothing else in the plan depends.
+func (d *Draft) takeOverInsured(due []*handover, advances *poolAdvances) (others []*handover) {
+	b, isActive := d.backstop()
+	isParty := func(h *handover) bool { return h.taker == b.address || h.maker == b.address }
+	if !isActive || d.settling() || slices.ContainsFunc(due, isParty) {
+		return due
+	}
+	others = make([]*handover, 0, len(due))
+	for _, h := range due {
+		if h.haircut != wide.Zero || !b.takeOverPlanned(h, advances) {
+			others = append(others, h)
+		}
+	}
+	return others
+}
+
+// takeOverPlanned reports false unless the backstop has room for all of h.
+func (b backstop) takeOverPlanned(h *handover, advances *poolAdvances) bool {
+	d := b.draft
+	taker := handoverSide{handover: h, trader: d.Trader(h.taker)}
+	held := taker.trader.account.position(h.market)
+	maker, side := b.stake(h.market), held.ClosingSide()
+	if b.roomFor(&maker, side, h.lots) < h.lots {
+		return false
+	}
+	closed := taker.closeAndCharge(advances)
+	maker.trade(-side.Signed(h.lots), maker.market.index)
+	closed.store()
+	maker.store()
+	d.recordDeleveraging(h.market, side, h.lots, maker.market.index, block.Party{Account: h.taker, Fee: taker.fee}, block.Party{Account: b.address})
+	return true
+}
+
+// workOff offers the backstop's positions to the book, in the room that the block's other liquidations have left.
+func (d *Draft) workOff(sweep func(*Liquidation), end int) {
+	b, isActive := d.backstop()
+	if !isActive || b.wasOffered { // A voter could not tell apart two offers of one position.
+		return
+	}
+	for _, position := range (pool{poolID{address: b.address}, b.Trader}).liquidable() {
+		l := &Liquidation{Account: b.address, Market: position.Market, Side: position.ClosingSide(), trader: b.Trader, end: end, worksOff: b.terms}
+		if l.setLimit(); l.Wants() {
+			sweep(l)
+		}
+	}
+}
