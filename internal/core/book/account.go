@@ -1,8 +1,6 @@
 package book
 
 import (
-	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 
@@ -26,30 +24,23 @@ type Account struct {
 	isInUse    bool
 	totals     marketTotals
 
-	ids       idList
-	orders    *store
-	prefix    prefix
-	hasPrefix bool
+	ids                      idList
+	names                    *names  // nil until it has any
+	markKinds, deadlineKinds kindSet // which spare most searches among the book's notes
+	latest                   unit.ID // or zero: a mark in the scope Latest that is yet to be stored. See setMark.
+	orders                   *store
+	prefix                   prefix
+	hasPrefix                bool
 
-	extraPlaces int32                 // see Places
-	sources     map[unit.Hash]source  // of the open orders with Bulk
-	names       *btree.BTreeG[naming] // of those that have a client ID
-	ties        *btree.BTreeG[tie]    // of those that are tied to a position or a bracket
+	extraPlaces int32                // see Places
+	sources     map[unit.Hash]source // of the open orders with Bulk
+	ties        *btree.BTreeG[tie]   // of those that are tied to a position or a bracket
 }
 
 // An accountIndex is an account's place in its section, times shard.Count, plus its shard.
 type accountIndex uint32
 
 func (i accountIndex) shard() int { return int(i % shard.Count) }
-
-type naming struct {
-	name unit.ClientID
-	id   unit.ID
-}
-
-func (x naming) less(y naming) bool {
-	return cmp.Or(bytes.Compare(x.name[:], y.name[:]), cmp.Compare(x.id, y.id)) < 0
-}
 
 // Address names the account.
 func (a *Account) Address() unit.Address { return a.address }
@@ -106,31 +97,6 @@ type Listing struct {
 	Market unit.Market
 }
 
-// FirstNamed returns the open order with that client ID and the lowest ID, if
-// that is below limit.
-func (a *Account) FirstNamed(name unit.ClientID, limit unit.ID) (h Handle) {
-	if a.names != nil {
-		a.names.Ascend(naming{name: name}, func(n naming) bool {
-			if n.name == name && n.id < limit {
-				h = a.Find(n.id)
-			}
-			return false
-		})
-	}
-	return h
-}
-
-// AllNamed yields the open orders with a client ID and an ID below limit, by ID. The book must not change meanwhile.
-func (a *Account) AllNamed(name unit.ClientID, limit unit.ID) iter.Seq[Handle] {
-	return func(yield func(Handle) bool) {
-		if a.names != nil {
-			a.names.Ascend(naming{name: name}, func(n naming) bool {
-				return n.name == name && n.id < limit && yield(a.Find(n.id))
-			})
-		}
-	}
-}
-
 // attach lists an order as open in its account.
 func (b *Book) attach(a *Account, r ref) {
 	rec := b.orders.at(r)
@@ -147,10 +113,7 @@ func (b *Book) attach(a *Account, r ref) {
 		b.tie(a, r)
 	}
 	if rec.labels.named() {
-		if a.names == nil {
-			a.names = btree.NewBTreeGOptions(naming.less, btree.Options{NoLocks: true})
-		}
-		a.names.Set(naming{b.ClientID(Handle(r)), rec.ID})
+		b.addName(a, b.ClientID(Handle(r)), rec.ID)
 	}
 }
 
@@ -168,7 +131,7 @@ func (b *Book) detach(a *Account, r ref) {
 		b.untie(a, r)
 	}
 	if rec.labels.named() {
-		a.names.Delete(naming{b.ClientID(Handle(r)), rec.ID})
+		b.removeName(a, b.ClientID(Handle(r)), rec.ID)
 	}
 }
 
@@ -214,6 +177,21 @@ func (b *Book) Forget(horizon unit.ID) {
 // Horizon is the lowest ID of which the book knows, for every account, whether it was used. See also HorizonOf.
 func (b *Book) Horizon() unit.ID { return b.horizon }
 
+// heads yields the head as it is, and each to which an undo could take it.
+func (b *Book) heads(yield func(*head) bool) {
+	_ = yield(&b.head) && yield(&b.committed) && (b.lower == nil || yield(&b.lower.head))
+}
+
+// safeHorizon is an ID below which the account's history may be let go, whether or not the outstanding changes stand.
+// They may have lowered its horizon, by a hold.
+func (b *Book) safeHorizon(account unit.Address) unit.ID {
+	horizon := b.horizon
+	for h := range b.heads {
+		horizon = min(horizon, h.horizonOf(account))
+	}
+	return horizon
+}
+
 // Used reports whether the account has used id, or may have.
 func (b *Book) Used(a *Account, id unit.ID) bool {
 	return b.isForgotten(a.address, id) || a.ids.seek(id)
@@ -236,7 +214,7 @@ func (b *Book) UsedBetween(a *Account, first, last unit.ID) int {
 // Use records an ID that is not yet Used.
 func (b *Book) Use(a *Account, id unit.ID) {
 	if a.ids.len >= a.ids.compactAt {
-		a.ids.compact(b.committed.horizonOf(a.address))
+		a.ids.compact(b.safeHorizon(a.address))
 	}
 	a.ids.set(entry{id: id})
 	b.remember(a, mix(a.hash, uint64(id)))
@@ -288,6 +266,10 @@ func (b *Book) Account(address unit.Address) *Account {
 	}
 	a := b.owner(i)
 	*a = Account{address: address, hash: mixAddress(address), index: i, isInUse: true, orders: &b.orders}
+	for h := range b.heads {
+		a.markKinds |= h.marks.kindsOf(address)
+		a.deadlineKinds |= h.deadlines.kindsOf(address)
+	}
 	t.byAddress[address] = i
 	t.made++
 	return a
@@ -299,19 +281,40 @@ const tidyPerCommit = 256 / shard.Count
 
 // tidy gives back the memory of accounts that have gone quiet. Nothing that a
 // caller can observe depends on how far it has got.
-func (t *accounts) tidy(committed *head, committedChanges uint64) {
-	for range min(t.slots, tidyPerCommit+2*t.made) {
-		t.cursor = (t.cursor + 1) % t.slots
-		a := t.at(t.cursor)
-		switch {
-		case !a.isInUse || a.lastChange > committedChanges || !committed.isForgotten(a.address, a.ids.last):
+func (b *Book) tidy(s *section) {
+	for range min(s.slots, tidyPerCommit+2*s.made) {
+		s.cursor = (s.cursor + 1) % s.slots
+		a := s.at(s.cursor)
+		if !a.isInUse || a.lastChange > s.base || a.lastHeard() >= b.committed.horizon {
+			continue
+		}
+		switch horizon := b.safeHorizon(a.address); {
+		case a.lastHeard() >= horizon:
 		case a.open == 0:
-			delete(t.byAddress, a.address)
-			t.vacant = append(t.vacant, a.index)
+			delete(s.byAddress, a.address)
+			s.vacant = append(s.vacant, a.index)
 			*a = Account{}
-		case a.ids.len > 2*int(a.open):
-			a.ids.compact(committed.horizonOf(a.address))
+		default:
+			a.shrinkToFit(horizon)
 		}
 	}
-	t.made = 0
+	s.made = 0
+}
+
+// lastHeard is an ID above which the account has used none, and has marked no client ID.
+func (a *Account) lastHeard() unit.ID {
+	if a.names == nil {
+		return a.ids.last
+	}
+	return max(a.ids.last, a.names.lastMark)
+}
+
+// shrinkToFit lets go of what is below a horizon, if that is most of what the account has.
+func (a *Account) shrinkToFit(horizon unit.ID) {
+	if a.ids.len > 2*int(a.open) {
+		a.ids.compact(horizon)
+	}
+	if a.names != nil && a.names.len > 2*int(a.open) {
+		a.names.rebuild(horizon)
+	}
 }

@@ -38,6 +38,7 @@ type capturedAccount struct {
 	address unit.Address
 	prefix  prefix
 	ids     []idRun
+	names   nameSlots
 }
 
 // Checkpoint captures the committed book, after undoing any outstanding changes.
@@ -47,7 +48,7 @@ func (b *Book) Checkpoint() *Checkpoint {
 	c := b.view()
 	const accountsPerHelper = 256 // of one section
 	b.crewOf(b.sections[0].slots/accountsPerHelper).Each(shard.Count, func(i int) {
-		c.accounts[i] = b.sections[i].capture((*idList).lend)
+		c.accounts[i] = b.sections[i].capture(true)
 	})
 	b.captures = append(b.captures, c)
 	return c
@@ -61,13 +62,20 @@ func (b *Book) view() *Checkpoint {
 	}
 }
 
-// capture lists the accounts, each with what copyOf makes of its IDs.
-func (t *accounts) capture(copyOf func(*idList) []idRun) []capturedAccount {
+// capture lists the accounts. Unless they lend their IDs and names, the list is good only until the book changes.
+func (t *accounts) capture(lends bool) []capturedAccount {
 	captured := make([]capturedAccount, 0, t.slots)
 	for i := range t.slots {
-		if a := t.at(i); a.isInUse {
-			captured = append(captured, capturedAccount{a.address, a.prefix, copyOf(&a.ids)})
+		a := t.at(i)
+		if !a.isInUse {
+			continue
 		}
+		c := capturedAccount{address: a.address, prefix: a.prefix, ids: a.ids.runs}
+		a.ids.isLent = a.ids.isLent || lends
+		if a.names != nil {
+			c.names, a.names.isLent = a.names.slots, a.names.isLent || lends
+		}
+		captured = append(captured, c)
 	}
 	return captured
 }
@@ -165,10 +173,41 @@ func (c *Checkpoint) writeAccounts(out *frameWriter, accounts []capturedAccount,
 	}
 }
 
+// marksOf yields a shard's marks in order: those of its timetable, and among them those of its accounts' names.
+// The accounts must have been sorted.
+func (c *Checkpoint) marksOf(shard int) iter.Seq[note] {
+	return func(yield func(note) bool) {
+		accounts := c.accounts[shard]
+		var named []note
+		yieldNamed := func(isDue func(note) bool) bool {
+			for {
+				for ; len(named) == 0 && len(accounts) > 0; accounts = accounts[1:] {
+					if a := &accounts[0]; a.names != nil {
+						named = a.names.marks(a.address, c.head.horizonOf(a.address))
+					}
+				}
+				if len(named) == 0 || !isDue(named[0]) {
+					return true
+				}
+				if !yield(named[0]) {
+					return false
+				}
+				named = named[1:]
+			}
+		}
+		for n := range c.head.marks[shard].bySubject.Scan {
+			if !yieldNamed(func(m note) bool { return m.subjectLess(n) }) || !yield(n) {
+				return
+			}
+		}
+		yieldNamed(func(note) bool { return true })
+	}
+}
+
 // writeNotes writes all that follows the accounts.
 func (c *Checkpoint) writeNotes(out *frameWriter) {
-	for _, marks := range c.head.marks {
-		out.notes(markFrame, marks.bySubject.Scan)
+	for i := range c.head.marks {
+		out.notes(markFrame, c.marksOf(i))
 	}
 	for _, deadlines := range c.head.deadlines {
 		out.notes(deadlineFrame, deadlines.bySubject.Scan)

@@ -14,7 +14,7 @@ import (
 func (b *Book) SizeAt(market unit.Market, side unit.Side, price unit.Ticks) unit.Lots {
 	b.LinkPostponed()
 	if d := b.findLadder(market, LadderOf(side)); d != nil {
-		if l := d.levels.find(uint64(d.kind.rank(price))); l != nil {
+		if l := d.levels.find(d.kind.rank(price).key()); l != nil {
 			return l.size
 		}
 	}
@@ -40,7 +40,7 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 		}
 		var l level
 		if r == next {
-			l, next = *d.levels.find(uint64(r)), d.ranks.next(r+1)
+			l, next = *d.levels.find(r.key()), d.ranks.next(r+1)
 		}
 		if len(moves) > 0 && r == moves[0].rank {
 			l.size, l.orders = moves[0].before, l.orders-moves[0].ordersAdded

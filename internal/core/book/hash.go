@@ -19,8 +19,8 @@ func (b *Book) Hash(crew shard.Crew) unit.Hash {
 	crew.Each(shard.Count, func(i int) {
 		b.closeEntries(&b.sections[i])
 		part := &Checkpoint{head: whole.head, orders: whole.orders, evidence: whole.evidence} // with a lock of its own
-		accounts := b.sections[i].capture(func(l *idList) []idRun { return l.runs })
-		ofShards[i] = hashFrames(func(out *frameWriter) { part.writeAccounts(out, accounts, 0) })
+		whole.accounts[i] = b.sections[i].capture(false)
+		ofShards[i] = hashFrames(func(out *frameWriter) { part.writeAccounts(out, whole.accounts[i], 0) })
 	})
 	return hashFrames(func(out *frameWriter) {
 		whole.writeHead(out)

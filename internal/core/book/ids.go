@@ -255,12 +255,6 @@ func (l *idList) compact(horizon unit.ID) {
 	l.runs, l.compactAt = packed, l.len+l.len/4+8
 }
 
-// lend returns the runs, which will stay as they are.
-func (l *idList) lend() []idRun {
-	l.isLent = true
-	return l.runs
-}
-
 // own makes the list of runs safe to write.
 func (l *idList) own() {
 	if l.isLent {

@@ -42,7 +42,7 @@ func TestIDListAgreesWithAMap(t *testing.T) {
 		if from := len(entries) / 3; list.len != len(entries) || list.countFrom(entries[from].id) != len(entries)-from {
 			t.Fatalf("step %d: the counts are wrong", step)
 		}
-		lent, lentEntries = idList{runs: list.lend()}, entries
+		lent, lentEntries, list.isLent = list, entries, true
 	}
 	if len(list.runs) < 5 {
 		t.Errorf("only %d runs were tested", len(list.runs))

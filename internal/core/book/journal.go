@@ -12,11 +12,12 @@ import (
 // A journal records what has changed in a section since the last commit. A removed order
 // keeps its record and its place until then, so an undo has only to link it in again.
 type journal struct {
-	base       uint64 // changes[i] has the number base+i+1, among the section's changes that were not undone
-	changes    []change
-	uses       []use
-	ended      []garbage // the orders that the changes have removed
-	inBrackets []ref     // the changes' orders that are in brackets
+	base        uint64 // changes[i] has the number base+i+1, among the section's changes that were not undone
+	changes     []change
+	uses        []use
+	ended       []garbage // the orders that the changes have removed
+	markedNames []markedName
+	inBrackets  []ref // the changes' orders that are in brackets
 
 	held []garbage // of committed changes, and yet to be freed
 }
@@ -90,7 +91,7 @@ type boundary struct {
 	sections [shard.Count]sectionLengths
 }
 
-type sectionLengths struct{ changes, uses, ended, inBrackets int }
+type sectionLengths struct{ changes, uses, ended, markedNames, inBrackets int }
 
 // boundary is the place after all changes so far.
 func (b *Book) boundary() *boundary {
@@ -104,7 +105,7 @@ func (b *Book) boundary() *boundary {
 func (b *Book) sectionLengths() (lengths [shard.Count]sectionLengths) {
 	for i := range b.sections {
 		s := &b.sections[i]
-		lengths[i] = sectionLengths{len(s.changes), len(s.uses), len(s.ended), len(s.inBrackets)}
+		lengths[i] = sectionLengths{len(s.changes), len(s.uses), len(s.ended), len(s.markedNames), len(s.inBrackets)}
 	}
 	return lengths
 }
@@ -164,9 +165,10 @@ func (b *Book) commitSection(s *section, end sectionLengths) {
 	s.changes = dropFront(s.changes, end.changes)
 	s.uses = dropFront(s.uses, end.uses)
 	s.ended = dropFront(s.ended, end.ended)
+	s.markedNames = dropFront(s.markedNames, end.markedNames)
 	s.inBrackets = dropFront(s.inBrackets, end.inBrackets)
 	s.base += uint64(end.changes)
-	s.tidy(&b.committed, s.base)
+	b.tidy(s)
 }
 
 func (b *Book) freeSomeHeld(s *section) {

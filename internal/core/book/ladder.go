@@ -68,8 +68,8 @@ type ladder struct {
 	market unit.Market
 	kind   Ladder
 
-	levels table[level] // by rank
-	ranks  rankSet      // of the levels
+	levels table[[1]uint64, level] // by rank
+	ranks  rankSet                 // of the levels
 
 	changes []ladderChange // since the last commit, oldest first
 	lower   int            // how many of them the first speculation made, if there is a second
@@ -168,7 +168,7 @@ func (b *Book) revert(d *ladder, s *shift) {
 
 // levelAt returns a level, making it if need be. The caller must leave an order in it, or drop it.
 func (d *ladder) levelAt(r rank) *level {
-	l := d.levels.insert(uint64(r))
+	l := d.levels.insert(r.key())
 	if l.head == 0 {
 		d.ranks.add(r)
 		d.lowest = min(d.lowest, r)
@@ -177,7 +177,7 @@ func (d *ladder) levelAt(r rank) *level {
 }
 
 func (d *ladder) dropLevel(r rank) {
-	d.levels.delete(uint64(r))
+	d.levels.delete(r.key())
 	d.ranks.remove(r)
 	if r == d.lowest {
 		d.lowest = d.ranks.next(r)
@@ -241,7 +241,7 @@ func (b *Book) First(market unit.Market, kind Ladder) Handle {
 	if d.bestPostponed < d.lowest {
 		return Handle(d.firstPostponed)
 	}
-	return Handle(d.levels.find(uint64(d.lowest)).head)
+	return Handle(d.levels.find(d.lowest.key()).head)
 }
 
 // Orders yields a ladder's orders in priority. The book must not change meanwhile. A walk that goes far reads ahead.
@@ -257,7 +257,7 @@ func (b *Book) Orders(market unit.Market, kind Ladder) iter.Seq[Handle] {
 			if passed++; passed > fetched {
 				fetched += b.prefetchLevels(d, r, fetched)
 			}
-			for o := d.levels.find(uint64(r)).head; o != 0; o = b.orders.place(o).next {
+			for o := d.levels.find(r.key()).head; o != 0; o = b.orders.place(o).next {
 				if !yield(Handle(o)) {
 					return
 				}

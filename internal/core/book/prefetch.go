@@ -100,6 +100,32 @@ func (b *Book) PrefetchAccounts(addresses []unit.Address) {
 	}
 }
 
+// PrefetchNames prepares for PrefetchName.
+func (a *Account) PrefetchNames() { prefetch.Line(a.names) }
+
+// PrefetchName prepares for finding a client ID, and for listing an order under it.
+func (a *Account) PrefetchName(name unit.ClientID) {
+	if a.names != nil && name != (unit.ClientID{}) {
+		a.names.prefetch(keyOf(name))
+	}
+}
+
+// HintByName is for the first order with a client ID, if there is one.
+func (a *Account) HintByName(name unit.ClientID) Hint {
+	return Hint{Account: a, ID: a.names.get(name).order}
+}
+
+// PrefetchClientID prepares for reading that of the hint's order, after PrefetchOrder.
+func (b *Book) PrefetchClientID(h *Hint) {
+	h.Use()
+	if order := h.Account.Find(h.ID); order != 0 {
+		prefetch.Line(&b.sectionOf(h.Account.index).view.from(b.orders.at(ref(order)).own)[0])
+	}
+}
+
+// HasNames is false for an account that has never used a client ID.
+func (a *Account) HasNames() bool { return a.names != nil }
+
 // PrefetchRuns prepares for about so many searches among the account's IDs.
 func (a *Account) PrefetchRuns(searches int) { prefetch.Slice(lastOf(a.ids.runs, 2+4*searches)) }
 
@@ -137,7 +163,7 @@ func (b *Book) PrefetchOrder(h Handle) { b.prefetchRecord(ref(h)) }
 // PrefetchFirst prepares for calling First.
 func (b *Book) PrefetchFirst(market unit.Market, kind Ladder) {
 	if d := b.findLadder(market, kind); d != nil {
-		d.levels.prefetch(uint64(d.lowest))
+		d.levels.prefetch(d.lowest.key())
 		b.prefetchRecord(d.firstPostponed)
 	}
 }
@@ -174,7 +200,7 @@ func (b *Book) prefetchEdits(first, second []edit) {
 
 func (b *Book) prefetchShift(s *shift) {
 	d := b.ladders[s.ladder]
-	d.levels.prefetch(uint64(s.rank))
+	d.levels.prefetch(s.rank.key())
 	prefetch.Line(d.ranks.words.first(wordKey(0, uint64(s.rank))))
 	prefetch.Line(b.orders.place(s.order))
 }
@@ -182,7 +208,7 @@ func (b *Book) prefetchShift(s *shift) {
 func (b *Book) prefetchNeighbours(s *shift) {
 	switch s.kind {
 	case added:
-		if l := b.ladders[s.ladder].levels.find(uint64(s.rank)); l != nil {
+		if l := b.ladders[s.ladder].levels.find(s.rank.key()); l != nil {
 			prefetch.Line(b.orders.place(l.tail))
 		}
 	case removed:
@@ -197,11 +223,11 @@ func (b *Book) prefetchLevels(d *ladder, first rank, levels int) int {
 	var room [maxLevelsAhead]rank
 	ranks := room[:0]
 	for r := first; r != noRank && len(ranks) < min(levels, len(room)); r = d.ranks.next(r + 1) {
-		d.levels.prefetch(uint64(r))
+		d.levels.prefetch(r.key())
 		ranks = append(ranks, r)
 	}
 	for _, r := range ranks {
-		head := d.levels.find(uint64(r)).head
+		head := d.levels.find(r.key()).head
 		b.prefetchRecord(head)
 		prefetch.Line(b.orders.place(head))
 	}
@@ -282,6 +308,6 @@ func (b *Book) PlanRemoval(plan *prefetch.Plan, h Handle) {
 	rec := b.orders.at(ref(h))
 	prefetch.Add(plan, b.orders.place(ref(h)))
 	if d := b.findLadder(rec.Market, rec.Ladder); d != nil {
-		prefetch.AddSlice(plan, d.levels.near(uint64(rec.Ladder.rank(rec.Price))))
+		prefetch.AddSlice(plan, d.levels.near(rec.Ladder.rank(rec.Price).key()))
 	}
 }

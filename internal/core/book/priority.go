@@ -79,7 +79,7 @@ func (b *Book) walkAfter(d *ladder, previous []Queued, visit func(ref) bool) {
 		from = d.kind.rank(previous[len(previous)-1].Price)
 	}
 	for at := d.ranks.next(from); at != noRank; at = d.ranks.next(at + 1) {
-		r := d.levels.find(uint64(at)).head
+		r := d.levels.find(at.key()).head
 		if at == from {
 			r = cmp.Or(b.lastSurvivor(previous), r) // one price may have a million orders
 		}

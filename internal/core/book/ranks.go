@@ -11,11 +11,13 @@ type rank uint64
 // noRank is beyond all others.
 const noRank rank = math.MaxUint64
 
+func (r rank) key() [1]uint64 { return [1]uint64{uint64(r)} }
+
 // A rankSet keeps ranks in order, as a tree of bitmaps. A word at depth 0 has a bit for each of 64 neighbouring ranks,
 // and a word at any greater depth has one for each of 64 words of the depth before. Only words with a bit set are stored.
 //
 // Quotes crowd into neighbouring prices, so nearly every change and every search ends at depth 0.
-type rankSet struct{ words table[uint64] }
+type rankSet struct{ words table[[1]uint64, uint64] }
 
 const (
 	wordBits = 6  // a word has 1<<wordBits bits
@@ -23,7 +25,7 @@ const (
 )
 
 // wordKey names the word that has the bit with that number, among all those of its depth.
-func wordKey(depth int, bit uint64) uint64 { return bit>>wordBits<<4 | uint64(depth+1) }
+func wordKey(depth int, bit uint64) [1]uint64 { return [1]uint64{bit>>wordBits<<4 | uint64(depth+1)} }
 
 func maskOf(bit uint64) uint64 { return 1 << (bit % (1 << wordBits)) }
 

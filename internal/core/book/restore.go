@@ -94,13 +94,27 @@ func (s *restorer) apply(f *frame) {
 	case orderFrame:
 		s.storeOrder(f)
 	case markFrame:
-		s.book.marks.set(f.note)
+		s.book.restoreMark(f.note)
 	case memoFrame:
 		s.book.memos.set(f.note)
 	case deadlineFrame:
 		s.book.deadlines.set(f.note)
+		if a := s.book.find(f.note.account); a != nil {
+			a.deadlineKinds.add(f.note.scope)
+		}
 	case deferredFrame:
 		s.book.setDeferred(f.note)
+	}
+}
+
+func (b *Book) restoreMark(n note) {
+	if n.scope.isInNames() {
+		b.swapNameMark(b.Account(n.account), n.scope.name, n.id)
+		return
+	}
+	b.marks.set(n)
+	if a := b.find(n.account); a != nil {
+		a.markKinds.add(n.scope)
 	}
 }
 

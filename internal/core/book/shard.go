@@ -21,6 +21,7 @@ type section struct {
 	sums      sums
 	edits     [rackCount][]edit
 	editCount int
+	marking   []*Account // those whose latest is yet to be stored
 
 	_ shard.Padding
 }
@@ -66,6 +67,7 @@ func (b *Book) byShard(crew shard.Crew, work func(shard int)) {
 	crew.Each(shard.Count, func(i int) {
 		b.closeEntries(&b.sections[i])
 		work(i)
+		b.storeLatest(&b.sections[i])
 	})
 	b.sharded = false
 	edits := 0

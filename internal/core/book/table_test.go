@@ -10,10 +10,10 @@ import (
 )
 
 func TestTableAgreesWithAMapAndShrinks(t *testing.T) {
-	var got table[int]
-	want, random := map[uint64]int{}, rand.New(rand.NewPCG(1, 2))
+	var got table[[1]uint64, int]
+	want, random := map[[1]uint64]int{}, rand.New(rand.NewPCG(1, 2))
 	for step := range 60_000 {
-		key := 1 + random.Uint64N(3000)
+		key := [1]uint64{1 + random.Uint64N(3000)}
 		value, isThere := want[key]
 		if found := got.find(key); (found != nil) != isThere || isThere && *found != value {
 			t.Fatalf("step %d: key %d has %v", step, key, found)
@@ -26,7 +26,7 @@ func TestTableAgreesWithAMapAndShrinks(t *testing.T) {
 			delete(want, key)
 		}
 	}
-	if got.len != len(want) || len(got.slots) > 8*len(want)+2*leastSlots {
+	if got.len != len(want) || len(got.slots) > 8*len(want)+32 {
 		t.Errorf("%d keys count as %d, in %d slots", len(want), got.len, len(got.slots))
 	}
 }

@@ -64,6 +64,10 @@ func (b *Book) undoSection(s *section, to sectionLengths) {
 	for _, u := range slices.Backward(s.uses[to.uses:]) {
 		b.owner(u.account).ids.delete(u.id)
 	}
+	for _, m := range slices.Backward(s.markedNames[to.markedNames:]) {
+		b.swapNameMark(b.owner(m.account), m.name, m.before)
+	}
+	s.markedNames = s.markedNames[:to.markedNames]
 	s.changes = s.changes[:to.changes]
 	s.uses = s.uses[:to.uses]
 	s.inBrackets = s.inBrackets[:to.inBrackets]

@@ -34,7 +34,7 @@ func (r *canceller) cancelFor(d *desk, first int, letters []letter) {
 	d.letters, d.arrivals = letters, nil
 	areAllWhole := true
 	for i := range letters {
-		d.readAhead(first + i)
+		r.readAhead(d, first+i)
 		t := letters[i].sender()
 		if t == nil {
 			areAllWhole = false

@@ -42,7 +42,7 @@ type span struct{ first, end int }
 // readInbox carries out a desk's cancels, account by account. It checks each account's placements straight after,
 // while its envelopes are still in the cache. One that may have dead orders must wait until the block has chosen which to sweep.
 func (r *prechecker) readInbox(d *desk) {
-	d.beginReading()
+	r.beginReading(d)
 	for first := 0; first < len(d.inbox); {
 		t := d.inbox[first].owner
 		letters := d.inbox[first:][:leadingRun(d.inbox[first:], func(l *letter) bool { return l.owner == t })]

@@ -35,26 +35,26 @@ func prefetchRouting(envelopes []*envelope.Envelope) {
 // fetched. A stage takes lettersAhead at a time: hints that come close together also overlap their misses in the page tables.
 const (
 	lettersAhead = 16
-	stages       = 5
+	stages       = 7
 )
 
 // beginReading prepares for the first letters of the inbox.
-func (d *desk) beginReading() {
+func (r *frame) beginReading(d *desk) {
 	for i := -stages * lettersAhead; i < 0; i += lettersAhead {
-		d.advanceStages(i)
+		r.advanceStages(d, i)
 	}
 }
 
 // readAhead is called before the i-th letter of the inbox is read.
-func (d *desk) readAhead(i int) {
+func (r *frame) readAhead(d *desk, i int) {
 	if i%lettersAhead == 0 {
-		d.advanceStages(i)
+		r.advanceStages(d, i)
 	}
 	d.nextHints = d.hintsOf(i)
 }
 
 // advanceStages brings the letters that follow the first-th a stage nearer. The last stage is for those that are about to be read.
-func (d *desk) advanceStages(first int) {
+func (r *frame) advanceStages(d *desk, first int) {
 	stage := func(n int) (from, to int) {
 		return max(first+(stages-1-n)*lettersAhead, 0), min(first+(stages-n)*lettersAhead, len(d.inbox))
 	}
@@ -75,16 +75,24 @@ func (d *desk) advanceStages(first int) {
 		if prefetch.Slice(l.Actions); d.isFirstOfOwner(i) {
 			rest := d.inbox[i:min(i+2*lettersAhead, len(d.inbox))]
 			l.owner.PrefetchRuns(leadingRun(rest, func(next *letter) bool { return next.owner == l.owner }))
+			l.owner.PrefetchNames()
 			l.owner.funds.PrefetchAccount()
 		}
 	}
 	for i, end := stage(3); i < end; i++ {
+		if l := &d.inbox[i]; l.hasNames() {
+			for j := range l.Actions {
+				l.owner.PrefetchName(l.Actions[j].Order.ClientID)
+			}
+		}
+	}
+	for i, end := stage(4); i < end; i++ {
 		if d.isFirstOfOwner(i) {
 			d.inbox[i].owner.PrefetchLastIDs()
 		}
 		d.listHints(&d.inbox[i])
 	}
-	for i, end := stage(4); i < end; i++ {
+	for i, end := stage(5); i < end; i++ {
 		hints := d.hintsOf(i)
 		for j := range hints {
 			if market, isOpen := hints[j].PrefetchOrder(); isOpen {
@@ -92,7 +100,14 @@ func (d *desk) advanceStages(first int) {
 			}
 		}
 	}
+	for i, end := stage(6); i < end; i++ {
+		for j := 0; d.inbox[i].hasNames() && j < len(d.hintsOf(i)); j++ {
+			r.book.PrefetchClientID(&d.hintsOf(i)[j])
+		}
+	}
 }
+
+func (l *letter) hasNames() bool { return l.owner != nil && l.owner.HasNames() }
 
 func (d *desk) isFirstOfOwner(i int) bool {
 	return d.inbox[i].owner != nil && (i == 0 || d.inbox[i-1].owner != d.inbox[i].owner)
@@ -105,14 +120,16 @@ func (t *trader) prefetchPosition(market unit.Market) {
 	}
 }
 
-// listHints makes a hint for each order that a letter cancels by ID, and prepares for its placements.
+// listHints makes a hint for each order that a letter cancels, and prepares for its placements.
 func (d *desk) listHints(l *letter) {
 	places := false
 	for i := 0; l.owner != nil && i < len(l.Actions); i++ {
 		a := &l.Actions[i]
-		if a.Kind == envelope.Cancel || a.Order.Replaces != 0 {
-			d.cancelHints = append(d.cancelHints, book.Hint{Account: l.owner.Account, ID: a.Target + a.Order.Replaces})
-			d.cancelHints[len(d.cancelHints)-1].PrefetchEntry()
+		switch {
+		case a.Kind == envelope.Cancel || a.Order.Replaces != 0:
+			d.addHint(book.Hint{Account: l.owner.Account, ID: a.Target + a.Order.Replaces})
+		case a.Kind == envelope.CancelByClientID:
+			d.addHint(l.owner.HintByName(a.Order.ClientID))
 		}
 		if a.Kind == envelope.Place {
 			places = true
@@ -126,6 +143,11 @@ func (d *desk) listHints(l *letter) {
 	l.hints = uint32(len(d.cancelHints))
 }
 
+func (d *desk) addHint(h book.Hint) {
+	h.PrefetchEntry()
+	d.cancelHints = append(d.cancelHints, h)
+}
+
 func (d *desk) hintsOf(i int) []book.Hint {
 	if i == 0 {
 		return d.cancelHints[:d.inbox[0].hints]
@@ -133,9 +155,9 @@ func (d *desk) hintsOf(i int) []book.Hint {
 	return d.cancelHints[d.inbox[i-1].hints:d.inbox[i].hints]
 }
 
-// useHint spares the search for an order, if it is the next that the present letter cancels.
+// useHint spares the search for an order, if it is the next that the present letter cancels. A cancel by client ID has no target.
 func (d *desk) useHint(target unit.ID) {
-	if len(d.nextHints) > 0 && d.nextHints[0].ID == target {
+	if len(d.nextHints) > 0 && (d.nextHints[0].ID == target || target == 0) {
 		d.nextHints[0].Use()
 		d.nextHints = d.nextHints[1:]
 	}
