@@ -30,6 +30,7 @@ var harmlessNames = map[string][]string{
 var excused = map[string][]string{
 	"protocol/ecrecover":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 	"internal/core/ledger":  {"hash/maphash"},                                        // slots of a set that is never walked
+	"internal/core/book":    {"hash/maphash"},                                        // slots
 	"internal/core/offheap": {"syscall"},                                             // maps anonymous memory
 	"protocol/sha256x16":    {"golang.org/x/sys/cpu"},                                // which way to compute
 	"protocol/signature":    {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute

@@ -29,8 +29,8 @@ import (
 
 // Book holds resting orders.
 type Book struct {
-	// Crew does the work of ByShard. The book picks its own crew for the rest, by how much there is to do, up to
-	// the larger of these two. They affect nothing but speed.
+	// Crew does the work that is split by shard or by ladder. Where the book finds that there is much of it,
+	// it takes on helpers up to LargestCrew. They affect nothing but speed.
 	Crew, LargestCrew shard.Crew
 
 	orders    store

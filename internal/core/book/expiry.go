@@ -146,8 +146,7 @@ func (b *Book) search(within expiryRange) (ofShard [shard.Count][]expiringOrder,
 	}
 	b.LinkPostponed() // which gives them their arrival numbers
 	found := make([][]expiringOrder, len(pages))
-	crew = b.crewOf(len(pages) / pagesPerHelper)
-	crew.Each(len(pages), func(i int) { found[i] = b.orders.searchPage(pages[i], within) })
+	b.crewOf(len(pages)/pagesPerHelper).Each(len(pages), func(i int) { found[i] = b.orders.searchPage(pages[i], within) })
 
 	var counts [shard.Count]int
 	total := 0
@@ -166,7 +165,7 @@ func (b *Book) search(within expiryRange) (ofShard [shard.Count][]expiringOrder,
 			ofShard[o.shard] = append(ofShard[o.shard], o)
 		}
 	}
-	return ofShard, min(crew, shard.Crew(1+total/pageSize))
+	return ofShard, b.crewFor(total)
 }
 
 // Expiring yields the orders whose expiry is at least first and below limit, each after its shard: soonest first, and

@@ -68,8 +68,9 @@ func (l *idList) guess(id unit.ID) spot {
 		return spot{0, int32(len(run.entries) / 2)}
 	}
 	below := l.runs[i-1].bound
-	part := float32(int64(id-below)) / float32(int64(min(run.bound, l.last)-below))
-	return spot{int32(i), int32(part * float32(len(run.entries)))}
+	high, low := bits.Mul64(uint64(id-below-1), uint64(len(run.entries)))
+	at, _ := bits.Div64(high, low, uint64(min(run.bound, l.last)-below))
+	return spot{int32(i), int32(at)}
 }
 
 // locate finds where an ID that is at most l.last is or belongs. It is quick if that is near the given spot.

@@ -90,7 +90,7 @@ const changesPerHelper = 512
 // crewFor is the crew for going through so many changes.
 func (b *Book) crewFor(changes int) shard.Crew { return b.crewOf(changes / changesPerHelper) }
 
-// crewOf is a crew with so many helpers, if the book may use that many.
+// crewOf is the book's crew, enlarged to so many helpers if it may be.
 func (b *Book) crewOf(helpers int) shard.Crew {
-	return min(shard.Crew(1+helpers), max(b.Crew, b.LargestCrew, 1))
+	return max(b.Crew, min(shard.Crew(1+helpers), b.LargestCrew), 1)
 }

@@ -33,7 +33,7 @@ func (d *Draft) HeadroomPerLot(market unit.Market, side unit.Side, price unit.Ti
 
 // Headroom is money that t could put behind orders in any one market, whatever it holds there. It is often far below what t could really afford.
 func (t *Trader) Headroom() unit.Micros {
-	if t.isolatedPools > 0 {
+	if t.isolatedPools > 0 || t.vault != nil { // A vault also has limits on what it may pay.
 		return 0
 	}
 	return max(t.headroom().Micros(), 0)

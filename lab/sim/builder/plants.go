@@ -7,14 +7,14 @@ var plants = map[string][]edit{
 	"mass-cancel-forgets-late-orders": {{"internal/core/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
 	"replay-is-a-new-order":           {{"internal/core/match/precheck.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
 	"stop-outlives-its-position":      {{"internal/core/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
-	"shards-depend-on-their-order": {{"internal/core/match/run.go", "\tr.prechecks.precheckAt(d)\n", `
-	r.prechecks.precheckAt(d)
+	"shards-depend-on-their-order": {{"internal/core/match/run.go", "\tr.prechecks.precheckTheRest(d)\n", `
+	r.prechecks.precheckTheRest(d)
 	r.walker.evicted++
 	for _, t := range d.roster {
 		r.book.SetDeadline(t.Account, book.KeyExpiry, r.time+unit.Time(r.walker.evicted)*unit.Second)
 	}
 `}},
-	"undo-leaves-sizes":    {{"internal/core/book/undo.go", "\t\t\tb.setLeft(d, c.order, rec.Left+c.by)\n", ""}},
+	"undo-leaves-sizes":    {{"internal/core/book/undo.go", "\t\t\tb.setSizes(a, c.order, c.sizesBefore(rec.sizes()))\n", ""}},
 	"reset-keeps-the-book": {{"internal/orders/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
 
 	// The ledger and its disk.
