@@ -71,14 +71,21 @@ func (g *Gossip) advertise(tick int) {
 	if g.cfg.Proposers != nil {
 		schedule.proposers = g.cfg.Proposers()
 	}
+	isWary := g.cfg.Wary != nil && g.cfg.Wary()
+	// Tips are five sixths of an advert. Where claims name batches by their hashes too, only a cut needs them.
+	allNeedTips := isWary || schedule.proposers == nil || !g.charters.Load().floorsBind() || slices.Contains(schedule.proposers, g.cfg.Self)
 	unsaved := g.firstUnsaved()
 	for peer := range unit.Validator(schedule.validators) {
 		if schedule.isDue(peer, tick) {
-			a.unsaved = place{unsaved[peer].Incarnation, unsaved[peer].Number}
-			g.cfg.Control.Send(int(peer), mesh.KindAdvert, a.Append(nil))
+			own := a
+			own.unsaved = place{unsaved[peer].Incarnation, unsaved[peer].Number}
+			if !allNeedTips && !slices.Contains(schedule.proposers, peer) {
+				own.tips, own.restarts = nil, nil
+			}
+			g.cfg.Control.Send(int(peer), mesh.KindAdvert, own.Append(nil))
 		}
 	}
-	if mayHurry && g.cfg.Wary != nil && g.cfg.Wary() {
+	if mayHurry && isWary {
 		g.advertiseTips(tick, schedule, &advert{tips: a.tips, restarts: a.restarts})
 	}
 }

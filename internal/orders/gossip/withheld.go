@@ -79,6 +79,19 @@ func (g *Gossip) OnlySpread(from block.Cut, credits lane.Credits) lane.Credits {
 	return g.limitToSpread(from, credits, func(unit.Validator) bool { return true }, advertsToChase)
 }
 
+// OnlyEntering is OnlySpread for the lanes whose next run no block has entered, which have no claims. The others get no credit.
+func (g *Gossip) OnlyEntering(from block.Cut, credits lane.Credits) lane.Credits {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	entering := make(lane.Credits, len(credits))
+	for origin := range unit.Validator(min(len(credits), len(g.peers))) {
+		if committed, next := g.store.Branch(origin); next.Incarnation != committed.Incarnation {
+			entering[origin] = credits[origin]
+		}
+	}
+	return g.limitToSpread(from, entering, func(origin unit.Validator) bool { return entering[origin] > 0 }, advertsToChase)
+}
+
 // limitToSpread lowers the credit of each distrusted origin's lane to what is widely held, or has been here for so
 // long that it should be. The second part keeps the cut level when some validators lag.
 //
@@ -89,6 +102,7 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 		return credits
 	}
 	spread := slices.Clone(credits)
+	claimed := sync.OnceValue(func() block.Cut { return g.tally.Claimed(widePower(g.seats())) })
 	var rare, forked []rareLane
 	lacksAFork := make([]bool, len(g.peers))
 	for _, i := range rand.Perm(min(len(credits), len(g.peers))) {
@@ -99,6 +113,9 @@ func (g *Gossip) limitToSpread(from block.Cut, credits lane.Credits, distrusts f
 		g.store.NoteRestart(origin, from[origin])
 		run := g.store.RunAfter(origin, from[origin])
 		widely, byMost := g.heldWork(origin, run, advertsAgo)
+		if advertsAgo == 0 { // Claims say the same sooner.
+			widely = max(widely, run.WorkThrough(tipOf(claimed(), origin)))
+		}
 		old := run.WorkHeldSince(g.now() - spreadTime)
 		isForked := g.store.ForkedAfter(origin, from[origin])
 		switch {

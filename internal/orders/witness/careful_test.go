@@ -27,9 +27,9 @@ func TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread(t *testing.T) {
 	v.Lanes = nothingHasSpread{v.Lanes}
 	head := v.Head.Load()
 	readsLane1 := func(cut block.Cut) bool { return cut[1] != head.State.Cut()[1] }
-	twoFailed := head
-	twoFailed.Idle = 2
-	if !readsLane1(v.cutAfter(head)) || !readsLane1(v.cutAfter(twoFailed)) {
+	twoFailed, oneFailed := head, head
+	oneFailed.Idle = 1
+	if !readsLane1(v.cutAfter(head)) || !readsLane1(v.cutAfter(oneFailed)) {
 		t.Error("cuts are held back while all is well")
 	}
 	v.wasteATurn()

@@ -48,7 +48,8 @@ func (o Outlook) CutsSeemToFail(sinceLastBlock time.Duration) bool {
 // cutAfter is the cut that this validator proposes after head.
 //
 // Any cut that reaches the floors gets the votes, so the rest of this choice bears only on speed. Beyond its base a cut
-// reads what is here, oldest first. After two failed turns, every other cut is its base alone, which liars cannot spoil.
+// reads what is here, oldest first. After two failed turns, every other cut is a fallback, which liars cannot spoil.
+// That is its base, and what has spread of the runs that no block has entered, since those have no floors.
 func (s *Service) cutAfter(head voter.Head) block.Cut {
 	if !hasFloors(head) {
 		return s.levelCutAfter(head)
@@ -62,15 +63,16 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 	waitsForLaggards := !slices.Equal(held, credits) && !doubtsOwnFloors
 	owed := s.owed(head, waitsForLaggards)
 	base := s.Lanes.BaseOf(from, held, owed)
-	if isFallback && base.Total() > 0 {
-		return base.Cut
-	}
 
 	left := make(lane.Credits, len(held))
 	for origin := range min(len(held), len(from)) {
 		left[origin] = max(held[origin]-base.Work[origin], 0)
 	}
-	if outlook.MustBeCareful {
+	if isFallback && base.Total() > 0 {
+		if left = s.Lanes.OnlyEntering(base.Cut, left); slices.Max(left) == 0 {
+			return base.Cut
+		}
+	} else if isFallback || outlook.MustBeCareful {
 		left = s.Lanes.OnlySpread(base.Cut, left)
 	}
 	room := s.room(head) - base.Total()

@@ -44,7 +44,7 @@ func TestWhenOnlyFPlusOneKeepUpCutsGoAtTheLaggardsPace(t *testing.T) {
 // A cut at a laggard's pace reads no fresh reports, so a slow block that has one counts as a halt.
 func TestTurnsThatCaughtLiarsWasteCastNoDoubtOnTheVoters(t *testing.T) {
 	v := newNetwork(t).validators[0]
-	v.Lanes = laggardsView{v.Lanes}
+	v.Lanes = laggardsView{allHasSpread{v.Lanes}}
 	all := []bool{true, true, true, true}
 	for name, c := range map[string]struct {
 		liars, others, emptyBlocks int

@@ -72,6 +72,45 @@ func TestALaterRoundFallsBackToTheFloorsWhenWitnessesCannotReadACut(t *testing.T
 	n.requireFallback()
 }
 
+// privateLane is a proposer's gossip in which lane 3 has a batch that nobody else has, or has advertised.
+type privateLane struct{ Lanes }
+
+func (p privateLane) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	cut := p.Lanes.Choose(from, credits, room)
+	if credits[3] > 0 {
+		cut[3] = privateTip
+	}
+	return cut
+}
+
+// No block has entered any run, as after a restart of all, so there are no floors.
+func TestALiarsLaneCannotSpoilAFallbackThatHasNoBase(t *testing.T) {
+	t.Parallel()
+	v := newNetwork(t).validators[0]
+	v.Lanes = privateLane{v.Lanes}
+	v.outlook.Store(Outlook{FailedRounds: 2})
+	meshtest.Eventually(t, "the fallback reads an honest lane", func() bool {
+		cut := v.cutAfter(v.Head.Load())
+		if cut[3] == privateTip {
+			t.Fatal("the fallback names a batch that only its proposer has")
+		}
+		return cut[1].Number > 0
+	})
+}
+
+// Liars that spoiled every other cut could otherwise keep the lanes of restarted validators out for good.
+func TestAFallbackEntersARunThatHasSpread(t *testing.T) {
+	t.Parallel()
+	n, floored := flooredNetwork(t)
+	n.send(3, "ben", order(unit.Buy), 0)
+	v := n.validators[0]
+	v.outlook.Store(Outlook{FailedRounds: 2})
+	meshtest.Eventually(t, "the fallback enters lane 3", func() bool {
+		cut := v.cutAfter(v.Head.Load())
+		return cut[2] == floored && cut[3].Number > 0
+	})
+}
+
 // requireFallback spoils validator 0's first cut. The one after two failed rounds must fill the two orders that were sent.
 func (n *network) requireFallback() {
 	n.validators[0].Lanes = privateTail{n.validators[0].Lanes}

@@ -46,6 +46,7 @@ type Lanes interface {
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	CutWork(budget.Budget) lane.Work
 	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
+	OnlyEntering(from block.Cut, credits lane.Credits) lane.Credits
 	OnlyHeld(from block.Cut, credits lane.Credits, voters []bool, longest time.Duration) lane.Credits
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	GiveWay() (resume func())

@@ -52,7 +52,8 @@ The rule for halts already gives exempt blocks after 5 s, or after 20 s among sl
 
 Liars that claim, desert and are never caught can still make each block wait for a laggard. No scenario has those.
 
-**A fallback with no base.** After a restart of all, no block has entered the new runs, so the base is empty and the fallback is an ordinary cut. Only careful cuts then keep a liar's lane from spoiling it. That was found by reading, and has no test.
+**A fallback with no base.** After a restart of all, no block has entered the new runs, so the base is empty. The fallback was then an ordinary cut, which a liar's lane could spoil. And one that had a base entered no run, so liars that spoiled the other cuts could keep restarted lanes out.
+A fallback now reads what has spread of such runs, and with no base it is a careful cut. Both were found by reading, and each has a test in `witness/fallback_test.go` that failed before.
 
 ## The pause
 

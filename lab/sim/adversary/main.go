@@ -27,7 +27,7 @@ var (
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
 	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: crawl, decrees, deserted, doubles, forgotten, framing, halts, latevoter, oldreports, overdrawn, relapse, seats, siege or starved")
 	founding = flag.Int("protocol", 0, "found the networks with this protocol, and not with the newest")
-	size     = flag.Int("validators", 0, "with -extra, the size of the network, if it is not to be drawn")
+	size     = flag.Int("validators", 0, "the size of the network, if it is not to be drawn; spenders always has its own")
 )
 
 func main() {
@@ -44,7 +44,7 @@ func main() {
 		os.Exit(2)
 	}
 	adversary := seeds.Simulator{
-		Simulate: simulate, Run: runSeed, Name: chosenScenario, Replay: replayCommand, IsLarge: *rowAmong > 0 || *size > 0,
+		Simulate: simulate, Run: runSeed, Name: chosenScenario, Replay: replayCommand, IsLarge: *rowAmong > 0 || *size > 10,
 		Env: []string{signrecord.RuntimeDirVariable + "=" + marksDir},
 	}
 	// A seed collects its own garbage, at moments when that reorders nothing. This is for one that gets no such moment.
@@ -79,6 +79,8 @@ func replayCommand(seed uint64) string {
 	}
 	if *extra != "" {
 		command += fmt.Sprintf(" ARGS='-extra=%s -validators=%d -protocol=%d'", *extra, *size, *founding)
+	} else if *rowAmong == 0 && (*size > 0 || *founding > 0) {
+		command += fmt.Sprintf(" ARGS='-validators=%d -protocol=%d'", *size, *founding)
 	}
 	return command
 }

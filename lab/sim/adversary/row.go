@@ -130,12 +130,13 @@ func (w *world) honestTips() (tips []block.Tip) {
 // Liars could not arrange that, since the rounds go by lots, but the promise of trading holds for the worst draw.
 func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 	r := rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1)
-	for h := 1; len(proposers) < min(int(w.f()), len(w.machines)); h++ { // Powers may be unequal.
+	mostLiars := (len(w.machines) - 1) / 3 // A count, where f is a power.
+	for h := 1; len(proposers) < mostLiars; h++ {
 		rounds := 1
 		if h == height && waste == staggered {
 			rounds = 2
 		} else if h == height && (waste == idle || waste == split || waste == malinger) {
-			rounds = int(w.f())
+			rounds = mostLiars
 		}
 		for round := range int32(rounds) {
 			if v := r.Proposer(round); h >= height && !slices.Contains(proposers, v) {

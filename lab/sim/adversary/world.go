@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -161,7 +162,9 @@ func scenarioOf(seed uint64) scenario {
 	if *extra != "" {
 		return scenario{name: *extra, play: extras[*extra], validators: *size}
 	}
-	return lineup[(seed-1)%uint64(len(lineup))]
+	s := lineup[(seed-1)%uint64(len(lineup))]
+	s.validators = cmp.Or(s.validators, *size)
+	return s
 }
 
 func runSeed(seed uint64) seeds.Result {

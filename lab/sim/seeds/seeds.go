@@ -37,7 +37,7 @@ var (
 	// Running twice shows whether a seed replays exactly. It is off because it doubles the work. Turn it on after a
 	// change that adds a goroutine, a timer or a map. See journal/decisions/testing/simulator.md.
 	twice = flag.Bool("twice", false, "run each seed twice, and fail unless the traces are equal")
-	child = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
+	child = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder, which must be empty")
 
 	// Verbose says whether a seed should print what happens in it.
 	Verbose = flag.Bool("v", false, "print the faults, the lies, the blocks and the validators' logs")
@@ -68,6 +68,10 @@ type Simulator struct {
 // Main does what the flags say, and exits. They must have been parsed.
 func (s Simulator) Main() {
 	if *child {
+		if found, err := os.ReadDir("."); err != nil || len(found) > 0 {
+			fmt.Fprintln(os.Stderr, "-child leaves a folder for each disk where it runs, so run it in an empty one.")
+			os.Exit(2)
+		}
 		if !s.IsLarge {
 			limitMemory()
 		}

@@ -24,7 +24,10 @@ func (g *holdings) noteTransit(b *lane.Batch) {
 
 // reviewLeads needs the lock.
 func (g *holdings) reviewLeads() {
-	lateness := g.lateness()
+	var lateness unit.Time
+	if !g.charters.Load().floorsBind() { // No cut is judged by times of arrival then.
+		lateness = g.lateness()
+	}
 	for origin := range g.peers {
 		lead := lateness - g.peers[origin].transit
 		if lead <= leastLead {

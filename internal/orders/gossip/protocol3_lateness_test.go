@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -51,6 +52,7 @@ func runLate(t *testing.T, down []int, lateFrom map[int][]int, configure func(*C
 		late := lateMesh{link, lateFrom[int(cfg.Self)], make(chan func(), 10_000)}
 		running.Go(func() { (&instantMesh{inbox: late.waiting}).deliver(t.Context()) })
 		cfg.Orders = late
+		cfg.Genesis.Upgrade.Founding = genesis.Protocol3
 		configure(cfg)
 	})
 	return &farNetwork{T: t, nodes: nodes, from: make(block.Cut, relayedSize)}
