@@ -129,6 +129,15 @@ func (s *Store) AppendGaps(gaps []Gap) []Gap {
 type Retention struct {
 	For   unit.Time
 	Bytes int
+	// IsOnDisk, if set, tells the blocks that laggards can be given from the disk. Those get a quarter of the bytes.
+	IsOnDisk func(height unit.Height) bool
+}
+
+func (r Retention) bytesFor(height unit.Height) int {
+	if r.IsOnDisk != nil && r.IsOnDisk(height) {
+		return r.Bytes / 4
+	}
+	return r.Bytes
 }
 
 // Prune drops blocks beyond the retention once this book, and the books of a
@@ -144,7 +153,7 @@ func (s *Store) Prune(keep Retention, quorumPast unit.Height, now unit.Time) {
 	}
 	for len(s.blocks) > 0 {
 		oldest := s.blocks[0]
-		spare := oldest.height <= quorumPast && (s.bytes > keep.Bytes || now-oldest.since > keep.For)
+		spare := oldest.height <= quorumPast && (s.bytes > keep.bytesFor(oldest.height) || now-oldest.since > keep.For)
 		if !spare && (s.bytes <= 2*keep.Bytes || len(s.blocks) <= lookahead) {
 			return
 		}

@@ -49,7 +49,8 @@ func (s advertSchedule) isDue(peer unit.Validator, tick int) bool {
 func (g *Gossip) ownAdvert() advert {
 	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
 	a.tips, a.restarts = g.ownTips()
-	a.oldest, a.book, _ = g.store.Heights()
+	_, a.book, _ = g.store.Heights()
+	a.oldest = g.oldestServed()
 	if g.bookGivenUp {
 		a.book = 0 // or other books would count it as waiting with them
 	}

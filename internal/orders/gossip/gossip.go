@@ -73,7 +73,9 @@ type Config struct {
 	// Until a quorum's books are past them they may take twice RetainBytes.
 	RetainBytes int
 	RetainFor   time.Duration
-	Logger      *slog.Logger // optional
+	// HasObservers keeps in memory what the disk has too, since BatchesOf does not read the disk.
+	HasObservers bool
+	Logger       *slog.Logger // optional
 	// Caught, if set, hears of each forked lane and void batch. It must not block.
 	Caught func(conduct.Lie)
 	Known  *signature.Memory // optional; it learns of the signatures that are verified
@@ -311,7 +313,7 @@ func (g *Gossip) commitToStore(height unit.Height, state Ledger, usage []block.U
 	g.diskWake.raise() // It may have witnessed this block before its last start.
 	g.reviewParked()
 	quorumPast := g.quorumBookHeight()
-	g.store.Prune(lane.Retention{For: span(g.cfg.RetainFor), Bytes: g.cfg.RetainBytes}, quorumPast, g.now())
+	g.prune(quorumPast)
 	g.cfg.Cuts.Committed(height, cut, quorumPast)
 	return g.totalBacklog()
 }
@@ -337,6 +339,7 @@ func (g *Gossip) Followed(height unit.Height, cut block.Cut) {
 	defer g.mu.Unlock()
 	g.bookGivenUp = false
 	g.store.Follow(height, cut)
+	g.shelved.follow(height, cut, g.cfg.Cuts.Has(height, cut), g.now())
 	g.diskWake.raise()
 	g.reviewParked()
 }

@@ -23,6 +23,7 @@ type holdings struct {
 	// mu also guards the parts' own state, since one batch's arrival changes several of them.
 	mu      sync.Mutex
 	store   *lane.Store
+	shelved shelved
 	tally   *floor.Tally
 	peers   []peer
 	readers []*reader

@@ -130,6 +130,13 @@ func (l *Log) KeepAfterAnchor(anchor unit.Height) {
 	l.anchor = anchor
 }
 
+// KeptAfter is the height above which no decided cut is freed.
+func (l *Log) KeptAfter() unit.Height {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(l.checkpoint, l.anchor)
+}
+
 // Save returns once the batches that a cut reads would survive a loss of power.
 //
 // It lists only those that it has not saved for that cut and height before, so asking again takes no room.

@@ -1,0 +1,77 @@
+package gossip
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestOnlyBlocksThatTheBookFollowedOneByOneAreShelved(t *testing.T) {
+	cutOf := func(n uint64) block.Cut { return block.Cut{{Number: n}} }
+	var s shelved
+	require := require.New(t)
+	run := func() [2]unit.Height { return [2]unit.Height{s.after, s.last} }
+
+	s.follow(10, cutOf(1), true, 0)
+	s.follow(11, cutOf(2), true, 1)
+	s.follow(15, cutOf(2), false, 2)
+	s.follow(16, cutOf(3), true, 3)
+	require.Equal([2]unit.Height{10, 16}, run(), "empty blocks do not break the run")
+	s.trim(0, 2)
+	require.Equal([2]unit.Height{11, 16}, run())
+	s.trim(16, 0)
+	require.Equal([2]unit.Height{16, 16}, run())
+	s.follow(20, cutOf(9), true, 4)
+	require.Equal([2]unit.Height{20, 20}, run(), "a fetched book has not saved the blocks that it skipped")
+	s.follow(21, cutOf(10), false, 5)
+	require.False(s.has(21))
+}
+
+func TestABookThatWasAwayReplaysFromItsPeersDisks(t *testing.T) {
+	const away, liar, blocks, retainBytes = 0, 3, 40, 128 << 10
+	net := newNetwork(t, 4, func(cfg *Config) {
+		cfg.RetainBytes = retainBytes
+		cfg.Cuts.KeepAfter(0)
+	})
+	origin := net.liar(liar)
+	net.nodes[away].stop()
+	followers := []int{1, 2, 3}
+	for i := range unit.ID(blocks) {
+		b := origin.Next(1, slices.Repeat([]*envelope.Envelope{lanetest.Orders(1+i*envelope.MaxActions, envelope.MaxActions)}, 12)...)
+		net.hand(b, followers...)
+		from, cut := net.cut(), slices.Clone(net.cut())
+		cut[liar] = b.Tip()
+		for _, v := range followers {
+			net.span(v, from, cut, liar)
+			require.NoError(t, net.nodes[v].SaveCommitted(net.height()+1, from, cut)())
+		}
+		net.commit(1, cut)
+		net.follow(followers...)
+	}
+	holder := net.nodes[1]
+	require.Eventually(t, func() bool {
+		holder.mu.Lock()
+		defer holder.mu.Unlock()
+		holder.prune(holder.quorumBookHeight())
+		return holder.store.RetainedBytes() <= retainBytes/4
+	}, time.Minute, time.Millisecond)
+	holder.mu.Lock()
+	require.EqualValues(t, 1, holder.ownAdvert().oldest)
+	holder.mu.Unlock()
+
+	net.start(away)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	span, err := net.nodes[away].Read(ctx, net.cuts[0], net.cuts[1], 1)
+	require.NoError(t, err)
+	require.Len(t, span.Envelopes, 12)
+	require.False(t, net.nodes[away].Forgotten(1, false))
+}
