@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -34,6 +35,16 @@ func (n *node) openHistory() (err error) {
 		n.opened = append(n.opened, n.history.Close)
 	}
 	return err
+}
+
+// runHistory lets the book's replay go first, for a while. After a crash the index has up to a minute to read again,
+// which would take a quarter of the cores that trading is waiting for.
+func (n *node) runHistory(ctx context.Context) error {
+	const mostDelay = 10 * time.Second
+	awhile, cancel := context.WithTimeout(ctx, mostDelay)
+	_ = n.replica.AwaitReplay(awhile) // Run sees whether ctx has ended.
+	cancel()
+	return n.history.Run(ctx)
 }
 
 func (n *node) answerOfHistory(ctx context.Context, question []byte) []byte {

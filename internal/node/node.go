@@ -230,6 +230,8 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.assemble(); err != nil {
 		return err
 	}
+	awaitRead := n.replica.ReadSavedBook()
+	defer func() { _ = awaitRead() }() // Follow reports its error.
 	if err := n.openHistory(); err != nil {
 		return err
 	}
@@ -311,7 +313,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.detours.Run(ctx, n.gossip) })
 	group.Go(func() error { return n.readIndex.Run(ctx) })
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
-	group.Go(func() error { return n.history.Run(ctx) })
+	group.Go(func() error { return n.runHistory(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.runSearches(ctx, consensus) })
 	group.Go(func() error { return n.watchStore(ctx, func() bool { return hasGoneBack(consensus.Engine()) }) })

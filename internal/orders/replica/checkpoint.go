@@ -6,7 +6,6 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"time"
 	"weak"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
@@ -170,7 +169,7 @@ func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead 
 		r.matcher, r.trials = matcher, nil
 		adopted(s.after.Time())
 		r.beginPeriod()
-		r.saving.readAt = time.Time{} // Any replay has been given up.
+		r.endReplay() // Any replay has been given up.
 		r.adoptedAt.Store(uint64(height))
 		r.arrive(height, s.after)
 	}

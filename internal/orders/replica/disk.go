@@ -20,6 +20,8 @@ import (
 	"time"
 	"weak"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -57,8 +59,12 @@ type saving struct {
 	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
 	progress *watch.Value[float64]
 	failure  *watch.Value[error]
-	// replaysTo is the newest block that was committed when the checkpoint was read. Only the follower sets it, under Replica.mu.
+	// replaysTo is the newest block that was committed when the checkpoint was read. It is set under Replica.mu, and never beside the follower.
 	replaysTo unit.Height
+
+	// isReplaying is true from when a checkpoint is to be read until the book has reached replaysTo, or is given up.
+	isReplaying *watch.Value[bool]
+	earlyRead   func() error // waits for ReadSavedBook, if that has begun a read
 
 	label   *savedbook.Label // of the checkpoint to restore; Replica.mu guards it
 	readAt  time.Time        // when it was read, until the book has reached replaysTo; Replica.mu guards it
@@ -75,6 +81,7 @@ type baseOf struct {
 func (r *Replica) findSavedBook(height unit.Height, state *ledger.State) {
 	r.saving.progress = watch.New(0.0)
 	r.saving.failure = watch.New[error](nil)
+	r.saving.isReplaying = watch.New(false)
 	r.saving.genesis = state.Genesis()
 	if r.cfg.Disk == nil {
 		return
@@ -113,6 +120,7 @@ func (r *Replica) beginRestoring(label *savedbook.Label) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.saving.label = label
+	r.saving.isReplaying.Store(true)
 	r.matcher, r.state, r.trials = nil, nil, nil
 	r.Position.Store(Position{Restoring: true, Height: label.Height})
 }
@@ -124,6 +132,35 @@ func (r *Replica) distrustSavedBook(why error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.saving.progress.Store(1)
+}
+
+// ReadSavedBook begins to read the checkpoint, which takes seconds, while the rest of the node starts. It may be called
+// once, before Follow. The caller must call wait before it closes the disk.
+func (r *Replica) ReadSavedBook() (wait func() error) {
+	var reading errgroup.Group
+	if at := r.Position.Load(); at.Restoring {
+		reading.Go(func() error { return r.restore(at.Height) })
+		r.saving.earlyRead = reading.Wait
+	}
+	return reading.Wait
+}
+
+// awaitEarlyRead counts the blocks that the engine has replayed since ReadSavedBook as part of the book's replay.
+func (r *Replica) awaitEarlyRead() error {
+	if r.saving.earlyRead == nil {
+		return nil
+	}
+	err := r.saving.earlyRead()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saving.replaysTo = r.backlog.newest.Load()
+	return err
+}
+
+// AwaitReplay returns once the saved book has been read and has followed the blocks since, or there is none to read.
+func (r *Replica) AwaitReplay(ctx context.Context) error {
+	_, err := r.saving.isReplaying.Await(ctx, func(is bool) bool { return !is })
+	return err
 }
 
 // restore makes the checkpoint the book. If it is damaged there is then no book, and peers are asked for one.
@@ -151,6 +188,7 @@ func (r *Replica) restore(height unit.Height) error {
 	if err != nil {
 		r.cfg.Logger.Error("the saved book is of no use", "why", err)
 		r.cfg.Disk.Store.Disregard()
+		r.endReplay()
 		r.Position.Store(Position{Height: height})
 		return nil
 	}
@@ -169,8 +207,14 @@ func (r *Replica) restore(height unit.Height) error {
 func (r *Replica) noteReplayed(height unit.Height) {
 	if !r.saving.readAt.IsZero() && height >= r.saving.replaysTo {
 		r.cfg.Logger.Info("replayed the blocks since the saved book", "height", height, "took", time.Since(r.saving.readAt))
-		r.saving.readAt = time.Time{}
+		r.endReplay()
 	}
+}
+
+// endReplay needs the lock.
+func (r *Replica) endReplay() {
+	r.saving.readAt = time.Time{}
+	r.saving.isReplaying.Store(false)
 }
 
 // saveCut begins to save the batches of a committed block, which follows that cut.

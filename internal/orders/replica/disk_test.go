@@ -82,6 +82,8 @@ type validator struct {
 	told  unit.Height // the ledger's height
 	stop  func()
 
+	readsEarly bool
+
 	cutsSync, outcomesSync chan struct{} // a sync waits until its channel is closed
 	published              unit.Height
 	lastChange             block.Level // of depth, among those published
@@ -135,6 +137,11 @@ func (v *validator) restart(height unit.Height) {
 	}
 	v.told = height
 	v.Replica = New(Config{Lanes: v.history, Publish: publish, Disk: disk, Logger: slog.New(slog.DiscardHandler)}, height, v.states[height])
+	if v.readsEarly {
+		if err := v.ReadSavedBook()(); err != nil {
+			v.t.Fatal(err)
+		}
+	}
 	var following sync.WaitGroup
 	following.Go(func() {
 		if err := v.Follow(ctx); !errors.Is(err, context.Canceled) {
@@ -192,6 +199,26 @@ func TestTheBookIsRebuiltWhereverTheLedgerWasSaved(t *testing.T) {
 			v.catchUp()
 			v.requireBook()
 		}
+	})
+}
+
+func TestABookMayBeReadBeforeItFollowsAndSaysWhenItsReplayHasEnded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0.98)
+		v.trade(30)
+		v.readsEarly, v.cutsSync = true, make(chan struct{})
+		v.restart(30)
+		awhile, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if !v.Position.Load().HasBook || v.AwaitReplay(awhile) == nil {
+			t.Fatalf("with its replay held up, the book is at %+v, and says that it has ended", v.Position.Load())
+		}
+		close(v.cutsSync)
+		if err := v.AwaitReplay(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		v.requireBook()
 	})
 }
 

@@ -103,6 +103,9 @@ func (r *Replica) Follow(ctx context.Context) error {
 }
 
 func (r *Replica) followBlocks(ctx context.Context) error {
+	if err := r.awaitEarlyRead(); err != nil {
+		return err
+	}
 	for {
 		if err := r.awaitSlowDisk(ctx); err != nil {
 			return err
@@ -270,6 +273,7 @@ func (r *Replica) lose(height unit.Height, why string) {
 		r.cfg.Logger.Warn("giving up the book: "+why, "height", height)
 		r.Mirrors.Interrupt()
 		r.matcher, r.state, r.trials = nil, nil, nil
+		r.endReplay()
 		r.Position.Store(Position{Height: height - 1})
 	}
 }

@@ -66,6 +66,7 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {})
 	adopted(state.Time())
 	r.beginPeriod()
+	r.endReplay()
 	r.arrive(height, state)
 }
 

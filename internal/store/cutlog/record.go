@@ -51,6 +51,13 @@ type row struct {
 	name   *batchName // in a hold
 }
 
+func (t *table) carriedBytes() (bytes int) {
+	for _, row := range t.rows {
+		bytes += row.length
+	}
+	return bytes
+}
+
 func (t *table) Append(b []byte) []byte {
 	b = append(wire.AppendUint(b, t.height), t.cut[:]...)
 	b = wire.AppendUint(b, uint64(len(t.rows)))

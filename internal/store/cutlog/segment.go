@@ -195,39 +195,64 @@ func scan(disk vfs.FS, dir string) (*Log, error) {
 		}
 	}
 	slices.SortFunc(l.segments, func(a, b *segment) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.name, b.name)) })
-	for _, s := range l.segments {
-		if err := l.restore(s); err != nil {
-			return nil, err
-		}
-	}
-	return l, nil
+	return l, l.restore()
 }
 
-func (l *Log) restore(s *segment) error {
+// A head is a record's table, and where its batches begin.
+type head struct {
+	*table
+	end int
+}
+
+// restore indexes the records of all segments. A start waits for it, so the files are read side by side.
+func (l *Log) restore() error {
+	heads := make([][]head, len(l.segments))
+	var reading errgroup.Group
+	reading.SetLimit(16)
+	for i, s := range l.segments {
+		reading.Go(func() (err error) {
+			heads[i], err = l.readHeads(s)
+			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return err
+	}
+	for i, s := range l.segments {
+		for _, h := range heads[i] {
+			r := l.index(h.table, s, h.end)
+			r.restored = true
+			l.insert(r)
+			if r.isHold() {
+				l.note = h.note
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Log) readHeads(s *segment) (heads []head, err error) {
 	in, err := l.disk.Open(l.path(s))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer in.Close()
 	info, err := in.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.size = int(info.Size())
-	for offset := 0; offset < min(s.size, segmentBytes); offset = max(offset+pageBytes, s.end) {
+	for offset := 0; offset < min(s.size, segmentBytes); {
+		next := offset + pageBytes
 		if t, end := s.readHead(in, offset); t != nil {
-			r := l.index(t, s, end)
-			r.restored = true
-			l.insert(r)
-			if r.isHold() {
-				l.note = t.note
-			}
+			heads = append(heads, head{t, end})
+			next = nextPage(end + t.carriedBytes())
 		}
-		if s.isLoneCut() {
+		if offset = next; s.isLoneCut() {
 			break
 		}
 	}
-	return nil
+	return heads, nil
 }
 
 // syncInherited syncs what a process that was killed may have written and no more, since this one will rely on it.
