@@ -47,9 +47,10 @@ func BenchmarkStoringBlocks(b *testing.B) {
 			for b.Loop() {
 				height++
 				storeBlock(b, s, random, height, size)
-			}
-			for s.db.kv.Metrics().Compact.NumInProgress > 0 {
-				time.Sleep(10 * time.Millisecond)
+				// A real chain leaves time for this. Compactions that fall behind rewrite less, which flatters the store.
+				for m := s.db.kv.Metrics(); m.Compact.NumInProgress+m.Flush.NumInProgress > 0; m = s.db.kv.Metrics() {
+					time.Sleep(time.Millisecond)
+				}
 			}
 			b.ReportMetric(float64(s.db.kv.WrittenBytes())/float64(height)/float64(size), "written/byte")
 			b.ReportMetric((cputime.Used()-began).Seconds()*1000/float64(height), "cpu-ms/block")
