@@ -5,6 +5,7 @@ package gossip
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	paceLife = 10 * unit.Second
 	// waiterLife is how long a silent peer still counts as waiting for a block.
 	waiterLife = 10 * time.Second
+	// Awaited blocks may take awaitedRetentions times the retention on the disk. That is ten minutes of the design peak,
+	// so f that come back together have caught up long before the others would stop for them.
+	awaitedRetentions = 12
 )
 
 // errTooFarAhead is why a witness does not sign while the other books have too much to catch up.
@@ -38,34 +42,28 @@ func (g *holdings) scarce(height unit.Height) bool {
 	return 2*followed <= validators.Power()
 }
 
-// awaited reports whether f+1 that are in touch say that they have yet to follow a block. If they do not, then f+1
-// honest books have followed it, whatever liars say, and those can give anyone else a checkpoint.
-func (g *holdings) awaited(height unit.Height) bool {
+// firstAwaited is the oldest block of which f+1 that are in touch say that they have yet to follow it. If so many do not
+// await a block, then f+1 honest books have followed it, whatever liars say, and those can give anyone else a checkpoint.
+func (g *holdings) firstAwaited() unit.Height {
 	validators := g.seats()
-	var waiting int64
-	for i := range g.peers {
-		p := &g.peers[i]
-		inTouch := i != int(g.cfg.Self) && time.Since(g.cfg.Orders.LastHeard(i)) < waiterLife
-		if inTouch && p.oldest <= height && p.book < height {
-			waiting += validators[i].Power
+	// Heights are counted down from never, so that the peers who wait for the most come first.
+	const never = unit.Height(math.MaxUint64)
+	return never - reachedBy(validators.OneHonest(), validators, func(v int) unit.Height {
+		p := &g.peers[v]
+		if v == int(g.cfg.Self) || p.advertised == 0 || time.Since(g.cfg.Orders.LastHeard(v)) >= waiterLife {
+			return 0
 		}
-	}
-	return waiting >= validators.OneHonest()
+		return never - max(p.oldest, min(p.book, never-1)+1)
+	})
 }
 
 // Abstain has Save refuse every cut, or ends that. It is for a validator whose book the others must first be given.
 func (g *Gossip) Abstain(abstains bool) { g.abstains.Store(abstains) }
 
-// mayWitness fails while the blocks that other books await take up one and a half times the retention. At twice the
-// retention the oldest would be dropped, and this validator may be its only honest holder.
+// mayWitness fails while the blocks that other books await take up too much of the disk. None of those may be dropped,
+// since this validator may be its only honest holder.
 func (g *Gossip) mayWitness() error {
-	if g.abstains.Load() {
-		return errTooFarAhead
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	limit := g.cfg.RetainBytes * 3 / 2
-	if g.store.RetainedBytes() > limit && g.store.BytesOf(g.awaited) > limit {
+	if g.abstains.Load() || g.cfg.Cuts.AwaitedBytes() > awaitedRetentions*g.cfg.RetainBytes {
 		return errTooFarAhead
 	}
 	return nil

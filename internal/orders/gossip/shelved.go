@@ -35,10 +35,14 @@ func (s *shelved) follow(height unit.Height, cut block.Cut, isSaved bool, now un
 	s.last, s.cut = height, slices.Clone(cut)
 }
 
-// trim drops the blocks that the log may have freed, and those that were followed before a time.
-func (s *shelved) trim(keptAfter unit.Height, since unit.Time) {
-	for len(s.blocks) > 0 && (s.blocks[0].height <= keptAfter || s.blocks[0].at < since) {
-		s.after, s.blocks = s.blocks[0].height, s.blocks[1:]
+// trim drops the blocks that the log may have freed, and those that were followed before a time and are not awaited.
+func (s *shelved) trim(keptAfter unit.Height, since unit.Time, firstAwaited unit.Height) {
+	for _, oldest := range s.blocks {
+		isWanted := oldest.at >= since || oldest.height >= firstAwaited
+		if isWanted && oldest.height > keptAfter {
+			return
+		}
+		s.after, s.blocks = oldest.height, s.blocks[1:]
 	}
 }
 
@@ -56,7 +60,9 @@ func (g *holdings) oldestServed() unit.Height {
 // prune frees the batches of committed blocks that laggards are unlikely to ask for. It needs the lock.
 func (g *holdings) prune(quorumPast unit.Height) {
 	keep := lane.Retention{For: span(g.cfg.RetainFor), Bytes: g.cfg.RetainBytes}
-	g.shelved.trim(g.cfg.Cuts.KeptAfter(), g.now()-keep.For)
+	awaited := g.firstAwaited()
+	g.cfg.Cuts.KeepAwaited(awaited)
+	g.shelved.trim(g.cfg.Cuts.KeptAfter(), g.now()-keep.For, awaited)
 	if !g.cfg.HasObservers {
 		keep.IsOnDisk = g.shelved.has
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -25,14 +26,46 @@ func TestOnlyBlocksThatTheBookFollowedOneByOneAreShelved(t *testing.T) {
 	s.follow(15, cutOf(2), false, 2)
 	s.follow(16, cutOf(3), true, 3)
 	require.Equal([2]unit.Height{10, 16}, run(), "empty blocks do not break the run")
-	s.trim(0, 2)
+	s.trim(0, 2, 11)
+	require.Equal([2]unit.Height{10, 16}, run(), "an awaited block is offered however old it is")
+	s.trim(0, 2, 17)
 	require.Equal([2]unit.Height{11, 16}, run())
-	s.trim(16, 0)
+	s.trim(16, 0, 17)
 	require.Equal([2]unit.Height{16, 16}, run())
 	s.follow(20, cutOf(9), true, 4)
 	require.Equal([2]unit.Height{20, 20}, run(), "a fetched book has not saved the blocks that it skipped")
 	s.follow(21, cutOf(10), false, 5)
 	require.False(s.has(21))
+}
+
+// Half of the books are far behind, as when f have come back and another trails.
+func TestAWitnessGoesOnWhileItsDiskHasRoomForWhatOtherBooksAwait(t *testing.T) {
+	const holder, liar, retainBytes = 2, 3, 256 << 10
+	net := newNetwork(t, 4, func(cfg *Config) { cfg.RetainBytes = retainBytes })
+	origin := net.liar(liar)
+	meshtest.Eventually(t, "the others have said what they await", func() bool {
+		g := net.nodes[holder]
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.firstAwaited() == 1
+	})
+	var err error
+	for i := unit.ID(0); err == nil && i < 4*awaitedRetentions; i++ {
+		from, cut := net.cut(), slices.Clone(net.cut())
+		for j := range unit.ID(8) {
+			nonce := 1 + (8*i+j)*envelope.MaxActions
+			net.hand(origin.Next(1, slices.Repeat([]*envelope.Envelope{lanetest.Orders(nonce, envelope.MaxActions)}, 12)...), holder)
+		}
+		cut[liar] = origin.Tip
+		net.span(holder, from, cut, liar)
+		if err = net.nodes[holder].Save(net.height()+1, from, cut)(); err == nil {
+			net.commit(holder, cut)
+			net.follow(holder)
+		}
+	}
+	require.ErrorIs(t, err, errTooFarAhead)
+	require.EqualValues(t, awaitedRetentions+1, net.height(), "each cut counts for 256 KiB")
+	require.Len(t, net.span(0, net.cuts[0], net.cuts[1], holder).Envelopes, 8*12)
 }
 
 func TestABookThatWasAwayReplaysFromItsPeersDisks(t *testing.T) {
@@ -57,12 +90,12 @@ func TestABookThatWasAwayReplaysFromItsPeersDisks(t *testing.T) {
 		net.follow(followers...)
 	}
 	holder := net.nodes[1]
-	require.Eventually(t, func() bool {
+	meshtest.Eventually(t, "the memory is freed", func() bool {
 		holder.mu.Lock()
 		defer holder.mu.Unlock()
 		holder.prune(holder.quorumBookHeight())
 		return holder.store.RetainedBytes() <= retainBytes/4
-	}, time.Minute, time.Millisecond)
+	})
 	holder.mu.Lock()
 	require.EqualValues(t, 1, holder.ownAdvert().oldest)
 	holder.mu.Unlock()

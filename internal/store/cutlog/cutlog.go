@@ -30,10 +30,12 @@ import (
 )
 
 const (
-	// maxBytes bounds the cuts that are kept only for other validators, and separately those whose heights are open.
-	// They are apart so that a lying proposer's requests cannot push out a cut that has committed.
+	// maxOpenBytes bounds the cuts whose heights are open, and maxLentBytes those that are kept only for other validators.
+	// They are apart so that a lying proposer's requests cannot push out a cut that has committed. The second is more than
+	// a witness lets other books await, so nothing is lost in a start, before it is known what they await.
 	// The cuts since the checkpoint are never pushed out. They are bounded by taking the next checkpoint.
-	maxBytes = 512 << 20
+	maxOpenBytes = 512 << 20
+	maxLentBytes = 4 << 30
 	// A cut counts for at least minCutBytes, which bounds their number too.
 	minCutBytes = 256 << 10
 
@@ -48,7 +50,8 @@ var ErrFull = errors.New("too many cuts are saved for heights that are still ope
 type Log struct {
 	disk        vfs.FS
 	dir         string
-	limit       int // maxBytes, except in tests
+	openLimit   int // maxOpenBytes, except in tests
+	lentLimit   int // maxLentBytes, likewise
 	segmentSize int // segmentBytes, except in tests
 
 	writing    sync.Mutex // held while a record is written; it is taken before mu
@@ -70,6 +73,7 @@ type Log struct {
 	decided    unit.Height
 	checkpoint unit.Height // no decided cut above it is freed
 	anchor     unit.Height // nor is any above this
+	awaited    unit.Height // nor this one, nor any later
 }
 
 // A record is a cut, the part of one that earlier records lacked, or a hold.
@@ -104,8 +108,9 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 
 func newLog(disk vfs.FS, dir string) *Log {
 	return &Log{
-		disk: disk, dir: dir, limit: maxBytes, segmentSize: segmentBytes, buffer: bufio.NewWriterSize(nil, bufferBytes),
-		places: placeIndex{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
+		disk: disk, dir: dir, openLimit: maxOpenBytes, lentLimit: maxLentBytes, segmentSize: segmentBytes,
+		buffer: bufio.NewWriterSize(nil, bufferBytes),
+		places: placeIndex{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64, awaited: math.MaxUint64,
 	}
 }
 
@@ -130,12 +135,28 @@ func (l *Log) KeepAfterAnchor(anchor unit.Height) {
 	l.anchor = anchor
 }
 
+// KeepAwaited says that too many other books have yet to follow the block of that height. It and all later ones are kept.
+func (l *Log) KeepAwaited(first unit.Height) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.awaited = max(first, 1)
+}
+
+// AwaitedBytes is the size of the decided cuts that KeepAwaited has named.
+func (l *Log) AwaitedBytes() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return sizeOf(l.cuts[l.firstAbove(min(l.awaited-1, l.decided)):l.firstAbove(l.decided)])
+}
+
 // KeptAfter is the height above which no decided cut is freed.
 func (l *Log) KeptAfter() unit.Height {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return min(l.checkpoint, l.anchor)
+	return l.keptAfter()
 }
+
+func (l *Log) keptAfter() unit.Height { return min(l.checkpoint, l.anchor, l.awaited-1) }
 
 // Save returns once the batches that a cut reads would survive a loss of power.
 //
@@ -203,7 +224,7 @@ func (l *Log) isFull(height unit.Height) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	open := l.cuts[l.firstAbove(l.decided):l.firstAbove(l.decided+openHeights)]
-	return height > l.decided && sizeOf(open) >= l.limit
+	return height > l.decided && sizeOf(open) >= l.openLimit
 }
 
 // insert takes a record whose places already count it as a user.
@@ -225,7 +246,7 @@ func (l *Log) firstAbove(height unit.Height) int {
 }
 
 func (l *Log) cutsAt(height unit.Height) []*record {
-	return l.cuts[l.firstAbove(height-1):l.firstAbove(height)]
+	return l.cuts[l.firstAbove(max(height, 1)-1):l.firstAbove(height)]
 }
 
 func (r *record) size() int { return max(r.bytes, minCutBytes) }
@@ -246,12 +267,12 @@ func (l *Log) Committed(height unit.Height, cut block.Cut, quorumPast unit.Heigh
 	l.decided = height
 	l.cuts = free(l.cuts, func(r *record) bool {
 		lost := r.height == height && r.label != winner
-		return lost || l.frozen == 0 && r.height <= min(quorumPast, l.checkpoint, l.anchor)
+		return lost || l.frozen == 0 && r.height <= min(quorumPast, l.keptAfter())
 	})
 	if l.frozen > 0 {
 		return
 	}
-	excess := sizeOf(l.cuts[:l.firstAbove(min(height, l.checkpoint, l.anchor))]) - l.limit
+	excess := sizeOf(l.cuts[:l.firstAbove(min(height, l.keptAfter()))]) - l.lentLimit
 	l.cuts = free(l.cuts, func(r *record) bool {
 		isPushedOut := excess > 0
 		excess -= r.size()

@@ -37,6 +37,8 @@ func (w *witness) losePower() {
 	w.segmentSize = 1 // so that each record has a segment
 }
 
+func (w *witness) limitTo(bytes int) { w.openLimit, w.lentLimit = bytes, bytes }
+
 // damage writes over a segment's bytes.
 func (w *witness) damage(s *segment, offset int, with []byte) {
 	f, err := w.disk.OpenReadWrite(w.path(s), vfs.WriteCategoryUnspecified)
@@ -97,7 +99,7 @@ func TestFilesAreUsedAgain(t *testing.T) {
 
 func TestALyingProposerCannotPushOutACommittedCut(t *testing.T) {
 	w := newWitness(t)
-	w.limit = 3 * minCutBytes
+	w.limitTo(3 * minCutBytes)
 	committed := w.save(1)
 	w.Committed(1, block.Cut{committed.To}, 0)
 	for range 3 {
@@ -154,7 +156,7 @@ func TestACutIsSavedAgainWhenItsParentHasLost(t *testing.T) {
 
 func TestTheCutsSinceTheCheckpointAreKeptWhateverTheirSize(t *testing.T) {
 	w := newWitness(t)
-	w.limit = 3 * minCutBytes
+	w.limitTo(3 * minCutBytes)
 	w.KeepAfter(2)
 	wants := map[unit.Height]lane.Want{}
 	for height := unit.Height(1); height <= 10; height++ {
@@ -169,6 +171,20 @@ func TestTheCutsSinceTheCheckpointAreKeptWhateverTheirSize(t *testing.T) {
 		if !w.serves(wants[height]) || len(w.Load(height)) != 2 {
 			t.Errorf("the cut of height %d was lost", height)
 		}
+	}
+}
+
+func TestAwaitedCutsAreNeverPushedOut(t *testing.T) {
+	w := newWitness(t)
+	w.limitTo(minCutBytes)
+	w.KeepAwaited(2)
+	var wants []lane.Want
+	for height := unit.Height(1); height <= 5; height++ {
+		wants = append(wants, w.save(height))
+		w.Committed(height, block.Cut{wants[height-1].To}, 0)
+	}
+	if !w.serves(wants[1]) || w.AwaitedBytes() != 4*minCutBytes {
+		t.Errorf("it serves the first that is awaited: %v, and counts %d bytes", w.serves(wants[1]), w.AwaitedBytes())
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // cut of height 2 so many times. The limit is scaled so that, as with cuts of 64 MiB, eight of them fill the log.
 func repeatedCutWitness(t *testing.T, requests int) (w *witness, first lane.Want, repeated block.Cut) {
 	w = newWitness(t)
-	w.limit = 8 * minCutBytes
+	w.limitTo(8 * minCutBytes)
 	first = w.save(1)
 	w.Committed(1, block.Cut{first.To}, 0)
 	b := w.origin.Next(1, lanetest.Orders(1, 3))
