@@ -7,8 +7,6 @@
 // Within the memory given, collections come sooner as room runs out, but never so often as to take the cores from
 // trading. A node that needs more than it was given goes beyond it and says so, since collecting could not help.
 //
-// Memory that is plainly spare makes collections rarer still; see reserve.go.
-//
 // journal/decisions/operations/collector-by-memory.md has the measurements.
 package collector
 
@@ -76,9 +74,8 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 	review := time.NewTicker(reviewInterval)
 	defer review.Stop()
 	var m meter
-	var spare reserve
 	goHuge := sync.OnceFunc(func() {
-		spare = newReserve(given)
+		askForHugePages(given)
 		m.skip() // what that allocated is no sign of load
 	})
 	warning := rate.Sometimes{Interval: time.Minute}
@@ -93,8 +90,6 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 		if u.live >= hugeFrom {
 			goHuge()
 		}
-		spare.approach(u.calmHeap(), func() bool { return setsPercent && setsLimit && hasMemoryToSpare(given) }, reviewInterval/2)
-		u.warm = spare.warm
 		// Each change stops the world, so a small drift is ignored.
 		if next := u.percent(); setsPercent && distance(next, currentPercent) > currentPercent/driftParts {
 			debug.SetGCPercent(int(next))
@@ -125,7 +120,6 @@ type usage struct {
 	garbage uint64 // made in a second, lately
 	runtime uint64 // Go's stacks and tables, and the gaps between objects
 	outside uint64 // resident, and unknown to Go: the book's orders, the databases' tables and the program
-	warm    uint64 // what the heap can grow to without touching a new page
 }
 
 // percent is the GOGC that suits the load, if memory allows.
@@ -134,9 +128,7 @@ func (u usage) percent() uint64 {
 	if u.live == 0 {
 		return defaultPercent
 	}
-	// A part is kept back, since GOGC is not corrected for a small drift.
-	warmRoom := (max(u.warm, u.live) - u.live) / driftParts * (driftParts - 1)
-	headroom = max(min(headroom, u.live), warmRoom)
+	headroom = min(headroom, u.live)
 	return (headroom*100 + u.live - 1) / u.live
 }
 

@@ -59,23 +59,3 @@ func TestTheMemoryGivenIsWhatIsStatedOrElseTheSystems(t *testing.T) {
 		t.Errorf("%d MiB are given, and %d are in use", got/mib, resident()/mib)
 	}
 }
-
-func TestTheHeapMayGrowThroughWarmMemory(t *testing.T) {
-	for warm, want := range map[uint64]uint64{0: 96, 1500: 96, 4000: 270} {
-		u := usage{live: 1000 * mib, scanned: 100 * mib, garbage: 160 * mib, warm: warm * mib}
-		if got := u.percent(); got != want {
-			t.Errorf("with %d MiB warm: GOGC is %d, want %d", warm, got, want)
-		}
-	}
-	for garbage, want := range map[uint64]uint64{0: 1000, 100: 3000, 5000: 4000} {
-		if got := (usage{live: 1000 * mib, garbage: garbage * mib}).calmHeap(); got != want*mib {
-			t.Errorf("at %d MiB a second: %d MiB are to be warmed, want %d", garbage, got/mib, want)
-		}
-	}
-}
-
-func TestALightlyLoadedNodeWarmsNoMemory(t *testing.T) {
-	if got := (usage{live: 200 * mib, garbage: 30 * mib}).calmHeap(); got != 0 {
-		t.Errorf("it wants %d MiB warm", got/mib)
-	}
-}
