@@ -170,6 +170,7 @@
 - [The book on disk](storage/saved-book.md)
 - [Volumes, and a cold store](storage/volumes.md)
 - [Votes and bulk writes on one disk](storage/votes-and-bulk-writes.md)
+- [Writing less, syncing less and holding less](storage/write-less.md)
 
 ## testing
 

@@ -1,0 +1,3 @@
+# Writing less, syncing less and holding less
+
+Status: current.
