@@ -87,38 +87,28 @@ func (b backstop) takeOver(p pool, position *margin.Position, lots unit.Lots) {
 		block.Party{Account: p.address, Fee: fee.Micros()}, block.Party{Account: b.address})
 }
 
-// takeOverInsured makes, with the backstop as their maker, those of a plan's fills that haircut nobody and that it has room for.
-// It returns the others. Their planned makers keep their lots, on which nothing else in the plan depends.
-func (d *Draft) takeOverInsured(due []*handover, advances *poolAdvances) (others []*handover) {
-	b, isActive := d.backstop()
-	isParty := func(h *handover) bool { return h.taker == b.address || h.maker == b.address }
-	if !isActive || d.settling() || slices.ContainsFunc(due, isParty) {
-		return due
+// takeOverInsured makes the backstop the maker of the planned fills that haircut nobody, if it has room for them.
+// Their planned makers keep their lots, on which nothing else in the plan depends.
+func (g *handing) takeOverInsured() {
+	b, isActive := g.backstop()
+	if !isActive || g.settling() || slices.Contains(g.accounts, b.address) {
+		return
 	}
-	others = make([]*handover, 0, len(due))
-	for _, h := range due {
-		if h.haircut != wide.Zero || !b.takeOverPlanned(h, advances) {
-			others = append(others, h)
+	for i, h := range g.list {
+		if h.haircut != wide.Zero {
+			continue
+		}
+		held := g.parties[g.numbers[i][asTaker]].account.position(h.market)
+		maker, side := b.stake(h.market), held.ClosingSide()
+		if g.isTakenOver[i] = b.roomFor(&maker, side, h.lots) == h.lots; g.isTakenOver[i] {
+			maker.trade(-side.Signed(h.lots), maker.market.index)
+			maker.store()
+			g.fills[i].Maker.Account, g.moves[i].maker = b.address, g.takeMove(&b.address)
 		}
 	}
-	return others
-}
-
-// takeOverPlanned reports false unless the backstop has room for all of h.
-func (b backstop) takeOverPlanned(h *handover, advances *poolAdvances) bool {
-	d := b.draft
-	taker := handoverSide{handover: h, trader: d.Trader(h.taker)}
-	held := taker.trader.account.position(h.market)
-	maker, side := b.stake(h.market), held.ClosingSide()
-	if b.roomFor(&maker, side, h.lots) < h.lots {
-		return false
+	if slices.Contains(g.isTakenOver, true) {
+		g.handedOver = append(g.handedOver, b.Trader)
 	}
-	closed := taker.closeAndCharge(advances)
-	maker.trade(-side.Signed(h.lots), maker.market.index)
-	closed.store()
-	maker.store()
-	d.recordDeleveraging(h.market, side, h.lots, maker.market.index, block.Party{Account: h.taker, Fee: taker.fee}, block.Party{Account: b.address})
-	return true
 }
 
 // workOff offers the backstop's positions to the book, in the room that the block's other liquidations have left.

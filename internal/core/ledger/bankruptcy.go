@@ -11,16 +11,28 @@ import (
 // OpeningFills are those with which Open closed bankrupt pools.
 func (d *Draft) OpeningFills() []block.Fill { return d.fills[:d.openingFills] }
 
+// OpeningParties lists the parties to those fills. Few are listed twice.
+func (d *Draft) OpeningParties() []unit.Address {
+	parties := make([]unit.Address, 0, len(d.handedOver))
+	for _, t := range d.handedOver {
+		parties = append(parties, t.address)
+	}
+	for _, f := range d.fills[d.handoverFills:d.openingFills] {
+		parties = append(parties, f.Maker.Account, f.Taker.Account)
+	}
+	return parties
+}
+
 // closeBankrupt goes on with a settlement, or begins one if a pool is bankrupt. It makes
 // no fill until the plan is complete, and then as many as the block has room for.
 func (d *Draft) closeBankrupt() {
-	var due []*handover
+	var due handovers
 	switch {
 	case d.planningBlocks > 0:
 		// The block's own survey must come after markDrifted, whether or not the plan was kept.
 		due = d.advancePlan(func() []addressedAccount { return d.takeSurvey().suspects })
 	case d.unsettled:
-		due = d.takeWaitingHandovers()
+		due = numberParties(d.takeWaitingHandovers())
 	default:
 		suspects := d.findBankrupt()
 		if len(suspects) == 0 {
@@ -36,7 +48,7 @@ func (d *Draft) closeBankrupt() {
 	d.unsettled = d.waiting.Len() > 0
 	deficit := d.handOver(due)
 	d.noteParties()
-	d.openingFills = len(d.fills)
+	d.handoverFills, d.openingFills = len(d.fills), len(d.fills)
 	// Small deficits do not count, or anyone could keep withdrawals shut for a few dollars.
 	if !deficit.Less(wide.Of(d.rules.PauseDeficit)) {
 		d.pauseWithdrawals()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -42,9 +43,15 @@ func (id queueID) market() unit.Market { return unit.Market(id / 2) }
 
 // A queue is the holders of one side of a market, in the order of their rank.
 type queue struct {
-	wanted unit.Lots // about how many will be closed against it
-	front  []holder  // the first, in order
+	wanted unit.Lots      // about how many will be closed against it
+	front  []counterparty // the first, in order
 	rest   ranking[holder]
+}
+
+// A counterparty is a holder that is likely to be reached.
+type counterparty struct {
+	holder
+	trader *Trader // nil until takeUpFronts or first
 }
 
 // queues are by queueID. Longs equal shorts, so none runs out.
@@ -53,20 +60,28 @@ type queues []queue
 func newQueues(markets int) queues { return make(queues, 2*markets) }
 
 // first is valid until the queue changes.
-func (q *queue) first() *holder {
+func (q *queue) first(d *Draft) *counterparty {
 	if len(q.front) == 0 {
 		q.advance()
 	}
-	return &q.front[0]
+	first := &q.front[0]
+	if first.trader == nil {
+		first.trader = d.Trader(first.address)
+	}
+	return first
 }
 
-func (q *queue) dropFirst() { q.front = q.front[1:] }
+func (q *queue) dropFirst() {
+	if q.front = q.front[1:]; len(q.front) > 1 {
+		prefetch.Of(q.front[1].trader)
+	}
+}
 
 func (q *queue) isEmpty() bool { return len(q.front)+len(q.rest.items) == 0 }
 
 // advance moves one holder to the end of the front.
-func (q *queue) advance() *holder {
-	q.front = grow.Append(q.front, *q.rest.first())
+func (q *queue) advance() *counterparty {
+	q.front = grow.Append(q.front, counterparty{holder: *q.rest.first()})
 	q.rest.dropFirst()
 	return &q.front[len(q.front)-1]
 }
@@ -110,19 +125,17 @@ func (d *Draft) rankHolders(qs queues) {
 	})
 }
 
-// holdersByPart yields, once each, at least the accounts that have a position in a market of which lots are wanted.
+// holdersByPart yields, once each, at least the accounts that have a position of which lots are wanted.
 // Goroutines may read the parts side by side.
 func (d *Draft) holdersByPart(qs queues) (parts []iter.Seq2[unit.Address, *Account]) {
-	var held traits
+	wanted := make(wantedSides, len(qs))
 	for id := range qs {
-		if qs[id].wanted > 0 {
-			held |= holds(queueID(id).market())
-		}
+		wanted[id] = qs[id].wanted > 0
 	}
 	for _, part := range d.parent.directory.parts() {
 		parts = append(parts, func(yield func(unit.Address, *Account) bool) {
-			for address, a := range part.scan(held) {
-				if qs.wantAnyOf(a) && d.editedTrader(address) == nil && !yield(address, a) {
+			for address, a := range readChosen(part.pages, wanted) {
+				if (len(d.edited) == 0 || d.editedTrader(address) == nil) && !yield(address, a) {
 					return
 				}
 			}
@@ -135,17 +148,26 @@ func (d *Draft) holdersByPart(qs queues) (parts []iter.Seq2[unit.Address, *Accou
 }
 
 // queueOfHolder is the one that an open position is ranked in.
-func queueOfHolder(p *margin.Position) queueID { return queueFor(p.Market, p.ClosingSide().Opposite()) }
+func queueOfHolder(m unit.Market, size unit.Lots) queueID {
+	if size > 0 {
+		return queueFor(m, unit.Buy)
+	}
+	return queueFor(m, unit.Sell)
+}
 
-func (qs queues) want(p *margin.Position) bool { return p.Size != 0 && qs[queueOfHolder(p)].wanted > 0 }
+// wantedSides chooses the accounts that may have a position for one of some queues. It is by queueID.
+type wantedSides []bool
 
-func (qs queues) wantAnyOf(a *Account) bool {
-	for i := range a.positions {
-		if qs.want(&a.positions[i]) {
-			return true
+func (wantedSides) prefetch(p *accountPage) { prefetch.Slice(p.exposures) }
+
+func (wanted wantedSides) choose(p *accountPage) slots {
+	chosen := p.isLarge
+	for i := range p.exposures {
+		if x := &p.exposures[i]; wanted[queueOfHolder(x.market, x.size)] {
+			chosen |= 1 << x.slot
 		}
 	}
-	return false
+	return chosen
 }
 
 // scoreHolders lists the wanted positions of some accounts.
@@ -155,7 +177,7 @@ func (h *head) scoreHolders(accounts iter.Seq2[unit.Address, *Account], qs queue
 		isValued := false
 		for i := range a.positions {
 			p := &a.positions[i]
-			if !qs.want(p) {
+			if p.Size == 0 || qs[queueOfHolder(p.Market, p.Size)].wanted == 0 {
 				continue
 			}
 			if !isValued {
@@ -163,7 +185,7 @@ func (h *head) scoreHolders(accounts iter.Seq2[unit.Address, *Account], qs queue
 				isValued = true
 			}
 			rank := score(p, &h.markets[p.Market].mark, equity, notional)
-			scored = grow.Append(scored, holder{rank, p.Lots(), address, queueOfHolder(p), p.Isolated})
+			scored = grow.Append(scored, holder{rank, p.Lots(), address, queueOfHolder(p.Market, p.Size), p.Isolated})
 		}
 	}
 	return scored
@@ -205,5 +227,10 @@ func (d *Draft) takeUpFronts(qs queues) {
 			likely = grow.Append(likely, qs[i].front[j].address)
 		}
 	}
-	d.takeUp(likely)
+	traders := d.takeUp(likely)
+	for i := range qs {
+		for j := range qs[i].front {
+			qs[i].front[j].trader, traders = traders[0], traders[1:]
+		}
+	}
 }

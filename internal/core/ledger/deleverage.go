@@ -75,7 +75,7 @@ func (d *Draft) rankCounterparties(due []pool) queues {
 // nextCounterparty is the first in rank who still has a position, and how many of the wanted lots it can take.
 func (d *Draft) nextCounterparty(q *queue, m unit.Market, wanted unit.Lots) (*Trader, unit.Lots) {
 	for {
-		t := d.Trader(q.first().address)
+		t := q.first(d).trader
 		if size := t.Position(m); size != 0 {
 			return t, min(wanted, max(size, -size))
 		}
@@ -102,8 +102,11 @@ func (d *Draft) closeAgainst(q *queue, p pool, position *margin.Position, left u
 }
 
 func (d *Draft) recordDeleveraging(m unit.Market, side unit.Side, lots unit.Lots, price unit.Ticks, taker, maker block.Party) {
-	d.record(
-		block.Match{Kind: block.Deleverage, Size: lots, Account: taker.Account, Counterparty: maker.Account, Market: m},
-		block.Fill{Market: m, TakerSide: side, Price: price, Maker: maker, Taker: taker},
-	)
+	fill := block.Fill{Market: m, TakerSide: side, Price: price, Size: lots, Maker: maker, Taker: taker}
+	d.record(deleveragingOf(&fill), fill)
+}
+
+// deleveragingOf is the match of such a fill.
+func deleveragingOf(f *block.Fill) block.Match {
+	return block.Match{Kind: block.Deleverage, Size: f.Size, Account: f.Taker.Account, Counterparty: f.Maker.Account, Market: f.Market}
 }

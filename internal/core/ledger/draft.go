@@ -69,7 +69,9 @@ type Draft struct {
 	liquidated   bool
 	openingFills int // those that closed bankrupt pools and the positions of settled markets
 
-	nextPlace uint64 // in the plan, of the first handover that is left to later blocks
+	handedOver    []*Trader // the parties to the block's fills of a plan
+	handoverFills int
+	nextPlace     uint64 // in the plan, of the first handover that is left to later blocks
 
 	body       block.Body
 	fills      []block.Fill
@@ -268,7 +270,11 @@ func (d *Draft) parties() []*Trader {
 	for i := range d.records {
 		add(d.records[i].trader)
 	}
-	for i := range d.fills {
+	for i, t := range d.handedOver {
+		prefetchTraders(d.handedOver[i:], itself)
+		add(t)
+	}
+	for i := d.handoverFills; i < len(d.fills); i++ {
 		if f := &d.fills[i]; f.Kind != block.Trade { // a party to it may have no order
 			add(d.Trader(f.Maker.Account))
 			add(d.Trader(f.Taker.Account))

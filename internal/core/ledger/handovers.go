@@ -2,14 +2,14 @@ package ledger
 
 // This file makes the fills that settlement.go has planned.
 //
-// The plan has fixed every amount, so what a fill does to one party depends on no other account.
-// The shards therefore close their own accounts' lots side by side, each in the plan's order.
+// The plan has fixed every amount, so what a fill does to one party depends on no other account. So the parties close their
+// lots side by side. Each does all of its own at once, while it is in the cache, and writes its half of each fill.
 
 import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
-	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -30,145 +30,252 @@ type handover struct {
 // difference, which it repays from the haircuts that its own fills collect.
 type advance struct{ amount wide.Int }
 
-// A handoverSide is the taker's or the maker's part in a handover.
-type handoverSide struct {
-	*handover
-	trader  *Trader
-	isMaker bool
+// The two roles in a handover.
+const (
+	asMaker = iota
+	asTaker
+)
 
-	// These are what closing its lots has found.
-	closing unit.Side
-	isFlat  bool
-	fee     unit.Micros
+// handovers are some fills of a plan, in order.
+type handovers struct {
+	list     []*handover
+	accounts []unit.Address // their parties, once each, in order of first mention
+	numbers  [][2]int32     // by handover and role: its party's place among those
 }
 
-// charge is what the plan takes from this side.
-func (s *handoverSide) charge() wide.Int {
-	if s.isMaker {
-		return s.haircut
-	}
-	return s.insured.Add(s.haircut).Neg()
-}
-
-// poolAdvances are those of the pools that a block's handovers name, by shard.
-type poolAdvances [shard.Count]map[poolID]wide.Int
-
-// handOver makes some planned fills, and returns what they pay toward deficits.
-func (d *Draft) handOver(due []*handover) (deficit wide.Int) {
-	for _, h := range due {
-		if h.insured != wide.Zero {
-			m := &d.markets[h.market]
-			m.paidIn = m.paidIn.Sub(h.insured)
-			m.insuranceUsed += h.insured.Micros()
-			d.insurance = d.insurance.Sub(h.insured)
+// numberParties is for a list that no planner has numbered.
+func numberParties(list []*handover) handovers {
+	hs, places := handovers{list: list, numbers: make([][2]int32, len(list))}, map[unit.Address]int32{}
+	for i, h := range list {
+		for role, address := range [...]unit.Address{asMaker: h.maker, asTaker: h.taker} {
+			place, isKnown := places[address]
+			if !isKnown {
+				place = int32(len(hs.accounts))
+				places[address], hs.accounts = place, append(hs.accounts, address)
+			}
+			hs.numbers[i][role] = place
 		}
-		deficit = deficit.Add(h.insured).Add(h.haircut)
 	}
-	advances := d.loadAdvances(due)
-	d.closeSideBySide(d.takeOverInsured(due, advances), advances)
-	d.storeAdvances(advances)
-	if d.protocol >= genesis.Protocol4 && len(due) > block.MaxMatchedBankruptcyFills {
-		d.body.Matches = nil // They are the block's first.
-	}
-	return deficit
+	return hs
 }
 
-// closeSideBySide closes the lots of both parties to some handovers, and then records the fills.
-func (d *Draft) closeSideBySide(due []*handover, advances *poolAdvances) {
-	sides := d.sidesOf(due)
-	var ofShard [shard.Count][]*handoverSide
-	for i := range sides {
-		s := &sides[i]
-		s.trader.edit()
-		ofShard[shard.Of(s.trader.address)] = grow.Append(ofShard[shard.Of(s.trader.address)], s)
+// first is so many of hs.
+func (hs handovers) first(count int) handovers {
+	if count >= len(hs.list) {
+		return hs
 	}
-	crewFor(len(due)).Each(shard.Count, func(i int) {
-		for j, s := range ofShard[i] {
-			prefetchTraders(ofShard[i][j:], func(s *handoverSide) *Trader { return s.trader })
-			closed := s.closeAndCharge(advances)
-			closed.storeInAccount()
+	return numberParties(hs.list[:count])
+}
+
+// A handing is a block's work on some handovers.
+type handing struct {
+	*Draft
+	handovers
+	parties []party
+	sides   []side // of all the parties, one's after another's
+
+	isTakenOver []bool    // by handover: the backstop is its maker instead
+	isClosed    [][2]bool // by handover and role: it has left no position
+}
+
+// A party is an account's part in a handing.
+type party struct {
+	*Trader
+	first, count int32 // its sides
+
+	crossAdvance     wide.Int
+	isolatedAdvances []poolAdvance
+}
+
+// A side is one party's part in one handover.
+type side struct{ handover, role int32 }
+
+type poolAdvance struct {
+	poolID
+	amount wide.Int
+}
+
+// handOver makes a block's first fills, and returns what they pay toward deficits.
+func (d *Draft) handOver(due handovers) (deficit wide.Int) {
+	count := len(due.list)
+	room := count + min(count, block.MaxMatches) // so that the block's other fills do not have them all moved
+	d.fills, d.moves = make([]block.Fill, count, room), make([]fillMoves, count, room)
+	g := &handing{Draft: d, handovers: due, parties: make([]party, len(due.accounts)), isTakenOver: make([]bool, count), isClosed: make([][2]bool, count)}
+	for i, t := range d.takeUp(due.accounts) {
+		g.parties[i].Trader = t
+	}
+	g.takeOverInsured()
+	g.listSides()
+	g.loadAdvances()
+	tasks := slices.Collect(slices.Chunk(g.parties, itemsPerHelper))
+	crewFor(count).Each(len(tasks), func(i int) {
+		for j := range tasks[i] {
+			prefetchTraders(tasks[i][j:], func(p party) *Trader { return p.Trader })
+			g.closeAll(&tasks[i][j])
 		}
 	})
-	d.fills, d.closed = slices.Grow(d.fills, len(due)), slices.Grow(d.closed, len(due))
-	for i, h := range due {
-		taker, maker := &sides[2*i], &sides[2*i+1]
-		m := &d.markets[h.market]
-		m.openInterest -= h.lots
-		if taker.isFlat {
-			d.closed = append(d.closed, ClosedPosition{h.taker, h.market, taker.closing})
+	g.storeAdvances()
+	if d.protocol < genesis.Protocol4 || count <= block.MaxMatchedBankruptcyFills {
+		for i := range d.fills {
+			d.body.Matches = grow.Append(d.body.Matches, deleveragingOf(&d.fills[i]))
 		}
-		if maker.isFlat {
-			d.closed = append(d.closed, ClosedPosition{h.maker, h.market, maker.closing})
+	}
+	return g.sumUp()
+}
+
+// listSides sorts the sides by party, and marks the accounts that will change.
+func (g *handing) listSides() {
+	sides := func(yield func(*party, side) bool) {
+		for i, numbers := range g.numbers {
+			if !g.isTakenOver[i] {
+				yield(&g.parties[numbers[asMaker]], side{int32(i), asMaker})
+			}
+			yield(&g.parties[numbers[asTaker]], side{int32(i), asTaker})
 		}
-		d.recordDeleveraging(h.market, taker.closing, h.lots, m.index,
-			block.Party{Account: h.taker, Fee: taker.fee}, block.Party{Account: h.maker, Fee: maker.fee})
+	}
+	for p := range sides {
+		p.count++
+	}
+	var all int32
+	for i := range g.parties {
+		prefetchTraders(g.parties[i:], func(p party) *Trader { return p.Trader })
+		if p := &g.parties[i]; p.count > 0 {
+			p.edit()
+			g.handedOver = grow.Append(g.handedOver, p.Trader)
+			p.first, p.count, all = all, 0, all+p.count
+		}
+	}
+	g.sides = make([]side, all)
+	for p, s := range sides {
+		g.sides[p.first+p.count] = s
+		p.count++
 	}
 }
 
-// sidesOf lists the taker and then the maker of each handover.
-func (d *Draft) sidesOf(due []*handover) []handoverSide {
-	parties := make([]unit.Address, 0, 2*len(due))
-	for _, h := range due {
-		parties = append(parties, h.taker, h.maker)
+// closeAll closes a party's lots at the index, which changes no pool's equity. So it values the account only when it has done.
+func (g *handing) closeAll(p *party) {
+	own := g.sides[p.first:][:p.count]
+	for _, s := range own {
+		prefetch.Of(g.list[s.handover])
+		prefetch.Of(&g.fills[s.handover])
+		prefetch.Line(&g.moves[s.handover])
 	}
-	sides := make([]handoverSide, len(parties))
-	for i, t := range d.takeUp(parties) {
-		sides[i].handover, sides[i].trader, sides[i].isMaker = due[i/2], t, i%2 == 1
+	for _, s := range own {
+		h, fill, moves := g.list[s.handover], &g.fills[s.handover], &g.moves[s.handover]
+		if s.role == asMaker {
+			fill.Maker.Account = h.maker
+			moves.maker, fill.Maker.Fee = p.closeAndCharge(h.market, h.lots, h.haircut)
+			g.isClosed[s.handover][asMaker] = max(moves.maker.start, -moves.maker.start) == h.lots
+			continue
+		}
+		fill.Kind, fill.Market, fill.Price, fill.Size, fill.Taker.Account = block.Deleverage, h.market, g.markets[h.market].index, h.lots, h.taker
+		moves.taker, fill.Taker.Fee = p.closeAndCharge(h.market, h.lots, h.insured.Add(h.haircut).Neg())
+		g.isClosed[s.handover][asTaker] = max(moves.taker.start, -moves.taker.start) == h.lots
+		if moves.taker.start > 0 {
+			fill.TakerSide = unit.Sell
+		}
 	}
-	return sides
+	if len(own) > 0 {
+		p.standing = g.standing(p.account)
+	}
 }
 
-// closeAndCharge closes the lots at the index, and takes the charge from the pool. A negative charge first
-// repays the pool's advance. What the pool cannot pay adds to its advance.
-// The caller stores the stake.
-func (s *handoverSide) closeAndCharge(all *poolAdvances) (k stake) {
-	advances := all[shard.Of(s.trader.address)]
-	k.take(s.trader, s.market)
-	id, charge := poolHolding(s.trader.address, &k.position), s.charge()
-	before, hadAdvance := advances[id]
-	due := charge.Add(before)
+// closeAndCharge closes lots at the index, and takes a charge from their pool. A negative charge first repays the pool's
+// advance. What the pool cannot pay adds to its advance. Of the party's standing it keeps only the cross pool's equity.
+func (p *party) closeAndCharge(market unit.Market, lots unit.Lots, charge wide.Int) (_ move, fee unit.Micros) {
+	a, mark := p.account, &p.draft.markets[market].mark
+	i, _ := a.find(market)
+	position := &a.positions[i]
+	balance, equity := &a.balance, p.cross.Equity
+	if position.Isolated {
+		balance, equity = &position.Margin, position.Equity(mark)
+	}
+	start := position.Size
+	closed, funding := position.Trade(mark, position.ClosingSide().Signed(lots), mark.Value)
+
+	lent := p.advanceTo(poolHolding(p.address, position))
+	due := charge.Add(*lent)
 	// A cross pool with an advance can have money: the margin of an isolated position that has just closed.
 	// That must not repay the advance, or this fill would take more than its own haircut.
-	most := wide.Max(charge, wide.Zero)
-	s.closing = k.position.ClosingSide()
-	paid := k.close(s.lots, k.market.index, wide.Min(due, most))
-	s.fee, s.isFlat = paid.Micros(), k.position.Size == 0
-	if paid != due {
-		advances[id] = due.Sub(paid)
-	} else if hadAdvance {
-		delete(advances, id)
+	paid := wide.Min(wide.Min(due, wide.Max(charge, wide.Zero)), equity)
+	*lent, *balance = due.Sub(paid), balance.Add(closed).Sub(funding).Sub(paid)
+	if !position.Isolated {
+		p.cross.Equity = equity.Sub(paid)
 	}
-	return k
+	if position.Size == 0 {
+		a.balance, p.cross.Equity = a.balance.Add(position.Margin), p.cross.Equity.Add(position.Margin)
+		position.Margin = wide.Zero
+		a.setPosition(*position)
+	}
+	return move{start, closed.Micros()}, paid.Micros()
 }
 
-// loadAdvances takes out of the table those that earlier blocks have lent to the pools of some handovers.
-func (d *Draft) loadAdvances(due []*handover) *poolAdvances {
-	advances := new(poolAdvances)
-	for i := range advances {
-		advances[i] = map[poolID]wide.Int{}
+// advanceTo is that of one of the party's pools. It is valid until the next call.
+func (p *party) advanceTo(id poolID) *wide.Int {
+	if !id.isolated {
+		return &p.crossAdvance
 	}
-	for i := 0; i < len(due) && d.advances.Len() > 0; i++ {
-		for _, party := range [...]unit.Address{due[i].taker, due[i].maker} {
-			position := d.Trader(party).account.position(due[i].market)
-			id := poolHolding(party, &position)
-			if lent, ok := d.advances.Get(id.key()); ok {
-				advances[shard.Of(party)][id] = lent.amount
-				d.advances.Delete(id.key())
-				d.advanced = d.advanced.Sub(lent.amount)
+	i := slices.IndexFunc(p.isolatedAdvances, func(a poolAdvance) bool { return a.poolID == id })
+	if i < 0 {
+		i, p.isolatedAdvances = len(p.isolatedAdvances), append(p.isolatedAdvances, poolAdvance{poolID: id})
+	}
+	return &p.isolatedAdvances[i].amount
+}
+
+// loadAdvances takes out of the table those that earlier blocks have lent to the parties.
+func (g *handing) loadAdvances() {
+	for i := 0; i < len(g.parties) && g.advances.Len() > 0; i++ {
+		p := &g.parties[i]
+		for id := range g.poolsOf(p.address, p.account) {
+			if lent, ok := g.advances.Get(id.key()); ok {
+				*p.advanceTo(id), g.advanced = lent.amount, g.advanced.Sub(lent.amount)
+				g.advances.Delete(id.key())
 			}
 		}
 	}
-	return advances
 }
 
 // storeAdvances puts those that are unpaid in the table.
-func (d *Draft) storeAdvances(advances *poolAdvances) {
-	for i := range advances {
-		for id, amount := range advances[i] { // The order does not matter.
-			d.advances.Set(id.key(), advance{amount})
-			d.advanced = d.advanced.Add(amount)
+func (g *handing) storeAdvances() {
+	store := func(id poolID, amount wide.Int) {
+		g.advances.Set(id.key(), advance{amount})
+		g.advanced = g.advanced.Add(amount)
+	}
+	for i := range g.parties {
+		p := &g.parties[i]
+		if p.crossAdvance != wide.Zero {
+			store(poolID{address: p.address}, p.crossAdvance)
+		}
+		for _, lent := range p.isolatedAdvances {
+			if lent.amount != wide.Zero {
+				store(lent.poolID, lent.amount)
+			}
 		}
 	}
+}
+
+// sumUp does what the fills do beyond their parties, and returns what they pay toward deficits.
+func (g *handing) sumUp() (deficit wide.Int) {
+	g.closed = slices.Grow(g.closed, len(g.list))
+	for i, h := range g.list {
+		m, side := &g.markets[h.market], g.fills[i].TakerSide
+		if !g.isTakenOver[i] || side == unit.Sell { // The backstop has counted its own longs.
+			m.openInterest -= h.lots
+		}
+		if h.insured != wide.Zero {
+			m.paidIn = m.paidIn.Sub(h.insured)
+			m.insuranceUsed += h.insured.Micros()
+			g.insurance = g.insurance.Sub(h.insured)
+		}
+		deficit = deficit.Add(h.insured).Add(h.haircut)
+		if g.isClosed[i][asTaker] {
+			g.closed = append(g.closed, ClosedPosition{h.taker, h.market, side})
+		}
+		if g.isClosed[i][asMaker] {
+			g.closed = append(g.closed, ClosedPosition{h.maker, h.market, side.Opposite()})
+		}
+	}
+	return deficit
 }
 
 // AppendTo encodes a.

@@ -15,7 +15,7 @@ import (
 
 // A plan is all the fills of a settlement, in order.
 type plan struct {
-	handovers     []*handover
+	handovers
 	bankruptPools int
 }
 
@@ -36,7 +36,7 @@ const (
 
 // writtenBy is how many of a plan's handovers the state holds after so many blocks.
 func (d *Draft) writtenBy(p *plan, blocks uint32) int {
-	all := len(p.handovers)
+	all := len(p.list)
 	if d.protocol >= genesis.Protocol4 || max(p.bankruptPools, all) <= block.MaxMatches {
 		return all
 	}
@@ -46,19 +46,19 @@ func (d *Draft) writtenBy(p *plan, blocks uint32) int {
 
 // advancePlan does one block's work on the plan, and returns the handovers that are due.
 // If the plan has yet to be made, suspects must include every bankrupt account.
-func (d *Draft) advancePlan(suspects func() []addressedAccount) (due []*handover) {
+func (d *Draft) advancePlan(suspects func() []addressedAccount) (due handovers) {
 	d.plan.once.Do(func() { d.plan.plan = d.planSettlement(suspects()) })
-	all := d.plan.handovers
+	all := d.plan.list
 	d.planningBlocks++
 	written := d.writtenBy(d.plan.plan, d.planningBlocks)
 	next := d.waiting.Len()
 	if written == len(all) {
+		due = d.plan.first(d.settlementShare())
 		d.planningBlocks, d.plan = 0, nil
-		due = all[:min(len(all), d.settlementShare())]
-		for place := range min(next, len(due)) {
+		for place := range min(next, len(due.list)) {
 			d.waiting.Delete(numberKey(uint64(place)))
 		}
-		next = max(next, len(due))
+		next = max(next, len(due.list))
 	}
 	for place := next; place < written; place++ {
 		d.waiting.Set(numberKey(uint64(place)), all[place])

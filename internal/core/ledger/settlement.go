@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -32,9 +33,8 @@ type planner struct {
 	draft   *Draft
 	winners queues
 
-	pools     map[poolID]*plannedPool
-	turns     []*plannedPool // the bankrupt pools, worst first, and then those that haircuts have ruined
-	handovers []*handover
+	turns []*plannedPool // the bankrupt pools, worst first, and then those that haircuts have ruined
+	handovers
 
 	// What the fund may still pay, in all and in each market.
 	fund      wide.Int
@@ -56,6 +56,9 @@ type plannedPool struct {
 	losing  []losingLots // those still held, largest maintenance margin first; see addLosses
 	hadTurn bool
 
+	sibling *plannedPool // the next of its account's, or nil
+	number  int32        // its account's among the plan's parties, plus one; 0 until it is known
+
 	latest   *payment // the last that it has collected, or nil
 	node     treeNode // see refund.go
 	isLinked bool     // its latest payment is its node's edge, and the amount in the handover is out of date
@@ -66,6 +69,9 @@ func newPlannedPool() *plannedPool { return new(plannedPool).of(pool{}, wide.Zer
 // of sets p up for a pool that no handover has touched.
 func (p *plannedPool) of(real pool, equity wide.Int) *plannedPool {
 	p.pool, p.equity, p.node = real, equity, newRoot(p)
+	if t := real.trader; t != nil {
+		p.sibling, t.planned = t.planned, p
+	}
 	return p
 }
 
@@ -91,14 +97,23 @@ func (d *Draft) planSettlement(suspects []addressedAccount) *plan {
 		p.insurable = append(p.insurable, d.markets[i].insurable())
 	}
 	bankrupt := d.bankruptPools(suspects)
+	expected := 0 // Nearly every handover closes one of its two positions.
 	for _, debtor := range bankrupt {
+		expected += len(debtor.losing)
 		for _, lost := range debtor.losing {
 			p.winners[lost.queue].wanted += lost.lots
 		}
 	}
-	scanCrew.Do(func() { d.rankHolders(p.winners) }, func() { p.lineUp(bankrupt) })
-	d.takeUpFronts(p.winners)
+	scanCrew.Do(func() {
+		d.rankHolders(p.winners)
+		d.takeUpFronts(p.winners)
+	}, func() { p.lineUp(bankrupt) })
+	for i := range p.winners {
+		expected += len(p.winners[i].front)
+	}
+	p.list, p.numbers = make([]*handover, 0, expected), make([][2]int32, 0, expected)
 	for turn := 0; turn < len(p.turns); turn++ { // A turn may add others.
+		p.prefetchTurns(turn)
 		if turn >= len(bankrupt) && !p.turns[turn].hadTurn {
 			p.turns[turn].addLosses()
 		}
@@ -154,10 +169,18 @@ func (p *planner) lineUp(bankrupt []bankruptPool) {
 		order[i] = &bankrupt[i]
 	}
 	slices.SortFunc(order, func(a, b *bankruptPool) int { return worstFirst(&a.rated, &b.rated) })
-	p.pools = make(map[poolID]*plannedPool, 2*len(order))
 	p.turns = make([]*plannedPool, len(order))
 	for i, debtor := range order {
-		p.turns[i], p.pools[debtor.rated.poolID] = debtor.plannedPool, debtor.plannedPool
+		p.turns[i] = debtor.plannedPool
+	}
+}
+
+// prefetchTurns brings later turns nearer to the cache.
+func (p *planner) prefetchTurns(turn int) {
+	if turn+2*tradersAhead < len(p.turns) {
+		prefetch.Of(p.turns[turn+2*tradersAhead])
+		prefetch.Slice(p.turns[turn+tradersAhead].losing)
+		prefetch.Line(&p.turns[turn+tradersAhead].trader.planned)
 	}
 }
 
@@ -216,9 +239,9 @@ func (p *planner) takeWinningLots(id queueID, wanted unit.Lots) (*plannedPool, u
 	if q.isEmpty() {
 		p.rankOtherWinners()
 	}
-	first := q.first()
+	first := q.first(p.draft)
 	if p.payers[id] == nil {
-		p.payers[id] = p.planned(poolHolding(first.address, &margin.Position{Market: id.market(), Isolated: first.isolated}))
+		p.payers[id] = p.planned(pool{poolHolding(first.address, &margin.Position{Market: id.market(), Isolated: first.isolated}), first.trader})
 	}
 	payer, lots := p.payers[id], min(wanted, first.lots)
 	if first.lots -= lots; first.lots == 0 {
@@ -244,14 +267,27 @@ func (p *planner) rankOtherWinners() {
 }
 
 // planned finds a pool in the plan, or adds it as it stands.
-func (p *planner) planned(id poolID) *plannedPool {
-	known, ok := p.pools[id]
-	if !ok {
-		real := pool{id, p.draft.Trader(id.address)}
-		known = p.poolRoom.New().of(real, real.health().Equity)
-		p.pools[id] = known
+func (p *planner) planned(real pool) *plannedPool {
+	for known := real.trader.planned; known != nil; known = known.sibling {
+		if known.poolID == real.poolID {
+			return known
+		}
 	}
-	return known
+	return p.poolRoom.New().of(real, real.health().Equity)
+}
+
+// numberOf is that of a pool's account among the plan's parties.
+func (p *planner) numberOf(party *plannedPool) int32 {
+	if party.number == 0 {
+		for other := party.trader.planned; other != nil; other = other.sibling {
+			party.number = max(party.number, other.number)
+		}
+	}
+	if party.number == 0 {
+		p.accounts = grow.Append(p.accounts, party.address)
+		party.number = int32(len(p.accounts))
+	}
+	return party.number - 1
 }
 
 // takeLosingLots removes the pool's losing lots until their loss reaches target, appends them to taken, and returns that loss too.
@@ -279,7 +315,8 @@ func (p *planner) addHandover(debtor, payer *plannedPool, market unit.Market, lo
 	h := p.handoverRoom.New()
 	h.taker, h.maker, h.market, h.lots = debtor.address, payer.address, market, lots
 	h.insured, h.haircut = insured, share.Sub(insured)
-	p.handovers = grow.Append(p.handovers, h)
+	p.list = append(p.list, h)
+	p.numbers = append(p.numbers, [2]int32{asMaker: p.numberOf(payer), asTaker: p.numberOf(debtor)})
 	p.notePayment(debtor, p.insurer, &h.insured)
 	p.notePayment(debtor, payer, &h.haircut)
 

@@ -35,6 +35,8 @@ type Trader struct {
 	vault  *vault     // nil unless it is one
 	agreed *affiliate // see agreements
 
+	planned *plannedPool // the first of its pools that a settlement's planner has come upon, or nil
+
 	beganNearlyEmpty bool
 	isParty          bool // see Draft.parties
 	isListed         bool // one of its pools is on the block's list of those that are due
@@ -365,11 +367,6 @@ func (s *stake) longsAdded() unit.Lots {
 func (s *stake) store() {
 	s.noteIfClosed()
 	s.market.openInterest += s.longsAdded()
-	s.storeInAccount()
-}
-
-// storeInAccount is the part of store that changes only the Trader, if that has been edited before.
-func (s *stake) storeInAccount() {
 	if s.position.Size == 0 {
 		s.isolate(s.position.Margin.Neg())
 	}

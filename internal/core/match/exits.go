@@ -3,6 +3,7 @@ package match
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -54,13 +55,44 @@ func (r *exitKeeper) settleExits() {
 			r.dropSiblings(note.trader, note.bracket)
 		}
 	}
-	closed := slices.Clone(r.draft.ClosedPositions()[r.settledPositions:])
+	closed := r.draft.ClosedPositions()[r.settledPositions:]
 	r.settledPositions += len(closed)
+	closed = r.mayHaveExits(closed)
 	slices.SortStableFunc(closed, func(x, y ledger.ClosedPosition) int { return cmp.Compare(x.Market, y.Market) })
 	for _, position := range closed {
 		r.endWithPosition(r.trader(position.Account), position.Market, book.PositionClosedBy(position.ClosingSide))
 	}
 	r.unsettled = false
+}
+
+// mayHaveExits is a copy of some closed positions. If they are many, it leaves out those for which endWithPosition would do nothing.
+func (r *exitKeeper) mayHaveExits(closed []ledger.ClosedPosition) []ledger.ClosedPosition {
+	const perTask = 1024
+	if len(closed) <= perTask {
+		return slices.Clone(closed)
+	}
+	tasks := slices.Collect(slices.Chunk(closed, perTask))
+	kept := make([][]ledger.ClosedPosition, len(tasks))
+	var tied atomic.Int64
+	var hasStrangers atomic.Bool
+	r.crew.Each(len(tasks), func(i int) {
+		var t *trader
+		for _, position := range tasks[i] {
+			if t == nil || t.Address() != position.Account {
+				t = r.desk(position.Account).traders[position.Account]
+			}
+			if t == nil {
+				hasStrangers.Store(true)
+			} else if orders := len(t.TiedToPosition(position.Market, book.PositionClosedBy(position.ClosingSide))); orders > 0 {
+				tied.Add(int64(orders))
+				kept[i] = append(kept[i], position)
+			}
+		}
+	})
+	if hasStrangers.Load() || tied.Load() >= int64(r.room.tied) { // Beyond the room, even a position with no such order begins a sweep.
+		return slices.Clone(closed)
+	}
+	return slices.Concat(kept...)
 }
 
 // endWithPosition ends the orders that are tied to a position which has been closed.

@@ -91,22 +91,25 @@ func (r *liquidator) liquidate() {
 		r.trader(l.Account).mayBePoorer = true
 	})
 	r.notePaidVaults()
-	r.takeUpParties(r.draft.Fills()[trades:])
+	var parties []unit.Address
+	for _, f := range r.draft.Fills()[trades:] {
+		if f.Kind == block.Deleverage {
+			parties = grow.Append(grow.Append(parties, f.Maker.Account), f.Taker.Account)
+		}
+	}
+	r.takeUpParties(parties)
 }
 
-// takeUpParties has the desks list the parties to those of some fills that no order was behind. A block can have 65,000.
-func (r *liquidator) takeUpParties(fills []block.Fill) {
-	first := slices.IndexFunc(fills, func(f block.Fill) bool { return f.Kind == block.Deleverage })
-	if first < 0 {
+// takeUpParties has the desks list the parties to fills that no order was behind. A block can have hundreds of thousands.
+func (r *liquidator) takeUpParties(accounts []unit.Address) {
+	if len(accounts) == 0 {
 		return
 	}
 	var parties [shard.Count][]unit.Address
-	for i := first; i < len(fills); i++ { // Those come last.
-		for _, account := range [...]unit.Address{fills[i].Maker.Account, fills[i].Taker.Account} {
-			parties[shard.Of(account)] = grow.Append(parties[shard.Of(account)], account)
-		}
+	for _, account := range accounts {
+		parties[shard.Of(account)] = grow.Append(parties[shard.Of(account)], account)
 	}
-	r.enlargeCrew(len(fills) - first)
+	r.enlargeCrew(len(accounts))
 	r.byShard(func(d *desk) {
 		for some := range slices.Chunk(parties[d.shard], dropsAhead) {
 			r.book.PrefetchAccounts(some)

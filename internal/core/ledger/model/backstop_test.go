@@ -144,24 +144,26 @@ func (x *exchange) takeOver(b *account, p pool, made func(block.Fill)) {
 	}
 }
 
-// takeOverInsured makes the planned fills that go to the backstop, and returns the others.
-func (s *settlement) takeOverInsured(due []*plannedFill) (others []*plannedFill) {
+// backstopOf is the one that may take some of a block's planned fills, or nil.
+func (s *settlement) backstopOf(due []*plannedFill) *account {
 	b := s.activeBackstop()
-	if b == nil || s.isSettling || slices.ContainsFunc(due, func(f *plannedFill) bool { return f.taker.account == b || f.to == b }) {
-		return due
+	if s.isSettling || slices.ContainsFunc(due, func(f *plannedFill) bool { return f.taker.account == b || f.to == b }) {
+		return nil
 	}
-	for _, f := range due {
-		side := f.taker.positions[f.market].closingSide()
-		if f.haircut.sign() > 0 || s.backstopRoom(b, f.market, side, f.lots).less(f.lots) {
-			others = append(others, f)
-			continue
-		}
-		s.seen.count(f.insured.sign() > 0, "backstop: takes an insured fill")
-		takerFee := s.charge(f.taker.account, f.handover, f.insured.neg())
-		s.move(b, f.market, signed(side.Opposite(), f.lots), s.markets[f.market].index)
-		s.announce(f.taker, handover{f.market, b, f.lots}, side, takerFee, zero)
+	return b
+}
+
+// takeOverInsured makes a planned fill with the backstop as its maker, and reports false if it may not.
+func (s *settlement) takeOverInsured(b *account, f *plannedFill) bool {
+	side := f.taker.positions[f.market].closingSide()
+	if b == nil || f.haircut.sign() > 0 || s.backstopRoom(b, f.market, side, f.lots).less(f.lots) {
+		return false
 	}
-	return others
+	s.seen.count(f.insured.sign() > 0, "backstop: takes an insured fill")
+	takerFee := s.charge(f.taker.account, f.handover, f.insured.neg())
+	s.move(b, f.market, signed(side.Opposite(), f.lots), s.markets[f.market].index)
+	s.announce(f.taker, handover{f.market, b, f.lots}, side, takerFee, zero)
+	return true
 }
 
 // workOff follows the backstop's positions into the book, unless it has been liquidated there.

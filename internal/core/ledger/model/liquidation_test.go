@@ -469,6 +469,7 @@ func (s *settlement) carryOut() {
 		s.exchange.settlement, s.isSettling = s, true
 	}
 	var covered num
+	backstop := s.backstopOf(due)
 	for _, f := range due {
 		m, share := s.markets[f.market], f.insured.add(f.haircut)
 		s.fund = s.fund.sub(f.insured)
@@ -480,10 +481,11 @@ func (s *settlement) carryOut() {
 		if f.lots.mul(m.move.abs()).less(f.haircut) {
 			panic("a haircut is more than the closed lots gained")
 		}
-	}
-	for _, f := range s.takeOverInsured(due) {
+		if s.takeOverInsured(backstop, f) {
+			continue
+		}
 		side := f.taker.positions[f.market].closingSide()
-		takerFee := s.charge(f.taker.account, f.handover, f.insured.add(f.haircut).neg())
+		takerFee := s.charge(f.taker.account, f.handover, share.neg())
 		makerFee := s.charge(f.to, f.handover, f.haircut)
 		s.announce(f.taker, f.handover, side, takerFee, makerFee)
 	}
