@@ -2,26 +2,30 @@ package ledger
 
 // This file ranks the positions against which others are closed by force.
 //
-// Every account is read, side by side. Only the first in rank are then put in order, since most are never reached.
+// The parent's accounts are scored once for a block, side by side, and if possible while it trades. Those that the block has
+// changed are scored again when they are needed. Only the first in rank are put in order, since most are never reached.
 
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A holder is a position that can take another off its owner's hands.
 type holder struct {
-	score    wide.Int
-	lots     unit.Lots // when it was ranked
-	address  unit.Address
-	queue    queueID
-	isolated bool
+	score      wide.Int
+	lots       unit.Lots // when it was ranked
+	address    unit.Address
+	queue      queueID
+	isolated   bool
+	isRescored bool // as the block has changed the account, and not as the parent had it
 }
 
 func highestScoreFirst(a, b *holder) int {
@@ -61,8 +65,8 @@ func newQueues(markets int) queues { return make(queues, 2*markets) }
 
 // first is valid until the queue changes.
 func (q *queue) first(d *Draft) *counterparty {
-	if len(q.front) == 0 {
-		q.advance()
+	for len(q.front) == 0 {
+		q.advance(d)
 	}
 	first := &q.front[0]
 	if first.trader == nil {
@@ -77,74 +81,144 @@ func (q *queue) dropFirst() {
 	}
 }
 
-func (q *queue) isEmpty() bool { return len(q.front)+len(q.rest.items) == 0 }
-
-// advance moves one holder to the end of the front.
-func (q *queue) advance() *counterparty {
-	q.front = grow.Append(q.front, counterparty{holder: *q.rest.first()})
+// advance moves one holder to the end of the front, unless its score is out of date. It returns the lots that this adds.
+func (q *queue) advance(d *Draft) unit.Lots {
+	next := *q.rest.first()
 	q.rest.dropFirst()
-	return &q.front[len(q.front)-1]
+	if len(d.edited) > 0 && !next.isRescored {
+		if t := d.knownTrader(&next.address); t != nil && t.isRescored {
+			return 0
+		}
+	}
+	q.front = grow.Append(q.front, counterparty{holder: next})
+	return next.lots
 }
+
+// wantedSides says, by queueID, which holders to rank. It chooses the accounts that may have such a position.
+type wantedSides []bool
 
 // rankHolders fills the queues of which some lots are wanted, from the accounts as they now stand.
 func (d *Draft) rankHolders(qs queues) {
-	parts := d.holdersByPart(qs)
-	scored := make([][]holder, len(parts))
-	places := make([][]int32, len(parts)) // by part and queue: at first how many it has, and then where they go
-	scanCrew.Each(len(parts), func(i int) {
-		scored[i], places[i] = d.scoreHolders(parts[i], qs), make([]int32, len(qs))
-		for j := range scored[i] {
-			places[i][scored[i][j].queue]++
-		}
-	})
-	scanCrew.Each(len(qs), func(id int) {
-		if qs[id].wanted == 0 {
-			return
-		}
-		var total int32
-		for _, of := range places {
-			of[id], total = total, total+of[id]
-		}
-		qs[id].rest = ranking[holder]{compare: highestScoreFirst, items: make([]holder, total)}
-	})
-	scanCrew.Each(len(parts), func(i int) {
-		for _, h := range scored[i] {
-			qs[h.queue].rest.items[places[i][h.queue]] = h
-			places[i][h.queue]++
-		}
-	})
+	wanted := make(wantedSides, len(qs))
+	for id := range qs {
+		wanted[id] = qs[id].wanted > 0
+	}
+	ofParent := d.parentsHolders.including(wanted, d)
+	var changed []iter.Seq2[unit.Address, *Account]
+	for some := range slices.Chunk(d.edited, itemsPerHelper) {
+		changed = append(changed, func(yield func(unit.Address, *Account) bool) {
+			for i, t := range some {
+				prefetchTraders(some[i:], itself)
+				t.isRescored = true
+				yield(t.address, t.account)
+			}
+		})
+	}
+	rescored := d.scoreParts(changed, wanted)
 	scanCrew.Each(len(qs), func(id int) {
 		q := &qs[id]
-		if q.wanted > 0 {
-			q.rest.order()
+		if !wanted[id] {
+			return
+		}
+		q.rest = ranking[holder]{highestScoreFirst, append(make([]holder, 0, len(ofParent[id])+len(rescored[id])), ofParent[id]...)}
+		for _, h := range rescored[id] {
+			h.isRescored = true
+			q.rest.add(h)
 		}
 		for q.wanted > 0 && len(q.rest.items) > 0 {
-			q.wanted = max(q.wanted-q.advance().lots, 0)
+			q.wanted -= q.advance(d)
 		}
 		q.wanted = 0
 	})
 }
 
-// holdersByPart yields, once each, at least the accounts that have a position of which lots are wanted.
-// Goroutines may read the parts side by side.
-func (d *Draft) holdersByPart(qs queues) (parts []iter.Seq2[unit.Address, *Account]) {
-	wanted := make(wantedSides, len(qs))
-	for id := range qs {
-		wanted[id] = qs[id].wanted > 0
+// parentsHolders are those of a block's parent, at the block's prices. A Draft shares them with its shadow.
+// They are safe for concurrent use.
+type parentsHolders struct {
+	mu    sync.Mutex
+	heaps [][]holder // by queueID: the items of a ranking, or nil
+}
+
+// including returns heaps that are whole at least where they are wanted. The caller may only read those.
+// It reads only the parent and the marks, so any goroutine may call it.
+func (p *parentsHolders) including(wanted wantedSides, d *Draft) [][]holder {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.heaps == nil {
+		p.heaps = make([][]holder, len(wanted))
 	}
+	missing := make(wantedSides, len(wanted))
+	for id := range wanted {
+		missing[id] = wanted[id] && p.heaps[id] == nil
+	}
+	if !slices.Contains(missing, true) {
+		return p.heaps
+	}
+	var parts []iter.Seq2[unit.Address, *Account]
 	for _, part := range d.parent.directory.parts() {
-		parts = append(parts, func(yield func(unit.Address, *Account) bool) {
-			for address, a := range readChosen(part.pages, wanted) {
-				if (len(d.edited) == 0 || d.editedTrader(address) == nil) && !yield(address, a) {
-					return
+		parts = append(parts, readChosen(part.pages, missing))
+	}
+	scored := d.scoreParts(parts, missing)
+	scanCrew.Each(len(missing), func(id int) {
+		if missing[id] {
+			p.heaps[id] = scored[id]
+			(&ranking[holder]{highestScoreFirst, scored[id]}).order()
+		}
+	})
+	return p.heaps
+}
+
+// rankAhead scores the parent's holders for the pools that may be deleveraged in this block. It changes nothing but speed.
+func (d *Draft) rankAhead() {
+	var wanted wantedSides
+	for _, pools := range d.surveyedDue() {
+		for _, p := range pools {
+			if p.ratio.Positive() && max(p.account.overdue, d.parent.listOverdue) < d.rules.LiquidationGrace {
+				continue
+			}
+			if wanted == nil {
+				wanted = make(wantedSides, 2*len(d.markets))
+			}
+			for i := range p.account.positions {
+				if position := &p.account.positions[i]; d.mayClose(p.poolID, position) {
+					wanted[queueFor(position.Market, position.ClosingSide())] = true
 				}
 			}
-		})
+		}
 	}
-	for some := range slices.Chunk(d.edited, itemsPerHelper) {
-		parts = append(parts, accountsOf(some))
+	if wanted != nil {
+		d.parentsHolders.including(wanted, d)
 	}
-	return parts
+}
+
+// scoreParts reads some parts of the accounts side by side. It lists their wanted holders by queueID, in no order.
+func (h *head) scoreParts(parts []iter.Seq2[unit.Address, *Account], wanted wantedSides) [][]holder {
+	scored := make([][]holder, len(parts))
+	places := make([][]int32, len(parts)) // by part and queue: at first how many it has, and then where they go
+	scanCrew.Each(len(parts), func(i int) {
+		scored[i], places[i] = h.scoreHolders(parts[i], wanted), make([]int32, len(wanted))
+		for j := range scored[i] {
+			places[i][scored[i][j].queue]++
+		}
+	})
+	byQueue := make([][]holder, len(wanted))
+	crew := min(scanCrew, shard.Crew(len(parts)))
+	crew.Each(len(wanted), func(id int) {
+		if wanted[id] {
+			var total int32
+			for _, of := range places {
+				of[id], total = total, total+of[id]
+			}
+			byQueue[id] = make([]holder, total)
+		}
+	})
+	crew.Each(len(parts), func(i int) {
+		for _, found := range scored[i] {
+			byQueue[found.queue][places[i][found.queue]] = found
+			places[i][found.queue]++
+		}
+	})
+	return byQueue
 }
 
 // queueOfHolder is the one that an open position is ranked in.
@@ -154,9 +228,6 @@ func queueOfHolder(m unit.Market, size unit.Lots) queueID {
 	}
 	return queueFor(m, unit.Sell)
 }
-
-// wantedSides chooses the accounts that may have a position for one of some queues. It is by queueID.
-type wantedSides []bool
 
 func (wantedSides) prefetch(p *accountPage) { prefetch.Slice(p.exposures) }
 
@@ -171,13 +242,13 @@ func (wanted wantedSides) choose(p *accountPage) slots {
 }
 
 // scoreHolders lists the wanted positions of some accounts.
-func (h *head) scoreHolders(accounts iter.Seq2[unit.Address, *Account], qs queues) (scored []holder) {
+func (h *head) scoreHolders(accounts iter.Seq2[unit.Address, *Account], wanted wantedSides) (scored []holder) {
 	for address, a := range accounts {
 		var equity, notional wide.Int
 		isValued := false
 		for i := range a.positions {
 			p := &a.positions[i]
-			if p.Size == 0 || qs[queueOfHolder(p.Market, p.Size)].wanted == 0 {
+			if p.Size == 0 || !wanted[queueOfHolder(p.Market, p.Size)] {
 				continue
 			}
 			if !isValued {
@@ -185,7 +256,7 @@ func (h *head) scoreHolders(accounts iter.Seq2[unit.Address, *Account], qs queue
 				isValued = true
 			}
 			rank := score(p, &h.markets[p.Market].mark, equity, notional)
-			scored = grow.Append(scored, holder{rank, p.Lots(), address, queueOfHolder(p.Market, p.Size), p.Isolated})
+			scored = grow.Append(scored, holder{score: rank, lots: p.Lots(), address: address, queue: queueOfHolder(p.Market, p.Size), isolated: p.Isolated})
 		}
 	}
 	return scored

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -133,16 +132,4 @@ func (d directory) changesSince(old directory, visit func(unit.Address, *Account
 			visit(address, e.Content.account(e.Slot, room))
 		}
 	})
-}
-
-// accountsOf yields those of some Traders, as they now are.
-func accountsOf(traders []*Trader) iter.Seq2[unit.Address, *Account] {
-	return func(yield func(unit.Address, *Account) bool) {
-		for i, t := range traders {
-			prefetchTraders(traders[i:], itself)
-			if !yield(t.address, t.account) {
-				return
-			}
-		}
-	}
 }

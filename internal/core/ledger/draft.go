@@ -45,19 +45,20 @@ type Draft struct {
 	advances *trie.Editor[advance]
 	registry *trie.Editor[entry]
 
-	rosters     [shard.Count]roster
-	edited      []*Trader          // Seal puts their accounts in the directory
-	survey      func() survey      // takeSurvey, run once
-	surveyedDue func() [][]duePool // rateSuspects, likewise
-	ownPlan     *sharedPlan        // of the settlement that this block begins, if it does
-	unopened    func() *trialBase  // the block as it began, for Trial to copy
-	due         []pool             // nil until endTrading
-	emptied     []*Trader          // by a payment, or see listEmptied; Seal closes those that stay so
-	lostKeys    []unit.Address     // see TakeLostKeys
-	records     []filledOrder      // of body.Orders; see storeRecords
-	spans       []Span             // see review
-	closed      []ClosedPosition
-	undo        []tradeUndo // one for each Trade since the first Mark
+	rosters        [shard.Count]roster
+	edited         []*Trader          // Seal puts their accounts in the directory
+	survey         func() survey      // takeSurvey, run once
+	surveyedDue    func() [][]duePool // rateSuspects, likewise
+	parentsHolders *parentsHolders
+	ownPlan        *sharedPlan       // of the settlement that this block begins, if it does
+	unopened       func() *trialBase // the block as it began, for Trial to copy
+	due            []pool            // nil until endTrading
+	emptied        []*Trader         // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys       []unit.Address    // see TakeLostKeys
+	records        []filledOrder     // of body.Orders; see storeRecords
+	spans          []Span            // see review
+	closed         []ClosedPosition
+	undo           []tradeUndo // one for each Trade since the first Mark
 
 	requests     requests
 	orderBytes   int // the sum of block.OrderBytes over body.Orders
@@ -122,7 +123,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		filled:  s.filled, acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(), registry: s.registry.Edit(),
-		ownPlan: new(sharedPlan),
+		parentsHolders: new(parentsHolders), ownPlan: new(sharedPlan),
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)

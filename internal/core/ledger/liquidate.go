@@ -193,34 +193,34 @@ func (h *head) rateDue(accounts []addressedAccount) []duePool {
 // worstDue lists the worst of the due pools, and reports whether there are more. The survey has rated
 // them beside the trading, so only the accounts that this block has changed are rated here.
 func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
-	type source struct {
-		pools      []duePool
-		isSurveyed bool
-	}
-	sources := ranking[source]{compare: func(a, b *source) int { return worstFirst(&a.pools[0].ratedPool, &b.pools[0].ratedPool) }}
-	offer := func(s source) {
-		for s.isSurveyed && len(s.pools) > 0 && d.editedTrader(s.pools[0].address) != nil {
-			s.pools = s.pools[1:]
+	surveyed, changed := d.surveyedDue(), slices.Collect(slices.Chunk(d.edited, accountsPerPart))
+	lists := make([][]duePool, len(surveyed)+len(changed)) // Each has the worst first.
+	crewFor(len(d.survey().suspects)+len(d.edited)/8).Each(len(lists), func(i int) {
+		if i < len(surveyed) {
+			lists[i] = slices.DeleteFunc(slices.Clone(surveyed[i]), func(p duePool) bool { return d.editedTrader(p.address) != nil })
+			return
 		}
-		if len(s.pools) > 0 {
-			sources.add(s)
+		var suspects []addressedAccount
+		for _, t := range changed[i-len(surveyed)] {
+			if t.mayBeDue() && d.anyDue(t.account) {
+				suspects = append(suspects, addressedAccount{t.address, t.account})
+			}
 		}
+		lists[i] = d.rateDue(suspects)
+	})
+	sources := ranking[[]duePool]{
+		compare: func(a, b *[]duePool) int { return worstDueFirst(&(*a)[0], &(*b)[0]) },
+		items:   slices.DeleteFunc(lists, func(pools []duePool) bool { return len(pools) == 0 }),
 	}
-	var changed []addressedAccount
-	for _, t := range d.edited {
-		if t.mayBeDue() && d.anyDue(t.account) {
-			changed = append(changed, addressedAccount{t.address, t.account})
-		}
-	}
-	offer(source{pools: d.rateDue(changed)})
-	for _, pools := range d.surveyedDue() {
-		offer(source{pools, true})
-	}
+	sources.order()
 	for most, _ := d.liquidationShare(); len(worst) < most && len(sources.items) > 0; {
-		first := *sources.first()
-		sources.dropFirst()
-		worst = grow.Append(worst, first.pools[0])
-		offer(source{first.pools[1:], first.isSurveyed})
+		first := sources.first()
+		worst = grow.Append(worst, (*first)[0])
+		if *first = (*first)[1:]; len(*first) > 0 {
+			sources.sink(0)
+		} else {
+			sources.dropFirst()
+		}
 	}
 	return worst, len(sources.items) > 0
 }

@@ -236,7 +236,7 @@ func (p *planner) takeTurn(debtor *plannedPool) {
 // takeWinningLots takes up to the wanted lots from the first winner in a queue.
 func (p *planner) takeWinningLots(id queueID, wanted unit.Lots) (*plannedPool, unit.Lots) {
 	q := &p.winners[id]
-	if q.isEmpty() {
+	if q.rest.items == nil {
 		p.rankOtherWinners()
 	}
 	first := q.first(p.draft)

@@ -48,7 +48,7 @@ func (d *Draft) BeginShadow(known *signature.Memory) {
 	d.shadow = s
 	// These follow from the parent, the time, the marks and which are stale, and sealShadow compares the last two.
 	s.draft.survey, s.draft.surveyedDue = d.survey, d.surveyedDue
-	s.draft.ownPlan = d.ownPlan
+	s.draft.parentsHolders, s.draft.ownPlan = d.parentsHolders, d.ownPlan
 	s.idle.Go(func() {
 		var body *block.Body
 		if body, s.err = wire.Decode[block.Body](s.opening); s.err == nil {

@@ -82,7 +82,13 @@ type survey struct {
 
 // BeginSurvey starts to rate, on other goroutines, the pools that are due. Liquidate would otherwise wait for that.
 // Call it after Open, when there are cores to spare. It changes nothing but speed.
-func (d *Draft) BeginSurvey() { go d.surveyedDue() }
+func (d *Draft) BeginSurvey() {
+	if _, hasBackstop := d.backstop(); d.liquidationsWait() || hasBackstop && d.handoverFills == 0 {
+		go d.surveyedDue()
+	} else {
+		go d.rankAhead()
+	}
+}
 
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.

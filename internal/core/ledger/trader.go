@@ -40,6 +40,7 @@ type Trader struct {
 	beganNearlyEmpty bool
 	isParty          bool // see Draft.parties
 	isListed         bool // one of its pools is on the block's list of those that are due
+	isRescored       bool // it had changed when the counterparties were ranked
 	wasOffered       bool // one of its positions has had its turn at the book in this block
 	knowsTier        bool
 	tier             uint8 // see feeTier
