@@ -18,7 +18,7 @@ export function wallet(name) {
   return { privateKey, account, address: account.address.toLowerCase() };
 }
 
-const funded = Array.from({ length: 45 }, (_, i) => wallet(i));
+const funded = Array.from({ length: 48 }, (_, i) => wallet(i));
 const unused = [...funded];
 
 /** A wallet with $100,000 that no other suite has. */

@@ -19,6 +19,7 @@ import subaccounts from "./subaccounts.js";
 import triggers from "./triggers.js";
 import twap from "./twap.js";
 import types from "./types.js";
+import vaults from "./vaults.js";
 
 describe("Hyperliquid's clients on four validators", { concurrency: 1 }, () => {
   after(devnet.stop);
@@ -43,6 +44,7 @@ function inFoundingMarkets() {
     twap,
     subaccounts,
     desk,
+    vaults,
   ]) {
     describe(suite.name, { concurrency: 1 }, suite);
   }

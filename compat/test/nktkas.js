@@ -102,7 +102,7 @@ export default function nktkas() {
     await refused(place(taker, wire("buy", "1", "85.00001")), hl.ApiRequestError, /divisible by tick size/);
     await refused(place(taker, wire("buy", "1.001", "85")), hl.ApiRequestError, /invalid size/);
     await refused(taker.twapCancel({ a: asset, t: 1 }), hl.ApiRequestError, /TWAP was never placed/);
-    await refused(makerInfo.vaultDetails({ vaultAddress: user }), hl.HttpRequestError, /422/);
+    await refused(makerInfo.validatorSummaries(), hl.HttpRequestError, /422/);
   });
 
   it("arms and disarms the dead-man switch, and cancels by client id", async () => {

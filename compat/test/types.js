@@ -102,6 +102,7 @@ export default function types() {
   const [makerKey, takerKey] = [trader(), trader()];
   const [maker, taker] = [makerKey, takerKey].map((key) => new hl.ExchangeClient({ transport, wallet: key.account }));
   const user = takerKey.address;
+  let vaultAddress;
   const samples = { Actions: {}, Queries: {}, Subscriptions: {} };
   const keep = (section, call, reply) => ((samples[section][call] ??= []).push(reply), reply);
 
@@ -112,7 +113,8 @@ export default function types() {
   /** Every query takes what it needs of the same arguments. */
   async function ask(type, more) {
     const req = { coin, interval: "1m", startTime: 0 };
-    const reply = await post(2, "/info", { type, user, coin, startTime: 0, req, oid: cloid(1), id: 1000 + asset, ...more });
+    const others = { oid: cloid(1), id: 1000 + asset, vaultAddress, builder: makerKey.address };
+    const reply = await post(2, "/info", { type, user, coin, startTime: 0, req, ...others, ...more });
     assert.equal(reply?.response, undefined, type);
     return reply;
   }
@@ -142,6 +144,10 @@ export default function types() {
   });
 
   it("takes every action", async () => {
+    await maker.registerReferrer({ code: "MAKER" });
+    await act("setReferrer", { code: "MAKER" });
+    await act("registerReferrer", { code: "TAKER" });
+    await maker.setReferrer({ code: "TAKER" });
     await act("updateLeverage", { asset, isCross: false, leverage: 10 });
     await act("order", { orders: [wire(true, "5.5")], grouping: "na" });
     await act("updateIsolatedMargin", { asset, isBuy: true, ntli: 1_000_000 });
@@ -174,6 +180,11 @@ export default function types() {
     await act("subAccountModify", { subAccountUser, name: "renamed" });
     await act("subAccountTransfer", { subAccountUser, isDeposit: true, usd: 20_000_000 });
     await act("approveBuilderFee", { builder: makerKey.address, maxFeeRate: "0.01%" });
+    await act("claimRewards");
+    vaultAddress = (await act("createVault", { name: "typed", description: "for the types", initialUsd: 200e6 })).response.data;
+    await act("vaultTransfer", { vaultAddress, isDeposit: true, usd: 5e6 });
+    await act("vaultModify", { vaultAddress, alwaysCloseOnWithdraw: true });
+    await act("vaultDistribute", { vaultAddress, usd: 10e6 });
   });
 
   it("refuses the actions that Halyard has no equal of, and says what it has", async () => {
@@ -183,8 +194,8 @@ export default function types() {
       has(reply, { status: "err", code: "bad_request" });
       assert.match(reply.response, /is not supported: \w/);
     }
-    await refused(taker.setReferrer({ code: "ANY" }), hl.ApiRequestError, /no referrals/);
-    const { msg } = await post(2, "/info", { type: "vaultDetails" }); // the field that the Python SDK reads
+    await refused(taker.setReferrer({ code: "ANY" }), hl.ApiRequestError, /already_set/);
+    const { msg } = await post(2, "/info", { type: "validatorSummaries" }); // the field that the Python SDK reads
     assert.match(msg, /does not serve/);
   });
 

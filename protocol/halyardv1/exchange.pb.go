@@ -3557,7 +3557,7 @@ type GetMarketsResponse struct {
 	InsuranceFund string `protobuf:"bytes,3,opt,name=insurance_fund,json=insuranceFund,proto3" json:"insurance_fund,omitempty"`
 	// The fees that did not go to the fund.
 	Treasury string `protobuf:"bytes,4,opt,name=treasury,proto3" json:"treasury,omitempty"`
-	// Deposits less withdrawals: all accounts' equity and the two above.
+	// Deposits less withdrawals: all accounts' equity, the two above, and `held`.
 	Custody string `protobuf:"bytes,5,opt,name=custody,proto3" json:"custody,omitempty"`
 	// Withdrawals are paused until this time, after a large bankruptcy or a leap
 	// of an index. It is 0 if they are not paused.
@@ -3571,6 +3571,8 @@ type GetMarketsResponse struct {
 	FeeTiers []*FeeTier `protobuf:"bytes,9,rep,name=fee_tiers,json=feeTiers,proto3" json:"fee_tiers,omitempty"`
 	// What each withdrawal pays to the treasury, on top of its amount. Empty if there is no fee.
 	WithdrawalFee string `protobuf:"bytes,10,opt,name=withdrawal_fee,json=withdrawalFee,proto3" json:"withdrawal_fee,omitempty"`
+	// Deposits that wait for a vault's price, unclaimed rewards, and pay that is owed. Empty if there is none.
+	Held          string `protobuf:"bytes,20,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3671,6 +3673,13 @@ func (x *GetMarketsResponse) GetFeeTiers() []*FeeTier {
 func (x *GetMarketsResponse) GetWithdrawalFee() string {
 	if x != nil {
 		return x.WithdrawalFee
+	}
+	return ""
+}
+
+func (x *GetMarketsResponse) GetHeld() string {
+	if x != nil {
+		return x.Held
 	}
 	return ""
 }
@@ -4398,6 +4407,11 @@ type GetAccountResponse struct {
 	FeeTier uint32 `protobuf:"varint,31,opt,name=fee_tier,json=feeTier,proto3" json:"fee_tier,omitempty"`
 	// Only if asked for: its owner's subaccounts that have trading keys.
 	KeyedSubaccounts *Subaccounts `protobuf:"bytes,32,opt,name=keyed_subaccounts,json=keyedSubaccounts,proto3" json:"keyed_subaccounts,omitempty"`
+	// It is a vault, which its owner leads and cannot take money from.
+	IsVault bool `protobuf:"varint,33,opt,name=is_vault,json=isVault,proto3" json:"is_vault,omitempty"`
+	// These two are no part of its equity. The second is empty if there are none.
+	VaultHoldings    []*VaultHolding `protobuf:"bytes,34,rep,name=vault_holdings,json=vaultHoldings,proto3" json:"vault_holdings,omitempty"`
+	UnclaimedRewards string          `protobuf:"bytes,35,opt,name=unclaimed_rewards,json=unclaimedRewards,proto3" json:"unclaimed_rewards,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -4579,6 +4593,1024 @@ func (x *GetAccountResponse) GetKeyedSubaccounts() *Subaccounts {
 	return nil
 }
 
+func (x *GetAccountResponse) GetIsVault() bool {
+	if x != nil {
+		return x.IsVault
+	}
+	return false
+}
+
+func (x *GetAccountResponse) GetVaultHoldings() []*VaultHolding {
+	if x != nil {
+		return x.VaultHoldings
+	}
+	return nil
+}
+
+func (x *GetAccountResponse) GetUnclaimedRewards() string {
+	if x != nil {
+		return x.UnclaimedRewards
+	}
+	return ""
+}
+
+type ListVaultsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Vaults come in order of address, from this one on. Give the last page's `next`.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// At most 1000; 0 means 100.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVaultsRequest) Reset() {
+	*x = ListVaultsRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVaultsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVaultsRequest) ProtoMessage() {}
+
+func (x *ListVaultsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVaultsRequest.ProtoReflect.Descriptor instead.
+func (*ListVaultsRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ListVaultsRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ListVaultsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListVaultsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Vaults []*Vault               `protobuf:"bytes,2,rep,name=vaults,proto3" json:"vaults,omitempty"`
+	// Empty on the last page.
+	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVaultsResponse) Reset() {
+	*x = ListVaultsResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVaultsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVaultsResponse) ProtoMessage() {}
+
+func (x *ListVaultsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVaultsResponse.ProtoReflect.Descriptor instead.
+func (*ListVaultsResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ListVaultsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListVaultsResponse) GetVaults() []*Vault {
+	if x != nil {
+		return x.Vaults
+	}
+	return nil
+}
+
+func (x *ListVaultsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type GetVaultRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vault string                 `protobuf:"bytes,1,opt,name=vault,proto3" json:"vault,omitempty"`
+	// These choose a page of its holders, as in ListVaultsRequest.
+	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	WithReturns   bool   `protobuf:"varint,4,opt,name=with_returns,json=withReturns,proto3" json:"with_returns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVaultRequest) Reset() {
+	*x = GetVaultRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVaultRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVaultRequest) ProtoMessage() {}
+
+func (x *GetVaultRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVaultRequest.ProtoReflect.Descriptor instead.
+func (*GetVaultRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *GetVaultRequest) GetVault() string {
+	if x != nil {
+		return x.Vault
+	}
+	return ""
+}
+
+func (x *GetVaultRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *GetVaultRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetVaultRequest) GetWithReturns() bool {
+	if x != nil {
+		return x.WithReturns
+	}
+	return false
+}
+
+type GetVaultResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Height  uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Vault   *Vault                 `protobuf:"bytes,2,opt,name=vault,proto3" json:"vault,omitempty"`
+	Holders []*VaultHolding        `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	Next    string                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// Oldest first, as far back as this node has valued it.
+	Returns       []*VaultReturn `protobuf:"bytes,5,rep,name=returns,proto3" json:"returns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVaultResponse) Reset() {
+	*x = GetVaultResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVaultResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVaultResponse) ProtoMessage() {}
+
+func (x *GetVaultResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVaultResponse.ProtoReflect.Descriptor instead.
+func (*GetVaultResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *GetVaultResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetVaultResponse) GetVault() *Vault {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
+}
+
+func (x *GetVaultResponse) GetHolders() []*VaultHolding {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *GetVaultResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *GetVaultResponse) GetReturns() []*VaultReturn {
+	if x != nil {
+		return x.Returns
+	}
+	return nil
+}
+
+// A share of something is a decimal: "0.1" is a tenth.
+type Vault struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Leader  string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// These two are the leader's own words, and need not be unique or true.
+	Name        string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	Opened      int64  `protobuf:"varint,5,opt,name=opened,proto3" json:"opened,omitempty"`
+	// Its terms, which never change. The lock is in microseconds.
+	Lock       int64  `protobuf:"varint,6,opt,name=lock,proto3" json:"lock,omitempty"`
+	Commission string `protobuf:"bytes,7,opt,name=commission,proto3" json:"commission,omitempty"`
+	CostLimit  string `protobuf:"bytes,8,opt,name=cost_limit,json=costLimit,proto3" json:"cost_limit,omitempty"`
+	LossLimit  string `protobuf:"bytes,9,opt,name=loss_limit,json=lossLimit,proto3" json:"loss_limit,omitempty"`
+	Equity     string `protobuf:"bytes,10,opt,name=equity,proto3" json:"equity,omitempty"`
+	// 1 when it was opened. It is before any commission.
+	SharePrice    string `protobuf:"bytes,11,opt,name=share_price,json=sharePrice,proto3" json:"share_price,omitempty"`
+	Holders       uint64 `protobuf:"varint,12,opt,name=holders,proto3" json:"holders,omitempty"`
+	LeaderShare   string `protobuf:"bytes,13,opt,name=leader_share,json=leaderShare,proto3" json:"leader_share,omitempty"`
+	TakesDeposits bool   `protobuf:"varint,14,opt,name=takes_deposits,json=takesDeposits,proto3" json:"takes_deposits,omitempty"`
+	// Every withdrawal closes its share of the positions.
+	AlwaysCloses bool `protobuf:"varint,15,opt,name=always_closes,json=alwaysCloses,proto3" json:"always_closes,omitempty"`
+	Closed       bool `protobuf:"varint,16,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The dollars that its fills could lose against the index now.
+	CostRoom string `protobuf:"bytes,17,opt,name=cost_room,json=costRoom,proto3" json:"cost_room,omitempty"`
+	// Below this price of a share, it can only reduce its positions.
+	PriceFloor    string `protobuf:"bytes,18,opt,name=price_floor,json=priceFloor,proto3" json:"price_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vault) Reset() {
+	*x = Vault{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vault) ProtoMessage() {}
+
+func (x *Vault) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vault.ProtoReflect.Descriptor instead.
+func (*Vault) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *Vault) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Vault) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *Vault) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Vault) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Vault) GetOpened() int64 {
+	if x != nil {
+		return x.Opened
+	}
+	return 0
+}
+
+func (x *Vault) GetLock() int64 {
+	if x != nil {
+		return x.Lock
+	}
+	return 0
+}
+
+func (x *Vault) GetCommission() string {
+	if x != nil {
+		return x.Commission
+	}
+	return ""
+}
+
+func (x *Vault) GetCostLimit() string {
+	if x != nil {
+		return x.CostLimit
+	}
+	return ""
+}
+
+func (x *Vault) GetLossLimit() string {
+	if x != nil {
+		return x.LossLimit
+	}
+	return ""
+}
+
+func (x *Vault) GetEquity() string {
+	if x != nil {
+		return x.Equity
+	}
+	return ""
+}
+
+func (x *Vault) GetSharePrice() string {
+	if x != nil {
+		return x.SharePrice
+	}
+	return ""
+}
+
+func (x *Vault) GetHolders() uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return 0
+}
+
+func (x *Vault) GetLeaderShare() string {
+	if x != nil {
+		return x.LeaderShare
+	}
+	return ""
+}
+
+func (x *Vault) GetTakesDeposits() bool {
+	if x != nil {
+		return x.TakesDeposits
+	}
+	return false
+}
+
+func (x *Vault) GetAlwaysCloses() bool {
+	if x != nil {
+		return x.AlwaysCloses
+	}
+	return false
+}
+
+func (x *Vault) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Vault) GetCostRoom() string {
+	if x != nil {
+		return x.CostRoom
+	}
+	return ""
+}
+
+func (x *Vault) GetPriceFloor() string {
+	if x != nil {
+		return x.PriceFloor
+	}
+	return ""
+}
+
+// VaultHolding is an account's part of a vault, at index prices.
+type VaultHolding struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Vault  string                 `protobuf:"bytes,1,opt,name=vault,proto3" json:"vault,omitempty"`
+	Holder string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Before commission.
+	Value string `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// The high-water mark: what it has put in and not had back.
+	Mark string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// What the leader would get if it withdrew everything now.
+	Commission string `protobuf:"bytes,5,opt,name=commission,proto3" json:"commission,omitempty"`
+	// The value, but for the lock or a leader's stake.
+	Redeemable  string `protobuf:"bytes,6,opt,name=redeemable,proto3" json:"redeemable,omitempty"`
+	Since       int64  `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	LockedUntil int64  `protobuf:"varint,8,opt,name=locked_until,json=lockedUntil,proto3" json:"locked_until,omitempty"`
+	// A request that waits for its price, or empty. A deposit is no part of the value until then.
+	Depositing    string `protobuf:"bytes,9,opt,name=depositing,proto3" json:"depositing,omitempty"`
+	Withdrawing   string `protobuf:"bytes,10,opt,name=withdrawing,proto3" json:"withdrawing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VaultHolding) Reset() {
+	*x = VaultHolding{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VaultHolding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VaultHolding) ProtoMessage() {}
+
+func (x *VaultHolding) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VaultHolding.ProtoReflect.Descriptor instead.
+func (*VaultHolding) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *VaultHolding) GetVault() string {
+	if x != nil {
+		return x.Vault
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetCommission() string {
+	if x != nil {
+		return x.Commission
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetRedeemable() string {
+	if x != nil {
+		return x.Redeemable
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *VaultHolding) GetLockedUntil() int64 {
+	if x != nil {
+		return x.LockedUntil
+	}
+	return 0
+}
+
+func (x *VaultHolding) GetDepositing() string {
+	if x != nil {
+		return x.Depositing
+	}
+	return ""
+}
+
+func (x *VaultHolding) GetWithdrawing() string {
+	if x != nil {
+		return x.Withdrawing
+	}
+	return ""
+}
+
+type VaultReturn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// What a dollar that was in the vault at the first of these times had become.
+	Growth string `protobuf:"bytes,2,opt,name=growth,proto3" json:"growth,omitempty"`
+	// The share by which that was below its highest so far.
+	Drawdown      string `protobuf:"bytes,3,opt,name=drawdown,proto3" json:"drawdown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VaultReturn) Reset() {
+	*x = VaultReturn{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VaultReturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VaultReturn) ProtoMessage() {}
+
+func (x *VaultReturn) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VaultReturn.ProtoReflect.Descriptor instead.
+func (*VaultReturn) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *VaultReturn) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *VaultReturn) GetGrowth() string {
+	if x != nil {
+		return x.Growth
+	}
+	return ""
+}
+
+func (x *VaultReturn) GetDrawdown() string {
+	if x != nil {
+		return x.Drawdown
+	}
+	return ""
+}
+
+type GetRewardsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// A subaccount has its owner's builders and referrer. The referrer is empty if there is none.
+	Builders []*BuilderApproval `protobuf:"bytes,2,rep,name=builders,proto3" json:"builders,omitempty"`
+	Referrer string             `protobuf:"bytes,3,opt,name=referrer,proto3" json:"referrer,omitempty"`
+	// Its own referral code or empty, and how many accounts have named that.
+	Code     string `protobuf:"bytes,4,opt,name=code,proto3" json:"code,omitempty"`
+	Referred uint64 `protobuf:"varint,5,opt,name=referred,proto3" json:"referred,omitempty"`
+	// All that it has earned, and what is yet to be claimed of that.
+	AsBuilder     string `protobuf:"bytes,6,opt,name=as_builder,json=asBuilder,proto3" json:"as_builder,omitempty"`
+	AsReferrer    string `protobuf:"bytes,7,opt,name=as_referrer,json=asReferrer,proto3" json:"as_referrer,omitempty"`
+	Unclaimed     string `protobuf:"bytes,8,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRewardsResponse) Reset() {
+	*x = GetRewardsResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRewardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRewardsResponse) ProtoMessage() {}
+
+func (x *GetRewardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRewardsResponse.ProtoReflect.Descriptor instead.
+func (*GetRewardsResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *GetRewardsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetRewardsResponse) GetBuilders() []*BuilderApproval {
+	if x != nil {
+		return x.Builders
+	}
+	return nil
+}
+
+func (x *GetRewardsResponse) GetReferrer() string {
+	if x != nil {
+		return x.Referrer
+	}
+	return ""
+}
+
+func (x *GetRewardsResponse) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *GetRewardsResponse) GetReferred() uint64 {
+	if x != nil {
+		return x.Referred
+	}
+	return 0
+}
+
+func (x *GetRewardsResponse) GetAsBuilder() string {
+	if x != nil {
+		return x.AsBuilder
+	}
+	return ""
+}
+
+func (x *GetRewardsResponse) GetAsReferrer() string {
+	if x != nil {
+		return x.AsReferrer
+	}
+	return ""
+}
+
+func (x *GetRewardsResponse) GetUnclaimed() string {
+	if x != nil {
+		return x.Unclaimed
+	}
+	return ""
+}
+
+type BuilderApproval struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Builder string                 `protobuf:"bytes,1,opt,name=builder,proto3" json:"builder,omitempty"`
+	// A share of each fill's value.
+	Rate string `protobuf:"bytes,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// All orders of this key pay that rate. If it is empty, orders that name the builder pay at most that.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuilderApproval) Reset() {
+	*x = BuilderApproval{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuilderApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuilderApproval) ProtoMessage() {}
+
+func (x *BuilderApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuilderApproval.ProtoReflect.Descriptor instead.
+func (*BuilderApproval) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *BuilderApproval) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
+}
+
+func (x *BuilderApproval) GetRate() string {
+	if x != nil {
+		return x.Rate
+	}
+	return ""
+}
+
+func (x *BuilderApproval) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type GetPayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPayRequest) Reset() {
+	*x = GetPayRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPayRequest) ProtoMessage() {}
+
+func (x *GetPayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPayRequest.ProtoReflect.Descriptor instead.
+func (*GetPayRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+}
+
+type GetPayResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Of the fees on trades.
+	ValidatorsShare string     `protobuf:"bytes,2,opt,name=validators_share,json=validatorsShare,proto3" json:"validators_share,omitempty"`
+	ReferrersShare  string     `protobuf:"bytes,3,opt,name=referrers_share,json=referrersShare,proto3" json:"referrers_share,omitempty"`
+	Seats           []*SeatPay `protobuf:"bytes,4,rep,name=seats,proto3" json:"seats,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetPayResponse) Reset() {
+	*x = GetPayResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPayResponse) ProtoMessage() {}
+
+func (x *GetPayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPayResponse.ProtoReflect.Descriptor instead.
+func (*GetPayResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *GetPayResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetPayResponse) GetValidatorsShare() string {
+	if x != nil {
+		return x.ValidatorsShare
+	}
+	return ""
+}
+
+func (x *GetPayResponse) GetReferrersShare() string {
+	if x != nil {
+		return x.ReferrersShare
+	}
+	return ""
+}
+
+func (x *GetPayResponse) GetSeats() []*SeatPay {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+type SeatPay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty if there is none. The pay then waits for a decree to name one.
+	Payee string `protobuf:"bytes,2,opt,name=payee,proto3" json:"payee,omitempty"`
+	Owed  string `protobuf:"bytes,3,opt,name=owed,proto3" json:"owed,omitempty"`
+	Paid  string `protobuf:"bytes,4,opt,name=paid,proto3" json:"paid,omitempty"`
+	// What it would have earned in the blocks that it missed.
+	Forgone      string `protobuf:"bytes,5,opt,name=forgone,proto3" json:"forgone,omitempty"`
+	BlocksWorked uint64 `protobuf:"varint,6,opt,name=blocks_worked,json=blocksWorked,proto3" json:"blocks_worked,omitempty"`
+	// Those in which the ledger had no recent price report of its own.
+	BlocksMissed  uint64 `protobuf:"varint,7,opt,name=blocks_missed,json=blocksMissed,proto3" json:"blocks_missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatPay) Reset() {
+	*x = SeatPay{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatPay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatPay) ProtoMessage() {}
+
+func (x *SeatPay) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatPay.ProtoReflect.Descriptor instead.
+func (*SeatPay) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *SeatPay) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SeatPay) GetPayee() string {
+	if x != nil {
+		return x.Payee
+	}
+	return ""
+}
+
+func (x *SeatPay) GetOwed() string {
+	if x != nil {
+		return x.Owed
+	}
+	return ""
+}
+
+func (x *SeatPay) GetPaid() string {
+	if x != nil {
+		return x.Paid
+	}
+	return ""
+}
+
+func (x *SeatPay) GetForgone() string {
+	if x != nil {
+		return x.Forgone
+	}
+	return ""
+}
+
+func (x *SeatPay) GetBlocksWorked() uint64 {
+	if x != nil {
+		return x.BlocksWorked
+	}
+	return 0
+}
+
+func (x *SeatPay) GetBlocksMissed() uint64 {
+	if x != nil {
+		return x.BlocksMissed
+	}
+	return 0
+}
+
 type GetApprovalResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -4594,7 +5626,7 @@ type GetApprovalResponse struct {
 
 func (x *GetApprovalResponse) Reset() {
 	*x = GetApprovalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +5638,7 @@ func (x *GetApprovalResponse) String() string {
 func (*GetApprovalResponse) ProtoMessage() {}
 
 func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +5651,7 @@ func (x *GetApprovalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApprovalResponse.ProtoReflect.Descriptor instead.
 func (*GetApprovalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetApprovalResponse) GetHeight() uint64 {
@@ -4659,7 +5691,7 @@ type Subaccounts struct {
 
 func (x *Subaccounts) Reset() {
 	*x = Subaccounts{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +5703,7 @@ func (x *Subaccounts) String() string {
 func (*Subaccounts) ProtoMessage() {}
 
 func (x *Subaccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +5716,7 @@ func (x *Subaccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subaccounts.ProtoReflect.Descriptor instead.
 func (*Subaccounts) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Subaccounts) GetAddresses() []string {
@@ -4720,7 +5752,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4732,7 +5764,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4745,7 +5777,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Position) GetMarket() string {
@@ -4845,7 +5877,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5889,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5902,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Key) GetAddress() string {
@@ -4909,7 +5941,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5953,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5966,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -4979,7 +6011,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +6023,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +6036,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -5069,7 +6101,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +6113,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +6126,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -5245,7 +6277,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +6289,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +6302,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Schedule) GetSlices() uint32 {
@@ -5316,7 +6348,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +6360,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +6373,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -5387,7 +6419,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5399,7 +6431,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5412,7 +6444,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -5469,7 +6501,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +6513,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5494,7 +6526,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -5535,7 +6567,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5547,7 +6579,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5560,7 +6592,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -5620,7 +6652,7 @@ type SignedOrder struct {
 
 func (x *SignedOrder) Reset() {
 	*x = SignedOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +6664,7 @@ func (x *SignedOrder) String() string {
 func (*SignedOrder) ProtoMessage() {}
 
 func (x *SignedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +6677,7 @@ func (x *SignedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
 func (*SignedOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SignedOrder) GetTerms() *OpenOrder {
@@ -5677,7 +6709,7 @@ type GetChartersRequest struct {
 
 func (x *GetChartersRequest) Reset() {
 	*x = GetChartersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5689,7 +6721,7 @@ func (x *GetChartersRequest) String() string {
 func (*GetChartersRequest) ProtoMessage() {}
 
 func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5702,7 +6734,7 @@ func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
 func (*GetChartersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 type GetChartersResponse struct {
@@ -5721,7 +6753,7 @@ type GetChartersResponse struct {
 
 func (x *GetChartersResponse) Reset() {
 	*x = GetChartersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +6765,7 @@ func (x *GetChartersResponse) String() string {
 func (*GetChartersResponse) ProtoMessage() {}
 
 func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +6778,7 @@ func (x *GetChartersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChartersResponse.ProtoReflect.Descriptor instead.
 func (*GetChartersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetChartersResponse) GetHeight() uint64 {
@@ -5794,7 +6826,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5806,7 +6838,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5819,7 +6851,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Charter) GetNumber() uint32 {
@@ -5867,7 +6899,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +6911,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +6924,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListHandoversRequest) GetFromHeight() uint64 {
@@ -5916,7 +6948,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5928,7 +6960,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5941,7 +6973,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -5979,7 +7011,7 @@ type GetAncestryRequest struct {
 
 func (x *GetAncestryRequest) Reset() {
 	*x = GetAncestryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5991,7 +7023,7 @@ func (x *GetAncestryRequest) String() string {
 func (*GetAncestryRequest) ProtoMessage() {}
 
 func (x *GetAncestryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +7036,7 @@ func (x *GetAncestryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestryRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetAncestryRequest) GetHeight() uint64 {
@@ -6043,7 +7075,7 @@ type GetAncestryResponse struct {
 
 func (x *GetAncestryResponse) Reset() {
 	*x = GetAncestryResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +7087,7 @@ func (x *GetAncestryResponse) String() string {
 func (*GetAncestryResponse) ProtoMessage() {}
 
 func (x *GetAncestryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +7100,7 @@ func (x *GetAncestryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestryResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestryResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetAncestryResponse) GetHeaders() [][]byte {
@@ -6098,7 +7130,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6110,7 +7142,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6123,7 +7155,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Handover) GetSignedHeader() []byte {
@@ -6151,7 +7183,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +7195,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +7208,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Member) GetKey() []byte {
@@ -6202,7 +7234,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6214,7 +7246,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6227,7 +7259,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -6252,7 +7284,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6264,7 +7296,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6277,7 +7309,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -6313,7 +7345,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6325,7 +7357,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6338,7 +7370,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -6375,7 +7407,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6387,7 +7419,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6400,7 +7432,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -6436,7 +7468,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6448,7 +7480,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6461,7 +7493,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -6502,7 +7534,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6514,7 +7546,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6527,7 +7559,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -6581,7 +7613,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6593,7 +7625,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6606,7 +7638,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -6645,7 +7677,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6657,7 +7689,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6670,7 +7702,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -6704,7 +7736,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6716,7 +7748,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6729,7 +7761,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -6756,7 +7788,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6768,7 +7800,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6781,7 +7813,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -6808,7 +7840,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6820,7 +7852,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6833,7 +7865,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -6877,15 +7909,18 @@ type AccountFill struct {
 	StartPosition string `protobuf:"bytes,14,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	// Before fees, haircuts and funding.
 	ClosedPnl string `protobuf:"bytes,15,opt,name=closed_pnl,json=closedPnl,proto3" json:"closed_pnl,omitempty"`
-	// As `kind`, but "settlement" if it closed positions in a market that a decree had settled.
-	Cause         string `protobuf:"bytes,17,opt,name=cause,proto3" json:"cause,omitempty"`
+	// As `kind`, but "settlement" if it closed positions in a market that a decree had settled,
+	// and "vault_withdrawal" if the account is a vault and closed them for a holder who withdrew.
+	Cause string `protobuf:"bytes,17,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The part of the fee that went to a builder, or empty.
+	BuilderFee    string `protobuf:"bytes,18,opt,name=builder_fee,json=builderFee,proto3" json:"builder_fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6897,7 +7932,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[89]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6910,7 +7945,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{89}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -7032,6 +8067,13 @@ func (x *AccountFill) GetCause() string {
 	return ""
 }
 
+func (x *AccountFill) GetBuilderFee() string {
+	if x != nil {
+		return x.BuilderFee
+	}
+	return ""
+}
+
 type ListTradesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trades        []*Trade               `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
@@ -7042,7 +8084,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7054,7 +8096,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[90]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7067,7 +8109,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{90}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -7104,7 +8146,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7116,7 +8158,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[91]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7129,7 +8171,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{91}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -7212,7 +8254,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7224,7 +8266,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[92]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7237,7 +8279,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{92}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -7287,7 +8329,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7299,7 +8341,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[93]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7312,7 +8354,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{93}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Order) GetId() uint64 {
@@ -7460,7 +8502,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7472,7 +8514,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[94]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7485,7 +8527,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{94}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -7521,7 +8563,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7533,7 +8575,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7546,7 +8588,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -7575,7 +8617,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7587,7 +8629,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7600,7 +8642,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -7635,7 +8677,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7647,7 +8689,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7660,7 +8702,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -7696,7 +8738,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7708,7 +8750,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7721,7 +8763,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -7788,7 +8830,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7800,7 +8842,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7813,7 +8855,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{111}
 }
 
 type GetDayResponse struct {
@@ -7827,7 +8869,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7839,7 +8881,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7852,7 +8894,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -7881,7 +8923,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7893,7 +8935,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7906,7 +8948,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -7940,7 +8982,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7952,7 +8994,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7965,7 +9007,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -8003,7 +9045,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8015,7 +9057,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8028,7 +9070,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -8104,7 +9146,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8116,7 +9158,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8129,7 +9171,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -8150,7 +9192,11 @@ type Transfer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Time   int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	// "deposit", "withdrawal", "transfer" or "open_subaccount".
+	// "deposit", "withdrawal", "transfer" or "open_subaccount". From protocol 4 also "open_vault",
+	// "vault_deposit", "vault_withdrawal", "vault_distribution" and "rewards".
+	//
+	// A deposit in a vault may wait, so it is two: one with no `to`, and then one with no `from`, to the
+	// vault or else back to the depositor. The `destination` of each is the other party.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of the action, among its sender's.
 	Id uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
@@ -8159,15 +9205,18 @@ type Transfer struct {
 	To     string `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
 	Amount string `protobuf:"bytes,7,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Of a deposit or withdrawal.
-	Number        uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
-	Destination   string `protobuf:"bytes,9,opt,name=destination,proto3" json:"destination,omitempty"`
+	Number      uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
+	Destination string `protobuf:"bytes,9,opt,name=destination,proto3" json:"destination,omitempty"`
+	// What a vault's shares were worth beyond the amount, or empty.
+	Commission    string `protobuf:"bytes,10,opt,name=commission,proto3" json:"commission,omitempty"`
+	ClosingCost   string `protobuf:"bytes,11,opt,name=closing_cost,json=closingCost,proto3" json:"closing_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8179,7 +9228,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8192,7 +9241,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -8258,6 +9307,20 @@ func (x *Transfer) GetDestination() string {
 	return ""
 }
 
+func (x *Transfer) GetCommission() string {
+	if x != nil {
+		return x.Commission
+	}
+	return ""
+}
+
+func (x *Transfer) GetClosingCost() string {
+	if x != nil {
+		return x.ClosingCost
+	}
+	return ""
+}
+
 type AuditBookRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One that the book has not yet passed.
@@ -8268,7 +9331,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8280,7 +9343,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8293,7 +9356,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{106}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -8314,7 +9377,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8326,7 +9389,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8339,7 +9402,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{107}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -8652,7 +9715,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x03api\x18\x0e \x01(\tR\x03api\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\tR\aversion\x12'\n" +
 	"\x0fnewest_protocol\x18\x14 \x01(\rR\x0enewestProtocol\"\x13\n" +
-	"\x11GetMarketsRequest\"\x8f\x03\n" +
+	"\x11GetMarketsRequest\"\xa3\x03\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\amarkets\x18\x02 \x03(\v2\x12.halyard.v1.MarketR\amarkets\x12%\n" +
@@ -8664,7 +9727,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\bsettling\x18\b \x01(\bR\bsettling\x120\n" +
 	"\tfee_tiers\x18\t \x03(\v2\x13.halyard.v1.FeeTierR\bfeeTiers\x12%\n" +
 	"\x0ewithdrawal_fee\x18\n" +
-	" \x01(\tR\rwithdrawalFee\"[\n" +
+	" \x01(\tR\rwithdrawalFee\x12\x12\n" +
+	"\x04held\x18\x14 \x01(\tR\x04held\"[\n" +
 	"\aFeeTier\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
 	"\tmaker_fee\x18\x02 \x01(\tR\bmakerFee\x12\x1b\n" +
@@ -8723,7 +9787,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\tR\x04size\"c\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x124\n" +
-	"\x16with_keyed_subaccounts\x18\x02 \x01(\bR\x14withKeyedSubaccounts\"\x92\x06\n" +
+	"\x16with_keyed_subaccounts\x18\x02 \x01(\bR\x14withKeyedSubaccounts\"\x9b\a\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
@@ -8748,7 +9812,105 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x10funding_unlisted\x18\x12 \x01(\bR\x0ffundingUnlisted\x12\x16\n" +
 	"\x06volume\x18\x1e \x01(\tR\x06volume\x12\x19\n" +
 	"\bfee_tier\x18\x1f \x01(\rR\afeeTier\x12D\n" +
-	"\x11keyed_subaccounts\x18  \x01(\v2\x17.halyard.v1.SubaccountsR\x10keyedSubaccounts\"o\n" +
+	"\x11keyed_subaccounts\x18  \x01(\v2\x17.halyard.v1.SubaccountsR\x10keyedSubaccounts\x12\x19\n" +
+	"\bis_vault\x18! \x01(\bR\aisVault\x12?\n" +
+	"\x0evault_holdings\x18\" \x03(\v2\x18.halyard.v1.VaultHoldingR\rvaultHoldings\x12+\n" +
+	"\x11unclaimed_rewards\x18# \x01(\tR\x10unclaimedRewards\"=\n" +
+	"\x11ListVaultsRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"k\n" +
+	"\x12ListVaultsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
+	"\x06vaults\x18\x02 \x03(\v2\x11.halyard.v1.VaultR\x06vaults\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"t\n" +
+	"\x0fGetVaultRequest\x12\x14\n" +
+	"\x05vault\x18\x01 \x01(\tR\x05vault\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fwith_returns\x18\x04 \x01(\bR\vwithReturns\"\xce\x01\n" +
+	"\x10GetVaultResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
+	"\x05vault\x18\x02 \x01(\v2\x11.halyard.v1.VaultR\x05vault\x122\n" +
+	"\aholders\x18\x03 \x03(\v2\x18.halyard.v1.VaultHoldingR\aholders\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x121\n" +
+	"\areturns\x18\x05 \x03(\v2\x17.halyard.v1.VaultReturnR\areturns\"\x91\x04\n" +
+	"\x05Vault\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06opened\x18\x05 \x01(\x03R\x06opened\x12\x12\n" +
+	"\x04lock\x18\x06 \x01(\x03R\x04lock\x12\x1e\n" +
+	"\n" +
+	"commission\x18\a \x01(\tR\n" +
+	"commission\x12\x1d\n" +
+	"\n" +
+	"cost_limit\x18\b \x01(\tR\tcostLimit\x12\x1d\n" +
+	"\n" +
+	"loss_limit\x18\t \x01(\tR\tlossLimit\x12\x16\n" +
+	"\x06equity\x18\n" +
+	" \x01(\tR\x06equity\x12\x1f\n" +
+	"\vshare_price\x18\v \x01(\tR\n" +
+	"sharePrice\x12\x18\n" +
+	"\aholders\x18\f \x01(\x04R\aholders\x12!\n" +
+	"\fleader_share\x18\r \x01(\tR\vleaderShare\x12%\n" +
+	"\x0etakes_deposits\x18\x0e \x01(\bR\rtakesDeposits\x12#\n" +
+	"\ralways_closes\x18\x0f \x01(\bR\falwaysCloses\x12\x16\n" +
+	"\x06closed\x18\x10 \x01(\bR\x06closed\x12\x1b\n" +
+	"\tcost_room\x18\x11 \x01(\tR\bcostRoom\x12\x1f\n" +
+	"\vprice_floor\x18\x12 \x01(\tR\n" +
+	"priceFloor\"\xa1\x02\n" +
+	"\fVaultHolding\x12\x14\n" +
+	"\x05vault\x18\x01 \x01(\tR\x05vault\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\x12\x1e\n" +
+	"\n" +
+	"commission\x18\x05 \x01(\tR\n" +
+	"commission\x12\x1e\n" +
+	"\n" +
+	"redeemable\x18\x06 \x01(\tR\n" +
+	"redeemable\x12\x14\n" +
+	"\x05since\x18\a \x01(\x03R\x05since\x12!\n" +
+	"\flocked_until\x18\b \x01(\x03R\vlockedUntil\x12\x1e\n" +
+	"\n" +
+	"depositing\x18\t \x01(\tR\n" +
+	"depositing\x12 \n" +
+	"\vwithdrawing\x18\n" +
+	" \x01(\tR\vwithdrawing\"U\n" +
+	"\vVaultReturn\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06growth\x18\x02 \x01(\tR\x06growth\x12\x1a\n" +
+	"\bdrawdown\x18\x03 \x01(\tR\bdrawdown\"\x8f\x02\n" +
+	"\x12GetRewardsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x127\n" +
+	"\bbuilders\x18\x02 \x03(\v2\x1b.halyard.v1.BuilderApprovalR\bbuilders\x12\x1a\n" +
+	"\breferrer\x18\x03 \x01(\tR\breferrer\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\tR\x04code\x12\x1a\n" +
+	"\breferred\x18\x05 \x01(\x04R\breferred\x12\x1d\n" +
+	"\n" +
+	"as_builder\x18\x06 \x01(\tR\tasBuilder\x12\x1f\n" +
+	"\vas_referrer\x18\a \x01(\tR\n" +
+	"asReferrer\x12\x1c\n" +
+	"\tunclaimed\x18\b \x01(\tR\tunclaimed\"Q\n" +
+	"\x0fBuilderApproval\x12\x18\n" +
+	"\abuilder\x18\x01 \x01(\tR\abuilder\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\tR\x04rate\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\x0f\n" +
+	"\rGetPayRequest\"\xa7\x01\n" +
+	"\x0eGetPayResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
+	"\x10validators_share\x18\x02 \x01(\tR\x0fvalidatorsShare\x12'\n" +
+	"\x0freferrers_share\x18\x03 \x01(\tR\x0ereferrersShare\x12)\n" +
+	"\x05seats\x18\x04 \x03(\v2\x13.halyard.v1.SeatPayR\x05seats\"\xbf\x01\n" +
+	"\aSeatPay\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05payee\x18\x02 \x01(\tR\x05payee\x12\x12\n" +
+	"\x04owed\x18\x03 \x01(\tR\x04owed\x12\x12\n" +
+	"\x04paid\x18\x04 \x01(\tR\x04paid\x12\x18\n" +
+	"\aforgone\x18\x05 \x01(\tR\aforgone\x12#\n" +
+	"\rblocks_worked\x18\x06 \x01(\x04R\fblocksWorked\x12#\n" +
+	"\rblocks_missed\x18\a \x01(\x04R\fblocksMissed\"o\n" +
 	"\x13GetApprovalResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -8923,7 +10085,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x11.halyard.v1.RangeR\x05range\"{\n" +
 	"\x18ListAccountFillsResponse\x12-\n" +
 	"\x05fills\x18\x01 \x03(\v2\x17.halyard.v1.AccountFillR\x05fills\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xb1\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd2\x03\n" +
 	"\vAccountFill\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -8943,7 +10105,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0estart_position\x18\x0e \x01(\tR\rstartPosition\x12\x1d\n" +
 	"\n" +
 	"closed_pnl\x18\x0f \x01(\tR\tclosedPnl\x12\x14\n" +
-	"\x05cause\x18\x11 \x01(\tR\x05cause\"q\n" +
+	"\x05cause\x18\x11 \x01(\tR\x05cause\x12\x1f\n" +
+	"\vbuilder_fee\x18\x12 \x01(\tR\n" +
+	"builderFee\"q\n" +
 	"\x12ListTradesResponse\x12)\n" +
 	"\x06trades\x18\x01 \x03(\v2\x11.halyard.v1.TradeR\x06trades\x120\n" +
 	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xee\x01\n" +
@@ -9033,7 +10197,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06amount\x18\b \x01(\tR\x06amount\"}\n" +
 	"\x15ListTransfersResponse\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.halyard.v1.TransferR\ttransfers\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd0\x01\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x93\x02\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x12\n" +
@@ -9043,7 +10207,12 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\a \x01(\tR\x06amount\x12\x16\n" +
 	"\x06number\x18\b \x01(\x04R\x06number\x12 \n" +
-	"\vdestination\x18\t \x01(\tR\vdestination\"*\n" +
+	"\vdestination\x18\t \x01(\tR\vdestination\x12\x1e\n" +
+	"\n" +
+	"commission\x18\n" +
+	" \x01(\tR\n" +
+	"commission\x12!\n" +
+	"\fclosing_cost\x18\v \x01(\tR\vclosingCost\"*\n" +
 	"\x10AuditBookRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"?\n" +
 	"\x11AuditBookResponse\x12\x16\n" +
@@ -9053,7 +10222,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\x91\x17\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xc7\x19\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -9067,7 +10236,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\bGetDepth\x12\x1b.halyard.v1.GetDepthRequest\x1a\x1c.halyard.v1.GetDepthResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12R\n" +
-	"\vGetApproval\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1f.halyard.v1.GetApprovalResponse\"\x03\x90\x02\x01\x12?\n" +
+	"\vGetApproval\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1f.halyard.v1.GetApprovalResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\n" +
+	"ListVaults\x12\x1d.halyard.v1.ListVaultsRequest\x1a\x1e.halyard.v1.ListVaultsResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetVault\x12\x1b.halyard.v1.GetVaultRequest\x1a\x1c.halyard.v1.GetVaultResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\n" +
+	"GetRewards\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetRewardsResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\x06GetPay\x12\x19.halyard.v1.GetPayRequest\x1a\x1a.halyard.v1.GetPayResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\aGetRate\x12\x1d.halyard.v1.GetAccountRequest\x1a\x10.halyard.v1.Rate\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12G\n" +
@@ -9114,7 +10289,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -9173,58 +10348,70 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*Level)(nil),                    // 54: halyard.v1.Level
 	(*GetAccountRequest)(nil),        // 55: halyard.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),       // 56: halyard.v1.GetAccountResponse
-	(*GetApprovalResponse)(nil),      // 57: halyard.v1.GetApprovalResponse
-	(*Subaccounts)(nil),              // 58: halyard.v1.Subaccounts
-	(*Position)(nil),                 // 59: halyard.v1.Position
-	(*Key)(nil),                      // 60: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 61: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 62: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 63: halyard.v1.OpenOrder
-	(*Schedule)(nil),                 // 64: halyard.v1.Schedule
-	(*GetBlockRequest)(nil),          // 65: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 66: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 67: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 68: halyard.v1.GetFillResponse
-	(*SignedOrder)(nil),              // 69: halyard.v1.SignedOrder
-	(*GetChartersRequest)(nil),       // 70: halyard.v1.GetChartersRequest
-	(*GetChartersResponse)(nil),      // 71: halyard.v1.GetChartersResponse
-	(*Charter)(nil),                  // 72: halyard.v1.Charter
-	(*ListHandoversRequest)(nil),     // 73: halyard.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 74: halyard.v1.ListHandoversResponse
-	(*GetAncestryRequest)(nil),       // 75: halyard.v1.GetAncestryRequest
-	(*GetAncestryResponse)(nil),      // 76: halyard.v1.GetAncestryResponse
-	(*Handover)(nil),                 // 77: halyard.v1.Handover
-	(*Member)(nil),                   // 78: halyard.v1.Member
-	(*GetIndexRequest)(nil),          // 79: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 80: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 81: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 82: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 83: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 84: halyard.v1.Range
-	(*Coverage)(nil),                 // 85: halyard.v1.Coverage
-	(*Gap)(nil),                      // 86: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 87: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 88: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 89: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 90: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 91: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 92: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 93: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 94: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 95: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 96: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 97: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 98: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 99: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 100: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 101: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 102: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 103: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 104: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 105: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 106: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 107: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 108: halyard.v1.AuditBookResponse
+	(*ListVaultsRequest)(nil),        // 57: halyard.v1.ListVaultsRequest
+	(*ListVaultsResponse)(nil),       // 58: halyard.v1.ListVaultsResponse
+	(*GetVaultRequest)(nil),          // 59: halyard.v1.GetVaultRequest
+	(*GetVaultResponse)(nil),         // 60: halyard.v1.GetVaultResponse
+	(*Vault)(nil),                    // 61: halyard.v1.Vault
+	(*VaultHolding)(nil),             // 62: halyard.v1.VaultHolding
+	(*VaultReturn)(nil),              // 63: halyard.v1.VaultReturn
+	(*GetRewardsResponse)(nil),       // 64: halyard.v1.GetRewardsResponse
+	(*BuilderApproval)(nil),          // 65: halyard.v1.BuilderApproval
+	(*GetPayRequest)(nil),            // 66: halyard.v1.GetPayRequest
+	(*GetPayResponse)(nil),           // 67: halyard.v1.GetPayResponse
+	(*SeatPay)(nil),                  // 68: halyard.v1.SeatPay
+	(*GetApprovalResponse)(nil),      // 69: halyard.v1.GetApprovalResponse
+	(*Subaccounts)(nil),              // 70: halyard.v1.Subaccounts
+	(*Position)(nil),                 // 71: halyard.v1.Position
+	(*Key)(nil),                      // 72: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 73: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 74: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 75: halyard.v1.OpenOrder
+	(*Schedule)(nil),                 // 76: halyard.v1.Schedule
+	(*GetBlockRequest)(nil),          // 77: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 78: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 79: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 80: halyard.v1.GetFillResponse
+	(*SignedOrder)(nil),              // 81: halyard.v1.SignedOrder
+	(*GetChartersRequest)(nil),       // 82: halyard.v1.GetChartersRequest
+	(*GetChartersResponse)(nil),      // 83: halyard.v1.GetChartersResponse
+	(*Charter)(nil),                  // 84: halyard.v1.Charter
+	(*ListHandoversRequest)(nil),     // 85: halyard.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 86: halyard.v1.ListHandoversResponse
+	(*GetAncestryRequest)(nil),       // 87: halyard.v1.GetAncestryRequest
+	(*GetAncestryResponse)(nil),      // 88: halyard.v1.GetAncestryResponse
+	(*Handover)(nil),                 // 89: halyard.v1.Handover
+	(*Member)(nil),                   // 90: halyard.v1.Member
+	(*GetIndexRequest)(nil),          // 91: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 92: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 93: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 94: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 95: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 96: halyard.v1.Range
+	(*Coverage)(nil),                 // 97: halyard.v1.Coverage
+	(*Gap)(nil),                      // 98: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 99: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 100: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 101: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 102: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 103: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 104: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 105: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 106: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 107: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 108: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 109: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 110: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 111: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 112: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 113: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 114: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 115: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 116: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 117: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 118: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 119: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 120: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -9233,7 +10420,7 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
 	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
 	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
-	77,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
+	89,  // 6: halyard.v1.SessionUpdate.handovers:type_name -> halyard.v1.Handover
 	10,  // 7: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
 	11,  // 8: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
 	11,  // 9: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
@@ -9276,134 +10463,149 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	51,  // 46: halyard.v1.ScheduledMargins.tiers:type_name -> halyard.v1.MarginTier
 	54,  // 47: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
 	54,  // 48: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	59,  // 49: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	60,  // 50: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	58,  // 51: halyard.v1.GetAccountResponse.keyed_subaccounts:type_name -> halyard.v1.Subaccounts
-	63,  // 52: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	64,  // 53: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
-	0,   // 54: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	9,   // 55: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	12,  // 56: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	11,  // 57: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	15,  // 58: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	11,  // 59: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12,  // 60: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	11,  // 61: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 62: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	69,  // 63: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	69,  // 64: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	63,  // 65: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	72,  // 66: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
-	9,   // 67: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
-	77,  // 68: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
-	78,  // 69: halyard.v1.Handover.next:type_name -> halyard.v1.Member
-	81,  // 70: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 71: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 72: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 73: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 74: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	86,  // 75: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	84,  // 76: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	84,  // 77: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	90,  // 78: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	85,  // 79: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	92,  // 80: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	85,  // 81: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	94,  // 82: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	85,  // 83: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	64,  // 84: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	94,  // 85: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	84,  // 86: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	99,  // 87: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	85,  // 88: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	99,  // 89: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	85,  // 90: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	84,  // 91: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	104, // 92: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	85,  // 93: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	106, // 94: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	85,  // 95: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 96: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 97: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	32,  // 98: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	39,  // 99: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	43,  // 100: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	46,  // 101: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	52,  // 102: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	55,  // 103: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	55,  // 104: halyard.v1.Exchange.GetApproval:input_type -> halyard.v1.GetAccountRequest
-	55,  // 105: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
-	61,  // 106: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	65,  // 107: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	67,  // 108: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	79,  // 109: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	70,  // 110: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	73,  // 111: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
-	75,  // 112: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
-	82,  // 113: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	34,  // 114: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	37,  // 115: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 116: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 117: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	27,  // 118: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
-	19,  // 119: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 120: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	24,  // 121: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
-	55,  // 122: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
-	17,  // 123: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 124: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	87,  // 125: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	88,  // 126: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	87,  // 127: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	95,  // 128: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	97,  // 129: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	100, // 130: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	102, // 131: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	87,  // 132: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	107, // 133: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 134: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 135: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	33,  // 136: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	40,  // 137: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	44,  // 138: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	47,  // 139: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	53,  // 140: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	56,  // 141: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	57,  // 142: halyard.v1.Exchange.GetApproval:output_type -> halyard.v1.GetApprovalResponse
-	29,  // 143: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
-	62,  // 144: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	66,  // 145: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	68,  // 146: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	80,  // 147: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	71,  // 148: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	74,  // 149: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
-	76,  // 150: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
-	83,  // 151: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	35,  // 152: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	38,  // 153: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 154: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 155: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	80,  // 156: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
-	20,  // 157: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 158: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	25,  // 159: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
-	28,  // 160: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
-	30,  // 161: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	31,  // 162: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	89,  // 163: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	91,  // 164: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	93,  // 165: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	96,  // 166: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	98,  // 167: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	101, // 168: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	103, // 169: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	105, // 170: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	108, // 171: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	134, // [134:172] is the sub-list for method output_type
-	96,  // [96:134] is the sub-list for method input_type
-	96,  // [96:96] is the sub-list for extension type_name
-	96,  // [96:96] is the sub-list for extension extendee
-	0,   // [0:96] is the sub-list for field type_name
+	71,  // 49: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	72,  // 50: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	70,  // 51: halyard.v1.GetAccountResponse.keyed_subaccounts:type_name -> halyard.v1.Subaccounts
+	62,  // 52: halyard.v1.GetAccountResponse.vault_holdings:type_name -> halyard.v1.VaultHolding
+	61,  // 53: halyard.v1.ListVaultsResponse.vaults:type_name -> halyard.v1.Vault
+	61,  // 54: halyard.v1.GetVaultResponse.vault:type_name -> halyard.v1.Vault
+	62,  // 55: halyard.v1.GetVaultResponse.holders:type_name -> halyard.v1.VaultHolding
+	63,  // 56: halyard.v1.GetVaultResponse.returns:type_name -> halyard.v1.VaultReturn
+	65,  // 57: halyard.v1.GetRewardsResponse.builders:type_name -> halyard.v1.BuilderApproval
+	68,  // 58: halyard.v1.GetPayResponse.seats:type_name -> halyard.v1.SeatPay
+	75,  // 59: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	76,  // 60: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	0,   // 61: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 62: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 63: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 64: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 65: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 66: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 67: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 68: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 69: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	81,  // 70: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	81,  // 71: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	75,  // 72: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	84,  // 73: halyard.v1.GetChartersResponse.charters:type_name -> halyard.v1.Charter
+	9,   // 74: halyard.v1.GetChartersResponse.block:type_name -> halyard.v1.Block
+	89,  // 75: halyard.v1.ListHandoversResponse.handovers:type_name -> halyard.v1.Handover
+	90,  // 76: halyard.v1.Handover.next:type_name -> halyard.v1.Member
+	93,  // 77: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 78: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 79: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 80: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 81: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	98,  // 82: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	96,  // 83: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	96,  // 84: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	102, // 85: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	97,  // 86: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	104, // 87: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	97,  // 88: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	106, // 89: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	97,  // 90: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	76,  // 91: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	106, // 92: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	96,  // 93: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	111, // 94: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	97,  // 95: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	111, // 96: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	97,  // 97: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	96,  // 98: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	116, // 99: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	97,  // 100: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	118, // 101: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	97,  // 102: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 103: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 104: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	32,  // 105: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	39,  // 106: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	43,  // 107: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	46,  // 108: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	52,  // 109: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	55,  // 110: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	55,  // 111: halyard.v1.Exchange.GetApproval:input_type -> halyard.v1.GetAccountRequest
+	57,  // 112: halyard.v1.Exchange.ListVaults:input_type -> halyard.v1.ListVaultsRequest
+	59,  // 113: halyard.v1.Exchange.GetVault:input_type -> halyard.v1.GetVaultRequest
+	55,  // 114: halyard.v1.Exchange.GetRewards:input_type -> halyard.v1.GetAccountRequest
+	66,  // 115: halyard.v1.Exchange.GetPay:input_type -> halyard.v1.GetPayRequest
+	55,  // 116: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
+	73,  // 117: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	77,  // 118: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	79,  // 119: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	91,  // 120: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	82,  // 121: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	85,  // 122: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
+	87,  // 123: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
+	94,  // 124: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	34,  // 125: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	37,  // 126: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 127: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 128: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	27,  // 129: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
+	19,  // 130: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 131: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	24,  // 132: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
+	55,  // 133: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
+	17,  // 134: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 135: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	99,  // 136: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	100, // 137: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	99,  // 138: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	107, // 139: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	109, // 140: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	112, // 141: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	114, // 142: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	99,  // 143: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	119, // 144: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 145: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 146: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	33,  // 147: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	40,  // 148: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	44,  // 149: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	47,  // 150: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	53,  // 151: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	56,  // 152: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	69,  // 153: halyard.v1.Exchange.GetApproval:output_type -> halyard.v1.GetApprovalResponse
+	58,  // 154: halyard.v1.Exchange.ListVaults:output_type -> halyard.v1.ListVaultsResponse
+	60,  // 155: halyard.v1.Exchange.GetVault:output_type -> halyard.v1.GetVaultResponse
+	64,  // 156: halyard.v1.Exchange.GetRewards:output_type -> halyard.v1.GetRewardsResponse
+	67,  // 157: halyard.v1.Exchange.GetPay:output_type -> halyard.v1.GetPayResponse
+	29,  // 158: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
+	74,  // 159: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	78,  // 160: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	80,  // 161: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	92,  // 162: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	83,  // 163: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	86,  // 164: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	88,  // 165: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
+	95,  // 166: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	35,  // 167: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	38,  // 168: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 169: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 170: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	92,  // 171: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
+	20,  // 172: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 173: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	25,  // 174: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
+	28,  // 175: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
+	30,  // 176: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	31,  // 177: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	101, // 178: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	103, // 179: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	105, // 180: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	108, // 181: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	110, // 182: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	113, // 183: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	115, // 184: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	117, // 185: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	120, // 186: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	145, // [145:187] is the sub-list for method output_type
+	103, // [103:145] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -9417,7 +10619,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   108,
+			NumMessages:   120,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

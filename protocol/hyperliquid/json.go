@@ -65,6 +65,11 @@ type actionJSON struct {
 	IsDeposit      bool
 	USD            int64
 
+	Description                          string
+	InitialUSD                           int64
+	VaultAddress                         unit.Address
+	AllowDeposits, AlwaysCloseOnWithdraw *bool
+
 	HyperliquidChain, SignatureChainID string
 	Destination, Amount, MaxFeeRate    string
 	AgentAddress                       unit.Address
@@ -133,6 +138,7 @@ var supported = []eip712.Type{
 	eip712.UpdateLeverage, eip712.UpdateIsolatedMargin, eip712.SetReferrer, eip712.Noop,
 	eip712.TWAPOrder, eip712.TWAPCancel, eip712.CreateSubAccount, eip712.SubAccountModify, eip712.SubAccountTransfer,
 	eip712.USDSend, eip712.Withdraw, eip712.ApproveAgent, eip712.ApproveBuilderFee,
+	eip712.CreateVault, eip712.VaultTransfer, eip712.VaultModify, eip712.VaultDistribute, eip712.RegisterReferrer, eip712.ClaimRewards,
 }
 
 // A parser keeps the first refusal.
@@ -186,8 +192,19 @@ func (p *parser) tradingAction(m *eip712.Message, j *requestJSON) {
 		m.Address, m.Name = a.SubAccountUser, p.text(a.Name)
 	case eip712.SubAccountTransfer:
 		m.Address, m.Deposit, m.USD = a.SubAccountUser, a.IsDeposit, unit.Micros(a.USD)
-	case eip712.SetReferrer:
+	case eip712.SetReferrer, eip712.RegisterReferrer:
 		m.Name = p.text(a.Code)
+	case eip712.CreateVault:
+		m.Name, m.Description = p.textUpTo(eip712.MaxVaultName, a.Name), p.textUpTo(eip712.MaxVaultDescription, a.Description)
+		if m.USD = unit.Micros(a.InitialUSD); a.Nonce != m.Nonce {
+			p.fail(refusal.BadRequest, "createVault must have the request's nonce inside it too")
+		}
+	case eip712.VaultTransfer:
+		m.Address, m.Deposit, m.USD = a.VaultAddress, a.IsDeposit, unit.Micros(a.USD)
+	case eip712.VaultModify:
+		m.Address, m.AllowDeposits, m.AlwaysClose = a.VaultAddress, eip712.Choose(a.AllowDeposits), eip712.Choose(a.AlwaysCloseOnWithdraw)
+	case eip712.VaultDistribute:
+		m.Address, m.USD = a.VaultAddress, unit.Micros(a.USD)
 	}
 	if most := m.Type.MaxItems(); len(m.Items) > most {
 		p.fail(refusal.TooLarge, "%s with %d items; send at most %d", m.Type, len(m.Items), most)
@@ -338,9 +355,11 @@ func (p *parser) time(key string, ms *uint64) uint64 {
 	return *ms
 }
 
-func (p *parser) text(s string) string {
-	if len(s) > eip712.MaxText {
-		p.fail(refusal.TooLarge, "%.20q... is longer than %d bytes", s, eip712.MaxText)
+func (p *parser) text(s string) string { return p.textUpTo(eip712.MaxText, s) }
+
+func (p *parser) textUpTo(most int, s string) string {
+	if len(s) > most {
+		p.fail(refusal.TooLarge, "%.20q... is longer than %d bytes", s, most)
 	}
 	return s
 }

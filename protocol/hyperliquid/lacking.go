@@ -9,9 +9,7 @@ import (
 
 const (
 	oneBalance = "an account has one balance, in USDC, and it is for perpetuals; pay another account with usdSend"
-	noVaults   = "there are no vaults; give a manager's key a subaccount instead"
 	oneMode    = "every account has one balance and one set of markets, so there is nothing to set"
-	noRewards  = "there are no referrals or rewards"
 )
 
 // alternatives say what a trader can do in place of an action that Halyard has no equal of.
@@ -29,11 +27,6 @@ var alternatives = map[eip712.Type]string{
 	"userDexAbstraction":        oneMode,
 	"agentEnableDexAbstraction": oneMode,
 	"userPortfolioMargin":       oneMode,
-	"createVault":               noVaults,
-	"vaultTransfer":             noVaults,
-	eip712.SetReferrer:          noRewards,
-	"registerReferrer":          noRewards,
-	"claimRewards":              noRewards,
 }
 
 // Unsupported is the refusal of a type of action that Halyard has no equal of.

@@ -199,7 +199,7 @@ func listTransfers(ctx context.Context, s *session, account unit.Address, r *hal
 	t := newTable("TIME", "KIND", "AMOUNT", "FROM OR TO")
 	for _, x := range page.GetTransfers() {
 		if x.To == account.String() {
-			t.add(clock(unit.Time(x.Time)), x.Kind, x.Amount, x.From)
+			t.add(clock(unit.Time(x.Time)), x.Kind, x.Amount, cmp.Or(x.From, x.Destination))
 		} else {
 			t.add(clock(unit.Time(x.Time)), x.Kind, "-"+x.Amount, cmp.Or(x.To, strconv.QuoteToASCII(x.Destination)))
 		}

@@ -183,7 +183,8 @@ func (s *session) awaitPayment(ctx context.Context, t *client.Ticket) (client.Re
 // movesMoney reports whether an action that is repeated would move the money again, or leave a custodian in doubt.
 func movesMoney(kind envelope.Kind) bool {
 	switch kind {
-	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin:
+	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin,
+		envelope.OpenVault, envelope.VaultDeposit, envelope.VaultWithdraw, envelope.VaultDistribute:
 		return true
 	}
 	return false
@@ -191,6 +192,9 @@ func movesMoney(kind envelope.Kind) bool {
 
 // send sends one action, and gives its first outcome.
 func (s *session) send(ctx context.Context, action envelope.Action) (client.Result, error) {
+	if err := action.CheckArguments(); err != nil {
+		return client.Result{}, err
+	}
 	tickets, err := s.sendAll(ctx, action)
 	if err != nil {
 		return client.Result{}, err

@@ -126,8 +126,11 @@ func accountCommand() *cobra.Command {
 		for _, key := range a.Keys {
 			keys.add(key.Address, clock(unit.Time(key.Until)))
 		}
-		return s.report(a, "Account %s%s at height %d, in USD\n\n%s\n\n%s", a.Account, when(a.Owner != a.Account, ", a subaccount of "+a.Owner+","), a.Height,
-			money.or(""), strings.TrimSpace(positionTable(a.Positions).or("No positions.")+"\n"+keys.or(""))+
+		belonging := when(a.Owner != a.Account, ", a "+cmp.Or(when(a.IsVault, "vault"), "subaccount")+" of "+a.Owner+",")
+		elsewhere := when(len(a.VaultHoldings) > 0, "\n\n"+holdingsTable("VAULT", a.VaultHoldings).or("")) +
+			when(a.UnclaimedRewards != "", "\n\nIt has rewards of "+cents(a.UnclaimedRewards)+" to claim.")
+		return s.report(a, "Account %s%s at height %d, in USD\n\n%s\n\n%s", a.Account, belonging, a.Height,
+			money.or(""), strings.TrimSpace(positionTable(a.Positions).or("No positions.")+"\n"+keys.or(""))+elsewhere+
 				when(a.Volume != "", fmt.Sprintf("\n\nIts owner's recent volume is %s, which earns fee tier %d.", cents(a.Volume), a.FeeTier)))
 	})
 }

@@ -28,7 +28,7 @@ func QueryCommands() []*cobra.Command {
 // MoneyCommands manage keys and move money.
 func MoneyCommands() []*cobra.Command {
 	return []*cobra.Command{
-		keysCommand(), faucetCommand(), transferCommand(), subaccountCommand(), apiKeyCommand(),
+		keysCommand(), faucetCommand(), transferCommand(), subaccountCommand(), apiKeyCommand(), vaultCommand(), rewardsCommand(),
 		withdrawCommand(), receiptCommand(), depositCommand(), bridgeCommand(),
 	}
 }

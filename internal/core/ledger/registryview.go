@@ -49,6 +49,9 @@ type HoldingView struct {
 	Depositing, Withdrawing unit.Micros
 }
 
+// IsVault costs less than Vault.
+func (s *State) IsVault(address unit.Address) bool { return isVault(&s.registry, address) }
+
 // Vault describes one.
 func (s *State) Vault(address unit.Address) (VaultView, bool) {
 	v := vaultAt(&s.registry, address)

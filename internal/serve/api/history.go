@@ -76,6 +76,7 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 		OrderId: uint64(f.Order), Detailed: f.Detailed, Cause: f.Kind.Cause(x.charters(), f.Market, f.Height, f.Fee),
 	}
 	fill.Fee, fill.Haircut = describeFee(f.Kind, f.Fee, f.Taker)
+	fill.BuilderFee = moneyIfAny(f.BuilderFee)
 	if f.ForWithdrawal {
 		fill.Cause = "vault_withdrawal"
 	}
@@ -246,6 +247,7 @@ func (x *exchange) ListTransfers(ctx context.Context, request *connect.Request[p
 			return &pb.Transfer{
 				Height: uint64(t.Height), Time: int64(t.Time), Kind: transferNames[t.Kind], Id: uint64(t.ID), From: addressIfAny(t.From), To: addressIfAny(t.To),
 				Amount: t.Amount.String(), Number: t.Number, Destination: printable(t.Destination),
+				Commission: moneyIfAny(t.Redeemed.Commission), ClosingCost: moneyIfAny(t.Redeemed.ClosingCost),
 			}
 		})
 		return &pb.ListTransfersResponse{Transfers: transfers, Coverage: coverage}, err

@@ -98,7 +98,7 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 	state, height := x.node.Ledger()
 	funds, newest := state.Funds(), state.Charters().Newest()
 	response := &pb.GetMarketsResponse{
-		Height: uint64(height), InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(),
+		Height: uint64(height), InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(), Held: moneyIfAny(funds.Held),
 		WithdrawalRoom: funds.WithdrawalRoom.String(), Settling: funds.Settling, WithdrawalFee: moneyIfAny(state.Terms().WithdrawalFee),
 	}
 	for _, t := range state.Terms().FeeTiers {
@@ -201,6 +201,7 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 			Margin: p.Margin.String(), InitialMargin: p.InitialMargin.String(),
 		})
 	}
+	addMoneyElsewhere(response, state, v.Address)
 	for _, key := range v.Keys {
 		response.Keys = append(response.Keys, &pb.Key{Address: key.Address.String(), Until: int64(key.Until), Name: printable(key.Name)})
 	}

@@ -176,6 +176,9 @@ func userRole(p present, user unit.Address) object {
 }
 
 func roleOf(p present, user unit.Address) object {
+	if p.state.IsVault(user) {
+		return object{"role": "vault"}
+	}
 	if view, ok := p.state.View(user); ok && view.Owner != (unit.Address{}) {
 		return object{"role": "subAccount", "data": object{"master": view.Owner}}
 	} else if ok {

@@ -13,7 +13,7 @@ import (
 func (s *presenter) userState(p present, user unit.Address) (object, error) {
 	now, err := s.History.Valuation(user)
 	state := object{
-		"user": user, "serverTime": millis(p.time), "isVault": false,
+		"user": user, "serverTime": millis(p.time), "isVault": p.state.IsVault(user),
 		"agentAddress": nil, "agentValidUntil": nil,
 	}
 	s.addTotal(state, p, "cumLedger", now.Inflow, &now)
@@ -48,8 +48,8 @@ func (s *presenter) webData2(p present, t topic) (any, error) {
 	data["assetCtxs"] = contexts
 	data["perpsAtOpenInterestCap"] = s.atOpenInterestCap(p)
 	data["spotAssetCtxs"] = json.RawMessage(spotContexts)
-	data["leadingVaults"] = []any{}
-	data["totalVaultEquity"] = "0.0"
+	data["leadingVaults"] = leadingVaults(p, t.user)
+	data["totalVaultEquity"] = totalVaultEquity(p, t.user)
 	return data, err
 }
 
@@ -59,6 +59,6 @@ func (s *presenter) askWebData2(_ context.Context, r request) (any, error) {
 
 func (s *presenter) webData3(p present, t topic) (any, error) {
 	state, err := s.userState(p, t.user)
-	dex := object{"totalVaultEquity": "0.0", "perpsAtOpenInterestCap": s.atOpenInterestCap(p)}
+	dex := object{"totalVaultEquity": totalVaultEquity(p, t.user), "perpsAtOpenInterestCap": s.atOpenInterestCap(p)}
 	return object{"userState": state, "perpDexStates": []object{dex}}, err
 }

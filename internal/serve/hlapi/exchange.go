@@ -92,8 +92,8 @@ func (s *Server) act(ctx context.Context, body []byte, early earliness, noRoom e
 // actOn is act for a request that has been parsed.
 func (s *Server) actOn(ctx context.Context, r *hyperliquid.Request, early earliness, noRoom error) (await func() (*success, error), _ error) {
 	deadline := time.Now().Add(s.times.answer)
-	if r.Type == eip712.ApproveBuilderFee {
-		return func() (*success, error) { return builderApproval(), nil }, errNotSent
+	if reply := s.approvalBeforeProtocol4(r); reply != nil {
+		return func() (*success, error) { return reply, nil }, errNotSent
 	}
 	var signers signerLookups
 	e, t, ruling := s.admit(ctx, r, &signers, noRoom)
@@ -116,6 +116,8 @@ func (s *Server) actOn(ctx context.Context, r *hyperliquid.Request, early earlin
 			return s.awaitInDoubt(wait, e, t, err)
 		case isStranger:
 			return nil, s.explainStranger(ctx, r, signers, stranger.Signer)
+		case isApprovalByWallet(e, err):
+			return withNote(walletCannotApprove), nil
 		case err != nil:
 			return byItem(e, s.explainRefusal(ctx, e, err))
 		case t == nil:
@@ -138,9 +140,6 @@ func ruled(verdict error) gate.Ruling {
 func (s *Server) admit(
 	ctx context.Context, r *hyperliquid.Request, signers *signerLookups, noRoom error,
 ) (e *envelope.Envelope, t *ticket, _ gate.Ruling) {
-	if r.Type == eip712.SetReferrer {
-		return nil, nil, ruled(hyperliquid.Unsupported(r.Type))
-	}
 	if s.wouldFireAtOnce(r) {
 		const tooEarly = "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time."
 		return nil, nil, ruled(refuse(refusal.BadRequest, tooEarly))
@@ -308,6 +307,9 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 		}
 		if e.Request.Type == eip712.CreateSubAccount {
 			return s.createdAnswer(e, results[0].height)
+		}
+		if e.Request.Type == eip712.CreateVault {
+			reply.Response.Type, reply.Response.Data = string(eip712.CreateVault), e.Account.Vault(e.Nonce)
 		}
 	}
 	for i := range results {

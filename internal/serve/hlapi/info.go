@@ -11,17 +11,19 @@ import (
 
 // A query is the body of POST /info, or a subscription. Other fields are ignored.
 type query struct {
-	Type      string          `json:"type"`
-	Coin      string          `json:"coin"`
-	User      string          `json:"user"`
-	Dex       string          `json:"dex"`
-	Interval  string          `json:"interval"`
-	SigFigs   int             `json:"nSigFigs"`
-	Mantissa  int             `json:"mantissa"`
-	Oid       json.RawMessage `json:"oid"`
-	ID        int64           `json:"id"` // of a margin table
-	Aggregate bool            `json:"aggregateByTime"`
-	Reversed  bool            `json:"reversed"` // newest first
+	Type         string          `json:"type"`
+	Coin         string          `json:"coin"`
+	User         string          `json:"user"`
+	VaultAddress string          `json:"vaultAddress"`
+	Builder      string          `json:"builder"`
+	Dex          string          `json:"dex"`
+	Interval     string          `json:"interval"`
+	SigFigs      int             `json:"nSigFigs"`
+	Mantissa     int             `json:"mantissa"`
+	Oid          json.RawMessage `json:"oid"`
+	ID           int64           `json:"id"` // of a margin table
+	Aggregate    bool            `json:"aggregateByTime"`
+	Reversed     bool            `json:"reversed"` // newest first
 	// An l2 subscription has these names for a coin, nSigFigs and a mantissa.
 	C string `json:"c"`
 	S int    `json:"s"`
@@ -106,6 +108,13 @@ var replies = map[string]reply{
 	"subAccounts":        ofAccount(0, (*presenter).subAccounts),
 	"subAccounts2":       ofAccount(0, (*presenter).subAccounts2),
 	"userRole":           ofAccount(0, func(_ *presenter, r request) any { return userRole(r.present, r.user) }),
+
+	"vaultDetails":      {theTotals, true, (*presenter).vaultDetails},
+	"vaultSummaries":    {0, true, (*presenter).vaultSummaries},
+	"userVaultEquities": ofAccount(0, userVaultEquities),
+	"leadingVaults":     ofAccount(0, func(_ *presenter, r request) any { return leadingVaults(r.present, r.user) }),
+	"maxBuilderFee":     {aUser, true, (*presenter).maxBuilderFee},
+	"approvedBuilders":  ofAccount(0, approvedBuilders),
 
 	"openOrders":                  {aUser | theBook, true, (*presenter).openOrders},
 	"frontendOpenOrders":          {aUser | theBook, true, (*presenter).frontendOpenOrders},

@@ -8,7 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This file answers for what Halyard has no equal of: spot, vaults, staking, referrals and builders.
+// This file answers for what Halyard has no equal of: spot, staking and the like.
 // A question about those gets the answer of an account that has none.
 
 // There is no spot trading, but the clients do not start without a list of
@@ -37,13 +37,8 @@ var emptyAnswers = map[string]string{
 	"userAuthState":              `{"slhPubKey":null}`,
 	"userAbstraction":            `"disabled"`,
 	"userDexAbstraction":         `false`,
-	"maxBuilderFee":              `0`,
-	"approvedBuilders":           `[]`,
 	"isVip":                      `false`,
 	"userToMultiSigSigners":      `null`,
-	"userVaultEquities":          `[]`,
-	"leadingVaults":              `[]`,
-	"vaultSummaries":             `[]`,
 	"delegations":                `[]`,
 	"delegatorHistory":           `[]`,
 	"delegatorRewards":           `[]`,
@@ -66,25 +61,6 @@ func replyTo(kind string) (reply, error) {
 func unserved(what, kind string) error {
 	return refusal.Errorf(refusal.BadRequest, "Halyard does not serve %s of type %.40q: it has perpetuals only, "+
 		"and docs/api/hyperliquid-calls.md lists what it serves", what, kind)
-}
-
-// builderApproval is the answer to approveBuilderFee, which sets the most that a builder may charge.
-// No builder can charge anything here, so the limit holds. A refusal would do harm:
-// ccxt would ask again before each order and each cancel.
-func builderApproval() *success {
-	reply := newSuccess("default")
-	reply.Note = "Halyard has no builder fees: nothing was recorded, and no builder can charge this account."
-	return reply
-}
-
-func (s *presenter) referral(_ context.Context, r request) (any, error) {
-	now, err := s.History.Valuation(r.user)
-	reply := object{
-		"referredBy": nil, "referrerState": object{"stage": "needToCreateCode"},
-		"unclaimedRewards": "0.0", "claimedRewards": "0.0", "builderRewards": "0.0",
-		"rewardHistory": []any{}, "tokenToState": []any{},
-	}
-	return s.addTotal(reply, r.present, "cumVlm", now.Volume, &now), err
 }
 
 // userRateLimit describes a budget of requests, which Halyard does not keep: its limit is a rate.

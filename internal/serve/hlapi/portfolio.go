@@ -34,13 +34,17 @@ type performance struct {
 
 func (s *presenter) portfolio(ctx context.Context, r request) (any, error) {
 	valuations, err := s.valuations(ctx, r)
+	return portfolioOf(r.present, valuations), err
+}
+
+func portfolioOf(now present, valuations []history.Valuation) [][2]any {
 	var all, perps [][2]any
 	for _, period := range periods {
-		p := performanceSince(r.state.Time()-period.length, valuations)
+		p := performanceSince(now.state.Time()-period.length, valuations)
 		all = append(all, [2]any{period.name, p})
 		perps = append(perps, [2]any{period.perpName, p})
 	}
-	return append(all, perps...), err
+	return append(all, perps...)
 }
 
 // valuations refuses if the last of them is not of the present.

@@ -52,9 +52,25 @@ func TestWhatHalyardLacksIsNeverASilentOK(t *testing.T) {
 	request := func(action string) reading {
 		return v.post("/exchange", fmt.Appendf(nil, `{"action":%s,"nonce":1,"signature":{"r":"0x1","s":"0x1","v":27}}`, action))
 	}
-	request(`{"type":"setReferrer","code":"A"}`).has("status", "err").says("response", "no referrals")
 	request(`{"type":"sendAsset","amount":"1"}`).has("status", "err").says("response", "usdSend")
 	request(`{"type":"tokenDelegate"}`).has("status", "err").says("response", "perpetuals only")
-	request(fmt.Sprintf(`{"type":"approveBuilderFee","signatureChainId":"0x1","builder":"%v"}`, ben.Address())).
-		has("status", "ok").says("note", "no builder fees")
+}
+
+// ccxt would repeat a refused approval before every order.
+func TestAnApprovalThatCanHaveNoEffectGetsANote(t *testing.T) {
+	approval := envelope.Action{Kind: envelope.ApproveBuilder, Account: &envelope.AccountAction{Address: ben.Address(), Rate: 100}}
+	approved := fmt.Sprintf(`,"builder":"%v"`, ben.Address())
+	old := newChain(t, func(g *genesis.Genesis) { g.Upgrade.Founding = genesis.Protocol3 }).serve()
+	old.post("/exchange", old.sign(ana, approval).json).has("status", "ok").says("note", "no builder fees")
+
+	v, bot := newChain(t).serve(), wallet("bot")
+	v.trade(v.sign(ana, envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: bot.Address()}})).has("status", "ok")
+	v.post("/exchange", v.sign(bot, approval).json).has("status", "ok").says("note", "nothing has changed")
+	if fee := v.about(ana, "maxBuilderFee", approved).text; string(fee) != "0" {
+		t.Errorf("a wallet has approved %s", fee)
+	}
+	v.trade(v.sign(ana, approval)).has("status", "ok")
+	if fee := v.about(ana, "maxBuilderFee", approved).text; string(fee) != "10" {
+		t.Errorf("the owner has approved %s", fee)
+	}
 }

@@ -18,6 +18,8 @@ func subaccountHint(e *envelope.Envelope, code refusal.Code) string {
 	switch {
 	case code == refusal.UnknownAccount && e.Request.Type == eip712.CreateSubAccount:
 		return ". Only the owner's own key may create a subaccount, and not an API wallet"
+	case code == refusal.UnknownAccount && e.Request.Type.OnVaults():
+		return ". Only the account's own key may move its money to or from a vault, and not an API wallet"
 	case code == refusal.UnknownAccount && e.Account != e.Signer:
 		return ". A subaccount opens with its first subAccountTransfer"
 	case code == refusal.KeyNotAllowed && e.Request.Vault != nil:

@@ -1,8 +1,15 @@
 package hlapi
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"sort"
+
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -30,4 +37,112 @@ func describeVaultMovement(t *ledger.Transfer) object {
 		"type": "vaultWithdraw", "vault": vault, "user": t.To, "requestedUsd": dollars(asked), "netWithdrawnUsd": amount,
 		"commission": dollars(x.Commission), "closingCost": dollars(x.ClosingCost), "basis": dollars(basis),
 	}
+}
+
+// maxFollowers bounds those that vaultDetails lists, and maxSummaries the vaults of vaultSummaries. The native API has pages of all.
+const maxFollowers, maxSummaries = 100, 10_000
+
+var standsAlone = object{"type": "normal"}
+
+func (s *presenter) vaultDetails(ctx context.Context, r request) (any, error) {
+	address, err := unit.ParseAddress(r.VaultAddress)
+	if err != nil {
+		return nil, refusal.Errorf(refusal.BadRequest, "vaultAddress: %v", err)
+	}
+	user, err := unit.ParseAddress(cmp.Or(r.User, unit.Address{}.String()))
+	if err != nil {
+		return nil, refusal.Errorf(refusal.BadRequest, "user: %v", err)
+	}
+	v, exists := r.state.Vault(address)
+	if !exists {
+		return nil, nil
+	}
+	r.user = address
+	valuations, err := s.valuations(ctx, r)
+	details := object{
+		"name": v.Name, "vaultAddress": address, "leader": v.Leader, "description": v.Description,
+		"portfolio": portfolioOf(r.present, valuations), "apr": yearlyReturn(r.state.Time(), valuations), "followerState": nil,
+		"leaderFraction": number(v.LeaderShare), "leaderCommission": number(v.Terms.Commission),
+		"maxDistributable": number(v.Distributable), "maxWithdrawable": 0, "isClosed": v.Closed, "relationship": standsAlone,
+		"allowDeposits": v.TakesDeposits, "alwaysCloseOnWithdraw": v.AlwaysCloses,
+		"costLimit": number(v.Terms.CostLimit), "lossLimit": number(v.Terms.LossLimit), // Halyard's own
+	}
+	if h, holds := r.state.Holding(address, user); holds {
+		details["followerState"], details["maxWithdrawable"] = describeFollower(r.present, &h), number(h.Redeemable)
+	}
+	followers := []object{}
+	for h := range r.state.Holders(address, unit.Address{}) {
+		follower := describeFollower(r.present, &h)
+		if h.Holder == v.Leader {
+			follower["user"] = "Leader"
+		}
+		if followers = append(followers, follower); len(followers) == maxFollowers {
+			break
+		}
+	}
+	details["followers"] = followers
+	return details, err
+}
+
+func number[N unit.Decimal | unit.Micros](millionths N) json.Number {
+	return json.Number(unit.Decimal(millionths).String())
+}
+
+// yearlyReturn is that of the last 30 days, or of at least one, at the same pace for a year.
+func yearlyReturn(now unit.Time, valuations []history.Valuation) float64 {
+	recent := sort.Search(len(valuations), func(i int) bool { return valuations[i].Time > now-30*oneDay })
+	returns := history.ReturnsOf(valuations[max(recent-1, 0):])
+	if len(returns) == 0 {
+		return 0
+	}
+	last := returns[len(returns)-1]
+	return float64(last.Growth-unit.Million) / unit.Million * float64(365*oneDay) / float64(max(last.Time-returns[0].Time, oneDay))
+}
+
+// equityIn counts a deposit that waits for its price, since it has left the account.
+func equityIn(h *ledger.HoldingView) unit.Micros { return h.Value + h.Depositing }
+
+func describeFollower(p present, h *ledger.HoldingView) object {
+	return object{
+		"user": h.Holder, "vaultEquity": dollars(equityIn(h)), "pnl": dollars(h.Value - h.Basis), "allTimePnl": dollars(h.Value - h.Basis + h.Gained),
+		"daysFollowing": int64((p.state.Time() - h.Since) / oneDay), "vaultEntryTime": millis(h.Since), "lockupUntil": millis(h.LockedUntil),
+	}
+}
+
+func userVaultEquities(_ *presenter, r request) any {
+	return each(r.state.Holdings(r.user), func(h *ledger.HoldingView) object {
+		return object{"vaultAddress": h.Vault, "equity": dollars(equityIn(h)), "lockedUntilTimestamp": millis(h.LockedUntil)}
+	})
+}
+
+func totalVaultEquity(p present, user unit.Address) (total dollars) {
+	for _, h := range p.state.Holdings(user) {
+		total += dollars(equityIn(&h))
+	}
+	return total
+}
+
+func leadingVaults(p present, user unit.Address) []object {
+	led := []object{}
+	for _, h := range p.state.Holdings(user) {
+		if v, _ := p.state.Vault(h.Vault); v.Leader == user {
+			led = append(led, object{"address": v.Address, "name": v.Name})
+		}
+	}
+	return led
+}
+
+func (s *presenter) vaultSummaries(_ context.Context, r request) (any, error) {
+	summaries := []object{}
+	for address := range r.state.Vaults(unit.Address{}) {
+		v, _ := r.state.Vault(address)
+		summaries = append(summaries, object{
+			"name": v.Name, "vaultAddress": address, "leader": v.Leader, "tvl": dollars(v.Equity), "isClosed": v.Closed,
+			"relationship": standsAlone, "createTimeMillis": millis(v.Opened),
+		})
+		if len(summaries) == maxSummaries {
+			break
+		}
+	}
+	return summaries, nil
 }

@@ -63,6 +63,14 @@ const (
 	ExchangeGetAccountProcedure = "/halyard.v1.Exchange/GetAccount"
 	// ExchangeGetApprovalProcedure is the fully-qualified name of the Exchange's GetApproval RPC.
 	ExchangeGetApprovalProcedure = "/halyard.v1.Exchange/GetApproval"
+	// ExchangeListVaultsProcedure is the fully-qualified name of the Exchange's ListVaults RPC.
+	ExchangeListVaultsProcedure = "/halyard.v1.Exchange/ListVaults"
+	// ExchangeGetVaultProcedure is the fully-qualified name of the Exchange's GetVault RPC.
+	ExchangeGetVaultProcedure = "/halyard.v1.Exchange/GetVault"
+	// ExchangeGetRewardsProcedure is the fully-qualified name of the Exchange's GetRewards RPC.
+	ExchangeGetRewardsProcedure = "/halyard.v1.Exchange/GetRewards"
+	// ExchangeGetPayProcedure is the fully-qualified name of the Exchange's GetPay RPC.
+	ExchangeGetPayProcedure = "/halyard.v1.Exchange/GetPay"
 	// ExchangeGetRateProcedure is the fully-qualified name of the Exchange's GetRate RPC.
 	ExchangeGetRateProcedure = "/halyard.v1.Exchange/GetRate"
 	// ExchangeGetOpenOrdersProcedure is the fully-qualified name of the Exchange's GetOpenOrders RPC.
@@ -142,6 +150,13 @@ type ExchangeClient interface {
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
 	// GetApproval says whether an address is somebody's API wallet. It need have no account.
 	GetApproval(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error)
+	// ListVaults and GetVault describe vaults; GetAccount gives their positions. See docs/trading/vaults.md.
+	ListVaults(context.Context, *connect.Request[halyardv1.ListVaultsRequest]) (*connect.Response[halyardv1.ListVaultsResponse], error)
+	GetVault(context.Context, *connect.Request[halyardv1.GetVaultRequest]) (*connect.Response[halyardv1.GetVaultResponse], error)
+	// GetRewards gives an account's builders and referrer, and what it has earned as either.
+	GetRewards(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetRewardsResponse], error)
+	// GetPay gives what each seat has earned and missed, since validators first had a share of the fees.
+	GetPay(context.Context, *connect.Request[halyardv1.GetPayRequest]) (*connect.Response[halyardv1.GetPayResponse], error)
 	// GetRate says how much an account could send through this node at once.
 	GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
@@ -271,6 +286,34 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+ExchangeGetApprovalProcedure,
 			connect.WithSchema(exchangeMethods.ByName("GetApproval")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listVaults: connect.NewClient[halyardv1.ListVaultsRequest, halyardv1.ListVaultsResponse](
+			httpClient,
+			baseURL+ExchangeListVaultsProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListVaults")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getVault: connect.NewClient[halyardv1.GetVaultRequest, halyardv1.GetVaultResponse](
+			httpClient,
+			baseURL+ExchangeGetVaultProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetVault")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getRewards: connect.NewClient[halyardv1.GetAccountRequest, halyardv1.GetRewardsResponse](
+			httpClient,
+			baseURL+ExchangeGetRewardsProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetRewards")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getPay: connect.NewClient[halyardv1.GetPayRequest, halyardv1.GetPayResponse](
+			httpClient,
+			baseURL+ExchangeGetPayProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetPay")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -477,6 +520,10 @@ type exchangeClient struct {
 	getDepth         *connect.Client[halyardv1.GetDepthRequest, halyardv1.GetDepthResponse]
 	getAccount       *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
 	getApproval      *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetApprovalResponse]
+	listVaults       *connect.Client[halyardv1.ListVaultsRequest, halyardv1.ListVaultsResponse]
+	getVault         *connect.Client[halyardv1.GetVaultRequest, halyardv1.GetVaultResponse]
+	getRewards       *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetRewardsResponse]
+	getPay           *connect.Client[halyardv1.GetPayRequest, halyardv1.GetPayResponse]
 	getRate          *connect.Client[halyardv1.GetAccountRequest, halyardv1.Rate]
 	getOpenOrders    *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
 	getBlock         *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
@@ -550,6 +597,26 @@ func (c *exchangeClient) GetAccount(ctx context.Context, req *connect.Request[ha
 // GetApproval calls halyard.v1.Exchange.GetApproval.
 func (c *exchangeClient) GetApproval(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error) {
 	return c.getApproval.CallUnary(ctx, req)
+}
+
+// ListVaults calls halyard.v1.Exchange.ListVaults.
+func (c *exchangeClient) ListVaults(ctx context.Context, req *connect.Request[halyardv1.ListVaultsRequest]) (*connect.Response[halyardv1.ListVaultsResponse], error) {
+	return c.listVaults.CallUnary(ctx, req)
+}
+
+// GetVault calls halyard.v1.Exchange.GetVault.
+func (c *exchangeClient) GetVault(ctx context.Context, req *connect.Request[halyardv1.GetVaultRequest]) (*connect.Response[halyardv1.GetVaultResponse], error) {
+	return c.getVault.CallUnary(ctx, req)
+}
+
+// GetRewards calls halyard.v1.Exchange.GetRewards.
+func (c *exchangeClient) GetRewards(ctx context.Context, req *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetRewardsResponse], error) {
+	return c.getRewards.CallUnary(ctx, req)
+}
+
+// GetPay calls halyard.v1.Exchange.GetPay.
+func (c *exchangeClient) GetPay(ctx context.Context, req *connect.Request[halyardv1.GetPayRequest]) (*connect.Response[halyardv1.GetPayResponse], error) {
+	return c.getPay.CallUnary(ctx, req)
 }
 
 // GetRate calls halyard.v1.Exchange.GetRate.
@@ -709,6 +776,13 @@ type ExchangeHandler interface {
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
 	// GetApproval says whether an address is somebody's API wallet. It need have no account.
 	GetApproval(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error)
+	// ListVaults and GetVault describe vaults; GetAccount gives their positions. See docs/trading/vaults.md.
+	ListVaults(context.Context, *connect.Request[halyardv1.ListVaultsRequest]) (*connect.Response[halyardv1.ListVaultsResponse], error)
+	GetVault(context.Context, *connect.Request[halyardv1.GetVaultRequest]) (*connect.Response[halyardv1.GetVaultResponse], error)
+	// GetRewards gives an account's builders and referrer, and what it has earned as either.
+	GetRewards(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetRewardsResponse], error)
+	// GetPay gives what each seat has earned and missed, since validators first had a share of the fees.
+	GetPay(context.Context, *connect.Request[halyardv1.GetPayRequest]) (*connect.Response[halyardv1.GetPayResponse], error)
 	// GetRate says how much an account could send through this node at once.
 	GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
@@ -834,6 +908,34 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeGetApprovalProcedure,
 		svc.GetApproval,
 		connect.WithSchema(exchangeMethods.ByName("GetApproval")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListVaultsHandler := connect.NewUnaryHandler(
+		ExchangeListVaultsProcedure,
+		svc.ListVaults,
+		connect.WithSchema(exchangeMethods.ByName("ListVaults")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetVaultHandler := connect.NewUnaryHandler(
+		ExchangeGetVaultProcedure,
+		svc.GetVault,
+		connect.WithSchema(exchangeMethods.ByName("GetVault")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetRewardsHandler := connect.NewUnaryHandler(
+		ExchangeGetRewardsProcedure,
+		svc.GetRewards,
+		connect.WithSchema(exchangeMethods.ByName("GetRewards")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetPayHandler := connect.NewUnaryHandler(
+		ExchangeGetPayProcedure,
+		svc.GetPay,
+		connect.WithSchema(exchangeMethods.ByName("GetPay")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1046,6 +1148,14 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetAccountHandler.ServeHTTP(w, r)
 		case ExchangeGetApprovalProcedure:
 			exchangeGetApprovalHandler.ServeHTTP(w, r)
+		case ExchangeListVaultsProcedure:
+			exchangeListVaultsHandler.ServeHTTP(w, r)
+		case ExchangeGetVaultProcedure:
+			exchangeGetVaultHandler.ServeHTTP(w, r)
+		case ExchangeGetRewardsProcedure:
+			exchangeGetRewardsHandler.ServeHTTP(w, r)
+		case ExchangeGetPayProcedure:
+			exchangeGetPayHandler.ServeHTTP(w, r)
 		case ExchangeGetRateProcedure:
 			exchangeGetRateHandler.ServeHTTP(w, r)
 		case ExchangeGetOpenOrdersProcedure:
@@ -1145,6 +1255,22 @@ func (UnimplementedExchangeHandler) GetAccount(context.Context, *connect.Request
 
 func (UnimplementedExchangeHandler) GetApproval(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetApprovalResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetApproval is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListVaults(context.Context, *connect.Request[halyardv1.ListVaultsRequest]) (*connect.Response[halyardv1.ListVaultsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListVaults is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetVault(context.Context, *connect.Request[halyardv1.GetVaultRequest]) (*connect.Response[halyardv1.GetVaultResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetVault is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetRewards(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetRewardsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetRewards is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetPay(context.Context, *connect.Request[halyardv1.GetPayRequest]) (*connect.Response[halyardv1.GetPayResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetPay is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetRate(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.Rate], error) {
