@@ -119,4 +119,5 @@ func (t *Trader) renewLimits() {
 	}
 	next.floor, next.lost = v.floorAt(now, t.equity()), wide.Zero
 	v.limits = next
+	v.floor = v.floorAt(now, t.equity()) // It follows what the fills have gained too.
 }

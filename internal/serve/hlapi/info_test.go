@@ -15,7 +15,7 @@ import (
 
 // anyQuery has the arguments of every type.
 func anyQuery(kind string) string {
-	return fmt.Sprintf(`{"type":%q,"user":"%v","coin":"M0","interval":"1m","oid":1,"id":20,"dex":"","unheard":[],"req":{"coin":"M0","interval":"1m"}}`, kind, ana.Address())
+	return fmt.Sprintf(`{"type":%q,"user":"%v","vaultAddress":"%[2]v","coin":"M0","interval":"1m","oid":1,"id":20,"dex":"","unheard":[],"req":{"coin":"M0","interval":"1m"}}`, kind, ana.Address())
 }
 
 func TestMarketsAndBook(t *testing.T) {

@@ -16,6 +16,11 @@ type verdict string
 
 const allowed verdict = ""
 
+var movesNoMoney = []envelope.Kind{
+	envelope.SetLeverage, envelope.GrantKey, envelope.RevokeKey,
+	envelope.ConfigureVault, envelope.ApproveBuilder, envelope.RegisterReferrer, envelope.SetReferrer,
+}
+
 // act carries out an account action: the sections "Accounts" and "Leverage and
 // isolated margin". Every deposit that the test sends is properly attested.
 func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
@@ -30,7 +35,7 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 		return "replayed"
 	case e.ID().Time() < x.time-x.g.Rules.NonceBehind || e.ID().Time() > x.time+x.g.Rules.NonceAhead:
 		return "out of date"
-	case x.isSettling && !slices.Contains([]envelope.Kind{envelope.SetLeverage, envelope.GrantKey, envelope.RevokeKey}, kind):
+	case x.isSettling && !slices.Contains(movesNoMoney, kind):
 		return "settling"
 	case kind == envelope.Deposit && (e.Signer == e.Account || a != nil && e.Signer == a.owner):
 		return x.deposit(args)
@@ -91,12 +96,22 @@ func (x *exchange) strip(a *account) {
 
 func (x *exchange) perform(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	switch kind, args := e.Action.Kind, e.Action.Account; {
+	case x.vaults[a.address] != nil && kind != envelope.GrantKey && kind != envelope.RevokeKey && (kind != envelope.SetLeverage || args.Isolated):
+		return "not for a vault"
+	case kind == envelope.RegisterReferrer || kind == envelope.SetReferrer || kind == envelope.ClaimRewards:
+		return x.deal(a, &e.Action)
 	case kind == envelope.SetLeverage:
 		return x.setLeverage(a, args)
 	case kind == envelope.MoveMargin:
 		return x.moveMargin(a, args)
 	case e.Signer != a.owner:
 		return "key"
+	case kind == envelope.ApproveBuilder:
+		return x.deal(a, &e.Action)
+	case kind == envelope.OpenVault:
+		return x.openVault(a, e)
+	case kind > envelope.OpenVault:
+		return x.actOnVault(a, &e.Action)
 	case kind == envelope.Withdraw:
 		return x.withdraw(a, e, receipts)
 	case kind == envelope.Transfer:
@@ -133,6 +148,9 @@ func (x *exchange) deposit(args *envelope.AccountAction) verdict {
 }
 
 func (x *exchange) mayReceive(to unit.Address, amount num) bool {
+	if x.vaults[to] != nil {
+		return false
+	}
 	if a := x.accounts[to]; x.fundAt(to) == nil && (a == nil || x.equity(a).sign() == 0) {
 		return !amount.less(of(x.g.Rules.MinDeposit))
 	}
@@ -315,8 +333,11 @@ func (x *exchange) moveMargin(a *account, args *envelope.AccountAction) verdict 
 // end closes the accounts that were emptied and have stayed so.
 func (x *exchange) end() {
 	x.ended = x.height
+	x.creditSeats()
 	for address, a := range x.accounts {
-		if x.seen.count(a.emptied && a.flat() && a.balance.sign() == 0, "account: closed") {
+		if x.seen.count(a.emptied && a.flat() && a.balance.sign() == 0 && !x.hasMoneyElsewhere(a), "account: closed") {
+			x.treasury = x.treasury.add(x.dealingsOf(address).unclaimed)
+			delete(x.dealings, address)
 			delete(x.accounts, address)
 		}
 		a.emptied = false

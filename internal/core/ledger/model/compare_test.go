@@ -31,7 +31,7 @@ func (w *world) compareFunds() {
 	same(w, "custody", real.Custody, x.custody.micros())
 	same(w, "insurance fund", real.Insurance, x.fund.micros())
 	same(w, "treasury", real.Treasury, x.treasury.micros())
-	money := x.fund.add(x.treasury).sub(x.advanced())
+	money := x.fund.add(x.treasury).add(x.held()).sub(x.advanced())
 	for _, a := range x.accounts {
 		money = money.add(x.equity(a))
 	}

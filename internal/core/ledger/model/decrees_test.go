@@ -89,6 +89,9 @@ func (t *traffic) decree(charters charter.History) *envelope.Envelope {
 	if t.oneIn(2) {
 		a.Fees = t.feeChanges()
 	}
+	if t.hasVaults {
+		a.Sharing = t.sharing()
+	}
 	clerk := named("clerk")
 	return t.sign(clerk, clerk.address, testkit.Enact(testkit.Amend(charters, a)))
 }
@@ -170,6 +173,9 @@ func (x *exchange) beginCharter(a *charter.Amendment) {
 	}
 	if a.Backstop.Account != (unit.Address{}) {
 		x.backstop = a.Backstop
+	}
+	if s := &a.Sharing; s.Referrers != nil {
+		x.referrersShare, x.validatorsShare, x.seats[0].payee = *s.Referrers, *s.Validators, s.Payees[0].To
 	}
 	for _, l := range a.Listings {
 		x.seen.count(true, "decree: listing")

@@ -3,8 +3,8 @@
 //
 // The model is docs/trading in exact rational arithmetic. It was written from
 // that document, without sight of the ledger's code, and shares none of it.
-// The rules on bankruptcy, tiers, withdrawals and decrees came later, and one author wrote
-// them in both. Since the document gives every rounding, the two must agree to the micro.
+// The rules on bankruptcy, tiers, withdrawals, decrees, vaults and rewards came later, and one author wrote
+// them in both. The two must agree to the micro.
 //
 // Random traffic goes through the real matcher, the real ledger and a voter's
 // check. The model takes from each block only which orders met, and for how much.

@@ -42,7 +42,6 @@ func (x *exchange) countTrade(m *market, maker, taker *account, value num) {
 
 // volume is that of an account's owner.
 func (x *exchange) volume(address unit.Address) (sum num) {
-	const day = 24 * 3600 * unit.Second
 	a := x.accounts[address]
 	if a == nil || x.accounts[a.owner] == nil {
 		return zero

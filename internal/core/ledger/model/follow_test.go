@@ -56,6 +56,9 @@ type fills struct {
 	*world
 	made *match.Result
 	next int
+
+	hasOpened bool            // the fills that open the block are over
+	closedFor map[*vault]bool // by a withdrawal
 }
 
 // followBankruptcies explains the fills that open a block, and returns the rest.
@@ -73,11 +76,13 @@ func (w *world) followBankruptcies(made *match.Result) *fills {
 	}
 	w.x.closeSettled(f.expect)
 	w.x.payOut()
+	w.x.paySeats()
 	return f
 }
 
 func (w *world) followFills(f *fills) {
 	made := f.made
+	f.hasOpened = true
 	for f.nextIs(block.Trade) {
 		m := made.Body.Matches[f.next]
 		f.settle(w.x.try(&made.Body.Orders[m.Maker], &made.Body.Orders[m.Taker], m.Size))
@@ -96,14 +101,21 @@ func (w *world) followFills(f *fills) {
 			}
 		}
 	}
+	if !w.x.isSettling {
+		f.serveVaults()
+	}
 	f.workOff(offered)
 	w.x.deleverage(list, f.expect)
 	if f.next < len(made.Fills) {
 		w.failf("the model does not make %+v", made.Fills[f.next])
 	}
 	for _, fill := range made.Fills {
-		w.x.strip(w.x.accounts[fill.Maker.Account])
-		w.x.strip(w.x.accounts[fill.Taker.Account])
+		for _, party := range []unit.Address{fill.Maker.Account, fill.Taker.Account} {
+			w.x.strip(w.x.accounts[party])
+			if v := w.x.vaults[party]; v != nil {
+				w.x.renew(v)
+			}
+		}
 	}
 	for _, a := range w.x.accounts {
 		for _, p := range a.pools() {
@@ -132,6 +144,9 @@ func (f *fills) expect(fill block.Fill) {
 	}
 	same(f.world, "the next fill", f.made.Fills[f.next], fill)
 	f.next++
+	if f.hasOpened {
+		f.x.noteLosses(fill)
+	}
 	for _, party := range []block.Party{fill.Maker, fill.Taker} {
 		a := f.x.accounts[party.Account]
 		if f.x.standing(a.poolOf(fill.Market)).equity.sign() < 0 || fill.Kind == block.Trade && f.x.equity(a).sign() < 0 {

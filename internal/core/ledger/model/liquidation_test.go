@@ -67,7 +67,11 @@ func (x *exchange) slippage(p pool, m *market) num {
 
 // spare is the equity that a pool may lose by the prices of its forced fills.
 func (x *exchange) spare(p pool) num {
-	return x.standing(p).equity.sub(x.staleValue(p)).min(x.equity(p.account).sub(x.dustLine())).max(zero)
+	spare := x.standing(p).equity.sub(x.staleValue(p)).min(x.equity(p.account).sub(x.dustLine()))
+	if v := x.vaults[p.address]; v != nil {
+		spare = spare.min(x.costRoom(v, true))
+	}
+	return spare.max(zero)
 }
 
 // toClose is how many of the held lots it takes to cover a shortfall, when each costs so much.
@@ -145,7 +149,7 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 		x.collect(m, fee)
 		return block.Fill{
 			Kind: block.Liquidation, Market: o.Market, TakerSide: side, Price: o.Price, Size: lots.lots(),
-			Maker: x.keep(other, maker, lots.lots(), fee), Taker: block.Party{Account: p.address, Fee: charge.micros()},
+			Maker: x.keep(other, maker, lots.lots(), o.Price, fee), Taker: block.Party{Account: p.address, Fee: charge.micros()},
 		}
 	}, allowed
 }

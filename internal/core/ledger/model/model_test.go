@@ -216,6 +216,7 @@ func (w *world) step() {
 	w.compareMarkets()
 	w.compareAccounts()
 	w.compareFunds()
+	w.compareVaults()
 	if !w.x.isSettling && !w.x.closingsWait { // A probe's draft would go on with those, or move the prices.
 		w.probeTrade()
 		w.probeWithdrawal()

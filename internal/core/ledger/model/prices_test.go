@@ -11,7 +11,7 @@ import (
 func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Report, impacts []block.Impact) {
 	start, before := unit.TimeOf(x.g.Time), x.time
 	firstIn := func(span unit.Time) bool { return (now-start)/span != (before-start)/span }
-	x.height, x.time = height, now
+	x.height, x.time, x.beginsHour = height, now, firstIn(hour)
 	bands := make([]num, len(x.markets)) // a leap is judged by the last block's
 	for id, m := range x.markets {
 		bands[id] = of(m.index).mul(rate(m.Band)).floor()
@@ -91,14 +91,19 @@ func (x *exchange) sample(m *market, bid, ask, weight num) {
 	m.samples = append(m.samples, [2]num{sample, weight})
 }
 
-func (x *exchange) payFunding(m *market, paidFor unit.Time) {
+// premium is that of the samples so far, in millionths.
+func (m *market) premium() num {
 	var sum, weights num
 	for _, sample := range m.samples {
 		sum = sum.add(sample[0].mul(sample[1]))
 		weights = weights.add(sample[1])
 	}
-	premium := sum.abs().div(weights.max(one)).floor()
-	premium = premium.mul(of(paidFor)).div(of(x.g.Rules.FundingInterval)).floor().mul(of(sum.sign())).div(million)
+	return sum.abs().div(weights.max(one)).floor().mul(of(sum.sign()))
+}
+
+func (x *exchange) payFunding(m *market, paidFor unit.Time) {
+	premium := m.premium()
+	premium = premium.abs().mul(of(paidFor)).div(of(x.g.Rules.FundingInterval)).floor().mul(of(premium.sign())).div(million)
 	m.funded = m.funded.add(m.v.mul(premium).mul(of(x.g.Rules.FundingInterval)).div(of(x.g.Rules.FundingPeriod)))
 	m.samples = nil
 	x.seen.count(premium.sign() > 0, "funding: longs pay")

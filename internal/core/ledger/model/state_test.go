@@ -54,6 +54,14 @@ type exchange struct {
 
 	sizesInBook map[name]unit.Lots // on the matcher's word; see noteSizesInBook
 
+	vaults                          map[unit.Address]*vault
+	queue                           []turn
+	dealings                        map[unit.Address]*dealings
+	seats                           []seat
+	referrersShare, validatorsShare unit.Decimal
+	pay                             num // the validators' share of this block's fees
+	beginsHour                      bool
+
 	fund, treasury, custody num
 	withdrawals             uint64
 	pausedUntil             unit.Time
@@ -110,6 +118,10 @@ func newExchange(g *genesis.Genesis, seen tally) *exchange {
 		g: g, time: unit.TimeOf(g.Time), seen: seen, fund: of(g.Insurance), custody: of(g.Insurance),
 		reports: map[unit.Validator]block.Report{}, accounts: map[unit.Address]*account{},
 		filled: map[name]unit.Lots{}, acted: map[name]bool{}, credited: map[uint64]bool{},
+		vaults: map[unit.Address]*vault{}, dealings: map[unit.Address]*dealings{}, seats: make([]seat, len(g.Validators)), referrersShare: 100_000,
+	}
+	for i, key := range g.Upgrade.Operators {
+		x.seats[i].payee = key.Address()
 	}
 	for _, rules := range g.Markets {
 		m := &market{Market: rules, stale: true}

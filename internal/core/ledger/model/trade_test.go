@@ -148,7 +148,7 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 	default:
 		return nil, "drains a stale pool"
 	}
-	return after, allowed
+	return after, x.withinLimits(after, held.reducedBy(change))
 }
 
 // staleValue is that of a pool's positions in stale markets.
@@ -242,15 +242,17 @@ func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle f
 		x.seen.count(takerFee.less(m.fee(lots, price, m.TakerFee)), "decree: a taker's discount")
 		x.seen.count(makerFee.sign() < 0 && m.MakerFee >= 0, "decree: a tier's rebate")
 		x.collect(m, makerFee.add(takerFee))
+		x.shareFees(m, a, b, makerFee, takerFee)
 		return block.Fill{
 			Kind: block.Trade, Market: id, TakerSide: taker.Action.Order.Side, Price: price, Size: lots,
-			Maker: x.keep(a, maker, lots, makerFee), Taker: x.keep(b, taker, lots, takerFee),
+			Maker: x.keep(a, maker, lots, price, makerFee), Taker: x.keep(b, taker, lots, price, takerFee),
 		}
 	}, allowed
 }
 
 // keep makes real what side worked out.
-func (x *exchange) keep(after *account, e *envelope.Excerpt, lots unit.Lots, fee num) block.Party {
+func (x *exchange) keep(after *account, e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, fee num) block.Party {
+	fee = fee.add(x.payBuilder(after, e, lots, price))
 	*x.accounts[e.Account] = *after
 	x.filled[name{e.Account, e.ID()}] += lots
 	return block.Party{Account: e.Account, Order: e.ID(), Fee: fee.micros()}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
@@ -139,17 +140,18 @@ func (d dice) market(name string) genesis.Market {
 // can aim at the edges of what is allowed.
 type traffic struct {
 	dice
-	x        *exchange
-	now      unit.Time
-	nonce    unit.ID
-	prices   []unit.Ticks // in the world outside
-	outages  []int        // blocks for which each market's price is still unknown
-	drought  int          // blocks for which nobody will place an order
-	calm     int          // the mean number of blocks between gaps in a price
-	deposits uint64
-	hasEdges bool               // it pays the funds, and settles only markets that several hold
-	bot      person             // the trading key
-	last     *envelope.Envelope // account action
+	x         *exchange
+	now       unit.Time
+	nonce     unit.ID
+	prices    []unit.Ticks // in the world outside
+	outages   []int        // blocks for which each market's price is still unknown
+	drought   int          // blocks for which nobody will place an order
+	calm      int          // the mean number of blocks between gaps in a price
+	deposits  uint64
+	hasEdges  bool               // it pays the funds, and settles only markets that several hold
+	hasVaults bool               // and builders, referrers and pay
+	bot       person             // the trading key
+	last      *envelope.Envelope // account action
 }
 
 func newTraffic(d dice, x *exchange) *traffic {
@@ -167,6 +169,9 @@ func (t *traffic) learnListings() {
 // next moves time and prices on, and gives a block's input.
 func (t *traffic) next() ([]block.Report, []*envelope.Envelope) {
 	t.now += pick(t.dice, unit.Second, unit.Second, 5*unit.Second, unit.Second+upTo(t.dice, 30*unit.Second))
+	if t.hasVaults && t.oneIn(40) {
+		t.now += hour
+	}
 	t.nonce = unit.ID(t.now - unit.Second/2)
 	var envelopes []*envelope.Envelope
 	if t.drought--; t.oneIn(60) {
@@ -178,6 +183,9 @@ func (t *traffic) next() ([]block.Report, []*envelope.Envelope) {
 	reports := t.reports()
 	for range t.IntN(5) {
 		envelopes = append(envelopes, t.accountAction())
+	}
+	for i := 0; t.hasVaults && i < 3; i++ {
+		envelopes = append(envelopes, t.vaultAction())
 	}
 	for i := t.IntN(12); i > 0 && t.drought <= 0; i-- {
 		envelopes = append(envelopes, t.orders(unit.Market(t.IntN(len(t.prices))))...)
@@ -238,7 +246,7 @@ func (t *traffic) reports() (reports []block.Report) {
 				prices[id] = pick(t.dice, 1, price+1, price*2, math.MaxInt64, -1)
 			}
 		}
-		if rules, at := &t.x.g.Rules, t.now; !t.oneIn(20) {
+		if rules, at := &t.x.g.Rules, t.now; !t.oneIn(20) && !(t.hasVaults && v == 5 && t.x.height%20 < 10) {
 			if t.oneIn(30) {
 				at += pick(t.dice, -rules.ReportLife, rules.NonceAhead) + pick[unit.Time](t.dice, -1, 0, 1)
 			}
@@ -277,6 +285,9 @@ func (t *traffic) address(owner int) unit.Address {
 }
 
 func (t *traffic) payee() unit.Address {
+	if len(t.x.vaults) > 0 && t.oneIn(12) {
+		return t.someVault().address
+	}
 	if t.hasEdges && t.oneIn(12) {
 		return pick(t.dice, genesis.InsuranceAddress, genesis.TreasuryAddress)
 	}
@@ -284,6 +295,10 @@ func (t *traffic) payee() unit.Address {
 }
 
 func (t *traffic) sender() (signer person, address unit.Address) {
+	if len(t.x.vaults) > 0 && t.oneIn(4) {
+		v := t.someVault()
+		return ownerAt(v.leader), v.address
+	}
 	owner := t.IntN(len(owners))
 	if t.oneIn(12) || t.bot.key == nil && t.oneIn(3) {
 		return t.bot, t.address(owner)
@@ -311,6 +326,9 @@ func (t *traffic) request(vault unit.Address, actions []envelope.Action) (*envel
 		return nil, err
 	}
 	m.Vault = &vault
+	if t.hasVaults && m.Type == eip712.Order {
+		m.Builder = &eip712.Builder{Address: owners[0].address, Fee: pick[uint32](t.dice, 0, 3, 100, 1e9)}
+	}
 	return envelope.Wrap(t.x.g, m, wallet.Sign(m.Digest()), walletKey.address, vault)
 }
 

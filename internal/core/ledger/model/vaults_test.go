@@ -1,0 +1,495 @@
+package model
+
+// This file is docs/trading/vaults.md. The test's blocks are too small to meet the bound on the holders that one serves.
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const day = 24 * hour
+
+type vault struct {
+	envelope.VaultTerms
+	address, leader            unit.Address
+	stakes                     map[unit.Address]*stake
+	refuses, alwaysClose, shut bool
+
+	distributing num  // a share, or 0
+	leaderIsNext bool // the distribution has paid all others
+
+	spent, floor num // of the cost limit, in 10^-12 of the vault; under the price of 10^27 shares
+	renewed      unit.Time
+	lost         num // by this block's fills
+}
+
+type stake struct {
+	shares, mark num
+	lockedUntil  unit.Time
+	waiting      *envelope.Action
+}
+
+// A turn is a place in the queue. Its holder is zero for a distribution.
+type turn struct {
+	due           unit.Time
+	vault, holder unit.Address
+}
+
+func (v *vault) shares() (sum num) {
+	for _, s := range v.stakes {
+		sum = sum.add(s.shares)
+	}
+	return sum
+}
+
+// depositing leaves out the deposit of one holder.
+func (v *vault) depositing(but unit.Address) (sum num) {
+	for holder, s := range v.stakes {
+		if s.waiting != nil && s.waiting.Kind == envelope.VaultDeposit && holder != but {
+			sum = sum.add(of(s.waiting.Account.Amount))
+		}
+	}
+	return sum
+}
+
+func (x *exchange) vaultEquity(v *vault) num { return x.equity(x.accounts[v.address]) }
+
+var trillion = million.mul(million)
+
+func (v *vault) price(equity num) num {
+	if v.shares().sign() == 0 {
+		return zero
+	}
+	return equity.max(zero).mul(trillion).mul(trillion).mul(of(1000)).div(v.shares()).floor()
+}
+
+// limitsNow is what has been spent of the cost limit before this block's fills, and the floor.
+func (x *exchange) limitsNow(v *vault) (spent, floor num) {
+	days := of(min(x.time-v.renewed, day)).div(of(day))
+	spent = v.spent.sub(rate(v.CostLimit).mul(trillion).mul(days).floor()).max(zero)
+	floor = v.floor.sub(v.floor.mul(rate(v.LossLimit)).mul(days).floor())
+	return spent, floor.max(v.price(x.vaultEquity(v).add(v.lost)).mul(one.sub(rate(v.LossLimit))).floor())
+}
+
+func (x *exchange) renew(v *vault) {
+	v.spent, v.floor = x.limitsNow(v)
+	if start := x.vaultEquity(v).add(v.lost); start.sign() > 0 {
+		v.spent = v.spent.add(v.lost.mul(trillion).div(start).ceil()).max(zero).min(rate(v.CostLimit).mul(trillion))
+	}
+	v.renewed, v.lost = x.time, zero
+	_, v.floor = x.limitsNow(v)
+}
+
+func (x *exchange) costRoom(v *vault, reduces bool) num {
+	limit := rate(v.CostLimit)
+	if !reduces {
+		limit = limit.div(of(2))
+	}
+	spent, _ := x.limitsNow(v)
+	return x.vaultEquity(v).add(v.lost).max(zero).mul(limit.sub(spent.div(trillion))).floor().sub(v.lost)
+}
+
+// withinLimits judges a fill that would make after of an account.
+func (x *exchange) withinLimits(after *account, reduces bool) verdict {
+	v := x.vaults[after.address]
+	if v == nil {
+		return allowed
+	}
+	_, floor := x.limitsNow(v)
+	switch cost := x.vaultEquity(v).sub(x.equity(after)); {
+	case v.shut && !reduces:
+		return "closed vault"
+	case cost.sign() > 0 && x.costRoom(v, reduces).less(cost):
+		return "cost limit"
+	case !reduces && v.price(x.equity(after)).less(floor):
+		return "loss limit"
+	}
+	return allowed
+}
+
+// noteLosses is for each fill after a block's opening.
+func (x *exchange) noteLosses(f block.Fill) {
+	m := x.markets[f.Market]
+	takersLoss := signed(f.TakerSide, of(f.Size)).mul(m.value(f.Price).sub(m.v))
+	for party, loss := range map[block.Party]num{f.Taker: takersLoss, f.Maker: takersLoss.neg()} {
+		if v := x.vaults[party.Account]; v != nil {
+			v.lost = v.lost.add(loss).add(of(party.Fee))
+		}
+	}
+}
+
+// value is the vault's for a request.
+func (x *exchange) value(v *vault, isDeposit bool) num {
+	interval := x.g.Rules.FundingInterval
+	elapsed := x.time - max(x.time/interval*interval, unit.TimeOf(x.g.Time))
+	var owed num
+	for id, p := range x.accounts[v.address].positions {
+		m := x.markets[id]
+		owed = owed.add(p.size.mul(m.v).mul(m.premium()).div(million).mul(of(elapsed)).div(of(x.g.Rules.FundingPeriod)).floor())
+	}
+	if isDeposit {
+		return x.vaultEquity(v).sub(owed.min(zero)).max(zero)
+	}
+	return x.vaultEquity(v).sub(owed.max(zero)).max(zero)
+}
+
+func (x *exchange) mayPrice(v *vault, isDeposit bool) bool {
+	a := x.accounts[v.address]
+	if a.flat() {
+		return true
+	}
+	var gain num
+	for _, id := range a.cross().held() {
+		m, size := x.markets[id], a.positions[id].size
+		if m.stale || m.IsSettled() {
+			return false
+		}
+		if isDeposit {
+			size = size.neg()
+		}
+		calm := m.value(of(m.index).div(of(200)).floor().ticks())
+		gain = gain.add(m.volatility(size).sub(size.abs().mul(calm)).max(zero))
+	}
+	isWild := x.seen.count(x.equity(a).div(of(200)).ceil().less(gain), "vault: a request waits for calm")
+	return !isWild && x.time >= x.pausedUntil && a.overdue == 0 && !x.standing(a.cross()).due()
+}
+
+func (v *vault) takesDeposits(value num) bool {
+	return !v.shut && value.sign() > 0 && !v.shares().less(value) && !value.mul(trillion).less(v.shares())
+}
+
+// leastStake is the fewest shares that the leader may hold, if deposits of so much are to come.
+func (v *vault) leastStake(deposits, value num) num {
+	others := v.shares().sub(v.stakes[v.leader].shares)
+	return others.add(deposits.mul(v.shares()).div(value).ceil()).div(of(19)).ceil()
+}
+
+// redeemable is how many shares a holder gives up that asks for so many.
+func (v *vault) redeemable(holder unit.Address, asked, value num) num {
+	held := v.stakes[holder].shares
+	asked = asked.min(held)
+	isAlone := len(v.stakes) == 1 && v.distributing.sign() == 0
+	switch leavesCrumb := held.sub(asked).mul(value).div(v.shares()).floor().less(of(5 * unit.USD)); {
+	case leavesCrumb && (holder != v.leader || isAlone):
+		return held
+	case holder != v.leader:
+		return asked
+	case value.sign() == 0:
+		return zero
+	}
+	kept := v.leastStake(v.depositing(holder), value).max(of(100 * unit.USD).mul(v.shares()).div(value).ceil())
+	return asked.min(held.sub(kept)).max(zero)
+}
+
+func (v *vault) sharesFor(amount unit.Micros, value num) num {
+	if value.sign() == 0 {
+		return v.shares()
+	}
+	return of(amount).mul(v.shares()).div(value).ceil()
+}
+
+func (x *exchange) vaultsOf(holder unit.Address) (held, led int) {
+	for _, v := range x.vaults {
+		if v.stakes[holder] != nil {
+			held++
+		}
+		if v.leader == holder {
+			led++
+		}
+	}
+	return held, led
+}
+
+func (x *exchange) openVault(a *account, e *envelope.Excerpt) verdict {
+	args := e.Action.Account
+	switch _, led := x.vaultsOf(a.address); {
+	case a.owner != a.address || led == 10:
+		return "may lead no vault"
+	case args.Amount < 100*unit.USD || args.Terms.Commission > 500_000:
+		return "bad terms"
+	}
+	if v := x.maySpend(a, of(args.Amount)); v != allowed {
+		return v
+	}
+	v := &vault{VaultTerms: args.Terms, address: a.address.Vault(e.ID()), leader: a.address}
+	v.stakes = map[unit.Address]*stake{a.address: {shares: of(args.Amount).mul(of(int64(1e9))), mark: of(args.Amount), lockedUntil: x.time + v.Lock}}
+	a.spend(of(args.Amount))
+	x.receive(v.address, of(args.Amount))
+	x.accounts[v.address].owner, x.vaults[v.address] = a.address, v
+	x.renew(v)
+	return allowed
+}
+
+func (x *exchange) actOnVault(a *account, action *envelope.Action) verdict {
+	args := action.Account
+	v := x.vaults[args.Address]
+	switch {
+	case v == nil:
+		return "no vault"
+	case action.Kind == envelope.VaultDeposit || action.Kind == envelope.VaultWithdraw:
+		return x.request(v, a, action)
+	case v.leader != a.address || v.shut:
+		return "not the leader of an open vault"
+	case action.Kind == envelope.VaultDistribute:
+		return x.beginDistribution(v, of(args.Amount))
+	}
+	x.renew(v)
+	v.refuses = args.TakesDeposits == eip712.No || v.refuses && args.TakesDeposits == eip712.Unchanged
+	v.alwaysClose = args.AlwaysCloses == eip712.Yes || v.alwaysClose && args.AlwaysCloses == eip712.Unchanged
+	return allowed
+}
+
+func (x *exchange) request(v *vault, a *account, action *envelope.Action) verdict {
+	s, amount, isDeposit := v.stakes[a.address], action.Account.Amount, action.Kind == envelope.VaultDeposit
+	value := x.value(v, isDeposit)
+	switch {
+	case s != nil && s.waiting != nil:
+		return "a request waits"
+	case !isDeposit && s == nil:
+		return "no shares"
+	case !isDeposit && x.time < s.lockedUntil && !v.shut:
+		return "locked"
+	case !isDeposit && v.redeemable(a.address, v.sharesFor(amount, value), value).sign() == 0:
+		return "the leader's stake"
+	case !isDeposit:
+	case amount < 5*unit.USD || x.maySpend(a, of(amount)) != allowed:
+		return "cannot pay"
+	case !v.takesDeposits(value) || v.refuses && a.address != v.leader:
+		return "takes no deposits"
+	case x.standing(x.accounts[v.address].cross()).stale:
+		return "stale"
+	case a.address != v.leader && v.stakes[v.leader].shares.less(v.leastStake(v.depositing(unit.Address{}).add(of(amount)), value)):
+		return "the leader's stake"
+	default:
+		x.renew(v)
+		a.spend(of(amount))
+		s = cmp.Or(s, new(stake))
+	}
+	s.waiting, v.stakes[a.address] = action, s
+	if x.accounts[v.address].flat() {
+		x.serve(v, a.address, nil)
+	} else {
+		x.queue = append(x.queue, turn{x.time + x.g.Rules.ReportLife + x.g.Rules.NonceAhead, v.address, a.address})
+	}
+	return allowed
+}
+
+// serve reports whether it could. The fills are those of the block.
+func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
+	s, a := v.stakes[holder], x.accounts[v.address]
+	args, isDeposit := s.waiting.Account, s.waiting.Kind == envelope.VaultDeposit
+	if !x.mayPrice(v, isDeposit) {
+		return false
+	}
+	value, amount := x.value(v, isDeposit), of(args.Amount)
+	x.seen.count(value.cmp(x.equity(a)) != 0, "vault: funding counts against a request")
+	switch {
+	case isDeposit && x.seen.count(!v.takesDeposits(value), "vault: a deposit goes back"):
+		x.renew(v)
+		x.receive(holder, amount)
+	case isDeposit:
+		x.renew(v)
+		s.shares = s.shares.add(amount.mul(v.shares()).div(value).floor())
+		s.mark, s.lockedUntil = s.mark.add(amount), x.time+v.Lock
+		a.cross().credit(amount)
+	default:
+		shares := v.redeemable(holder, v.sharesFor(args.Amount, value), value)
+		cost, most := zero, x.standing(a.cross()).withdrawable()
+		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (v.alwaysClose || most.less(worth)) {
+			if f.closedFor[v] {
+				return false
+			}
+			cost, most = f.closeShare(v, shares.div(v.shares()), worth.mul(of(args.Rate)))
+		}
+		x.redeem(v, holder, shares, value, cost, most)
+	}
+	s.waiting = nil
+	x.tidy(v, holder)
+	return true
+}
+
+func (x *exchange) redeem(v *vault, holder unit.Address, shares, value, cost, most num) {
+	x.renew(v)
+	s, a, all := v.stakes[holder], x.accounts[v.address], v.shares()
+	worth := shares.mul(value).div(all).floor()
+	if shares.cmp(all) == 0 && a.flat() {
+		worth = x.equity(a).add(cost)
+	} else if x.seen.count(most.add(cost).less(worth), "vault: a withdrawal is paid in part") {
+		worth = most.add(cost)
+		shares = worth.mul(all).div(value).ceil()
+	}
+	if shares.sign() == 0 || shares.cmp(all) == 0 && !a.flat() {
+		return
+	}
+	paid, returned := worth.sub(cost).max(zero), worth.min(s.mark.mul(shares).div(s.shares).ceil())
+	if commission := worth.sub(returned).mul(rate(v.Commission)).floor().min(paid); holder != v.leader && commission.sign() > 0 {
+		x.seen.count(true, "vault: a commission")
+		v.stakes[v.leader].shares = v.stakes[v.leader].shares.add(commission.mul(all).div(value).floor())
+		paid = paid.sub(commission)
+	}
+	s.shares, s.mark = s.shares.sub(shares), s.mark.sub(returned)
+	a.cross().credit(paid.neg())
+	x.receive(holder, paid)
+}
+
+// tidy forgets a holding that has nothing, and a vault that has no holding.
+func (x *exchange) tidy(v *vault, holder unit.Address) {
+	if s := v.stakes[holder]; s.shares.sign() > 0 || s.waiting != nil {
+		return
+	}
+	delete(v.stakes, holder)
+	x.accounts[holder].emptied = true
+	x.renew(v)
+	if a := x.accounts[v.address]; x.seen.count(len(v.stakes) == 0, "vault: ends") {
+		delete(x.vaults, v.address)
+		clear(a.keys)
+		a.owner, a.emptied = a.address, true
+	}
+}
+
+func (x *exchange) beginDistribution(v *vault, amount num) verdict {
+	a, share := x.accounts[v.address], one
+	switch {
+	case v.distributing.sign() != 0:
+		return "a distribution goes on"
+	case amount.sign() == 0 && !a.flat() || x.standing(a.cross()).withdrawable().less(amount):
+		return "not withdrawable"
+	case amount.sign() > 0:
+		share = amount.mul(million).div(x.equity(a)).floor().div(million)
+	}
+	if share.sign() == 0 {
+		return "too little"
+	}
+	x.renew(v)
+	if v.distributing, v.leaderIsNext, v.shut = share, false, share.cmp(one) == 0; v.shut {
+		clear(a.keys)
+	}
+	due := x.time
+	if !a.flat() {
+		due += x.g.Rules.ReportLife + x.g.Rules.NonceAhead
+	}
+	x.queue = append(x.queue, turn{due: due, vault: v.address})
+	return allowed
+}
+
+func compareAddresses(a, b unit.Address) int { return bytes.Compare(a[:], b[:]) }
+
+// distribute reports whether the distribution is over.
+func (x *exchange) distribute(v *vault) bool {
+	if x.renew(v); !x.mayPrice(v, false) {
+		return false
+	}
+	share := v.distributing
+	pay := func(holder unit.Address) {
+		value := x.value(v, false)
+		shares := v.redeemable(holder, v.stakes[holder].shares.mul(share).floor(), value)
+		x.redeem(v, holder, shares, value, zero, x.standing(x.accounts[v.address].cross()).withdrawable())
+		x.tidy(v, holder)
+	}
+	for _, holder := range slices.SortedFunc(maps.Keys(v.stakes), compareAddresses) {
+		if x.seen.count(holder != v.leader && !v.leaderIsNext, "vault: a distribution pays a holder") {
+			pay(holder)
+		}
+	}
+	if v.leaderIsNext = true; v.stakes[v.leader].waiting != nil || v.shut && len(v.stakes) > 1 {
+		return false
+	}
+	v.distributing = zero
+	pay(v.leader)
+	return true
+}
+
+func (f *fills) serveVaults() {
+	x := f.x
+	f.closedFor = map[*vault]bool{}
+	slices.SortFunc(x.queue, func(a, b turn) int {
+		return cmp.Or(cmp.Compare(a.due, b.due), compareAddresses(a.vault, b.vault), compareAddresses(a.holder, b.holder))
+	})
+	var later []turn
+	for _, t := range x.queue {
+		switch v := x.vaults[t.vault]; {
+		case t.due > x.time:
+			later = append(later, t)
+		case t.holder == unit.Address{} && !x.distribute(v), t.holder != unit.Address{} && !x.serve(v, t.holder, f):
+			later = append(later, turn{x.time + unit.Second, t.vault, t.holder})
+		}
+	}
+	x.queue = later
+}
+
+// closeShare follows a share of each of a vault's positions into the book, as liquidate does. The budget is in millionths of a micro.
+func (f *fills) closeShare(v *vault, share, budget num) (cost, most num) {
+	x := f.x
+	x.renew(v)
+	f.closedFor[v] = true
+	a := x.accounts[v.address]
+	before, lots, notional, closedAll := x.standing(a.cross()), map[unit.Market]num{}, zero, true
+	for _, id := range a.cross().held() {
+		lots[id] = a.positions[id].size.abs().mul(share).ceil()
+		notional = notional.add(lots[id].mul(x.markets[id].v))
+	}
+	for _, id := range a.cross().held() {
+		if lots[id].sign() > 0 {
+			closedAll = f.closeLots(a, id, lots[id], budget.div(notional).floor().div(million)) && closedAll
+		}
+	}
+	v.lost = zero
+	after := x.standing(a.cross())
+	most = after.equity.sub(after.maintenance)
+	if !closedAll {
+		cover := func(s standing) num { return s.equity.sub(s.unrealised.max(zero)) }
+		kept := after.maintenance.div(before.maintenance)
+		most = after.equity.sub(before.equity.mul(kept).ceil()).min(cover(after).sub(cover(before).max(zero).mul(kept).ceil()))
+	}
+	return before.equity.sub(after.equity).max(zero), most.max(after.withdrawable())
+}
+
+// closeLots reports whether the book took them all, at a cost of at most that share of their value.
+func (f *fills) closeLots(a *account, id unit.Market, left, most num) bool {
+	x, m, side := f.x, f.x.markets[id], a.positions[id].closingSide()
+	takers := x.takerRate(m, x.volume(a.address))
+	highestFee := of(takers).add(of(takers).mul(rate(m.Band)).ceil()).div(million)
+	reach := of(m.index).mul(most.min(rate(m.MaintenanceMargin)).sub(highestFee).min(rate(m.Band))).floor()
+	offer := func(maker *envelope.Excerpt) (func() block.Fill, verdict) {
+		o, lots := &maker.Action.Order, of(x.left(maker)).min(left)
+		switch {
+		case o.Side == side || maker.Account == a.address || x.accounts[maker.Account] == nil:
+			return nil, "no counterparty"
+		case reach.less(signed(side, of(o.Price).sub(of(m.index)))):
+			return nil, "limit price"
+		case o.ReduceOnly:
+			lots = lots.min(of(x.leftInBook(maker))).min(x.accounts[maker.Account].positions[id].size.abs())
+		}
+		makersFee := m.fee(lots.lots(), o.Price, max(0, x.makerRate(m, maker.Account)))
+		other, v := x.side(maker, lots.lots(), o.Price, makersFee)
+		return func() block.Fill {
+			x.seen.count(true, "vault: a withdrawal closes a position")
+			x.move(a, id, signed(side, lots), o.Price)
+			fee := lots.mul(m.value(o.Price)).mul(rate(takers)).floor().min(x.equity(a))
+			a.cross().credit(fee.neg())
+			left = left.sub(lots)
+			x.collect(m, makersFee)
+			x.collect(m, fee)
+			return block.Fill{
+				Kind: block.Liquidation, Market: id, TakerSide: side, Price: o.Price, Size: lots.lots(),
+				Maker: x.keep(other, maker, lots.lots(), o.Price, makersFee), Taker: block.Party{Account: a.address, Fee: fee.micros()},
+			}
+		}, v
+	}
+	for left.sign() > 0 && f.nextIs(block.Liquidation) && f.made.Fills[f.next].Taker.Account == a.address && f.made.Fills[f.next].Market == id {
+		f.settle(offer(&f.made.Body.Orders[f.made.Body.Matches[f.next].Maker]))
+	}
+	for _, maker := range f.resting(id) {
+		if _, v := offer(maker); left.sign() > 0 && v == allowed {
+			f.failf("a withdrawal from %v did not close into %+v", a.address, maker.Action.Order)
+		}
+	}
+	return left.sign() == 0
+}
