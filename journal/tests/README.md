@@ -22,4 +22,5 @@
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
 - [Tests that changed with backups and the streams' pipeline](submitting-orders.md)
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)
+- [Tests that changed with vaults, builders and referrers](vaults-and-builders.md)
 - [Tests that changed with voting by floors](voting-by-floors.md)

@@ -96,7 +96,7 @@ func (d *Draft) undoBuilderFees() (sum unit.Micros) {
 // earnings are one account's in a block.
 type earnings struct {
 	account               unit.Address
-	asBuilder, asReferrer unit.Micros
+	asBuilder, asReferrer wide.Int
 }
 
 // feeSharer deals out the fees of one block.
@@ -132,16 +132,17 @@ func (d *Draft) shareFees() {
 		s.share(f, maker, taker)
 	}
 	for _, fee := range d.builderFees {
-		s.earningsOf(fee.builder).asBuilder += fee.amount
+		e := s.earningsOf(fee.builder)
+		e.asBuilder = e.asBuilder.Add(wide.Of(fee.amount))
 	}
 	var held wide.Int
 	for _, e := range s.earners {
-		if e.asBuilder+e.asReferrer > 0 {
+		if sum := e.asBuilder.Add(e.asReferrer); sum.Positive() {
 			a := affiliateAt(d.registry, e.account)
-			a.asBuilder, a.asReferrer = a.asBuilder.Add(wide.Of(e.asBuilder)), a.asReferrer.Add(wide.Of(e.asReferrer))
+			a.asBuilder, a.asReferrer = a.asBuilder.Add(e.asBuilder), a.asReferrer.Add(e.asReferrer)
 			d.saveAffiliate(e.account, a)
-			held = held.Add(wide.Of(e.asBuilder + e.asReferrer))
-			d.treasury = d.treasury.Sub(wide.Of(e.asReferrer))
+			held = held.Add(sum)
+			d.treasury = d.treasury.Sub(e.asReferrer)
 		}
 	}
 	d.hold(held)
@@ -172,7 +173,8 @@ func (s *feeSharer) share(f *block.Fill, maker, taker unit.Micros) {
 	refer := func(account unit.Address, paid unit.Micros) {
 		referrer := s.Trader(account).agreements().referrer
 		if paid > 0 && referrer != (unit.Address{}) && s.Trader(referrer) != nil {
-			s.earningsOf(referrer).asReferrer += take(min(paid, net), s.referrers)
+			e := s.earningsOf(referrer)
+			e.asReferrer = e.asReferrer.Add(wide.Of(take(min(paid, net), s.referrers)))
 		}
 	}
 	if left <= 0 {

@@ -87,7 +87,7 @@ func (s *State) Vaults(from unit.Address) iter.Seq[unit.Address] {
 // Holders yields the holdings in a vault in order of their holders, from an address on.
 func (s *State) Holders(vault, from unit.Address) iter.Seq[HoldingView] {
 	return func(yield func(HoldingView) bool) {
-		v, equity := vaultAt(&s.registry, vault), wide.Of(s.Equity(vault))
+		v, equity := vaultAt(&s.registry, vault), s.wideEquity(vault)
 		for key, e := range sharesSection.entries(&s.registry, vault[:], from[:]) {
 			h := decodeEntry[holding](e)
 			if h.holder = unit.Address(key); !yield(s.viewHolding(vault, v, equity, h)) {
@@ -103,7 +103,7 @@ func (s *State) Holding(vault, holder unit.Address) (HoldingView, bool) {
 	if h == nil {
 		return HoldingView{}, false
 	}
-	return s.viewHolding(vault, vaultAt(&s.registry, vault), wide.Of(s.Equity(vault)), h), true
+	return s.viewHolding(vault, vaultAt(&s.registry, vault), s.wideEquity(vault), h), true
 }
 
 // Holdings lists an account's, by vault.
@@ -113,6 +113,13 @@ func (s *State) Holdings(holder unit.Address) (all []HoldingView) {
 		all = append(all, h)
 	}
 	return all
+}
+
+func (s *State) wideEquity(address unit.Address) wide.Int {
+	if a, exists := s.Account(address); exists {
+		return s.standing(a).equity()
+	}
+	return wide.Zero
 }
 
 func (s *State) viewHolding(address unit.Address, v *vault, equity wide.Int, h *holding) HoldingView {

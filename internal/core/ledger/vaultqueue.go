@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -45,6 +46,8 @@ func (d *Draft) requestDeposit(holder *Trader, id unit.ID, a *envelope.AccountAc
 	switch {
 	case v.closed || !v.canMint(value) || !v.takesDeposits && !isLeader:
 		return refusal.VaultClosed
+	case a.Amount > genesis.MaxMoney-v.depositing:
+		return refusal.BadAmount
 	case h != nil && h.isWaiting():
 		return refusal.VaultBusy
 	case h == nil && held == envelope.MaxVaultsHeld:

@@ -59,6 +59,9 @@ var saver = named("saver")
 // nameBackstop draws a decree, and mostly the account's consent too.
 func (t *traffic) nameBackstop(charters charter.History) []*envelope.Envelope {
 	who, scale := pick(t.dice, saver, saver, pick(t.dice, owners...)), t.x.g.Accounts[0].Collateral
+	if v := t.someVault(); v != nil {
+		who = person{ownerAt(v.leader).key, v.address}
+	}
 	drawCap := func() unit.Micros { return min(pick(t.dice, upTo(t.dice, 10*scale), maxCustody), maxCustody) }
 	terms := charter.Backstop{
 		Account: who.address, FeeShare: pick[unit.Decimal](t.dice, 0, 333_333, unit.Million),
@@ -95,6 +98,7 @@ func (x *exchange) backstopCap(m *market) num {
 // backstopRoom is the most of some lots, which close on that side, that the backstop takes.
 func (x *exchange) backstopRoom(b *account, id unit.Market, closing unit.Side, lots num) num {
 	m, held := x.markets[id], b.positions[id]
+	x.seen.count(x.vaults[b.address] != nil, "backstop: is a vault")
 	if held.isolated {
 		return zero
 	}
@@ -105,6 +109,8 @@ func (x *exchange) backstopRoom(b *account, id unit.Market, closing unit.Side, l
 		switch s := x.standing(after.cross()); {
 		case held.reducedBy(change):
 			return ""
+		case x.withinLimits(b, false) != allowed:
+			return "backstop: is held by its vault's limits"
 		case x.backstopCap(m).less(after.positions[id].size.abs().mul(m.v)):
 			return "backstop: is held by its cap"
 		case s.equity.mul(rate(x.backstop.MarginShare)).less(s.initial):

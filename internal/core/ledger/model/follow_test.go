@@ -57,8 +57,9 @@ type fills struct {
 	made *match.Result
 	next int
 
-	hasOpened bool            // the fills that open the block are over
-	closedFor map[*vault]bool // by a withdrawal
+	hasOpened bool              // the fills that open the block are over
+	offered   map[*account]bool // to the book
+	closedFor map[*vault]bool   // by a withdrawal
 }
 
 // followBankruptcies explains the fills that open a block, and returns the rest.
@@ -92,10 +93,10 @@ func (w *world) followFills(f *fills) {
 	if w.x.isSettling {
 		list = nil
 	}
-	offered := map[*account]bool{}
+	f.offered = map[*account]bool{}
 	for _, p := range list {
 		if w.x.standing(p).due() {
-			offered[p.account] = true
+			f.offered[p.account] = true
 			for _, id := range w.x.liquidable(p) {
 				f.liquidate(p, id)
 			}
@@ -104,7 +105,7 @@ func (w *world) followFills(f *fills) {
 	if !w.x.isSettling {
 		f.serveVaults()
 	}
-	f.workOff(offered)
+	f.workOff(f.offered)
 	w.x.deleverage(list, f.expect)
 	if f.next < len(made.Fills) {
 		w.failf("the model does not make %+v", made.Fills[f.next])

@@ -15,7 +15,7 @@ import (
 )
 
 // In these worlds the owners lead vaults, deposit in each other's, and are each other's builders and referrers.
-// Most have decrees, and in the rest a bankruptcy takes several blocks.
+// Half have decrees. In a quarter a vault is the backstop, and in the rest a bankruptcy takes several blocks.
 func TestLedgerAgreesWithModelOnVaultsAndRewards(t *testing.T) {
 	total := tally{}
 	for i := range uint64(max(1, *blocks/blocksPerWorld)) {
@@ -25,8 +25,9 @@ func TestLedgerAgreesWithModelOnVaultsAndRewards(t *testing.T) {
 			g := testkit.WithOperators(d.genesis())
 			g.Rules.DecreeNotice, g.Rules.MarginNotice = 16, 200*unit.Second
 			w := newWorldAt(t, seed, d, g)
-			w.x.seen, w.traffic.hasVaults, w.hasOperators = total, true, seed%3 != 1
-			if w.traffic.bot = pick(d, tradingKey, walletKey); !w.hasOperators {
+			w.x.seen, w.traffic.hasVaults, w.hasOperators = total, true, seed%4 < 2
+			w.hasBackstops = seed%4 == 2
+			if w.traffic.bot = pick(d, tradingKey, walletKey); seed%4 == 3 {
 				w.x.share, w.state = 1, w.state.WithSettlementShare(1)
 			}
 			for range blocksPerWorld {
@@ -37,7 +38,7 @@ func TestLedgerAgreesWithModelOnVaultsAndRewards(t *testing.T) {
 	for _, what := range []string{
 		"vault: a commission", "vault: a withdrawal closes a position", "vault: a withdrawal is paid in part", "vault: a request waits for calm",
 		"vault: funding counts against a request", "vault: a deposit goes back", "vault: a distribution pays a holder", "vault: ends",
-		"vault: bankrupt", "probe: refused: cost limit", "probe: refused: loss limit", "action: refused: locked", "action: refused: the leader's stake",
+		"vault: bankrupt", "backstop: is a vault", "probe: refused: cost limit", "probe: refused: loss limit", "action: refused: locked", "action: refused: the leader's stake",
 		"builder: paid", "builder: named and approved", "builder: paid only what is spare", "referrer: paid", "rewards: claimed", "pay: paid", "pay: forgone",
 	} {
 		t.Logf("%d %s", total[what], what)

@@ -259,7 +259,7 @@ func (x *exchange) request(v *vault, a *account, action *envelope.Action) verdic
 	case !isDeposit && v.redeemable(a.address, v.sharesFor(amount, value), value).sign() == 0:
 		return "the leader's stake"
 	case !isDeposit:
-	case amount < 5*unit.USD || x.maySpend(a, of(amount)) != allowed:
+	case amount < 5*unit.USD || of(maxCustody).less(v.depositing(unit.Address{}).add(of(amount))) || x.maySpend(a, of(amount)) != allowed:
 		return "cannot pay"
 	case !v.takesDeposits(value) || v.refuses && a.address != v.leader:
 		return "takes no deposits"
@@ -437,6 +437,7 @@ func (f *fills) closeShare(v *vault, share, budget num) (cost, most num) {
 	}
 	for _, id := range a.cross().held() {
 		if lots[id].sign() > 0 {
+			f.offered[a] = true
 			closedAll = f.closeLots(a, id, lots[id], budget.div(notional).floor().div(million)) && closedAll
 		}
 	}
