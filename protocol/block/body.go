@@ -54,7 +54,7 @@ func OrderBytes(x *envelope.Excerpt, scratch *[MaxOrderBytes]byte) int {
 	if x.Request != nil {
 		return siblingBytes
 	}
-	return len(x.Append(scratch[:0]))
+	return x.Len(scratch[:0])
 }
 
 // Body is all that the ledger needs to apply a block, in the order applied.

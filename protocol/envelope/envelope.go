@@ -297,11 +297,20 @@ func (x *Excerpt) Append(b []byte) []byte {
 	if x.Request != nil {
 		return wire.AppendUint(append(b, x.Request.raw...), x.Index)
 	}
-	b = x.Action.Append(wire.AppendUint(x.Seal.append(b), x.Index))
+	b = x.appendBeforePath(b)
 	for i := range x.Path {
 		b = append(b, x.Path[i][:]...)
 	}
 	return b
+}
+
+func (x *Excerpt) appendBeforePath(b []byte) []byte {
+	return x.Action.Append(wire.AppendUint(x.Seal.append(b), x.Index))
+}
+
+// Len is the length of the encoding of an excerpt that has no Request. It may overwrite scratch, and does not read the path.
+func (x *Excerpt) Len(scratch []byte) int {
+	return len(x.appendBeforePath(scratch[:0])) + len(x.Path)*len(unit.Hash{})
 }
 
 // Read decodes x.

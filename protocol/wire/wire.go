@@ -34,18 +34,21 @@ func appendLong(b []byte, n uint64) []byte {
 	if n>>49 == 0 || n>>56 != 0 {
 		return binary.AppendUvarint(b, n)
 	}
-	// Each step moves the upper half of every group of bits up, until each seven have a byte.
+	return binary.LittleEndian.AppendUint64(b, spread(n)|moreBits)
+}
+
+// spread gives a byte to each seven of the 56 low bits. Each step moves up the upper half of every group.
+func spread(n uint64) uint64 {
 	n = n&0x0000_0000_0fff_ffff | n&0x00ff_ffff_f000_0000<<4
 	n = n&0x0000_3fff_0000_3fff | n&0x0fff_c000_0fff_c000<<2
-	n = n&0x007f_007f_007f_007f | n&0x3f80_3f80_3f80_3f80<<1
-	return binary.LittleEndian.AppendUint64(b, n|moreBits)
+	return n&0x007f_007f_007f_007f | n&0x3f80_3f80_3f80_3f80<<1
 }
 
 // moreBits are those that say, in a varint of eight bytes, that another byte follows.
 const moreBits = 0x0080_8080_8080_8080
 
 // AppendInt appends a zigzag varint.
-func AppendInt[N ~int64](b []byte, n N) []byte { return AppendUint(b, uint64(n<<1^n>>63)) }
+func AppendInt[N ~int64](b []byte, n N) []byte { return AppendUint(b, Zigzag(int64(n))) }
 
 // AppendBool appends 0 or 1.
 func AppendBool(b []byte, v bool) []byte {

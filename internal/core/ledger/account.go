@@ -52,7 +52,7 @@ type Key struct {
 
 // owns reports whether signer has full control of the account at address.
 func (a *Account) owns(address, signer unit.Address) bool {
-	return signer == address || signer == a.owner && signer != unit.Address{}
+	return sameAddress(&signer, &address) || signer == a.owner && signer != unit.Address{}
 }
 
 func (a *Account) mayTrade(address, signer unit.Address, now unit.Time) bool {
@@ -120,19 +120,26 @@ func (a *Account) position(m unit.Market) margin.Position {
 // setPosition stores p, unless it has no size, no setting and no total of funding.
 func (a *Account) setPosition(p margin.Position) {
 	i, found := a.find(p.Market)
-	switch blank := (p == margin.Position{Market: p.Market}); {
-	case found && blank:
-		a.setPositions(slices.Delete(a.positions, i, i+1))
-	case found:
+	if p.Size == 0 && p == (margin.Position{Market: p.Market}) {
+		if found {
+			a.noteHeld(slices.Delete(a.positions, i, i+1), p.Market)
+		}
+	} else if found {
 		a.positions[i] = p
-	case blank:
-	case a.allHeld == nil:
-		a.setPositions(slices.Insert(a.positions, i, p))
-	default: // which spares reading hundreds of positions
-		a.positions, a.allHeld = slices.Insert(a.positions, i, p), new(*a.allHeld)
-		a.held |= 1 << p.Market // which is no bit beyond heldBits
-		a.allHeld.Add(p.Market)
+	} else {
+		a.noteHeld(slices.Insert(a.positions, i, p), p.Market)
 	}
+}
+
+// noteHeld is setPositions for a list that has gained or lost one market. It spares reading hundreds of positions.
+func (a *Account) noteHeld(positions []margin.Position, m unit.Market) {
+	if a.allHeld == nil || len(positions) <= maxPackedPositions || positions[len(positions)-1].Market < heldBits {
+		a.setPositions(positions)
+		return
+	}
+	a.positions, a.allHeld = positions, new(*a.allHeld)
+	a.held ^= 1 << m // which is no bit beyond heldBits
+	a.allHeld.Flip(m)
 }
 
 // standing is an account valued at the index.
@@ -184,7 +191,11 @@ func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(b, a.unrecorded)
 	b = wire.AppendUint(b, a.ownSince)
 	b = a.subaccounts.append(b)
-	b = wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
+	b = wire.AppendUint(wire.AppendInt(b, a.spent), uint64(len(a.positions)))
+	for i := range a.positions { // AppendList would call through a dictionary.
+		b = a.positions[i].Append(b)
+	}
+	b = wire.AppendList(b, a.keys)
 	if a.calledFor != 0 || a.volume != nil { // Protocol 1 has neither.
 		b = wire.AppendInt(b, a.calledFor)
 	}

@@ -26,19 +26,19 @@ const (
 // its next version. The others are loose, each in an Account of its own. Those are the accounts that do not fit the arrays, and
 // those that have changed since the page was last packed. So a busy account's change copies none of its neighbours.
 type accountPage struct {
-	tags [trie.MaxChunk]byte // the last byte of each address, so that a search reads one cache line
+	// These fill one cache line, which is all that a scan reads of most pages.
+	exposures []exposure // of the accounts that are not large, by slot
+	traits    []traits   // by slot
+	anyTraits traits
+	isLarge   slots
 
 	isLoose   slots
-	loose     []*Account        // in order of slot
-	entries   []pageEntry       // by slot; of a loose account only the address counts
-	positions []margin.Position // of the entries, in the same order
+	loose     []*Account          // in order of slot
+	entries   []pageEntry         // by slot; of a loose account only the address counts
+	positions []margin.Position   // of the entries, in the same order
+	tags      [trie.MaxChunk]byte // the last byte of each address, so that a search reads no other entry
 
-	isUnfit   slots // see fitsInPage
-	isLarge   slots
-	isOverdue slots
-	anyTraits traits
-	traits    []traits   // by slot
-	exposures []exposure // of the accounts that are not large, by slot
+	isUnfit slots // see fitsInPage
 }
 
 // A slot is an account's place in its page.
@@ -92,7 +92,7 @@ func holds(m unit.Market) traits { return firstMarketTrait << (m % marketTraits)
 
 func traitsOf(a *Account) traits {
 	all := isPresent
-	for i := range a.positions {
+	for i := 0; i < len(a.positions) && all&holdsAny != holdsAny; i++ {
 		if p := &a.positions[i]; p.Size != 0 {
 			all |= holds(p.Market)
 		}
@@ -100,7 +100,7 @@ func traitsOf(a *Account) traits {
 	if a.overdue > 0 {
 		all |= isOverdue
 	}
-	if a.empty() {
+	if all&holdsAny == 0 && a.empty() {
 		all |= isEmpty
 	}
 	return all
@@ -153,7 +153,7 @@ func (p *accountPage) nextTagged(i slot, address *unit.Address) slot {
 // find returns -1 if the page has no such account.
 func (p *accountPage) find(address *unit.Address) slot {
 	i := p.nextTagged(0, address)
-	for i >= 0 && p.entries[i].address != *address {
+	for i >= 0 && !sameAddress(&p.entries[i].address, address) {
 		i = p.nextTagged(i+1, address)
 	}
 	return i
@@ -234,35 +234,62 @@ func (a *Account) loosened() *Account {
 
 // describe sets what scans read of a new page. It reads only the accounts that were edited.
 func (p *accountPage) describe(old *accountPage, accounts []trie.Source[addressedAccount]) {
-	var room [2 * trie.MaxChunk]exposure
-	exposures, kept := room[:0], []exposure(nil)
+	var kept []exposure
 	if old != nil {
 		kept = old.exposures
 	}
-	p.traits = make([]traits, len(accounts))
-	for i, from := range accounts {
-		if from.Edit != nil {
-			a := from.Edit.Account
-			p.traits[i] = traitsOf(a)
-			p.isUnfit.set(i, !a.fitsInPage())
-			if p.isLarge.set(i, a.isLarge()); !a.isLarge() {
-				exposures = appendExposures(exposures, a, i)
-			}
-		} else {
-			p.traits[i] = old.traits[from.Slot]
-			p.isUnfit.set(i, old.isUnfit.has(from.Slot))
-			p.isLarge.set(i, old.isLarge.has(from.Slot))
-			for ; len(kept) > 0 && slot(kept[0].slot) <= from.Slot; kept = kept[1:] {
-				if x := kept[0]; slot(x.slot) == from.Slot {
-					x.slot = uint8(i)
-					exposures = append(exposures, x)
-				}
-			}
+	room := len(kept)
+	for i := range accounts {
+		if edit := accounts[i].Edit; edit != nil && !edit.isLarge() {
+			room += len(edit.positions)
 		}
-		p.anyTraits |= p.traits[i]
-		p.isOverdue.set(i, p.traits[i]&isOverdue != 0)
 	}
-	p.exposures = append([]exposure(nil), exposures...)
+	p.traits, p.exposures = make([]traits, len(accounts)), make([]exposure, 0, room)
+	for i := 0; i < len(accounts); {
+		if edit := accounts[i].Edit; edit != nil {
+			p.describeEdited(i, edit.Account)
+			i++
+			continue
+		}
+		first, run := accounts[i].Slot, 1
+		for i+run < len(accounts) && accounts[i+run] == (trie.Source[addressedAccount]{Slot: first + run}) {
+			run++
+		}
+		kept = p.describeKept(i, old, first, run, kept)
+		i += run
+	}
+	for _, own := range p.traits {
+		p.anyTraits |= own
+	}
+}
+
+func (p *accountPage) describeEdited(i slot, a *Account) {
+	p.traits[i] = traitsOf(a)
+	p.isUnfit.set(i, !a.fitsInPage())
+	p.isLarge.set(i, a.isLarge())
+	if !a.isLarge() {
+		p.exposures = appendExposures(p.exposures, a, i)
+	}
+}
+
+// describeKept copies to the slots from i on what old says of a run of its own. It takes their exposures from kept, and returns the rest.
+func (p *accountPage) describeKept(i slot, old *accountPage, first slot, run int, kept []exposure) []exposure {
+	copy(p.traits[i:i+run], old.traits[first:])
+	ofRun := slots(1)<<run - 1
+	p.isUnfit |= old.isUnfit >> first & ofRun << i
+	p.isLarge |= old.isLarge >> first & ofRun << i
+	for len(kept) > 0 && slot(kept[0].slot) < first {
+		kept = kept[1:]
+	}
+	own := 0
+	for own < len(kept) && slot(kept[own].slot) < first+run {
+		own++
+	}
+	p.exposures = append(p.exposures, kept[:own]...)
+	for j := len(p.exposures) - own; j < len(p.exposures) && i != first; j++ {
+		p.exposures[j].slot += uint8(i - first)
+	}
+	return kept[own:]
 }
 
 // pack gives a new page arrays of its own, and leaves loose only the accounts that do not fit them.
@@ -327,6 +354,11 @@ func (p *accountPage) prefetchLoosePositions(i slot) {
 	if i >= 0 && p.isLoose.has(i) {
 		prefetch.Slice(p.looseAccount(i).positions)
 	}
+}
+
+// sameAddress is ==, without the call that the compiler makes for twenty bytes.
+func sameAddress(a, b *unit.Address) bool {
+	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
 }
 
 func compareAddresses(a, b unit.Address) int {

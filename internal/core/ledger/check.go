@@ -163,6 +163,7 @@ func (d *Draft) nextMatch(matches []block.Match, kind block.FillKind) *block.Mat
 
 // replayTrades makes the matches that come next, for as long as they are trades. They must name only those orders.
 func (d *Draft) replayTrades(orders []envelope.Excerpt, matches []block.Match) error {
+	d.replayedOrders = orders
 	for m := d.nextMatch(matches, block.Trade); m != nil; m = d.nextMatch(matches, block.Trade) {
 		d.prefetchOrders(orders)
 		if maker, taker := d.TradeOrders(d.replayedOrder(orders, m.Maker), d.replayedOrder(orders, m.Taker), m.Size); maker != refusal.None {

@@ -13,13 +13,12 @@ type ClosedPosition struct {
 // It is for the matcher, which ends their reduce-only orders. No state depends on it.
 func (d *Draft) ClosedPositions() []ClosedPosition { return d.closed }
 
-// noteIfClosed lists the account's position if storing s will end it.
-func (s *stake) noteIfClosed() {
-	before := s.trader.account.position(s.position.Market)
-	longEnds := before.Size > 0 && s.position.Size <= 0
-	shortEnds := before.Size < 0 && s.position.Size >= 0
-	if longEnds || shortEnds {
-		d := s.trader.draft
-		d.closed = append(d.closed, ClosedPosition{s.trader.address, before.Market, before.ClosingSide()})
+// noteIfClosed lists the account's position, which has that size, if storing s will end it.
+func (s *stake) noteIfClosed(before unit.Lots) {
+	d := s.trader.draft
+	if before > 0 && s.position.Size <= 0 {
+		d.closed = append(d.closed, ClosedPosition{s.trader.address, s.position.Market, unit.Sell})
+	} else if before < 0 && s.position.Size >= 0 {
+		d.closed = append(d.closed, ClosedPosition{s.trader.address, s.position.Market, unit.Buy})
 	}
 }

@@ -125,11 +125,22 @@ func lastOfEach[T any](items []T, compare func(a, b T) int) []T {
 // and any other is valid only during the call. The cost follows the number of changes.
 func (d directory) changesSince(old directory, visit func(unit.Address, *Account)) {
 	room := new(Account)
-	d.table.ChangesSince(old.table, accountLayout{}.KeyAt, func(e trie.Entry[accountPage], isClosed bool) {
-		if address := e.Content.entries[e.Slot].address; isClosed {
-			visit(address, nil)
-		} else {
-			visit(address, e.Content.account(e.Slot, room))
+	for changes := range d.table.ChangesSince(old.table, accountLayout{}.KeyAt) {
+		for _, c := range changes {
+			c.Content.prefetchEntry(c.Slot)
 		}
-	})
+		for _, c := range changes {
+			c.Content.prefetchAccount(c.Slot)
+		}
+		for i, c := range changes {
+			if i+1 < len(changes) {
+				changes[i+1].Content.prefetchLoosePositions(changes[i+1].Slot)
+			}
+			if address := c.Content.entries[c.Slot].address; c.IsDeleted {
+				visit(address, nil)
+			} else {
+				visit(address, c.Content.account(c.Slot, room))
+			}
+		}
+	}
 }

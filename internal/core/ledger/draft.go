@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -90,8 +91,10 @@ type Draft struct {
 
 	// These change nothing but speed: see prefetch.go and ExpectTraders.
 	tradersPerShard, ticketsPerShard int
-	replayTickets                    []*Ticket // of the first orders of the body that a voter is checking
-	hints                            []*Ticket // see hintsForShadow
+	replayTickets                    []*Ticket          // of the first orders of the body that a voter is checking
+	replayedOrders                   []envelope.Excerpt // that body's, which never change
+	ordersShared                     int                // how many of them are this body's first; see addOrder
+	hints                            []*Ticket          // see hintsForShadow
 
 	holdsBookHash bool // see bookhash.go
 	votesBits     int  // how many of the Closed bits end with the votes, if there are any; see snapshots.go

@@ -202,7 +202,7 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 		}
 		var suspects []addressedAccount
 		for _, t := range changed[i-len(surveyed)] {
-			if t.mayBeDue() && d.anyDue(t.account) {
+			if t.isDue() {
 				suspects = append(suspects, addressedAccount{t.address, t.account})
 			}
 		}
@@ -223,21 +223,6 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 		}
 	}
 	return worst, len(sources.items) > 0
-}
-
-// anyDue reports whether any of a's pools is below maintenance. It can run for
-// every account in a block, and so works out nothing else.
-func (d *Draft) anyDue(a *Account) bool {
-	cross := a.balance
-	for i := range a.positions {
-		p := &a.positions[i]
-		if excess := p.Excess(&d.markets[p.Market].mark); !p.Isolated {
-			cross = cross.Add(excess)
-		} else if excess.Negative() {
-			return true
-		}
-	}
-	return cross.Negative()
 }
 
 // A Liquidation is one position on offer to the book, much like an IOC order.

@@ -91,7 +91,7 @@ func (t recordTable) pageOf(k orderKey) (p page, bound unit.ID) {
 	for _, chunk := range t.pages.Near(new(k.tableKey())) { // It is on the first or the second.
 		s := &chunk.Content
 		if i := s.firstFrom(&k); i < len(s.keys) {
-			if s.keys[i].account == k.account {
+			if sameAddress(&s.keys[i].account, &k.account) {
 				return s.pages[i], s.keys[i].id
 			}
 			break
@@ -255,27 +255,38 @@ func loadRecords(pages []pageEdit) (t recordTable) {
 
 // changesSince tells visit, in order, of each page that differs from old's. One that is gone is nil.
 func (t recordTable) changesSince(old recordTable, visit func(orderKey, page)) {
-	t.pages.ChangesSince(old.pages, shelfLayout{}.KeyAt, func(e trie.Entry[shelf], isGone bool) {
-		if isGone {
-			visit(e.Content.keys[e.Slot], nil)
-		} else {
-			visit(e.Content.keys[e.Slot], e.Content.pages[e.Slot])
+	for changes := range t.pages.ChangesSince(old.pages, shelfLayout{}.KeyAt) {
+		for _, c := range changes {
+			prefetch.Line(&c.Content.keys[c.Slot])
+			prefetch.Line(&c.Content.pages[c.Slot])
 		}
-	})
+		for _, c := range changes {
+			prefetch.Slice(c.Content.pages[c.Slot])
+		}
+		for _, c := range changes {
+			if c.IsDeleted {
+				visit(c.Content.keys[c.Slot], nil)
+			} else {
+				visit(c.Content.keys[c.Slot], c.Content.pages[c.Slot])
+			}
+		}
+	}
 }
 
 // AppendTo encodes p. Each ID is given as its distance from the one before, which takes few bytes.
 func (p page) AppendTo(b []byte) []byte {
-	b = wire.AppendUint(b, uint64(len(p)))
+	b, at := wire.Room(b, 1+4*len(p))
+	at = wire.PutUint(b, at, uint64(len(p)))
 	var previous unit.ID
-	for _, r := range p {
-		b = wire.AppendUint(b, r.id-previous)
-		b = wire.AppendUint(b, r.id-r.first)
-		b = wire.AppendInt(b, r.filled)
-		b = wire.AppendUint(b, r.expiry)
+	for i := range p {
+		r := &p[i]
+		at = wire.PutUint(b, at, uint64(r.id-previous))
+		at = wire.PutUint(b, at, uint64(r.id-r.first))
+		at = wire.PutUint(b, at, wire.Zigzag(int64(r.filled)))
+		at = wire.PutUint(b, at, uint64(r.expiry))
 		previous = r.id
 	}
-	return b
+	return b[:at]
 }
 
 func readPage(r *wire.Reader) page {

@@ -30,7 +30,7 @@ func (d *Draft) rosterOf(address *unit.Address) *roster { return &d.rosters[shar
 // knownTrader returns nil unless the block has come upon that account.
 func (d *Draft) knownTrader(address *unit.Address) *Trader {
 	for t := range d.rosterOf(address).traders.withHash(hashOf(address, 0)) {
-		if t.address == *address {
+		if sameAddress(&t.address, address) {
 			return t
 		}
 	}

@@ -114,15 +114,17 @@ func readChosen(lists iter.Seq[pageList], c chooser) iter.Seq2[unit.Address, *Ac
 					do(page, s)
 				}
 			}
-			for i := -7; i < len(pages) && len(pages) > 0; i++ {
-				if page, _ := at(i + 7); page != nil {
-					prefetch.Of(page)
+			for i := -10; i < len(pages) && len(pages) > 0; i++ {
+				if page, _ := at(i + 10); page != nil {
+					prefetch.Line(page)
 				}
-				if page, _ := at(i + 5); page != nil {
+				if page, _ := at(i + 7); page != nil {
 					c.prefetch(page)
 				}
-				if page, _ := at(i + 3); page != nil {
-					chosen[(i+3)%len(chosen)] = c.choose(page)
+				if page, _ := at(i + 4); page != nil {
+					if chosen[(i+4)%len(chosen)] = c.choose(page); chosen[(i+4)%len(chosen)] != 0 {
+						prefetch.Of(page)
+					}
 				}
 				step(i+3, (*accountPage).prefetchEntry)
 				step(i+2, (*accountPage).prefetchAccount)

@@ -63,20 +63,29 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	}
 	put([]byte{headTable}, s.head.append(nil))
 	s.putCharters(since, put)
-	s.directory.changesSince(since.directory, func(address unit.Address, a *Account) {
-		var value []byte
-		if a != nil {
-			value = a.AppendTo(make([]byte, 0, 64+32*len(a.positions))) // about; only to spare regrowing
+	var room grow.Pile[byte]
+	var scratch []byte
+	// putEncoded takes a key of that length, and then the value, from scratch.
+	putEncoded := func(keyLength int, isDeleted bool) {
+		record := append(room.Take(len(scratch))[:0], scratch...)
+		if isDeleted {
+			put(record, nil)
+		} else {
+			put(record[:keyLength:keyLength], record[keyLength:])
 		}
-		put(slices.Concat([]byte{accountsTable}, address[:]), value)
+	}
+	s.directory.changesSince(since.directory, func(address unit.Address, a *Account) {
+		if scratch = append(append(scratch[:0], accountsTable), address[:]...); a != nil {
+			scratch = a.AppendTo(scratch)
+		}
+		putEncoded(1+len(address), a == nil)
 	})
 	putChanges(reportsTable, s.reports, since.reports, put)
 	s.filled.changesSince(since.filled, func(k orderKey, p page) {
-		var value []byte
-		if p != nil {
-			value = p.AppendTo(make([]byte, 0, 16*len(p))) // likewise
+		if scratch = k.append(append(scratch[:0], filledTable)); p != nil {
+			scratch = p.AppendTo(scratch)
 		}
-		put(k.append(append(make([]byte, 0, 1+orderKeyBytes), filledTable)), value)
+		putEncoded(1+orderKeyBytes, p == nil)
 	})
 	putChanges(actedTable, s.acted, since.acted, put)
 	putChanges(depositsTable, s.deposits, since.deposits, put)

@@ -10,7 +10,9 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -51,25 +53,63 @@ func appendExposures(exposures []exposure, a *Account, i slot) []exposure {
 	return exposures
 }
 
-// dueAt chooses the accounts that may be suspects at the marks of those markets.
-type dueAt []market
+// A valuer chooses the accounts that may be suspects at the marks of some markets.
+type valuer struct {
+	markets []market
+	plain   []margin.PlainExcess // by market
+}
 
-func (dueAt) prefetch(p *accountPage) { prefetch.Slice(p.exposures) }
+func newValuer(markets []market) *valuer {
+	v := &valuer{markets, make([]margin.PlainExcess, len(markets))}
+	for i := range markets {
+		v.plain[i] = markets[i].mark.PlainExcess()
+	}
+	return v
+}
 
-func (markets dueAt) choose(p *accountPage) slots {
-	chosen := p.isLarge | p.isOverdue
+func (*valuer) prefetch(p *accountPage) {
+	prefetch.Slice(p.exposures)
+	byTraits(isOverdue).prefetch(p)
+}
+
+func (v *valuer) choose(p *accountPage) slots {
+	chosen := p.isLarge | p.having(isOverdue)
 	var excess wide.Int
 	for i := range p.exposures {
 		x := &p.exposures[i]
-		excess = excess.Add(x.fixed).Add(markets[x.market].mark.ExcessOf(x.size))
+		if plain, lots := &v.plain[x.market], max(x.size, -x.size); plain.Covers(lots) {
+			excess = excess.Add(x.fixed).Add(plain.Of(x.size, lots))
+		} else {
+			excess = excess.Add(x.fixed).Add(v.markets[x.market].mark.ExcessOf(x.size))
+		}
 		if x.endsPool {
 			if excess.Negative() {
-				chosen |= 1 << x.slot
+				chosen |= 1 << (x.slot % trie.MaxChunk)
 			}
 			excess = wide.Zero
 		}
 	}
 	return chosen
+}
+
+// anyDue reports whether any of a's pools is below its maintenance margin. It works out nothing else.
+func (v *valuer) anyDue(a *Account) bool {
+	cross := a.balance
+	for i := range a.positions {
+		p := &a.positions[i]
+		var excess wide.Int
+		if plain := &v.plain[p.Market]; plain.Covers(p.Lots()) {
+			excess = p.Fixed().Add(plain.Of(p.Size, p.Lots()))
+		} else {
+			excess = p.Excess(&v.markets[p.Market].mark)
+		}
+		if !p.Isolated {
+			cross = cross.Add(excess)
+		} else if excess.Negative() {
+			return true
+		}
+	}
+	return cross.Negative()
 }
 
 // A survey is what a block finds among its parent's accounts, at its own prices.
@@ -93,12 +133,13 @@ func (d *Draft) BeginSurvey() {
 // takeSurvey reads only the parent and the marks, neither of which changes after Open,
 // so any goroutine may run it.
 func (d *Draft) takeSurvey() (all survey) {
+	v := newValuer(d.markets)
 	if left := d.parent.leftDue; left.holdsAt(d.markets) {
 		var room Account
 		var copies grow.Pile[Account]
 		for _, address := range left.accounts {
 			if a := d.parent.directory.peek(address, &room); a != nil {
-				all.consider(d, address, a, &copies)
+				all.consider(d, v, address, a, &copies)
 			}
 		}
 		return all
@@ -108,8 +149,8 @@ func (d *Draft) takeSurvey() (all survey) {
 	scanCrew.Each(len(parts), func(i int) {
 		var own survey
 		var copies grow.Pile[Account]
-		for address, a := range readChosen(parts[i].pages, dueAt(d.markets)) {
-			own.consider(d, address, a, &copies)
+		for address, a := range readChosen(parts[i].pages, v) {
+			own.consider(d, v, address, a, &copies)
 		}
 		found[i], suspects[i] = own, own.suspects
 	})
@@ -117,8 +158,8 @@ func (d *Draft) takeSurvey() (all survey) {
 }
 
 // consider adds a copy of an account, if it is a suspect.
-func (s *survey) consider(d *Draft, address unit.Address, a *Account, copies *grow.Pile[Account]) {
-	if a.overdue > 0 || d.anyDue(a) {
+func (s *survey) consider(d *Draft, v *valuer, address unit.Address, a *Account, copies *grow.Pile[Account]) {
+	if a.overdue > 0 || v.anyDue(a) {
 		kept := copies.New()
 		*kept = *a
 		s.suspects = grow.Append(s.suspects, addressedAccount{address, kept})
@@ -167,7 +208,7 @@ func (d *Draft) listLeftDue() *leftDue {
 		left.accounts = append(left.accounts, a.address)
 	}
 	for _, t := range d.edited {
-		if t.account.overdue > 0 || t.mayBeDue() && d.anyDue(t.account) {
+		if t.account.overdue > 0 || t.isDue() {
 			left.accounts = append(left.accounts, t.address)
 		}
 	}

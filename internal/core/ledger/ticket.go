@@ -84,7 +84,7 @@ func (d *Draft) twinOf(other *Trader) *Trader {
 
 // isOf reports whether k, which may be nil, is the Ticket that d has for an order.
 func (k *Ticket) isOf(d *Draft, x *envelope.Excerpt) bool {
-	return k != nil && k.trader.draft == d && k.trader.address == x.Account && k.id == x.ID()
+	return k != nil && k.trader.draft == d && sameAddress(&k.trader.address, &x.Account) && k.id == x.ID()
 }
 
 // ticket finds or makes one. The table gains no record between Fold and Seal, so it is searched only once.

@@ -40,6 +40,9 @@ func (d *Draft) TradeRoom() int {
 // ExpectTrades makes room for the trades of about so many makers and takers. It changes nothing but speed.
 func (d *Draft) ExpectTrades(makers, takers int) {
 	orders := min(makers+makers/4+takers, 2*MaxTrades)
+	if len(d.records) == 0 {
+		d.body.Orders = slices.Grow(d.body.Orders, orders)
+	}
 	d.reserveTrades(min(orders, MaxTrades), orders) // Nearly every trade ends one of its orders.
 }
 
@@ -50,7 +53,6 @@ func (d *Draft) reserveTrades(trades, orders int) {
 	}
 	d.tradersPerShard = max(d.tradersPerShard, min(orders/4, d.parent.directory.len())/shard.Count)
 	d.ticketsPerShard = max(d.ticketsPerShard, orders/shard.Count)
-	d.body.Orders = slices.Grow(d.body.Orders, orders)
 	d.records = slices.Grow(d.records, orders)
 	d.body.Matches = slices.Grow(d.body.Matches, trades)
 	d.fills, d.moves = slices.Grow(d.fills, trades), slices.Grow(d.moves, trades)
@@ -153,7 +155,7 @@ func (d *Draft) checkMaker(l *leg, x Order, size unit.Lots, taker unit.Address, 
 	switch o := &x.Action.Order; {
 	case o.Market != m || o.Side == takerSide || !o.TimeInForce.Rests():
 		return refusal.Malformed
-	case x.Account == taker:
+	case sameAddress(&x.Account, &taker):
 		return refusal.SelfTrade
 	}
 	return d.checkLeg(l, x, size, false)
@@ -261,8 +263,7 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	if index == notInBlock {
 		index = uint32(len(d.body.Orders))
 		l.ticket.index = index
-		d.body.Orders = grow.Append(d.body.Orders, *x)
-		d.body.Orders[index].Path = d.copyPath(x.Path)
+		d.addOrder(x)
 		d.records = grow.Append(d.records, filledOrder{Ticket: l.ticket, key: orderKey{x.Account, x.ID()}})
 		d.requests.add(x.Request)
 		d.orderBytes += block.OrderBytes(x, &d.orderScratch)
@@ -270,6 +271,19 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	d.records[index].orderRecord = l.orderRecord
 	d.records[index].filled += size
 	return index
+}
+
+// addOrder adds an order to the body. A voter's come from a body already, and in an honest block in its order, so those are not copied.
+func (d *Draft) addOrder(x *envelope.Excerpt) {
+	next := len(d.body.Orders)
+	if next == d.ordersShared && next < len(d.replayedOrders) && x == &d.replayedOrders[next] {
+		d.ordersShared++
+		d.body.Orders = slices.Clip(d.replayedOrders[:d.ordersShared])
+		return
+	}
+	added := grow.Extend(&d.body.Orders)
+	*added = *x
+	added.Path = d.copyPath(x.Path)
 }
 
 // copyPath puts many paths in one allocation.

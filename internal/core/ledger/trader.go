@@ -173,8 +173,15 @@ func (t *Trader) Changed() bool { return t.owned }
 // Equity is that of all the account's pools.
 func (t *Trader) Equity() unit.Micros { return t.equity().Micros() }
 
-// mayBeDue is false if none of the account's pools is below its maintenance margin. It reads no position.
-func (t *Trader) mayBeDue() bool { return t.isolatedPools > 0 || t.cross.Due() }
+// isDue reports whether any of the account's pools is below its maintenance margin.
+func (t *Trader) isDue() bool {
+	if t.cross.Due() || t.isolatedPools == 0 {
+		return t.cross.Due()
+	}
+	return slices.ContainsFunc(t.account.positions, func(p margin.Position) bool {
+		return p.Isolated && p.Excess(&t.draft.markets[p.Market].mark).Negative()
+	})
+}
 
 // Position is the size held in m.
 func (t *Trader) Position(m unit.Market) unit.Lots {
@@ -361,13 +368,16 @@ func (s *stake) fundNewLots(before margin.Health, held, change unit.Lots) bool {
 
 // longsAdded is what storing s would add to its market's open interest.
 func (s *stake) longsAdded() unit.Lots {
-	return max(s.position.Size, 0) - max(s.trader.Position(s.position.Market), 0)
+	return longsAdded(s.trader.Position(s.position.Market), s.position.Size)
 }
+
+func longsAdded(before, after unit.Lots) unit.Lots { return max(after, 0) - max(before, 0) }
 
 // store writes s to its account. A closed position gives back its margin.
 func (s *stake) store() {
-	s.noteIfClosed()
-	s.market.openInterest += s.longsAdded()
+	before := s.trader.Position(s.position.Market)
+	s.noteIfClosed(before)
+	s.market.openInterest += longsAdded(before, s.position.Size)
 	if s.position.Size == 0 {
 		s.isolate(s.position.Margin.Neg())
 	}

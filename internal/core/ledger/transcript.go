@@ -35,10 +35,10 @@ type storedMove struct {
 func (d *Draft) takeMove(account *unit.Address) move {
 	r := d.rosterOf(account)
 	moves := r.moves[r.movesTaken:]
-	if moves[0].trader.address != *account {
+	if !sameAddress(&moves[0].trader.address, account) {
 		moves[0], moves[1] = moves[1], moves[0]
 	}
-	if moves[0].trader.address != *account {
+	if !sameAddress(&moves[0].trader.address, account) {
 		panic("a fill was recorded that no stake has stored")
 	}
 	if r.movesTaken++; r.movesTaken == len(r.moves) {

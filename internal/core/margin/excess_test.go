@@ -26,8 +26,10 @@ func TestExcessIsEquityLessMaintenanceMargin(t *testing.T) {
 		if health, excess := p.Health(&mark), p.Excess(&mark); excess != health.Equity.Sub(health.Maintenance) {
 			t.Fatalf("%+v at %+v has an excess of %v, and the health %+v", p, mark, excess, health)
 		}
-		if mark.plain(p.Lots()) {
-			plain++
+		if x := mark.PlainExcess(); x.Covers(p.Lots()) {
+			if plain++; x.Of(p.Size, p.Lots()) != mark.ExcessOf(p.Size) {
+				t.Fatalf("%+v at %+v has a plain excess of %v", p, mark, x.Of(p.Size, p.Lots()))
+			}
 		}
 	}
 	if plain < 1000 || plain > 99_000 {

@@ -105,11 +105,28 @@ func (p *Position) Fixed() wide.Int { return p.Funding.Mul(int64(p.Size)).Sub(p.
 
 // ExcessOf is the other part, for a position of that size.
 func (m *Mark) ExcessOf(size unit.Lots) wide.Int {
-	value, lots := wide.Of(m.Value).Sub(m.Funding).Mul(int64(size)), max(size, -size)
-	if m.plain(lots) { // which spares a call
-		return value.Sub(wide.Product(lots, m.Maintenance))
-	}
-	return value.Sub(m.MaintenanceOf(lots))
+	return wide.Of(m.Value).Sub(m.Funding).Mul(int64(size)).Sub(m.MaintenanceOf(max(size, -size)))
+}
+
+// A PlainExcess gives ExcessOf in one multiplication, for the sizes that nearly all positions have. It fills one cache line.
+type PlainExcess struct {
+	perLot   [2]wide.Int // long, and short
+	from, to unit.Lots
+	_        [16]byte
+}
+
+// PlainExcess is that of m.
+func (m *Mark) PlainExcess() PlainExcess {
+	value, maintenance := wide.Of(m.Value).Sub(m.Funding), wide.Of(m.Maintenance)
+	return PlainExcess{perLot: [2]wide.Int{value.Sub(maintenance), value.Neg().Sub(maintenance)}, from: m.plainFrom, to: m.plainTo}
+}
+
+// Covers reports whether Of is right for a position of so many lots.
+func (x *PlainExcess) Covers(lots unit.Lots) bool { return x.from <= lots && lots <= x.to }
+
+// Of is ExcessOf for that size, which is so many lots.
+func (x *PlainExcess) Of(size, lots unit.Lots) wide.Int {
+	return x.perLot[uint64(size)>>63].Mul(int64(lots))
 }
 
 // Trade changes the size at so much a lot. It returns the profit realised and the funding
@@ -137,11 +154,23 @@ func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) (reali
 	return realised, owed
 }
 
-// Append encodes p.
+// Append encodes p. A block encodes every position of each account that it changes, so this takes the fast way.
 func (p *Position) Append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Market), p.Leverage), p.Isolated)
-	b = p.Margin.Append(p.Funding.Append(p.Cost.Append(wire.AppendInt(b, p.Size))))
-	return wire.AppendInt(wire.AppendInt(b, p.FundingPaid.SinceOpen), p.FundingPaid.AllTime)
+	b, at := wire.Room(b, 12)
+	at = wire.PutUint(b, at, uint64(p.Market))
+	at = wire.PutUint(b, at, uint64(p.Leverage))
+	if b[at] = 0; p.Isolated {
+		b[at] = 1
+	}
+	at = wire.PutUint(b, at+1, wire.Zigzag(int64(p.Size)))
+	low, high := p.Cost.Varints()
+	at = wire.PutUint(b, wire.PutUint(b, at, low), high)
+	low, high = p.Funding.Varints()
+	at = wire.PutUint(b, wire.PutUint(b, at, low), high)
+	low, high = p.Margin.Varints()
+	at = wire.PutUint(b, wire.PutUint(b, at, low), high)
+	at = wire.PutUint(b, at, wire.Zigzag(int64(p.FundingPaid.SinceOpen)))
+	return b[:wire.PutUint(b, at, wire.Zigzag(int64(p.FundingPaid.AllTime)))]
 }
 
 // Read decodes p.

@@ -16,6 +16,9 @@ type Set [genesis.MaxMarkets / 64]uint64
 // Add is for a market below genesis.MaxMarkets.
 func (s *Set) Add(market unit.Market) { s[market/64] |= 1 << (market % 64) }
 
+// Flip adds a market that s lacks, or removes one that it has.
+func (s *Set) Flip(market unit.Market) { s[market/64] ^= 1 << (market % 64) }
+
 // Find returns where a market's item is or belongs. A market that cannot exist is not found, and belongs nowhere.
 func (s *Set) Find(market unit.Market) (i int, found bool) {
 	word, bit := int(market/64), uint64(1)<<(market%64)

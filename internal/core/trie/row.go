@@ -1,6 +1,9 @@
 package trie
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A row holds the branches above some neighbouring subtrees, its items, with no pointers. It never changes once it is hashed.
 //
@@ -17,13 +20,11 @@ func (r row) len() int { return len(r.depths) }
 
 // top is the place of the branch above the items from low to high-1, of which there are two or more.
 func (r row) top(low, high int) int {
-	top, least := low+1, r.depths[low+1]
+	least := uint64(math.MaxUint64) // a depth and its place, so that the loop has no branch to mispredict
 	for i, d := range r.depths[low+1 : high] {
-		if d < least {
-			top, least = low+1+i, d
-		}
+		least = min(least, uint64(d)<<32|uint64(i))
 	}
-	return top
+	return low + 1 + int(uint32(least))
 }
 
 // root is the hash of all the items, of which there must be one at least.
@@ -55,18 +56,6 @@ func (r row) rehash(low, high int, changed []int, q *hashQueue) (hash *[32]byte,
 
 // hasKeysOf reports whether r was made from other, or both from a third, with no item added or dropped.
 func (r row) hasKeysOf(other row) bool { return &r.depths[0] == &other.depths[0] }
-
-// differences tells visit, in order, of the places from low to high-1 whose items differ from those of a row with the same keys.
-func (r row) differences(other row, low, high int, visit func(place int)) {
-	if high-low == 1 {
-		if r.hashes[low].item != other.hashes[low].item {
-			visit(low)
-		}
-	} else if top := r.top(low, high); r.hashes[top].branch != other.hashes[top].branch {
-		r.differences(other, low, top, visit)
-		r.differences(other, top, high, visit)
-	}
-}
 
 // A splice makes new rows from an old one, which it goes through from left to right. It can be used again.
 type splice struct {

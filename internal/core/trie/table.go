@@ -76,11 +76,13 @@ func (t Table[C]) section(i int) *section[C] {
 }
 
 // Section lists the chunks whose keys have that first byte.
-func (t Table[C]) Section(i int) []Chunk[C] {
-	if s := t.section(i); s != nil {
-		return s.chunks
+func (t Table[C]) Section(i int) []Chunk[C] { return t.section(i).list() }
+
+func (s *section[C]) list() []Chunk[C] {
+	if s == nil {
+		return nil
 	}
-	return nil
+	return s.chunks
 }
 
 // Near lists the chunks of key's section, but for those that surely have only lower keys. If key is in the table, it is in the first.
@@ -134,89 +136,4 @@ func lastNotAbove[C any](chunks []Chunk[C], key *Key) int {
 		}
 	}
 	return low
-}
-
-// An Entry is one slot of a chunk.
-type Entry[C any] struct {
-	Content *C
-	Slot    int
-}
-
-// ChangesSince tells visit, in order of key, of each entry that old lacks or has with another value, and of each of old's
-// that t lacks. The cost follows the number of changes. KeyAt is that of the Layout.
-func (t Table[C]) ChangesSince(old Table[C], keyAt func(*C, int) Key, visit func(e Entry[C], isDeleted bool)) {
-	for i := range Sections {
-		if t.section(i) == old.section(i) {
-			continue
-		}
-		was, now := old.Section(i), t.Section(i)
-		for len(was)+len(now) > 0 {
-			ofWas, ofNow := untilSameStart(was, now)
-			compareChunks(was[:ofWas], now[:ofNow], keyAt, visit)
-			was, now = was[ofWas:], now[ofNow:]
-		}
-	}
-}
-
-// untilSameStart counts the chunks of two lists before the next two that begin with one key, leaving aside the first of each.
-func untilSameStart[C any](a, b []Chunk[C]) (ofA, ofB int) {
-	for ofA, ofB = 1, 1; ofA < len(a) && ofB < len(b); {
-		switch a[ofA].first.Compare(&b[ofB].first) {
-		case 0:
-			return ofA, ofB
-		case -1:
-			ofA++
-		default:
-			ofB++
-		}
-	}
-	return len(a), len(b)
-}
-
-func compareChunks[C any](was, now []Chunk[C], keyAt func(*C, int) Key, visit func(Entry[C], bool)) {
-	if len(was) == 1 && len(now) == 1 {
-		if a, b := was[0].stored, now[0].stored; a == b {
-			return
-		} else if b.row.hasKeysOf(a.row) {
-			b.row.differences(a.row, 0, b.row.len(), func(slot int) { visit(Entry[C]{&b.Content, slot}, false) })
-			return
-		}
-	}
-	a, b := entryCursor[C]{chunks: was}, entryCursor[C]{chunks: now}
-	for !a.isDone() || !b.isDone() {
-		order := -1
-		if a.isDone() {
-			order = 1
-		} else if !b.isDone() {
-			ofA, ofB := keyAt(&a.chunks[0].Content, a.slot), keyAt(&b.chunks[0].Content, b.slot)
-			order = ofA.Compare(&ofB)
-		}
-		if order < 0 {
-			visit(a.entry(), true)
-		} else if order > 0 || *a.hash() != *b.hash() {
-			visit(b.entry(), false)
-		}
-		if order <= 0 {
-			a.advance()
-		}
-		if order >= 0 {
-			b.advance()
-		}
-	}
-}
-
-// An entryCursor is at a slot of the first of some chunks.
-type entryCursor[C any] struct {
-	chunks []Chunk[C]
-	slot   int
-}
-
-func (c *entryCursor[C]) isDone() bool    { return len(c.chunks) == 0 }
-func (c *entryCursor[C]) entry() Entry[C] { return Entry[C]{&c.chunks[0].Content, c.slot} }
-func (c *entryCursor[C]) hash() *[32]byte { return &c.chunks[0].row.hashes[c.slot].item }
-
-func (c *entryCursor[C]) advance() {
-	if c.slot++; c.slot == c.chunks[0].row.len() {
-		c.chunks, c.slot = c.chunks[1:], 0
-	}
 }

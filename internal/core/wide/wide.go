@@ -152,7 +152,13 @@ func (a Int) String() string { return a.Big().String() }
 
 // Append encodes a, in one byte more than an int64 if it fits one.
 func (a Int) Append(b []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(b, int64(a.lo)), a.hi-int64(a.lo)>>63)
+	low, high := a.Varints()
+	return wire.AppendUint(wire.AppendUint(b, low), high)
+}
+
+// Varints are the two numbers that Append writes.
+func (a Int) Varints() (low, high uint64) {
+	return wire.Zigzag(int64(a.lo)), wire.Zigzag(a.hi - int64(a.lo)>>63)
 }
 
 // Read decodes an Int.
