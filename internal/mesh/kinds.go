@@ -82,6 +82,12 @@ const (
 	// Package gossip also says which batches are safe from later takers; see package floor.
 	KindClaims // orders: the sender's claims and floors in every lane
 
+	// Package witness also spares a validator whose own match is late the wait for prevotes.
+	KindTrailing // control: a request for words
+	KindWord     // control: the header of a block that the sender has witnessed
+	KindAskBody  // control: a request for that block's body
+	KindBody     // control: the answer to that
+
 	kindsEnd
 )
 
@@ -129,6 +135,10 @@ var kindNames = [kindsEnd]string{
 	KindDetour:          "detour",
 	KindEcho:            "echo",
 	KindClaims:          "claims",
+	KindTrailing:        "trailing",
+	KindWord:            "word",
+	KindAskBody:         "ask-body",
+	KindBody:            "body",
 }
 
 // Kinds lists every kind that validators send.

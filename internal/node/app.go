@@ -130,6 +130,7 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 	if err != nil || header.Reset {
 		return true
 	}
+	n.witness.NoteProposed(&header)
 	n.checkAhead(ctx, txs, header)
 	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitWitnessed(ctx, header.Hash())
 	isDue := witnessed && n.witness.AwaitDate(ctx, header.Time, header.Height)
@@ -145,9 +146,9 @@ func (n *node) isFair(ctx context.Context, offer engine.Offer) bool {
 	return n.witness.AwaitFair(ctx, unit.Height(offer.Height), offer.Round, offer.Proposer, offer.Txs)
 }
 
-// checkAhead begins to check a block that this validator cannot witness, while it waits for the prevotes of those who can.
+// checkAhead begins to check a block that this validator cannot witness in time, while it waits for the word of those who can.
 func (n *node) checkAhead(ctx context.Context, txs [][]byte, header block.Header) {
-	if ctx.Err() != nil || !(monitor{n}).isUnready() {
+	if ctx.Err() != nil || n.voter.Rehearses(&header) || !n.witness.Trails() && !(monitor{n}).isUnready() {
 		return
 	}
 	parent := n.voter.Head.Load().State

@@ -5,14 +5,18 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// keptRehearsals covers the open height, the next, and a second proposer at one of them.
-const keptRehearsals = 3
+// keptRehearsals covers the open height, the next, and a second proposer or a preview at each.
+const keptRehearsals = 4
+
+// previewLife is how long a preview waits for its parent.
+const previewLife = 5 * time.Second
 
 // A rehearsal is the check of a block that this validator has matched, begun before it was proposed.
 type rehearsal struct {
@@ -30,12 +34,7 @@ type rehearsals [keptRehearsals]*rehearsal
 // It returns at once, and any goroutine may call it.
 // While one rehearsal runs, a further one waits until its block is proposed.
 func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched *ledger.Result) {
-	r := &rehearsal{
-		proposer: proposer,
-		block:    matched,
-		header:   matched.Header.Append(nil),
-		verdict:  sync.OnceValues(func() (*ledger.Result, error) { return parent.CheckMatched(matched, v.Known) }),
-	}
+	r := v.newRehearsal(proposer, parent, matched)
 	v.keep(r)
 	if !v.rehearsing.TryLock() {
 		return
@@ -44,6 +43,38 @@ func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched 
 		defer v.rehearsing.Unlock()
 		_, _ = r.verdict() // check will ask for it again
 	}()
+}
+
+// Preview checks a block that another validator has matched, once its parent has passed here. The body must be the one
+// that the header names. It returns when it is done, or has given up.
+func (v *Voter) Preview(ctx context.Context, self unit.Validator, header block.Header, body []byte) {
+	ctx, cancel := context.WithTimeout(ctx, previewLife)
+	defer cancel()
+	isDecided := func() bool { return v.Head.Load().Height >= header.Height }
+	parent, err := v.newest.Await(ctx, func(s *ledger.State) bool { return s.Root() == header.Parent || isDecided() })
+	if err != nil || isDecided() || v.Rehearses(&header) {
+		return
+	}
+	r := v.newRehearsal(self, parent, &ledger.Result{Header: header, EncodedBody: body})
+	v.keep(r)
+	v.rehearsing.Lock()
+	defer v.rehearsing.Unlock()
+	_, _ = r.verdict()
+}
+
+// Rehearses reports whether the check of a block has been prepared.
+func (v *Voter) Rehearses(header *block.Header) bool {
+	all := v.rehearsals.Load()
+	return slices.ContainsFunc(all[:], func(r *rehearsal) bool { return r != nil && r.block.Header == *header })
+}
+
+func (v *Voter) newRehearsal(proposer unit.Validator, parent *ledger.State, matched *ledger.Result) *rehearsal {
+	return &rehearsal{
+		proposer: proposer,
+		block:    matched,
+		header:   matched.Header.Append(nil),
+		verdict:  sync.OnceValues(func() (*ledger.Result, error) { return parent.CheckMatched(matched, v.Known) }),
+	}
 }
 
 // keep has r take the place of its proposer's last attempt at the same height, or else that

@@ -39,6 +39,8 @@ type Voter struct {
 	passedTxs [][]byte
 	passed    *ledger.Result
 
+	newest *watch.Value[*ledger.State] // after that block, or else the head's
+
 	rehearsing sync.Mutex // held while a rehearsal runs
 	keeping    sync.Mutex // held to change rehearsals
 	rehearsals *watch.Value[rehearsals]
@@ -46,7 +48,7 @@ type Voter struct {
 
 // New continues from the ledger at that height.
 func New(height unit.Height, state *ledger.State) *Voter {
-	return &Voter{Head: watch.New(Head{Height: height, State: state}), rehearsals: watch.New(rehearsals{})}
+	return &Voter{Head: watch.New(Head{Height: height, State: state}), newest: watch.New(state), rehearsals: watch.New(rehearsals{})}
 }
 
 // Check returns what a block would do, which is nil for an empty one, or why
@@ -64,6 +66,7 @@ func (v *Voter) Check(height unit.Height, txs [][]byte) (*ledger.Result, error) 
 		return nil, err
 	}
 	v.passedTxs, v.passed = txs, result
+	v.newest.Store(result.State)
 	return result, nil
 }
 
@@ -79,4 +82,5 @@ func (v *Voter) Advance(result *ledger.Result) {
 		head.Idle = 0
 	}
 	v.Head.Store(head)
+	v.newest.Store(head.State)
 }

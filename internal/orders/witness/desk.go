@@ -163,6 +163,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	d.Lanes.Spread(head.State.Cut(), q.Cut)
 	d.noteWitnessed(matched.Header.Hash())
 	q.answer(matched, nil)
+	d.giveWord(&matched.Header)
 	if took >= longMatch {
 		d.prepareNext(ctx, turns, voter.Head{Height: q.Height, State: matched.State})
 	}

@@ -81,7 +81,7 @@ func newNetworkOf(t *testing.T, protocol genesis.Protocol, changes ...func(*gene
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
 		outlook := watch.New(Outlook{})
-		s := New(Config{Genesis: n.genesis, Self: self, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Outlook: func(unit.Height) Outlook { return outlook.Load() }, Logger: quiet})
+		s := New(Config{Genesis: n.genesis, Self: self, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Previewer: v, Outlook: func(unit.Height) Outlook { return outlook.Load() }, Logger: quiet})
 		n.validators, meshes = append(n.validators, &validator{s, v, g, outlook}), append(meshes, c, o)
 	}
 	for _, v := range n.validators {

@@ -15,12 +15,12 @@ func TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsRight(t *testing
 	n := newLevelNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
 	late := n.validators[1]
 	first := n.propose(0)
-	meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(late.witnessed.Load()) > 0 })
+	meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(late.witnessed.Load().own) > 0 })
 	n.decide(0, first)
-	before := late.witnessed.Load()
+	before := late.witnessed.Load().own
 
 	late.restart.begin(unit.TimeOf(time.Now().Add(time.Hour)))
-	for end := time.Now().Add(20 * time.Second); slices.Equal(late.witnessed.Load(), before); n.commit(0) {
+	for end := time.Now().Add(20 * time.Second); slices.Equal(late.witnessed.Load().own, before); n.commit(0) {
 		if time.Now().After(end) {
 			t.Fatal("it has witnessed nothing for 20 s, though the chain has gone on")
 		}
@@ -33,7 +33,7 @@ func TestAValidatorThatStartedWithItsClockBehindStillWaitsForAHalt(t *testing.T)
 			n := newLevelNetwork(t, func(r *genesis.Rules) { r.HaltGap = 3600 * unit.Second })
 			restarted := n.validators[1]
 			first := n.propose(0)
-			meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(restarted.witnessed.Load()) > 0 })
+			meshtest.Eventually(t, "it has witnessed the first block", func() bool { return len(restarted.witnessed.Load().own) > 0 })
 			n.decide(0, first)
 
 			restarted.restart.begin(unit.TimeOf(time.Now().Add(off)))

@@ -96,7 +96,9 @@ type Config struct {
 	SaveOutcomes func(*match.Result) error
 	// Rehearse is given each block that this validator has witnessed; see package voter.
 	Rehearse func(proposer unit.Validator, parent *ledger.State, witnessed *ledger.Result)
-	Logger   *slog.Logger
+	// Previewer is optional.
+	Previewer Previewer
+	Logger    *slog.Logger
 }
 
 // Service is one validator's part in witnessing cuts, its own and others'.
@@ -110,8 +112,10 @@ type Service struct {
 
 	firstHeight atomic.Uint64 // of the head when Serve began
 
-	noting    sync.Mutex                // held to change witnessed
-	witnessed *watch.Value[[]unit.Hash] // headers, newest first
+	noting    sync.Mutex // held to change witnessed
+	witnessed *watch.Value[witnessedHeaders]
+	words     words
+	previews  previews
 
 	savingOutcomes sync.Mutex // Two desks get one block at once if a cut is adopted, and it is written only once.
 
@@ -119,9 +123,9 @@ type Service struct {
 	early     *early
 }
 
-// New registers its message with the mesh, which must not have started.
+// New registers its messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, witnessed: watch.New[[]unit.Hash](nil), savings: make(chan saving)}
+	s := &Service{Config: cfg, witnessed: watch.New(witnessedHeaders{}), savings: make(chan saving)}
 	s.restart.begin(unit.TimeOf(time.Now()))
 	for v := range genesis.MaxValidators { // A decree may add seats.
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
@@ -129,6 +133,10 @@ func New(cfg Config) *Service {
 	s.Control.Handle(mesh.KindRequest, mesh.Decoded(func(from unit.Validator, q *Request) {
 		s.desks[from].ask(q, func(*match.Result, error) {}) // The answer is a prevote, or none.
 	}))
+	s.Control.Handle(mesh.KindTrailing, mesh.Decoded(s.onTrailing))
+	s.Control.Handle(mesh.KindWord, mesh.Decoded(s.onWord))
+	s.Control.Handle(mesh.KindAskBody, mesh.Decoded(s.onAskBody))
+	s.Control.Handle(mesh.KindBody, mesh.Decoded(s.onBody))
 	return s
 }
 
@@ -142,10 +150,26 @@ func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s.firstHeight.Store(uint64(s.Head.Load().Height))
 	s.serving.Store(&serving{ctx, turns})
-	group.Go(func() error { return s.timing.follow(ctx, s.Head) })
+	group.Go(func() error { return s.followHead(ctx) })
 	group.Go(func() error { return s.serveSavings(ctx, group) })
 	group.Go(func() error { return s.openDesks(ctx, group, turns) })
 	return group.Wait()
+}
+
+// followHead reviews each block until ctx ends.
+func (s *Service) followHead(ctx context.Context) error {
+	var last voter.Head
+	for {
+		head, err := s.Head.Await(ctx, func(h voter.Head) bool { return h.Height > last.Height })
+		if err != nil {
+			return err
+		}
+		last = head
+		if head.Idle == 0 {
+			s.timing.committed(head.State.Time().Clock(), time.Now())
+		}
+		s.previews.review(head.Height, head.State.Root())
+	}
 }
 
 // openDesks serves the desk of each seat, from when the ledger has it.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 )
 
@@ -22,21 +21,6 @@ type timing struct {
 	voting     []time.Duration // for each recent block, from when it could be proposed to its commit here; oldest first
 	lastCommit time.Time
 	match      time.Duration // how long the last match took here
-}
-
-// follow times each commit until ctx ends.
-func (t *timing) follow(ctx context.Context, heads *watch.Value[voter.Head]) error {
-	var last voter.Head
-	for {
-		head, err := heads.Await(ctx, func(h voter.Head) bool { return h.Height > last.Height })
-		if err != nil {
-			return err
-		}
-		last = head
-		if head.Idle == 0 {
-			t.committed(head.State.Time().Clock(), time.Now())
-		}
-	}
 }
 
 func (t *timing) committed(cut, now time.Time) {

@@ -45,7 +45,7 @@ func TestALaggardVotesWithoutTheOrders(t *testing.T) {
 			laggard := &Service{
 				Config:    Config{Genesis: g, Self: unit.Validator(validators - 1), Lanes: lateLanes{lag: lag}, Head: watch.New(voter.Head{State: state})},
 				savings:   make(chan saving),
-				witnessed: watch.New[[]unit.Hash](nil),
+				witnessed: watch.New(witnessedHeaders{}),
 			}
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()

@@ -11,17 +11,40 @@ import (
 // with a few cuts each. To forget one costs only a wait for the others' prevotes.
 const keptHeaders = 16
 
-// noteWitnessed remembers a header that this validator's own book gave, for a cut that it has verified and saved.
+// witnessedHeaders is immutable. Its lists have the newest first.
+type witnessedHeaders struct {
+	own     []unit.Hash // this validator's book gave them, for cuts that it has verified and saved
+	vouched []unit.Hash // f+2 others have given their word for them
+}
+
+func (w witnessedHeaders) isOwn(header unit.Hash) bool { return slices.Contains(w.own, header) }
+
+func withNewest(headers []unit.Hash, header unit.Hash) []unit.Hash {
+	if slices.Contains(headers, header) {
+		return headers
+	}
+	return append([]unit.Hash{header}, headers[:min(len(headers), keptHeaders-1)]...)
+}
+
 func (s *Service) noteWitnessed(header unit.Hash) {
 	s.noting.Lock()
 	defer s.noting.Unlock()
-	earlier := s.witnessed.Load()
-	earlier = earlier[:min(len(earlier), keptHeaders-1)]
-	s.witnessed.Store(append([]unit.Hash{header}, earlier...))
+	headers := s.witnessed.Load()
+	headers.own = withNewest(headers.own, header)
+	s.witnessed.Store(headers)
 }
 
-// AwaitWitnessed reports whether this validator has witnessed the header with that hash, or does so before ctx ends.
+func (s *Service) noteVouched(header unit.Hash) {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	headers := s.witnessed.Load()
+	headers.vouched = withNewest(headers.vouched, header)
+	s.witnessed.Store(headers)
+}
+
+// AwaitWitnessed reports whether this validator has witnessed the header with that hash, or has the word of enough that
+// have, or comes to before ctx ends.
 func (s *Service) AwaitWitnessed(ctx context.Context, header unit.Hash) bool {
-	_, err := s.witnessed.Await(ctx, func(headers []unit.Hash) bool { return slices.Contains(headers, header) })
+	_, err := s.witnessed.Await(ctx, func(w witnessedHeaders) bool { return w.isOwn(header) || slices.Contains(w.vouched, header) })
 	return err == nil
 }

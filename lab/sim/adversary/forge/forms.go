@@ -62,6 +62,9 @@ type (
 		Cut  block.Cut
 	}
 
+	bodyHash  struct{ Hash unit.Hash }
+	previewed struct{ Body []byte }
+
 	height struct{ Height unit.Height }
 	offer  struct {
 		HasBook     bool

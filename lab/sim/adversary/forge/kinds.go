@@ -15,6 +15,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
+	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
 // A Link is one of the connections between two validators.
@@ -112,6 +113,10 @@ var LaneKinds = []*Kind{
 	meshKind[forks](Control, mesh.KindForks, 3),
 	meshKind[advert](Control, mesh.KindAdvert, 3),
 	meshKind[claims](Orders, mesh.KindClaims, 4),
+	meshKind[height](Control, mesh.KindTrailing, 1),
+	meshKind[block.Header](Control, mesh.KindWord, 3),
+	meshKind[bodyHash](Control, mesh.KindAskBody, 1),
+	meshKind[previewed](Control, mesh.KindBody, 1),
 	meshKind[detour](Control, mesh.KindDetour, 1),
 	meshKind[echo](Orders, mesh.KindEcho, 1),
 }
