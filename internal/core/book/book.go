@@ -222,14 +222,10 @@ func (b *Book) store(a *Account, o *Order, e Evidence) Staged {
 // which are in another core's cache.
 func (b *Book) Arrive(s *Staged) {
 	b.arrivals++
-	b.arriveAs(s, b.arrivals)
-}
-
-func (b *Book) arriveAs(s *Staged, arrival uint64) {
-	b.digest += mix(s.identity, arrival)
+	b.digest += mix(s.identity, b.arrivals)
 	b.postpone(edit{
 		shift{rank: s.Ladder.rank(s.Price), lots: s.left, order: ref(s.Handle), ladder: indexOf(s.Market, s.Ladder), kind: added, sign: s.inDepth},
-		arrival,
+		b.arrivals,
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -35,6 +36,9 @@ type frame struct {
 type frameGroup struct {
 	frames   []frame
 	evidence []byte // of the frames' orders
+
+	checking sync.WaitGroup
+	err      error // of checkOrders, once that is done
 }
 
 // A frameDecoder reads and checks a checkpoint's frames. It touches no book.
@@ -279,6 +283,14 @@ func (g *frameGroup) checkOrders(check OrderCheck) (err error) {
 		}
 	}
 	return nil
+}
+
+func (g *frameGroup) listOrders(list func(unit.Address, *OpenOrder)) {
+	for i := range g.frames {
+		if f := &g.frames[i]; f.kind == orderFrame {
+			list(f.note.account, &f.order)
+		}
+	}
 }
 
 func readNote(r *wire.Reader) (n note) {

@@ -5,13 +5,19 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// restoringCrew is how many goroutines queue the orders of a restored book.
-const restoringCrew = 4
+// restoringCrew is how many goroutines queue the orders of a restored book, and warmers how many prepare each kind of its memory.
+const (
+	restoringCrew = 8
+	warmers       = 3
+)
 
 // OpenOrder is an order in a checkpoint.
 type OpenOrder struct {
@@ -22,37 +28,48 @@ type OpenOrder struct {
 }
 
 // An OrderCheck judges an order of a checkpoint, and says what Keep would have been told of its evidence.
+// Several goroutines call it at once.
 type OrderCheck func(unit.Address, OpenOrder) (Ends, error)
 
 // Restore reads a checkpoint to its end, and asks check about every order. It is safe on hostile bytes, but only
 // their source can vouch that they are true.
-func Restore(r io.Reader, check OrderCheck) (*Book, error) { return RestoreDelta(nil, r, check) }
+func Restore(r io.Reader, check OrderCheck) (*Book, error) {
+	return RestoreDelta(nil, r, check, func(unit.Address, *OpenOrder) {})
+}
 
 // RestoreDelta is Restore for what WriteDelta wrote. It reads the base to its end too, unless that is nil.
+// It tells list of each order that has passed, in turn.
 //
 // A validator waits for all of this, and then has to replay the blocks that have passed meanwhile. So one goroutine
-// reads r and another calls check, while this one stores the orders. They have ended when it returns.
-func RestoreDelta(base, r io.Reader, check OrderCheck) (*Book, error) {
+// reads r, several call check and another calls list, while this one stores the orders. They have ended when it returns.
+func RestoreDelta(base, r io.Reader, check OrderCheck, list func(unit.Address, *OpenOrder)) (*Book, error) {
 	decoder := newFrameDecoder(r)
 	if base != nil {
 		decoder.base = newBaseReader(base)
 	}
 	go decoder.run()
-	checked := make(chan *frameGroup, groupsInUse)
+	checking, checked := make(chan *frameGroup, groupsInUse), make(chan *frameGroup, groupsInUse)
+	go func() {
+		defer close(checking)
+		for group := range decoder.decoded {
+			group.checking.Go(func() { group.err = group.checkOrders(check) })
+			checking <- group
+		}
+	}()
 	var checkErr error
 	go func() {
 		defer close(checked)
-		for group := range decoder.decoded {
-			if checkErr == nil {
-				checkErr = group.checkOrders(check)
-			}
-			if checkErr != nil {
+		for group := range checking {
+			group.checking.Wait()
+			if checkErr = cmp.Or(checkErr, group.err); checkErr != nil {
 				group.frames = group.frames[:0]
 			}
+			group.listOrders(list)
 			checked <- group
 		}
 	}()
 	s := restorer{book: New()}
+	s.book.orders.pool.Warmers, s.book.evidence.pool.Warmers = warmers, warmers
 	for group := range checked {
 		for i := range group.frames {
 			s.apply(&group.frames[i])
@@ -74,7 +91,8 @@ func RestoreDelta(base, r io.Reader, check OrderCheck) (*Book, error) {
 	b.horizon = decoder.head.horizon
 	b.history = decoder.head.history
 	b.Crew = restoringCrew
-	b.queueRestored()
+	b.orders.pool.Warmers, b.evidence.pool.Warmers = 0, 0
+	b.Crew.Each(rackCount, func(i int) { b.queueRestored(s.ofRack[i]) })
 	b.Commit()
 	return b, nil
 }
@@ -83,6 +101,7 @@ func RestoreDelta(base, r io.Reader, check OrderCheck) (*Book, error) {
 type restorer struct {
 	book    *Book
 	account *Account // being read
+	ofRack  [rackCount][]ref
 }
 
 func (s *restorer) apply(f *frame) {
@@ -122,18 +141,51 @@ func (s *restorer) storeOrder(f *frame) {
 	b, o := s.book, &f.order
 	kept := b.KeepInBracket(s.account, o.ClientID, o.Bracket, o.Evidence, f.ends)
 	staged := b.store(s.account, &o.Order, kept)
-	b.arriveAs(&staged, f.arrival)
+	b.orders.place(ref(staged.Handle)).arrival = f.arrival
+	b.digest += mix(staged.identity, f.arrival)
+	i := indexOf(o.Market, o.Ladder)
+	b.ladder(i)
+	s.ofRack[i%rackCount] = grow.Append(s.ofRack[i%rackCount], ref(staged.Handle))
 }
 
-// queueRestored links every order to its level. They have been listed by account, and not by arrival.
-func (b *Book) queueRestored() {
-	b.crewFor(b.postponed).Each(rackCount, func(i int) {
-		k := &b.racks[i]
-		slices.SortFunc(k.edits, func(x, y edit) int { return cmp.Compare(x.number, y.number) })
-		b.applyEdits(k)
-		for _, d := range k.ladders {
-			d.changes = nil // There is nothing to undo.
+// queueRestored links all the orders of one rack to their levels.
+func (b *Book) queueRestored(orders []ref) {
+	edits := make([]edit, len(orders))
+	for i, r := range orders {
+		later := orders[min(i+editsAhead, len(orders)-1)]
+		b.prefetchRecord(later)
+		prefetch.Line(b.orders.place(later))
+		rec := b.orders.at(r)
+		edits[i] = edit{rec.shift(r, added, rec.Left, rec.Visibility.inDepth()), b.orders.place(r).arrival}
+	}
+	slices.SortFunc(edits, func(x, y edit) int {
+		switch {
+		case x.ladder != y.ladder:
+			return cmp.Compare(x.ladder, y.ladder)
+		case x.rank != y.rank:
+			return cmp.Compare(x.rank, y.rank)
 		}
+		return cmp.Compare(x.number, y.number)
 	})
-	b.postponed = 0
+	for len(edits) > 0 {
+		n := sort.Search(len(edits), func(i int) bool { return edits[i].ladder != edits[0].ladder })
+		b.fillLadder(b.ladders[edits[0].ladder], edits[:n])
+		edits = edits[n:]
+	}
+}
+
+// fillLadder gives an empty ladder its orders, which are in priority.
+func (b *Book) fillLadder(d *ladder, edits []edit) {
+	levels := 0
+	for i := range edits {
+		if i == 0 || edits[i].rank != edits[i-1].rank {
+			levels++
+		}
+	}
+	d.levels.slots = make([]slot[[1]uint64, level], 2*levels+leastSlots)
+	for i := range edits {
+		b.prefetchShift(&edits[min(i+editsAhead, len(edits)-1)].shift)
+		b.apply(&edits[i])
+		d.changes = d.changes[:0] // There is nothing to undo.
+	}
 }

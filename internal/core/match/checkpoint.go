@@ -3,6 +3,7 @@ package match
 import (
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -35,19 +36,8 @@ func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
 // RestoreListing is Restore, and also tells list of each open order as it is read, and whether it is a guard.
 // base is nil unless r is a delta.
 func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) (*Matcher, error) {
-	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
-	b, err := book.RestoreDelta(base, r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
-		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
-		switch err := readEvidence(evidence, x); {
-		case err != nil:
-			return book.Ends{}, err
-		case int(o.Market) >= genesis.MaxMarkets: // A decree may have listed more than g has.
-			return book.Ends{}, errors.New("its market is unknown")
-		case x.Account != account || !describes(x, o):
-			return book.Ends{}, errors.New("it is not the order that was signed")
-		}
+	b, err := book.RestoreDelta(base, r, checkRestored, func(account unit.Address, o *book.OpenOrder) {
 		list(account, o.ID, o.ClientID, o.Market, tagged(o.Tag).IsGuard())
-		return commonEnds(x, o.Evidence), nil
 	})
 	if err != nil {
 		return nil, err
@@ -55,6 +45,29 @@ func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Addres
 	m := New(g)
 	m.book = b
 	return m, nil
+}
+
+// A checkRoom spares an allocation for each of millions of orders.
+type checkRoom struct {
+	excerpt  envelope.Excerpt
+	evidence wire.Reader
+}
+
+var checkRooms = sync.Pool{New: func() any { return new(checkRoom) }}
+
+// checkRestored is the book.OrderCheck.
+func checkRestored(account unit.Address, o book.OpenOrder) (book.Ends, error) {
+	room := checkRooms.Get().(*checkRoom)
+	defer checkRooms.Put(room)
+	*room = checkRoom{evidence: *wire.NewReader(o.Evidence)}
+	x := &room.excerpt
+	switch err := readEvidence(&room.evidence, x); {
+	case err != nil:
+		return book.Ends{}, err
+	case x.Account != account || !describes(x, o):
+		return book.Ends{}, errors.New("it is not the order that was signed")
+	}
+	return commonEnds(x, o.Evidence), nil
 }
 
 func describes(x *envelope.Excerpt, open book.OpenOrder) bool {

@@ -28,6 +28,10 @@ const (
 //
 // The zero Pool is ready for use. A copy serves only to keep the memory.
 type Pool struct {
+	// Warmers is how many goroutines have each new region backed ahead of its use. It is for a Pool that is being filled
+	// at full speed: in a virtual machine, the first touch of a page takes far longer than filling it.
+	Warmers int
+
 	onHeap  int
 	regions []*region
 }
@@ -59,11 +63,22 @@ func (p *Pool) take(size int) []byte {
 		r := &region{memory: memory}
 		runtime.AddCleanup(r, unmapMemory, memory)
 		p.regions = append(p.regions, r)
+		for first := range p.Warmers {
+			go r.warm(first, p.Warmers)
+		}
 	}
 	r := p.regions[len(p.regions)-1]
 	b := r.memory[r.used:][:size]
 	r.used += roundUp(size, cacheLine)
 	return b
+}
+
+// warm has every step-th huge page backed, from the first on.
+func (r *region) warm(first, step int) {
+	for start := first * hugePageBytes; start < regionBytes; start += step * hugePageBytes {
+		populate(r.memory[start:][:hugePageBytes])
+	}
+	runtime.KeepAlive(r)
 }
 
 // Mapped is how many bytes the Pool occupies outside the heap.
