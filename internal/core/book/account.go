@@ -14,7 +14,7 @@ import (
 // Account is one trader's part of the book. It is valid until the next commit.
 type Account struct {
 	// What every change to an order reads comes first.
-	hash       uint64
+	hash       uint64 // with which each mix of its orders and IDs begins
 	lastChange uint64 // see journal.base
 	index      accountIndex
 	open       int32
@@ -83,9 +83,11 @@ func (b *Book) AnyOpen(address unit.Address, first, last unit.ID) bool {
 // with their markets. The caller may remove orders meanwhile, and nothing else.
 func (a *Account) Before(limit unit.ID) iter.Seq2[Handle, Listing] {
 	return func(yield func(Handle, Listing) bool) {
-		for e := range a.ids.all() {
-			if e.id >= limit || (a.openIn(e) != 0 && !yield(Handle(e.order), Listing{e.id, e.market})) {
-				return
+		for i := 0; i < len(a.ids.runs); i++ {
+			for _, e := range a.ids.runs[i].entries {
+				if e.id >= limit || (a.openIn(e) != 0 && !yield(Handle(e.order), Listing{e.id, e.market})) {
+					return
+				}
 			}
 		}
 	}
@@ -202,6 +204,15 @@ func (b *Book) UsedAtLeast(a *Account, n int) bool {
 	return n <= a.ids.len && n <= a.ids.countFrom(b.horizon)
 }
 
+// UsedAtMost is a number of IDs, from its horizon on, that the account has not gone beyond.
+// It is exact unless it is below limit.
+func (b *Book) UsedAtMost(a *Account, limit int) int {
+	if a.ids.len < limit {
+		return a.ids.len
+	}
+	return a.ids.countFrom(b.HorizonOf(a.address))
+}
+
 // MayHaveUsed is false if the book remembers fewer than n IDs of the account. It only spares a count.
 func (a *Account) MayHaveUsed(n int) bool { return n <= a.ids.len }
 
@@ -217,7 +228,7 @@ func (b *Book) Use(a *Account, id unit.ID) {
 		a.ids.compact(b.safeHorizon(a.address))
 	}
 	a.ids.set(entry{id: id})
-	b.remember(a, mix(a.hash, uint64(id)))
+	b.remember(a, mixIn(a.hash, uint64(id)))
 	s := b.sectionOf(a.index)
 	s.uses = grow.Append(s.uses, use{id, a.index})
 }
@@ -265,7 +276,7 @@ func (b *Book) Account(address unit.Address) *Account {
 		t.pages = append(t.pages, make([]Account, accountsPerPage))
 	}
 	a := b.owner(i)
-	*a = Account{address: address, hash: mixAddress(address), index: i, isInUse: true, orders: &b.orders}
+	*a = Account{address: address, hash: mix(mixAddress(address)), index: i, isInUse: true, orders: &b.orders}
 	for h := range b.heads {
 		a.markKinds |= h.marks.kindsOf(address)
 		a.deadlineKinds |= h.deadlines.kindsOf(address)

@@ -40,10 +40,11 @@ type Book struct {
 	sections  [shard.Count]section
 	postponed int // orders that have arrived and are not yet linked
 
-	sharded  bool          // within ByShard
-	lower    *boundary     // where the first speculation ends, if there is a second
-	captures []*Checkpoint // not yet seen to be released
-	moved    []block.Level // room for Changes
+	busiestFirst [shard.Count]int // the shards
+	sharded      bool             // within ByShard
+	lower        *boundary        // where the first speculation ends, if there is a second
+	captures     []*Checkpoint    // not yet seen to be released
+	moved        []block.Level    // room for Changes
 
 	head
 	committed head
@@ -95,6 +96,7 @@ func (h *head) summary() block.BookSummary {
 func New() *Book {
 	b := new(Book)
 	b.protocol = genesis.Protocol2
+	b.ExpectLoads([shard.Count]int{})
 	for i := range b.sections {
 		b.sections[i].byAddress = map[unit.Address]accountIndex{}
 	}
@@ -173,7 +175,8 @@ func (b *Book) Offer(h Handle) (unit.Ticks, unit.Lots) {
 
 // Add rests an order behind all others at its price. It is Stage and then Arrive.
 func (b *Book) Add(a *Account, o Order, evidence Evidence) {
-	staged := b.Stage(a, o, evidence)
+	var staged Staged
+	b.Stage(&staged, a, &o, evidence)
 	b.Arrive(&staged)
 }
 
@@ -188,34 +191,32 @@ type Staged struct {
 	inDepth  int8
 }
 
-// Stage does the part of adding an order that concerns only its account. The account must have
+// Stage does the part of adding an order that concerns only its account, and sets s. The account must have
 // used its ID, and have no other order under it. The evidence must have been kept
 // for this account, and now belongs to the order.
 //
 // Before the speculation ends, the caller must let the order Arrive, or Unstage it.
-func (b *Book) Stage(a *Account, o Order, evidence Evidence) Staged {
+func (b *Book) Stage(s *Staged, a *Account, o *Order, evidence Evidence) {
 	if o.Left <= 0 || o.Price < 0 {
 		panic("book: an order has no size, or a negative price")
 	}
-	staged := b.store(a, &o, evidence)
-	b.log(a, ref(staged.Handle), added)
-	return staged
+	b.store(s, a, o, evidence)
+	b.log(a, ref(s.Handle), added)
 }
 
 // store makes an order's record, and gives it to its account.
-func (b *Book) store(a *Account, o *Order, e Evidence) Staged {
+func (b *Book) store(s *Staged, a *Account, o *Order, e Evidence) {
 	r := b.newRef(b.sectionOf(a.index))
 	rec := b.orders.at(r)
-	*rec = record{Order: *o, account: a.index, own: e.own, common: e.common, ownLength: e.ownLength, labels: e.labels}
+	rec.Order, rec.account = *o, a.index
+	rec.own, rec.common, rec.ownLength, rec.labels = e.own, e.common, e.ownLength, e.labels
 	b.orders.place(r).arrival = notArrived
 	b.attach(a, r)
 	sums := b.sumsOf(a)
 	sums.count++
 	sums.digest += rec.mix(a)
-	return Staged{
-		Handle: Handle(r), Market: o.Market, Ladder: o.Ladder, Price: o.Price,
-		left: o.Left, identity: rec.identity(a), inDepth: o.Visibility.inDepth(),
-	}
+	s.Handle, s.Market, s.Ladder, s.Price = Handle(r), o.Market, o.Ladder, o.Price
+	s.left, s.identity, s.inDepth = o.Left, rec.identity(a), o.Visibility.inDepth()
 }
 
 // Arrive puts a staged order behind all others at its price. It touches neither the order nor its account,
@@ -223,10 +224,8 @@ func (b *Book) store(a *Account, o *Order, e Evidence) Staged {
 func (b *Book) Arrive(s *Staged) {
 	b.arrivals++
 	b.digest += mix(s.identity, b.arrivals)
-	b.postpone(edit{
-		shift{rank: s.Ladder.rank(s.Price), lots: s.left, order: ref(s.Handle), ladder: indexOf(s.Market, s.Ladder), kind: added, sign: s.inDepth},
-		b.arrivals,
-	})
+	e := b.postpone(indexOf(s.Market, s.Ladder), s.Ladder.rank(s.Price), ref(s.Handle))
+	e.lots, e.sign, e.number = s.left, s.inDepth, b.arrivals
 }
 
 // Unstage removes a staged order that has not arrived. Its ID stays used.
@@ -250,24 +249,19 @@ func (b *Book) shrink(r ref, by unit.Lots, kind changeKind) {
 	if kind == cut {
 		after.size -= by
 	}
-	b.alter(rec.shift(r, kind, by, -rec.Visibility.inDepth()), after)
+	b.editLadder(r, kind, by, -rec.Visibility.inDepth())
+	b.alter(r, kind, after)
 }
 
-// shift describes a change to the order, whose ref is r, to its ladder.
-func (rec *record) shift(r ref, kind changeKind, lots unit.Lots, sign int8) shift {
-	return shift{rank: rec.Ladder.rank(rec.Price), lots: lots, order: r, ladder: indexOf(rec.Market, rec.Ladder), kind: kind, sign: sign}
-}
-
-// alter changes an order that has arrived, and that keeps its place.
-func (b *Book) alter(s shift, to sizes) {
-	rec := b.orders.at(s.order)
+// alter changes the record of an order that keeps its place.
+func (b *Book) alter(r ref, kind changeKind, to sizes) {
+	rec := b.orders.at(r)
 	a := b.owner(rec.account)
-	b.log(a, s.order, s.kind)
+	b.log(a, r, kind)
 	sums := b.sumsOf(a)
 	sums.digest -= rec.mix(a)
-	b.setSizes(a, s.order, to)
+	b.setSizes(a, r, to)
 	sums.digest += rec.mix(a)
-	b.editLadder(a, edit{shift: s})
 }
 
 // setSizes changes an open order's record and its account's totals, out of sight of any checkpoint.
@@ -312,7 +306,8 @@ func (b *Book) SetHidden(h Handle, hidden bool) {
 
 func (b *Book) changeVisibility(r ref, to Visibility) {
 	if rec := b.orders.at(r); rec.Visibility != to && rec.Visibility != Dead {
-		b.alter(rec.shift(r, marked, rec.Left, to.inDepth()-rec.Visibility.inDepth()), sizes{rec.Size, rec.Left, to})
+		b.editLadder(r, marked, rec.Left, to.inDepth()-rec.Visibility.inDepth())
+		b.alter(r, marked, sizes{rec.Size, rec.Left, to})
 	}
 }
 
@@ -337,9 +332,8 @@ func (b *Book) ShardOf(h Handle) int { return b.orders.at(ref(h)).account.shard(
 // Remove takes an order that has arrived out of the book. Its ID stays used.
 func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
-	a := b.owner(rec.account)
-	b.editLadder(a, edit{rec.shift(ref(h), removed, rec.Left, -rec.Visibility.inDepth()), rec.identity(a)})
-	b.discard(a, ref(h))
+	b.editLadder(ref(h), removed, rec.Left, -rec.Visibility.inDepth())
+	b.discard(b.owner(rec.account), ref(h))
 }
 
 // discard reverses store, but keeps the record for an undo.

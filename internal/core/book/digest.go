@@ -14,10 +14,15 @@ const golden = 0x9e3779b97f4a7c15
 // change updates it in constant time. It catches bugs, not adversaries.
 func mix(words ...uint64) (h uint64) {
 	for _, w := range words {
-		hi, lo := bits.Mul64((h^w)+golden, golden)
-		h = hi ^ lo
+		h = mixIn(h, w)
 	}
 	return h
+}
+
+// mixIn is the mix of one more word after those whose mix is h.
+func mixIn(h, word uint64) uint64 {
+	high, low := bits.Mul64((h^word)+golden, golden)
+	return high ^ low
 }
 
 func mixAddress(a unit.Address) uint64 {
@@ -28,11 +33,12 @@ func mixAddress(a unit.Address) uint64 {
 // mix covers all of an order but its arrival.
 func (r *record) mix(owner *Account) uint64 {
 	kind := uint64(r.Visibility)<<32 | uint64(r.TiedTo)<<24 | uint64(r.Market)<<8 | uint64(r.Ladder)
-	return mix(owner.hash, uint64(r.ID), uint64(r.Price), uint64(r.Size), uint64(r.Left), uint64(r.Expiry), kind)
+	h := mixIn(mixIn(r.identity(owner), uint64(r.Price)), uint64(r.Size))
+	return mixIn(mixIn(mixIn(h, uint64(r.Left)), uint64(r.Expiry)), kind)
 }
 
 // identity is a hash of which order this is. With its arrival number, it covers the order's place in its queues.
-func (r *record) identity(owner *Account) uint64 { return mix(owner.hash, uint64(r.ID)) }
+func (r *record) identity(owner *Account) uint64 { return mixIn(owner.hash, uint64(r.ID)) }
 
 func (n note) mix() uint64 {
 	le := binary.LittleEndian

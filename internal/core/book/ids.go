@@ -47,15 +47,15 @@ const (
 	appendedRun = 31
 	longestRun  = 71
 
-	searchStride = 4 // entries to a cache line
+	// A search first tries so many entries on each side of the spot at which it begins.
+	nearby = 7
 )
 
-// runOf is the run to which id belongs. It bisects without branching, since no branch could be predicted.
+// runOf is the run to which id belongs.
 func (l *idList) runOf(id unit.ID) int {
 	low := 0
 	for n := len(l.runs); n > 1; n -= n / 2 {
-		_, isAbove := bits.Sub64(uint64(l.runs[low+n/2-1].bound), uint64(id), 0)
-		low += n / 2 & -int(isAbove)
+		low += n / 2 & allIfBelow(l.runs[low+n/2-1].bound, id)
 	}
 	return low
 }
@@ -81,22 +81,33 @@ func (l *idList) locate(id unit.ID, near spot) (_ spot, found bool) {
 	}
 	run := l.runs[near.run].entries
 	at := min(int(near.at), len(run))
-	if at < len(run) && run[at].id == id {
-		return spot{near.run, int32(at)}, true
-	}
-	for at+searchStride < len(run) && run[at+searchStride].id <= id {
-		at += searchStride
-	}
-	for at >= searchStride && run[at-searchStride].id >= id {
-		at -= searchStride
-	}
-	for at < len(run) && run[at].id < id {
-		at++
-	}
-	for at > 0 && run[at-1].id >= id {
-		at--
+	if !belongsIn(run, id, at, at) {
+		first, end := max(at-nearby, 0), min(at+nearby, len(run))
+		if !belongsIn(run, id, first, end) {
+			first, end = 0, len(run)
+		}
+		at = first + countBelow(run[first:end], id)
 	}
 	return spot{near.run, int32(at)}, at < len(run) && run[at].id == id
+}
+
+// belongsIn reports whether the index at which an ID is or belongs is from first to last.
+func belongsIn(run []entry, id unit.ID, first, last int) bool {
+	return (first == 0 || run[first-1].id < id) && (last == len(run) || run[last].id >= id)
+}
+
+// countBelow is how many of some entries are below id.
+func countBelow(entries []entry, id unit.ID) (low int) {
+	for n := len(entries) + 1; n > 1; n -= n / 2 {
+		low += n / 2 & allIfBelow(entries[low+n/2-1].id, id)
+	}
+	return low
+}
+
+// allIfBelow has all bits set if x is below y, and otherwise none. With it a bisection has no branch, which could not be predicted.
+func allIfBelow(x, y unit.ID) int {
+	_, borrow := bits.Sub64(uint64(x), uint64(y), 0)
+	return -int(borrow)
 }
 
 // mayHave is false for an ID that is above all entries.
@@ -186,9 +197,7 @@ func (l *idList) delete(id unit.ID) {
 	l.len--
 }
 
-func (l *idList) all() iter.Seq[entry] { return l.from(spot{}) }
-
-// from yields the entries from a spot on. Meanwhile the caller may set those that it has been given, and no others.
+// from yields the entries from a spot on. The list must not change meanwhile.
 func (l *idList) from(s spot) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		for i, at := int(s.run), s.at; i < len(l.runs); i, at = i+1, 0 {

@@ -37,8 +37,8 @@ func TestIDListAgreesWithAMap(t *testing.T) {
 		for _, id := range slices.Sorted(maps.Keys(want)) {
 			entries = append(entries, want[id])
 		}
-		same(t, "entries", slices.Collect(list.all()), entries)
-		same(t, "lent entries", slices.Collect(lent.all()), lentEntries)
+		same(t, "entries", slices.Collect(list.from(spot{})), entries)
+		same(t, "lent entries", slices.Collect(lent.from(spot{})), lentEntries)
 		if from := len(entries) / 3; list.len != len(entries) || list.countFrom(entries[from].id) != len(entries)-from {
 			t.Fatalf("step %d: the counts are wrong", step)
 		}

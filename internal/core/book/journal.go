@@ -74,7 +74,8 @@ type garbage struct {
 // log notes a change to an order that has just been added, or else one that is about to be made.
 func (b *Book) log(a *Account, r ref, kind changeKind) {
 	j, rec := &b.sectionOf(a.index).journal, b.orders.at(r)
-	j.changes = grow.Append(j.changes, change{left: rec.Left, previous: a.lastChange, order: r, kind: kind, was: rec.Visibility})
+	c := grow.Extend(&j.changes)
+	c.left, c.previous, c.order, c.kind, c.was = rec.Left, a.lastChange, r, kind, rec.Visibility
 	a.lastChange = j.base + uint64(len(j.changes))
 	if kind == removed {
 		j.ended = grow.Append(j.ended, garbage{r, rec.evidence()})

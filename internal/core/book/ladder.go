@@ -143,7 +143,8 @@ func (b *Book) apply(e *edit) (digest uint64) {
 	}
 	l.size += e.sizeAdded()
 	l.orders += e.ordersAdded()
-	d.changes = grow.Append(d.changes, ladderChange{e.shift, l.size})
+	c := grow.Extend(&d.changes)
+	c.shift, c.sizeAfter = e.shift, l.size
 	if l.head == 0 {
 		d.dropLevel(e.rank)
 	}

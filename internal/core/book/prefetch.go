@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -36,7 +37,7 @@ func (h *Hint) PrefetchEntry() {
 	if ids := &h.Account.ids; ids.mayHave(h.ID) {
 		h.spot = ids.guess(h.ID)
 		run, at := ids.runs[h.spot.run].entries, int(h.spot.at)
-		prefetch.Slice(run[max(at-searchStride-1, 0):min(at+searchStride+2, len(run))])
+		prefetch.Slice(run[max(at-nearby-1, 0):min(at+nearby+1, len(run))])
 	}
 }
 
@@ -133,7 +134,7 @@ func (a *Account) PrefetchRuns(searches int) { prefetch.Slice(lastOf(a.ids.runs,
 func (a *Account) PrefetchLastIDs() {
 	if n := len(a.ids.runs); n > 0 {
 		last := a.ids.runs[n-1].entries
-		prefetch.Slice(lastOf(last[:min(len(last)+searchStride, cap(last))], 2*searchStride))
+		prefetch.Slice(lastOf(last[:min(len(last)+nearby/2, cap(last))], nearby))
 	}
 }
 
@@ -283,6 +284,7 @@ func (l *locker) prefetchUsers(e Evidence) {
 
 // PlanAccount adds to a plan what a change to an order in that market reads of its account.
 func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) {
+	prefetch.Add(plan, &b.sectionOf(a.index).pages[a.index/shard.Count/accountsPerPage])
 	prefetch.AddBetween(plan, a, &a.totals.used[market/64%unit.Market(len(a.totals.used))])
 	prefetch.Add(plan, a.totalIn(market))
 }

@@ -34,15 +34,17 @@ type backlog struct {
 
 var emptyBacklog = backlog{bestPostponed: noRank}
 
-// postpone lists an edit that adds an order.
-func (b *Book) postpone(e edit) {
-	d, k := b.ladder(e.ladder), b.rackOf(e.ladder)
-	if e.rank < d.bestPostponed {
-		d.bestPostponed, d.firstPostponed = e.rank, e.order
+// postpone lists an edit that adds an order, for the caller to complete.
+func (b *Book) postpone(i ladderIndex, at rank, order ref) *edit {
+	d := b.ladder(i)
+	if at < d.bestPostponed {
+		d.bestPostponed, d.firstPostponed = at, order
 	}
 	d.postponed++
 	b.postponed++
-	k.edits = grow.Append(k.edits, e)
+	e := grow.Extend(&b.rackOf(i).edits)
+	e.rank, e.order, e.ladder, e.kind = at, order, i, added
+	return e
 }
 
 // linkUpTo sees to it that a ladder has linked all its orders of that rank or a better one.

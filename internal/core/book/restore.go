@@ -140,7 +140,8 @@ func (b *Book) restoreMark(n note) {
 func (s *restorer) storeOrder(f *frame) {
 	b, o := s.book, &f.order
 	kept := b.KeepInBracket(s.account, o.ClientID, o.Bracket, o.Evidence, f.ends)
-	staged := b.store(s.account, &o.Order, kept)
+	var staged Staged
+	b.store(&staged, s.account, &o.Order, kept)
 	b.orders.place(ref(staged.Handle)).arrival = f.arrival
 	b.digest += mix(staged.identity, f.arrival)
 	i := indexOf(o.Market, o.Ladder)
@@ -156,7 +157,10 @@ func (b *Book) queueRestored(orders []ref) {
 		b.prefetchRecord(later)
 		prefetch.Line(b.orders.place(later))
 		rec := b.orders.at(r)
-		edits[i] = edit{rec.shift(r, added, rec.Left, rec.Visibility.inDepth()), b.orders.place(r).arrival}
+		edits[i] = edit{
+			shift{rec.Ladder.rank(rec.Price), rec.Left, r, indexOf(rec.Market, rec.Ladder), added, rec.Visibility.inDepth()},
+			b.orders.place(r).arrival,
+		}
 	}
 	slices.SortFunc(edits, func(x, y edit) int {
 		switch {

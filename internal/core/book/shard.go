@@ -1,8 +1,11 @@
 package book
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Every order is in two structures: the section of its account's shard, and a ladder. Each section and
@@ -37,20 +40,34 @@ func (b *Book) sumsOf(a *Account) *sums {
 }
 
 // editLadder passes a change to an order that has arrived on to its ladder.
-func (b *Book) editLadder(a *Account, e edit) {
-	if b.sharded {
-		s := b.sectionOf(a.index)
-		s.edits[e.ladder%rackCount] = grow.Append(s.edits[e.ladder%rackCount], e)
+func (b *Book) editLadder(r ref, kind changeKind, lots unit.Lots, sign int8) {
+	rec := b.orders.at(r)
+	var now edit
+	e, i := &now, indexOf(rec.Market, rec.Ladder)
+	if s := b.sectionOf(rec.account); b.sharded {
+		e = grow.Extend(&s.edits[i%rackCount])
 		s.editCount++
-		return
 	}
-	b.linkUpTo(b.ladders[e.ladder], e.rank)
-	b.digest += b.apply(&e)
+	e.rank, e.lots, e.order, e.ladder, e.kind, e.sign = rec.Ladder.rank(rec.Price), lots, r, i, kind, sign
+	e.number = rec.identity(b.owner(rec.account))
+	if !b.sharded {
+		b.linkUpTo(b.ladders[i], now.rank)
+		b.digest += b.apply(&now)
+	}
 }
 
 // Reserve lets the next ByShard stage that many orders. The storage of records cannot grow while
 // several goroutines read it.
 func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*maxBatch) }
+
+// ExpectLoads says about how much each shard will have to do, so that ByShard can begin with the busiest.
+// A core that began with one of those last would keep the others waiting.
+func (b *Book) ExpectLoads(loads [shard.Count]int) {
+	for i := range b.busiestFirst {
+		b.busiestFirst[i] = i
+	}
+	slices.SortStableFunc(b.busiestFirst[:], func(x, y int) int { return loads[y] - loads[x] })
+}
 
 // ByShard calls work for each shard, side by side. The book ends up as if they
 // had been called in turn.
@@ -64,7 +81,8 @@ func (b *Book) ByShard(work func(shard int)) { b.byShard(b.Crew, work) }
 func (b *Book) byShard(crew shard.Crew, work func(shard int)) {
 	b.LinkPostponed()
 	b.sharded = true
-	crew.Each(shard.Count, func(i int) {
+	crew.Each(shard.Count, func(task int) {
+		i := b.busiestFirst[task]
 		b.closeEntries(&b.sections[i])
 		work(i)
 		b.storeLatest(&b.sections[i])

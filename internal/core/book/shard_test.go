@@ -55,7 +55,7 @@ func (d *driver) stage(b *Book, others ...*Book) {
 			if shard.Of(o.account) == own {
 				a := b.Account(o.account)
 				b.Use(a, o.ID)
-				staged[i] = b.Stage(a, o.Order, b.Keep(a, o.ClientID, o.Evidence, Ends{}))
+				b.Stage(&staged[i], a, &o.Order, b.Keep(a, o.ClientID, o.Evidence, Ends{}))
 			}
 		}
 	})

@@ -16,27 +16,33 @@ func Append[T any](s []T, item T) []T {
 	if len(s) == cap(s) {
 		s = slices.Grow(s, len(s))
 	}
-	if later := len(s) + 1 + bytesAhead/max(int(unsafe.Sizeof(item)), 1); later < cap(s) {
-		prefetch.Of(&s[:cap(s)][later])
-	}
+	prefetchRoom(s)
 	return append(s, item)
 }
 
-// Extend is Append for an item that the caller writes in place. It may hold anything until then.
+// Extend is Append for an item that the caller writes in place, which is quicker for one of many small fields. It may hold anything until then.
 func Extend[T any](s *[]T) *T {
 	n := len(*s)
 	if n == cap(*s) {
 		*s = slices.Grow(*s, n+1)
 	}
-	if later := n + 2; later < cap(*s) {
-		prefetch.Of(&(*s)[:cap(*s)][later])
-	}
+	prefetchRoom(*s)
 	*s = (*s)[:n+1]
 	return &(*s)[n]
 }
 
-// bytesAhead is about how far on that room is.
-const bytesAhead = 128
+const (
+	bytesAhead = 256 // about how far on that room is
+	lineBytes  = 64
+)
+
+// prefetchRoom asks for it, unless the last item has asked for the same line.
+func prefetchRoom[T any](s []T) {
+	size := max(int(unsafe.Sizeof(s[0])), 1)
+	if later := len(s) + 1 + bytesAhead/size; uint(len(s)*size)%lineBytes < uint(size) && later < cap(s) {
+		prefetch.Of(&s[:cap(s)][later])
+	}
+}
 
 // maxReused is the most items for which Reuse keeps room.
 const maxReused = 1 << 15

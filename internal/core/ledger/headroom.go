@@ -19,7 +19,7 @@ func (m *market) mostMarginPerLot(side unit.Side) unit.Micros {
 }
 
 // headroom is the free margin that would be left if every position needed its initial margin once more.
-func (t *Trader) headroom() wide.Int { return t.cross.Free().Sub(t.cross.Initial) }
+func (t *Trader) headroom() wide.Int { return t.cross.Equity.Sub(t.cross.Initial).Sub(t.cross.Initial) }
 
 // coversEasily is a sufficient condition for coversOutright.
 func (t *Trader) coversEasily(m *market, side unit.Side, size unit.Lots, cost wide.Int) bool {

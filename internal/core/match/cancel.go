@@ -32,6 +32,9 @@ const (
 // and lists its placements.
 func (r *canceller) cancelFor(d *desk, first int, letters []letter) {
 	d.letters, d.arrivals = letters, nil
+	if owner := letters[0].owner; owner != nil {
+		r.ids.countSpareIDs(owner)
+	}
 	areAllWhole := true
 	for i := range letters {
 		r.readAhead(d, first+i)

@@ -25,7 +25,7 @@ func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	if x.Request != nil && x.Count > 1 {
 		return book.Ends{Front: len(x.Request.Encoding())} // all that comes before the index
 	}
-	if x.Count < leastToShare || hasTrailer(TermsOf(&x.Action.Order)) {
+	if x.Count < leastToShare || hasTrailer(tagOf(&x.Action.Order)) {
 		return book.Ends{}
 	}
 	place := int(x.Index) % neighbours
@@ -63,7 +63,8 @@ type trailer struct {
 
 const trailerBytes = 24
 
-func hasTrailer(t Terms) bool { return t.Trigger != envelope.NoTrigger || t.ReduceOnly }
+// hasTrailer reports whether an order with that tag has one: it has a trigger, or is reduce-only.
+func hasTrailer(tag uint16) bool { return tag&(3<<tagTrigger|tagReduceOnly) != 0 }
 
 // appendEvidence appends what the book keeps with an order.
 func appendEvidence(b []byte, x *envelope.Excerpt) []byte {
@@ -71,7 +72,7 @@ func appendEvidence(b []byte, x *envelope.Excerpt) []byte {
 }
 
 func appendTrailer(b []byte, o *envelope.Order) []byte {
-	if !hasTrailer(TermsOf(o)) {
+	if !hasTrailer(tagOf(o)) {
 		return b
 	}
 	b = binary.BigEndian.AppendUint64(b, uint64(o.Price))
@@ -116,16 +117,16 @@ func (r *frame) excerptOf(h book.Handle) *envelope.Excerpt {
 	d := &r.desks[r.book.ShardOf(h)]
 	d.excerpts.evidence = r.book.AppendEvidence(d.excerpts.evidence[:0], h)
 	o, _ := r.book.Order(h)
-	return d.excerpts.decode(d.excerptRoom.New(), tagged(o.Tag))
+	return d.excerpts.decode(d.excerptRoom.New(), o.Tag)
 }
 
-// decode makes x the excerpt of the last evidence, which is that of an order with those terms.
-func (r *excerptReader) decode(x *envelope.Excerpt, terms Terms) *envelope.Excerpt {
+// decode makes x the excerpt of the last evidence, which is that of an order with that tag.
+func (r *excerptReader) decode(x *envelope.Excerpt, tag uint16) *envelope.Excerpt {
 	if len(r.evidence) < longEvidence {
 		return mustDecodeInto(x, r.evidence)
 	}
 	end := len(r.evidence) - 1 // where a request's order has its index, which fits one byte
-	if hasTrailer(terms) {
+	if hasTrailer(tag) {
 		end -= trailerBytes
 	}
 	if known := r.requests[string(r.evidence[:end])]; known != nil {
@@ -149,14 +150,15 @@ func mustDecodeInto(x *envelope.Excerpt, evidence []byte) *envelope.Excerpt {
 	return x
 }
 
-// stage stores an order that may rest, with the proof that a fill will need.
-func (r *frame) stage(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots, s *scratch) book.Staged {
+// stage stores an order that may rest, with the proof that a fill will need, and sets staged.
+func (r *frame) stage(staged *book.Staged, p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots, s *scratch) {
 	t, o := p.trader, &p.order
+	var resting book.Order
+	resting.ID, resting.Price, resting.Size, resting.Left, resting.Expiry = p.id, price, o.Size, left, o.Expiry
+	resting.Market, resting.Tag, resting.Ladder = o.Market, tagOf(o), ladder
+	resting.TiedTo, resting.Bulk, resting.Visibility = positionOf(o, ladder), bulkOf(p.request()), p.visibility
 	x := p.excerpt(s)
 	s.evidence = appendEvidence(s.evidence[:0], x)
 	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(x, s.evidence))
-	return r.book.Stage(t.Account, book.Order{
-		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
-		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request), Visibility: p.visibility,
-	}, evidence)
+	r.book.Stage(staged, t.Account, &resting, evidence)
 }

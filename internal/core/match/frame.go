@@ -78,7 +78,7 @@ type desk struct {
 	expired, expiring      []book.Handle        // see listExpiries
 	placements             []placement
 	turns                  []turn
-	turnsInOrder           []keyedIndex          // their indexes, under their positions
+	turnsInOrder           []keyedIndex          // their indexes, under the positions of their envelopes
 	queued                 []uint32              // the places of its turns in the takers' queue
 	unchecked              []span                // the placements of each account that must wait for its sweep
 	hasFarTarget           bool                  // see recordFarTargets
@@ -174,7 +174,7 @@ func (d *desk) empty() {
 		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
-		dealt: grow.Reuse(d.dealt), cancelHints: grow.Reuse(d.cancelHints), turnsInOrder: d.turnsInOrder, queued: grow.Reuse(d.queued),
+		dealt: grow.Reuse(d.dealt), cancelHints: grow.Reuse(d.cancelHints), turnsInOrder: grow.Reuse(d.turnsInOrder), queued: grow.Reuse(d.queued),
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested), nonces: grow.Reuse(d.nonces),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),

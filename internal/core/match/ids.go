@@ -53,7 +53,8 @@ func (r *idKeeper) claimTarget(t *trader, id unit.ID) claim {
 	if past := r.pastClaim(t, id); past != granted {
 		return past
 	}
-	if len(t.overflow) == 0 && !r.atRate(t) {
+	if len(t.overflow) == 0 && (t.spareIDs > 0 || !r.atRate(t)) {
+		t.spareIDs--
 		r.book.Use(t.Account, id)
 		return granted
 	}
@@ -98,6 +99,12 @@ func (r *idKeeper) atRate(t *trader) bool {
 	window, held := unit.ID(r.genesis.Rules.NonceBehind), r.book.Horizon()-r.horizonOf(t)
 	allowed *= 1 + int((held+window-1)/window)
 	return held > 0 && t.MayHaveUsed(allowed) && r.book.UsedBetween(t.Account, r.horizonOf(t), unit.MaxID) >= allowed
+}
+
+// countSpareIDs spares most of a trader's claims the question whether it is atRate. Its equity must not change before the last of them.
+func (r *idKeeper) countSpareIDs(t *trader) {
+	allowed := r.idsInWindow(t)
+	t.spareIDs = allowed - r.book.UsedAtMost(t.Account, allowed/2)
 }
 
 // idsInWindow is how many IDs that is.

@@ -190,7 +190,7 @@ func (r *forecaster) fetchMaker(d *desk, h book.Handle) maker {
 	}
 	d.excerpts.evidence = r.book.AppendEvidence(d.excerpts.evidence[:0], h)
 	if len(d.excerpts.evidence) < longEvidence || r.book.Arrival(h) > r.lastOld {
-		m.order.Excerpt = d.excerpts.decode(d.excerptRoom.New(), tagged(o.Tag))
+		m.order.Excerpt = d.excerpts.decode(d.excerptRoom.New(), o.Tag)
 	}
 	return m
 }
@@ -228,8 +228,8 @@ func (f *forecast) indexOf(h book.Handle, o *book.Order, arrival uint64) (int, b
 		}
 	}
 	side := unit.Side(o.Ladder)
-	return slices.BinarySearchFunc(f.orders, o, func(x foreseenOrder, o *book.Order) int {
-		return cmp.Or(cmp.Compare(side.Signed(unit.Lots(o.Price)), side.Signed(unit.Lots(x.price))), cmp.Compare(x.arrival, arrival))
+	return slices.BinarySearchFunc(f.orders, o.Price, func(x foreseenOrder, price unit.Ticks) int {
+		return cmp.Or(cmp.Compare(side.Signed(unit.Lots(price)), side.Signed(unit.Lots(x.price))), cmp.Compare(x.arrival, arrival))
 	})
 }
 

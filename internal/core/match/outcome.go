@@ -20,9 +20,16 @@ type report struct {
 }
 
 func (r *frame) report(t *trader, o block.Outcome, terms Terms) {
+	p := t.newReport()
+	p.Outcome, p.terms = o, terms
+}
+
+// newReport lists one, whose outcome and terms the caller must write before the desk's next.
+func (t *trader) newReport() *report {
 	t.countOutcome()
-	d := t.desk
-	d.reports = grow.Append(d.reports, report{Outcome: o, terms: terms, trader: t.number, after: uint32(len(d.rested))})
+	p := grow.Extend(&t.desk.reports)
+	p.trader, p.after = t.number, uint32(len(t.desk.rested))
+	return p
 }
 
 func (t *trader) countOutcome() {
@@ -61,14 +68,16 @@ func (r *frame) end(t *trader, h book.Handle, status block.Status, reason refusa
 	if status == block.Filled {
 		filled = o.Size
 	}
-	terms := termsAt(r.book, h, &o, &t.desk.evidence)
+	out := t.newReport()
+	terms := &out.terms
+	terms.setAt(r.book, h, &o, &t.desk.evidence)
 	if status == block.Filled && filled < terms.Size { // it was cut down to its position
 		status, reason = block.Dropped, refusal.NothingToReduce
 	}
-	out := block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}
-	r.report(t, out, terms)
+	out.ID, out.Filled, out.Envelope, out.Status, out.Reason = o.ID, filled, unit.Fingerprint{}, status, reason
+	out.ClientID = r.book.ClientID(h)
 	if terms.Link != envelope.Unlinked {
-		r.noteOutcome(t, r.book.Bracket(h), terms.Link, &out)
+		r.noteOutcome(t, r.book.Bracket(h), terms.Link, &out.Outcome)
 	}
 	r.book.Remove(h)
 	r.noteLeaving(t, &o)
@@ -152,7 +161,7 @@ func (r *frame) noteLeaving(t *trader, o *book.Order) {
 	if o.Ladder.Waits() || o.TiedTo != book.NoPosition || r.funds(t) == nil {
 		return
 	}
-	side := tagged(o.Tag).Side
+	side := unit.Side(o.Ladder)
 	others := t.Resting(o.Market, side).Untied
 	if others == 0 || r.backsEasily(t, o.Market, side, others) {
 		return

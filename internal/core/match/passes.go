@@ -49,8 +49,8 @@ func (r *frame) needsItsPlacement(t *turn) bool {
 func (r *placer) place() {
 	r.queueTurns()
 	if !r.isProtocol1() {
-		r.placeMakers(postOnlyPass)
-		r.placeMakers(limitPass)
+		r.placePostOnly()
+		r.placeLimits()
 		r.book.BeginTakers()
 	}
 	r.forecaster.fetchTakers()
@@ -61,15 +61,6 @@ func (r *placer) place() {
 		r.takeTurn(&r.queue[i])
 	}
 	r.book.LinkPostponed() // side by side, before a trigger or a liquidation needs them
-}
-
-// sortTurns lists a desk's turns in the block's order.
-func (d *desk) sortTurns() {
-	d.turnsInOrder = grow.Resize(d.turnsInOrder, len(d.turns))
-	for i := range d.turns {
-		d.turnsInOrder[i] = keyed(d.turns[i].position, i)
-	}
-	d.sorter.sort(d.turnsInOrder)
 }
 
 // queueTurns merges the desks' turns into the block's order. Each task does those of one stretch of envelopes.
@@ -99,32 +90,53 @@ func (r *placer) queueStretch(first, end int) {
 		for ; len(its) > 0 && its[0].key() == uint32(position); its = its[1:] {
 			prefetch.Of(&turns[its[min(turnsAhead, len(its)-1)].index()])
 			r.queue[next] = turns[its[0].index()]
+			r.queue[next].mayBeSlow = r.needsItsPlacement(&r.queue[next])
 			next++
 		}
 		waiting[i] = its
 	}
 }
 
-// placeMakers makes one of the passes that come before the takers, and leaves in the queue what it passes over.
-func (r *placer) placeMakers(now pass) {
+// placePostOnly makes the first pass.
+func (r *placer) placePostOnly() {
+	r.placeMakers(postOnlyPass, func(t *turn) bool { return t.skipsFirstPass })
+}
+
+// placeLimits makes the second.
+func (r *placer) placeLimits() {
 	for i := range r.desks {
 		d := &r.desks[i]
 		d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
 	}
+	r.placeMakers(limitPass, func(t *turn) bool {
+		d := &r.desks[t.desk]
+		isLeft := d.holdsBack(limitPass, t) || r.isMarketableLimit(d, t)
+		if isLeft {
+			d.passedOver.add(t.trader, t.market)
+		}
+		return isLeft
+	})
+}
+
+// placeMakers makes one of the passes that come before the takers, and leaves in the queue what it passes over.
+func (r *placer) placeMakers(now pass, passesOver func(*turn) bool) {
 	left := r.queue[:0]
 	for i := range r.queue {
 		if i%passAhead == 0 {
-			r.prefetchPass(now, r.queue[i:min(i+passAhead, len(r.queue))])
+			r.prefetchPass(now, r.queue[i:])
 		}
-		t := &r.queue[i]
-		if d := &r.desks[t.desk]; t.firstPass > now || d.followsPassedOverOrder(t) || r.isMarketableLimit(d, t) {
-			d.passedOver.add(t.trader, t.market)
+		if t := &r.queue[i]; passesOver(t) {
 			left = append(left, *t)
 		} else {
 			r.takeTurn(t)
 		}
 	}
 	r.queue = left
+}
+
+// holdsBack reports whether a pass must leave an order, whatever the book holds.
+func (d *desk) holdsBack(now pass, t *turn) bool {
+	return t.firstPass > now || d.followsPassedOverOrder(t)
 }
 
 // followsPassedOverOrder reports whether an order could depend on an earlier one of its account, which this pass has left.

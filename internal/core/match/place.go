@@ -199,7 +199,8 @@ func (r *placer) rest(p *placement, ladder book.Ladder, price unit.Ticks, left u
 
 // add puts an order on a ladder.
 func (r *placer) add(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) block.Status {
-	staged := r.stage(p, ladder, price, left, &r.scratch)
+	var staged book.Staged
+	r.stage(&staged, p, ladder, price, left, &r.scratch)
 	r.book.Arrive(&staged)
 	r.noteInheritedHold(p, staged.Handle)
 	return statusOn(ladder)

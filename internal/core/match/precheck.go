@@ -26,12 +26,14 @@ type prechecker struct {
 // all turns reads nothing else of an approved order, so a turn is small.
 type turn struct {
 	staged    book.Staged // with no Handle unless the order is approved
-	position  uint32      // of its envelope
 	placement uint32      // its index at the desk
 	trader    uint32      // its owner's number there
 	market    unit.Market
 	firstPass pass
 	desk      uint8
+
+	skipsFirstPass bool // which no other account's order can change, so the desk works it out
+	mayBeSlow      bool // it needed its placement when the queue was made
 }
 
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
@@ -43,6 +45,7 @@ type span struct{ first, end int }
 // while its envelopes are still in the cache. One that may have dead orders must wait until the block has chosen which to sweep.
 func (r *prechecker) readInbox(d *desk) {
 	r.beginReading(d)
+	d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
 	for first := 0; first < len(d.inbox); {
 		t := d.inbox[first].owner
 		letters := d.inbox[first:][:leadingRun(d.inbox[first:], func(l *letter) bool { return l.owner == t })]
@@ -96,17 +99,21 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 	if p.concluded || p.replacesExit {
 		return
 	}
-	next := turn{
-		position: uint32(p.position), placement: index, trader: t.number,
-		market: p.order.Market, firstPass: firstPassFor(&p.order), desk: uint8(t.desk.shard),
-	}
+	d := t.desk
+	d.turnsInOrder = append(d.turnsInOrder, keyed(uint32(p.position), len(d.turns)))
+	next := grow.Extend(&d.turns)
+	next.placement, next.trader = index, t.number
+	next.market, next.firstPass, next.desk = p.order.Market, firstPassFor(&p.order), uint8(d.shard)
+	next.staged.Handle = 0
 	if r.mayApprove(p) {
-		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
+		r.stage(&next.staged, p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &d.scratch)
 		t.hasApproved = true
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
 	}
-	t.desk.turns = grow.Append(t.desk.turns, next)
+	if next.skipsFirstPass = d.holdsBack(postOnlyPass, next); next.skipsFirstPass {
+		d.passedOver.add(next.trader, next.market)
+	}
 }
 
 // useID claims a placement's ID, and concludes it if it is to go no further.

@@ -115,7 +115,7 @@ func (d *desk) isFirstOfOwner(i int) bool {
 
 // prefetchPosition passes over a trader with headroom, whose positions will hardly be read.
 func (t *trader) prefetchPosition(market unit.Market) {
-	if t.funds.Headroom() == 0 {
+	if !t.hasHeadroom {
 		t.funds.PrefetchPosition(market)
 	}
 }
@@ -292,12 +292,12 @@ func prefetchKeys(traders []*trader) {
 	}
 }
 
-// prefetchPass looks over turns that a makers' pass is about to take. Few do more than arrive,
+// prefetchPass looks over the first of some turns that a makers' pass is about to take. Few do more than arrive,
 // but those start again from their placements, and would take most of the pass.
 func (r *frame) prefetchPass(now pass, queue []turn) {
 	placements := make([]*placement, 0, placementsAhead)
-	for i := range queue {
-		if t := &queue[i]; t.firstPass == now && r.needsItsPlacement(t) {
+	for i := range min(len(queue), passAhead) {
+		if t := &queue[i]; t.mayBeSlow && t.firstPass == now && (now == postOnlyPass || !t.approved()) {
 			placements = append(placements, r.placementOf(t))
 			prefetch.Of(r.placementOf(t))
 			if t.approved() {

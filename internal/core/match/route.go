@@ -91,6 +91,11 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	for position, i := range r.routes {
 		r.desks[i].dealt = append(r.desks[i].dealt, keyed(r.leads[position], position))
 	}
+	var loads [shard.Count]int
+	for i := range loads {
+		loads[i] = len(r.desks[i].dealt)
+	}
+	r.book.ExpectLoads(loads)
 	return special
 }
 
@@ -170,6 +175,9 @@ func (r *frame) findOwners(d *desk, ofAccounts [][]letter) {
 	r.prefetchAccounts(d.addresses)
 	for _, letters := range ofAccounts {
 		owner := r.fundedTrader(letters[0].Account)
+		if owner != nil {
+			owner.hasHeadroom = owner.funds.Headroom() > 0
+		}
 		for i := range letters {
 			letters[i].owner = owner
 		}

@@ -210,7 +210,7 @@ func (r *run) prepareAt(d *desk) {
 	r.sweeper.sweepChosen(d)
 	r.prechecks.precheckTheRest(d)
 	r.cancels.cutShrunk(d)
-	d.sortTurns()
+	d.sorter.sort(d.turnsInOrder)
 }
 
 // resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.

@@ -69,44 +69,56 @@ const (
 )
 
 func tagOf(o *envelope.Order) uint16 {
-	terms := TermsOf(o)
-	return terms.tag()
+	return packTag(o.Side, o.TimeInForce, o.Trigger, o.Link, o.ReduceOnly)
 }
 
 func (t *Terms) tag() uint16 {
-	tag := tagKnown | uint16(t.Side)<<tagSide | uint16(t.TimeInForce)<<tagTimeInForce
-	tag |= uint16(t.Trigger)<<tagTrigger | uint16(t.Link)<<tagLink
-	if t.ReduceOnly {
-		tag |= tagReduceOnly
-	}
+	tag := packTag(t.Side, t.TimeInForce, t.Trigger, t.Link, t.ReduceOnly)
 	if t.IsVoidReplacement {
 		tag |= tagVoid
 	}
 	return tag
 }
 
-func tagged(tag uint16) Terms {
-	return Terms{
-		Known: tag&tagKnown != 0, ReduceOnly: tag&tagReduceOnly != 0, Side: unit.Side(tag >> tagSide & 1),
-		TimeInForce: envelope.TimeInForce(tag >> tagTimeInForce & 3), Trigger: envelope.Trigger(tag >> tagTrigger & 3),
-		Link: envelope.Link(tag >> tagLink & 3), IsVoidReplacement: tag&tagVoid != 0,
+func packTag(side unit.Side, inForce envelope.TimeInForce, trigger envelope.Trigger, link envelope.Link, reduceOnly bool) uint16 {
+	tag := tagKnown | uint16(side)<<tagSide | uint16(inForce)<<tagTimeInForce | uint16(trigger)<<tagTrigger | uint16(link)<<tagLink
+	if reduceOnly {
+		tag |= tagReduceOnly
 	}
+	return tag
+}
+
+func tagged(tag uint16) (t Terms) {
+	t.setTag(tag)
+	return t
+}
+
+// setTag sets all but the numbers.
+func (t *Terms) setTag(tag uint16) {
+	t.Known, t.ReduceOnly, t.IsVoidReplacement = tag&tagKnown != 0, tag&tagReduceOnly != 0, tag&tagVoid != 0
+	t.Side, t.TimeInForce = unit.Side(tag>>tagSide&1), envelope.TimeInForce(tag>>tagTimeInForce&3)
+	t.Trigger, t.Link = envelope.Trigger(tag>>tagTrigger&3), envelope.Link(tag>>tagLink&3)
 }
 
 // termsAt is the terms of a resting order. It may overwrite scratch.
-func termsAt(b *book.Book, h book.Handle, o *book.Order, scratch *[]byte) Terms {
-	terms := tagged(o.Tag)
-	terms.Market, terms.Price, terms.Size = o.Market, o.Price, o.Size
-	if !hasTrailer(terms) {
-		return terms
+func termsAt(b *book.Book, h book.Handle, o *book.Order, scratch *[]byte) (t Terms) {
+	t.setAt(b, h, o, scratch)
+	return t
+}
+
+// setAt is termsAt in place.
+func (t *Terms) setAt(b *book.Book, h book.Handle, o *book.Order, scratch *[]byte) {
+	t.setTag(o.Tag)
+	t.Market, t.Price, t.Size, t.TriggerPrice = o.Market, o.Price, o.Size, 0
+	if !hasTrailer(o.Tag) {
+		return
 	}
 	*scratch = b.AppendEvidence((*scratch)[:0], h)
 	signed := trailerOf(*scratch)
-	terms.Price, terms.TriggerPrice = signed.price, signed.triggerPrice
+	t.Price, t.TriggerPrice = signed.price, signed.triggerPrice
 	if signed.size != envelope.WholePosition {
-		terms.Size = signed.size // the book's may have been cut
+		t.Size = signed.size // the book's may have been cut
 	}
-	return terms
 }
 
 // Append encodes t.

@@ -22,9 +22,11 @@ type trader struct {
 	lastExcessName unit.ID   // the highest of its IDs in desk.excessNames
 	horizon        unit.ID   // or 0 until horizonOf is asked
 	active         unit.ID   // the highest ID that this block has used or cancelled, where a wallet may need to know: see late.go
+	spareIDs       int       // it can use at least so many more within its rate
 	overflow       []unit.ID // the IDs used beyond its rate in this block
 	sweep          *sweep    // nil unless some of its orders may be dead
 
+	hasHeadroom bool // before the block's trades; only for reading ahead
 	roomForAll  bool // its limit of open orders would allow all its placements
 	hasApproved bool // one of them has been approved
 	setSwitch   bool // it has set its dead-man switch
