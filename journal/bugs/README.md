@@ -681,3 +681,4 @@
 - [Bug 879: a parallel make installs the screen's packages twice at once](fixed/testing/bug-879-parallel-make-races.md)
 - [Bug 1400: a lab run failed if a lie found no chance](fixed/testing/bug-1400-lies-left-to-chance.md)
 - [Bug 1410: the storm never ran its rule that healthy nodes call cancels received](fixed/testing/bug-1410-a-rule-that-never-ran.md)
+- [Bug 2140: The lab's preload waited for requests that a failed connection had lost](fixed/testing/bug-2140-the-preload-waits-for-lost-requests.md)

@@ -194,3 +194,4 @@
 - [What the tests cost](testing/test-cost.md)
 - [Fewer test rigs, and a stricter storm](testing/test-rigs.md)
 - [A search for thefts](testing/thief.md)
+- [Tracing an order and a block](testing/tracing-an-order.md)
