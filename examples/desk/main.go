@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 )
 
 var (

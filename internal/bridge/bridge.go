@@ -23,11 +23,11 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )

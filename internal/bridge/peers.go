@@ -16,9 +16,9 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/base/outside"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 )
 
 // watchSigners finds out whether a decree has changed the custodians and no order the signers, or the other way round.

@@ -13,13 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"

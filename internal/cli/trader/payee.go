@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )

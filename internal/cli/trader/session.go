@@ -18,12 +18,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 	"github.com/halyard-exchange/halyard/protocol/unit"

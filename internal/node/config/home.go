@@ -10,12 +10,12 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/keyfile"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
