@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -27,9 +28,33 @@ type Decoder struct {
 	actions   []Action
 	nodes     []unit.Hash
 
-	forest     *merkle.Forest // nil until the first Read
-	unfinished []*unfinished
-	room       []unfinished
+	// These are nil until the first Read.
+	forest     *merkle.Forest
+	unfinished *unfinishedList
+}
+
+// An unfinishedList is in pages, since hashes are on their way to its items, which therefore must not move.
+type unfinishedList struct {
+	pages []*[unfinishedPerPage]unfinished
+	count int
+}
+
+const unfinishedPerPage = 64
+
+var spareLists = sync.Pool{New: func() any { return new(unfinishedList) }}
+
+func (l *unfinishedList) at(i int) *unfinished {
+	return &l.pages[i/unfinishedPerPage][i%unfinishedPerPage]
+}
+
+func (l *unfinishedList) add(e *Envelope) *unfinished {
+	if l.count == len(l.pages)*unfinishedPerPage {
+		l.pages = append(l.pages, new([unfinishedPerPage]unfinished))
+	}
+	u := l.at(l.count)
+	u.Envelope = e
+	l.count++
+	return u
 }
 
 // unfinished is an envelope that waits for its hashes.
@@ -45,11 +70,9 @@ func NewDecoder(envelopes, requests, weight int) *Decoder {
 	native := envelopes - requests
 	actions := max(weight-requests*RequestWeight, 0) * native / max(envelopes, 1)
 	return &Decoder{
-		envelopes:  make([]Envelope, envelopes),
-		unfinished: make([]*unfinished, 0, envelopes),
-		room:       make([]unfinished, envelopes),
-		actions:    make([]Action, actions),
-		nodes:      make([]unit.Hash, max(2*actions-native/2, 0)),
+		envelopes: make([]Envelope, envelopes),
+		actions:   make([]Action, actions),
+		nodes:     make([]unit.Hash, max(2*actions-native/2, 0)),
 	}
 }
 
@@ -72,7 +95,7 @@ func (d *Decoder) Read(raw []byte) (*Envelope, error) {
 		return nil, refusal.Errorf(refusal.TooLarge, "envelope of %d bytes; send at most %d", len(raw), MaxBytes)
 	}
 	if d.forest == nil {
-		d.forest = merkle.NewForest()
+		d.forest, d.unfinished = merkle.NewForest(), spareLists.Get().(*unfinishedList)
 	}
 	e, r := &take(&d.envelopes, 1)[0], &d.reader
 	e.Raw, *r = raw, *wire.NewReader(raw)
@@ -85,9 +108,7 @@ func (d *Decoder) Read(raw []byte) (*Envelope, error) {
 	if err := r.Close(); err != nil {
 		return nil, malformed(err)
 	}
-	u := &take(&d.room, 1)[0]
-	u.Envelope = e
-	d.unfinished = append(d.unfinished, u)
+	u := d.unfinished.add(e)
 	d.forest.Hashes.Add(&u.ofRaw, raw)
 	if e.Request == nil {
 		d.forest.Hashes.Add(&u.ofKey, e.Key[:])
@@ -104,12 +125,16 @@ func (d *Decoder) Finish() error {
 	}
 	d.forest.Finish()
 	var r wire.Reader
-	for _, u := range d.unfinished {
+	for i := range d.unfinished.count {
+		u := d.unfinished.at(i)
 		u.Fingerprint = unit.Fingerprint(u.ofRaw[:])
 		if u.Request == nil {
 			u.name(&r, unit.Address(u.ofKey[:]), u.Raw[0])
 		}
+		u.Envelope = nil
 	}
+	d.unfinished.count = 0
+	spareLists.Put(d.unfinished)
 	d.forest, d.unfinished = nil, nil
 	if err := r.Err(); err != nil {
 		return malformed(err)

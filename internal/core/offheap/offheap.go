@@ -53,16 +53,36 @@ func Make[T any](p *Pool, n int) []T {
 	return make([]T, n)
 }
 
+// MakeTable is Make for one large table, which gets a region of its own.
+func MakeTable[T any](p *Pool, n int) []T {
+	if size := n * int(unsafe.Sizeof(*new(T))); size >= heapBytes {
+		if r := p.addRegion(size); r != nil {
+			r.used = size
+			return unsafe.Slice((*T)(unsafe.Pointer(&r.memory[0])), n)
+		}
+	}
+	return make([]T, n)
+}
+
+// addRegion returns nil if there is no memory to be mapped.
+func (p *Pool) addRegion(size int) *region {
+	memory, err := mapMemory(size)
+	if err != nil {
+		return nil
+	}
+	r := &region{memory: memory}
+	runtime.AddCleanup(r, unmapMemory, memory)
+	p.regions = append(p.regions, r)
+	return r
+}
+
 // take returns mapped memory, or nil if there is none to be had.
 func (p *Pool) take(size int) []byte {
-	if n := len(p.regions); n == 0 || p.regions[n-1].used+size > regionBytes {
-		memory, err := mapMemory(regionBytes)
-		if err != nil {
+	if n := len(p.regions); n == 0 || p.regions[n-1].used+size > len(p.regions[n-1].memory) {
+		r := p.addRegion(regionBytes)
+		if r == nil {
 			return nil
 		}
-		r := &region{memory: memory}
-		runtime.AddCleanup(r, unmapMemory, memory)
-		p.regions = append(p.regions, r)
 		for first := range p.Warmers {
 			go r.warm(first, p.Warmers)
 		}

@@ -3,6 +3,7 @@ package admission
 import (
 	"encoding/binary"
 
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -54,7 +55,6 @@ func (m marks) any(wanted marks) bool { return m&wanted != 0 }
 // copies remembers the latest envelopes that this validator has seen, by their fingerprints.
 type copies struct {
 	buckets [][copyWays]uint64 // each has its newest entry first
-	fetched uint64             // see keySet.fetch
 }
 
 func newCopies() *copies { return &copies{buckets: make([][copyWays]uint64, copyBuckets)} }
@@ -108,10 +108,8 @@ func (c *copies) unmark(e *envelope.Envelope, m marks) {
 
 // fetch has the memory of many envelopes' entries fetched side by side, instead of one after another.
 func (c *copies) fetch(envelopes []*envelope.Envelope) {
-	var sum uint64
 	for _, e := range envelopes {
 		bucket, _ := c.locate(e.Fingerprint)
-		sum += bucket[0]
+		prefetch.Line(bucket)
 	}
-	c.fetched = sum
 }

@@ -36,7 +36,7 @@ func (o *openOrders) survivesSplit(e *envelope.Envelope) bool {
 // knowsOrdersOf reports whether this summary has seen what t names. An order that it has not seen may be a guard.
 func (o *openOrders) knowsOrdersOf(t target) bool {
 	if t.isWide() {
-		return (o.keys.has(t.orders) || o.counts[t.orders] > 0) && !o.mayHaveMissed(t)
+		return (o.keys.has(t.orders) || o.openUnder(t) > 0) && !o.mayHaveMissed(t)
 	}
 	return o.keys.has(t.orders)
 }

@@ -8,14 +8,10 @@ package admission
 // A trading key may end first, and then takes only its own orders with it.
 
 import (
-	"hash/maphash"
 	"math"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
-
-// noTradingKey stands for an account's own key, and for a signer that is not known.
-const noTradingKey key = 0
 
 // isLasting reports whether e is known to be so.
 func (o *openOrders) isLasting(e *envelope.Envelope) bool {
@@ -32,7 +28,7 @@ func (o *openOrders) isLasting(e *envelope.Envelope) bool {
 		return true
 	}
 	for t := range o.targetsOf(e) {
-		if t.isWide() || o.signers[t.orders] != signer {
+		if t.isWide() || o.signerOf(t.account, t.order) != signer {
 			return false
 		}
 	}
@@ -52,28 +48,4 @@ func (o *openOrders) actsInAnyBlock(e *envelope.Envelope, a *envelope.Action) bo
 		return o.keys.has(order) && !o.guards.has(order)
 	}
 	return false
-}
-
-func tradingKeyOf(e *envelope.Envelope) key {
-	if e.Signer == e.Account {
-		return noTradingKey
-	}
-	return key(maphash.Bytes(seed, e.Signer[:]))
-}
-
-// noteSigner notes who signed the orders of an envelope in the block that is being followed.
-// If two keys have used one ID, the outcomes do not say whose order it is.
-func (o *openOrders) noteSigner(e *envelope.Envelope) {
-	account, signer := o.accountKey(e.Account), tradingKeyOf(e)
-	for i := range e.Actions {
-		if e.Actions[i].Kind != envelope.Place {
-			continue
-		}
-		order := orderKey(account, e.ID(i))
-		if other, isUsed := o.newSigners[order]; isUsed && other != signer {
-			o.newSigners[order] = noTradingKey
-		} else {
-			o.newSigners[order] = signer
-		}
-	}
 }

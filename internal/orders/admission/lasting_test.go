@@ -118,6 +118,7 @@ func TestOnlyACancelThatAnyBlockWouldHeedIsAssuredBeforeItsCommit(t *testing.T) 
 func TestAnOrdersSignerIsForgottenWithIt(t *testing.T) {
 	r := newRig(t)
 	r.followOutcome(block.Outcome{ID: r.placeBy(envelope.Order{}, botKey), Status: block.Cancelled}, match.Terms{})
-	require.Empty(t, r.orders.signers)
-	require.Empty(t, r.orders.newSigners)
+	require.Empty(t, r.orders.accounts)
+	require.Empty(t, r.orders.blockSigners.byAccount)
+	require.Empty(t, r.orders.blockSigners.unlisted)
 }

@@ -104,12 +104,12 @@ func TestOrdersThatEndBehindOneThatStaysAreForgotten(t *testing.T) {
 	}
 	o := r.orders
 	owner := o.accountKey(account(1))
-	inMarket, named := len(o.byMarket[owner].filed()[0].ids), len(*o.namesakes[o.nameKey(owner, unit.ClientID{1})])
+	inMarket, named := len(o.accounts[owner].filed()[0].ids), len(*o.namesakes[o.nameKey(owner, unit.ClientID{1})])
 	if max(inMarket, named) > 2*spareIDs {
 		t.Errorf("for one open order, %d IDs are kept by market and %d by client ID", inMarket, named)
 	}
 	report(1, block.Cancelled)
-	if len(o.byMarket) != 0 {
+	if len(o.accounts) != 0 {
 		t.Error("an account with no orders is remembered")
 	}
 }

@@ -4,7 +4,6 @@ package admission
 // lower ID than its own. So once it has done its work there is none, and a replay of it is seen to end nothing.
 
 import (
-	"cmp"
 	"container/heap"
 	"slices"
 
@@ -46,8 +45,19 @@ type marketOrders struct {
 // accountOrders is the orders of one account. Most accounts never send a wide cancel, and each heap is a
 // cache miss. So a new order is only listed, and joins its market's heap when a wide cancel asks.
 type accountOrders struct {
+	key     key
+	open    int32
+	signers []key // see numberOf
 	markets []marketOrders
 	unfiled []listedOrder
+}
+
+// count is how many orders the book has. A nil a has none.
+func (a *accountOrders) count() int32 {
+	if a == nil {
+		return 0
+	}
+	return a.open
 }
 
 type listedOrder struct {
@@ -74,7 +84,7 @@ func (a *accountOrders) filed() []marketOrders {
 
 func (o *openOrders) isInBook(account key, id unit.ID) bool {
 	l, _ := o.keys.find(orderKey(account, id))
-	return l == forever
+	return l.isForever()
 }
 
 // hasOlderOrder reports whether the book has an order that the wide cancel t would end.
@@ -87,7 +97,7 @@ func (o *openOrders) hasOlderOrder(t target) bool {
 		id, isInUse := o.named[t.orders]
 		return isInUse && id < t.id
 	case envelope.CancelMarket, envelope.Quote, envelope.CancelAll:
-		markets := o.byMarket[t.account].filed()
+		markets := o.accounts[t.account].filed()
 		for i := range markets {
 			isReached := t.kind == envelope.CancelAll || markets[i].market == t.market
 			if isReached && o.hasOrderBelow(&markets[i].ids, t) {
@@ -115,27 +125,9 @@ func (o *openOrders) withoutEnded(account key, ids idHeap) idHeap {
 	return slices.Clone(slices.Compact(ids))
 }
 
-// noteMarket records the market of an open order. It may be told of one order more than once.
-func (o *openOrders) noteMarket(account key, id unit.ID, market unit.Market) {
-	a := o.byMarket[account]
-	if a == nil {
-		a = new(accountOrders)
-		o.byMarket[account] = a
-	}
-	a.unfiled = append(a.unfiled, listedOrder{id, market})
-}
-
-// pruneMarkets forgets an account's orders that have ended, if those are most of what is kept of it.
-func (o *openOrders) pruneMarkets(account key) {
-	open := int(o.counts[account])
-	if open == 0 {
-		delete(o.byMarket, account)
-		return
-	}
-	a := o.byMarket[account]
-	if a == nil {
-		return
-	}
+// prune forgets an account's orders that have ended, if those are most of what is kept of it.
+func (o *openOrders) prune(a *accountOrders) {
+	account, open := a.key, int(a.open)
 	kept := len(a.unfiled)
 	for _, m := range a.markets {
 		kept += len(m.ids)
@@ -147,10 +139,6 @@ func (o *openOrders) pruneMarkets(account key) {
 		a.markets[i].ids = o.withoutEnded(account, a.markets[i].ids)
 	}
 	unfiled := o.stillOpen(account, a.unfiled)
-	if len(unfiled) > open { // so some were noted twice
-		slices.SortFunc(unfiled, func(x, y listedOrder) int { return cmp.Or(cmp.Compare(x.id, y.id), cmp.Compare(x.market, y.market)) })
-		unfiled = slices.Compact(unfiled)
-	}
 	a.unfiled = unfiled
 	if cap(unfiled) > 2*(2*open+spareIDs) { // Otherwise the list would only grow to this size again.
 		a.unfiled = slices.Clone(unfiled)
@@ -159,11 +147,11 @@ func (o *openOrders) pruneMarkets(account key) {
 
 // stillOpen removes the orders that have ended from a list. Traders wait meanwhile, so the keys are fetched side by side.
 func (o *openOrders) stillOpen(account key, orders []listedOrder) []listedOrder {
-	const fetchedAtOnce = 256
+	const fetchedAtOnce = 64
 	open := orders[:0]
 	for part := range slices.Chunk(orders, fetchedAtOnce) {
 		for _, listed := range part {
-			o.fetched += o.keys.fetch(orderKey(account, listed.id))
+			o.keys.fetch(orderKey(account, listed.id))
 		}
 		for _, listed := range part {
 			if o.isInBook(account, listed.id) {

@@ -46,18 +46,16 @@ type openOrders struct {
 	// heard of, and the claims of urgent cancels.
 	keys *keySet
 	// guards holds likewise those of the orders that may be guards.
-	guards *keySet
-	// signers has the trading key of each order in the book that this validator saw one place.
-	// newSigners has the signer of each order in the block that is being followed.
-	signers, newSigners map[key]key
+	guards       *keySet
+	blockSigners blockSigners
 	// replaced holds the keys of the summary that this one replaced at replacedAt, or is nil.
 	// A book that has just been fetched is some seconds old, and the newer orders are only there.
 	replaced   *keySet
 	replacedAt unit.Time
-	// counts is how many orders the book has of each account, and under each client ID.
+	// accounts has those with an order in the book.
+	accounts map[key]*accountOrders
+	// counts is how many orders the book has under each client ID.
 	counts map[key]int32
-	// byMarket has the orders of each account, but for those that are known only from fetched outcomes.
-	byMarket map[key]*accountOrders
 	// named has the order under each client ID in counts. Once two have been open together, namesakes has them all.
 	named     map[key]unit.ID
 	namesakes map[key]*idHeap
@@ -80,9 +78,15 @@ type openOrders struct {
 	onTrust    map[key]int32
 	forgivenAt unit.Time
 
-	pending []key  // room for the keys that one call works on
-	fetched uint64 // see keySet.fetch
+	newcomer accountOrders // room for an account that may yet have no order
+	pending  []key         // room for the keys that one call works on
 }
+
+// The lease of an order in the book says more of it.
+const (
+	signerMask lease = 1<<14 - 1 // the number of its trading key; see accountOrders.numberOf
+	isListed   lease = 1 << 14   // among its account's orders, which one that is known only from fetched outcomes is not
+)
 
 // A key is the hash of one way to name orders: an account and an ID, an account and a client ID, or an account.
 type key uint64
@@ -106,9 +110,9 @@ type target struct {
 func newOpenOrders(nonceBehind unit.Time) *openOrders {
 	return &openOrders{
 		keys: newKeySet(), guards: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
-		byMarket: map[key]*accountOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
+		accounts: map[key]*accountOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
 		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
-		signers: map[key]key{}, newSigners: map[key]key{},
+		blockSigners: newBlockSigners(),
 	}
 }
 
@@ -185,10 +189,18 @@ func (o *openOrders) mayBeOpen(t target) bool {
 		return o.hasOlderOrder(t)
 	case o.isRemembered(t):
 		return true
-	case t.isWide() && o.counts[t.orders] > 0:
+	case t.isWide() && o.openUnder(t) > 0:
 		return true
 	}
 	return o.mayHaveMissed(t)
+}
+
+// openUnder is how many orders the book has under the account or the client ID that a wide cancel names.
+func (o *openOrders) openUnder(t target) int32 {
+	if t.orders == t.account {
+		return o.accounts[t.account].count()
+	}
+	return o.counts[t.orders]
 }
 
 // hasAllOrdersBefore reports whether a time is so long ago that an order signed before it is no longer likely to come.
@@ -228,7 +240,7 @@ func (o *openOrders) mayClaim(t target) bool {
 	if t.isWide() && !o.keys.has(t.scope) && o.hasOlderOrder(t) {
 		return true
 	}
-	if t.isWide() && o.hasBook && o.onTrust[t.account] >= o.counts[t.account]+spareWideCancels {
+	if t.isWide() && o.hasBook && o.onTrust[t.account] >= o.accounts[t.account].count()+spareWideCancels {
 		return false
 	}
 	return !o.keys.has(t.claim)
@@ -300,11 +312,9 @@ func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 
 // fetchPending has the memory of many keys fetched side by side, instead of one after another.
 func (o *openOrders) fetchPending() {
-	var sum uint64
 	for _, k := range o.pending {
-		sum += o.keys.fetch(k)
+		o.keys.fetch(k)
 	}
-	o.fetched = sum
 }
 
 // appendKeys appends every key under which a cancel could name the orders of e. It notes the guards among them.
@@ -358,33 +368,38 @@ func (o *openOrders) knownUntil(ledgerTime unit.Time) unit.Time {
 	return max(o.bookTime, ledgerTime-maxBookLag)
 }
 
-// open notes that an order is in the book. It returns 1 if that is news, and otherwise 0.
-func (o *openOrders) open(account, order key, id unit.ID, name unit.ClientID) int32 {
-	wasOpen := o.keys.put(order, forever)
-	if wasOpen {
-		return 0
+// open notes that an order is in the book. It may be told more than once. Terms is nil if they are not known.
+func (o *openOrders) open(a *accountOrders, order key, id unit.ID, name unit.ClientID, signer key, terms *match.Terms) {
+	l := forever | a.numberOf(signer)
+	if terms != nil {
+		l |= isListed
 	}
-	if signer := o.newSigners[order]; signer != noTradingKey {
-		o.signers[order] = signer
+	if wasOpen := o.keys.put(order, l); !wasOpen {
+		a.open++
+		if name != (unit.ClientID{}) {
+			o.openName(a.key, o.nameKey(a.key, name), id)
+		}
+	} else if before, _ := o.keys.find(order); terms != nil && before&isListed == 0 {
+		o.keys.remove(order)
+		o.keys.put(order, before|isListed)
+	} else {
+		return
 	}
-	if name != (unit.ClientID{}) {
-		o.openName(account, o.nameKey(account, name), id)
+	if terms != nil {
+		a.unfiled = append(a.unfiled, listedOrder{id, terms.Market})
 	}
-	return 1
 }
 
-// end notes that an order has ended. It returns 1 if the order was in the book, and otherwise 0.
-func (o *openOrders) end(account, order key, name unit.ClientID) int32 {
+// end notes that an order has ended, whether or not it was in the book.
+func (o *openOrders) end(a *accountOrders, order key, name unit.ClientID) {
 	o.guards.remove(order)
-	delete(o.signers, order)
-	wasOpen := o.keys.remove(order)
-	if !wasOpen {
-		return 0
+	if wasOpen := o.keys.remove(order); !wasOpen {
+		return
 	}
+	a.open--
 	if name != (unit.ClientID{}) {
-		o.endName(account, o.nameKey(account, name))
+		o.endName(a.key, o.nameKey(a.key, name))
 	}
-	return 1
 }
 
 func (o *openOrders) count(k key, change int32) {
@@ -398,7 +413,7 @@ func (o *openOrders) count(k key, change int32) {
 // Reached says that the Queue has been told of all that happened up to a block with that time.
 func (q *Queue) Reached(cutTime unit.Time) {
 	q.orders.bookTime = cutTime
-	clear(q.orders.newSigners)
+	q.orders.blockSigners.clear()
 }
 
 // Fetched tells the Queue of outcomes that came from a peer, of a block with that time. A validator
@@ -424,40 +439,65 @@ func (q *Queue) Followed(statements []block.Statement, terms []match.Terms) {
 	o := q.orders
 	o.news++
 	o.pending = o.pending[:0]
-	for _, statement := range statements {
-		account := o.accountKey(statement.Account)
-		for i := range statement.Outcomes {
-			o.pending = append(o.pending, orderKey(account, statement.Outcomes[i].ID))
+	for i := range statements {
+		account := o.accountKey(statements[i].Account)
+		o.pending = append(o.pending, account)
+		for j := range statements[i].Outcomes {
+			o.pending = append(o.pending, orderKey(account, statements[i].Outcomes[j].ID))
 		}
 	}
-	o.fetchPending()
-	orders := o.pending
-	for _, statement := range statements {
-		account := o.accountKey(statement.Account)
-		var change, ended int32
-		for i := range statement.Outcomes {
-			switch outcome := &statement.Outcomes[i]; {
-			case outcome.Status.Ends():
-				change -= o.end(account, orders[i], outcome.ClientID)
-				ended++
-			case outcome.Status != block.Done && outcome.Status != block.Refused:
-				if terms != nil {
-					t := &terms[int(statement.First)+i]
-					o.noteMarket(account, outcome.ID, t.Market)
-					o.noteGuard(orders[i], t.IsGuard())
-				} else {
-					o.noteGuard(orders[i], o.guards.has(orders[i]) || !o.keys.has(orders[i]))
-				}
-				change += o.open(account, orders[i], outcome.ID, outcome.ClientID)
-			}
-		}
-		orders = orders[len(statement.Outcomes):]
-		if change != 0 {
-			o.count(account, change)
-		}
-		o.pruneMarkets(account)
-		o.giveBack(account, ended)
+	// A part can have more orders than the cache has room for, so the fetching keeps only a little ahead.
+	const ahead = 32
+	keys := o.pending
+	for _, k := range keys[:min(ahead, len(keys))] {
+		o.keys.fetch(k)
 	}
+	next := func() (k key) {
+		if len(keys) > ahead {
+			o.keys.fetch(keys[ahead])
+		}
+		k, keys = keys[0], keys[1:]
+		return k
+	}
+	for i := range statements {
+		o.follow(&statements[i], terms, next)
+	}
+}
+
+// follow takes in one statement. Next gives the key of its account, and then that of each order.
+func (o *openOrders) follow(statement *block.Statement, terms []match.Terms, next func() key) {
+	account := next()
+	a, signers := o.accounts[account], o.blockSigners.byAccount[account]
+	wasKnown := a != nil
+	if !wasKnown {
+		o.newcomer = accountOrders{key: account}
+		a = &o.newcomer
+	}
+	var ended int32
+	for i := range statement.Outcomes {
+		switch outcome, order := &statement.Outcomes[i], next(); {
+		case outcome.Status.Ends():
+			o.end(a, order, outcome.ClientID)
+			ended++
+		case outcome.Status == block.Done || outcome.Status == block.Refused:
+		case terms == nil:
+			o.noteGuard(order, o.guards.has(order) || !o.keys.has(order))
+			o.open(a, order, outcome.ID, outcome.ClientID, noTradingKey, nil)
+		default:
+			t := &terms[int(statement.First)+i]
+			o.noteGuard(order, t.IsGuard())
+			o.open(a, order, outcome.ID, outcome.ClientID, o.blockSigners.ofOrder(signers, order), t)
+		}
+	}
+	switch {
+	case a.open <= 0 && wasKnown:
+		delete(o.accounts, account)
+	case a.open > 0 && !wasKnown:
+		o.accounts[account] = new(*a)
+	case wasKnown:
+		o.prune(a)
+	}
+	o.giveBack(account, ended)
 }
 
 // A Book is a summary of a whole book, for a validator that has just got one.
@@ -473,10 +513,15 @@ func NewBook() *Book {
 
 // Add notes one open order.
 func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market unit.Market, isGuard bool) {
-	account := b.orders.accountKey(address)
-	b.orders.count(account, b.orders.open(account, orderKey(account, id), id, name))
-	b.orders.noteMarket(account, id, market)
-	b.orders.noteGuard(orderKey(account, id), isGuard)
+	o, account := b.orders, b.orders.accountKey(address)
+	a := o.accounts[account]
+	if a == nil {
+		a = &accountOrders{key: account}
+		o.accounts[account] = a
+	}
+	order := orderKey(account, id)
+	o.open(a, order, id, name, noTradingKey, &match.Terms{Market: market})
+	o.noteGuard(order, isGuard)
 }
 
 // Adopt gives the Queue the summary of a new book, which has followed a block with that time.

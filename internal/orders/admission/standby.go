@@ -94,7 +94,7 @@ func (q *Queue) Committed(envelopes []*envelope.Envelope) {
 		if e.CancelsOnly {
 			q.assure(e)
 		} else {
-			q.orders.noteSigner(e)
+			q.orders.blockSigners.note(q.orders.accountKey(e.Account), e)
 		}
 	}
 }
