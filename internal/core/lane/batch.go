@@ -234,15 +234,15 @@ func (c *Contents) append(b []byte) []byte {
 
 // Unverified returns the envelopes in b, or false if it is malformed. It checks no signature.
 func (b *Batch) Unverified() ([]*envelope.Envelope, bool) {
-	contents := b.decode()
+	contents := b.Decode()
 	if contents == nil {
 		return nil, false
 	}
 	return contents.Envelopes, true
 }
 
-// decode reads b's contents, or returns nil if they are malformed. It checks no signature.
-func (b *Batch) decode() *Contents {
+// Decode reads b's contents, or returns nil if they are malformed. It checks no signature.
+func (b *Batch) Decode() *Contents {
 	c, r := new(Contents), wire.NewReader(b.contents)
 	var hasReport bool
 	if c.Charter, hasReport = readOpening(r); hasReport {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// lookahead is how many blocks beyond the book are fetched, and decodedAhead
-	// how many of those are kept decoded.
+	// how many of those are kept decoded, however large they are.
 	lookahead    = 16
 	decodedAhead = 4
 
@@ -70,9 +70,23 @@ func (s *Store) settle(e *entry, w *Walk) {
 	w.bytes += entryBytes + len(e.Raw)
 	s.lanes[e.Origin].looseWork -= e.Work()
 	s.bytes += entryBytes + len(e.Raw)
-	if ahead := s.ahead(); len(ahead) == 0 || height < ahead[0].height || height > ahead[min(len(ahead), decodedAhead)-1].height {
-		e.Contents = nil // several times the size of the batch, and not needed soon
+	if !s.isNeededSoon(height) {
+		e.Contents = nil // They are several times the size of the batch.
 	}
+}
+
+// isNeededSoon reports whether the batches of a block are worth keeping decoded until the book gets there.
+func (s *Store) isNeededSoon(height unit.Height) bool {
+	var work Work
+	for i, w := range s.ahead() {
+		if work += w.work; i >= decodedAhead && work > MaxDecodedWork {
+			break
+		}
+		if w.height == height {
+			return true
+		}
+	}
+	return false
 }
 
 // above is the index of the first block kept that is higher than height.

@@ -106,7 +106,7 @@ func decodeMissing(batches []Checked) {
 			c.Contents = nil
 		} else if c.Contents == nil {
 			decoding.Go(func() error {
-				c.Contents = c.decode()
+				c.Contents = c.Decode()
 				return nil
 			})
 		}

@@ -40,6 +40,7 @@ type Checked struct {
 // Verify gives each batch its verdict, checking all their signatures as one
 // pool. A bad signature makes that several times slower, and changes no other
 // batch's verdict. Calls on different batches may run at once. Known may be nil.
+// A batch's Contents must be nil, or what its Decode gave.
 func Verify(charters charter.History, known *signature.Memory, batches []*Checked) {
 	pool := signature.Batch{Memory: known}
 	ends := make([]int, len(batches)) // of each batch's signatures in the pool
@@ -97,7 +98,10 @@ func (c *Checked) enlist(pool *signature.Batch, charters charter.History) {
 	}
 	key := g.Validators[c.Origin].Node()
 	pool.Add(key, c.message(g.ChainID), c.signature())
-	if c.Contents = c.decode(); c.Contents == nil {
+	if c.Contents == nil {
+		c.Contents = c.Decode()
+	}
+	if c.Contents == nil {
 		return
 	}
 	if c.Undecided = c.Contents.Charter > charters.Last(); c.Undecided {

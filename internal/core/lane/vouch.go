@@ -39,8 +39,8 @@ func (s *Store) Vouch(height unit.Height, usage []block.Usage) (lacking []block.
 
 // AddVouched takes b as sound if the witnesses of a committed block vouch for it, and reports
 // whether it did. A lane is read backwards, so it can take b only once it holds b's successor.
-// It also returns the batch that it would take next, which is zero if there is none.
-func (s *Store) AddVouched(b *Batch, route Route, now unit.Time) (next block.Tip, taken bool) {
+// It also returns the batch that it would take next, which is zero if there is none. Contents is nil, or what b.Decode gave.
+func (s *Store) AddVouched(b *Batch, contents *Contents, route Route, now unit.Time) (next block.Tip, taken bool) {
 	if int(b.Origin) >= len(s.lanes) {
 		return block.Tip{}, false
 	}
@@ -48,7 +48,7 @@ func (s *Store) AddVouched(b *Batch, route Route, now unit.Time) (next block.Tip
 		if !t.vouched {
 			continue
 		}
-		s.add(Checked{Batch: b, Verdict: Vouched}, route, now)
+		s.add(Checked{Batch: b, Verdict: Vouched, Contents: contents}, route, now)
 		if t.arrived() {
 			return block.Tip{}, true
 		}

@@ -74,7 +74,7 @@ func (g *reloader) reload(height unit.Height) {
 	var unvouched []*lane.Checked
 	g.mu.Lock()
 	for _, b := range batches {
-		_, taken := g.store.AddVouched(b, lane.Saved, g.now())
+		_, taken := g.store.AddVouched(b, nil, lane.Saved, g.now())
 		if !taken && !g.store.Holds(b) {
 			unvouched = append(unvouched, &lane.Checked{Batch: b})
 		}

@@ -41,6 +41,14 @@ func (d *delivery) work() lane.Work {
 	return d.checked.Work()
 }
 
+// parkedContents is nil unless d is parked and has been decoded. Those of any other may be being verified.
+func (d *delivery) parkedContents() *lane.Contents {
+	if !d.parked {
+		return nil
+	}
+	return d.checked.Contents
+}
+
 // unverified reports whether d has signatures to check.
 func (d *delivery) unverified() bool { return d.served == nil && d.route != lane.Own && !d.duplicate }
 
@@ -128,6 +136,13 @@ func (in *inbox) enqueue(q *queue, d *delivery) {
 	q.deliveries = append(q.deliveries, d)
 	q.work += d.work()
 	in.work += d.work()
+}
+
+func (in *inbox) parkedWork() (total lane.Work) {
+	for i := range in.queues {
+		total += in.queues[i].parkedWork
+	}
+	return total
 }
 
 // anyHalfFull reports whether a sender has used half of its room.

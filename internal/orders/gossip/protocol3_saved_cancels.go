@@ -49,6 +49,8 @@ type unsettledBatch struct {
 	isOwn bool // this run has sealed it
 	came  unit.Time
 	entry []byte // nil until it has been saved; only saveCancelsLoop sets it
+
+	decoded *lane.Contents // until then; may be nil
 }
 
 // holds is given the sound batches that have come from peers.
@@ -83,7 +85,7 @@ func (p *Publisher) noteUnsettled(b lane.Checked, isOwn bool) {
 	if b.Origin == p.cfg.Self {
 		came = min(came, b.Stamp) // A peer may be giving back an earlier run's.
 	}
-	u.batches = append(u.batches, &unsettledBatch{Batch: b.Batch, isOwn: isOwn, came: came})
+	u.batches = append(u.batches, &unsettledBatch{Batch: b.Batch, isOwn: isOwn, came: came, decoded: b.Contents})
 	u.work[b.Origin] += b.Work()
 }
 
@@ -168,7 +170,7 @@ func (p *Publisher) saveCancels() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, b := range due {
-		b.entry = added[i]
+		b.entry, b.decoded = added[i], nil
 		if b.isOwn {
 			p.unsettled.savedTo = b.Tip()
 		}
@@ -196,10 +198,13 @@ func (p *Publisher) cancelsToSave() (kept [][]byte, due []*unsettledBatch, hasLe
 }
 
 func (p *Publisher) entryOf(b *unsettledBatch) *cancellog.Entry {
-	envelopes, _ := b.Unverified() // It is known to be sound.
+	contents := b.decoded
+	if contents == nil {
+		contents = b.Decode() // It is known to be sound.
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.entryWith(b, envelopes)
+	return p.entryWith(b, contents.Envelopes)
 }
 
 // entryWith is entryOf for a caller that has the lock, and the batch's envelopes.

@@ -54,51 +54,50 @@ func (g *intake) onBatch(from unit.Validator, route lane.Route, raw []byte) {
 
 // takeIn queues a batch of so many bytes for its verdict. The batch is nil if it was malformed or forged.
 func (g *intake) takeIn(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) {
-	parked := g.enqueue(from, route, b, bytes)
-	if parked {
-		g.overhear(b)
+	if parked := g.enqueue(from, route, b, bytes); parked != nil {
+		g.overhear(parked, b)
 	}
 }
 
-// enqueue does the part of takeIn that needs the lock, and reports whether it parked the batch.
-func (g *intake) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) (parked bool) {
+// enqueue does the part of takeIn that needs the lock, and returns the delivery if it parked the batch.
+func (g *intake) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) (parked *delivery) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stats.Received++
 	g.stats.ReceivedBytes += uint64(bytes)
 	if b != nil && (g.isAheadOfLedger(b.Origin) || route == lane.Direct && g.hasRetired(b.Origin)) {
 		g.stats.Dropped++
-		return false
+		return nil
 	}
 	if b == nil || int(b.Origin) >= len(g.peers) || (route == lane.Direct && b.Origin != from) {
 		g.punish(from)
-		return false
+		return nil
 	}
 	if g.inbox.repeats(from, route, b.Hash) || g.store.Holds(b) {
 		g.countDuplicate(b)
-		return false
+		return nil
 	}
 	if g.takeVouched(b, route) {
 		g.noteSupplied(from, b)
-		return false
+		return nil
 	}
 	// Whether a relayed batch has a place may depend on those queued before it.
 	useless := route == lane.Direct && !g.store.Admits(b)
 	if useless || g.now() < g.peers[from].ignoredUntil {
 		g.stats.Dropped++
-		return false
+		return nil
 	}
 	d := &delivery{from: from, route: route, checked: lane.Checked{Batch: b}}
 	put := g.deliver
 	if g.parking && route == lane.Direct && g.store.MayBeVouched(b) {
 		put = g.park
-		d.overheard = true
+		d.overheard, parked = true, d
 	}
 	if !put(d) {
 		g.stats.Dropped++
-		return false
+		return nil
 	}
-	return d.overheard
+	return parked
 }
 
 func (g *intake) countDuplicate(b *lane.Batch) {

@@ -19,10 +19,19 @@ func (g *intake) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
 
 // overhear tells admission of a parked batch. Without that, a validator that trails would take no cancel
 // of a new order for urgent, and would carry every copy of an envelope that it was holding for another lane.
-func (g *intake) overhear(b *lane.Batch) {
-	if envelopes, ok := b.Unverified(); ok {
-		g.overheard(b, envelopes)
+//
+// What it decodes is kept for the book, unless very much is parked.
+func (g *intake) overhear(d *delivery, b *lane.Batch) {
+	contents := b.Decode()
+	if contents == nil {
+		return
 	}
+	g.mu.Lock()
+	if d.parked && g.inbox.parkedWork() <= lane.MaxDecodedWork {
+		d.checked.Contents = contents
+	}
+	g.mu.Unlock()
+	g.overheard(b, contents.Envelopes)
 }
 
 // reviewParked must follow every move of the ledger or the book. It starts and stops the parking,
@@ -41,7 +50,7 @@ func (g *intake) reviewParked() {
 // takeVouched stores b unchecked if a committed block vouches for it, and reports whether it did.
 // The batches before b are then vouched for too, and it takes those that wait in the inbox.
 func (g *intake) takeVouched(b *lane.Batch, route lane.Route) bool {
-	next, taken := g.addVouched(b, route)
+	next, taken := g.addVouched(b, nil, route)
 	if taken {
 		g.takeVouchedFromInbox(next)
 		g.wakeReaders()
@@ -52,13 +61,13 @@ func (g *intake) takeVouched(b *lane.Batch, route lane.Route) bool {
 // takeVouchedFromInbox follows a lane backwards from tip, for as long as the inbox has its batches.
 func (g *intake) takeVouchedFromInbox(tip block.Tip) {
 	for d := g.inbox.find(tip.Hash); d != nil; d = g.inbox.find(tip.Hash) {
-		tip, d.vouched = g.addVouched(d.checked.Batch, d.route)
+		tip, d.vouched = g.addVouched(d.checked.Batch, d.parkedContents(), d.route)
 	}
 }
 
-func (g *intake) addVouched(b *lane.Batch, route lane.Route) (next block.Tip, taken bool) {
+func (g *intake) addVouched(b *lane.Batch, contents *lane.Contents, route lane.Route) (next block.Tip, taken bool) {
 	rival := g.store.Rival(b)
-	next, taken = g.store.AddVouched(b, route, g.now())
+	next, taken = g.store.AddVouched(b, contents, route, g.now())
 	if !taken || route == lane.Own {
 		return next, taken
 	}

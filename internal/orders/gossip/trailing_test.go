@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -93,5 +94,23 @@ func TestTrailingBookStillFindsAVoidBatch(t *testing.T) {
 	}
 	if got := net.read(3, from, net.cut(), 0); !slices.Equal(got, []unit.ID{100}) {
 		t.Errorf("the trailing book read %v, want only the envelope that was signed", got)
+	}
+}
+
+func TestAParkedBatchIsDecodedOnce(t *testing.T) {
+	net := newNetwork(t, 4, nil)
+	node, batch := net.nodes[0], net.liar(1).Next(1, lanetest.Cancels(1, 3))
+	node.mu.Lock()
+	node.parking = true
+	node.mu.Unlock()
+	net.hand(batch, 0)
+	node.mu.Lock()
+	overheard := node.inbox.find(batch.Hash).checked.Contents.Envelopes[0]
+	node.mu.Unlock()
+
+	from, to := net.cut(), block.Cut{1: batch.Tip(), 3: {}}
+	node.Committed(1, net.ledger.at(to), []block.Usage{1: {Sound: true}, 3: {}}, 0)
+	if span := net.span(0, from, to, 0); span.Envelopes[0] != overheard {
+		t.Error("the book is given another decoding of it")
 	}
 }

@@ -25,7 +25,7 @@ var stages = []stage{
 	{"voter's check", regexp.MustCompile(`voter\.|checkSignatures|ledger\.\(\*State\)\.(Check|execute|check|verify)|ledger\.\(\*shadow`)},
 	{"admit", regexp.MustCompile(`gate\.|admitAll|exchange\)\.Submit`)},
 	{"verify", regexp.MustCompile(`lane\.(Verify|\(\*Checked\)).*signature\.`)},
-	{"decode", regexp.MustCompile(`lane\.Verify|lane\.\(\*Batch\)\.decode`)},
+	{"decode", regexp.MustCompile(`lane\.Verify|lane\.\(\*Batch\)\.[dD]ecode`)},
 	{"summary of open orders", regexp.MustCompile(`admission\.`)},
 	{"history", regexp.MustCompile(`history\.`)},
 	{"compaction", regexp.MustCompile(`pebble.*(ompact|flush)|leveldb.*ompaction`)},
