@@ -124,7 +124,7 @@ type candidate struct {
 
 func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
 	return candidate{
-		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), onlyCloses: onlyCloses(e, state), verdict: verdict,
+		Envelope: e, fingerprint: fingerprintOfEnvelope(e), cancels: countCancels(e), onlyCloses: onlyCloses(e, state), verdict: verdict,
 		terms: state.Terms(), late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
 	}
 }

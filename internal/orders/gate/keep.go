@@ -53,7 +53,7 @@ func (g *Gate) keep(from *caller, candidates []candidate) []candidate {
 
 // mayBeKept reports whether nothing but the signature stands between a candidate and the lane.
 func (g *Gate) mayBeKept(c candidate, now time.Time) bool {
-	if c.late || c.isAttested() || c.Request != nil {
+	if !c.HasCancel() || c.late || c.isAttested() || c.Request != nil {
 		return false
 	}
 	allowance, known := g.limiter.accounts.Peek(c.Account)

@@ -1,6 +1,12 @@
 package gate
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"encoding/binary"
+	"hash/maphash"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // recentEnvelopes is how many envelopes are sure to be remembered: 17 seconds
 // of a validator that takes 15,000 a second, in about 20 MB. An older resend is
@@ -16,6 +22,15 @@ type fingerprint [16]byte
 func fingerprintOf(raw []byte) fingerprint {
 	hash := unit.Sum(raw)
 	return fingerprint(hash[:])
+}
+
+// secretSeed is this process's own.
+var secretSeed = maphash.MakeSeed()
+
+// fingerprintOfEnvelope adds a secret hash to the eight bytes that decoding has taken, which is far cheaper than to take more.
+func fingerprintOfEnvelope(e *envelope.Envelope) (f fingerprint) {
+	binary.LittleEndian.PutUint64(f[copy(f[:], e.Fingerprint[:]):], maphash.Bytes(secretSeed, e.Raw))
+	return f
 }
 
 // ofCancels names the cancels of the envelope, apart from the rest.

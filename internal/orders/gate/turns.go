@@ -14,7 +14,7 @@ import (
 // whatever its size, so a sender's cancels would otherwise queue for all that is shed among them.
 func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (await func() Verdicts) {
 	verdicts := make([]error, len(arrivals))
-	var all []candidate
+	all := make([]candidate, 0, len(arrivals))
 	var forwards []func()
 	size := g.verifier.turnSize()
 	for next := 0; next < len(arrivals); {
@@ -46,12 +46,11 @@ func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (aw
 func (v view) decode(arrivals []Arrival, first int, verdicts []error) []candidate {
 	now := time.Now()
 	candidates := make([]candidate, 0, len(arrivals)-first)
-	for i := first; i < len(arrivals); i++ {
-		e, err := arrivals[i].decode()
-		if err != nil {
-			verdicts[i] = err
+	for offset, e := range decodeAll(arrivals[first:], verdicts[first:]) {
+		if e == nil {
 			continue
 		}
+		i := first + offset
 		c, err := v.narrow(newCandidate(e, v.state, unit.TimeOf(now), &verdicts[i]))
 		if err != nil {
 			verdicts[i] = err
