@@ -23,5 +23,5 @@ func Capacity(stated unit.Work, cores int, blockInterval unit.Time) unit.Work {
 	if stated == 0 {
 		capacity = CoreCapacity * unit.Work(min(cores, usefulCores))
 	}
-	return min(capacity, lane.MaxBlockWork.PerSecond(blockInterval))
+	return min(capacity, lane.HardBlockWork.PerSecond(blockInterval))
 }

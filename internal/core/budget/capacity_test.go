@@ -15,7 +15,7 @@ func TestTheCapacityIsStatedOrGoesByTheCores(t *testing.T) {
 		"four cores":                  {Capacity(0, 4, usual), 800_000},
 		"more cores than can be used": {Capacity(0, 64, usual), 1_600_000},
 		"a stated figure":             {Capacity(20_000, 4, usual), 20_000},
-		"more than blocks carry":      {Capacity(100*peak, 4, usual), 4 * lane.MaxBlockWork},
+		"more than blocks carry":      {Capacity(100*peak, 4, usual), 4 * lane.HardBlockWork},
 		"as much, with short blocks":  {Capacity(100*peak, 4, 20*unit.Millisecond), 100 * peak},
 	} {
 		if c.got != c.want {

@@ -30,7 +30,7 @@ type Work = unit.Work
 
 // All validators must agree on these.
 const (
-	// MaxBlockWork is the most that a proposer chooses to read between two cuts, and what the lanes' quotas are shares of.
+	// MaxBlockWork is what the lanes' quotas are shares of. It bounds a proposer's reading of one lane, and before protocol 4 the whole cut.
 	MaxBlockWork Work = 1 << 19
 	// HardBlockWork is the most that any cut may read. It has room for the floors of every lane.
 	HardBlockWork Work = 2 * MaxBlockWork

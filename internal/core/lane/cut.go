@@ -35,7 +35,7 @@ func (c Credits) of(lane int) Work {
 
 // Choose is the newest cut after from that the store can read whole.
 // Its work is at most room, which is taken to be
-// no less than a batch and no more than a block.
+// no less than a batch and no more than HardBlockWork.
 //
 // When not everything fits, batches are taken oldest first, so that no taker
 // passes a cancel that came before it. Forked lanes come last: a witness that holds
@@ -47,7 +47,7 @@ func (s *Store) Choose(from block.Cut, credits Credits, room Work) block.Cut {
 // choose reads up to soundLimit of each lane, or up to forkedLimit if it has an open fork.
 func (s *Store) choose(from block.Cut, credits Credits, room, soundLimit, forkedLimit Work) block.Cut {
 	cut := slices.Clone(from)
-	room = min(max(room, MaxBatchWork), MaxBlockWork)
+	room = min(max(room, MaxBatchWork), HardBlockWork)
 	var cursors []*cursor
 	for i, l := range s.lanes[:min(len(s.lanes), len(from))] {
 		c := &cursor{lane: l, limit: min(soundLimit, credits.of(i)), until: never}

@@ -21,7 +21,7 @@ const (
 // MaxDecodedWork is the loose work beyond which batches are held only as they
 // came, which is several times smaller. Merge decodes them again. Each lane has
 // its quota besides, so that liars cannot bring that cost on the others' usual load.
-const MaxDecodedWork = 2 * MaxBlockWork
+const MaxDecodedWork = 2 * HardBlockWork
 
 // A Store holds the batches of every lane that have been verified, or that a committed block vouches for.
 //

@@ -159,7 +159,7 @@ func (p *peak) makeBlocks() {
 		return
 	}
 	_, all := p.backlogs()
-	room := min(max(p.window.CutWork(p.budget, p.coresAreFull), budget.LeastCutWork(p.budget, all)), lane.MaxBlockWork)
+	room := min(max(p.window.CutWork(p.budget, p.coresAreFull), budget.LeastCutWork(p.budget, all)), lane.HardBlockWork)
 	var read unit.Work
 	p.next = &peakBlock{cutTime: p.now}
 	for ; p.next.ticks < len(p.sealed) && read < room; p.next.ticks++ {

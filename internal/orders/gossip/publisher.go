@@ -112,6 +112,9 @@ func (p *Publisher) Report(prices []unit.Ticks) {
 		p.load = p.queue.Load(now)
 		p.load.BackedUp = p.load.BackedUp || p.recalledAreBackedUp(now)
 		p.load.Capacity = p.cfg.Capacity
+		if !p.charters.Load().floorsBind() { // Blocks were smaller then.
+			p.load.Capacity = min(p.load.Capacity, lane.MaxBlockWork.PerSecond(p.cfg.Genesis.Rules.BlockInterval))
+		}
 		p.load.SetUnready(isUnready)
 		if p.cfg.Strain != nil {
 			p.load.SetStrain(p.cfg.Strain())
@@ -163,7 +166,7 @@ func (p *Publisher) CutWork(b budget.Budget) lane.Work {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	work := max(p.window.CutWork(b, p.terms.CoresAreFull), budget.LeastCutWork(b, p.backlog))
-	return min(work, lane.MaxBlockWork)
+	return min(work, lane.HardBlockWork)
 }
 
 // committed follows each block, after which all lanes together have that backlog.

@@ -72,7 +72,7 @@ func (s *Service) levelCutFrom(head voter.Head, from block.Cut) block.Cut {
 		// may have got a backlog in such different orders that no part of it is level for enough of them.
 		return s.Lanes.Fallback(from, credits, lane.MaxBlockWork)
 	}
-	return s.Lanes.Choose(from, credits, s.room(head))
+	return s.Lanes.Choose(from, credits, min(s.room(head), lane.MaxBlockWork))
 }
 
 // judgeLevel checks that a cut is level. Nothing ever waives that check: a cut that
