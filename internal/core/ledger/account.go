@@ -117,10 +117,10 @@ func (a *Account) position(m unit.Market) margin.Position {
 	return margin.Position{Market: m}
 }
 
-// setPosition stores p, unless it has no size, no setting and no total of funding.
+// setPosition stores p, unless it is blank.
 func (a *Account) setPosition(p margin.Position) {
 	i, found := a.find(p.Market)
-	if p.Size == 0 && p == (margin.Position{Market: p.Market}) {
+	if p.IsBlank() {
 		if found {
 			a.noteHeld(slices.Delete(a.positions, i, i+1), p.Market)
 		}

@@ -43,7 +43,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	var account *Account
 	t := d.Trader(x.Account)
 	if t != nil {
-		account = t.account
+		account = t.account()
 	}
 	if t == nil && d.LeavesHolder(x) {
 		d.freeKey(x.Signer) // Its holder's allowance has paid for the approval that this undoes.
@@ -129,7 +129,7 @@ func (d *Draft) grantKey(t *Trader, key Key) refusal.Code {
 }
 
 func (d *Draft) revokeKey(t *Trader, signer unit.Address) refusal.Code {
-	if !slices.ContainsFunc(t.account.keys, func(k Key) bool { return k.Address == signer && d.time < k.Until }) {
+	if !slices.ContainsFunc(t.account().keys, func(k Key) bool { return k.Address == signer && d.time < k.Until }) {
 		return refusal.KeyNotAllowed
 	}
 	t.setKeys(d.otherKeys(t, signer))
@@ -138,7 +138,7 @@ func (d *Draft) revokeKey(t *Trader, signer unit.Address) refusal.Code {
 
 // otherKeys is a copy of t's keys without signer's and those that have expired.
 func (d *Draft) otherKeys(t *Trader, signer unit.Address) []Key {
-	return slices.DeleteFunc(slices.Clone(t.account.keys), func(k Key) bool { return k.Address == signer || k.Until <= d.time })
+	return slices.DeleteFunc(slices.Clone(t.account().keys), func(k Key) bool { return k.Address == signer || k.Until <= d.time })
 }
 
 func (d *Draft) setLeverage(t *Trader, a *envelope.AccountAction) refusal.Code {
@@ -167,7 +167,7 @@ func (d *Draft) setLeverage(t *Trader, a *envelope.AccountAction) refusal.Code {
 
 // mayDraw reports whether a lower leverage may take so much from the cross pool for an isolated one, as a move of margin could.
 func (d *Draft) mayDraw(t *Trader, amount wide.Int) bool {
-	return d.protocol >= genesis.Protocol4 && !d.settling() && !d.crossIsStale(t.account) && !t.cross.Withdrawable().Less(amount)
+	return d.protocol >= genesis.Protocol4 && !d.settling() && !d.crossIsStale(t.account()) && !t.cross.Withdrawable().Less(amount)
 }
 
 func (d *Draft) moveMargin(t *Trader, m unit.Market, amount wide.Int) refusal.Code {
@@ -175,7 +175,7 @@ func (d *Draft) moveMargin(t *Trader, m unit.Market, amount wide.Int) refusal.Co
 		return refusal.UnknownMarket
 	}
 	s := t.stake(m)
-	source, stale := t.cross, d.crossIsStale(t.account)
+	source, stale := t.cross, d.crossIsStale(t.account())
 	if amount.Negative() {
 		source, stale = s.health(), s.market.stale
 	}

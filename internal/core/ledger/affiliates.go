@@ -81,7 +81,7 @@ func codeKey(code string) []byte { return codeSection.key([]byte(strings.ToUpper
 
 // mayAgree says whether t may approve a builder or name a referrer.
 func (t *Trader) mayAgree() refusal.Code {
-	if t.account.isSubaccount() {
+	if t.own.isSubaccount() {
 		return refusal.KeyNotAllowed // It follows its owner.
 	}
 	if t.dust() && !t.walletsServeSubaccounts() {

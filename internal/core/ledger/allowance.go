@@ -68,7 +68,7 @@ func (d *Draft) newPayee(t *Trader, a *envelope.Action) (payee unit.Address, isN
 // passAllowanceTo lets a new account act while someone keeps the shared allowance spent. It makes no actions,
 // so passing money along gains none.
 func (t *Trader) passAllowanceTo(payee *Trader) {
-	held := (t.draft.time - t.account.spent) / ownAllowance.every
+	held := (t.draft.time - t.account().spent) / ownAllowance.every
 	passed := min(held/2, actionsPerTransfer) * ownAllowance.every
 	t.edit().spent += passed
 	payee.edit().spent -= passed
@@ -79,7 +79,7 @@ func (t *Trader) passAllowanceTo(payee *Trader) {
 func (d *Draft) resetAllowances(parties []*Trader) {
 	for _, t := range parties {
 		if t.beganNearlyEmpty {
-			t.edit().spent = d.time
+			t.editFields().spent = d.time
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (d *Draft) performWithinAllowance(t *Trader, x *envelope.Excerpt) refusal.C
 	if x.Action.Kind == envelope.Deposit || t.Revokes(x) {
 		return d.perform(x)
 	}
-	own, hasOwn := ownAllowance.take(t.account.spent, d.time)
+	own, hasOwn := ownAllowance.take(t.account().spent, d.time)
 	shared, hasShared := sharedAllowance.take(d.spent, d.time)
 	if hasOwn = hasOwn && !t.nearlyEmpty(); !hasOwn && !hasShared {
 		return refusal.RateLimited

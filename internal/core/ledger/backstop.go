@@ -98,7 +98,7 @@ func (g *handing) takeOverInsured() {
 		if h.haircut != wide.Zero {
 			continue
 		}
-		held := g.parties[g.numbers[i][asTaker]].account.position(h.market)
+		held := g.parties[g.numbers[i][asTaker]].account().position(h.market)
 		maker, side := b.stake(h.market), held.ClosingSide()
 		if g.isTakenOver[i] = b.roomFor(&maker, side, h.lots) == h.lots; g.isTakenOver[i] {
 			maker.trade(-side.Signed(h.lots), maker.market.index)

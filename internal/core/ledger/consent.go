@@ -39,7 +39,7 @@ func (h *head) approvalOf(address unit.Address, wallets bindings) Approval {
 // An unused approval does not keep an owner's money from its own accounts, since no key could free a subaccount.
 func (d *Draft) isAnothersWallet(payee unit.Address, payer *Trader, isOwnSubaccount bool) bool {
 	holder, isHeld := holderOf(payee, d.wallets)
-	staysWithOwner := isOwnSubaccount || payee == payer.account.owner
+	staysWithOwner := isOwnSubaccount || payee == payer.account().owner
 	if d.protocol >= genesis.Protocol4 && !staysWithOwner {
 		holder = d.approvalOf(payee, d.wallets).Holder
 		isHeld = holder != unit.Address{}

@@ -110,7 +110,7 @@ func (d *Draft) rankHolders(qs queues) {
 			for i, t := range some {
 				prefetchTraders(some[i:], itself)
 				t.isRescored = true
-				yield(t.address, t.account)
+				yield(t.address, t.account())
 			}
 		})
 	}

@@ -15,7 +15,7 @@ import (
 func (d *Draft) deleverage(due []pool, end int) {
 	due = slices.DeleteFunc(due, func(p pool) bool {
 		h := p.health()
-		waited := max(p.trader.account.overdue, d.listOverdue)
+		waited := max(p.trader.fields().overdue, d.listOverdue)
 		mayWait := h.Equity.Positive() && waited <= d.rules.LiquidationGrace
 		return !h.Due() || mayWait
 	})
@@ -61,8 +61,8 @@ func (d *Draft) rankCounterparties(due []pool) queues {
 	qs := newQueues(len(d.markets))
 	for i, p := range due {
 		prefetchTraders(due[i:], pool.owner)
-		for j := range p.trader.account.positions {
-			if position := &p.trader.account.positions[j]; d.mayClose(p.poolID, position) {
+		for j := range p.trader.account().positions {
+			if position := &p.trader.account().positions[j]; d.mayClose(p.poolID, position) {
 				qs[queueFor(position.Market, position.ClosingSide())].wanted += (position.Lots() + 1) / 2 // Few close in full.
 			}
 		}

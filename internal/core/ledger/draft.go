@@ -289,27 +289,32 @@ func (d *Draft) parties() []*Trader {
 
 // accountEdits closes the accounts that are to close, and lists the block's changes by address.
 func (d *Draft) accountEdits() []addressedAccount {
-	closed := map[*Trader]bool{}
-	var edits [shard.Count][]addressedAccount
-	add := func(edit addressedAccount) {
-		edits[shard.Of(edit.address)] = grow.Append(edits[shard.Of(edit.address)], edit)
-	}
 	for _, t := range d.emptied {
-		if t.account.empty() && !closed[t] && !t.walletsServeSubaccounts() && !t.hasMoneyElsewhere() {
+		if t.account().empty() && !t.isClosed && !t.walletsServeSubaccounts() && !t.hasMoneyElsewhere() {
 			d.forgetAffiliate(t.address)
 			d.setWallets(t, nil)
 			d.reserveKey(t)
-			closed[t] = true
-			add(addressedAccount{address: t.address})
+			t.editFields()
+			t.isClosed = true
 		}
 	}
-	for _, t := range d.edited {
-		if !closed[t] {
-			add(addressedAccount{t.address, t.account})
-		}
+	ofShard := dealToShards(d.edited, func(t **Trader) *unit.Address { return &(*t).address })
+	var firsts [shard.Count + 1]int
+	for i := range ofShard {
+		firsts[i+1] = firsts[i] + len(ofShard[i])
 	}
-	crewFor(len(d.edited)).Each(shard.Count, func(i int) { slices.SortFunc(edits[i], addressedAccount.compare) })
-	return slices.Concat(edits[:]...)
+	edits := make([]addressedAccount, len(d.edited))
+	crewForEdits(len(edits)).Each(shard.Count, func(i int) {
+		own := edits[firsts[i]:firsts[i+1]]
+		for j, t := range ofShard[i] {
+			prefetchTraders(ofShard[i][j:], itself)
+			if own[j].address = t.address; !t.isClosed {
+				own[j].Account = t.account()
+			}
+		}
+		sortByAddress(own, func(a *addressedAccount) *unit.Address { return &a.address }, addressedAccount.compare)
+	})
+	return edits
 }
 
 // hashBody and hashLists fill in the part of the header that does not depend on the state.

@@ -118,7 +118,8 @@ func (d *Draft) addVolume(owner unit.Address, value unit.Micros) {
 	if t == nil {
 		return
 	}
-	a := t.edit()
+	t.editFields()
+	a := &t.own
 	if !t.ownsVolume {
 		a.volume, t.ownsVolume = new(a.volume.asOf(d.time)), true
 	}

@@ -62,7 +62,7 @@ func (l *leg) chargeBuilder(size unit.Lots, price unit.Ticks) {
 	if payee := d.Trader(builder); payee == nil || payee.vault != nil {
 		return // Nobody could claim it.
 	}
-	if l.market.stale || d.anyStale && d.crossIsStale(t.account) {
+	if l.market.stale || d.anyStale && d.crossIsStale(t.account()) {
 		return
 	}
 	if l.position.Size == 0 {

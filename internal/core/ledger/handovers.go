@@ -176,14 +176,14 @@ func (g *handing) closeAll(p *party) {
 		}
 	}
 	if len(own) > 0 {
-		p.standing = g.standing(p.account)
+		p.standing = g.standing(p.account())
 	}
 }
 
 // closeAndCharge closes lots at the index, and takes a charge from their pool. A negative charge first repays the pool's
 // advance. What the pool cannot pay adds to its advance. Of the party's standing it keeps only the cross pool's equity.
 func (p *party) closeAndCharge(market unit.Market, lots unit.Lots, charge wide.Int) (_ move, fee unit.Micros) {
-	a, mark := p.account, &p.draft.markets[market].mark
+	a, mark := p.account(), &p.draft.markets[market].mark
 	i, _ := a.find(market)
 	position := &a.positions[i]
 	balance, equity := &a.balance, p.cross.Equity
@@ -226,7 +226,7 @@ func (p *party) advanceTo(id poolID) *wide.Int {
 func (g *handing) loadAdvances() {
 	for i := 0; i < len(g.parties) && g.advances.Len() > 0; i++ {
 		p := &g.parties[i]
-		for id := range g.poolsOf(p.address, p.account) {
+		for id := range g.poolsOf(p.address, p.account()) {
 			if lent, ok := g.advances.Get(id.key()); ok {
 				*p.advanceTo(id), g.advanced = lent.amount, g.advanced.Sub(lent.amount)
 				g.advances.Delete(id.key())

@@ -19,7 +19,7 @@ type Keyring struct {
 func (d *Draft) ReadKeys(address unit.Address, k *Keyring) *Keyring {
 	k.address, k.now = address, d.time
 	if t := d.knownTrader(&address); t != nil {
-		k.account = t.account
+		k.account = &t.own
 	} else {
 		k.account = d.parent.directory.peek(address, &k.room)
 	}

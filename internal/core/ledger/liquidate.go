@@ -156,13 +156,13 @@ func (d *Draft) duePools() []pool {
 		t := traders[i]
 		if !t.isListed {
 			t.isListed = true
-			t.edit().overdue = d.overdueAfter(max(t.account.overdue, d.waitedUnlisted()))
+			t.editFields().overdue = d.overdueAfter(max(t.fields().overdue, d.waitedUnlisted()))
 		}
 		list[i] = pool{p.poolID, t}
 	}
 	for _, t := range traders[len(worst):] {
 		if !t.isListed {
-			t.edit().overdue = 0
+			t.editFields().overdue = 0
 		}
 	}
 	return list
@@ -203,7 +203,7 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 		var suspects []addressedAccount
 		for _, t := range changed[i-len(surveyed)] {
 			if t.isDue() {
-				suspects = append(suspects, addressedAccount{t.address, t.account})
+				suspects = append(suspects, addressedAccount{t.address, t.account()})
 			}
 		}
 		lists[i] = d.rateDue(suspects)

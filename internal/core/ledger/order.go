@@ -25,7 +25,7 @@ func (d *Draft) CheckSignedOrder(t *Trader, seal *envelope.Seal, id unit.ID, o *
 	if code := d.checkID(seal, id, d.time, o.Trigger == envelope.NoTrigger); code != refusal.None {
 		return code
 	}
-	if id < t.account.since && d.MayBeLate(seal) { // It could rest, and never fill.
+	if id < t.fields().since && d.MayBeLate(seal) { // It could rest, and never fill.
 		return refusal.NonceTooOld
 	}
 	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.HasTriggerPrice() {
@@ -36,8 +36,8 @@ func (d *Draft) CheckSignedOrder(t *Trader, seal *envelope.Seal, id unit.ID, o *
 	}
 	size := o.Size
 	if o.ReduceOnly {
-		p := t.account.position(o.Market)
-		if p.Size == 0 || p.ClosingSide() != o.Side {
+		p := t.position(o.Market)
+		if p == nil || p.Size == 0 || p.ClosingSide() != o.Side {
 			return refusal.NothingToReduce
 		}
 		size = min(size, p.Lots())
@@ -65,8 +65,8 @@ func (t *Trader) coversOutright(market unit.Market, side unit.Side, size unit.Lo
 		return true
 	}
 	p := &margin.Position{}
-	if i, ok := t.account.find(market); ok {
-		p = &t.account.positions[i] // a copy would read a second cache line
+	if held := t.position(market); held != nil {
+		p = held // a copy would read a second cache line
 	}
 	free := t.cross.Free().Sub(cost)
 	mostAdded := wide.Max(m.mark.InitialOf(p.Lots()+size, p.Leverage), m.mark.VolatilityOf(side.Signed(size)))

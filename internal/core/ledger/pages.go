@@ -52,6 +52,8 @@ type recordEdit struct {
 	delete bool
 }
 
+func (e *recordEdit) address() *unit.Address { return &e.key.account }
+
 func (t recordTable) root() [32]byte { return t.pages.Root() }
 
 // from yields, in order, the records whose key is not below start.
@@ -147,37 +149,21 @@ func (t recordTable) with(edits []recordEdit) recordTable {
 	if len(edits) == 0 {
 		return t
 	}
-	var ofShard [shard.Count]struct {
-		edits []recordEdit
-		pages []pageEdit
-		added int
+	ofShard := dealToShards(edits, (*recordEdit).address)
+	var edited [shard.Count][]pageEdit
+	var added [shard.Count]int
+	crewFor(len(edits)).Each(shard.Count, func(i int) { edited[i], added[i] = t.editPages(ofShard[i]) })
+	for _, count := range added {
+		t.count += count
 	}
-	var counts [shard.Count]int
-	for i := range edits {
-		counts[shard.Of(edits[i].key.account)]++
-	}
-	for i, room := 0, make([]recordEdit, len(edits)); i < shard.Count; i++ {
-		ofShard[i].edits, room = room[:0:counts[i]], room[counts[i]:]
-	}
-	for i := range edits {
-		own := &ofShard[shard.Of(edits[i].key.account)]
-		own.edits = append(own.edits, edits[i])
-	}
-	crewFor(len(edits)).Each(shard.Count, func(i int) {
-		own := &ofShard[i]
-		own.pages, own.added = t.editPages(own.edits)
-	})
-	var pages []pageEdit
-	for i := range ofShard {
-		pages, t.count = append(pages, ofShard[i].pages...), t.count+ofShard[i].added
-	}
+	pages := slices.Concat(edited[:]...)
 	t.pages = trie.With(t.pages, shelfLayout{}, pages, crewForEdits(len(pages)))
 	return t
 }
 
 // editPages sorts some edits, so as to copy each page once. It returns what they do to the pages, and how many records they add.
 func (t recordTable) editPages(edits []recordEdit) (pages []pageEdit, added int) {
-	slices.SortFunc(edits, func(a, b recordEdit) int { return a.key.compare(b.key) })
+	sortByAddress(edits, (*recordEdit).address, func(a, b recordEdit) int { return a.key.compare(b.key) })
 	for prefetched := 0; len(edits) > 0; {
 		if prefetched <= 0 {
 			prefetched = t.prefetchFirst(edits)
@@ -185,7 +171,7 @@ func (t recordTable) editPages(edits []recordEdit) (pages []pageEdit, added int)
 		account := edits[0].key.account
 		old, bound := t.pageOf(edits[0].key)
 		n := 1
-		for n < len(edits) && edits[n].key.account == account && edits[n].key.id <= bound {
+		for n < len(edits) && sameAddress(&edits[n].key.account, &account) && edits[n].key.id <= bound {
 			n++
 		}
 		edited := old.with(edits[:n])
@@ -200,7 +186,7 @@ func (t recordTable) editPages(edits []recordEdit) (pages []pageEdit, added int)
 func (t recordTable) prefetchFirst(edits []recordEdit) (covered int) {
 	keys := make([]orderKey, 0, ahead)
 	for ; covered < len(edits) && len(keys) < ahead; covered++ {
-		if k := edits[covered].key; covered == 0 || k.account != edits[covered-1].key.account {
+		if k := edits[covered].key; covered == 0 || !sameAddress(&k.account, &edits[covered-1].key.account) {
 			keys = append(keys, k)
 		}
 	}

@@ -106,7 +106,7 @@ type pool struct {
 
 func (p pool) health() margin.Health {
 	if p.isolated {
-		position := p.trader.account.position(p.market)
+		position := p.trader.account().position(p.market)
 		return position.Health(&p.trader.draft.markets[p.market].mark)
 	}
 	return p.trader.cross
@@ -115,5 +115,5 @@ func (p pool) health() margin.Health {
 // liquidable is those of the closable positions whose closing would free some margin.
 func (p pool) liquidable() []margin.Position {
 	d := p.trader.draft
-	return slices.DeleteFunc(d.closable(p.poolID, p.trader.account), func(held margin.Position) bool { return d.markets[held.Market].isRiskless })
+	return slices.DeleteFunc(d.closable(p.poolID, p.trader.account()), func(held margin.Position) bool { return d.markets[held.Market].isRiskless })
 }

@@ -5,6 +5,9 @@ package ledger
 // the waits overlap, as those of package book do. They change nothing but speed.
 
 import (
+	"cmp"
+	"unsafe"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -42,8 +45,11 @@ func (d *Draft) PrefetchFills(orders []Expected) {
 	}
 	for _, o := range orders {
 		d.rosterOf(&o.Trader.address).tickets.prefetch(hashOf(&o.Trader.address, o.ID))
-		if !o.Trader.isCopy {
-			o.Trader.PrefetchPositions()
+		if t := o.Trader; t.own.isLarge() {
+			prefetch.Of(t.own.allHeld)
+			prefetch.Of(t.pending.markets)
+		} else if !t.isCopy {
+			t.PrefetchPositions()
 		}
 	}
 	d.prefetchRecords(orders)
@@ -55,7 +61,7 @@ func (d *Draft) prefetchRecords(orders []Expected) {
 	for first := 0; first < len(orders); first += ahead {
 		keys := room[:0]
 		for _, o := range orders[first:min(first+ahead, len(orders))] {
-			if o.ID < o.Trader.account.unrecorded {
+			if o.ID < o.Trader.fields().unrecorded {
 				keys = append(keys, orderKey{o.Trader.address, o.ID})
 			}
 		}
@@ -67,7 +73,10 @@ func (d *Draft) prefetchRecords(orders []Expected) {
 func (k *Ticket) Plan(plan *prefetch.Plan, market unit.Market) {
 	prefetch.Add(plan, k)
 	prefetch.Add(plan, k.trader)
-	prefetch.AddSlice(plan, k.trader.account.touchedByFill(market))
+	if markets := cmp.Or(k.trader.pending.markets, k.trader.own.allHeld); markets != nil {
+		prefetch.AddSlice(plan, markets[:min(int(market/64)+1, len(markets))])
+	}
+	prefetch.AddSlice(plan, k.trader.touchedByFill(market))
 }
 
 // PlanMarket adds to a plan what every trade in a market reads of the ledger.
@@ -77,19 +86,18 @@ func (d *Draft) PlanMarket(plan *prefetch.Plan, market unit.Market) {
 }
 
 // touchedByFill is the position in that market, or else those that must make room for it.
-func (a *Account) touchedByFill(market unit.Market) []margin.Position {
-	i, isHeld := a.find(market)
-	if isHeld {
-		return a.positions[i : i+1]
+func (t *Trader) touchedByFill(market unit.Market) []margin.Position {
+	if p := t.position(market); p != nil {
+		return unsafe.Slice(p, 1)
 	}
-	return a.positions[i:cap(a.positions)]
+	return t.own.positions[:min(cap(t.own.positions), maxPackedPositions)]
 }
 
 // PrefetchAccount prepares for reading t's keys, and for PrefetchPositions.
 func (t *Trader) PrefetchAccount() { prefetch.Of(&t.own) }
 
 // PrefetchPositions prepares for reading them all.
-func (t *Trader) PrefetchPositions() { prefetch.Slice(t.account.positions) }
+func (t *Trader) PrefetchPositions() { prefetch.Slice(t.own.positions) }
 
 // prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
 func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
@@ -124,7 +132,7 @@ func (d *Draft) checkHints(orders []envelope.Excerpt, tickets []*Ticket) {
 	}
 	for i, k := range tickets {
 		if k.isOf(d, &orders[i]) {
-			prefetch.Slice(k.trader.account.touchedByFill(orders[i].Action.Order.Market))
+			prefetch.Slice(k.trader.touchedByFill(orders[i].Action.Order.Market))
 		} else {
 			tickets[i] = nil
 		}
@@ -168,7 +176,5 @@ func (d *Draft) replayedOrder(orders []envelope.Excerpt, index uint32) Order {
 
 // PrefetchPosition prepares for reading the one in that market.
 func (t *Trader) PrefetchPosition(market unit.Market) {
-	if i, isHeld := t.account.find(market); isHeld {
-		prefetch.Line(&t.account.positions[i])
-	}
+	prefetch.Line(t.position(market))
 }

@@ -105,7 +105,7 @@ func (d *Draft) storeRecords() {
 // raiseUnrecorded keeps each account's bound above the records that storeRecords adds.
 func (d *Draft) raiseUnrecorded() {
 	for _, r := range d.records {
-		a := r.trader.edit()
+		a := r.trader.editFields()
 		a.unrecorded = max(a.unrecorded, r.id+1)
 	}
 }

@@ -79,7 +79,7 @@ func (d *Draft) advanceRoll(parties []*Trader) {
 	}
 	for _, t := range parties {
 		if d.roll.isStillToCall(t.address) {
-			t.edit().calledFor = r.paidAt
+			t.editFields().calledFor = r.paidAt
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/marketset"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,8 +19,9 @@ import (
 type roster struct {
 	traders    hashedSet[Trader]
 	tickets    hashedSet[Ticket]
-	positions  grow.Pile[margin.Position] // of the small accounts that have been copied
-	moves      []storedMove               // those from movesTaken on wait for takeMove
+	positions  grow.Pile[margin.Position] // those of small accounts, and those that are pending
+	marketSets grow.Pile[marketset.Set]
+	moves      []storedMove // those from movesTaken on wait for takeMove
 	movesTaken int
 	untold     []expectedFill // see TellShadow
 	_          shard.Padding

@@ -145,7 +145,7 @@ func (d *Draft) bankruptPools(suspects []addressedAccount) []bankruptPool {
 	scanCrew.Each(len(traders), func(i int) {
 		room := make([]plannedPool, 0, len(traders[i]))
 		for _, t := range traders[i] {
-			for id, health := range d.poolsOf(t.address, t.account) {
+			for id, health := range d.poolsOf(t.address, t.account()) {
 				if !health.Equity.Negative() {
 					continue
 				}
@@ -187,7 +187,7 @@ func (p *planner) prefetchTurns(turn int) {
 // addLosses counts in the pool's positions, which only one that is to have a turn needs.
 func (p *plannedPool) addLosses() {
 	d := p.trader.draft
-	positions := d.closable(p.poolID, p.trader.account) // Stale markets did not move.
+	positions := d.closable(p.poolID, p.trader.account()) // Stale markets did not move.
 	p.losing = make([]losingLots, 0, len(positions))
 	for i := range positions {
 		position := &positions[i]

@@ -33,7 +33,7 @@ func (a *Account) countOwn(keys []Key) int {
 func (t *Trader) subaccounts() iter.Seq[*Trader] {
 	return func(yield func(*Trader) bool) {
 		for n := range uint16(eip712.MaxSubaccounts) {
-			if sub := t.draft.Trader(t.address.Subaccount(n)); sub != nil && sub.account.owner == t.address && !yield(sub) {
+			if sub := t.draft.Trader(t.address.Subaccount(n)); sub != nil && sub.account().owner == t.address && !yield(sub) {
 				return
 			}
 		}
@@ -55,13 +55,13 @@ func (t *Trader) Subaccounts() (addresses []unit.Address) {
 
 // shareWalletsWith brings a subaccount's copies of t's wallets up to date.
 func (t *Trader) shareWalletsWith(sub *Trader) {
-	keys := slices.DeleteFunc(slices.Clone(sub.account.keys), isShared)
-	for _, k := range t.account.keys {
+	keys := slices.DeleteFunc(slices.Clone(sub.account().keys), isShared)
+	for _, k := range t.account().keys {
 		if k.Shared {
 			keys = append(keys, k)
 		}
 	}
-	if !slices.Equal(keys, sub.account.keys) {
+	if !slices.Equal(keys, sub.account().keys) {
 		sub.setKeys(keys)
 	}
 }
@@ -70,7 +70,7 @@ func (t *Trader) shareWalletsWith(sub *Trader) {
 // An owner may put all its money in a subaccount. That money then pays for the owner's room too.
 func (t *Trader) walletsServeSubaccounts() bool {
 	isLive := func(k Key) bool { return k.Shared && k.Until > t.draft.time }
-	if t.account.isSubaccount() || !slices.ContainsFunc(t.account.keys, isLive) {
+	if t.account().isSubaccount() || !slices.ContainsFunc(t.account().keys, isLive) {
 		return false
 	}
 	for sub := range t.subaccounts() {

@@ -170,12 +170,12 @@ type redemption struct {
 func (t *Trader) redeem(h *holding, r redemption) {
 	d, v := t.draft, t.editVault()
 	shares, gross := r.shares, v.worth(r.shares, r.value)
-	if shares == v.shares && t.account.flat() {
+	if shares == v.shares && t.account().flat() {
 		gross = t.equity().Add(r.cost) // Nobody stays to get what the price has held back.
 	} else if affordable := r.most.Add(r.cost); affordable.Less(gross) {
 		shares, gross = v.sharesWorth(affordable, r.value), affordable
 	}
-	if !shares.Positive() || shares == v.shares && !t.account.flat() {
+	if !shares.Positive() || shares == v.shares && !t.account().flat() {
 		return
 	}
 	cash := wide.Max(gross.Sub(r.cost), wide.Zero)

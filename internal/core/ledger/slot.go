@@ -42,7 +42,7 @@ func (d *Draft) withSlot(t *Trader, w binding) binding {
 		return w
 	}
 	var wallets [1 + envelope.Slots]int
-	for _, k := range t.account.keys {
+	for _, k := range t.account().keys {
 		other, _ := d.wallets.Get(k.Address[:])
 		wallets[other.slot]++
 	}

@@ -18,8 +18,8 @@ func (d *Draft) noteStaleness() {
 
 // staleValue is the value of the cross pool's positions in stale markets, at their standing indexes.
 func (t *Trader) staleValue() (value wide.Int) {
-	for i := range t.account.positions {
-		p := &t.account.positions[i]
+	for i := range t.account().positions {
+		p := &t.account().positions[i]
 		if m := &t.draft.markets[p.Market]; m.stale && !p.Isolated {
 			value = value.Add(wide.Product(p.Lots(), m.mark.Value))
 		}

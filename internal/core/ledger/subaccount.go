@@ -58,12 +58,12 @@ func (d *Draft) nameSubaccount(t *Trader, a *envelope.AccountAction) refusal.Cod
 	}
 	find := func(address unit.Address) *Account {
 		if other := d.Trader(address); other != nil {
-			return other.account
+			return other.account()
 		}
 		return nil
 	}
 	var firstUnused uint16
-	for _, s := range listSubaccounts(t.address, t.account, find) {
+	for _, s := range listSubaccounts(t.address, t.account(), find) {
 		if s.Name == a.Name && s.Address != a.Address {
 			return refusal.BadRequest
 		}
@@ -79,8 +79,8 @@ func (d *Draft) nameSubaccount(t *Trader, a *envelope.AccountAction) refusal.Cod
 		return refusal.BadRequest
 	}
 	var names subaccountNames
-	if t.account.subaccounts != nil {
-		names = *t.account.subaccounts
+	if t.account().subaccounts != nil {
+		names = *t.account().subaccounts
 	}
 	names[number] = a.Name
 	t.edit().subaccounts = &names

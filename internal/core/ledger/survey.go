@@ -208,7 +208,7 @@ func (d *Draft) listLeftDue() *leftDue {
 		left.accounts = append(left.accounts, a.address)
 	}
 	for _, t := range d.edited {
-		if t.account.overdue > 0 || t.isDue() {
+		if t.fields().overdue > 0 || t.isDue() {
 			left.accounts = append(left.accounts, t.address)
 		}
 	}

@@ -46,7 +46,7 @@ const tradersAhead = 4
 func prefetchTraders[T any](items []T, traderOf func(T) *Trader) {
 	if len(items) > 2*tradersAhead {
 		prefetch.Of(traderOf(items[2*tradersAhead]))
-		positions := traderOf(items[tradersAhead]).account.positions
+		positions := traderOf(items[tradersAhead]).own.positions
 		prefetch.Slice(positions[:min(len(positions), maxPackedPositions)])
 	}
 }

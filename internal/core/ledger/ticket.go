@@ -31,13 +31,11 @@ type Order struct {
 }
 
 // ExpectFill does now what an order's first trade would otherwise do on the one goroutine that trades: it makes
-// the order's Ticket, and copies its account. It changes nothing but speed.
+// the order's Ticket, and makes room in its account. It changes nothing but speed.
 // The account's shard may call it, but only after Fold.
 func (t *Trader) ExpectFill(id unit.ID, market unit.Market) *Ticket {
-	if _, isHeld := t.account.find(market); isHeld {
-		t.copyAccount(0)
-	} else {
-		t.copyAccount(1)
+	if int(market) < len(t.draft.markets) {
+		t.readyToChange(market)
 	}
 	k := t.ticket(id)
 	if s := t.draft.shadow; s != nil && s.isWaiting && t.page != nil {
@@ -97,7 +95,7 @@ func (t *Trader) ticket(id unit.ID) *Ticket {
 	}
 	k := all.add(hash, max(t.draft.ticketsPerShard, t.draft.tradersPerShard))
 	k.trader, k.id, k.index = t, id, notInBlock
-	if id < t.account.unrecorded {
+	if id < t.fields().unrecorded {
 		k.stored, k.isStored = t.draft.filled.next(orderKey{t.address, id})
 		k.isStored = k.isStored && k.stored.first <= id
 	}

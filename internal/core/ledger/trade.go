@@ -175,7 +175,7 @@ func (d *Draft) checkLeg(l *leg, x Order, size unit.Lots, arriving bool) refusal
 	l.excerpt, l.ticket, l.orderRecord = x.Excerpt, x.Ticket, record
 	l.take(t, o.Market)
 	switch {
-	case closed || x.ID() < t.account.since:
+	case closed || x.ID() < t.fields().since:
 		return refusal.OrderClosed
 	case size < 1 || size > o.Size-l.filled:
 		return refusal.BadSize

@@ -24,7 +24,6 @@ const (
 type Trader struct {
 	draft   *Draft
 	address unit.Address
-	account *Account     // always its own field, which shares its lists with the parent's until isCopy
 	owned   bool         // this Draft may have changed account
 	isCopy  bool         // the account's positions and keys are this Draft's own copies, changed or not
 	twin    *Trader      // the same account in the shadow, or nil; see ExpectFill
@@ -42,11 +41,14 @@ type Trader struct {
 	isListed         bool // one of its pools is on the block's list of those that are due
 	isRescored       bool // it had changed when the counterparties were ranked
 	wasOffered       bool // one of its positions has had its turn at the book in this block
+	isClosed         bool // see accountEdits
 	knowsTier        bool
 	tier             uint8 // see feeTier
 	ownsVolume       bool  // see addVolume
 
-	own Account
+	// See holdings.go.
+	own     Account // its lists are the parent's until isCopy
+	pending pending
 }
 
 // Trader finds an account, or returns nil. Call it only after Open.
@@ -82,7 +84,7 @@ func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 
 func (d *Draft) addTrader(address *unit.Address) *Trader {
 	t := d.rosterOf(address).traders.add(hashOf(address, 0), d.tradersPerShard)
-	t.draft, t.address, t.account = d, *address, &t.own
+	t.draft, t.address = d, *address
 	return t
 }
 
@@ -91,7 +93,7 @@ func (t *Trader) begin(known *standing) {
 	if known != nil {
 		t.standing = *known
 	} else {
-		t.standing = t.draft.standing(t.account)
+		t.standing = t.draft.standing(t.account())
 	}
 	t.beganNearlyEmpty = t.nearlyEmpty()
 	t.findVault()
@@ -104,24 +106,24 @@ func (d *Draft) ExpectTraders(accounts int) {
 
 // MayTrade reports whether signer may place and cancel the account's orders.
 func (t *Trader) MayTrade(signer unit.Address) bool {
-	return t.account.mayTrade(t.address, signer, t.draft.time)
+	return t.own.mayTrade(t.address, signer, t.draft.time)
 }
 
 // HasKeys reports whether the account lists any trading key.
-func (t *Trader) HasKeys() bool { return len(t.account.keys) > 0 }
+func (t *Trader) HasKeys() bool { return len(t.own.keys) > 0 }
 
 // IsOwnedBy reports whether signer has full control of the account, as no trading key does.
-func (t *Trader) IsOwnedBy(signer unit.Address) bool { return t.account.owns(t.address, signer) }
+func (t *Trader) IsOwnedBy(signer unit.Address) bool { return t.own.owns(t.address, signer) }
 
 // Heeds reports whether the actions under a seal may place and cancel the account's orders.
 func (t *Trader) Heeds(seal *envelope.Seal) bool {
-	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, t.account, t.draft.wallets))
+	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, &t.own, t.draft.wallets))
 }
 
 // Revokes reports whether x would do nothing but remove one of the account's keys.
 func (t *Trader) Revokes(x *envelope.Excerpt) bool {
 	a := x.Action.Account
-	return slices.ContainsFunc(t.account.keys, func(k Key) bool {
+	return slices.ContainsFunc(t.own.keys, func(k Key) bool {
 		if x.Action.Kind == envelope.GrantKey && x.Request != nil {
 			return a.Address == unit.Address{} && k.Name == a.Name
 		}
@@ -131,7 +133,7 @@ func (t *Trader) Revokes(x *envelope.Excerpt) bool {
 
 // NextKeyExpiry is the first time after this block's at which one of the account's keys
 // no longer works, or 0 if it has no live key.
-func (t *Trader) NextKeyExpiry() unit.Time { return t.account.nextKeyExpiry(t.draft.time) }
+func (t *Trader) NextKeyExpiry() unit.Time { return t.own.nextKeyExpiry(t.draft.time) }
 
 func (a *Account) nextKeyExpiry(now unit.Time) (next unit.Time) {
 	for _, k := range a.keys {
@@ -144,13 +146,13 @@ func (a *Account) nextKeyExpiry(now unit.Time) (next unit.Time) {
 
 // setKeys replaces the account's keys, with its subaccounts' copies, and notes it if a live one has gone.
 func (t *Trader) setKeys(keys []Key) {
-	for _, old := range t.account.keys {
+	for _, old := range t.own.keys {
 		stays := slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address })
 		if !stays && old.Until > t.draft.time {
 			t.draft.lostKeys = append(t.draft.lostKeys, t.address)
 		}
 	}
-	shares := !t.account.isSubaccount() && (slices.ContainsFunc(t.account.keys, isShared) || slices.ContainsFunc(keys, isShared))
+	shares := !t.own.isSubaccount() && (slices.ContainsFunc(t.own.keys, isShared) || slices.ContainsFunc(keys, isShared))
 	t.edit().keys = keys
 	if shares {
 		for sub := range t.subaccounts() {
@@ -178,21 +180,18 @@ func (t *Trader) isDue() bool {
 	if t.cross.Due() || t.isolatedPools == 0 {
 		return t.cross.Due()
 	}
-	return slices.ContainsFunc(t.account.positions, func(p margin.Position) bool {
+	return slices.ContainsFunc(t.account().positions, func(p margin.Position) bool {
 		return p.Isolated && p.Excess(&t.draft.markets[p.Market].mark).Negative()
 	})
 }
 
 // Position is the size held in m.
 func (t *Trader) Position(m unit.Market) unit.Lots {
-	if i, ok := t.account.find(m); ok {
-		return t.account.positions[i].Size
+	if p := t.position(m); p != nil {
+		return p.Size
 	}
 	return 0
 }
-
-// Markets is how many markets the account has a position or a setting in.
-func (t *Trader) Markets() int { return len(t.account.positions) }
 
 // MaxOpenOrders is how many orders the account's equity lets it keep on the book.
 func (t *Trader) MaxOpenOrders() int { return maxOpenOrders(t.Equity(), t.draft.rules) }
@@ -208,34 +207,9 @@ func messageRate(equity unit.Micros, rules *genesis.Rules) int {
 	return MinMessageRate + int(min(max(equity, 0)/rules.EquityPerMessage, MaxMessageRate-MinMessageRate))
 }
 
-// edit returns the account for changing. The caller keeps standing up to date.
-func (t *Trader) edit() *Account {
-	if !t.owned {
-		t.copyAccount(0)
-		t.owned = true
-		t.draft.edited = append(t.draft.edited, t)
-	}
-	return t.account
-}
-
-// copyAccount gives t its own copy, with room for so many more positions, unless it has one.
-func (t *Trader) copyAccount(room int) {
-	if t.isCopy {
-		return
-	}
-	a, count := t.account, len(t.account.positions)+room
-	var positions []margin.Position
-	if count <= maxPackedPositions { // A page copies these, and keeps a large account's.
-		positions = t.draft.rosterOf(&t.address).positions.Take(count)[:0]
-	} else if room > 0 { // slices.Grow would double a maker's hundreds of positions.
-		positions = make([]margin.Position, 0, count+count/8)
-	}
-	a.positions, a.keys, t.isCopy = append(positions, a.positions...), slices.Clone(a.keys), true
-}
-
 // credit adds to the cross pool's balance.
 func (t *Trader) credit(amount wide.Int) {
-	a := t.edit()
+	a := t.editFields()
 	a.balance, t.cross.Equity = a.balance.Add(amount), t.cross.Equity.Add(amount)
 }
 
@@ -259,9 +233,9 @@ func (t *Trader) stake(m unit.Market) (s stake) {
 
 // take makes s a Trader's stake. It spares a trade the copying of one.
 func (s *stake) take(t *Trader, m unit.Market) {
-	s.trader, s.market, s.balance, s.rest = t, &t.draft.markets[m], t.account.balance, t.standing
-	if i, isHeld := t.account.find(m); isHeld {
-		s.position = t.account.positions[i]
+	s.trader, s.market, s.balance, s.rest = t, &t.draft.markets[m], t.own.balance, t.standing
+	if p := t.position(m); p != nil {
+		s.position = *p
 		s.rest.exclude(&s.position, &s.market.mark)
 	} else {
 		s.position = margin.Position{Market: m}
@@ -384,9 +358,8 @@ func (s *stake) store() {
 	if v := s.trader.vault; v != nil {
 		v.lost = v.lost.Add(s.trader.equity()).Sub(s.equity())
 	}
-	a := s.trader.edit()
-	a.setPosition(s.position)
-	a.balance = s.balance
+	s.trader.editFields().balance = s.balance
+	s.trader.setPosition(&s.position)
 	s.putStanding(&s.trader.standing)
 	if s.hasTraded {
 		r := s.trader.draft.rosterOf(&s.trader.address)
@@ -396,8 +369,8 @@ func (s *stake) store() {
 
 // Owner is the account of which t is a subaccount, or else t's own.
 func (t *Trader) Owner() unit.Address {
-	if t.account.owner == (unit.Address{}) {
+	if t.own.owner == (unit.Address{}) {
 		return t.address
 	}
-	return t.account.owner
+	return t.own.owner
 }

@@ -111,7 +111,7 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 // If nothing may leave it is all that the margin allows, whose refusal says why.
 func (d *Draft) allWithdrawable(t *Trader, fee unit.Micros) unit.Micros {
 	if d.protocol >= genesis.Protocol3 {
-		if most := d.largestPayment(t.account, d.standing(t.account), fee, d.withdrawalRoom()); most > 0 {
+		if most := d.largestPayment(t.account(), d.standing(t.account()), fee, d.withdrawalRoom()); most > 0 {
 			return most
 		}
 	}
@@ -151,7 +151,7 @@ func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros, isOw
 
 // openSubaccount also claims a subaccount that someone's payment has already opened.
 func (d *Draft) openSubaccount(t *Trader, n uint16, amount unit.Micros) refusal.Code {
-	if t.account.owner != (unit.Address{}) {
+	if t.account().owner != (unit.Address{}) {
 		return refusal.KeyNotAllowed // no key could sign for a subaccount's subaccount
 	}
 	address := t.address.Subaccount(n)
@@ -170,11 +170,11 @@ func (d *Draft) checkPayer(t *Trader, amount unit.Micros) refusal.Code {
 	switch {
 	case amount < 1:
 		return refusal.BadAmount
-	case d.crossIsStale(t.account):
+	case d.crossIsStale(t.account()):
 		return refusal.StalePrices
 	case t.cross.Withdrawable().Less(wide.Of(amount)):
 		return refusal.InsufficientFunds
-	case left.Less(wide.Of(d.rules.MinDeposit)) && (left != wide.Zero || !t.account.flat()):
+	case left.Less(wide.Of(d.rules.MinDeposit)) && (left != wide.Zero || !t.account().flat()):
 		return refusal.BelowMinimum
 	}
 	return refusal.None
@@ -182,7 +182,7 @@ func (d *Draft) checkPayer(t *Trader, amount unit.Micros) refusal.Code {
 
 func (d *Draft) debit(t *Trader, amount unit.Micros) {
 	t.credit(wide.Of(-amount))
-	if t.account.empty() {
+	if t.account().empty() {
 		d.emptied = append(d.emptied, t)
 	}
 }

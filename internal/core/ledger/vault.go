@@ -73,7 +73,7 @@ func vaultAt(r registry, address unit.Address) *vault {
 
 // findVault gives a new Trader its vault, if it is one. The Trader's copy is then the true one, until sealVaults saves it.
 func (t *Trader) findVault() {
-	if t.account.isSubaccount() && t.draft.registry.Len() > 0 {
+	if t.own.isSubaccount() && t.draft.registry.Len() > 0 {
 		t.vault = vaultAt(t.draft.registry, t.address)
 	}
 }
@@ -124,7 +124,7 @@ func vaultMayTake(a *envelope.Action) bool {
 func (d *Draft) openVault(leader *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
 	held, led := countVaults(d.registry, leader.address)
 	switch {
-	case leader.account.isSubaccount():
+	case leader.account().isSubaccount():
 		return refusal.KeyNotAllowed // no key could sign for its vault
 	case held == envelope.MaxVaultsHeld || led == envelope.MaxVaultsLed:
 		return refusal.TooManyVaults

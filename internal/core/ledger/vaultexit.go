@@ -33,8 +33,8 @@ func (b *closingRoom) closeFor(t *Trader, r *redemption, rate unit.Decimal) bool
 	b.used = append(b.used, t)
 	var offers []*Liquidation
 	var notional wide.Int
-	for i := range t.account.positions {
-		p := &t.account.positions[i]
+	for i := range t.account().positions {
+		p := &t.account().positions[i]
 		if lots := unit.Lots(wide.Ceil(wide.Of(p.Lots()), r.shares, v.shares).Int64()); lots > 0 {
 			offers = append(offers, &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), trader: t, end: b.end, exitLots: &lots})
 			notional = notional.Add(wide.Product(lots, d.markets[p.Market].mark.Value))

@@ -40,21 +40,21 @@ func (h *head) vaultValue(a *Account, equity wide.Int, isDeposit bool) wide.Int 
 }
 
 func (t *Trader) valueFor(isDeposit bool) wide.Int {
-	return t.draft.vaultValue(t.account, t.equity(), isDeposit)
+	return t.draft.vaultValue(t.account(), t.equity(), isDeposit)
 }
 
 // hasFairPrice reports whether a deposit in the vault t, or else a withdrawal, may be priced now.
 func (t *Trader) hasFairPrice(isDeposit bool) bool {
 	d := t.draft
-	if t.account.flat() {
+	if t.account().flat() {
 		return true
 	}
 	if d.time < d.pausedUntil || t.isListed || t.cross.Due() {
 		return false
 	}
 	var swing wide.Int // what the vault would gain, or else lose, if each index went back
-	for i := range t.account.positions {
-		p := &t.account.positions[i]
+	for i := range t.account().positions {
+		p := &t.account().positions[i]
 		m := &d.markets[p.Market]
 		if p.Size != 0 && (m.stale || m.spec.IsSettled()) { // A settled market's positions are about to be closed.
 			return false

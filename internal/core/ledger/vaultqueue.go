@@ -52,7 +52,7 @@ func (d *Draft) requestDeposit(holder *Trader, id unit.ID, a *envelope.AccountAc
 		return refusal.VaultBusy
 	case h == nil && held == envelope.MaxVaultsHeld:
 		return refusal.TooManyVaults
-	case d.crossIsStale(t.account):
+	case d.crossIsStale(t.account()):
 		return refusal.StalePrices
 	}
 	if stake := t.holding(v.leader).shares; !isLeader && stake.Less(v.stakeBeside(v.shares.Sub(stake), v.depositing+a.Amount, value)) {
@@ -91,7 +91,7 @@ func (d *Draft) requestWithdrawal(holder *Trader, id unit.ID, a *envelope.Accoun
 
 // take serves a request at once if the vault has no position, and otherwise queues it.
 func (t *Trader) take(h *holding, q request) {
-	if h.request = q; t.account.flat() {
+	if h.request = q; t.account().flat() {
 		t.serve(h, nil)
 		return
 	}
@@ -112,7 +112,7 @@ func (t *Trader) serve(h *holding, book *closingRoom) bool {
 		shares := v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), value), value)
 		r := redemption{kind: q.kind, id: q.id, asked: q.amount, shares: shares, value: value, most: t.cross.Withdrawable()}
 		needsClosing := v.alwaysCloses || r.most.Less(v.worth(shares, value))
-		if needsClosing && !t.account.flat() && !book.closeFor(t, &r, q.closingCost) {
+		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q.closingCost) {
 			return false
 		}
 		t.redeem(h, r)
@@ -157,7 +157,7 @@ func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) r
 	switch {
 	case t.vault.distributing != 0:
 		return refusal.VaultBusy
-	case a.Amount == 0 && !t.account.flat(), t.cross.Withdrawable().Less(amount):
+	case a.Amount == 0 && !t.account().flat(), t.cross.Withdrawable().Less(amount):
 		return refusal.InsufficientFunds
 	case a.Amount > 0:
 		share = unit.Decimal(wide.Floor(amount, margin.Million, t.equity()).Int64())
@@ -170,7 +170,7 @@ func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) r
 	if v.closed {
 		t.setKeys(nil)
 	}
-	if t.account.flat() {
+	if t.account().flat() {
 		t.enqueue(everyHolder, 0)
 	} else {
 		t.enqueue(everyHolder, d.pricingDelay())

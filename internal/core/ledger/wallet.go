@@ -107,7 +107,7 @@ func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
 		return isFor(seal, nil, d.wallets)
 	}
 	sub := d.Trader(seal.Account)
-	return sub != nil && sub.account.inherits(signer) && isFor(seal, sub.account, d.wallets)
+	return sub != nil && sub.account().inherits(signer) && isFor(seal, sub.account(), d.wallets)
 }
 
 // UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it
@@ -133,7 +133,7 @@ func (d *Draft) freeUnusedWallet(address unit.Address) unit.ID {
 		return w.since // the key was reserved
 	}
 	if holder := d.Trader(w.account); holder != nil && w.retired == 0 {
-		holder.setKeys(slices.DeleteFunc(slices.Clone(holder.account.keys), func(k Key) bool { return k.Address == address }))
+		holder.setKeys(slices.DeleteFunc(slices.Clone(holder.account().keys), func(k Key) bool { return k.Address == address }))
 	}
 	return 0
 }
@@ -196,18 +196,18 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 	case a.Address == unit.Address{}:
 		d.setWallets(t, kept)
 		return refusal.None
-	case a.Address == t.account.owner: // the book would keep what it signed as a wallet after that could no longer fill
+	case a.Address == t.account().owner: // the book would keep what it signed as a wallet after that could no longer fill
 		return refusal.KeyNotAllowed
 	case bound && w.account != t.address, !inForce && d.Trader(a.Address) != nil: // or a key that left could be taken back
 		return refusal.KeyNotAllowed
 	case a.Until <= d.time:
 		return refusal.Expired
-	case t.account.countOwn(kept) == MaxKeys:
+	case t.account().countOwn(kept) == MaxKeys:
 		return refusal.TooManyKeys
 	case t.dust():
 		return refusal.InsufficientFunds
 	}
-	isShared := d.protocol >= genesis.Protocol4 && !t.account.isSubaccount()
+	isShared := d.protocol >= genesis.Protocol4 && !t.account().isSubaccount()
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name, isShared}))
 	if inForce {
 		return refusal.None
@@ -226,7 +226,7 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 
 // setWallets replaces t's keys, and retires the bindings of those that go.
 func (d *Draft) setWallets(t *Trader, keys []Key) {
-	for _, old := range t.account.keys {
+	for _, old := range t.account().keys {
 		w, bound := d.wallets.Get(old.Address[:])
 		if bound && w.account == t.address && !slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address }) {
 			d.retire(old.Address, w, d.time)
@@ -246,7 +246,7 @@ func (d *Draft) retire(wallet unit.Address, w binding, at unit.Time) {
 // could otherwise approve it, and replay one of its last requests as the first use that makes the approval stand.
 func (d *Draft) reserveKey(t *Trader) {
 	if _, bound := d.wallets.Get(t.address[:]); !bound {
-		d.retire(t.address, binding{account: t.address, since: t.account.ownSince}, d.time)
+		d.retire(t.address, binding{account: t.address, since: t.account().ownSince}, d.time)
 	}
 }
 

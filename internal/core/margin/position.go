@@ -37,6 +37,9 @@ func (f FundingPaid) With(payment wide.Int) FundingPaid {
 	}
 }
 
+// IsBlank reports whether p has no size, no setting and no total of funding, and so need not be kept.
+func (p *Position) IsBlank() bool { return p.Size == 0 && *p == Position{Market: p.Market} }
+
 // Lots is the size without its sign.
 func (p *Position) Lots() unit.Lots { return max(p.Size, -p.Size) }
 

@@ -1,0 +1,131 @@
+package ledger
+
+// This file is how a Trader changes its account without changing the parent's.
+//
+// A small account's positions are copied at its first change. But a maker holds hundreds, and a block changes a few.
+// So a large account's changed positions wait beside the parent's list. They are merged only when the whole list is read,
+// which for most is when the block is sealed, and so never in a Draft that has a shadow.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/marketset"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// pending are the positions that take the place of a large account's own. A blank one stands for none.
+type pending struct {
+	markets   *marketset.Set // nil if there are none
+	positions []margin.Position
+}
+
+// account is the whole account as it stands. The caller must not change it.
+func (t *Trader) account() *Account {
+	if t.pending.markets != nil {
+		t.mergePending()
+	}
+	return &t.own
+}
+
+// fields is the part of the account that is never pending.
+func (t *Trader) fields() *plainFields { return &t.own.plainFields }
+
+// edit returns the account for changing. The caller keeps standing up to date.
+func (t *Trader) edit() *Account {
+	t.copyAccount(0)
+	t.editFields()
+	return &t.own
+}
+
+// editFields is edit for those fields alone, and copies nothing.
+func (t *Trader) editFields() *plainFields {
+	if !t.owned {
+		t.owned = true
+		t.draft.edited = append(t.draft.edited, t)
+	}
+	return t.fields()
+}
+
+// position is nil if the account has none in that market. It is valid until the account changes.
+func (t *Trader) position(m unit.Market) *margin.Position {
+	if t.pending.markets != nil {
+		if i, isPending := t.pending.markets.Find(m); isPending {
+			return &t.pending.positions[i]
+		}
+	}
+	if i, isHeld := t.own.find(m); isHeld {
+		return &t.own.positions[i]
+	}
+	return nil
+}
+
+// setPosition is Account.setPosition for a Trader that is being edited.
+func (t *Trader) setPosition(p *margin.Position) {
+	if waiting := t.readyToChange(p.Market); waiting != nil {
+		*waiting = *p
+	} else {
+		t.own.setPosition(*p)
+	}
+}
+
+// readyToChange makes room for a change in one market. It returns the pending position, or nil if the account is a copy.
+func (t *Trader) readyToChange(m unit.Market) *margin.Position {
+	if t.isCopy {
+		return nil
+	}
+	if !t.own.isLarge() {
+		t.copyAccount(1)
+		return nil
+	}
+	if t.pending.markets == nil {
+		t.pending.markets = t.draft.rosterOf(&t.address).marketSets.New()
+	}
+	i, isPending := t.pending.markets.Find(m)
+	if !isPending {
+		t.pending.markets.Add(m)
+		if len(t.pending.positions) == cap(t.pending.positions) {
+			room := t.draft.rosterOf(&t.address).positions.Take(max(2, 3*len(t.pending.positions)))
+			t.pending.positions = append(room[:0], t.pending.positions...)
+		}
+		t.pending.positions = slices.Insert(t.pending.positions, i, t.own.position(m))
+	}
+	return &t.pending.positions[i]
+}
+
+// copyAccount gives t its own copy, with room for so many more positions if it is small, unless it has one.
+func (t *Trader) copyAccount(room int) {
+	a := &t.own
+	switch {
+	case t.isCopy:
+	case a.isLarge():
+		t.mergePending()
+	default: // A page keeps no such list: see loosened.
+		positions := t.draft.rosterOf(&t.address).positions.Take(min(len(a.positions)+room, maxPackedPositions))
+		a.positions, a.keys, t.isCopy = append(positions[:0], a.positions...), slices.Clone(a.keys), true
+	}
+}
+
+// mergePending is copyAccount for a large account. It touches nothing but t.
+func (t *Trader) mergePending() {
+	a, kept, keepsMarkets := &t.own, 0, true
+	merged := make([]margin.Position, 0, len(a.positions)+len(t.pending.positions))
+	for j := range t.pending.positions {
+		p := &t.pending.positions[j]
+		i, wasHeld := a.find(p.Market)
+		merged, kept = append(merged, a.positions[kept:i]...), i
+		if wasHeld {
+			kept++
+		}
+		if !p.IsBlank() {
+			merged = append(merged, *p)
+		}
+		keepsMarkets = keepsMarkets && wasHeld != p.IsBlank()
+	}
+	if merged = append(merged, a.positions[kept:]...); keepsMarkets {
+		a.positions = merged
+	} else {
+		a.setPositions(merged)
+	}
+	a.keys, t.isCopy, t.pending = slices.Clone(a.keys), true, pending{}
+}

@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// dealToShards copies each item to the list of its address's shard, in order.
+func dealToShards[T any](items []T, addressOf func(*T) *unit.Address) (ofShard [shard.Count][]T) {
+	const itemsAhead = 16
+	shards := make([]uint8, len(items))
+	var counts [shard.Count]int
+	for i := range items {
+		prefetch.Line(addressOf(&items[min(i+itemsAhead, len(items)-1)]))
+		shards[i] = uint8(shard.Of(*addressOf(&items[i])))
+		counts[shards[i]]++
+	}
+	room := make([]T, len(items))
+	for i, count := range counts {
+		ofShard[i], room = room[:0:count], room[count:]
+	}
+	for i, own := range shards {
+		ofShard[own] = append(ofShard[own], items[i])
+	}
+	return ofShard
+}
+
+// sortByAddress is slices.SortFunc for a comparison that begins with an address. It sorts numbers in place
+// of items, which is several times as fast, and compares only those whose addresses begin alike.
+func sortByAddress[T any](items []T, addressOf func(*T) *unit.Address, compare func(a, b T) int) {
+	numbers := make([]uint64, len(items)) // the first four bytes, and the index
+	for i := range items {
+		numbers[i] = uint64(binary.BigEndian.Uint32(addressOf(&items[i])[:]))<<32 | uint64(i)
+	}
+	slices.Sort(numbers)
+	unsorted := slices.Clone(items)
+	for first, i := 0, 0; i < len(items); i++ {
+		items[i] = unsorted[uint32(numbers[i])]
+		if endsRun := i+1 == len(items) || numbers[i+1]>>32 != numbers[i]>>32; endsRun {
+			if i > first {
+				slices.SortFunc(items[first:i+1], compare)
+			}
+			first = i + 1
+		}
+	}
+}
