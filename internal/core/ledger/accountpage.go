@@ -14,13 +14,15 @@ import (
 )
 
 const (
+	// maxPageAccounts is as many as a word has bits.
+	maxPageAccounts = 64
 	// maxPackedPositions is the most that a packed account has. One with more is large.
 	maxPackedPositions = 8
 	// maxNeedlesslyLoose is how many of a page's accounts may be loose only because they have changed.
 	maxNeedlesslyLoose = 8
 )
 
-// An accountPage holds up to trie.MaxChunk accounts whose addresses are neighbours, and never changes.
+// An accountPage holds up to maxPageAccounts accounts whose addresses are neighbours, and never changes.
 //
 // Most accounts are packed: they lie in arrays with no pointers, which the collector does not read, and which a page shares with
 // its next version. The others are loose, each in an Account of its own. Those are the accounts that do not fit the arrays, and
@@ -33,10 +35,10 @@ type accountPage struct {
 	isLarge   slots
 
 	isLoose   slots
-	loose     []*Account          // in order of slot
-	entries   []pageEntry         // by slot; of a loose account only the address counts
-	positions []margin.Position   // of the entries, in the same order
-	tags      [trie.MaxChunk]byte // the last byte of each address, so that a search reads no other entry
+	loose     []*Account            // in order of slot
+	entries   []pageEntry           // by slot; of a loose account only the address counts
+	positions []margin.Position     // of the entries, in the same order
+	tags      [maxPageAccounts]byte // the last byte of each address, so that a search reads no other entry
 
 	isUnfit slots // see fitsInPage
 }
@@ -166,6 +168,7 @@ func keyOfAddress(a *unit.Address) trie.Key {
 	return trie.Key{binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(a[8:]), uint64(binary.BigEndian.Uint32(a[16:])) << 32}
 }
 
+func (accountLayout) MaxChunk() int                       { return maxPageAccounts }
 func (accountLayout) Key(edit *addressedAccount) trie.Key { return keyOfAddress(&edit.address) }
 func (accountLayout) Deletes(edit *addressedAccount) bool { return edit.Account == nil }
 func (accountLayout) KeyAt(p *accountPage, i slot) trie.Key {

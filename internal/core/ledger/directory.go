@@ -63,7 +63,7 @@ func (d directory) locate(address *unit.Address) (*accountPage, slot) {
 // pageFor is the only one that may have an address, or nil.
 func (d directory) pageFor(address *unit.Address) *accountPage {
 	if pages := d.table.Near(new(keyOfAddress(address))); len(pages) > 0 {
-		return &pages[0].Content
+		return pages[0].Content
 	}
 	return nil
 }

@@ -61,7 +61,7 @@ func (t recordTable) from(start orderKey) iter.Seq2[orderKey, orderRecord] {
 	return func(yield func(orderKey, orderRecord) bool) {
 		for shelves := range t.pages.From(start.tableKey()) {
 			for _, chunk := range shelves {
-				s := &chunk.Content
+				s := chunk.Content
 				for i := s.firstFrom(&start); i < len(s.keys); i++ {
 					prefetch.Slice(s.pages[min(i+4, len(s.pages)-1)])
 					account, p := s.keys[i].account, s.pages[i]
@@ -91,7 +91,7 @@ func (p page) from(id unit.ID) page {
 // pageOf returns the page in which k belongs, which is nil if there is none yet, and its bound.
 func (t recordTable) pageOf(k orderKey) (p page, bound unit.ID) {
 	for _, chunk := range t.pages.Near(new(k.tableKey())) { // It is on the first or the second.
-		s := &chunk.Content
+		s := chunk.Content
 		if i := s.firstFrom(&k); i < len(s.keys) {
 			if sameAddress(&s.keys[i].account, &k.account) {
 				return s.pages[i], s.keys[i].id
@@ -127,7 +127,7 @@ func (t recordTable) prefetch(keys []orderKey) {
 	}
 	for i, k := range keys {
 		if near := t.pages.Near(new(k.tableKey())); len(near) > 0 {
-			shelves[i] = &near[0].Content
+			shelves[i] = near[0].Content
 			prefetch.Line(shelves[i])
 		}
 	}

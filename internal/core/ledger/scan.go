@@ -106,7 +106,7 @@ func readChosen(lists iter.Seq[pageList], c chooser) iter.Seq2[unit.Address, *Ac
 				if i < 0 || i >= len(pages) {
 					return nil, 0
 				}
-				return &pages[i].Content, chosen[i%len(chosen)]
+				return pages[i].Content, chosen[i%len(chosen)]
 			}
 			step := func(i int, do func(*accountPage, slot)) {
 				page, own := at(i)

@@ -7,6 +7,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 )
 
+// maxShelfPages is low, since most edits add or drop a page, and so copy the whole shelf.
+const maxShelfPages = 24
+
 // A shelf is one chunk of the table of records: some pages, with their keys in order. It never changes.
 type shelf struct {
 	keys  []orderKey
@@ -33,6 +36,7 @@ func (k orderKey) tableKey() trie.Key {
 	return key
 }
 
+func (shelfLayout) MaxChunk() int                  { return maxShelfPages }
 func (shelfLayout) Key(edit *pageEdit) trie.Key    { return edit.key.tableKey() }
 func (shelfLayout) Deletes(edit *pageEdit) bool    { return edit.page == nil }
 func (shelfLayout) KeyAt(s *shelf, i int) trie.Key { return s.keys[i].tableKey() }

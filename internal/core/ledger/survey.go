@@ -12,7 +12,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
-	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -84,7 +83,7 @@ func (v *valuer) choose(p *accountPage) slots {
 		}
 		if x.endsPool {
 			if excess.Negative() {
-				chosen |= 1 << (x.slot % trie.MaxChunk)
+				chosen |= 1 << (x.slot % maxPageAccounts)
 			}
 			excess = wide.Zero
 		}

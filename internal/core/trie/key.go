@@ -28,7 +28,7 @@ func (k *Key) Less(other *Key) bool {
 }
 
 // A depth is the number of a bit in a Key, from the highest.
-type depth uint8
+type depth = uint8
 
 // sharedBits is how many first bits two keys have in common. That is the depth of the branch between them, if they differ.
 func sharedBits(a, b *Key) int {
@@ -40,4 +40,4 @@ func sharedBits(a, b *Key) int {
 	return 64 * len(a)
 }
 
-func (d depth) position() position { return position(d)/8<<4 + 1 + position(d)%8 }
+func positionOf(d depth) position { return position(d)/8<<4 + 1 + position(d)%8 }

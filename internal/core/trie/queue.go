@@ -34,7 +34,7 @@ func (q *hashQueue) addBranch(round int, b branch) {
 func (q *hashQueue) hashBranches() {
 	for i, round := range q.rounds {
 		for _, b := range round {
-			q.text = appendBranch(q.text[:0], b.depth.position(), b.left, b.right)
+			q.text = appendBranch(q.text[:0], positionOf(b.depth), b.left, b.right)
 			q.group.Add(b.hash, q.text)
 		}
 		q.group.Flush()

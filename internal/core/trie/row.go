@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"bytes"
 	"math"
 	"slices"
 )
@@ -19,7 +20,11 @@ type placeHashes struct{ item, branch [32]byte }
 func (r row) len() int { return len(r.depths) }
 
 // top is the place of the branch above the items from low to high-1, of which there are two or more.
-func (r row) top(low, high int) int {
+// No branch of theirs is shallower than atLeast. The top is mostly at that very depth, which is quick to find.
+func (r row) top(low, high int, atLeast depth) int {
+	if i := bytes.IndexByte(r.depths[low+1:high], atLeast); i >= 0 {
+		return low + 1 + i
+	}
 	least := uint64(math.MaxUint64) // a depth and its place, so that the loop has no branch to mispredict
 	for i, d := range r.depths[low+1 : high] {
 		least = min(least, uint64(d)<<32|uint64(i))
@@ -32,23 +37,23 @@ func (r row) root() *[32]byte {
 	if r.len() == 1 {
 		return &r.hashes[0].item
 	}
-	return &r.hashes[r.top(0, r.len())].branch
+	return &r.hashes[r.top(0, r.len(), 0)].branch
 }
 
 // rehash queues the branches above the changed places, among those from low to high-1. It returns
 // where the hash of that subtree will be, and after how many rounds of hashing.
-func (r row) rehash(low, high int, changed []int, q *hashQueue) (hash *[32]byte, rounds int) {
+func (r row) rehash(low, high int, atLeast depth, changed []int, q *hashQueue) (hash *[32]byte, rounds int) {
 	if high-low == 1 {
 		return &r.hashes[low].item, 0
 	}
-	top := r.top(low, high)
+	top := r.top(low, high, atLeast)
 	hash = &r.hashes[top].branch
 	if len(changed) == 0 {
 		return hash, 0
 	}
 	onLeft, _ := slices.BinarySearch(changed, top)
-	left, leftRounds := r.rehash(low, top, changed[:onLeft], q)
-	right, rightRounds := r.rehash(top, high, changed[onLeft:], q)
+	left, leftRounds := r.rehash(low, top, r.depths[top]+1, changed[:onLeft], q)
+	right, rightRounds := r.rehash(top, high, r.depths[top]+1, changed[onLeft:], q)
 	rounds = max(leftRounds, rightRounds)
 	q.addBranch(rounds, branch{hash, left, right, r.depths[top]})
 	return hash, rounds + 1
@@ -128,6 +133,6 @@ func (s *splice) cut(low, high int, q *hashQueue) row {
 	for _, place := range s.changed[first:end] {
 		s.ofCut = append(s.ofCut, place-low)
 	}
-	r.rehash(0, r.len(), s.ofCut, q)
+	r.rehash(0, r.len(), 0, s.ofCut, q)
 	return r
 }

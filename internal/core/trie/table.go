@@ -10,7 +10,7 @@ import (
 // for edits that come by the thousand. A Trie has several objects for each entry, and a search waits for memory at each level.
 //
 // A Table has three levels. The first byte of a key picks a section, which is a sorted list of chunks. A chunk is a subtree
-// of up to MaxChunk entries, which the caller keeps in a C of its own design. A new version copies the chunks that it
+// of a few dozen entries, which the caller keeps in a C of its own design. A new version copies the chunks that it
 // changes and their sections' lists. The root does not depend on where the chunks begin.
 //
 // The zero Table is empty. It is cheap to copy and safe for concurrent use.
@@ -21,8 +21,6 @@ type Table[C any] struct {
 const (
 	// Sections is how many a Table has.
 	Sections = 256
-	// MaxChunk bounds the entries of a chunk, so that a word has a bit for each.
-	MaxChunk = 64
 )
 
 type top[C any] struct {
@@ -38,17 +36,24 @@ type section[C any] struct {
 
 // A Chunk is some entries whose keys are neighbours. Each has a slot, in the order of their keys.
 type Chunk[C any] struct {
-	first Key
-	*stored[C]
+	Content *C
+	row     *row
+	first   Key
 }
 
-type stored[C any] struct {
-	Content C
-	row     row
+// newChunk makes its two parts in one allocation.
+func newChunk[C any](r row) Chunk[C] {
+	both := &struct {
+		content C
+		row     row
+	}{row: r}
+	return Chunk[C]{Content: &both.content, row: &both.row}
 }
 
-// Prefetch prepares for reading the Content.
-func (c Chunk[C]) Prefetch() { prefetch.Of(c.stored) }
+func (c *Chunk[C]) prefetch() {
+	prefetch.Of(c.Content)
+	prefetch.Of(c.row)
+}
 
 func sectionOf(key *Key) int { return int(key[0] >> 56) }
 

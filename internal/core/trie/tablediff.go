@@ -49,15 +49,15 @@ type stretch[C any] struct{ was, now []Chunk[C] }
 func appendStretches[C any](stretches []stretch[C], old, next *section[C]) []stretch[C] {
 	was, now := old.list(), next.list()
 	for len(was)+len(now) > 0 {
-		if len(was) > 0 && len(now) > 0 && was[0].stored == now[0].stored {
+		if len(was) > 0 && len(now) > 0 && was[0].Content == now[0].Content {
 			was, now = was[1:], now[1:]
 			continue
 		}
 		ofWas, ofNow := untilSameStart(was, now)
 		s := stretch[C]{was[:ofWas], now[:ofNow]}
 		if s.isPair() {
-			s.was[0].Prefetch()
-			s.now[0].Prefetch()
+			prefetch.Of(s.was[0].row)
+			s.now[0].prefetch()
 		}
 		stretches, was, now = append(stretches, s), was[ofWas:], now[ofNow:]
 	}
@@ -91,7 +91,7 @@ func (s stretch[C]) prefetch() {
 // appendDifferences goes by the entries' hashes. It reads their keys only where those differ.
 func (s stretch[C]) appendDifferences(found []Difference[C], keyAt func(*C, int) Key) []Difference[C] {
 	a, b := entryCursor[C]{chunks: s.was}, entryCursor[C]{chunks: s.now}
-	haveSameKeys := s.isPair() && s.now[0].row.hasKeysOf(s.was[0].row)
+	haveSameKeys := s.isPair() && s.now[0].row.hasKeysOf(*s.was[0].row)
 	for !a.isDone() || !b.isDone() {
 		order := 0
 		switch {
@@ -104,12 +104,12 @@ func (s stretch[C]) appendDifferences(found []Difference[C], keyAt func(*C, int)
 			b.advance()
 			continue
 		case !haveSameKeys:
-			order = new(keyAt(&a.chunks[0].Content, a.slot)).Compare(new(keyAt(&b.chunks[0].Content, b.slot)))
+			order = new(keyAt(a.chunks[0].Content, a.slot)).Compare(new(keyAt(b.chunks[0].Content, b.slot)))
 		}
 		if order < 0 {
-			found = append(found, Difference[C]{&a.chunks[0].Content, a.slot, true})
+			found = append(found, Difference[C]{a.chunks[0].Content, a.slot, true})
 		} else {
-			found = append(found, Difference[C]{&b.chunks[0].Content, b.slot, false})
+			found = append(found, Difference[C]{b.chunks[0].Content, b.slot, false})
 			b.advance()
 		}
 		if order <= 0 {

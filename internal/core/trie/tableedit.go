@@ -10,6 +10,8 @@ import (
 
 // A Layout says how a Table's caller keeps a chunk's entries in a C, and what an edit E does. It must be safe for concurrent use.
 type Layout[C, E any] interface {
+	// MaxChunk bounds the entries of a chunk. An edit copies all its chunk's hashes, and a scan pays for each chunk.
+	MaxChunk() int
 	// Key is that of the entry which an edit sets or deletes.
 	Key(*E) Key
 	// Deletes reports whether an edit does that.
@@ -98,7 +100,7 @@ type tableEditor[C, E any] struct {
 // A chunkChange is the edits that fall in one chunk, or in one gap between chunks.
 type chunkChange[C any] struct {
 	section, place     int
-	old                *stored[C] // nil for a gap, which comes before that place
+	old                *Chunk[C] // nil for a gap, which comes before that place
 	firstEdit, endEdit int
 	firstMade, endMade int // the chunks that take its place
 }
@@ -120,7 +122,7 @@ func (e *tableEditor[C, E]) editSections(sections *[Sections]*section[C], edits 
 		if later := &e.changes[min(i+2, len(e.changes)-1)]; later.old != nil {
 			prefetch.Slice(later.old.row.depths)
 			prefetch.Slice(later.old.row.hashes)
-			e.layout.Prefetch(&later.old.Content, &edits[later.firstEdit])
+			e.layout.Prefetch(later.old.Content, &edits[later.firstEdit])
 		}
 		e.editChunk(&e.changes[i], edits)
 	}
@@ -159,8 +161,8 @@ func (e *tableEditor[C, E]) route(sections *[Sections]*section[C], edits []E, fi
 	for place := max(before, 0); place < min(before+2, len(chunks)); place++ {
 		own := &chunks[place]
 		if shared := nearest(&own.first, place-1, place+1); sharedBits(&key, &own.first) > shared {
-			c.place, c.old, ofNeighbours = place, own.stored, shared
-			own.Prefetch()
+			c.place, c.old, ofNeighbours = place, own, shared
+			own.prefetch()
 			break
 		}
 	}
@@ -175,7 +177,7 @@ func (e *tableEditor[C, E]) editChunk(c *chunkChange[C], edits []E) {
 	var old *C
 	var oldRow row
 	if c.old != nil {
-		old, oldRow = &c.old.Content, c.old.row
+		old, oldRow = c.old.Content, *c.old.row
 	}
 	s := &e.splice
 	s.begin(oldRow)
@@ -223,13 +225,13 @@ func (e *tableEditor[C, E]) keyOf(old *C, place int) Key {
 // cutChunks makes chunks of the sources from low to high-1. It splits too many at their top branch.
 func (e *tableEditor[C, E]) cutChunks(old *C, low, high int) {
 	switch {
-	case high-low > MaxChunk:
-		top := e.splice.made.top(low, high)
+	case high-low > e.layout.MaxChunk():
+		top := e.splice.made.top(low, high, 0)
 		e.cutChunks(old, low, top)
 		e.cutChunks(old, top, high)
 	case high > low:
-		made := Chunk[C]{stored: &stored[C]{row: e.splice.cut(low, high, e.queue)}}
-		e.layout.Build(&made.Content, old, e.sources[low:high], e.splice.keepsKeys())
+		made := newChunk[C](e.splice.cut(low, high, e.queue))
+		e.layout.Build(made.Content, old, e.sources[low:high], e.splice.keepsKeys())
 		if !e.splice.keepsKeys() { // or else it has the old chunk's
 			made.first = e.keyOf(old, low)
 		}
@@ -260,8 +262,8 @@ func (e *tableEditor[C, E]) editSection(old *section[C], changes []chunkChange[C
 		if c.old != nil && len(made) == 0 {
 			s.drop()
 		} else if c.old != nil {
-			if made[0].row.hasKeysOf(c.old.row) {
-				made[0].first = old.chunks[c.place].first
+			if made[0].row.hasKeysOf(*c.old.row) {
+				made[0].first = c.old.first
 			}
 			s.replace(made[0].row.root())
 			chunks, made = append(chunks, made[0]), made[1:]
