@@ -53,6 +53,14 @@ func (in *inheritance) commit(state *ledger.State) error {
 	return f.adopt(in.anchor) // A reset may have come meanwhile.
 }
 
+func (in *inheritance) Write(b []byte) (int, error)                { return in.book.Write(b) }
+func (in *inheritance) ReadAt(b []byte, offset int64) (int, error) { return in.book.ReadAt(b, offset) }
+
+// Commit is that of replica.Keeper.
+func (in *inheritance) Commit(state *ledger.State) (path string, err error) {
+	return in.folder.path(in.anchor.Height, bookSuffix), in.commit(state)
+}
+
 func (in *inheritance) close() {
 	in.book.Close()
 	in.folder.setIncoming(nil)
@@ -68,5 +76,5 @@ func (s *seeker) adoptAsAnchor(c *certified, book io.Reader) error {
 		return err
 	}
 	defer in.close()
-	return s.Replica.AdoptAfter(c.Height, io.TeeReader(book, in.book), in.commit)
+	return s.Replica.AdoptInto(in, c.Height, book)
 }

@@ -246,24 +246,30 @@ func (r *Replica) awaitFailure(ctx context.Context) error {
 	return cmp.Or(failure, err)
 }
 
-// saveAsRead has read take a peer's checkpoint of that height, and saves those same bytes if it succeeds.
-func (r *Replica) saveAsRead(height unit.Height, state *ledger.State, checkpoint io.Reader, read func(io.Reader) error) error {
+// saveFetched saves a book that has just been read from a peer's checkpoint. The file is that checkpoint, if it has a path.
+// It returns the base for later checkpoints.
+func (r *Replica) saveFetched(height unit.Height, state *ledger.State, matcher *match.Matcher, file savedbook.BaseFile) (savedbook.BaseFile, error) {
 	if r.cfg.Disk == nil {
-		return read(checkpoint)
+		return savedbook.BaseFile{}, nil
 	}
-	draft, err := r.cfg.Disk.Store.Begin(context.Background(), height, state)
+	checkpoint := matcher.Checkpoint()
+	defer checkpoint.Release()
+	if file.Path != "" {
+		file.Arrivals = checkpoint.Arrivals()
+	}
+	draft, err := r.cfg.Disk.Store.Begin(context.Background(), height, state, file)
 	if err != nil {
-		return err
+		return file, err
 	}
 	defer draft.Close()
-	if err := read(io.TeeReader(checkpoint, draft)); err != nil {
-		return err
+	if _, err := checkpoint.WriteDelta(draft, draft.Base().Arrivals); err != nil {
+		return file, err
 	}
 	// A validator that is current fetches a book only if the one on its disk is behind, or is of another chain.
 	if awaited := r.saving.awaited.Swap(nil); awaited != nil {
 		r.cfg.Disk.Store.Disregard()
 	}
-	return r.commitDraft(draft)
+	return file, r.commitDraft(draft)
 }
 
 func (r *Replica) commitDraft(draft *savedbook.Draft) error {

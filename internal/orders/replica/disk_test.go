@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
@@ -298,6 +299,37 @@ func TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead(t *testing.T
 	})
 }
 
+// keptFile is a Keeper on a validator's disk.
+type keptFile struct{ vfs.File }
+
+func (f keptFile) Commit(*ledger.State) (string, error) { return "/kept", f.Sync() }
+
+func TestAFetchedBookThatIsKeptIsTheBaseOfTheSavedOne(t *testing.T) {
+	for _, hadBook := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			h := newHistory()
+			v, donor := newValidator(t, h, 0), newValidator(t, h, 0)
+			v.cutsSync = make(chan struct{}) // so its own book stays behind
+			donor.trade(5)
+			var checkpoint bytes.Buffer
+			require.NoError(t, donor.WriteCheckpoint(t.Context(), 5, &checkpoint))
+			if !hadBook {
+				v.disk = vfs.NewCrashableMem()
+			}
+			v.restart(5)
+			require.Equal(t, hadBook, v.Position.Load().HasBook)
+
+			file, err := v.disk.OpenReadWrite("/kept", vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			require.NoError(t, v.AdoptInto(keptFile{file}, 5, &checkpoint))
+			require.EqualValues(t, 5, v.store.Label().Base.Arrivals)
+			require.NoError(t, v.disk.Remove("/kept"))
+			v.restart(5)
+			v.requireBook()
+		})
+	}
+}
+
 func TestAFetchedBookIsOnDiskWhenItIsAnnounced(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHistory()
@@ -360,7 +392,7 @@ func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
 		v.trade(3)
 		v.stop()
 		// It has the right ledger and a good checksum, but an order too many.
-		draft, err := v.store.Begin(t.Context(), 1, v.states[1])
+		draft, err := v.store.Begin(t.Context(), 1, v.states[1], savedbook.BaseFile{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -385,7 +417,7 @@ func TestASavedBookOfALaterReleaseStopsTheValidatorAndIsKept(t *testing.T) {
 	h.addOrder(99_000)
 	var checkpoint bytes.Buffer
 	_, err = h.matcher.Checkpoint().WriteTo(&checkpoint)
-	draft, beginErr := store.Begin(t.Context(), 1, h.states[1])
+	draft, beginErr := store.Begin(t.Context(), 1, h.states[1], savedbook.BaseFile{})
 	if err := errors.Join(err, beginErr); err != nil {
 		t.Fatal(err)
 	}

@@ -100,12 +100,12 @@ func (f *draftFile) Write(b []byte) (int, error) {
 }
 
 // Begin starts the checkpoint of a height, at which the ledger is state. Writes to it fail once ctx has ended.
-func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State) (*Draft, error) {
-	return s.begin(ctx, height, state, BaseFile{}, func(w io.Writer) io.Writer { return w })
+// The draft has that base if it can.
+func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile) (*Draft, error) {
+	return s.begin(ctx, height, state, base, func(w io.Writer) io.Writer { return w })
 }
 
 // BeginInBackground is Begin for a checkpoint that nobody waits for. Its writing gives way to all other work.
-// The draft has that base if it can.
 func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile) (*Draft, error) {
 	return s.begin(ctx, height, state, base, background.Writer)
 }

@@ -32,7 +32,7 @@ func bookOf(height unit.Height) []byte { return bytes.Repeat([]byte{byte(height)
 
 func save(t *testing.T, s *Store, height unit.Height) {
 	t.Helper()
-	draft, err := s.Begin(t.Context(), height, state)
+	draft, err := s.Begin(t.Context(), height, state, BaseFile{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -139,7 +139,7 @@ func TestASlowWriterDoesNotReplaceALaterCheckpoint(t *testing.T) {
 
 func TestAStartDeletesUnfinishedDrafts(t *testing.T) {
 	disk := vfs.NewMem()
-	if _, err := open(t, disk).Begin(t.Context(), 1, state); err != nil {
+	if _, err := open(t, disk).Begin(t.Context(), 1, state, BaseFile{}); err != nil {
 		t.Fatal(err)
 	}
 	open(t, disk)

@@ -66,7 +66,7 @@ const (
 // for as long as the collection takes in real time.
 var collectionEdits = []edit{
 	{"internal/catchup/booksync/copyseeker.go", "runtime.GC()", "_ = runtime.GC"},
-	{"internal/orders/replica/checkpoint.go", "runtime.GC()", "_ = runtime.GC"},
+	{"internal/orders/replica/adopt.go", "runtime.GC()", "_ = runtime.GC"},
 }
 
 // libraryEdits let the adversary run code that opens sockets and syncs files, CometBFT included,
