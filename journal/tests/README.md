@@ -24,3 +24,4 @@
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)
 - [Tests that changed with vaults, builders and referrers](vaults-and-builders.md)
 - [Tests that changed with voting by floors](voting-by-floors.md)
+- [Tests that changed when the log was compressed and warming was deleted](write-less.md)

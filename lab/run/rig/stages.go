@@ -29,7 +29,7 @@ var stages = []stage{
 	{"summary of open orders", regexp.MustCompile(`admission\.`)},
 	{"history", regexp.MustCompile(`history\.`)},
 	{"compaction", regexp.MustCompile(`pebble.*(ompact|flush)|leveldb.*ompaction`)},
-	{"archive", regexp.MustCompile(`archive\.|pebble`)},
+	{"archive", regexp.MustCompile(`archive\.|volume\.|pebble`)},
 	{"trie and sealing", regexp.MustCompile(`trie\.|ledger\.\(\*Draft\)\.([sS]eal|store)`)},
 	{"match", regexp.MustCompile(`match\.|book\.|ledger\.|shard\.`)},
 	{"log of cuts", regexp.MustCompile(`cutlog\.`)},
