@@ -24,6 +24,13 @@
 - [What the peak takes: upload, memory and cores](measurements/what-the-peak-takes.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 
+## results
+
+- [Where the time went: crash, after](results/time-crash-after.md)
+- [Where the time went: crash, before](results/time-crash-before.md)
+- [Where the time went: peak, after](results/time-peak-after.md)
+- [Where the time went: peak, before](results/time-peak-before.md)
+
 ## reviews
 
 - [Attacking it](reviews/attacks.md)

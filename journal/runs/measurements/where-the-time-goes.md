@@ -7,7 +7,7 @@ The target names 60 validators with machines of their own, so 60 and the machine
 **Answer. The match sets the pace, and it feeds on itself:** a block waits for its match, and the next block holds all that came meanwhile. At the peak a typical fill takes 2.3 times its limit. With 19 down it takes 4.7 times, and in a crash 5.4.
 The two rounds of votes are close to their distance when calm, and disks take 3 to 7% of a block. With 19 down, every block waits for the slowest host, which is one that other guests rob.
 
-**These hosts were slow.** The lab's fixed work took a median of 82 to 86 ms, where earlier runs had 54 to 60. A tenth of the hosts lost over a core to other guests, and the tunnels between the machines took most of another.
+**These hosts were slow.** The lab's fixed work took a median of 77 to 86 ms, where earlier runs had 54 to 60. A tenth of the hosts lost over a core to other guests, and the tunnels between the machines took most of another.
 So compare these figures only with each other. Each is of one run.
 
 ## Method
@@ -111,6 +111,73 @@ Run 3 had the first flat book and ledger. Only its typical orders mean anything.
 | Delivery and proof | 20 (8) | 80 (47) |
 | **All** | 856 (422) | 2,738 (583) |
 
+Run 5 had the flat book and ledger, the backstop, early words for trailing validators, and admission that lets orders wait. It ran on the hosts of run 4.
+**It is quicker when calm and in the rebound, and accepts more in the falls. But its longest block and its stale fills are worse, and it is far from carrying the crash.**
+
+| Phase | Accepted, before and after | Fill p50 / p99, before | After | Longest block | Stale fills | Largest validator, MiB |
+|---|---|---|---|---|---|---|
+| Calm | 99.8%, all | 781 / 1,357 | 701 / 1,112 | 798, 420 | none, none | 10,493, 5,552 |
+| Two falls | 54%, 70% | never / never | 8,684 / never | 4,654, **7,411** | none, 0.002% | 10,912, 11,058 |
+| The gap, and faults | 51%, 54% | never / never | never / never | 3,036, **7,411** | 0.04%, **2.27%** | 11,910, 12,130 |
+| The rebound | 92%, 99% | 2,364 / never | 1,305 / 4,392 | 2,502, 1,257 | 0.12%, 0.04% | 12,583, 12,940 |
+
+| Leg | Calm | Two falls | The gap, and faults | The rebound |
+|---|---|---|---|---|
+| The lab is late | 2 (0) / 4 | 108 (0) / 349 | 67 (0) / 3,580 | 38 (0) / 67 |
+| To the validator | 13 (1) / 189 | 119 (46) / 282 | 103 (54) / 511 | 75 (53) / 620 |
+| Waiting for a batch | 20 (0) / 69 | 27 (0) / 253 | 23 (0) / 33 | 21 (0) / 115 |
+| Gossip | 85 (53) / 119 | 68 (55) / 56 | 128 (55) / 109 | 106 (55) / 152 |
+| Waiting for a cut | 162 (114) / 324 | 2,073 (118) / 11,450 | 735 (140) / 934 | 288 (141) / 540 |
+| Match | 103 (1) / 164 | 1,224 (6) / 1,204 | 542 (4) / 652 | 271 (2) / 518 |
+| Waiting for the block before | 20 (0) / 11 | 24 (0) / 10 | 79 (0) / 222 | 46 (0) / 81 |
+| Words and proposal | 119 (77) / 128 | 722 (79) / 372 | 392 (97) / 735 | 189 (98) / 162 |
+| Prevotes | 81 (79) / 86 | 137 (81) / 341 | 100 (109) / 126 | 107 (111) / 107 |
+| Precommits | 73 (69) / 173 | 146 (70) / 119 | 100 (70) / 112 | 79 (70) / 80 |
+| Commit | 6 (0) / 50 | 38 (0) / 22 | 16 (0) / 18 | 6 (0) / 6 |
+| Delivery and proof | 16 (2) / 112 | 118 (55) / 354 | 111 (58) / 887 | 74 (52) / 1,723 |
+| **All** | 701 (395) / 1,430 | 4,804 (511) / 14,811 | 2,397 (587) / 7,917 | 1,300 (581) / 4,170 |
+
+| Step | Calm | Two falls | The gap, and faults |
+|---|---|---|---|
+| (Has verified a batch, from its seal) | 105 / 135 / 190 / 387 | 158 / 282 / 809 / 4,620 | 122 / 259 / 371 / 2,457 |
+| Has the cut | 51 / 76 / 109 / 125 | 57 / 79 / 115 / 180 | 72 / 115 / 117 / 1,423 |
+| Has its book at the block before | 52 / 77 / 113 / 347 | 108 / 346 / 1,003 / 2,465 | 78 / 422 / 387 / 1,220 |
+| Has the cut's batches | 82 / 110 / 152 / 410 | 238 / 653 / 1,183 / 2,776 | 150 / 517 / 653 / 1,440 |
+| Has matched | 164 / 197 / 280 / 605 | 946 / 1,520 / 1,873 / 3,285 | 540 / 1,284 / 1,268 / 2,134 |
+| Has saved the match | 178 / 213 / 299 / 657 | 1,039 / 1,611 / 2,070 / 3,457 | 582 / 1,353 / 1,134 / 2,234 |
+| Has the block | 197 / 222 / 270 / 369 | 1,044 / 1,147 / 1,398 / 2,936 | 692 / 818 / 884 / 3,545 |
+| Has checked it | 203 / 233 / 274 / 414 | 1,179 / 1,459 / 1,810 / 2,073 | 719 / 1,057 / 1,094 / 1,515 |
+| Has prevoted | 206 / 236 / 276 / 420 | 1,166 / 1,464 / 1,815 / 2,074 | 721 / 1,063 / 1,097 / 1,516 |
+| Has a quorum's prevotes | 306 / 314 / 328 / 447 | 1,535 / 1,564 / 1,817 / 2,076 | 1,119 / 1,161 / 1,162 / 1,520 |
+| Has precommitted | 310 / 320 / 337 / 466 | 1,542 / 1,594 / 1,843 / 2,113 | 1,125 / 1,164 / 1,164 / 1,530 |
+| Has a quorum's precommits | 390 / 400 / 415 / 513 | 1,674 / 1,686 / 1,923 / 4,022 | 1,255 / 1,275 / 1,314 / 4,799 |
+| Has committed | 394 / 405 / 423 / 557 | 1,695 / 1,719 / 1,938 / 4,242 | 1,264 / 1,289 / 1,333 / 5,488 |
+| A quorum's limit for the commit | 227 | 231 | 348 |
+| Between blocks, median / p99 | 296 / 434 | 1,029 / 3,547 | 888 / 7,401 |
+
+|  | Calm | Two falls | The gap, and faults | The rebound |
+|---|---|---|---|---|
+| From the cut to the commit | 404 | 1,711 | 1,328 | 696 |
+| **Computing** | 22% | 36% | 34% | 26% |
+| **Sending** | 49% | 17% | 20% | 36% |
+| **On disk** | 6% | 6% | 4% | 5% |
+| **Waiting** | 23% | 42% | 43% | 32% |
+| of which for its book, or the batches | 6% | 18% | 12% | 9% |
+| of which for the proposer | 2% | 8% | 9% | 10% |
+| of which for others' votes | 13% | 14% | 21% | 12% |
+| Cores in use during the match | 4.6 | 5.6 | 4.9 | 4.7 |
+| Cores that the validator used | 3.25 | 5.14 | 4.22 | 3.91 |
+| Idle cores | 3.52 | 1.47 | 2.53 | 2.83 |
+| % of the time that the disk was busy | 6.10 | 5.76 | 6.15 | 5.08 |
+| Cores stolen, median / 90% / most | 0.22 / 1.95 / 2.83 | 0.17 / 0.84 / 2.52 | 0.24 / 0.88 / 2.56 | 0.15 / 1.06 / 3.33 |
+
+## What stands in the way
+
+1. **The wall time of one match.** In the falls it takes a witness 490 ms a block, while 1.5 of 8 cores are idle, and it is only 1.0 of the 4.2 cores in a typical profile. Verifying and decoding take 1.3.
+2. **Cuts that are too large.** A typical order's block took its proposer 1,224 ms to match. One height then lost four rounds and took 7.4 s, and that phase has the stale fills. The link between those two was not traced.
+3. **The slowest host, when a third are down.** The early words were made for this, and no run here has them with 19 down.
+4. **Distance.** A typical calm order has about 400 ms of it in this design, counting the wait for a cut.
+
 ## Every run
 
 | Run | Build | Hosts | Workload | Result |
@@ -119,6 +186,7 @@ Run 3 had the first flat book and ledger. Only its typical orders mean anything.
 | [2](../results/time-peak-before.md) | Before | The same | The same | 993 / 3,874 with 99.8% accepted; then 92%, 82% and 80% accepted. It was stopped before its audit, so **it was not checked** |
 | [3](../results/time-peak-after.md) | a833eb4f | The same | The same | No violation in 301,498 fills. **One machine of the load stalled,** and sent up to 61 s late. So its p99s and shares accepted are void, and the validators had about a tenth less load at the peak |
 | [4](../results/time-crash-before.md) | Before | 8 cores, without AVX-512 | The first 120 s of `big-crash.toml` | 781 / 1,357 when calm; then 54%, 51% and 92% accepted. **Not checked** |
+| [5](../results/time-crash-after.md) | 7b7b7a04 | The same | The same | See above. **Not checked,** since the allowance of machines ran out |
 
 Before each cluster's first run, every core hashed for 4 s. Of 65 hosts of 4 cores, the one in each region that lost most was left out (9, 7, 2, 12 and 11%), and a machine of the load that lost 21% was replaced.
 Of those with 8 cores, one host that lost 18% was replaced, and one machine of the load that lost 18% was left out. **That probe was a poor guide.** Hosts that had lost under 5% then lost up to 45% under the real load.
@@ -131,4 +199,4 @@ Of those with 8 cores, one host that lost 18% was replaced, and one machine of t
 ## The lab's own load
 
 Nine machines of 8 cores sent `big-crash.toml`. Where a region had two, they used 2.1 to 2.4 cores, and a crossing order was at most 0.7 s late, and in most spans of 5 s under 0.1 s.
-**The region with one fell up to 3.8 s behind** in run 4, on 3.6 cores, while accounts moved 500,000 times. A machine's accounts share one lock, which is the likely limit, but no profile was taken. `half-a-million.toml` was not run.
+**The region with one fell up to 3.8 s behind** in run 4, on 3.6 cores, while accounts moved 500,000 times. In run 5 the lab was up to 4.9 s late. A machine's accounts share one lock, which is the likely limit, but no profile was taken. `half-a-million.toml` was not run.
