@@ -88,6 +88,10 @@ func (r *referee) checkRequests(b *blockAccounts) {
 			r.breach(LeadersAreBounded, "%v took an action of kind %d on another's vault", x.Account, kind)
 		case kind == envelope.VaultWithdraw && b.Header.Time < holding.LockedUntil && !vault.Closed && !hasAction(b, envelope.VaultDistribute):
 			r.breach(SharesAreFair, "%v withdrew before its lock had ended", x.Account)
+		case kind == envelope.OpenVault:
+			if opened, exists := b.State.Vault(x.Account.Vault(x.ID())); exists && opened.Terms != a.Terms {
+				r.breach(LeadersAreBounded, "%v promised %+v, and its vault has %+v", x.Account, a.Terms, opened.Terms)
+			}
 		case kind == envelope.ApproveBuilder:
 			r.approved[x.Account] = max(r.approved[x.Account], a.Rate)
 		case kind == envelope.SetReferrer && r.state.Rewards(x.Account).Referrer != unit.Address{}:

@@ -1,0 +1,87 @@
+package thief
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "plant each of plantedBugs in turn, and require the gang and the ledger's model to find it")
+
+const ledgerFolder = "internal/core/ledger/"
+
+// plantedBugs has one at least for each of vaultKinds. Each replaces text that occurs once in a file.
+var plantedBugs = []struct{ name, file, old, new string }{
+	{"open/terms are not those signed", ledgerFolder + "vault.go", "terms: a.Terms,", "terms: envelope.VaultTerms{Lock: a.Terms.Lock, Commission: a.Terms.Commission, CostLimit: unit.Million, LossLimit: a.Terms.LossLimit},"},
+	{"open/the vault may transfer", ledgerFolder + "vault.go", "return a.Kind == envelope.GrantKey ||", "return a.Kind == envelope.Transfer || a.Kind == envelope.GrantKey ||"},
+	{"open/the vault may isolate", ledgerFolder + "vault.go", " && !a.Account.Isolated", ""},
+	{"open/fills have no cost limit", ledgerFolder + "vaultlimits.go", "case cost.Positive() && v.costRoom", "case false && v.costRoom"},
+	{"deposit/shares are 0.01% cheap", ledgerFolder + "shares.go", "shares := wide.Floor(amount, v.shares, value)", "shares := wide.Floor(amount, v.shares, value.Sub(margin.Share(value, 100)))"},
+	{"deposit/it waits for no new index", ledgerFolder + "vaultqueue.go", "t.enqueue(h.holder, t.draft.pricingDelay())", "t.enqueue(h.holder, 0)"},
+	{"withdraw/no lock", ledgerFolder + "vaultqueue.go", "case d.time < h.lockedUntil && !v.closed:", "case false:"},
+	{"withdraw/those who stay pay for closing", ledgerFolder + "shares.go", "cash := wide.Max(gross.Sub(r.cost), wide.Zero)", "cash := wide.Max(gross, wide.Zero)"},
+	{"withdraw/commission on the deposit too", ledgerFolder + "shares.go", "wide.Floor(gross.Sub(returned), wide.Of(v.terms.Commission)", "wide.Floor(gross, wide.Of(v.terms.Commission)"},
+	{"configure/anybody may", ledgerFolder + "vault.go", "t, code := d.ledVault(leader, a.Address)", "if t := d.vaultTrader(a.Address); t != nil {\nleader = d.Trader(t.vault.leader)\n}\nt, code := d.ledVault(leader, a.Address)"},
+	{"distribute/anybody may", ledgerFolder + "vaultqueue.go", "t, code := d.ledVault(leader, a.Address)", "if t := d.vaultTrader(a.Address); t != nil {\nleader = d.Trader(t.vault.leader)\n}\nt, code := d.ledVault(leader, a.Address)"},
+	{"distribute/it waits for no new index", ledgerFolder + "vaultqueue.go", "t.enqueue(everyHolder, d.pricingDelay())", "t.enqueue(everyHolder, 0)"},
+	{"approve/any rate", ledgerFolder + "held.go", "err != nil {\n\t\treturn refusal.CodeOf(err)", "err != nil && x.Action.Kind != envelope.ApproveBuilder {\n\t\treturn refusal.CodeOf(err)"},
+	{"approve/the leader's holds for its vault", ledgerFolder + "feeshares.go", "t.vault == nil && ", ""},
+	{"register/a code that is taken", ledgerFolder + "affiliates.go", "case isTaken:", "case isTaken && false:"},
+	{"refer/a second time", ledgerFolder + "affiliates.go", "case a.referrer != unit.Address{}:", "case false:"},
+	{"refer/a share of the builder's fee too", ledgerFolder + "feeshares.go", "taker -= toBuilders[0].amount", "taker -= 0"},
+	{"claim/twice", ledgerFolder + "affiliates.go", "a.claimed = a.claimed.Add(amount)", "a.claimed = a.claimed.Add(amount).Sub(wide.Of(1))"},
+}
+
+// What each judge prints when it finds a bug. A panic, or a failure to compile, is not that.
+var judges = []struct{ name, folder, test, finding string }{
+	{"gang", "./lab/sim/thief", "TestGamesWithVaults", `broken in \d+ of \d+ games: .*`},
+	{"model", "./internal/core/ledger/model", "TestLedgerAgreesWithModelOnVaultsAndRewards", `--- FAIL: \w+/\d+.*\n.*`},
+}
+
+// Without -plant, it only checks that each bug can still be planted.
+func TestPlantedBugsAreFound(t *testing.T) {
+	root, err := filepath.Abs("../../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			path := filepath.Join(root, bug.file)
+			text, err := os.ReadFile(path)
+			if n := strings.Count(string(text), bug.old); err != nil || n != 1 {
+				t.Fatalf("%s has %q %d times, not once (%v)", bug.file, bug.old, n, err)
+			}
+			if !*plant {
+				return
+			}
+			overlay := writeOverlay(t, path, strings.Replace(string(text), bug.old, bug.new, 1))
+			for _, judge := range judges {
+				run := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-run", judge.test, judge.folder)
+				run.Dir = root
+				output, _ := run.CombinedOutput() // It is meant to fail.
+				if finding := regexp.MustCompile(judge.finding).Find(output); finding != nil {
+					t.Logf("the %s: %.300s", judge.name, finding)
+				} else {
+					t.Errorf("the %s found nothing:\n%.600s", judge.name, output)
+				}
+			}
+		})
+	}
+}
+
+// writeOverlay returns a file that has the go command take text for the file at path.
+func writeOverlay(t *testing.T, path, text string) string {
+	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
+	list, _ := json.Marshal(map[string]map[string]string{"Replace": {path: edited}}) // Strings always encode.
+	for file, content := range map[string][]byte{edited: []byte(text), overlay: list} {
+		if err := os.WriteFile(file, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}
