@@ -79,6 +79,16 @@ func (v *vault) floorAt(now unit.Time, equity wide.Int) wide.Int {
 	return wide.Max(v.at(now, &v.terms).floor, followed)
 }
 
+// fallsBelowFloor reports whether a change of the vault's equity would leave a share's price below its floor.
+// Each of a vault's orders asks, and a price is slow to work out, so the usual case needs none.
+func (v *vault) fallsBelowFloor(now unit.Time, before, after wide.Int) bool {
+	followed := wide.Ceil(before.Add(v.lost), wide.Of(unit.Million-v.terms.LossLimit), margin.Million)
+	if after.Positive() && !after.Less(followed) {
+		return wide.ProductLess(after, priceScale, v.at(now, &v.terms).floor, v.shares)
+	}
+	return v.price(after).Less(v.floorAt(now, before))
+}
+
 // checkVault says whether a vault's limits allow the fill that has just been tried on s.
 func (s *stake) checkVault(reduces bool) refusal.Code {
 	if s.trader.vault == nil {
@@ -94,7 +104,7 @@ func (t *Trader) checkVault(cost wide.Int, reduces bool) refusal.Code {
 		return refusal.VaultClosed
 	case cost.Positive() && v.costRoom(now, before, reduces).Less(cost):
 		return refusal.VaultLimit
-	case !reduces && v.price(before.Sub(cost)).Less(v.floorAt(now, before)):
+	case !reduces && v.fallsBelowFloor(now, before, before.Sub(cost)):
 		return refusal.VaultLimit
 	}
 	return refusal.None

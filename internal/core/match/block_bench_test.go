@@ -48,6 +48,12 @@ func BenchmarkPhases(b *testing.B) {
 		f.isNamed = true
 		benchmarkPhases(b, f.open(b, false))
 	})
+	b.Run("builders", func(b *testing.B) {
+		benchmarkPhases(b, newFloor(b, quarterOfThePeak...).withBuilders(b, false).open(b, false))
+	})
+	b.Run("builders-and-busy-vaults", func(b *testing.B) {
+		benchmarkPhases(b, newFloor(b, quarterOfThePeak...).withBuilders(b, true).open(b, false))
+	})
 	b.Run("quiet", func(b *testing.B) { benchmarkPhases(b, newFloor(b, quiet...).open(b, false)) })
 }
 

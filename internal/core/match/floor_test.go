@@ -49,6 +49,11 @@ type floor struct {
 	nonces  []unit.ID            // the next of each account
 	isNamed bool                 // every order has a client ID, and is cancelled by that
 	ids     []unit.ID            // of each placement
+
+	// See withBuilders.
+	setUp  func()                      // plays blocks before the preload
+	more   func() []*envelope.Envelope // for each block of the flow
+	vaults map[int]unit.Address        // of the accounts whose orders are for one
 }
 
 const preloadSeconds, warmSeconds = 40, 40
@@ -90,6 +95,9 @@ func floorOf(b testing.TB, file string, edits ...string) *floor {
 // The preload comes in envelopes of the sizes that the flow draws, unless bulk is set.
 func (f *floor) open(b testing.TB, bulk bool) *floor {
 	f.state, f.matcher = ledger.New(f.genesis), New(f.genesis)
+	if f.setUp != nil {
+		f.setUp()
+	}
 	stream := f.Stream()
 	f.preload(stream.Preload(), bulk)
 	f.flow(b, stream)
@@ -122,7 +130,7 @@ func (f *floor) preload(requests iter.Seq[workload.Request], bulk bool) {
 			}
 			envelopes, rest = append(envelopes, f.envelope(request.Account, f.timeOf(f.height), rest[:n])), rest[n:]
 		}
-		if orders += len(request.Messages); orders*preloadSeconds > f.Book.RestingOrders*int(f.height+1) {
+		if orders += len(request.Messages); orders*preloadSeconds > f.Book.RestingOrders*int(f.height+1+preloadSeconds-f.zero) {
 			f.follow(f.input(envelopes))
 			envelopes = nil
 		}
@@ -158,6 +166,9 @@ func (f *floor) envelope(account int, at unit.Time, messages []workload.Message)
 		}
 	}
 	key := signature.KeyOf(f.keys[account])
+	if vault, isLeader := f.vaults[account]; isLeader {
+		return unsigned(key, vault, nonce, actions...)
+	}
 	return unsigned(key, key.Address(), nonce, actions...)
 }
 
@@ -173,6 +184,9 @@ func (f *floor) second() Input {
 	for ok := true; ok && f.waiting.At < time.Duration(f.height+1-f.zero)*f.span; f.waiting, ok = f.next() {
 		at := f.timeOf(f.zero) + unit.Time(f.waiting.At.Microseconds())*unit.Time(time.Second/f.span)
 		envelopes = append(envelopes, f.envelope(f.waiting.Account, at, f.waiting.Messages))
+	}
+	if f.more != nil {
+		envelopes = append(envelopes, f.more()...)
 	}
 	return f.input(envelopes)
 }

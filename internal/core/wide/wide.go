@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -107,6 +108,26 @@ func Floor(a, b, c Int) Int {
 
 // Ceil is Floor, but rounded up.
 func Ceil(a, b, c Int) Int { return Max(Floor(a.Neg(), b, c), Highest.Neg()).Neg() }
+
+// ProductLess reports whether a×b < c×d, for numbers that are not negative. Unlike Floor, it is quick whatever their size.
+func ProductLess(a, b, c, d Int) bool {
+	left, right := a.times(b), c.times(d)
+	return slices.Compare(left[:], right[:]) < 0
+}
+
+// times gives the words of a×b, from the highest.
+func (a Int) times(b Int) (product [4]uint64) {
+	for i, x := range [2]uint64{a.lo, uint64(a.hi)} {
+		for j, y := range [2]uint64{b.lo, uint64(b.hi)} {
+			hi, lo := bits.Mul64(x, y)
+			var carry uint64
+			for k := 3 - i - j; k >= 0; k, hi, lo = k-1, 0, hi {
+				product[k], carry = bits.Add64(product[k], lo, carry)
+			}
+		}
+	}
+	return product
+}
 
 // divide is a/n for a ≥ 0.
 func (a Int) divide(n uint64) Int {

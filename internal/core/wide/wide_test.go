@@ -52,6 +52,14 @@ func TestAgreesWithBigIntegers(t *testing.T) {
 		check("Cmp", Of(int64(a.Cmp(b))), big.NewInt(int64(a.Big().Cmp(b.Big()))))
 		check("Int64", Of(a.Int64()), clamp(a.Big(), big.NewInt(math.MinInt64), big.NewInt(math.MaxInt64)))
 		check("Read", Read(wire.NewReader(a.Append(nil))), a.Big())
+		if w, x, y := Max(a, Zero), Max(b, Zero), Max(c, Zero); y.Positive() {
+			z := Floor(w, x, y) // so that the products are close
+			for _, z := range []Int{z, Max(z.Add(Of[int64](1)), z), Max(Of(m), Zero)} {
+				if want := new(big.Int).Mul(w.Big(), x.Big()).Cmp(new(big.Int).Mul(y.Big(), z.Big())); ProductLess(w, x, y, z) != (want < 0) || ProductLess(y, z, w, x) != (want > 0) {
+					t.Fatalf("ProductLess is wrong for %v×%v and %v×%v", w, x, y, z)
+				}
+			}
+		}
 		if c.Positive() {
 			floor, rest := new(big.Int).DivMod(new(big.Int).Mul(a.Big(), b.Big()), c.Big(), new(big.Int))
 			check("Floor", Floor(a, b, c), clamp(floor, low, high))

@@ -34,12 +34,12 @@ var plantedBugs = []struct{ name, file, old, new string }{
 	{"register/a code that is taken", ledgerFolder + "affiliates.go", "case isTaken:", "case isTaken && false:"},
 	{"refer/a second time", ledgerFolder + "affiliates.go", "case a.referrer != unit.Address{}:", "case false:"},
 	{"refer/a share of the builder's fee too", ledgerFolder + "feeshares.go", "taker -= toBuilders[0].amount", "taker -= 0"},
-	{"claim/twice", ledgerFolder + "affiliates.go", "a.claimed = a.claimed.Add(amount)", "a.claimed = a.claimed.Add(amount).Sub(wide.Of(1))"},
+	{"claim/twice", ledgerFolder + "affiliates.go", "a.claimed = a.claimed.Add(amount)", "d.treasury = d.treasury.Sub(amount)\nd.hold(amount)"},
 }
 
 // What each judge prints when it finds a bug. A panic, or a failure to compile, is not that.
 var judges = []struct{ name, folder, test, finding string }{
-	{"gang", "./lab/sim/thief", "TestGamesWithVaults", `broken in \d+ of \d+ games: .*`},
+	{"gang", "./lab/sim/thief", "TestGamesWithVaults", `broken in \d+ of \d+ games: .*|seed \d+: block \d+: vault .*`},
 	{"model", "./internal/core/ledger/model", "TestLedgerAgreesWithModelOnVaultsAndRewards", `--- FAIL: \w+/\d+.*\n.*`},
 }
 
