@@ -45,6 +45,15 @@ var (
 		{Kind: SetLeverage, Account: &AccountAction{Market: 1, Leverage: 20, Isolated: true}},
 		{Kind: MoveMargin, Account: &AccountAction{Market: 1, Amount: -2}},
 		twapWith(func(*Order) {}),
+		{Kind: OpenVault, Account: &AccountAction{Name: "fund", Description: "é", Amount: 1, Terms: VaultTerms{2, 3, 4, 5}}},
+		{Kind: VaultDeposit, Account: &AccountAction{Address: unit.Address{1}, Amount: 2}},
+		{Kind: VaultWithdraw, Account: &AccountAction{Address: unit.Address{1}, Amount: 2, Rate: 3}},
+		{Kind: ConfigureVault, Account: &AccountAction{Address: unit.Address{1}, TakesDeposits: 1, AlwaysCloses: 2}},
+		{Kind: VaultDistribute, Account: &AccountAction{Address: unit.Address{1}, Amount: 2}},
+		{Kind: ApproveBuilder, Account: &AccountAction{Address: unit.Address{1}, Rate: 2, Key: unit.Address{3}}},
+		{Kind: RegisterReferrer, Account: &AccountAction{Name: "A"}},
+		{Kind: SetReferrer, Account: &AccountAction{Name: "B"}},
+		{Kind: ClaimRewards, Account: &AccountAction{}},
 	}
 )
 

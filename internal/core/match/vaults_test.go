@@ -1,0 +1,103 @@
+package match_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func vaultAction(kind envelope.Kind, vault unit.Address, dollars unit.Micros) envelope.Action {
+	return envelope.Action{Kind: kind, Account: &envelope.AccountAction{Address: vault, Amount: dollars * unit.USD}}
+}
+
+func opening(dollars unit.Micros) envelope.Action {
+	terms := envelope.UsualVaultTerms
+	terms.Lock = 0
+	return envelope.Action{Kind: envelope.OpenVault, Account: &envelope.AccountAction{Name: "fund", Amount: dollars * unit.USD, Terms: terms}}
+}
+
+// openVault has ana put in $10,000.
+func (v *venue) openVault() unit.Address {
+	e := v.sign("ana", opening(10_000))
+	require.Equal(v.t, "done", v.outcome(v.commit(e), e))
+	return e.Account.Vault(e.Nonce)
+}
+
+// buyForVault has it buy one coin from ben.
+func (v *venue) buyForVault(vault unit.Address) {
+	ask := v.sign("ben", testkit.Place(envelope.Order{Side: unit.Sell, Price: v.index, Size: 100, Expiry: v.height + 10}))
+	bid := testkit.SignFor(testkit.Key("ana"), vault, v.nonce, testkit.Place(envelope.Order{Price: v.index, Size: 100, Expiry: v.height + 10}))
+	require.Len(v.t, v.commit(ask, bid).Fills, 1)
+}
+
+func (v *venue) idleFor(span unit.Time) {
+	for end := v.time + span; v.time < end; {
+		v.commit()
+	}
+}
+
+func TestAVaultWaitsForProtocol4(t *testing.T) {
+	v := newGovernedVenue(t, genesis.Protocol3)
+	v.g.Accounts = append(v.g.Accounts, genesis.Account{Address: testkit.Address("leader"), Collateral: 1000 * unit.USD})
+	v.venue = newVenue(t, v.g)
+	early := v.sign("leader", opening(100))
+	err := v.state.Admit(early, 0, v.time)
+	require.Equal(t, refusal.BadRequest, refusal.CodeOf(err))
+	require.ErrorContains(t, err, "protocol 4")
+	require.Empty(t, v.commitPastTheGate(early).Body.Actions)
+
+	v.beginProtocol4()
+	v.want("the opening", v.sign("leader", opening(100)), "done")
+}
+
+func TestRequestsToAVaultOutliveAReset(t *testing.T) {
+	v := newVenue(t, testkit.Genesis(4, 1, "ana", "ben", "cy", "dee"))
+	vault := v.openVault()
+	v.commit(v.sign("cy", vaultAction(envelope.VaultDeposit, vault, 5000)))
+	v.buyForVault(vault)
+	v.commit(v.sign("cy", vaultAction(envelope.VaultWithdraw, vault, 1000)), v.sign("dee", vaultAction(envelope.VaultDeposit, vault, 2000)))
+	require.Equal(t, 995_000*unit.USD, v.equity("cy"))
+
+	v.reset()
+	v.idleFor(30 * unit.Second)
+	require.Equal(t, 996_000*unit.USD, v.equity("cy"))
+	holding, _ := v.state.Holding(vault, testkit.Address("dee"))
+	require.InDelta(t, int64(2000*unit.USD), int64(holding.Value), 2)
+}
+
+func TestAVaultWithMoreHoldersThanABlockServesPaysEachOnce(t *testing.T) {
+	var holders []string
+	for i := range 600 {
+		holders = append(holders, fmt.Sprint("holder ", i))
+	}
+	v := newVenue(t, testkit.Genesis(4, 1, slices.Concat(holders, []string{"ana"})...))
+	v.idleFor(40 * unit.Second) // for an allowance
+	vault := v.openVault()
+	var deposits []*envelope.Envelope
+	for _, name := range holders {
+		deposits = append(deposits, v.sign(name, vaultAction(envelope.VaultDeposit, vault, 100)))
+	}
+	require.Len(t, v.commit(deposits...).Body.Actions, len(holders))
+
+	v.commit(v.sign("ana", vaultAction(envelope.VaultDistribute, vault, 35_000)))
+	paid := (v.equity(holders...) - 600*999_900*unit.USD) / (50 * unit.USD)
+	require.Contains(t, []unit.Micros{255, 256}, paid) // The leader takes a turn, and is paid last.
+	v.idleFor(5 * unit.Second)
+	for _, name := range holders {
+		require.Equal(t, 999_950*unit.USD, v.equity(name))
+	}
+
+	v.commit(v.sign("ana", vaultAction(envelope.VaultDistribute, vault, 0)))
+	v.idleFor(5 * unit.Second)
+	_, exists := v.state.Vault(vault)
+	require.False(t, exists)
+	require.Equal(t, 601*1_000_000*unit.USD, v.equity(append(holders, "ana")...))
+}
