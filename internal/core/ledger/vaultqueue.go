@@ -170,9 +170,9 @@ func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) r
 	if v.closed {
 		t.setKeys(nil)
 	}
-	if t.account().flat() {
+	if v.closed && t.account().flat() {
 		t.enqueue(everyHolder, 0)
-	} else {
+	} else { // Even if it has no position yet: its leader could open one in this block, and have a commission on a late index.
 		t.enqueue(everyHolder, d.pricingDelay())
 	}
 	return refusal.None

@@ -88,6 +88,9 @@ func TestAVaultWithMoreHoldersThanABlockServesPaysEachOnce(t *testing.T) {
 	require.Len(t, v.commit(deposits...).Body.Actions, len(holders))
 
 	v.commit(v.sign("ana", vaultAction(envelope.VaultDistribute, vault, 35_000)))
+	for v.equity(holders...) == 600*999_900*unit.USD && v.height < 1000 {
+		v.commit()
+	}
 	paid := (v.equity(holders...) - 600*999_900*unit.USD) / (50 * unit.USD)
 	require.Contains(t, []unit.Micros{255, 256}, paid) // The leader takes a turn, and is paid last.
 	v.idleFor(5 * unit.Second)

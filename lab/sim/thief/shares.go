@@ -78,6 +78,9 @@ func (r *referee) checkRequests(b *blockAccounts) {
 		if kind.NeedsProtocol4() {
 			r.asked[block.Party{Account: x.Account, Order: x.ID()}] = b.Header.Time
 		}
+		if kind == envelope.VaultDistribute {
+			r.asked[block.Party{Account: a.Address}] = b.Header.Time
+		}
 		_, isOfVault := r.state.Vault(x.Account)
 		switch {
 		case isOfVault && kind != envelope.GrantKey && kind != envelope.RevokeKey && kind != envelope.Deposit && (kind != envelope.SetLeverage || a.Isolated):
@@ -210,7 +213,10 @@ func (r *referee) checkPayments(b *blockAccounts, vault *ledger.VaultView) {
 			r.report.Seen["payment of a saver's"]++
 		}
 		waited := b.Header.Time - r.asked[block.Party{Account: holder, Order: t.ID}]
-		if wasExposed && (isStale || waited < r.genesis.Rules.ReportLife) {
+		if t.Kind == envelope.VaultDistribute {
+			waited = b.Header.Time - r.asked[block.Party{Account: vault.Address}]
+		}
+		if (wasExposed || t.Kind == envelope.VaultDistribute && len(after) > 0) && (isStale || waited < r.genesis.Rules.ReportLife) {
 			r.breach(SharesAreFair, "%v was served after %v, at an index that it could have known to be wrong", holder, waited.Duration())
 		}
 		r.checkCommission(b, vault, holder, &t)

@@ -372,7 +372,7 @@ func (x *exchange) beginDistribution(v *vault, amount num) verdict {
 		clear(a.keys)
 	}
 	due := x.time
-	if !a.flat() {
+	if !a.flat() || !v.shut {
 		due += x.g.Rules.ReportLife + x.g.Rules.NonceAhead
 	}
 	x.queue = append(x.queue, turn{due: due, vault: v.address})
