@@ -24,6 +24,8 @@ type accounts struct {
 	planned                      []*handover              // the fills of a settlement that are still to come
 	awaited                      map[unit.Address]int     // how many of those fills each account is party to
 
+	takeovers, workedOff int // fills of the backstop's
+
 	paid charter.Number // the last whose payouts have been made
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
@@ -169,6 +171,8 @@ func (l *accounts) act(b *contents) {
 			l.expect(Conserved, !sent.done, b.height, "action %d of %v took effect twice", x.ID(), x.Account)
 			sent.done = true
 			receipts = append(receipts, l.perform(b.height, x)...)
+		} else if l.isClerksConsent(x) {
+			l.perform(b.height, x)
 		}
 	}
 	for i, owed := range receipts {
@@ -337,7 +341,7 @@ func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party bloc
 	if a.cross != nil {
 		before = l.standing(a)
 	}
-	if party.Order == 0 && l.fails(NoIdleLoss, p.size != 0) {
+	if party.Order == 0 && l.fails(NoIdleLoss, p.size != 0 || a == l.backstopAt(h).account) {
 		l.broke(NoIdleLoss, h, "fill %d, %+v, is forced on %v, which has no position there", sequence, *f, a.address)
 	}
 	next := position{f.Market, p.size + change, p.cost + unit.Micros(change)*m.value(f.Price), m.funding}

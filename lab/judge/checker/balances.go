@@ -99,6 +99,9 @@ func (l *accounts) finish() {
 		l.measured("%d pools were closed by force, wholly or in part. At most %d were due at once, and none for longer than %v",
 			len(w.closed), w.most, w.longest.Duration())
 	}
+	if l.takeovers > 0 {
+		l.measured("the backstop took positions over in %d fills, and worked them off in %d", l.takeovers, l.workedOff)
+	}
 	for h, served := range l.servedAccounts {
 		l.broke(Conserved, h, "%d accounts are served at a height that has no block", len(served))
 	}

@@ -15,6 +15,7 @@ const (
 // and returns how many there are.
 func (l *accounts) closeBankrupt(b *contents) (count int) {
 	isBankrupt := func(a *account) bool { return l.deficit(a) > 0 }
+	var insurer backstop // which may take the fills that haircut nobody
 	if len(l.planned) == 0 {
 		bankrupt := l.accountsThat(isBankrupt)
 		if len(bankrupt) == 0 {
@@ -26,6 +27,9 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 		for _, h := range l.planned {
 			l.countAwaited(h, 1)
 		}
+		if named := l.backstopAt(b.height); named.account != nil && l.awaited[named.address] == 0 && len(l.planned) <= maxBankruptcyFills {
+			insurer = named
+		}
 	}
 	var covered unit.Micros
 	for ; count < min(len(b.fills), maxBankruptcyFills) && len(l.planned) > 0; count++ {
@@ -33,7 +37,12 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 		if f.Kind != block.Deleverage || !l.known(b.height, f) {
 			break
 		}
-		covered += l.handOver(b.height, count, f, l.planned[0])
+		planned := *l.planned[0]
+		if planned.haircut == 0 && l.hasRoom(insurer, planned.market, f.TakerSide, planned.lots) {
+			planned.maker = insurer.account
+			l.takeovers++
+		}
+		covered += l.handOver(b.height, count, f, &planned, planned.maker == insurer.account)
 		l.countAwaited(l.planned[0], -1)
 		l.planned = l.planned[1:]
 	}
@@ -88,7 +97,7 @@ func (p *prices) markDrifted(h unit.Height) {
 func (l *accounts) deficit(a *account) unit.Micros { return l.advances[a] - l.standing(a).equity }
 
 // handOver applies one fill, which must be the planned one, and returns what it pays toward a deficit.
-func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, planned *handover) (share unit.Micros) {
+func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, planned *handover, isTakeover bool) (share unit.Micros) {
 	m := &l.markets[f.Market]
 	l.insurance -= planned.insured
 	m.paidIn -= planned.insured
@@ -100,7 +109,7 @@ func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, planned 
 	sameTerms := f.Market == planned.market && f.Size == planned.lots && f.Price == m.index
 	takerReduced := l.charge(h, sequence, f, f.Taker, f.TakerSide, -share)
 	makerReduced := l.charge(h, sequence, f, f.Maker, f.TakerSide.Opposite(), planned.haircut)
-	l.expect(OnlyDue, sameParties && sameTerms && takerReduced && makerReduced, h,
+	l.expect(OnlyDue, sameParties && sameTerms && takerReduced && (makerReduced || isTakeover), h,
 		"fill %d, %+v, has no grounds: %v should hand %d lots of market %d to %v",
 		sequence, *f, planned.taker.address, planned.lots, planned.market, planned.maker.address)
 	gained := unit.Micros(f.Size) * abs(m.move)

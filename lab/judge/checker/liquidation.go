@@ -30,6 +30,9 @@ type closing struct {
 	liquidations int
 	offers       map[*account][]positionOffer // of the closed accounts
 
+	backstop          backstop
+	hasPassedBackstop bool // some pool has had its turn with it
+
 	// The position that the last deleveraging was of, and how many more of its lots may go.
 	turn       *account
 	turnMarket unit.Market
@@ -47,15 +50,21 @@ type positionOffer struct {
 // liquidate applies and checks the fills that follow a block's trades.
 func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	c := closing{
-		accounts: l, height: b.height, offers: map[*account][]positionOffer{},
+		accounts: l, height: b.height, backstop: l.backstopAt(b.height), offers: map[*account][]positionOffer{},
 		listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{},
 	}
 	for _, a := range l.listDue(b.height) {
 		c.listed[a] = true
 	}
 	for i := trades; i < len(b.fills); i++ {
-		if l.known(b.height, &b.fills[i]) {
-			c.fill(i, &b.fills[i])
+		switch f := &b.fills[i]; {
+		case !l.known(b.height, f):
+		case c.isTakeover(f):
+			c.takeOver(i, f)
+		case c.isWorkingOff(f):
+			c.workOff(i, f)
+		default:
+			c.fill(i, f)
 		}
 	}
 	last := block.MaxMatches + b.unmatched()
@@ -156,14 +165,26 @@ func (l *accounts) liable(a *account) bool {
 
 // limit is the worst price at which a pool is now liquidated on one side of a market.
 func (l *accounts) limit(pool *account, m *market, side unit.Side) unit.Ticks {
-	s := l.standing(pool)
-	aboveDust := l.totalEquity(l.account(pool.address)) - l.Genesis.Rules.MinDeposit/10
-	spare := max(0, min(s.equity-l.staleValue(pool), aboveDust))
+	s, spare := l.standing(pool), l.spare(pool)
 	reach := m.reach(m.MaintenanceMargin)
 	if spare < s.maintenance {
 		reach = scaled(reach, spare, s.maintenance)
 	}
 	return m.index + unit.Ticks(side.Signed(1))*min(reach, m.reach(m.Band))
+}
+
+// spare is the equity that a pool may lose by the prices of its forced fills.
+func (l *accounts) spare(pool *account) unit.Micros {
+	aboveDust := l.totalEquity(l.account(pool.address)) - l.Genesis.Rules.MinDeposit/10
+	return max(0, min(l.standing(pool).equity-l.staleValue(pool), aboveDust))
+}
+
+// meetMaker applies and checks the resting order's side of a liquidation.
+func (c *closing) meetMaker(sequence int, f *block.Fill) {
+	m := &c.markets[f.Market]
+	c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, c.makerRate(m, f.Maker.Account)))
+	c.shareFees(m, f.Maker.Fee)
+	c.liquidations++
 }
 
 func (c *closing) fill(sequence int, f *block.Fill) {
@@ -173,13 +194,12 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	c.checkSize(sequence, f, a, before)
 	c.offers[a] = c.offersOf(a)
 	if f.Kind == block.Deleverage {
+		c.checkBackstopWasFull(sequence, f)
 		_, reduced := c.settle(c.height, sequence, f, f.Maker, f.TakerSide.Opposite())
 		grounds = grounds && reduced
 		c.expect(Fees, f.Maker.Fee == 0, c.height, "fill %d takes a haircut of %v for a solvent account", sequence, f.Maker.Fee)
 	} else {
-		c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, c.makerRate(m, f.Maker.Account)))
-		c.shareFees(m, f.Maker.Fee)
-		c.liquidations++
+		c.meetMaker(sequence, f)
 	}
 	after, reduced := c.settle(c.height, sequence, f, f.Taker, f.TakerSide)
 	c.insurance += f.Taker.Fee

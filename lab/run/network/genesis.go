@@ -47,6 +47,9 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 			g.Accounts = append(g.Accounts, account(address, a))
 		}
 	}
+	if backstop, isNamed := decrees.Backstop(w); isNamed {
+		g.Accounts = append(g.Accounts, backstop)
+	}
 	boundRisk(g)
 	if err := g.Validate(); err != nil {
 		return nil, fmt.Errorf("no chain can run this workload: %w", err)

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/workload/decrees"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
@@ -73,6 +74,11 @@ func awaitHeirs(ctx context.Context, c *client.Client, founders int) error {
 func sendDecree(ctx context.Context, c *client.Client, w *workload.Workload, plan workload.Decree, charters charter.History) error {
 	if len(plan.Replace) > 0 {
 		if err := awaitHeirs(ctx, c, len(charters.Terms(charter.OfGenesis).Validators)); err != nil {
+			return err
+		}
+	}
+	if plan.Backstop != 0 {
+		if _, err := c.Do(ctx, client.GrantKey(genesis.BackstopKey, time.Now().AddDate(1, 0, 0))); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -36,6 +37,22 @@ func listingLike(g *genesis.Genesis, like int) genesis.Market {
 	return m
 }
 
+// Backstop is the clerk's account, if a decree will name that as the backstop.
+func Backstop(w *workload.Workload) (account genesis.Account, isNamed bool) {
+	i := slices.IndexFunc(w.Decrees, func(d workload.Decree) bool { return d.Backstop != 0 })
+	if i < 0 {
+		return account, false
+	}
+	var longs float64
+	for _, a := range w.Population {
+		for _, p := range a.Positions {
+			longs += float64(max(p.Size, 0))
+		}
+	}
+	capital := w.Decrees[i].Backstop * longs * float64(workload.StartPrice) / workload.LotsPerContract
+	return genesis.Account{Address: signature.KeyOf(keyring.Clerk(w.Seed)).Address(), Collateral: unit.Micros(capital)}, true
+}
+
 // Draft makes one of the workload's decrees, given the markets and funds of the moment. All the operators sign it.
 func Draft(w *workload.Workload, plan workload.Decree, charters charter.History, now unit.Time, present *halyardv1.GetMarketsResponse) (*charter.Decree, error) {
 	terms := charters.Newest()
@@ -54,6 +71,12 @@ func Draft(w *workload.Workload, plan workload.Decree, charters charter.History,
 	if plan.FeeTiers {
 		tiers := genesis.FeeTiers{{Volume: 2000 * unit.USD, MakerFee: 50, TakerFee: 300}, {Volume: 20_000 * unit.USD, MakerFee: -30, TakerFee: 150}}
 		a.Fees = charter.FeeChanges{Tiers: &tiers, Withdrawal: new(unit.USD / 100)}
+	}
+	if plan.Backstop != 0 {
+		account, _ := Backstop(w)
+		a.Backstop = charter.Backstop{
+			Account: account.Address, FeeShare: 800_000, MarginShare: 500_000, Slippage: 4000, Cap: min(4*account.Collateral, genesis.MaxMoney),
+		}
 	}
 	if plan.PayOut {
 		treasury, err := unit.ParseMicros(present.Treasury)

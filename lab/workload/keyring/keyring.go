@@ -52,7 +52,7 @@ func Validator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "
 // Operator is the key with which a validator's operator signs decrees.
 func Operator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "operator", index) }
 
-// Clerk is the key that sends decrees. It has no account.
+// Clerk is the key that sends decrees. It has no account, unless it is to be the backstop.
 func Clerk(seed int64) ed25519.PrivateKey { return derive(seed, "clerk", 0) }
 
 // Observer is the node key of the observer with that number.
