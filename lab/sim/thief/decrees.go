@@ -72,7 +72,7 @@ func (d *decrees) judge(result *match.Result) {
 	if x := result.Body.Decree; x != nil {
 		d.enacted = x.Action.Account.Decree
 		d.report.Seen["decree"]++
-		if x.Account != d.clerk.address {
+		if x.Account != d.clerk.address && (d.backstop == nil || x.Account != d.backstop.clerk.address) {
 			d.referee.breach(OnlyOperatorsDecree, "a decree that %v sent is enacted", x.Account)
 		}
 	}

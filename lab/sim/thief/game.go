@@ -46,13 +46,14 @@ type game struct {
 	lastID      unit.ID
 	lastDeposit uint64
 
-	weather *weather
-	honest  *honest
-	gang    *gang
-	decrees *decrees   // or nil
-	vaults  *vaultPlay // or nil
-	referee *referee
-	report  Report
+	weather  *weather
+	honest   *honest
+	gang     *gang
+	decrees  *decrees   // or nil
+	vaults   *vaultPlay // or nil
+	backstop *backstop  // or nil
+	referee  *referee
+	report   Report
 }
 
 // Play plays the game of one seed. An error means that the exchange broke down:
@@ -102,6 +103,9 @@ func newGame(protocol genesis.Protocol, seed uint64) (*game, error) {
 	if hasVaults(seed) && protocol >= genesis.Protocol4 {
 		g.vaults = newVaultPlay(g.gang)
 	}
+	if hasBackstop(seed) && protocol >= genesis.Protocol4 {
+		g.backstop = newBackstop(g)
+	}
 	if err := g.genesis.Validate(); err != nil {
 		return nil, err
 	}
@@ -136,6 +140,9 @@ func (g *game) playBlock() error {
 	ofHonest := g.honest.play()
 	if g.decrees != nil {
 		ofHonest = append(ofHonest, g.decrees.play()...)
+	}
+	if g.backstop != nil {
+		ofHonest = append(ofHonest, g.backstop.play()...)
 	}
 
 	// The referee's trial blocks come first, because each match undoes the one before.

@@ -35,6 +35,7 @@ const (
 	SharesAreFair         Promise = "nobody gains at the cost of a vault's other holders by coming or going"
 	LeadersAreBounded     Promise = "a leader takes from its vault only what the limit on its fills allows"
 	RewardsAreEarned      Promise = "a builder gets only what was approved, and a referrer only a share of its own traders' fees"
+	BackstopIsBounded     Promise = "the backstop takes only what its cap and its margin allow, at the index or better"
 	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
 )
 
@@ -112,6 +113,9 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkAddedRisk(b)
 	r.checkGifts(b)
 	r.checkBounds(b)
+	if r.backstop != nil {
+		r.backstop.judge(b)
+	}
 	r.checkVaults(b)
 	r.checkCancelOnly(result)
 	r.checkSupposedParties(result)

@@ -161,6 +161,16 @@ func TestGamesWithVaults(t *testing.T) {
 	}
 }
 
+func TestGamesWithABackstop(t *testing.T) {
+	t.Parallel()
+	seen := playGames(t, firstSeedWithABackstop, max(*blocks/BlocksPerGame/2, 10))
+	for _, what := range []string{"takeover", "takeover from the gang", "working off"} {
+		if seen[what] == 0 {
+			t.Errorf("no game had a %s", what)
+		}
+	}
+}
+
 func TestGamesInWhichSettlementsTakeSeveralBlocks(t *testing.T) {
 	t.Parallel()
 	seen := playGames(t, firstSeedWithSlowSettlements, 8)
