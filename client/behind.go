@@ -24,7 +24,7 @@ type SignedFill struct {
 
 // SignedFill fetches anyone's fill with the orders behind it, and checks that the block holds just those.
 func (c *Client) SignedFill(ctx context.Context, at Cursor) (signed SignedFill, err error) {
-	request := &halyardv1.GetFillRequest{Height: uint64(at.Height), Sequence: at.Sequence, WithOrders: true}
+	request := &halyardv1.GetFillRequest{Height: uint64(at.Height), Sequence: at.Sequence, WithOrders: true, AllowUnmatched: true}
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
 		response, err := conn.API().GetFill(ctx, connect.NewRequest(request))
 		if err != nil {

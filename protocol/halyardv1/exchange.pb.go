@@ -6494,9 +6494,12 @@ type GetFillRequest struct {
 	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Sequence uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Also give the signed orders behind the fill, and the block's body.
-	WithOrders    bool `protobuf:"varint,3,opt,name=with_orders,json=withOrders,proto3" json:"with_orders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithOrders bool `protobuf:"varint,3,opt,name=with_orders,json=withOrders,proto3" json:"with_orders,omitempty"`
+	// The caller knows that a body has no matches for the fills of a mass bankruptcy. Without this,
+	// with_orders is refused in such a block, where a client would otherwise take the wrong match.
+	AllowUnmatched bool `protobuf:"varint,4,opt,name=allow_unmatched,json=allowUnmatched,proto3" json:"allow_unmatched,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetFillRequest) Reset() {
@@ -6546,6 +6549,13 @@ func (x *GetFillRequest) GetSequence() uint32 {
 func (x *GetFillRequest) GetWithOrders() bool {
 	if x != nil {
 		return x.WithOrders
+	}
+	return false
+}
+
+func (x *GetFillRequest) GetAllowUnmatched() bool {
+	if x != nil {
+		return x.AllowUnmatched
 	}
 	return false
 }
@@ -9987,12 +9997,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"fillLeaves\x128\n" +
 	"\vwithdrawals\x18\x04 \x03(\v2\x16.halyard.v1.WithdrawalR\vwithdrawals\x12=\n" +
 	"\x11withdrawal_leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x10withdrawalLeaves\x12\x10\n" +
-	"\x03txs\x18\x06 \x03(\fR\x03txs\"e\n" +
+	"\x03txs\x18\x06 \x03(\fR\x03txs\"\x8e\x01\n" +
 	"\x0eGetFillRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x1f\n" +
 	"\vwith_orders\x18\x03 \x01(\bR\n" +
-	"withOrders\"\x8e\x02\n" +
+	"withOrders\x12'\n" +
+	"\x0fallow_unmatched\x18\x04 \x01(\bR\x0eallowUnmatched\"\x8e\x02\n" +
 	"\x0fGetFillResponse\x12$\n" +
 	"\x04fill\x18\x01 \x01(\v2\x10.halyard.v1.FillR\x04fill\x12$\n" +
 	"\x04leaf\x18\x02 \x01(\v2\x10.halyard.v1.LeafR\x04leaf\x12'\n" +

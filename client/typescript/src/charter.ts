@@ -23,6 +23,7 @@ export interface Charter {
 
 type MarketSettings = "makerFee" | "takerFee" | "band" | "openInterestCap" | "insurancePerDay";
 type RuleSettings = "insuranceShare" | "liquidationFee" | "maxPremium" | "withdrawalShare" | "withdrawalFloor";
+type BackstopTerms = "feeShare" | "marginShare" | "slippage" | "cap";
 
 /** Shares are in millionths, and money is in micros. */
 export interface Changes {
@@ -40,6 +41,8 @@ export interface Changes {
   withdrawalFee?: Micros;
   /** They replace all the earlier ones. */
   feeTiers?: Record<"volume" | "makerFee" | "takerFee", bigint>[];
+  /** It replaces any earlier one. `cap` is for each market that `caps` does not name. */
+  backstop?: { account: Address; caps: { name: string; cap: Micros }[] } & Record<BackstopTerms, bigint>;
 }
 
 /** Every charter, as of a block. The last is pending if its height is beyond the next block's. */
@@ -129,6 +132,13 @@ const TERMS: Record<number, (r: Reader) => Changes> = {
   12: (r) => ({
     ...readGiven(r, "withdrawalFee"),
     ...(r.bool() && { feeTiers: r.list(() => readAll(r, "volume", "makerFee", "takerFee")) }),
+  }),
+  14: (r) => ({
+    backstop: {
+      account: r.address(),
+      ...readAll(r, "feeShare", "marginShare", "slippage", "cap"),
+      caps: r.list(() => ({ name: readName(r), cap: r.int64() })),
+    },
   }),
 };
 

@@ -41,7 +41,8 @@ type changeFlags struct {
 	settle, pay, custodians []string
 	threshold               int
 
-	seats seatFlags
+	seats    seatFlags
+	backstop backstopFlags
 }
 
 func (f *changeFlags) define(into *pflag.FlagSet) {
@@ -82,6 +83,7 @@ func (f *changeFlags) define(into *pflag.FlagSet) {
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "replace all custodians by these public `KEYS`, or by the "+validatorsName)
 	flags.IntVar(&f.threshold, "threshold", 0, "the `NUMBER` of them that a deposit needs (default: just over half, or over two thirds of validators)")
 	f.seats.define(flags)
+	f.backstop.define(flags)
 	flags.StringVar(&f.file, "changes", "", "start from a JSON `FILE` that is like the \"changes\" of a decree")
 	flags.VisitAll(func(flag *pflag.Flag) {
 		// The markets all get the same changes, so a second list of them cannot mean what it seems to.
@@ -170,7 +172,8 @@ func (f *changeFlags) amendment(charters charter.History, now, raisesFrom unit.T
 	}
 	a.Rules = cmp.Or(f.rules, a.Rules)
 	a.Fees = charter.FeeChanges{Withdrawal: cmp.Or(f.fees.Withdrawal, a.Fees.Withdrawal), Tiers: cmp.Or(f.fees.Tiers, a.Fees.Tiers)}
-	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.addSharing(&a.Sharing), f.seats.addTo(a, terms), f.addCustodians(a, terms)); err != nil {
+	if err := cmp.Or(f.addMarkets(a, terms), f.addSettlements(a), f.addPayouts(a), f.addSharing(&a.Sharing), f.backstop.addTo(a),
+		f.seats.addTo(a, terms), f.addCustodians(a, terms)); err != nil {
 		return nil, err
 	}
 	for i := range a.Margins {

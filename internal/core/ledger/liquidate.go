@@ -20,15 +20,18 @@ const maxLiquidationFills = block.MaxLiquidations
 // A block's share of a mass liquidation is small enough to leave it time for trading. The rest waits for later blocks.
 const (
 	// MaxListed bounds the due pools that one block deals with.
-	MaxListed = 8192
+	MaxListed = 16_384
 	// MaxForcedFills bounds the fills that it makes for them, with the book and by deleveraging.
 	MaxForcedFills = 2 * MaxListed
 )
 
-// liquidationShare is those two bounds. Protocol 1 has none but the block's own.
+// liquidationShare is those two bounds. Protocol 1 has none but the block's own, and the next two have half.
 func (d *Draft) liquidationShare() (pools, fills int) {
-	if d.protocol < genesis.Protocol2 {
+	switch {
+	case d.protocol < genesis.Protocol2:
 		return block.MaxMatches, block.MaxMatches
+	case d.protocol < genesis.Protocol4:
+		return MaxListed / 2, MaxForcedFills / 2
 	}
 	return MaxListed, MaxForcedFills
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -31,6 +32,7 @@ import (
 //	  NAME buy|sell SIZE MARKET @ PRICE [ioc|fok] [reduce] [stop=PRICE] [expiry=HEIGHT]
 //	  NAME deposit USD NUMBER | withdraw USD | transfer USD NAME | open NUMBER USD
 //	  NAME grant KEY DURATION | revoke KEY | leverage MARKET N [isolated] | margin MARKET USD
+//	  backstop NAME fee=RATE margin=RATE slippage=RATE cap=USD [MARKET=USD] (a decree) | NAME consent
 //	  cancel NAME | replay (the last account action)
 //	show NAME|MARKET|funds...
 //
@@ -217,6 +219,8 @@ func (s *script) send(w []string) refusal.Code {
 		return s.draft.Act(s.last)
 	case "share":
 		return s.shareFees(w)
+	case "backstop":
+		return s.nameBackstop(w)
 	case "cancel":
 		s.book = slices.DeleteFunc(s.book, func(o *order) bool { return o.Account == s.address(w[1]) })
 		return refusal.None
@@ -228,6 +232,19 @@ func (s *script) send(w []string) refusal.Code {
 	}
 	s.last = s.signLine(w, signer, account, s.parseAction(account, w[1], w[2:]))
 	return s.draft.Act(s.last)
+}
+
+func (s *script) nameBackstop(w []string) refusal.Code {
+	terms := charter.Backstop{
+		Account: s.address(w[1]), FeeShare: rate(option(w, "fee")), MarginShare: rate(option(w, "margin")),
+		Slippage: rate(option(w, "slippage")), Cap: usd(option(w, "cap")),
+	}
+	for _, word := range w[2:] {
+		if name, own, _ := strings.Cut(word, "="); name[0] == 'M' {
+			terms.Caps = append(terms.Caps, charter.MarketCap{Name: name, Cap: usd(own)})
+		}
+	}
+	return enact(s.draft, testkit.Amend(s.state.Charters(), charter.Amendment{Backstop: terms}))
 }
 
 func parseOrder(w []string) envelope.Order {
@@ -263,6 +280,8 @@ func (s *script) parseAction(account unit.Address, verb string, w []string) enve
 		return action(envelope.OpenSubaccount, args{Number: uint64(integer(w[0])), Amount: usd(w[1])})
 	case "grant":
 		return action(envelope.GrantKey, args{Address: s.address(w[0]), Until: s.draft.Time() + span(w[1])})
+	case "consent":
+		return testkit.AgreeToBackstop()
 	case "revoke":
 		return action(envelope.RevokeKey, args{Address: s.address(w[0])})
 	case "leverage":

@@ -17,7 +17,7 @@ import (
 )
 
 // addOrders gives a fill's signed orders, and the block's body, whose hash in the header proves them.
-func (x *exchange) addOrders(response *pb.GetFillResponse, height unit.Height, sequence uint32) error {
+func (x *exchange) addOrders(response *pb.GetFillResponse, height unit.Height, sequence uint32, allowsUnmatched bool) error {
 	txs, err := x.node.Txs(height)
 	if err != nil {
 		return err
@@ -26,7 +26,12 @@ func (x *exchange) addOrders(response *pb.GetFillResponse, height unit.Height, s
 	if err != nil {
 		return err
 	}
-	maker, taker := b.Body.OrdersOf(int(sequence) - b.Body.Unmatched(int(b.Header.Fills.Count)))
+	unmatched := b.Body.Unmatched(int(b.Header.Fills.Count))
+	if unmatched > 0 && !allowsUnmatched {
+		const text = "the first %d fills of block %d close a mass bankruptcy, and have no matches in its body: set allow_unmatched, or upgrade your client"
+		return refusal.Errorf(refusal.BadRequest, text, unmatched, height)
+	}
+	maker, taker := b.Body.OrdersOf(int(sequence) - unmatched)
 	response.Body = txs[1]
 	response.MakerOrder = x.describeSigned(maker)
 	response.TakerOrder = x.describeSigned(taker)

@@ -80,7 +80,7 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 		fills, leaves := render.fills(record, []uint32{sequence})
 		response := &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}
 		if request.Msg.WithOrders {
-			return response, x.addOrders(response, height, sequence)
+			return response, x.addOrders(response, height, sequence, request.Msg.AllowUnmatched)
 		}
 		return response, nil
 	})

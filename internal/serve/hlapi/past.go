@@ -139,8 +139,8 @@ func (s *describer) isSettlement(f *history.Fill) bool {
 }
 
 func describeLiquidation(m *genesis.Market, f *history.Fill) *liquidation {
-	if f.Kind == block.Deleverage { // which is always at the index
-		return &liquidation{User: f.Account, MarkPx: px(m, f.Price), Method: "backstop"}
+	if f.Kind == block.Deleverage { // which is at the index, unless the backstop took it
+		return &liquidation{User: f.Account, MarkPx: px(m, cmp.Or(f.Index, f.Price)), Method: "backstop"}
 	}
 	described := &liquidation{User: f.Account, Method: "market"}
 	if f.Detailed {
@@ -155,7 +155,7 @@ func direction(f *history.Fill) string {
 		towards, from = from, towards
 	}
 	switch held := f.Side().Signed(f.StartPosition); {
-	case f.Kind == block.Deleverage && !f.Taker:
+	case f.Kind == block.Deleverage && !f.Taker && (!f.Detailed || held+f.Size <= 0): // Only the backstop's position can grow so.
 		return "Auto-Deleveraging"
 	case !f.Detailed:
 		return [...]string{unit.Buy: "Buy", unit.Sell: "Sell"}[f.Side()]

@@ -29,8 +29,8 @@ func TestTheCheckerFollowsMorePoolsThanOneBlockCanDealWith(t *testing.T) {
 		index unit.Ticks
 		fills []int // in each block after the move
 	}{
-		"more are due than are listed": {9000, 90_000, []int{1, 0, 0, 0, 0, 8192, 808}},
-		"the list stays full":          {18_000, 90_000, []int{1, 0, 0, 0, 0, 8192, 8192, 1616}},
+		"more are due than are listed": {17_000, 90_000, []int{1, 0, 0, 0, 0, 16_384, 616}},
+		"the list stays full":          {34_000, 90_000, []int{1, 0, 0, 0, 0, 16_384, 16_384, 1232}},
 		"the most fills with matches":  {4095, 80_000, []int{4096}},
 		"the fewest without":           {4096, 80_000, []int{4097}},
 		"more than a block can close":  {262_200, 80_000, []int{262_144, 57}},

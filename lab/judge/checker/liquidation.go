@@ -17,7 +17,7 @@ func (l *accounts) liquidationShare(h unit.Height) (pools, fills int) {
 	if l.Genesis.IsProtocol1(h) {
 		return block.MaxMatches, block.MaxMatches
 	}
-	return 8192, 16_384
+	return 16_384, 32_768
 }
 
 // A closing is the part of a block after its trades.
