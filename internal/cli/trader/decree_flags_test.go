@@ -97,3 +97,21 @@ func TestAListingMustHaveStepsThatHyperliquidsClientsCanLearn(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftNamesABackstopOnlyWithItsCap(t *testing.T) {
+	hal := testkit.Address("hal")
+	named := "--backstop " + hal.String()
+	for _, line := range []string{named, "--backstop-cap 5", named + " --backstop-cap M0=5", named + " --backstop-cap 5,6", named + " --backstop-cap M0"} {
+		_, err := draftOf(line)
+		require.ErrorContains(t, err, "--backstop", line)
+	}
+	a, err := draftOf(named + " --backstop-cap 5,M1=70 --backstop-slippage 1%")
+	require.NoError(t, err)
+	want := charter.Backstop{
+		Account: hal, FeeShare: 800_000, MarginShare: 500_000, Slippage: 10_000, Cap: 5 * unit.USD, Caps: []charter.MarketCap{{Name: "M1", Cap: 70 * unit.USD}},
+	}
+	require.Equal(t, want, a.Backstop)
+	read, err := a.Changes().Amendment()
+	require.NoError(t, err)
+	require.Equal(t, want, read.Backstop)
+}
