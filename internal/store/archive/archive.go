@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -114,6 +115,7 @@ type Archive struct {
 	blocks                 *shelf[*Record]
 	books                  *shelf[*Book]
 	fetched                *shelf[*Outcomes]
+	statements             *shelf[*Outcomes] // only reads: those of old Books, for whoever needs no more
 	sought                 *watch.Value[func(unit.Height) bool]
 	witnessed              witnessed
 	lostRuns               lostRuns
@@ -189,6 +191,7 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), RereadRecords*pace, a.readBlock)
 	a.books = newShelf(lastBook, unit.Height(recentBooks*pace), RereadRecords*pace, a.readBook)
 	a.fetched = newShelf(lastFetched, unit.Height(recentBooks*pace), RereadRecords*pace, a.readFetched)
+	a.statements = newShelf(math.MaxUint64, 0, RereadRecords*pace, a.readOwnStatements)
 	a.withdrewAt = lastBlock // A jump may have passed over one.
 	a.uncheckedTo = max(lastBook, lastFetched)
 	a.writer.Go(a.writeBooks)

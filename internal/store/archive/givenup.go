@@ -26,6 +26,7 @@ func (a *Archive) hideOutcomesFrom(h unit.Height) {
 	a.uncheckedTo = 0
 	a.books.lower(h - 1)
 	a.fetched.lower(h - 1)
+	a.statements.older.Purge()
 }
 
 // dropOutcomesFrom is also for a Jump, after which no block would come to check them. The true ones are then fetched.

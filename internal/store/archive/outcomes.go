@@ -65,9 +65,9 @@ func (a *Archive) Outcomes(r *Record) (*Outcomes, error) {
 	if fetchedErr == nil {
 		return fetched, nil
 	}
-	book, err := a.books.get(r.Height)
+	own, err := a.ownOutcomes(r.Height)
 	if err == nil {
-		return &book.Outcomes, nil
+		return own, nil
 	}
 	gap, skipped := errors.AsType[*NotKeptError](err)
 	if skipped && sought {
@@ -76,6 +76,22 @@ func (a *Archive) Outcomes(r *Record) (*Outcomes, error) {
 		return nil, &NotKeptError{Height: r.Height, KeptFrom: min(gap.KeptFrom, other.KeptFrom)}
 	}
 	return nil, err
+}
+
+// ownOutcomes is those of a Book. It does not read back the terms and depth, which would double the cost.
+func (a *Archive) ownOutcomes(h unit.Height) (*Outcomes, error) {
+	if h > a.BookHeight() {
+		return nil, ErrNotYet
+	}
+	if book, ok := a.books.held(h); ok {
+		return &book.Outcomes, nil
+	}
+	return a.statements.get(h)
+}
+
+func (a *Archive) readOwnStatements(h unit.Height) (*Outcomes, error) {
+	o := new(Outcomes)
+	return o, a.readStatements(o, bookSpace, h, a.books.notKept)
 }
 
 // AwaitOutcomes waits until Block and Outcomes would no longer say ErrNotYet.

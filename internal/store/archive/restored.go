@@ -47,6 +47,7 @@ func (a *Archive) Distrust() error {
 	a.blocks.older.Purge()
 	a.books.older.Purge()
 	a.fetched.older.Purge()
+	a.statements.older.Purge()
 	return a.ledgerStore.write(func(b *batch) { b.put(distrustedKey, binary.AppendUvarint(nil, uint64(to))) })
 }
 
