@@ -15,6 +15,8 @@ const (
 	excusedPercent = 150
 	// Afterwards the excuse runs out at drainPercent of what blocks carry.
 	drainPercent = 50
+	// The window has room if a block leaves at most one part in roomyParts of it in use.
+	roomyParts = 3
 	// The usual gap is an average over about gapsRemembered.
 	gapsRemembered = 4
 )
@@ -36,10 +38,15 @@ func (w *Window) noteGap(gap unit.Time) (wasHiccup bool) {
 	return wasHiccup
 }
 
-// Counted is how much of all lanes' backlog counts against the Size, when no cut has committed for that long.
-// Call it several times a second.
-func (w *Window) Counted(backlog unit.Work, waited unit.Time) unit.Work {
-	if w.isHiccup(waited) {
+// Counted is how much of all lanes' backlog counts against the window's size, when no cut has committed for that long.
+// Call it after each cut, and several times a second.
+//
+// Nothing is excused if the last block left much waiting. Blocks then have no speed to spare, and could not drain more.
+func (w *Window) Counted(backlog, size unit.Work, waited unit.Time) unit.Work {
+	if w.isFresh {
+		w.isFresh, w.hadRoom = false, backlog <= size/roomyParts
+	}
+	if w.hadRoom && w.isHiccup(waited) {
 		w.excused = max(w.excused, w.work.During(waited)*excusedPercent/100)
 	}
 	w.excused = min(w.excused, backlog)

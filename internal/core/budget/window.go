@@ -1,6 +1,9 @@
 package budget
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 const (
 	// windowTime is how much of the budget may be uncommitted at once.
@@ -38,6 +41,10 @@ type Window struct {
 	// See hiccup.go.
 	usualGap unit.Time
 	excused  unit.Work
+	isFresh  bool // a cut has committed since the last call of Counted
+	hadRoom  bool // then
+
+	matchingPercent unit.Work // see matching.go
 }
 
 // Committed notes a block with a cut of that time.
@@ -49,7 +56,7 @@ func (w *Window) Committed(cutTime unit.Time, work unit.Work, fills int, cancelO
 		w.lastGap = cutTime - w.lastCut
 	}
 	w.lastCut = cutTime
-	w.cancelOnly = cancelOnly
+	w.cancelOnly, w.isFresh = cancelOnly, true
 	if w.noteGap(w.lastGap) {
 		return
 	}
@@ -81,9 +88,15 @@ func (w *Window) Size(b Budget, coresAreFull bool, haltGap unit.Time) unit.Work 
 // drained, so their cuts are not held to the pace at which trading went.
 func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
 	if w.cancelOnly {
-		return min(speed(b, max(w.work, w.drained), b.Total, coresAreFull).During(windowTime), b.BlockWork())
+		return min(speed(b, max(w.work, w.drained), b.Total, coresAreFull).During(windowTime), b.BlockWork(), lane.MaxBlockWork)
 	}
-	return min(speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)+w.excused/backlogParts, b.BlockWork())
+	work := min(speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)+w.excused/backlogParts, b.BlockWork())
+	matchSpeed, isTelling := w.matchSpeed()
+	most := matchSpeed.During(longestMatch)
+	if !isTelling {
+		most = max(most, lane.MaxBlockWork)
+	}
+	return min(work, most, lane.HardBlockWork)
 }
 
 // TimeFor is how long blocks would take to read so much work, at their recent pace.
@@ -96,15 +109,19 @@ func (w *Window) TimeFor(work unit.Work) unit.Time {
 // Blocks can be slow for reasons that have nothing to do with their size. A cut that went only by what they carried
 // would then shrink with each one, and leave the cancels that cannot be refused waiting for ever longer.
 func LeastCutWork(b Budget, backlog unit.Work) unit.Work {
-	return min(backlog/backlogParts, b.BlockWork())
+	return min(backlog/backlogParts, b.BlockWork(), lane.MaxBlockWork)
 }
 
-// expected is the work a second that the budget promises: all of it, less what its fills will cost.
+// expected is the work a second that the budget promises: all of it, less what its fills will cost, as far as the book keeps up.
 func (w *Window) expected(b Budget) unit.Work {
-	if w.fills == 0 {
-		return b.Total
+	expected := b.Total
+	if w.fills > 0 {
+		expected = max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
 	}
-	return max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
+	if matchSpeed, isTelling := w.matchSpeed(); isTelling {
+		expected = min(expected, matchSpeed*busiestPercent/100)
+	}
+	return expected
 }
 
 // speed is the work a second that blocks are taken to carry. What they have really carried is not doubted, so

@@ -50,6 +50,7 @@ type sealedTick struct {
 
 type peakBlock struct {
 	cutTime, commitsAt unit.Time
+	match              unit.Time
 	ticks              int
 }
 
@@ -84,10 +85,10 @@ func (p *peak) run(d unit.Time) {
 	for end := p.now + d; p.now < end; p.now += tick {
 		p.makeBlocks()
 		own, all := p.backlogs()
-		share := p.budget.Lanes[0]
+		share, size := p.budget.Lanes[0], p.window.Size(p.budget, p.coresAreFull, haltGap)
 		terms := Terms{
 			Rate: share.Rate, Total: p.budget.Total, Backlog: own, Room: min(share.Credit, lane.MostCredit(peakLanes)) - own,
-			TotalBacklog: p.window.Counted(all, p.now-p.cameAt), Window: p.window.Size(p.budget, p.coresAreFull, haltGap),
+			TotalBacklog: p.window.Counted(all, size, p.now-p.cameAt), Window: size,
 			CutTime: p.cutTime, CoresAreFull: p.coresAreFull,
 		}
 		if terms.InHiccup = terms.TotalBacklog < all; len(p.sealed) > 0 {
@@ -159,7 +160,7 @@ func (p *peak) makeBlocks() {
 		return
 	}
 	_, all := p.backlogs()
-	room := min(max(p.window.CutWork(p.budget, p.coresAreFull), budget.LeastCutWork(p.budget, all)), lane.HardBlockWork)
+	room := max(p.window.CutWork(p.budget, p.coresAreFull), budget.LeastCutWork(p.budget, all))
 	var read unit.Work
 	p.next = &peakBlock{cutTime: p.now}
 	for ; p.next.ticks < len(p.sealed) && read < room; p.next.ticks++ {
@@ -168,7 +169,8 @@ func (p *peak) makeBlocks() {
 		}
 	}
 	matchRate := map[bool]unit.Work{false: 800_000, true: 400_000}[p.coresAreFull]
-	p.next.commitsAt = p.now + 250*unit.Millisecond + unit.Time(read)*unit.Second/unit.Time(matchRate)
+	p.next.match = unit.Time(read) * unit.Second / unit.Time(matchRate)
+	p.next.commitsAt = p.now + 250*unit.Millisecond + p.next.match
 }
 
 func (p *peak) commit(b *peakBlock) {
@@ -200,6 +202,7 @@ func (p *peak) commit(b *peakBlock) {
 	p.sealed = p.sealed[b.ticks:]
 	p.budget = p.budget.Next(slices.Repeat(genesis.Validators{{Power: 1}}, peakLanes), loads, usage, b.cutTime-p.cutTime)
 	p.window.Committed(b.cutTime, all, int(all/70), false)
+	p.window.NoteMatching(int(100 * b.match / max(p.now-p.cameAt, 1)))
 	p.cutTime, p.cameAt = b.cutTime, p.now
 	p.Reached(b.cutTime)
 }

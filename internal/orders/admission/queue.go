@@ -66,6 +66,8 @@ type Terms struct {
 	Window unit.Work
 	// InHiccup says that blocks have stopped for a moment, or are taking what came meanwhile.
 	InHiccup bool
+	// ReceiptsAreLate says that a cancel in this lane has waited in vain to be assured, and still waits.
+	ReceiptsAreLate bool
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.

@@ -2,8 +2,8 @@ package admission
 
 // When blocks are slow, so are the receipts of cancels, and their senders try other validators. If each carried its
 // copy, the load would double just when there is least room, and the copy would only queue behind the first.
-// So a retry that another lane already has waits here until blocks have read past the first copy's time.
-// While blocks are prompt they have by the time that a retry comes, and it is carried at once.
+// So while this lane's own receipts are late, a retry that another lane already has waits here until blocks have
+// read past the first copy's time. If this lane does better than that one, or blocks are prompt, it is carried at once.
 
 import (
 	"slices"
@@ -34,8 +34,8 @@ func (q *Queue) readUntil() unit.Time {
 // isEarlyRetry reports whether it is too soon to tell that the lane which has w has failed it.
 func (q *Queue) isEarlyRetry(w waiting, known marks, now unit.Time) bool {
 	signed := w.SignedAt()
-	return known.any(heard.of(w.Envelope)) && now-signed > retryAge && signed >= q.readUntil() &&
-		w.EndsOrders() && q.retries.hasRoom(w) && q.closed(now) == nil
+	return q.terms.ReceiptsAreLate && known.any(heard.of(w.Envelope)) && now-signed > retryAge && signed >= q.readUntil() &&
+		w.EndsOrders() && q.retries.hasRoom(w)
 }
 
 func (q *Queue) holdRetry(w waiting) {
@@ -44,16 +44,16 @@ func (q *Queue) holdRetry(w waiting) {
 	q.retries.held = append(q.retries.held, w)
 }
 
-// reviewRetries drops the retries that have committed, and takes over those that blocks have passed by, or that a halt has caught.
+// reviewRetries drops the retries that have committed, and takes over those that blocks have passed by, or that could now get a receipt.
 func (q *Queue) reviewRetries(now unit.Time) {
-	r, readUntil, isClosed := &q.retries, q.readUntil(), q.closed(now) != nil
-	if readUntil == r.reviewedAt && !isClosed {
+	r, readUntil, isLate := &q.retries, q.readUntil(), q.terms.ReceiptsAreLate
+	if readUntil == r.reviewedAt && isLate {
 		return
 	}
 	r.reviewedAt = readUntil
 	r.held = slices.DeleteFunc(r.held, func(w waiting) bool {
 		hasCommitted := !q.IsUncommitted(w.Envelope)
-		if !hasCommitted && !isClosed && w.SignedAt() >= readUntil {
+		if !hasCommitted && isLate && w.SignedAt() >= readUntil {
 			return false
 		}
 		r.remove(w)

@@ -15,6 +15,7 @@ func retryLater(t *testing.T, blocksAreSlow bool) (*rig, *envelope.Envelope) {
 	r.hear(e)
 	r.halted = blocksAreSlow
 	r.wait(1300 * unit.Millisecond)
+	r.terms.ReceiptsAreLate = true
 	if err := r.offer(e); err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +30,7 @@ func TestARetryIsCarriedAtOnceIfBlocksHavePassedTheFirstCopyBy(t *testing.T) {
 
 func TestARetryIsNotCarriedWhileTheFirstCopyWaitsForSlowBlocks(t *testing.T) {
 	r, e := retryLater(t, true)
-	r.wait(2 * unit.Second)
+	r.wait(2 * haltGap)
 	if r.Standing(e.Fingerprint) != Pending || r.offer(e) != errHasIt || len(r.Outstanding()) != 1 {
 		t.Errorf("it has the standing %d, and %d cancels are outstanding", r.Standing(e.Fingerprint), len(r.Outstanding()))
 	}
@@ -42,9 +43,9 @@ func TestARetryIsNotCarriedWhileTheFirstCopyWaitsForSlowBlocks(t *testing.T) {
 
 func TestAHeldRetryIsCarriedOnceTheOtherLaneIsSeenToFail(t *testing.T) {
 	for name, fail := range map[string]func(*rig){
-		"a block leaves it out":              func(r *rig) { r.halted = false },
-		"blocks go on, and the book doesn't": func(r *rig) { r.SetTerms(Terms{Rate: rate, CutTime: r.now + 500*unit.Millisecond}) },
-		"the chain halts":                    func(r *rig) { r.halt(); r.wait(haltGap + commitTime) },
+		"a block leaves it out":              func(r *rig) { r.Reached(r.now) },
+		"blocks go on, and the book doesn't": func(r *rig) { r.terms.CutTime = r.now + 500*unit.Millisecond },
+		"this lane's receipts are prompt":    func(r *rig) { r.terms.ReceiptsAreLate = false },
 	} {
 		r, e := retryLater(t, true)
 		fail(r)

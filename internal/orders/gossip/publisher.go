@@ -153,9 +153,10 @@ func (p *Publisher) write(change func(now unit.Time)) {
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
 func (p *Publisher) updateTerms() {
 	p.terms.Window = p.window.Size(p.budget, p.terms.CoresAreFull, p.cfg.Genesis.Rules.HaltGap)
-	p.terms.TotalBacklog = p.window.Counted(p.backlog, span(time.Since(p.cutCame)))
+	p.terms.TotalBacklog = p.window.Counted(p.backlog, p.terms.Window, span(time.Since(p.cutCame)))
 	p.terms.InHiccup = p.terms.TotalBacklog < p.backlog
 	p.terms.Backlog = p.writer.Backlog()
+	p.terms.ReceiptsAreLate = p.receiptsAreLate()
 	p.terms.Room = p.writer.Room()
 	p.terms.Pending = p.writer.Pending()
 	p.queue.SetTerms(p.terms)
@@ -165,8 +166,7 @@ func (p *Publisher) updateTerms() {
 func (p *Publisher) CutWork(b budget.Budget) lane.Work {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	work := max(p.window.CutWork(b, p.terms.CoresAreFull), budget.LeastCutWork(b, p.backlog))
-	return min(work, lane.HardBlockWork)
+	return max(p.window.CutWork(b, p.terms.CoresAreFull), budget.LeastCutWork(b, p.backlog))
 }
 
 // committed follows each block, after which all lanes together have that backlog.
@@ -185,6 +185,9 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.terms.Rate, p.terms.Total = share.Rate, state.Budget().Total
 		if state.Time() != p.terms.CutTime {
 			p.cutCame = time.Now()
+			if p.cfg.Matching != nil {
+				p.window.NoteMatching(p.cfg.Matching())
+			}
 		}
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.reviewAwaited()

@@ -42,6 +42,10 @@ func (p *Publisher) Standing(f unit.Fingerprint) (admission.Standing, <-chan str
 func (p *Publisher) LaneIsLate() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.receiptsAreLate()
+}
+
+func (p *Publisher) receiptsAreLate() bool {
 	awaited := p.assurance.awaited
 	return len(awaited) > 0 && time.Since(awaited[0].sealed) > admission.AssuranceWait
 }

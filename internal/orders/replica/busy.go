@@ -44,6 +44,9 @@ func (g *busyGauge) shareAt(now time.Time) float64 {
 // Every book matches the same blocks, so this compares the validators' hosts. It waits for no match.
 func (r *Replica) Strain() int { return strainOf(r.matching.read(time.Now())) }
 
+// MatchingPercent is the same share as a percentage.
+func (r *Replica) MatchingPercent() int { return int(100 * r.matching.read(time.Now())) }
+
 func strainOf(share float64) int {
 	const stepsPerDoubling = 4
 	return int(max(math.Round(block.MaxStrain+stepsPerDoubling*math.Log2(share)), 0))

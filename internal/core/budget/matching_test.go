@@ -1,0 +1,66 @@
+package budget
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// overload offers eight cores' whole budget to a book that matches so much a second, with cores to spare.
+// It returns the longest match and the longest wait for a block, once the window has had 5 s to learn.
+func (f *flow) overload(matchSpeed unit.Work, each func(backlog unit.Work)) (longestMatch, longestWait unit.Time) {
+	f.budget.Total = bounded(Capacity(0, 8, promptly), validators)
+	f.steady(100, promptly, peak)
+	var backlog unit.Work
+	for began, gap := f.now, promptly; f.now < began+30*unit.Second; {
+		backlog = max(backlog, min(backlog+f.budget.Total.During(gap), f.size()))
+		read := min(backlog, max(f.CutWork(f.budget, false), LeastCutWork(f.budget, backlog)))
+		match := unit.Time(read) * unit.Second / unit.Time(matchSpeed)
+		if gap = promptly + match; f.now > began+5*unit.Second {
+			longestMatch, longestWait = max(longestMatch, match), max(longestWait, gap*unit.Time(backlog)/unit.Time(read))
+			each(backlog)
+		}
+		backlog -= read
+		f.now += gap
+		f.Committed(f.now, read, 0, false)
+		f.NoteMatching(int(100 * match / gap))
+	}
+	return longestMatch, longestWait
+}
+
+func TestASlowMatchKeepsCutsAndTheBacklogSmallThoughCoresAreIdle(t *testing.T) {
+	match, wait := newFlow().overload(400_000, func(unit.Work) {})
+	if match > 800*unit.Millisecond || wait > 2500*unit.Millisecond {
+		t.Errorf("a match took %v, and work waited %v", match.Duration(), wait.Duration())
+	}
+}
+
+func TestOnlyAFastMatchIsGivenMoreThanHalfABlock(t *testing.T) {
+	f := newFlow()
+	f.budget.Total = bounded(2_400_000, validators)
+	for range 20 {
+		f.commit(promptly, 1_400_000, 65_000)
+		f.NoteMatching(60)
+	}
+	if got := f.CutWork(f.budget, false); got <= lane.MaxBlockWork || got > lane.HardBlockWork {
+		t.Errorf("at a million messages a second, a cut may read %d", got)
+	}
+	for range 20 {
+		f.commit(promptly, 1_000, 0)
+		f.NoteMatching(1)
+	}
+	if got := f.CutWork(f.budget, false); got > lane.MaxBlockWork {
+		t.Errorf("after a lull, a cut may read %d", got)
+	}
+}
+
+func TestAHiccupInAnOverloadExcusesNothing(t *testing.T) {
+	f := newFlow()
+	f.overload(400_000, func(backlog unit.Work) {
+		f.Counted(backlog/2, f.size(), 0)
+		if got := f.Counted(backlog, f.size(), 4*unit.Second); got != backlog {
+			t.Fatalf("%d of %d counts", got, backlog)
+		}
+	})
+}
