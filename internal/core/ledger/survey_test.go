@@ -1,61 +1,103 @@
-package ledger_test
+package ledger
 
 import (
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A validator that has just loaded its ledger has packed every page anew, and knows nothing of who was due.
-// One that has run all along must find the same accounts due, or it would refuse the block.
-func TestALoadedLedgerAndARunningOneFindTheSameAccountsDue(t *testing.T) {
-	for seed := range uint64(8) {
-		followWithAndWithoutLoading(t, rand.New(rand.NewPCG(seed, 0)))
+// leveragedAccount has positions of many sizes, cross and isolated, at a leverage of up to 25.
+func leveragedAccount(random *rand.Rand, markets []market, positions int) *Account {
+	a := new(Account)
+	for _, m := range random.Perm(len(markets))[:positions] {
+		mark := &markets[m].mark
+		p := margin.Position{Market: unit.Market(m), Size: unit.Lots(4+random.IntN(1<<random.IntN(18))) * unit.Lots(1-2*random.IntN(2))}
+		p.Cost = wide.Product(p.Size, mark.Value)
+		backing := wide.Floor(p.Cost.Abs(), wide.Of[int64](1), wide.Of(1+random.Int64N(25)))
+		if p.Isolated = random.IntN(5) == 0; p.Isolated {
+			p.Margin = backing
+		} else {
+			a.balance = a.balance.Add(backing)
+		}
+		a.setPosition(p)
+	}
+	return a
+}
+
+// Prices wander or stand still, funding is paid, margins are amended and accounts change.
+// The survey must find just what a pass over all accounts does.
+func TestTheSurveyFindsJustTheAccountsThatAreDue(t *testing.T) {
+	const accounts, markets, blocks = 6000, 12, 200
+	random := rand.New(rand.NewPCG(2, 3))
+	g := testkit.Genesis(1, markets)
+	g.Markets[0].Tiers = []genesis.Tier{{Above: 100_000 * unit.USD, InitialMargin: 200_000, MaintenanceMargin: 100_000}}
+	s := New(g)
+	addressOf := func(n int) unit.Address { return unit.Address{byte(n % 8 * 32), byte(n >> 3), byte(n >> 11)} }
+	var opened []addressedAccount
+	for n := range accounts {
+		opened = append(opened, addressedAccount{addressOf(n), leveragedAccount(random, s.markets, 1+n%3)})
+	}
+	s.directory = s.directory.with(opened)
+	due, dueWithNoScan := 0, 0
+	for height := range unit.Height(blocks) {
+		d := s.Begin(height+1, s.time, s.cut)
+		if random.IntN(3) > 0 {
+			wander(random, d.markets)
+		}
+		var got, want []unit.Address
+		anyBankrupt := false
+		for address, a := range s.directory.scan(isPresent) {
+			isDue := false
+			for _, health := range d.poolsOf(address, a) {
+				isDue, anyBankrupt = isDue || health.Due(), anyBankrupt || health.Equity.Negative()
+			}
+			if isDue || a.overdue > 0 {
+				want = append(want, address)
+			}
+		}
+		for _, a := range d.survey().suspects {
+			got = append(got, a.address)
+		}
+		if !slices.Equal(got, want) || d.survey().anyBankrupt != anyBankrupt {
+			t.Fatalf("block %d: the survey finds %d accounts due, and %d are; any bankrupt: %v", height+1, len(got), len(want), anyBankrupt)
+		}
+		if due += len(want); s.leftDue.holdsAt(d.markets) {
+			dueWithNoScan += len(want)
+		}
+
+		for _, n := range random.Perm(accounts)[:accounts/50] {
+			trader := d.Trader(addressOf(n))
+			a := trader.edit()
+			*a = *leveragedAccount(random, d.markets, random.IntN(markets+1))
+			if random.IntN(10) == 0 {
+				a.balance = a.balance.Neg()
+			}
+			a.overdue = uint32(random.IntN(20) / 19)
+			trader.standing = d.standing(a)
+		}
+		s = &State{head: d.head, leftDue: d.listLeftDue(), directory: s.directory.with(d.accountEdits())}
+	}
+	if due < 10*blocks || dueWithNoScan < blocks {
+		t.Errorf("only %d accounts were due, and %d of them in blocks with no scan", due, dueWithNoScan)
 	}
 }
 
-func followWithAndWithoutLoading(t *testing.T, random *rand.Rand) {
-	const traders, lots = 60, 1000 // worth $10,000
-	g := testkit.Genesis(1, 1, "house")
-	g.Markets[0].InitialMargin = 28_000 // so that one trade can leave an account nearly due
-	for i := range traders {
-		size := unit.Lots(lots * (1 - 2*(i%2)))
-		g.Accounts = append(g.Accounts, holding(fmt.Sprint("trader ", i), unit.Micros(300+10*i)*unit.USD, size))
-	}
-	c := newChain(t, g)
-	running := c.state
-	index := unit.Ticks(start)
-	forced := 0
-	for range 100 {
-		index += unit.Ticks(random.IntN(801) - 400)
-		c.open(unit.Second, []unit.Ticks{index})
-
-		// An account that was safe buys as much as it can.
-		name := fmt.Sprint("trader ", random.IntN(traders))
-		size := c.state.LargestOrder(testkit.Address(name), 0, unit.Buy) * 9 / 10
-		c.draft.Trade(c.order("house", sell(size, index)), c.order(name, buy(size, index)), size)
-
-		r := c.commit(c.seal())
-		checked, err := running.Check(c.height, testkit.Certify(g, r.Header, r.Body))
-		if err != nil {
-			t.Fatalf("block %d: %v", c.height, err)
+func wander(random *rand.Rand, markets []market) {
+	for i := range markets {
+		m := &markets[i]
+		if random.IntN(10) == 0 {
+			m.funding.total = m.funding.total.Add(wide.Of(m.mark.Value / 100 * unit.Micros(random.IntN(3)-1)))
 		}
-		running = checked.State
-		c.state, err = load(g, c.disk)
-		if err != nil {
-			t.Fatal(err)
+		if random.IntN(50) == 0 {
+			m.spec = new(*m.spec)
+			m.spec.MaintenanceMargin, m.spec.MinMargin = unit.Decimal(10_000+random.IntN(30_000)), unit.Micros(random.IntN(3))*unit.USD
 		}
-		for _, fill := range r.Fills {
-			if fill.Kind != block.Trade {
-				forced++
-			}
-		}
-	}
-	if forced == 0 {
-		t.Error("no position was closed by force")
+		m.setIndex(m.index + m.index*unit.Ticks(random.IntN(201)-100)/10_000)
 	}
 }

@@ -1,6 +1,6 @@
 # A million accounts
 
-Status: current.
+Status: replaced by [the flat ledger](flat-ledger.md), as to the directory and the alarms. The rule for deadlines is still current.
 
 A million accounts nearly tripled a validator's CPU, several steps of a block went through all of them ([bug 129](../../bugs/fixed/ledger/bug-129-passes-over-all-accounts.md)), and the lab could not start such a run.
 [The design](../../../docs/internals/accounts.md) is described apart.

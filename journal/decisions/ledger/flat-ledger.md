@@ -1,0 +1,5 @@
+# The flat ledger
+
+Status: current.
+
+Being written.
