@@ -66,12 +66,13 @@
 - [A key's consent to being an API wallet](ledger/a-keys-consent.md)
 - [Listing, changing and settling markets](ledger/changing-markets.md)
 - [Fee tiers, and adopting a key's stops](ledger/fee-tiers.md)
+- [The flat ledger](ledger/flat-ledger.md)
 - [Funding and fast makers](ledger/funding-and-fast-makers.md)
 - [Funding on the hour](ledger/funding-on-the-hour.md)
 - [A pool is paid its deficit and no more](ledger/haircut-surplus.md)
 - [The ledger's state as an immutable value](ledger/ledger-state.md)
 - [Liquidation that cannot fail](ledger/liquidation.md)
-- [A million accounts](ledger/million-accounts.md)
+- [A million accounts](ledger/million-accounts.md) (replaced)
 - [Records of orders, and the price of a gigabyte](ledger/order-records.md)
 - [Where a validator's prices come from](ledger/prices.md)
 - [Rules of risk that cannot be robbed](ledger/risk-rules.md)

@@ -86,19 +86,30 @@ func DepositMessage(chainID string, number uint64, to unit.Address, amount unit.
 
 // Attested reports whether enough custodians, each listed once, vouch for a deposit.
 func (a *AccountAction) Attested(g *genesis.Genesis) bool {
+	var batch signature.Batch
+	if !a.EnlistAttestations(&batch, g) {
+		return false
+	}
+	good, _ := batch.Verify()
+	return good
+}
+
+// EnlistAttestations adds each to a batch, and the deposit is Attested if all are good.
+// It adds none, and reports false, unless they name enough custodians once each.
+func (a *AccountAction) EnlistAttestations(batch *signature.Batch, g *genesis.Genesis) bool {
 	if a.Number == 0 || len(a.Attestations) < max(g.Custodians.Threshold, 1) {
 		return false
 	}
-	message := DepositMessage(g.AttestedChain(), a.Number, a.Address, a.Amount)
 	var seen [MaxAttestations]bool
 	for _, v := range a.Attestations {
 		if int(v.Custodian) >= len(g.Custodians.Keys) || seen[v.Custodian] {
 			return false
 		}
-		if !signature.Verify(g.Custodians.Keys[v.Custodian], message, v.Signature) {
-			return false
-		}
 		seen[v.Custodian] = true
+	}
+	message := DepositMessage(g.AttestedChain(), a.Number, a.Address, a.Amount)
+	for _, v := range a.Attestations {
+		batch.Add(g.Custodians.Keys[v.Custodian], message, v.Signature)
 	}
 	return true
 }

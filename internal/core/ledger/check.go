@@ -110,6 +110,7 @@ func (d *Draft) replayOpening(body *block.Body) error {
 			return refusal.Errorf(code, "the decree")
 		}
 	}
+	d.ExpectDeposits(depositsIn(body.Actions))
 	for i := range body.Actions {
 		if code := d.Act(&body.Actions[i]); code != refusal.None {
 			return refusal.Errorf(code, "account action %d", i)

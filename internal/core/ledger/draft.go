@@ -86,6 +86,7 @@ type Draft struct {
 	paidVaults   []unit.Address // see TakePaidVaults
 
 	attestations int // in the body's deposits
+	attested     attestedDeposits
 
 	shadow *shadow // nil unless BeginShadow was called
 

@@ -15,7 +15,7 @@ func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
 	if code := d.checkDeposit(a); code != refusal.None {
 		return code
 	}
-	if !a.Attested(d.genesis) {
+	if !d.isAttested(a) {
 		return refusal.BadDeposit
 	}
 	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))

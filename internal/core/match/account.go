@@ -33,6 +33,7 @@ func (a accountAction) claimant() *share { return a.share }
 func (r *accountActor) actOnAccounts(envelopes []*envelope.Envelope) {
 	var queue []accountAction
 	var delegated []*envelope.Envelope
+	var deposits []*envelope.AccountAction
 	for _, e := range envelopes {
 		if e.Signer != e.Account {
 			delegated = append(delegated, e)
@@ -45,8 +46,12 @@ func (r *accountActor) actOnAccounts(envelopes []*envelope.Envelope) {
 			if e.Actions[i].Kind.IsAccount() && !e.CancelsOnly {
 				queue = append(queue, accountAction{Envelope: e, index: i})
 			}
+			if e.Actions[i].Kind == envelope.Deposit {
+				deposits = append(deposits, e.Actions[i].Account)
+			}
 		}
 	}
+	r.draft.ExpectDeposits(deposits)
 	if len(queue) > r.room.actions {
 		r.assignShares(queue)
 		queue = serveByShares(&r.actionsRation, queue, func() int { return r.room.actions }, r.actWithinShare)
