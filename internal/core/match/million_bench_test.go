@@ -1,6 +1,8 @@
 package match
 
 import (
+	"context"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 // BenchmarkMillionAccounts times the blocks after something has happened to a million accounts at once.
 // Each has $10, a position of $100 and one order. Run it with -benchtime 1x.
+// In a CPU profile, the blocks that count have the label phase.
 func BenchmarkMillionAccounts(b *testing.B) {
 	const accounts, moment, index = 1_000_000, 2000, 100_000 // It happens at that height.
 	when := new(floor).timeOf(moment)
@@ -85,7 +88,7 @@ func BenchmarkMillionAccounts(b *testing.B) {
 			var worst time.Duration
 			for ; f.height < moment+30; f.height++ {
 				var took time.Duration
-				r, took = commit(event.index, nil)
+				pprof.Do(b.Context(), pprof.Labels("phase", event.name), func(context.Context) { r, took = commit(event.index, nil) })
 				worst = max(worst, took)
 				if testing.Verbose() {
 					b.Logf("block %d took %v", f.height, took)
