@@ -70,7 +70,7 @@ type head struct {
 	horizon  unit.ID // IDs below it count as used, and are forgotten
 
 	impacts  []block.Impact // see SwapImpacts
-	dueTimes DueTimes
+	dueTimes []DueTime      // by arrival
 
 	marks, deadlines timetable
 	memos            timetable // see memos.go

@@ -218,8 +218,8 @@ func (c *Checkpoint) writeNotes(out *frameWriter) {
 	for _, impact := range c.head.impacts {
 		out.end(impact.Append(out.begin(impactFrame)))
 	}
-	for _, arrival := range c.head.dueTimes.arrivals() {
-		out.end(wire.AppendInt(wire.AppendUint(out.begin(dueFrame), arrival), c.head.dueTimes[arrival]))
+	for _, due := range c.head.dueTimes {
+		out.end(wire.AppendInt(wire.AppendUint(out.begin(dueFrame), due.Arrival), due.Since))
 	}
 	for _, memos := range c.head.memos {
 		out.notes(memoFrame, memos.bySubject.Scan)

@@ -1,31 +1,33 @@
 package book
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// DueTimes says when each of some triggers fell due, by its Arrival.
-type DueTimes map[uint64]unit.Time
-
-// arrivals are the keys of t, in order.
-func (t DueTimes) arrivals() []uint64 {
-	keys := make([]uint64, 0, len(t))
-	for arrival := range t {
-		keys = append(keys, arrival)
-	}
-	slices.Sort(keys)
-	return keys
+// A DueTime says when the trigger with that Arrival fell due.
+type DueTime struct {
+	Arrival uint64
+	Since   unit.Time
 }
 
-// DueTimes returns what the last block gave to SetDueTimes. A book of protocol 1 has none.
-func (b *Book) DueTimes() DueTimes { return b.dueTimes }
+func byArrival(x, y DueTime) int { return cmp.Compare(x.Arrival, y.Arrival) }
 
-// SetDueTimes keeps them for the next block. Nobody may change them afterwards.
-func (b *Book) SetDueTimes(times DueTimes) {
-	for arrival, since := range times { // A sum does not depend on the order.
-		b.history += mix(arrival, uint64(since))
+// DueSince is the time that the last block gave SetDueTimes for a trigger, or zero. A book of protocol 1 has none.
+func (b *Book) DueSince(arrival uint64) unit.Time {
+	if i, found := slices.BinarySearchFunc(b.dueTimes, DueTime{Arrival: arrival}, byArrival); found {
+		return b.dueTimes[i].Since
 	}
+	return 0
+}
+
+// SetDueTimes keeps them for the next block. They must be of different triggers, and the list becomes the book's.
+func (b *Book) SetDueTimes(times []DueTime) {
+	for _, t := range times {
+		b.history += mix(t.Arrival, uint64(t.Since))
+	}
+	slices.SortFunc(times, byArrival)
 	b.dueTimes = times
 }

@@ -61,7 +61,6 @@ func newFrameDecoder(r io.Reader) *frameDecoder {
 		decoded: make(chan *frameGroup, groupsInUse),
 		spare:   make(chan *frameGroup, groupsInUse),
 		in:      bufio.NewReaderSize(r, 1<<16),
-		head:    head{dueTimes: DueTimes{}},
 		group:   new(frameGroup),
 	}
 	for range groupsInUse - 1 {
@@ -205,10 +204,12 @@ func (d *frameDecoder) readImpact(r *wire.Reader) {
 
 func (d *frameDecoder) readDueTime(r *wire.Reader) {
 	arrival := wire.UpTo(r, d.head.arrivals)
-	if _, isRepeated := d.head.dueTimes[arrival]; isRepeated || d.head.protocol < genesis.Protocol2 {
+	earlier := d.head.dueTimes
+	isInOrder := len(earlier) == 0 || earlier[len(earlier)-1].Arrival < arrival
+	if !isInOrder || d.head.protocol < genesis.Protocol2 {
 		r.Fail("a trigger's time is out of place")
 	}
-	d.head.dueTimes[arrival] = wire.Int[unit.Time](r)
+	d.head.dueTimes = append(earlier, DueTime{arrival, wire.Int[unit.Time](r)})
 }
 
 func (d *frameDecoder) readAccount(r *wire.Reader) unit.Address {

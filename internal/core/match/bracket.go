@@ -55,7 +55,7 @@ func (r *canceller) inheritFrom(p *placement, h book.Handle) {
 	if bracket := r.book.Bracket(h); bracket != 0 {
 		p.succeed(old, bracket, o.Ladder == book.Dormant)
 	}
-	r.inheritHold(p, old.Market, old.Side, r.book.DueTimes()[r.book.Arrival(h)])
+	r.inheritHold(p, old.Market, old.Side, r.book.DueSince(r.book.Arrival(h)))
 }
 
 // succeed gives p the place of an order with those terms, if it fits there.

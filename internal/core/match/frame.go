@@ -28,7 +28,7 @@ type frame struct {
 	deadlinesPassed    unit.Time // see firing.go
 	hasLapsedDeadlines bool
 
-	inheritedDueTimes book.DueTimes // of the triggers that have replaced due ones in this block
+	inheritedDueTimes map[uint64]unit.Time // by arrival, of the triggers that have replaced due ones in this block
 
 	crew      shard.Crew
 	crewFor   func(envelopes int) shard.Crew
@@ -92,6 +92,7 @@ type desk struct {
 	excerpts               excerptReader
 	traderRoom             grow.Slab[trader]
 	excerptRoom            grow.Slab[envelope.Excerpt] // see forecast.go
+	shareRoom              grow.Slab[share]            // see describe
 	pathRoom               grow.Slab[unit.Hash]        // likewise
 	nonces                 []walletNonce               // for moveHorizons
 	unheeded               []unheeded                  // see Result.Unheeded
@@ -217,6 +218,36 @@ func (r *frame) crosses(market unit.Market, side unit.Side, price unit.Ticks) bo
 func (r *frame) stranded(market unit.Market, side unit.Side) bool {
 	price, ok := r.book.BestPrice(market, book.LadderOf(side))
 	return ok && r.draft.BeyondBand(market, side, price)
+}
+
+// A listedOrder is one in the book, with its account's shard.
+type listedOrder struct {
+	handle book.Handle
+	shard  uint8
+}
+
+// listFronts lists the first orders of each of some ladders, up to so many, for as long as their prices pass a test.
+// The last ladders should be the longest.
+func (r *frame) listFronts(ladders []ladderName, most int, passes func(ladderName, unit.Ticks) bool) [][]listedOrder {
+	orders := 0
+	for _, at := range ladders {
+		orders += min(r.book.Count(at.market, at.ladder), most)
+	}
+	r.enlargeCrew(orders)
+	r.book.LinkPostponed() // so that the lists only read the ladders
+	lists := make([][]listedOrder, len(ladders))
+	r.crew.Each(len(ladders), func(task int) {
+		i := len(ladders) - 1 - task
+		var list []listedOrder
+		for h := range r.book.Orders(ladders[i].market, ladders[i].ladder) {
+			if price, _ := r.book.Offer(h); len(list) == most || !passes(ladders[i], price) {
+				break
+			}
+			list = grow.Append(list, listedOrder{h, uint8(r.book.ShardOf(h))})
+		}
+		lists[i] = list
+	})
+	return lists
 }
 
 // sortByPriority puts orders of one side in the order in which a taker meets them.

@@ -1,7 +1,7 @@
 package match
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -17,22 +17,19 @@ import (
 const holdTime = 5 * unit.Second
 
 // isHeld reports whether a due stop or take-profit is held in this block.
-func (r *triggerer) isHeld(d dueTrigger) bool {
-	hasJustFallenDue := !r.isProtocol1() && r.time < r.dueTimes[d.arrival]+holdTime
+func (r *triggerer) isHeld(d *dueTrigger) bool {
+	hasJustFallenDue := !r.isProtocol1() && r.time < d.Since+holdTime
 	return hasJustFallenDue || r.draft.Reopening()
 }
 
-// noteDueTimes notes since when some triggers have been due. That is now, unless the last block listed them too, or those that they replace.
+// noteDueTimes notes for the next block since when some triggers have been due.
 func (r *triggerer) noteDueTimes(due []dueTrigger) {
 	if r.isProtocol1() {
 		return
 	}
-	if r.dueTimes == nil {
-		r.dueTimes = make(book.DueTimes, len(due))
-	}
-	before := r.book.DueTimes()
-	for _, d := range due {
-		r.dueTimes[d.arrival] = cmp.Or(before[d.arrival], r.inheritedDueTimes[d.arrival], r.time)
+	r.dueTimes = slices.Grow(r.dueTimes, len(due))
+	for i := range due {
+		r.dueTimes = append(r.dueTimes, due[i].DueTime)
 	}
 }
 
@@ -50,7 +47,7 @@ func (r *frame) noteInheritedHold(p *placement, h book.Handle) {
 		return
 	}
 	if r.inheritedDueTimes == nil {
-		r.inheritedDueTimes = book.DueTimes{}
+		r.inheritedDueTimes = map[uint64]unit.Time{}
 	}
 	r.inheritedDueTimes[r.book.Arrival(h)] = p.dueSince
 }
@@ -65,13 +62,11 @@ func (r *triggerer) heldLimit(market unit.Market, side unit.Side, own unit.Ticks
 }
 
 // hasNothingToTake reports whether a held trigger can neither rest nor meet a resting one.
-func (r *triggerer) hasNothingToTake(h book.Handle) bool {
-	armed, _ := r.book.Order(h)
-	t := termsAt(r.book, h, &armed, &r.evidence)
-	if limit := r.heldLimit(t.Market, t.Side, t.Price); limit != 0 {
-		return !r.crosses(t.Market, t.Side, limit)
+func (r *triggerer) hasNothingToTake(d *dueTrigger) bool {
+	if limit := r.heldLimit(d.market, d.side, d.limit); limit != 0 {
+		return !r.crosses(d.market, d.side, limit)
 	}
-	return !t.TimeInForce.Rests() && !r.crosses(t.Market, t.Side, t.Price)
+	return !d.rests && !r.crosses(d.market, d.side, d.limit)
 }
 
 // lacksQuotes reports whether a taker stopped because the book had no more within its limit and the band.

@@ -158,12 +158,12 @@ func (r *frame) noteOutcome(t *trader, bracket unit.ID, link envelope.Link, out 
 // noteLeaving is for an order that has just left the book. If it would have reduced a
 // position, the orders behind it may have rested on the margin that it would have freed.
 func (r *frame) noteLeaving(t *trader, o *book.Order) {
-	if o.Ladder.Waits() || o.TiedTo != book.NoPosition || r.funds(t) == nil {
+	if o.Ladder.Waits() || o.TiedTo != book.NoPosition {
 		return
 	}
 	side := unit.Side(o.Ladder)
 	others := t.Resting(o.Market, side).Untied
-	if others == 0 || r.backsEasily(t, o.Market, side, others) {
+	if others == 0 || r.funds(t) == nil || r.backsEasily(t, o.Market, side, others) {
 		return
 	}
 	reduces := side.Signed(t.funds.Position(o.Market)) < 0

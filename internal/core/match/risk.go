@@ -26,54 +26,33 @@ type liquidator struct {
 // front of those that can. Before protocol 4 a block has room for only so many,
 // and so the side with the fewest orders is cleared before the next is begun.
 func (r *liquidator) dropStranded() {
-	var sides []strandedSide
-	orders := 0
+	var sides []ladderName
 	for m := range unit.Market(len(r.genesis.Markets)) {
 		for _, s := range []unit.Side{unit.Buy, unit.Sell} {
 			if r.stranded(m, s) {
-				sides = append(sides, strandedSide{market: m, side: s, count: r.book.Count(m, book.LadderOf(s))})
-				orders += sides[len(sides)-1].count
+				sides = append(sides, ladderName{m, book.LadderOf(s)})
 			}
 		}
 	}
 	if len(sides) == 0 {
 		return
 	}
-	slices.SortStableFunc(sides, func(x, y strandedSide) int { return x.count - y.count })
+	slices.SortStableFunc(sides, func(x, y ladderName) int { return r.book.Count(x.market, x.ladder) - r.book.Count(y.market, y.ladder) })
 	room := r.room.stranded
 	if r.hasProtocol4() {
 		room = math.MaxInt
 	}
-	r.book.LinkPostponed() // so that the lists only read the ladders
-	r.enlargeCrew(min(orders, room))
-	r.crew.Each(len(sides), func(i int) { r.listStranded(&sides[len(sides)-1-i], room) })
-
+	isBeyond := func(at ladderName, price unit.Ticks) bool {
+		return r.draft.BeyondBand(at.market, unit.Side(at.ladder), price)
+	}
 	var dropped [shard.Count][]book.Handle
-	for _, s := range sides {
-		for _, o := range s.orders[:min(len(s.orders), room)] {
-			dropped[o.key()] = append(dropped[o.key()], book.Handle(o.index()))
+	for _, orders := range r.listFronts(sides, room, isBeyond) {
+		for _, o := range orders[:min(len(orders), room)] {
+			dropped[o.shard] = grow.Append(dropped[o.shard], o.handle)
 		}
-		room -= min(len(s.orders), room)
+		room -= min(len(orders), room)
 	}
 	r.byShard(func(d *desk) { r.endListed(d, dropped[d.shard], block.Dropped, refusal.OutsideBand) })
-}
-
-// A strandedSide is one whose best order is beyond the band.
-type strandedSide struct {
-	market unit.Market
-	side   unit.Side
-	count  int          // of all its orders
-	orders []keyedIndex // the handles of those beyond the band, in priority, under their shards
-}
-
-// listStranded lists up to so many of a side's orders.
-func (r *liquidator) listStranded(s *strandedSide, most int) {
-	for h := range r.book.Orders(s.market, book.LadderOf(s.side)) {
-		if price, _ := r.book.Offer(h); len(s.orders) == most || !r.draft.BeyondBand(s.market, s.side, price) {
-			return
-		}
-		s.orders = grow.Append(s.orders, keyed(uint32(r.book.ShardOf(h)), int(h)))
-	}
 }
 
 // liquidate offers the book each position that the ledger says must be closed.

@@ -3,6 +3,7 @@ package match
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -17,8 +18,9 @@ const sharedRounds = 3
 
 // A share is one account's claim on scarce room.
 type share struct {
-	stake   int64 // in whole dollars
-	reserve int   // room that no other account may use
+	stake    int64 // in whole dollars
+	reserve  int   // room that no other account may use
+	isListed bool  // by sharesIn, until the release
 }
 
 // stakeOf rounds money down to dollars, so that no sum of stakes can overflow.
@@ -91,11 +93,10 @@ func serveByShares[W waiter](q *ration, queue []W, room func() int, serve func(W
 
 // sharesIn lists each share in a queue once.
 func sharesIn[W waiter](queue []W) (shares []*share) {
-	seen := map[*share]bool{}
 	for _, w := range queue {
-		if s := w.claimant(); !seen[s] {
-			seen[s] = true
-			shares = append(shares, s)
+		if s := w.claimant(); !s.isListed {
+			s.isListed = true
+			shares = grow.Append(shares, s)
 		}
 	}
 	return shares
@@ -133,7 +134,7 @@ func (q *ration) reserve(shares []*share, room int) {
 
 func (q *ration) release(shares []*share) {
 	for _, s := range shares {
-		s.reserve = 0
+		s.reserve, s.isListed = 0, false
 	}
 	q.reserved = 0
 }

@@ -33,9 +33,11 @@ type trader struct {
 	mayBePoorer bool // it has had a fill of any kind, or has sent money
 	isTripped   bool // the present taker has brought it to the limit of its protection
 
-	takes      bool  // one of its placements is likely to trade
-	tradeShare share // of the placements' room for trades
-	crumbs     int   // how many its orders have treated as such: see shield.go
+	takes        bool   // one of its placements is likely to trade
+	tradeShare   share  // of the placements' room for trades
+	triggerShare *share // of the room for triggers,
+	sharedInPass int    // in that pass over them
+	crumbs       int    // how many its orders have treated as such: see shield.go
 
 	// Other reasons to review its orders.
 	positionsChanged bool // in their leverage or margin

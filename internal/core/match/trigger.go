@@ -1,8 +1,6 @@
 package match
 
 import (
-	"iter"
-
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -19,7 +17,8 @@ type triggerer struct {
 	walker   *walker
 	placer   *placer
 
-	dueTimes book.DueTimes // see noteDueTimes
+	dueTimes []book.DueTime // see noteDueTimes
+	passes   int            // how many lists of due triggers have been begun
 }
 
 func triggerLadder(o *envelope.Order) book.Ladder {
@@ -39,16 +38,6 @@ func armedAt(o *envelope.Order, id unit.ID) unit.Ticks {
 	}
 	return o.TriggerPrice
 }
-
-// A dueTrigger is an armed order whose price the index has reached, or a TWAP with a slice due.
-type dueTrigger struct {
-	trader  *trader
-	id      unit.ID
-	arrival uint64
-	share   *share // its account's
-}
-
-func (d dueTrigger) claimant() *share { return d.share }
 
 // keepRoomFor holds back a quarter of the room that is left for trades, if anything is due on those kinds of
 // ladder. Otherwise a few dollars of trades that come earlier in the block could use it all.
@@ -77,89 +66,6 @@ func (r *triggerer) fireInPasses(due []dueTrigger) {
 	}
 }
 
-// dueWokenExits lists the due exits among those that the last pass armed, in the order in which it did.
-func (r *triggerer) dueWokenExits() (due []dueTrigger) {
-	shares := map[*trader]*share{}
-	for _, exit := range r.exits.wokenExits {
-		h := exit.trader.Find(exit.id)
-		if h == 0 {
-			continue // its position has been closed since
-		}
-		if o, _ := r.book.Order(h); r.reached(o.Market, o.Ladder, o.Price) {
-			due = append(due, dueTrigger{exit.trader, exit.id, r.book.Arrival(h), r.shareIn(shares, exit.trader)})
-		}
-	}
-	return due
-}
-
-// shareIn finds a trader's share among those of one pass, and adds it if it is not there yet.
-func (r *triggerer) shareIn(shares map[*trader]*share, t *trader) *share {
-	if shares[t] == nil {
-		shares[t] = &share{stake: r.stakeAt(t.Address())}
-	}
-	return shares[t]
-}
-
-// listDue lists at most so many triggers on those kinds of ladder, in the order in which they fire.
-// The ladders take turns.
-func (r *triggerer) listDue(most int, kinds ...book.Ladder) (due []dueTrigger) {
-	var turns []func() (book.Handle, bool)
-	for _, ladder := range r.dueLadders(kinds...) {
-		next, stop := iter.Pull(ladder)
-		defer stop()
-		turns = append(turns, next)
-	}
-	shares := map[*trader]*share{}
-	for len(turns) > 0 && len(due) < most {
-		next := turns[0]
-		turns = turns[1:]
-		h, ok := next()
-		if !ok {
-			continue
-		}
-		turns = append(turns, next)
-		o, owner := r.book.Order(h)
-		t := r.trader(owner.Address())
-		due = append(due, dueTrigger{t, o.ID, r.book.Arrival(h), r.shareIn(shares, t)})
-	}
-	return due
-}
-
-// dueLadders gives the due triggers of each ladder that has any.
-func (r *triggerer) dueLadders(kinds ...book.Ladder) (ladders []iter.Seq[book.Handle]) {
-	for market := range unit.Market(len(r.genesis.Markets)) {
-		for _, ladder := range kinds {
-			if price, ok := r.book.BestPrice(market, ladder); ok && r.reached(market, ladder, price) {
-				ladders = append(ladders, r.dueOn(market, ladder))
-			}
-		}
-	}
-	return ladders
-}
-
-func (r *triggerer) dueOn(market unit.Market, ladder book.Ladder) iter.Seq[book.Handle] {
-	return func(yield func(book.Handle) bool) {
-		for h := range r.book.Orders(market, ladder) {
-			if o, _ := r.book.Order(h); !r.reached(market, ladder, o.Price) || !yield(h) {
-				return
-			}
-		}
-	}
-}
-
-// reached reports whether the index, or the clock, has reached a price on a ladder of triggers.
-func (r *triggerer) reached(market unit.Market, ladder book.Ladder, price unit.Ticks) bool {
-	switch {
-	case ladder == book.Scheduled:
-		return r.time >= unit.Time(price)
-	case !r.draft.FiresTriggers(market):
-		return false
-	case ladder == book.Rising:
-		return r.draft.Price(market) >= price
-	}
-	return r.draft.Price(market) <= price
-}
-
 // fire lets a due trigger meet the book. It reports false if the order waits for room.
 //
 // The order stays on its ladder meanwhile. So if the block cuts it short, or it must wait
@@ -167,6 +73,13 @@ func (r *triggerer) reached(market unit.Market, ladder book.Ladder, price unit.T
 func (r *triggerer) fire(d dueTrigger) bool {
 	if !r.capacity.ration.allows(d.share, 1, r.capacity.triggerRoom()) {
 		return false
+	}
+	if r.stranded(d.market, d.side.Opposite()) {
+		return true // it would be wasted on a book that cannot trade in this block
+	}
+	mayWait := !d.isTWAP && r.isHeld(&d) // a TWAP waits for its next slice instead
+	if mayWait && r.hasNothingToTake(&d) {
+		return true // it pays no step, or those that wait would use up the room of those that can fill
 	}
 	h := d.trader.Find(d.id)
 	if h == 0 {
@@ -179,13 +92,6 @@ func (r *triggerer) fire(d dueTrigger) bool {
 		return true
 	}
 	armed, _ := r.book.Order(h)
-	if r.stranded(armed.Market, tagged(armed.Tag).Side.Opposite()) {
-		return true // it would be wasted on a book that cannot trade in this block
-	}
-	mayWait := armed.Ladder != book.Scheduled && r.isHeld(d) // a TWAP waits for its next slice instead
-	if mayWait && r.hasNothingToTake(h) {
-		return true // it pays no step, or those that wait would use up the room of those that can fill
-	}
 	r.capacity.chargeTriggerStep(d.share)
 
 	p := r.placer.recall(h)
