@@ -278,21 +278,23 @@ func (b *Book) MarkDead(h Handle) { b.changeVisibility(ref(h), Dead) }
 
 // MarkAllDead is MarkDead for some orders of each shard. A million may die at once.
 func (b *Book) MarkAllDead(ofShard [shard.Count][]Handle) {
-	dying := 0
+	const perRound = 1024 // of each shard, so that the lists of edits stay short
+	dying, longest := 0, 0
 	for _, orders := range ofShard {
-		dying += len(orders)
+		dying, longest = dying+len(orders), max(longest, len(orders))
 	}
-	if dying == 0 {
-		return
-	}
-	b.byShard(b.crewFor(dying), func(i int) {
-		for some := range slices.Chunk(ofShard[i], ordersAhead) {
-			b.PrefetchOwners(some)
-			for _, h := range some {
-				b.MarkDead(h)
+	for done := 0; done < longest; done += perRound {
+		b.byShard(b.crewFor(dying), func(i int) {
+			rest := ofShard[i][min(done, len(ofShard[i])):]
+			b.sections[i].changes = slices.Grow(b.sections[i].changes, len(rest))
+			for some := range slices.Chunk(rest[:min(perRound, len(rest))], ordersAhead) {
+				b.PrefetchOwners(some)
+				for _, h := range some {
+					b.MarkDead(h)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 // SetHidden takes an open order out of the depth, or puts it back. A dead order stays dead.

@@ -7,6 +7,8 @@ package book
 // The ladders are dealt to racks, and a goroutine works on a whole rack. One ladder has too few edits in a block to read ahead in.
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 )
@@ -68,7 +70,11 @@ func (b *Book) LinkPostponed() {
 // editRacks makes the edits that the sections have listed within ByShard, which are so many.
 func (b *Book) editRacks(edits int) {
 	b.crewFor(edits).Each(rackCount, func(i int) {
-		k := &b.racks[i]
+		k, count := &b.racks[i], 0
+		for j := range b.sections {
+			count += len(b.sections[j].edits[i])
+		}
+		k.edits = slices.Grow(k.edits, count)
 		for j := range b.sections {
 			listed := &b.sections[j].edits[i]
 			k.edits, *listed = append(k.edits, *listed...), grow.Reuse(*listed)
