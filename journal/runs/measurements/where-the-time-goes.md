@@ -4,7 +4,7 @@
 What are the machines doing meanwhile, and why are the last ones last? One machine of 32 cores gives the peak to nine validators at most, and has one disk and one clock for all.
 The target names 60 validators with machines of their own, so 60 and the machines for the load are the fewest that answer. The crash needs 8 cores each, since `big-crash.toml` is written for those.
 
-**Answer. The match sets the pace, and it feeds on itself:** a block waits for its match, and the next block holds all that came meanwhile. At the peak a typical fill takes 2.3 times its limit. With 19 down it takes 4.7 times, and in a crash 5.4.
+**Answer. The match sets the pace, and it feeds on itself:** a block waits for its match, and the next block holds all that came meanwhile. Before this round's changes, a typical fill at the peak took 2.3 times its limit. With 19 down it took 4.7 times, and in a crash 5.4.
 The two rounds of votes are close to their distance when calm, and disks take 3 to 7% of a block. With 19 down, every block waits for the slowest host, which is one that other guests rob.
 
 **These hosts were slow.** The lab's fixed work took a median of 77 to 86 ms, where earlier runs had 54 to 60. A tenth of the hosts lost over a core to other guests, and the tunnels between the machines took most of another.
@@ -187,7 +187,9 @@ Run 5 had the flat book and ledger, the backstop, early words for trailing valid
 | [3](../results/time-peak-after.md) | a833eb4f | The same | The same | No violation in 301,498 fills. **One machine of the load stalled,** and sent up to 61 s late. So its p99s and shares accepted are void, and the validators had about a tenth less load at the peak |
 | [4](../results/time-crash-before.md) | Before | 8 cores, without AVX-512 | The first 120 s of `big-crash.toml` | 781 / 1,357 when calm; then 54%, 51% and 92% accepted. **Not checked** |
 | [5](../results/time-crash-after.md) | 7b7b7a04 | The same | The same | See above. **Not checked,** since the allowance of machines ran out |
+| 6 | 7b7b7a04 | 13 of 4 cores in one place, with no delays | `comebacks-at-peak.toml`, to time restarts on disks and cores of their own | No violation in 459,039 fills. **After the kill of all, no fill came for 18.9 s:** one validator read its book in 6.8 s, and replayed 74 blocks in 8.8 s. **None of the four that were away for 80 s had a current book 40 s later.** The one whose log was read lacked the blocks after its saved book, and fetched a peer's. The lab was up to 4 s late, on a machine that also collected and lost 16% to other guests, so the p99s are void |
 
+The three clusters cost 250 core-hours. About 25 of those were idle, after an interruption on our side.
 Before each cluster's first run, every core hashed for 4 s. Of 65 hosts of 4 cores, the one in each region that lost most was left out (9, 7, 2, 12 and 11%), and a machine of the load that lost 21% was replaced.
 Of those with 8 cores, one host that lost 18% was replaced, and one machine of the load that lost 18% was left out. **That probe was a poor guide.** Hosts that had lost under 5% then lost up to 45% under the real load.
 
@@ -199,4 +201,5 @@ Of those with 8 cores, one host that lost 18% was replaced, and one machine of t
 ## The lab's own load
 
 Nine machines of 8 cores sent `big-crash.toml`. Where a region had two, they used 2.1 to 2.4 cores, and a crossing order was at most 0.7 s late, and in most spans of 5 s under 0.1 s.
-**The region with one fell up to 3.8 s behind** in run 4, on 3.6 cores, while accounts moved 500,000 times. In run 5 the lab was up to 4.9 s late. A machine's accounts share one lock, which is the likely limit, but no profile was taken. `half-a-million.toml` was not run.
+**The region with one fell up to 3.8 s behind** in run 4, on 3.6 cores, while accounts moved 500,000 times. In run 5 the lab was up to 4.9 s late. A machine's accounts share one lock, which is the likely limit, but no profile was taken.
+`half-a-million.toml` was not run. Against validators that only refuse, 8 busy cores sent 196,000 messages a second on 3.7 cores and ended 154 ms late (`BenchmarkOverload`), which is a third of 600,000.

@@ -128,7 +128,7 @@ func (r *run) describeActivity(p *page, blocks []*block) {
 	for i, a := range activities {
 		byKind[a.kind] += mean[i]
 		cores := ""
-		if mean[i] > 0 {
+		if mean[i] >= time.Millisecond { // A shorter one is lost in the rounding of processor time.
 			cores = fmt.Sprintf("%.1f", cpu[i].Seconds()/mean[i].Seconds())
 		}
 		rows = append(rows, []any{fmt.Sprint(a.kind, ": ", a.what), mean[i], percent(mean[i].Seconds() / total.Seconds()), cores, awaited[i]})
