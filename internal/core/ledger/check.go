@@ -86,6 +86,7 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 	}
 	d.BeginSurvey()
 	d.reserveTrades(len(b.Body.Matches), len(b.Body.Orders)) // both have been decoded, so neither is a mere claim
+	d.hints = d.takeUpOrders(b.Body.Orders)
 	if err := d.replayMatches(b.Body.Orders, b.Body.Matches); err != nil {
 		return nil, err
 	}

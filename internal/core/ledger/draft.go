@@ -95,7 +95,7 @@ type Draft struct {
 	replayTickets                    []*Ticket          // of the first orders of the body that a voter is checking
 	replayedOrders                   []envelope.Excerpt // that body's, which never change
 	ordersShared                     int                // how many of them are this body's first; see addOrder
-	hints                            []*Ticket          // see hintsForShadow
+	hints                            []*Ticket          // see hintsForShadow and takeUpOrders
 
 	holdsBookHash bool // see bookhash.go
 	votesBits     int  // how many of the Closed bits end with the votes, if there are any; see snapshots.go

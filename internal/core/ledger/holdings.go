@@ -2,9 +2,8 @@ package ledger
 
 // This file is how a Trader changes its account without changing the parent's.
 //
-// A small account's positions are copied at its first change. But a maker holds hundreds, and a block changes a few.
-// So a large account's changed positions wait beside the parent's list. They are merged only when the whole list is read,
-// which for most is when the block is sealed, and so never in a Draft that has a shadow.
+// A maker holds hundreds of positions, and a block changes a few. So the changed ones wait beside the parent's list. They are
+// merged into a copy only when the whole list is read, which for most is when the block is sealed, and so never in a Draft that has a shadow.
 
 import (
 	"slices"
@@ -14,7 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// pending are the positions that take the place of a large account's own. A blank one stands for none.
+// pending are the positions that take the place of the account's own. A blank one stands for none.
 type pending struct {
 	markets   *marketset.Set // nil if there are none
 	positions []margin.Position
@@ -33,7 +32,7 @@ func (t *Trader) fields() *plainFields { return &t.own.plainFields }
 
 // edit returns the account for changing. The caller keeps standing up to date.
 func (t *Trader) edit() *Account {
-	t.copyAccount(0)
+	t.copyAccount()
 	t.editFields()
 	return &t.own
 }
@@ -74,10 +73,6 @@ func (t *Trader) readyToChange(m unit.Market) *margin.Position {
 	if t.isCopy {
 		return nil
 	}
-	if !t.own.isLarge() {
-		t.copyAccount(1)
-		return nil
-	}
 	if t.pending.markets == nil {
 		t.pending.markets = t.draft.rosterOf(&t.address).marketSets.New()
 	}
@@ -93,20 +88,19 @@ func (t *Trader) readyToChange(m unit.Market) *margin.Position {
 	return &t.pending.positions[i]
 }
 
-// copyAccount gives t its own copy, with room for so many more positions if it is small, unless it has one.
-func (t *Trader) copyAccount(room int) {
-	a := &t.own
-	switch {
+// copyAccount gives t its own copy, with the pending positions merged, unless it has one.
+func (t *Trader) copyAccount() {
+	switch a := &t.own; {
 	case t.isCopy:
-	case a.isLarge():
+	case a.isLarge() || t.pending.markets != nil:
 		t.mergePending()
 	default: // A page keeps no such list: see loosened.
-		positions := t.draft.rosterOf(&t.address).positions.Take(min(len(a.positions)+room, maxPackedPositions))
+		positions := t.draft.rosterOf(&t.address).positions.Take(len(a.positions))
 		a.positions, a.keys, t.isCopy = append(positions[:0], a.positions...), slices.Clone(a.keys), true
 	}
 }
 
-// mergePending is copyAccount for a large account. It touches nothing but t.
+// mergePending touches nothing but t, so any goroutine that has t may call it.
 func (t *Trader) mergePending() {
 	a, kept, keepsMarkets := &t.own, 0, true
 	merged := make([]margin.Position, 0, len(a.positions)+len(t.pending.positions))

@@ -45,10 +45,12 @@ func (d *Draft) PrefetchFills(orders []Expected) {
 	}
 	for _, o := range orders {
 		d.rosterOf(&o.Trader.address).tickets.prefetch(hashOf(&o.Trader.address, o.ID))
-		if t := o.Trader; t.own.isLarge() {
-			prefetch.Of(t.own.allHeld)
+		if t := o.Trader; t.pending.markets != nil {
 			prefetch.Of(t.pending.markets)
-		} else if !t.isCopy {
+			prefetch.Slice(t.pending.positions[:min(len(t.pending.positions), maxPackedPositions)])
+		} else if t.own.allHeld != nil {
+			prefetch.Of(t.own.allHeld)
+		} else if !t.own.isLarge() {
 			t.PrefetchPositions()
 		}
 	}
@@ -124,10 +126,14 @@ func (d *Draft) checkHints(orders []envelope.Excerpt, tickets []*Ticket) {
 			prefetch.Of(&orders[i])
 		}
 	}
-	for i, k := range tickets {
+	for _, k := range tickets {
 		if k != nil {
 			prefetch.Of(k.trader)
-			prefetch.Slice(orders[i].Path)
+		}
+	}
+	for _, k := range tickets {
+		if k != nil && k.trader.draft == d {
+			prefetch.Of(k.trader.pending.markets)
 		}
 	}
 	for i, k := range tickets {

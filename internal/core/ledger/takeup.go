@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -16,27 +17,61 @@ const itemsPerHelper = 512
 
 func crewFor(items int) shard.Crew { return min(shard.Crew(1+items/itemsPerHelper), scanCrew) }
 
+// inBatchesByShard deals out the numbers below count by their accounts' shards, for goroutines to go through side by side.
+// It gives them to do a few dozen at a time, when it has asked for those accounts.
+func (d *Draft) inBatchesByShard(count int, addressOf func(i int) *unit.Address, do func(some []int)) {
+	numbers := make([]int, count)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	ofShard := dealToShards(numbers, func(i *int) *unit.Address { return addressOf(*i) })
+	crewFor(count).Each(shard.Count, func(own int) {
+		unknown := make([]unit.Address, 0, ahead)
+		for some := range slices.Chunk(ofShard[own], ahead) {
+			for _, i := range some {
+				d.rosters[own].traders.prefetch(hashOf(addressOf(i), 0))
+			}
+			unknown = unknown[:0]
+			for _, i := range some {
+				if d.knownTrader(addressOf(i)) == nil {
+					unknown = append(unknown, *addressOf(i))
+				}
+			}
+			d.PrefetchAccounts(unknown)
+			do(some)
+		}
+	})
+}
+
 // takeUp returns the Trader of each of some accounts, which must exist and are likely to change.
 func (d *Draft) takeUp(addresses []unit.Address) []*Trader {
-	var places [shard.Count][]int
-	for i, address := range addresses {
-		places[shard.Of(address)] = append(places[shard.Of(address)], i)
-	}
 	traders := make([]*Trader, len(addresses))
-	crewFor(len(addresses)).Each(shard.Count, func(ofShard int) {
-		var sought [ahead]unit.Address
-		for some := range slices.Chunk(places[ofShard], ahead) {
-			for i, place := range some {
-				sought[i] = addresses[place]
-			}
-			d.PrefetchAccounts(sought[:len(some)])
-			for _, place := range some {
-				traders[place] = d.Trader(addresses[place])
-				traders[place].copyAccount(0)
-			}
+	d.tradersPerShard = max(d.tradersPerShard, len(addresses)/shard.Count)
+	d.inBatchesByShard(len(addresses), func(i int) *unit.Address { return &addresses[i] }, func(some []int) {
+		for _, i := range some {
+			traders[i] = d.Trader(addresses[i])
+			traders[i].copyAccount()
 		}
 	})
 	return traders
+}
+
+// takeUpOrders is ExpectFill for all the orders of a body that a voter is about to check. An order with no account gets no Ticket.
+func (d *Draft) takeUpOrders(orders []envelope.Excerpt) []*Ticket {
+	tickets := make([]*Ticket, len(orders))
+	d.inBatchesByShard(len(orders), func(i int) *unit.Address { return &orders[i].Account }, func(some []int) {
+		expected, numbers := make([]Expected, 0, ahead), make([]int, 0, ahead)
+		for _, i := range some {
+			if t := d.Trader(orders[i].Account); t != nil {
+				expected, numbers = append(expected, Expected{t, orders[i].ID()}), append(numbers, i)
+			}
+		}
+		d.PrefetchFills(expected)
+		for j, i := range numbers {
+			tickets[i] = expected[j].Trader.ExpectFill(expected[j].ID, orders[i].Action.Order.Market)
+		}
+	})
+	return tickets
 }
 
 // tradersAhead is by how many Traders each link of their chains is asked for ahead of the next.
