@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -19,16 +18,26 @@ const LogsDir = "logs"
 
 const crossingsFile = "crossings.zst"
 
+// An Event is one passing of a milestone, as a validator served it. The type is the record's own, since the checker
+// reads the record and must share no code with the validator.
+type Event struct {
+	Name string
+	At   unit.Time
+	Of   uint64
+	Key  int64
+	CPU  time.Duration
+}
+
 // TracePath is where a validator's trace is. It is named as the logs are, so that a later run clears it with them.
 func TracePath(dir string, validator int) string {
 	return filepath.Join(dir, LogsDir, fmt.Sprintf("validator-%03d.trace", validator))
 }
 
 // IsSampled reports whether an event is of one of the few batches that every validator's trace has.
-func IsSampled(batch milestone.Event) bool { return batch.Key%127 == 0 }
+func IsSampled(batch Event) bool { return batch.Key%127 == 0 }
 
 // AppendTrace adds events to a validator's trace.
-func AppendTrace(dir string, validator int, events []milestone.Event) error {
+func AppendTrace(dir string, validator int, events []Event) error {
 	var b []byte
 	for _, e := range events {
 		b = wire.AppendInt(wire.AppendBytes(b, []byte(e.Name)), e.At)
@@ -43,9 +52,9 @@ func AppendTrace(dir string, validator int, events []milestone.Event) error {
 }
 
 // ReadTrace reads the events that were kept of a validator, on its own clock. There are none if it never answered.
-func ReadTrace(dir string, validator int) ([]milestone.Event, error) {
+func ReadTrace(dir string, validator int) ([]Event, error) {
 	names := map[string]string{} // so that events share them
-	events, err := readPacked(TracePath(dir, validator), func(r *wire.Reader) (e milestone.Event) {
+	events, err := readPacked(TracePath(dir, validator), func(r *wire.Reader) (e Event) {
 		name := r.Bytes(anyLength)
 		if e.Name = names[string(name)]; e.Name == "" {
 			e.Name = string(name)

@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -56,7 +55,7 @@ func open(dir string) (*run, error) {
 	if err := errors.Join(networkErr, samplesErr, crossingsErr); err != nil {
 		return nil, fmt.Errorf("%s holds no run that has been judged: %w", dir, err)
 	}
-	events := make([][]milestone.Event, described.Workload.Network.Validators)
+	events := make([][]record.Event, described.Workload.Network.Validators)
 	for v := range events {
 		if events[v], err = record.ReadTrace(dir, v); err != nil {
 			return nil, err
@@ -65,7 +64,7 @@ func open(dir string) (*run, error) {
 	return newRun(described, network, samples, crossings, events), nil
 }
 
-func newRun(described *record.Run, network *record.Network, samples []record.Sample, crossings []record.Crossing, events [][]milestone.Event) *run {
+func newRun(described *record.Run, network *record.Network, samples []record.Sample, crossings []record.Crossing, events [][]record.Event) *run {
 	r := &run{Workload: described.Workload, network: network, zero: described.Zero, crossings: crossings}
 	r.samples = make([][]record.Sample, r.Network.Nodes())
 	for _, s := range samples {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/run/network"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -58,7 +57,7 @@ func writeRun(t *testing.T) string {
 	return dir
 }
 
-func eventsOf(v int) (events []milestone.Event) {
+func eventsOf(v int) (events []record.Event) {
 	clock := func(v int, ms unit.Time) unit.Time {
 		if v == skewed {
 			ms += skew
@@ -66,7 +65,7 @@ func eventsOf(v int) (events []milestone.Event) {
 		return zero + ms*unit.Millisecond
 	}
 	add := func(name string, ms unit.Time, of uint64, key int64) {
-		events = append(events, milestone.Event{Name: name, At: clock(v, ms), Of: of, Key: key, CPU: 2 * (ms * unit.Millisecond).Duration()})
+		events = append(events, record.Event{Name: name, At: clock(v, ms), Of: of, Key: key, CPU: 2 * (ms * unit.Millisecond).Duration()})
 	}
 	const lostCut, cut, round = 500, 1100, 1
 	add("asked", 550, 2, lostCut)

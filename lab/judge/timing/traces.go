@@ -65,13 +65,13 @@ var byRound = []string{
 }
 
 type blockEvent struct {
-	*milestone.Event
+	*record.Event
 	validator int
 	at        time.Duration
 	started   time.Duration // the time of the first event of that process
 }
 
-func indexTraces(events [][]milestone.Event, since func(validator int, t unit.Time) time.Duration) traces {
+func indexTraces(events [][]record.Event, since func(validator int, t unit.Time) time.Duration) traces {
 	t := traces{
 		blocks: map[unit.Height]*block{}, orders: map[orderKey][]passage{}, batches: map[batchKey]time.Duration{},
 		sampled: map[batchKey][]time.Duration{}, commits: map[unit.Height][]time.Duration{}, cpu: make([][]cpuReading, len(events)),
@@ -108,7 +108,7 @@ func indexTraces(events [][]milestone.Event, since func(validator int, t unit.Ti
 	return t
 }
 
-func (t *traces) addOrder(v int, e *milestone.Event, at time.Duration) {
+func (t *traces) addOrder(v int, e *record.Event, at time.Duration) {
 	key := orderKey{unit.ID(e.Of), e.Key}
 	i := slices.IndexFunc(t.orders[key], func(p passage) bool { return p.validator == v })
 	if i < 0 {
@@ -122,7 +122,7 @@ func (t *traces) addOrder(v int, e *milestone.Event, at time.Duration) {
 	}
 }
 
-func (t *traces) addBatch(v int, e *milestone.Event, at time.Duration, since func(int, unit.Time) time.Duration) {
+func (t *traces) addBatch(v int, e *record.Event, at time.Duration, since func(int, unit.Time) time.Duration) {
 	key := batchKey{v, int(e.Of), unit.Time(e.Key)}
 	if _, isCopy := t.batches[key]; isCopy {
 		return

@@ -55,12 +55,13 @@ func (v *validator) milestones(ctx context.Context, from uint64) (page milestone
 
 // A sieve drops most events of batches, since every validator has one for every batch. An order's way goes only through
 // the proposer of its block, so the sieve keeps those that come shortly before a cut, and a sample of the rest.
-type sieve struct{ batches []milestone.Event }
+type sieve struct{ batches []record.Event }
 
 const beforeCut = 1200 * unit.Millisecond
 
-func (s *sieve) sift(events []milestone.Event) (kept []milestone.Event) {
-	for _, e := range events {
+func (s *sieve) sift(events []milestone.Event) (kept []record.Event) {
+	for _, served := range events {
+		e := record.Event(served)
 		switch {
 		case e.Name == milestone.Verified.Name && !record.IsSampled(e):
 			s.batches = append(s.batches, e)
@@ -78,5 +79,5 @@ func (s *sieve) sift(events []milestone.Event) (kept []milestone.Event) {
 }
 
 func (s *sieve) forget(before unit.Time) {
-	s.batches = slices.DeleteFunc(s.batches, func(e milestone.Event) bool { return e.At < before })
+	s.batches = slices.DeleteFunc(s.batches, func(e record.Event) bool { return e.At < before })
 }
