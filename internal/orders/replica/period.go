@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// replayBudget is for a whole period. Validators differ in phase, and trading needs only a third of the books,
-	// so after a crash of all it waits for under half of this.
-	replayBudget = 8 * time.Second
+	// replayBudget is for a whole period, whose replay takes up to twice as long. Validators differ in phase, and
+	// trading needs only a third of the books, so after a crash of all it waits for under half of a period's.
+	replayBudget = 5 * time.Second
 
 	// However quick the matches are, a period has at most one block that is not empty for every itemsPerBlock orders
 	// and records, but from periodBlocks to mostPeriodBlocks. A small book takes little to write.
@@ -23,7 +23,7 @@ const (
 	mostPeriodBlocks = 768
 	itemsPerBlock    = 1000
 	// Nor has it more than workPerItem units of work for each order and record, or leastPeriodWork if that is more.
-	// At the design peak that is about 110 s.
+	// At the design peak that is about 100 s.
 	workPerItem     = 6
 	leastPeriodWork = 4_000_000
 

@@ -1,6 +1,6 @@
 # The slowest fills when nothing fails
 
-Status: current.
+Status: current. Its warm memory [has been deleted](../storage/write-less.md#memory).
 
 With no fault, a fill at the peak took 649 ms at the median and 1,559 at p99 on 60 machines, and 152 and 728 in one city. The aims were 600 / 850 and 150 / 300.
 
