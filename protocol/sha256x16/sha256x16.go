@@ -1,7 +1,8 @@
 // Package sha256x16 takes the SHA-256 of many short messages side by side, as FIPS 180-4 defines it.
 //
 // With AVX-512 it hashes sixteen at once, several times as fast as the standard library hashes each alone.
-// On other processors, and for long messages, it calls that library. The hashes are the same either way.
+// With only the instructions for SHA-256 it hashes two. On other processors, and for long messages, it calls that library.
+// The hashes are the same either way.
 package sha256x16
 
 import (
@@ -16,12 +17,12 @@ const (
 	// paddingBytes is the least that follows a message: a byte with one bit set, and its length.
 	paddingBytes = 1 + 8
 
-	// fewestWorthwhile is how many messages take the library as long as sixteen take the vectors.
-	fewestWorthwhile = 3
+	// fewestWorthwhile is how many messages take as long without the vectors as sixteen take with them.
+	fewestWorthwhile = 5
 )
 
-// useVectors changes no hash. Tests clear it, to run what other processors run.
-var useVectors = supported()
+// These change no hash. Tests clear them, to run what other processors run.
+var useVectors, usePairs = hasVectors(), hasSHA()
 
 // A Group is messages that wait to be hashed. The zero Group is empty. It takes 17 KiB, so keep it for reuse.
 type Group struct {
@@ -31,10 +32,9 @@ type Group struct {
 
 // A set is messages that fill the same number of blocks.
 type set struct {
-	padded  [width][mostBlocks * blockBytes]byte
-	outs    [width]*[sha256.Size]byte
-	lengths [width]uint8
-	count   int
+	padded [width][mostBlocks * blockBytes]byte
+	outs   [width]*[sha256.Size]byte
+	count  int
 }
 
 // Add has the hash of message written to out, at the latest by the next Flush. It does not keep message.
@@ -57,10 +57,10 @@ func (g *Group) AddTagged(out *[sha256.Size]byte, tag byte, rest []byte) {
 	*out = sha256.Sum256(g.tagged)
 }
 
-// reserve returns the place for a message of that length, which it has padded, or nil if the vectors will not take it.
+// reserve returns the place for a message of that length, which it has padded, or nil if it is left to the library.
 func (g *Group) reserve(out *[sha256.Size]byte, length int) []byte {
 	blocks := (length + paddingBytes + blockBytes - 1) / blockBytes
-	if !useVectors || blocks > mostBlocks {
+	if !useVectors && !usePairs || blocks > mostBlocks {
 		return nil
 	}
 	s := &g.byBlocks[blocks-1]
@@ -68,7 +68,7 @@ func (g *Group) reserve(out *[sha256.Size]byte, length int) []byte {
 		s.sum(blocks)
 	}
 	padded := s.padded[s.count][:blocks*blockBytes]
-	s.outs[s.count], s.lengths[s.count] = out, uint8(length)
+	s.outs[s.count] = out
 	s.count++
 
 	// The padding is at most a block and eight bytes long. Clearing a fixed length takes no call.
@@ -91,16 +91,16 @@ func (g *Group) Flush() {
 
 func (s *set) sum(blocks int) {
 	outs := s.outs[:s.count]
-	if len(outs) < fewestWorthwhile {
-		for i, out := range outs {
-			*out = sha256.Sum256(s.padded[i][:s.lengths[i]])
-		}
-	} else {
-		var hashes [width][sha256.Size]byte
+	var hashes [width][sha256.Size]byte
+	if useVectors && (len(outs) >= fewestWorthwhile || !usePairs) {
 		sumAll(&hashes, &s.padded, blocks)
-		for i, out := range outs {
-			*out = hashes[i]
+	} else {
+		for i := 0; i < len(outs); i += 2 {
+			sumPair((*[2][sha256.Size]byte)(hashes[i:]), (*[2][mostBlocks * blockBytes]byte)(s.padded[i:]), blocks)
 		}
+	}
+	for i, out := range outs {
+		*out = hashes[i]
 	}
 	clear(outs)
 	s.count = 0

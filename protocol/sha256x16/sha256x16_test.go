@@ -26,8 +26,9 @@ func checkSums(t *testing.T, g *Group, messages [][]byte) {
 
 // One Group takes them all, so each message lies where others have left their bytes.
 func TestSumsAgreeWithTheStandardLibrary(t *testing.T) {
-	defer func(was bool) { useVectors = was }(useVectors)
-	for _, useVectors = range []bool{supported(), false} {
+	defer func() { useVectors, usePairs = hasVectors(), hasSHA() }()
+	for way := range 4 {
+		useVectors, usePairs = hasVectors() && way&1 != 0, hasSHA() && way&2 != 0
 		source := rand.NewChaCha8([32]byte{})
 		random := rand.New(source)
 		message := func(length int) []byte {
@@ -61,10 +62,15 @@ func BenchmarkSum(b *testing.B) {
 				hashes[uint8(i)] = sha256.Sum256(message)
 			}
 		})
-		b.Run(fmt.Sprint("group/", length), func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				g.Add(&hashes[uint8(i)], message)
-			}
-		})
+		for name, vectors := range map[string]bool{"vectors/": hasVectors(), "pairs/": false} {
+			b.Run(fmt.Sprint(name, length), func(b *testing.B) {
+				defer func() { useVectors = hasVectors() }()
+				useVectors = vectors
+				for i := 0; b.Loop(); i++ {
+					g.Add(&hashes[uint8(i)], message)
+				}
+				g.Flush()
+			})
+		}
 	}
 }

@@ -4,7 +4,17 @@ package sha256x16
 
 import "golang.org/x/sys/cpu"
 
-func supported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW }
+func hasVectors() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW }
+
+// hasSHA asks the processor itself, since package cpu does not say. One with AVX2 knows that question.
+func hasSHA() bool { return cpu.X86.HasAVX2 && extendedFeatures()&(1<<29) != 0 }
+
+func extendedFeatures() uint32
+
+// sumPair is sumAll for two messages, with the processor's instructions for SHA-256.
+//
+//go:noescape
+func sumPair(hashes *[2][32]byte, padded *[2][mostBlocks * blockBytes]byte, blocks int)
 
 // sumAll hashes the first blocks of each padded message.
 //

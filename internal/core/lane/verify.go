@@ -54,18 +54,13 @@ func Verify(charters charter.History, known *signature.Memory, batches []*Checke
 		switch own := good[start:ends[i]]; {
 		case len(own) == 0 || !own[0]:
 			c.Verdict, c.Contents, c.Undecided = Forged, nil, false
-		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDeposit(charters) || c.hasForgedDecree(charters) || c.isAheadOfItsProtocol(charters):
+		case c.Contents == nil || slices.Contains(own, false) || c.hasForgedDecree(charters) || c.isAheadOfItsProtocol(charters):
 			c.Verdict, c.Contents = Void, nil
 		default:
 			c.Verdict = Sound
 		}
 		start = ends[i]
 	}
-}
-
-func (c *Checked) hasForgedDeposit(charters charter.History) bool {
-	g := charters.Terms(c.Contents.Charter)
-	return slices.ContainsFunc(c.Contents.Envelopes, func(e *envelope.Envelope) bool { return !e.DepositsAttested(g) })
 }
 
 // hasForgedDecree goes by the operators of the batch's own charter. The genesis has none.
@@ -90,7 +85,7 @@ func needsLaterProtocol(e *envelope.Envelope, charters charter.History, n charte
 	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3 || e.NeedsProtocol4() && charters.Protocol(n) < genesis.Protocol4
 }
 
-// enlist decodes c and adds its signatures to pool, the origin's first.
+// enlist decodes c and adds its signatures to pool, the origin's first. Those of its deposits' custodians are among them.
 func (c *Checked) enlist(pool *signature.Batch, charters charter.History) {
 	g := charters.Newest()
 	if int(c.Origin) >= len(g.Validators) {
@@ -114,5 +109,10 @@ func (c *Checked) enlist(pool *signature.Batch, charters charter.History) {
 	}
 	for _, e := range c.Contents.Envelopes {
 		e.Enlist(pool, g)
+		for i := range e.Actions {
+			if a := &e.Actions[i]; a.Kind == envelope.Deposit && !a.Account.EnlistAttestations(pool, g) {
+				pool.AddVerdict(false)
+			}
+		}
 	}
 }
