@@ -7,8 +7,10 @@ import (
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/trie"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -155,7 +157,7 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	}
 	d.renewInsurance()
 	d.renewWithdrawalLimit()
-	d.closeBankrupt()
+	crewFor(d.filled.count/reviewLap).Do(d.closeBankrupt, d.review) // Neither reads what the other writes.
 	if d.parent.unsettled && !d.settlementStopsTrading() {
 		d.markDrifted()
 	}
@@ -168,7 +170,6 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	d.listEmptied()
 	d.forgetWallets()
 	d.forgetActions()
-	d.review()
 }
 
 // movePrices sets the indexes, pays funding if it is due, and notes what that did to a lot.
@@ -223,16 +224,17 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	d.countVolume()
 	d.shareFees()
 	d.sealVaults(parties)
-	d.stripDust(parties)
-	d.resetAllowances(parties)
-	d.disarmEmptied(parties)
+	poor := poorAmong(parties)
+	d.stripDust(poor)
+	d.resetAllowances(poor)
+	d.disarmEmptied(poor)
 	d.disarmEmptied(d.emptied)
 	d.raiseUnrecorded()
 	d.renewBudget()
 	if len(d.fills) == 0 {
 		d.fills = nil // whether or not some were rolled back
 	}
-	edits := d.accountEdits() // It may add traders, which the notes read.
+	edits := d.accountEdits()
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts, dealings: d.dealings}
 	r.Header.CancelOnly = d.mode.CancelOnly
@@ -286,6 +288,22 @@ func (d *Draft) parties() []*Trader {
 		}
 	}
 	return parties
+}
+
+// poorAmong lists those of some Traders that have next to nothing, or had when the block began.
+func poorAmong(traders []*Trader) []*Trader {
+	parts := slices.Collect(slices.Chunk(traders, accountsPerPart))
+	crewFor(len(traders)/8).Each(len(parts), func(i int) {
+		var poor []*Trader
+		for j, t := range parts[i] {
+			prefetch.Of(parts[i][min(j+2*tradersAhead, len(parts[i])-1)])
+			if t.beganNearlyEmpty || t.dust() || t.equity() == wide.Zero {
+				poor = grow.Append(poor, t)
+			}
+		}
+		parts[i] = poor
+	})
+	return slices.Concat(parts...)
 }
 
 // accountEdits closes the accounts that are to close, and lists the block's changes by address.
