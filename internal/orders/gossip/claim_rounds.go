@@ -22,26 +22,34 @@ const (
 	wholeBeats = 4
 	// syncSlack is left between the expected end of a sync and the tick.
 	syncSlack = time.Millisecond
+	// Frames that have no batch to go with are held to loneFrames a second.
+	loneFrames = 750
 	// leastClaimInterval bounds the syncs for floors at 50 a second.
 	leastClaimInterval = 20 * time.Millisecond
 )
 
 // claimInterval is the time between rounds in a hurry. It is that of seals, so that a frame costs no packet of its own.
+// While this validator has nothing to seal, it is lone.
+//
 // Within one region the waits for ticks are most of a receipt's time, so there a round also comes between two seals.
-func claimInterval(validators genesis.Validators) time.Duration {
+func claimInterval(validators genesis.Validators) (usual, lone time.Duration) {
 	interval := defaultSealInterval(validators.Sitting())
 	region := validators[max(slices.IndexFunc(validators, func(v genesis.Validator) bool { return v.Power > 0 }), 0)].Region
 	isSpread := slices.ContainsFunc(validators, func(v genesis.Validator) bool { return v.Power > 0 && v.Region != region })
-	if isSpread || interval/2 < leastClaimInterval {
-		return interval
+	switch {
+	case isSpread:
+		return interval, time.Duration(validators.Sitting()) * time.Second / loneFrames
+	case interval/2 < leastClaimInterval:
+		return interval, 0
 	}
-	return interval / 2
+	return interval / 2, 0
 }
 
 // A claimRound belongs to sendLoop. It is under way while framesDue is set.
 type claimRound struct {
 	reviewDue, framesDue *alarm
 
+	ended         time.Time // the tick of the last round
 	beats         int
 	isBeat        bool // what failed to be saved is tried again
 	repeatsClaims bool
@@ -52,12 +60,21 @@ func (r *claimRound) beat() {
 	r.isBeat, r.repeatsClaims = true, r.repeatsClaims || r.beats%wholeBeats == 0
 }
 
-func (g *claimer) beginRound(r *claimRound) {
-	if r.framesDue.isSet() || !g.charters.Load().haveFloors() {
+func (g *claimer) beginRound(r *claimRound, willSeal bool) {
+	if !r.framesDue.isSet() && g.charters.Load().haveFloors() {
+		g.scheduleRound(r, willSeal)
+	}
+}
+
+func (g *claimer) scheduleRound(r *claimRound, willSeal bool) {
+	interval, lone := claimInterval(g.seats())
+	tick := g.nextTick(interval)
+	for !willSeal && tick.Sub(r.ended) < lone {
+		tick = tick.Add(interval)
+	}
+	if r.framesDue.isSet() && !tick.Before(r.framesDue.at) {
 		return
 	}
-	interval := claimInterval(g.seats())
-	tick := g.nextTick(interval)
 	r.framesDue.set(tick)
 	r.reviewDue.set(tick.Add(-min(time.Duration(g.syncTakes.Load())+syncSlack, interval/2)))
 }

@@ -203,7 +203,8 @@ func TestAReceiptTakesThreeCrossings(t *testing.T) {
 		net.seats[6].stop()
 		e := net.publish(0, lanetest.Cancels)
 		require.False(net, net.awaitReceipt(0, e, 3*crossing))
-		require.True(net, net.awaitReceipt(0, e, defaultSealInterval(7)+gatherTime+2*claimInterval(net.genesis.Validators)))
+		interval, _ := claimInterval(net.genesis.Validators)
+		require.True(net, net.awaitReceipt(0, e, defaultSealInterval(7)+gatherTime+2*interval))
 	})
 }
 
@@ -299,6 +300,48 @@ func TestNothingIsPulledThatComesByItself(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		require.Zero(net, net.sent[mesh.KindRelay].Load())
+	})
+}
+
+// Its turns at those heights are over, and the book fetches what blocks have read by itself.
+func TestAValidatorWhoseLedgerTrailsPullsNothingThatIsClaimed(t *testing.T) {
+	inFloorNetwork(t, 7, genesis.Protocol4, func(net *floorNetwork) {
+		net.seats[6].stop()
+		height, ledger := net.height, net.ledger
+		for range 20 {
+			net.publish(0, lanetest.Cancels)
+			time.Sleep(250 * time.Millisecond)
+			net.commitAllOf(0)
+		}
+		net.height, net.ledger, height, ledger = height, ledger, net.height, net.ledger
+		net.start(6)
+		net.height, net.ledger = height, ledger
+		for range 60 {
+			net.publish(0, lanetest.Cancels)
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Zero(net, net.sent[mesh.KindRelay].Load())
+	})
+}
+
+func TestAValidatorWithNothingToSealSendsFewerFrames(t *testing.T) {
+	const size = 40
+	inFloorNetwork(t, size, genesis.Protocol4, func(net *floorNetwork) {
+		net.genesis.Validators[0].Region = "elsewhere"
+		var busy, idle atomic.Int64
+		net.lose(func(from, to int, kind mesh.Kind) bool {
+			if kind == mesh.KindClaims && to == 2 && from < 2 {
+				[]*atomic.Int64{&busy, &idle}[from].Add(1)
+			}
+			return false
+		})
+		for range 100 {
+			net.publish(0, lanetest.Cancels)
+			time.Sleep(9 * time.Millisecond)
+		}
+		require.Greater(net, busy.Load(), int64(30))
+		require.LessOrEqual(net, idle.Load(), int64(1+loneFrames/size))
+		require.True(net, net.isReceived(0, 4*crossing+2*size*time.Second/loneFrames))
 	})
 }
 

@@ -370,13 +370,6 @@ func (s signal) raise() {
 	}
 }
 
-func (s signal) clear() {
-	select {
-	case <-s:
-	default:
-	}
-}
-
 // wait reports false if ctx ended first.
 func (s signal) wait(ctx context.Context) bool {
 	select {

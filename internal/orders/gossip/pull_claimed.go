@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -122,7 +123,7 @@ func (r *round) worthAsking(origin unit.Validator, sources []floor.Source) []flo
 	}
 	queued := r.queuedOf(origin)
 	sources = slices.DeleteFunc(sources, func(s floor.Source) bool {
-		return !r.audible(s.Validator) || slices.ContainsFunc(queued, s.First.Is)
+		return !r.audible(s.Validator) || r.mayBePast(s.Validator) || slices.ContainsFunc(queued, s.First.Is)
 	})
 	for _, s := range sources {
 		if r.tally.AskForHashes(s.Validator, r.stopwatch.now()) {
@@ -130,6 +131,17 @@ func (r *round) worthAsking(origin unit.Validator, sources []floor.Source) []flo
 		}
 	}
 	return sources
+}
+
+// mayBePast reports whether a peer may have decided the heights for which this validator could take a cut. Its claims are
+// then no use here, and a ledger that is catching up would pull every lane many times over. Just after a start that is not known.
+func (r *round) mayBePast(peer unit.Validator) bool {
+	p := &r.peers[peer]
+	if p.advertised == 0 {
+		return time.Since(r.started) < mostAdvertTicks*tickInterval
+	}
+	_, _, ledger := r.store.Heights()
+	return p.book > ledger+2
 }
 
 // queuedOf lists the batches of a lane that wait to be verified.

@@ -19,6 +19,8 @@ import (
 
 var timesReceipts = flag.Bool("receipt-times", false, "have TestReceiptTimes measure, which takes some minutes")
 
+var cancelGap = flag.Duration("cancel-gap", 25*time.Millisecond, "the mean time between the cancels of one lane in TestReceiptTimes")
+
 // roundTrips are those between the regions of workloads/peak.toml, in milliseconds.
 var roundTrips = [5][5]time.Duration{
 	{2, 65, 90, 150, 215}, {65, 2, 145, 100, 170}, {90, 145, 2, 230, 160}, {150, 100, 230, 2, 70}, {215, 170, 160, 70, 2},
@@ -30,7 +32,8 @@ func TestReceiptTimes(t *testing.T) {
 	if !*timesReceipts {
 		t.Skip("run it with -receipt-times")
 	}
-	const size, cancelsEach, meanGap = 60, 60, 25 * time.Millisecond
+	const size, cancelsEach = 60, 60
+	meanGap := *cancelGap
 	for _, c := range []struct{ regions, down int }{{1, 0}, {5, 0}, {5, 19}} {
 		delay := func(from, to int) time.Duration {
 			return roundTrips[from%c.regions][to%c.regions] * time.Millisecond / 2

@@ -30,11 +30,14 @@ func (g *Gossip) sendLoop(ctx context.Context) {
 			if !sealDue.isSet() {
 				sealDue.set(g.nextTick(g.cfg.SealInterval))
 			}
+			if claims.framesDue.isSet() {
+				g.scheduleRound(&claims, true)
+			}
 		case <-claimWake:
-			g.beginRound(&claims)
+			g.beginRound(&claims, sealDue.isSet())
 		case <-beat.C:
 			claims.beat()
-			g.beginRound(&claims)
+			g.beginRound(&claims, sealDue.isSet())
 		case <-claims.reviewDue.C:
 			g.reviewRound(&claims)
 		case <-sealDue.C:
@@ -50,7 +53,8 @@ func (g *Gossip) sendLoop(ctx context.Context) {
 // depart sends all that is due.
 func (g *Gossip) depart(sealDue *alarm, claims *claimRound) {
 	var frames []addressed
-	if claims.framesDue.takeIfDue() {
+	if tick := claims.framesDue.at; claims.framesDue.takeIfDue() {
+		claims.ended = tick
 		frames = g.endRound(claims)
 	}
 	if sealDue.takeIfDue() {
