@@ -10,13 +10,14 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/marketset"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // pending are the positions that take the place of the account's own. A blank one stands for none.
 type pending struct {
-	markets   *marketset.Set // nil if there are none
-	positions []margin.Position
+	markets   *marketset.Set     // nil if there are none
+	positions []*margin.Position // by market; none ever moves
 }
 
 // account is the whole account as it stands. The caller must not change it.
@@ -50,7 +51,7 @@ func (t *Trader) editFields() *plainFields {
 func (t *Trader) position(m unit.Market) *margin.Position {
 	if t.pending.markets != nil {
 		if i, isPending := t.pending.markets.Find(m); isPending {
-			return &t.pending.positions[i]
+			return t.pending.positions[i]
 		}
 	}
 	if i, isHeld := t.own.find(m); isHeld {
@@ -68,24 +69,34 @@ func (t *Trader) setPosition(p *margin.Position) {
 	}
 }
 
+// pendingPosition returns the one that ExpectFill has made for k, if that is in market m and has yet to be merged. It spares a search.
+func (k *Ticket) pendingPosition(m unit.Market) *margin.Position {
+	if k == nil || k.position == nil || k.trader.isCopy || k.position.Market != m {
+		return nil
+	}
+	return k.position
+}
+
 // readyToChange makes room for a change in one market. It returns the pending position, or nil if the account is a copy.
 func (t *Trader) readyToChange(m unit.Market) *margin.Position {
 	if t.isCopy {
 		return nil
 	}
+	r := t.draft.rosterOf(&t.address)
 	if t.pending.markets == nil {
-		t.pending.markets = t.draft.rosterOf(&t.address).marketSets.New()
+		t.pending.markets = r.marketSets.New()
 	}
 	i, isPending := t.pending.markets.Find(m)
 	if !isPending {
 		t.pending.markets.Add(m)
 		if len(t.pending.positions) == cap(t.pending.positions) {
-			room := t.draft.rosterOf(&t.address).positions.Take(max(2, 3*len(t.pending.positions)))
-			t.pending.positions = append(room[:0], t.pending.positions...)
+			t.pending.positions = append(r.pendingLists.Take(4 + 3*len(t.pending.positions))[:0], t.pending.positions...)
 		}
-		t.pending.positions = slices.Insert(t.pending.positions, i, t.own.position(m))
+		p := r.positions.New()
+		*p = t.own.position(m)
+		t.pending.positions = slices.Insert(t.pending.positions, i, p)
 	}
-	return &t.pending.positions[i]
+	return t.pending.positions[i]
 }
 
 // copyAccount gives t its own copy, with the pending positions merged, unless it has one.
@@ -104,8 +115,10 @@ func (t *Trader) copyAccount() {
 func (t *Trader) mergePending() {
 	a, kept, keepsMarkets := &t.own, 0, true
 	merged := make([]margin.Position, 0, len(a.positions)+len(t.pending.positions))
-	for j := range t.pending.positions {
-		p := &t.pending.positions[j]
+	for _, p := range t.pending.positions {
+		prefetch.Of(p)
+	}
+	for _, p := range t.pending.positions {
 		i, wasHeld := a.find(p.Market)
 		merged, kept = append(merged, a.positions[kept:i]...), i
 		if wasHeld {

@@ -5,7 +5,6 @@ package ledger
 // the waits overlap, as those of package book do. They change nothing but speed.
 
 import (
-	"cmp"
 	"unsafe"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
@@ -47,7 +46,8 @@ func (d *Draft) PrefetchFills(orders []Expected) {
 		d.rosterOf(&o.Trader.address).tickets.prefetch(hashOf(&o.Trader.address, o.ID))
 		if t := o.Trader; t.pending.markets != nil {
 			prefetch.Of(t.pending.markets)
-			prefetch.Slice(t.pending.positions[:min(len(t.pending.positions), maxPackedPositions)])
+			prefetch.Slice(t.pending.positions)
+			prefetch.Of(t.own.allHeld)
 		} else if t.own.allHeld != nil {
 			prefetch.Of(t.own.allHeld)
 		} else if !t.own.isLarge() {
@@ -75,10 +75,7 @@ func (d *Draft) prefetchRecords(orders []Expected) {
 func (k *Ticket) Plan(plan *prefetch.Plan, market unit.Market) {
 	prefetch.Add(plan, k)
 	prefetch.Add(plan, k.trader)
-	if markets := cmp.Or(k.trader.pending.markets, k.trader.own.allHeld); markets != nil {
-		prefetch.AddSlice(plan, markets[:min(int(market/64)+1, len(markets))])
-	}
-	prefetch.AddSlice(plan, k.trader.touchedByFill(market))
+	prefetch.AddSlice(plan, k.touchedByFill(market))
 }
 
 // PlanMarket adds to a plan what every trade in a market reads of the ledger.
@@ -88,8 +85,12 @@ func (d *Draft) PlanMarket(plan *prefetch.Plan, market unit.Market) {
 }
 
 // touchedByFill is the position in that market, or else those that must make room for it.
-func (t *Trader) touchedByFill(market unit.Market) []margin.Position {
-	if p := t.position(market); p != nil {
+func (k *Ticket) touchedByFill(market unit.Market) []margin.Position {
+	t, p := k.trader, k.position
+	if p == nil || t.isCopy {
+		p = t.position(market)
+	}
+	if p != nil {
 		return unsafe.Slice(p, 1)
 	}
 	return t.own.positions[:min(cap(t.own.positions), maxPackedPositions)]
@@ -131,14 +132,9 @@ func (d *Draft) checkHints(orders []envelope.Excerpt, tickets []*Ticket) {
 			prefetch.Of(k.trader)
 		}
 	}
-	for _, k := range tickets {
-		if k != nil && k.trader.draft == d {
-			prefetch.Of(k.trader.pending.markets)
-		}
-	}
 	for i, k := range tickets {
 		if k.isOf(d, &orders[i]) {
-			prefetch.Slice(k.trader.touchedByFill(orders[i].Action.Order.Market))
+			prefetch.Slice(k.touchedByFill(orders[i].Action.Order.Market))
 		} else {
 			tickets[i] = nil
 		}

@@ -17,14 +17,15 @@ import (
 
 // A roster has the Traders and the Tickets of one shard's accounts.
 type roster struct {
-	traders    hashedSet[Trader]
-	tickets    hashedSet[Ticket]
-	positions  grow.Pile[margin.Position] // those of small accounts, and those that are pending
-	marketSets grow.Pile[marketset.Set]
-	moves      []storedMove // those from movesTaken on wait for takeMove
-	movesTaken int
-	untold     []expectedFill // see TellShadow
-	_          shard.Padding
+	traders      hashedSet[Trader]
+	tickets      hashedSet[Ticket]
+	positions    grow.Pile[margin.Position] // those of small accounts, and those that are pending
+	pendingLists grow.Pile[*margin.Position]
+	marketSets   grow.Pile[marketset.Set]
+	moves        []storedMove // those from movesTaken on wait for takeMove
+	movesTaken   int
+	untold       []expectedFill // see TellShadow
+	_            shard.Padding
 }
 
 func (d *Draft) rosterOf(address *unit.Address) *roster { return &d.rosters[shard.Of(*address)] }

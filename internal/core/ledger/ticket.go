@@ -6,6 +6,7 @@ package ledger
 import (
 	"math"
 
+	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -17,8 +18,9 @@ type Ticket struct {
 	id       unit.ID
 	stored   orderRecord // what the table has for that ID, if isStored
 	isStored bool
-	index    uint32  // of its order in the body, or notInBlock
-	twin     *Ticket // the same order's in the shadow, or nil
+	index    uint32           // of its order in the body, or notInBlock
+	position *margin.Position // see pendingPosition
+	twin     *Ticket          // the same order's in the shadow, or nil
 }
 
 // notInBlock is the index of an order that has had no fill in this block.
@@ -34,10 +36,10 @@ type Order struct {
 // the order's Ticket, and makes room in its account. It changes nothing but speed.
 // The account's shard may call it, but only after Fold.
 func (t *Trader) ExpectFill(id unit.ID, market unit.Market) *Ticket {
-	if int(market) < len(t.draft.markets) {
-		t.readyToChange(market)
-	}
 	k := t.ticket(id)
+	if int(market) < len(t.draft.markets) {
+		k.position = t.readyToChange(market)
+	}
 	if s := t.draft.shadow; s != nil && s.isWaiting && t.page != nil {
 		all := t.draft.rosterOf(&t.address)
 		if all.untold = append(all.untold, expectedFill{k, market}); len(all.untold) == toldTogether {

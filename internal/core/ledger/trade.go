@@ -62,7 +62,6 @@ func (d *Draft) reserveTrades(trades, orders int) {
 type leg struct {
 	stake
 	excerpt     *envelope.Excerpt
-	ticket      *Ticket
 	orderRecord          // before this fill
 	fee         wide.Int // the venue's
 	toBuilder   builderFee

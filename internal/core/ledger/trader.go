@@ -217,6 +217,7 @@ func (t *Trader) credit(amount wide.Int) {
 // are tried on a stake, which is a copy, and stored only if they pass.
 type stake struct {
 	trader   *Trader
+	ticket   *Ticket // of the order whose fill it is for, or nil
 	market   *market
 	position margin.Position
 	balance  wide.Int // the cross pool's
@@ -234,13 +235,28 @@ func (t *Trader) stake(m unit.Market) (s stake) {
 // take makes s a Trader's stake. It spares a trade the copying of one.
 func (s *stake) take(t *Trader, m unit.Market) {
 	s.trader, s.market, s.balance, s.rest = t, &t.draft.markets[m], t.own.balance, t.standing
-	if p := t.position(m); p != nil {
+	if p := s.stored(m); p != nil {
 		s.position = *p
 		s.rest.exclude(&s.position, &s.market.mark)
 	} else {
 		s.position = margin.Position{Market: m}
 	}
 	s.rest.cross.Equity = s.rest.cross.Equity.Sub(s.balance)
+}
+
+// stored is the position as the account has it, or nil.
+func (s *stake) stored(m unit.Market) *margin.Position {
+	if p := s.ticket.pendingPosition(m); p != nil {
+		return p
+	}
+	return s.trader.position(m)
+}
+
+func (s *stake) storedSize() unit.Lots {
+	if p := s.stored(s.position.Market); p != nil {
+		return p.Size
+	}
+	return 0
 }
 
 func (s *stake) standing() (all standing) {
@@ -342,14 +358,14 @@ func (s *stake) fundNewLots(before margin.Health, held, change unit.Lots) bool {
 
 // longsAdded is what storing s would add to its market's open interest.
 func (s *stake) longsAdded() unit.Lots {
-	return longsAdded(s.trader.Position(s.position.Market), s.position.Size)
+	return longsAdded(s.storedSize(), s.position.Size)
 }
 
 func longsAdded(before, after unit.Lots) unit.Lots { return max(after, 0) - max(before, 0) }
 
 // store writes s to its account. A closed position gives back its margin.
 func (s *stake) store() {
-	before := s.trader.Position(s.position.Market)
+	before := s.storedSize()
 	s.noteIfClosed(before)
 	s.market.openInterest += longsAdded(before, s.position.Size)
 	if s.position.Size == 0 {
@@ -359,7 +375,11 @@ func (s *stake) store() {
 		v.lost = v.lost.Add(s.trader.equity()).Sub(s.equity())
 	}
 	s.trader.editFields().balance = s.balance
-	s.trader.setPosition(&s.position)
+	if p := s.ticket.pendingPosition(s.position.Market); p != nil {
+		*p = s.position
+	} else {
+		s.trader.setPosition(&s.position)
+	}
 	s.putStanding(&s.trader.standing)
 	if s.hasTraded {
 		r := s.trader.draft.rosterOf(&s.trader.address)
