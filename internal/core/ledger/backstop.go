@@ -7,6 +7,7 @@ package ledger
 // So the most that can be pushed onto it is a position, up to its cap, at a price no worse than the index.
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
@@ -117,10 +118,48 @@ func (d *Draft) workOff(sweep func(*Liquidation), end int) {
 	if !isActive || b.wasOffered { // A voter could not tell apart two offers of one position.
 		return
 	}
-	for _, position := range (pool{poolID{address: b.address}, b.Trader}).liquidable() {
-		l := &Liquidation{Account: b.address, Market: position.Market, Side: position.ClosingSide(), trader: b.Trader, end: end, worksOff: b.terms}
+	for position, fills := range b.shareOut(func() int { return end - len(d.body.Matches) }) {
+		l := &Liquidation{
+			Account: b.address, Market: position.Market, Side: position.ClosingSide(),
+			trader: b.Trader, end: len(d.body.Matches) + fills, worksOff: b.terms,
+		}
 		if l.setLimit(); l.Wants() {
 			sweep(l)
 		}
 	}
+}
+
+// shareOut yields each position with its part of the room that is left, which goes by maintenance margin.
+// So the backstop sells in all its markets at once, and the thin ones are not left until last.
+func (b backstop) shareOut(room func() int) iter.Seq2[*margin.Position, int] {
+	return func(yield func(*margin.Position, int) bool) {
+		positions := pool{poolID{address: b.address}, b.Trader}.liquidable()
+		weight := func(p *margin.Position) wide.Int { return b.draft.markets[p.Market].mark.MaintenanceOf(p.Lots()) }
+		var left wide.Int
+		for i := range positions {
+			left = left.Add(weight(&positions[i]))
+		}
+		for i := range positions {
+			own := weight(&positions[i])
+			if !yield(&positions[i], int(wide.Ceil(wide.Of(int64(room())), own, left).Int64())) {
+				return
+			}
+			left = left.Sub(own)
+		}
+	}
+}
+
+// appendWorkOffers adds those that the backstop is likely to make, up to about so many in all. It splits each position
+// as if it were held by the pools that would take as many fills.
+func (d *Draft) appendWorkOffers(offers []Offer, most int) []Offer {
+	b, isActive := d.backstop()
+	if !isActive || len(offers) >= most {
+		return offers
+	}
+	for position, parts := range b.shareOut(func() int { return max(most-len(offers), 0) }) {
+		for range min(unit.Lots(parts), position.Lots()) {
+			offers = append(offers, Offer{position.Market, position.ClosingSide(), max(position.Lots()/unit.Lots(parts), 1)})
+		}
+	}
+	return offers
 }

@@ -256,7 +256,7 @@ func (g *handing) storeAdvances() {
 
 // sumUp does what the fills do beyond their parties, and returns what they pay toward deficits.
 func (g *handing) sumUp() (deficit wide.Int) {
-	g.closed = slices.Grow(g.closed, len(g.list))
+	g.closed = slices.Grow(g.closed, cap(g.fills))
 	for i, h := range g.list {
 		m, side := &g.markets[h.market], g.fills[i].TakerSide
 		if !g.isTakenOver[i] || side == unit.Sell { // The backstop has counted its own longs.

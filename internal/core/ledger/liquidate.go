@@ -110,7 +110,21 @@ func (d *Draft) ListDue() (offers []Offer) {
 			offers = append(offers, Offer{position.Market, position.ClosingSide(), position.Lots()})
 		}
 	}
-	return offers
+	return d.appendWorkOffers(offers, maxLiquidationFills/2)
+}
+
+// expectedForced is about how many fills Liquidate will make with the book, and how many without.
+func (d *Draft) expectedForced() (withBook, without int) {
+	const fillsPerPool = 4
+	suspects := d.survey().suspects
+	withBook = min(fillsPerPool*len(suspects), maxLiquidationFills)
+	if b, isActive := d.backstop(); isActive && b.cross.Maintenance.Positive() {
+		withBook = maxLiquidationFills
+	}
+	if d.parent.listOverdue >= d.rules.LiquidationGrace || slices.ContainsFunc(suspects, func(a addressedAccount) bool { return a.overdue >= d.rules.LiquidationGrace }) {
+		without = min(fillsPerPool*len(suspects), MaxForcedFills-withBook)
+	}
+	return withBook, without
 }
 
 // liquidationsWait reports whether the block offers no pool to the book. In a cancel-only

@@ -37,13 +37,14 @@ func (d *Draft) TradeRoom() int {
 	return max(min(byCount, byBytes), 0)
 }
 
-// ExpectTrades makes room for the trades of about so many makers and takers. It changes nothing but speed.
+// ExpectTrades makes room for the trades of about so many makers and takers, and for the forced fills after them. It changes nothing but speed.
 func (d *Draft) ExpectTrades(makers, takers int) {
-	orders := min(makers+makers/4+takers, 2*MaxTrades)
+	withBook, without := d.expectedForced()
+	orders := min(makers+makers/4+takers, 2*MaxTrades) + withBook
 	if len(d.records) == 0 {
 		d.body.Orders = slices.Grow(d.body.Orders, orders)
 	}
-	d.reserveTrades(min(orders, MaxTrades), orders) // Nearly every trade ends one of its orders.
+	d.reserveTrades(min(orders+without, block.MaxMatches), orders) // Nearly every trade ends one of its orders.
 }
 
 func (d *Draft) reserveTrades(trades, orders int) {
@@ -56,6 +57,7 @@ func (d *Draft) reserveTrades(trades, orders int) {
 	d.records = slices.Grow(d.records, orders)
 	d.body.Matches = slices.Grow(d.body.Matches, trades)
 	d.fills, d.moves = slices.Grow(d.fills, trades), slices.Grow(d.moves, trades)
+	d.closed = slices.Grow(d.closed, trades)
 }
 
 // A leg is one order's side of a fill that is being tried.
