@@ -174,7 +174,11 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
 	a.note(d, result)
-	a.gossip.Committed(height, state, result.Witnessed(), int(headerOf(d.Txs).Fills.Count))
+	matches := 0 // The other fills close a mass bankruptcy, which no later block has to make room for.
+	if result != nil {
+		matches = len(result.Body.Matches)
+	}
+	a.gossip.Committed(height, state, result.Witnessed(), matches)
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
 }

@@ -15,8 +15,11 @@ var plant = flag.Bool("plant", false, "plant each of plantedBugs in turn, and re
 
 const ledgerFolder = "internal/core/ledger/"
 
-// plantedBugs has one at least for each of vaultKinds. Each replaces text that occurs once in a file.
-var plantedBugs = []struct{ name, file, old, new string }{
+// A plantedBug replaces text that occurs once in a file.
+type plantedBug struct{ name, file, old, new string }
+
+// plantedBugs has one at least for each of vaultKinds.
+var plantedBugs = []plantedBug{
 	{"open/terms are not those signed", ledgerFolder + "vault.go", "terms: a.Terms,", "terms: envelope.VaultTerms{Lock: a.Terms.Lock, Commission: a.Terms.Commission, CostLimit: unit.Million, LossLimit: a.Terms.LossLimit},"},
 	{"open/the vault may transfer", ledgerFolder + "vault.go", "return a.Kind == envelope.GrantKey ||", "return a.Kind == envelope.Transfer || a.Kind == envelope.GrantKey ||"},
 	{"open/the vault may isolate", ledgerFolder + "vault.go", " && !a.Account.Isolated", ""},
@@ -37,19 +40,23 @@ var plantedBugs = []struct{ name, file, old, new string }{
 	{"claim/twice", ledgerFolder + "affiliates.go", "a.claimed = a.claimed.Add(amount)", "d.treasury = d.treasury.Sub(amount)\nd.hold(amount)"},
 }
 
-// What each judge prints when it finds a bug. A panic, or a failure to compile, is not that.
-var judges = []struct{ name, folder, test, finding string }{
+// A judge's finding is what its test prints when it finds a bug. A panic, or a failure to compile, is not that.
+type judge struct{ name, folder, test, finding string }
+
+var judges = []judge{
 	{"gang", "./lab/sim/thief", "TestGamesWithVaults", `broken in \d+ of \d+ games: .*|seed \d+: block \d+: vault .*`},
 	{"model", "./internal/core/ledger/model", "TestLedgerAgreesWithModelOnVaultsAndRewards", `--- FAIL: \w+/\d+.*\n.*`},
 }
 
 // Without -plant, it only checks that each bug can still be planted.
-func TestPlantedBugsAreFound(t *testing.T) {
+func TestPlantedBugsAreFound(t *testing.T) { findPlanted(t, plantedBugs, judges...) }
+
+func findPlanted(t *testing.T, bugs []plantedBug, judges ...judge) {
 	root, err := filepath.Abs("../../..")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			path := filepath.Join(root, bug.file)
 			text, err := os.ReadFile(path)
