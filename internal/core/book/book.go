@@ -8,6 +8,15 @@
 // on top of the first. [Book.Depth], [Book.OpenOrders] and [Book.Committed] see
 // the committed book even while changes are outstanding.
 //
+// Its data lies in tables that hold no pointers, and is laid out so that a change waits for few cache lines, each of which can be asked for ahead:
+//
+//   - An order is a record, which its account's shard owns, and a place in a queue, which its ladder owns (orders.go).
+//     Its proof of signature is in an arena (evidence.go). No index lists it by expiry (expiry.go).
+//   - A ladder has a hash table of levels by price, and a tree of bitmaps that puts them in order (ladder.go, ranks.go).
+//     It learns of changes as edits, which whole racks of ladders make side by side (rack.go).
+//   - An account has its IDs in sorted runs (ids.go), its client IDs in a hash table (names.go), and its totals by market.
+//   - What few accounts have is in B-trees: marks, deadlines and deferred work (notes.go), and ties between orders.
+//
 // A Book is not safe for concurrent use, except that those three may run beside
 // each other, that a [Checkpoint] may be written out at any time, and as
 // [Book.ByShard] says.

@@ -44,21 +44,23 @@ func prefetchRoom[T any](s []T) {
 	}
 }
 
-// maxReused is the most items for which Reuse keeps room.
+// maxReused is the most items for which Reuse keeps room that is not in use.
 const maxReused = 1 << 15
 
-// Reuse empties a slice for the next block. It lets a very long one go: a list that
+// Reuse empties a slice for the next block. It lets a very long one go once a block has made little use of it: a list that
 // is kept for each shard could otherwise be made that long in each, one by one.
 func Reuse[T any](s []T) []T {
-	if cap(s) > maxReused {
+	if isWasteful(cap(s), len(s)) {
 		return nil
 	}
 	return s[:0]
 }
 
+func isWasteful(room, items int) bool { return room > max(maxReused, 4*items) }
+
 // Resize is Reuse for a list whose length is known. The caller must write every item.
 func Resize[T any](s []T, n int) []T {
-	if n > cap(s) || cap(s) > max(maxReused, 4*n) {
+	if n > cap(s) || isWasteful(cap(s), n) {
 		return make([]T, n, n+n/4)
 	}
 	return s[:n]
