@@ -12,6 +12,7 @@
 - [Why the engine's tests timed out on a busy machine](engine-tests-under-load.md)
 - [Tests that changed with the feed's rounds and the lab's clients](feed-and-lab-clients.md)
 - [Flaky Go tests](flaky-go-tests.md)
+- [Tests that the flat book changed](flat-book.md)
 - [Tests that changed with the flat ledger](flat-ledger.md)
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
 - [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)

@@ -22,7 +22,10 @@ type Account struct {
 	unlisted   int32 // how many of its entries still name orders that have ended: see unlist
 	address    unit.Address
 	isInUse    bool
-	totals     marketTotals
+	// Visit is the caller's to use. It lets a block find what it keeps about the account, without a search.
+	Visit struct{ Block, Number uint32 }
+
+	totals marketTotals
 
 	ids                      idList
 	names                    *names  // nil until it has any
@@ -67,7 +70,7 @@ func (a *Account) openIn(e entry) Handle {
 
 // AnyOpen reports whether the account has an open order with an ID from first to last.
 func (b *Book) AnyOpen(address unit.Address, first, last unit.ID) bool {
-	a := b.find(address)
+	a := b.Known(address)
 	if a == nil || a.open == 0 {
 		return false
 	}
@@ -255,8 +258,8 @@ func (t *accounts) at(slot int) *Account {
 
 func (b *Book) owner(i accountIndex) *Account { return b.sectionOf(i).at(int(i / shard.Count)) }
 
-// find returns the account with that address, or nil if the book holds nothing for it.
-func (b *Book) find(address unit.Address) *Account {
+// Known returns the account with that address, or nil if the book holds nothing for it.
+func (b *Book) Known(address unit.Address) *Account {
 	if i, found := b.sections[shard.Of(address)].byAddress[address]; found {
 		return b.owner(i)
 	}
@@ -265,7 +268,7 @@ func (b *Book) find(address unit.Address) *Account {
 
 // Account returns the account with that address, which is empty if it is new.
 func (b *Book) Account(address unit.Address) *Account {
-	if a := b.find(address); a != nil {
+	if a := b.Known(address); a != nil {
 		return a
 	}
 	t := &b.sections[shard.Of(address)].accounts

@@ -213,7 +213,7 @@ type Committed struct {
 
 // OpenOrders returns an account's orders in the committed book, by ID, with those that are marked as dead.
 func (b *Book) OpenOrders(address unit.Address) []Committed {
-	a := b.find(address)
+	a := b.Known(address)
 	if a == nil {
 		return nil
 	}

@@ -97,7 +97,7 @@ func (b *Book) hintsOf(orders []ref, hints []Hint) []Hint {
 // PrefetchAccounts prepares for finding accounts.
 func (b *Book) PrefetchAccounts(addresses []unit.Address) {
 	for _, address := range addresses {
-		prefetch.Of(b.find(address))
+		prefetch.Of(b.Known(address))
 	}
 }
 

@@ -97,7 +97,7 @@ func (b *Book) lastSurvivor(piece []Queued) ref {
 		if q.Price != piece[len(piece)-1].Price {
 			break
 		}
-		if a := b.find(q.Account); a != nil {
+		if a := b.Known(q.Account); a != nil {
 			if h := a.Find(q.ID); h != 0 && b.orders.place(ref(h)).arrival == q.Arrival {
 				return ref(h)
 			}

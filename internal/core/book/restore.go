@@ -118,7 +118,7 @@ func (s *restorer) apply(f *frame) {
 		s.book.memos.set(f.note)
 	case deadlineFrame:
 		s.book.deadlines.set(f.note)
-		if a := s.book.find(f.note.account); a != nil {
+		if a := s.book.Known(f.note.account); a != nil {
 			a.deadlineKinds.add(f.note.scope)
 		}
 	case deferredFrame:
@@ -132,7 +132,7 @@ func (b *Book) restoreMark(n note) {
 		return
 	}
 	b.marks.set(n)
-	if a := b.find(n.account); a != nil {
+	if a := b.Known(n.account); a != nil {
 		a.markKinds.add(n.scope)
 	}
 }

@@ -204,7 +204,7 @@ func (r *reviewer) reviewAt(d *desk) {
 // keys, and the last block their last orders. One whose keys are not watched can be passed over: it has gained neither.
 func (r *reviewer) watchCarriedKeys(d *desk) {
 	for _, u := range d.carried {
-		if !r.book.WatchesKeys(u.account) || d.traders[u.account] != nil {
+		if !r.book.WatchesKeys(u.account) || r.takenUp(r.book.Known(u.account)) != nil {
 			continue
 		}
 		a := r.book.Account(u.account)

@@ -39,7 +39,7 @@ func (r *liquidator) dropSettled() {
 		}
 		o, owner := r.book.Order(h)
 		i := shard.Of(owner.Address())
-		drops[i], room = grow.Append(drops[i], drop{r.trader(owner.Address()), h, o.ID}), room-1
+		drops[i], room = grow.Append(drops[i], drop{r.traderOf(owner), h, o.ID}), room-1
 	}
 	if room < r.room.settled {
 		r.enlargeCrew(r.room.settled - room)

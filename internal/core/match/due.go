@@ -111,7 +111,7 @@ func (r *triggerer) dueWokenExits() (due []dueTrigger) {
 // It has been due since now, unless the last block listed it too, or the trigger that it replaces.
 func (r *triggerer) describe(h book.Handle) dueTrigger {
 	o, owner := r.book.Order(h)
-	t := r.trader(owner.Address())
+	t := r.traderOf(owner)
 	if t.sharedInPass != r.passes {
 		t.sharedInPass, t.triggerShare = r.passes, t.desk.shareRoom.New()
 		t.triggerShare.stake = r.stakeAt(t.Address())

@@ -79,7 +79,7 @@ func (r *exitKeeper) mayHaveExits(closed []ledger.ClosedPosition) []ledger.Close
 		var t *trader
 		for _, position := range tasks[i] {
 			if t == nil || t.Address() != position.Account {
-				t = r.desk(position.Account).traders[position.Account]
+				t = r.takenUp(r.book.Known(position.Account))
 			}
 			if t == nil {
 				hasStrangers.Store(true)

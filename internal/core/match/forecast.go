@@ -31,6 +31,7 @@ type forecaster struct {
 // A takerPlan is what one turn of the takers' pass will read.
 type takerPlan struct {
 	meets *forecast // nil unless it is likely to trade
+	lots  unit.Lots // that it wants then
 	prefetch.Plan
 }
 
@@ -62,7 +63,7 @@ func (d *demand) add(takerSide unit.Side, more demand) {
 // demandIndex is the place of the forecast, and of the demand, for takers of that side.
 func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(market) + int(takerSide) }
 
-// ordersAhead is by how many takers, and by how many makers of each ladder, the goroutine that trades reads ahead.
+// ordersAhead is by how many makers of a ladder the goroutine that trades reads ahead.
 const ordersAhead = 2
 
 // fetchTakers has each desk list its accounts that are likely to take, and fetch their orders in the queue.
@@ -135,7 +136,7 @@ func (r *forecaster) fetchTaker(i int, p *placement) {
 	}
 	wanted := sidedDemand{demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price}, demandIndex(o.Market, o.Side)}
 	t.desk.demands = append(t.desk.demands, wanted)
-	r.takerPlans[i].meets = &r.forecasts[wanted.index]
+	r.takerPlans[i].meets, r.takerPlans[i].lots = &r.forecasts[wanted.index], wanted.lots
 	p.fetch()
 }
 
@@ -149,7 +150,7 @@ func (r *forecaster) planTurn(i int, p *placement) {
 	if p.fetched.Excerpt != nil {
 		planTrade(plan, t, p.fetched)
 	} else {
-		prefetch.Add(plan, t)
+		prefetch.AddBetween(plan, t, &t.marked)
 		prefetch.Add(plan, t.funds)
 	}
 	if turn := &r.queue[i]; turn.approved() {
@@ -170,7 +171,7 @@ func (p *placement) fetch() {
 
 // planTrade adds to a plan what a trade reads of one of its orders, apart from the book.
 func planTrade(plan *prefetch.Plan, t *trader, o ledger.Order) {
-	prefetch.Add(plan, t)
+	prefetch.AddBetween(plan, t, &t.tradeShare.reserve)
 	prefetch.Add(plan, o.Excerpt)
 	prefetch.AddSlice(plan, o.Path)
 	if o.Ticket != nil {
@@ -178,21 +179,22 @@ func planTrade(plan *prefetch.Plan, t *trader, o ledger.Order) {
 	}
 }
 
-// readAheadOfTurn prepares for the turns that follow the i-th of the takers' queue.
+// readAheadOfTurn prepares for the turns that follow the i-th of the takers' queue. Each of a few comes one step nearer.
 func (r *forecaster) readAheadOfTurn(i int) {
-	if next := i + ordersAhead; next < len(r.takerPlans) {
-		r.takerPlans[next].Run()
-		if f := r.takerPlans[next].meets; f != nil {
-			f.readAgainFor(next)
-		}
+	plans := r.takerPlans[i:]
+	if len(plans) > 5 {
+		prefetch.Of(&plans[5])
 	}
-	if next := i + ordersAhead + 1; next < len(r.takerPlans) {
-		if f := r.takerPlans[next].meets; f != nil && f.isColdAt(next) {
-			prefetch.Of(&f.ladder)
-			prefetch.Slice(f.nextMakers())
-		}
+	if len(plans) > 4 {
+		prefetch.Of(plans[4].meets)
 	}
-	if later := i + 2*ordersAhead + 1; later < len(r.takerPlans) {
-		prefetch.Of(&r.takerPlans[later])
+	if len(plans) > 3 && plans[3].meets != nil {
+		plans[3].meets.prefetchLists()
+	}
+	if len(plans) > 2 {
+		plans[2].Run()
+	}
+	if len(plans) > 1 && plans[1].meets != nil {
+		plans[1].meets.readAheadFor(i+1, plans[1].lots)
 	}
 }

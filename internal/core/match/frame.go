@@ -44,10 +44,11 @@ type subject struct {
 
 // buffers are kept from block to block, to spare the garbage collector.
 type buffers struct {
+	visit      uint32 // counts the blocks that have been begun: see takenUp
 	desks      [shard.Count]desk
-	routes     []uint8  // the shard of each envelope
-	leads      []uint32 // and its account's lead
-	queue      []turn   // in the block's order
+	routes     []uint8        // the shard of each envelope
+	senders    []unit.Address // and its account
+	queue      []turn         // in the block's order
 	steps      []step
 	takerPlans []takerPlan // of each turn in the takers' queue
 	forecasts  []forecast  // by demandIndex
@@ -63,11 +64,10 @@ type buffers struct {
 // of its orders depend on no other account, so the desks do them side by side; see byShard.
 type desk struct {
 	shard                  int
-	dealt                  []keyedIndex // the positions of its envelopes, under their leads
-	inbox                  []letter     // see fillInbox
-	letters                []letter     // those of the account whose cancels are being carried out
-	cancelHints, nextHints []book.Hint  // see readAhead
-	traders                map[unit.Address]*trader
+	dealt                  []keyedIndex         // the positions of its envelopes, under their leads
+	inbox                  []letter             // see fillInbox
+	letters                []letter             // those of the account whose cancels are being carried out
+	cancelHints, nextHints []book.Hint          // see readAhead
 	roster                 []*trader            // in order of first mention, which no result depends on
 	overflow               map[subject]struct{} // IDs used beyond their account's message rate
 	replacing              map[subject]int      // the placements whose ID is used already, by index
@@ -145,7 +145,6 @@ func newBuffers() *buffers {
 	b := new(buffers)
 	for i := range b.desks {
 		b.desks[i].shard = i
-		b.desks[i].traders = map[unit.Address]*trader{}
 		b.desks[i].lateMakers = map[book.Handle]maker{}
 		b.desks[i].empty()
 	}
@@ -162,7 +161,6 @@ func (b *buffers) fit(markets int) {
 // empty readies a desk for the next block.
 func (d *desk) empty() {
 	clear(d.inbox)
-	clear(d.traders)
 	clear(d.roster)
 	clear(d.nonces)
 	clear(d.placements)
@@ -172,7 +170,7 @@ func (d *desk) empty() {
 	d.excerptRoom.Reuse()
 	d.pathRoom.Reuse()
 	*d = desk{
-		shard: d.shard, inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
+		shard: d.shard, inbox: grow.Reuse(d.inbox), roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
 		dealt: grow.Reuse(d.dealt), cancelHints: grow.Reuse(d.cancelHints), turnsInOrder: grow.Reuse(d.turnsInOrder), queued: grow.Reuse(d.queued),

@@ -29,6 +29,7 @@ type expectedMaker struct {
 // A foreseenOrder is one of a forecast's, with its place on the ladder.
 type foreseenOrder struct {
 	price   unit.Ticks
+	left    unit.Lots
 	arrival uint64
 	handle  book.Handle
 	shard   uint8
@@ -43,6 +44,7 @@ type forecast struct {
 	// These belong to the goroutine that trades.
 	met       int // the index of the last that a taker has met
 	readAhead int // how many of the plans have been run
+	wantedTo  int // how many the next taker is expected to reach
 	warmTo    int // the turn from which what was last read ahead may have left the cache
 
 	ladder prefetch.Plan // what every trade there reads
@@ -137,9 +139,10 @@ func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Sid
 			break
 		}
 		wanted.lots -= left
-		f.orders, f.reach = append(f.orders, foreseenOrder{price, r.book.Arrival(h), h, uint8(r.book.ShardOf(h))}), price
+		f.orders, f.reach = append(f.orders, foreseenOrder{price, left, r.book.Arrival(h), h, uint8(r.book.ShardOf(h))}), price
 	}
 	if f.makers = grow.Resize(f.makers, len(f.orders)); len(f.orders) > 0 {
+		f.wantedTo = len(f.orders)
 		r.book.PlanLadder(&f.ladder, market, ladder)
 		r.draft.PlanMarket(&f.ladder, market)
 	}
@@ -184,7 +187,7 @@ func (r *forecaster) isWithinReach(o *book.Staged) bool {
 // fetchMaker leaves an old order's long evidence for its turn, which may never come. Gossip has just paid as much to decode a new one's.
 func (r *forecaster) fetchMaker(d *desk, h book.Handle) maker {
 	o, owner := r.book.Order(h)
-	m := maker{trader: r.trader(owner.Address())}
+	m := maker{trader: r.traderOf(owner)}
 	if funds := r.funds(m.trader); funds != nil {
 		m.order.Ticket = funds.ExpectFill(o.ID, o.Market)
 	}
@@ -220,6 +223,14 @@ func (r *forecaster) maker(h book.Handle, o *book.Order) (m maker) {
 	return m
 }
 
+// noteTaken tells the forecast that a taker has had so many lots of the order that it last met.
+func (r *forecaster) noteTaken(h book.Handle, o *book.Order, lots unit.Lots) {
+	f := &r.forecasts[demandIndex(o.Market, unit.Side(o.Ladder).Opposite())]
+	if f.met < len(f.orders) && f.orders[f.met].handle == h {
+		f.orders[f.met].left = o.Left - lots
+	}
+}
+
 // indexOf finds an order in the forecast. It is nearly always the last that was met, or the next.
 func (f *forecast) indexOf(h book.Handle, o *book.Order, arrival uint64) (int, bool) {
 	for i := f.met; i < min(f.met+2, len(f.orders)); i++ {
@@ -235,36 +246,39 @@ func (f *forecast) indexOf(h book.Handle, o *book.Order, arrival uint64) (int, b
 
 // advanceTo notes that the i-th order is being met, and prepares for those that follow it.
 func (f *forecast) advanceTo(i int) {
-	f.met = i
-	for f.readAhead = max(f.readAhead, i); f.readAhead < min(i+1+ordersAhead, len(f.makers)); f.readAhead++ {
+	if f.met = i; i >= f.wantedTo { // The taker goes further than was expected.
+		f.wantedTo = min(i+maxOrdersPerTaker, len(f.orders))
+	}
+	for f.readAhead = max(f.readAhead, i); f.readAhead < min(i+1+ordersAhead, f.wantedTo); f.readAhead++ {
 		f.makers[f.readAhead].plan.Run()
-		if later := f.readAhead + ordersAhead; later < len(f.makers) {
+		if later := f.readAhead + ordersAhead; later < f.wantedTo {
 			prefetch.Of(&f.makers[later])
 		}
 	}
 }
 
 // warmTurns is for about how many turns memory stays in a core's own cache. With hundreds of markets, most ladders are met less often.
-const warmTurns = 32
+const warmTurns = 64
 
-func (f *forecast) isColdAt(turn int) bool { return turn >= f.warmTo }
-
-// nextMakers are those that the ladder's next taker should meet first.
-func (f *forecast) nextMakers() []expectedMaker {
-	return f.makers[f.met:min(f.met+1+ordersAhead, len(f.makers))]
+// prefetchLists prepares for readAheadFor.
+func (f *forecast) prefetchLists() {
+	prefetch.Slice(f.orders[f.met:min(f.met+2*ordersAhead, len(f.orders))])
+	prefetch.Slice(f.makers[f.met:min(f.met+ordersAhead, len(f.makers))])
 }
 
-// readAgainFor prepares for the taker of a turn that is near.
-func (f *forecast) readAgainFor(turn int) {
-	if f.isColdAt(turn) {
+// readAheadFor prepares for the taker of a turn that is near, which wants so many lots.
+func (f *forecast) readAheadFor(turn int, lots unit.Lots) {
+	if turn >= f.warmTo {
 		f.ladder.Run()
-		prefetch.Slice(f.orders[f.met:min(f.met+1+ordersAhead, len(f.orders))])
-		next := f.nextMakers()
-		for i := range next {
-			next[i].plan.Run()
-		}
+		f.readAhead = f.met
 	}
 	f.warmTo = turn + warmTurns
+	for f.wantedTo = f.met; f.wantedTo < min(f.met+maxOrdersPerTaker, len(f.orders)) && lots > 0; f.wantedTo++ {
+		lots -= f.orders[f.wantedTo].left
+	}
+	if f.met < len(f.orders) {
+		f.advanceTo(f.met)
+	}
 }
 
 // forget empties the forecasts, which would otherwise hold on to this block's draft.

@@ -115,7 +115,7 @@ func (r *frame) dropsOf(d *desk, orders []book.Handle) []drop {
 		r.prefetchOwners(d, orders)
 		for _, h := range orders {
 			o, owner := r.book.Order(h)
-			t := r.trader(owner.Address())
+			t := r.traderOf(owner)
 			byOwner = append(byOwner, keyed(t.number, len(found)))
 			found = append(found, drop{t, h, o.ID})
 		}

@@ -163,22 +163,16 @@ func (d *desk) useHint(target unit.ID) {
 	}
 }
 
-// prefetchAccounts looks over accounts of one desk that the block is about to come upon for the first time.
-func (r *frame) prefetchAccounts(accounts []unit.Address) {
-	r.book.PrefetchAccounts(accounts)
-	r.draft.PrefetchAccounts(accounts)
-}
-
-// prefetchOwners is prefetchAccounts for the owners of some resting orders.
+// prefetchOwners looks over the owners of some of a desk's resting orders, which the block may be about to take up.
 func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
 	r.book.PrefetchOwners(orders)
 	d.addresses = d.addresses[:0]
 	for _, h := range orders {
-		if _, owner := r.book.Order(h); d.traders[owner.Address()] == nil {
+		if _, owner := r.book.Order(h); owner.Visit.Block != r.visit {
 			d.addresses = append(d.addresses, owner.Address())
 		}
 	}
-	r.prefetchAccounts(d.addresses)
+	r.draft.PrefetchAccounts(d.addresses)
 }
 
 // fetchLapsed returns the accounts of some of a desk's deadlines, and looks over their keys and first orders. The list lasts until the next call.
@@ -350,7 +344,7 @@ func (r *frame) prefetchResting(d *desk, makers []book.Handle) {
 	d.expected = d.expected[:0]
 	for _, h := range makers {
 		o, owner := r.book.Order(h)
-		if funds := r.funds(r.trader(owner.Address())); funds != nil {
+		if funds := r.funds(r.traderOf(owner)); funds != nil {
 			d.expected = append(d.expected, ledger.Expected{Trader: funds, ID: o.ID})
 		}
 	}

@@ -4,11 +4,7 @@ package match
 // envelopes by account, and goes through one account's from first to last while that account is in the cache.
 
 import (
-	"bytes"
-	"encoding/binary"
-	"iter"
-	"slices"
-
+	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -40,11 +36,6 @@ func (l *letter) sender() *trader {
 	return l.owner
 }
 
-// leadOf is the first bits of an address that its shard leaves open. They nearly always decide its place there.
-func leadOf(account *unit.Address) uint32 {
-	return uint32(binary.BigEndian.Uint64(account[:]) * shard.Count >> 32)
-}
-
 // route deals the envelopes to their accounts' desks. It returns those that have an account
 // action or a signer other than their account, in order. The envelopes are scattered in memory, so the
 // crew shares the reading.
@@ -57,13 +48,13 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	}
 	stretches := make([]stretch, (len(envelopes)+envelopesPerTask-1)/envelopesPerTask)
 	r.envelopes = envelopes
-	r.routes, r.leads = grow.Resize(r.routes, len(envelopes)), grow.Resize(r.leads, len(envelopes))
+	r.routes, r.senders = grow.Resize(r.routes, len(envelopes)), grow.Resize(r.senders, len(envelopes))
 	r.crew.Each(len(stretches), func(task int) {
 		var found stretch
 		first := task * envelopesPerTask
 		for i, e := range envelopes[first:min(first+envelopesPerTask, len(envelopes))] {
 			prefetchRouting(envelopes[first+i:])
-			r.routes[first+i], r.leads[first+i] = uint8(shard.Of(e.Account)), leadOf(&e.Account)
+			r.routes[first+i], r.senders[first+i] = uint8(shard.Of(e.Account)), e.Account
 			placements, accountActions, switches := countActions(e)
 			if switches > 0 {
 				found.switchSetters = append(found.switchSetters, e)
@@ -89,7 +80,7 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	r.book.Reserve(placements)
 	r.draft.ExpectTraders(len(envelopes) / 2)
 	for position, i := range r.routes {
-		r.desks[i].dealt = append(r.desks[i].dealt, keyed(r.leads[position], position))
+		r.desks[i].dealt = append(r.desks[i].dealt, keyed(0, position))
 	}
 	var loads [shard.Count]int
 	for i := range loads {
@@ -115,47 +106,47 @@ func countActions(e *envelope.Envelope) (placements, accountActions, switches in
 
 // fillInbox lists the envelopes that were dealt to a desk by account, and each account's in the block's order.
 func (r *frame) fillInbox(d *desk) {
-	d.sorter.sort(d.dealt)
-	d.inbox = grow.Resize(d.inbox, len(d.dealt))
+	senderOf := func(k keyedIndex) *unit.Address { return &r.senders[k.index()] }
 	for i, k := range d.dealt {
-		d.inbox[i] = letter{posting: posting{Envelope: r.envelopes[k.index()], position: k.index()}}
+		prefetch.Line(senderOf(d.dealt[min(i+accountsAhead, len(d.dealt)-1)]))
+		prefetch.Line(&r.envelopes[k.index()])
+		d.dealt[i] = keyed(leadOf(senderOf(k)), k.index())
 	}
-	var ofAccounts [accountsAhead][]letter
-	some := ofAccounts[:0]
-	for letters := range d.byAccount() {
-		if some = append(some, letters); len(some) == cap(some) {
-			r.findOwners(d, some)
-			some = some[:0]
-		}
+	d.sorter.sortByAddress(d.dealt, senderOf)
+	d.inbox = grow.Resize(d.inbox, len(d.dealt))
+	for first := 0; first < len(d.dealt); {
+		first = r.fillSome(d, first)
 	}
-	r.findOwners(d, some)
 }
 
-// byAccount finishes the sorting of the inbox, which is in order of leads, and yields each account's letters.
-func (d *desk) byAccount() iter.Seq[[]letter] {
-	return func(yield func([]letter) bool) {
-		for first, end := 0, 0; first < len(d.inbox); first = end {
-			isMixed := false
-			for ; end < len(d.inbox) && d.dealt[end].key() == d.dealt[first].key(); end++ {
-				prefetch.Line(&d.inbox[min(end+accountsAhead, len(d.inbox)-1)].Account)
-				isMixed = isMixed || d.inbox[end].Account != d.inbox[first].Account
-			}
-			letters := d.inbox[first:end]
-			if isMixed {
-				slices.SortStableFunc(letters, func(x, y letter) int { return bytes.Compare(x.Account[:], y.Account[:]) })
-			}
-			for len(letters) > 0 {
-				n := len(letters)
-				if isMixed {
-					n = leadingRun(letters, func(l *letter) bool { return l.Account == letters[0].Account })
-				}
-				if !yield(letters[:n]) {
-					return
-				}
-				letters = letters[n:]
-			}
+// fillSome fills the inbox from one place on, with the letters of a few accounts, and takes those up. It returns where it has stopped.
+func (r *frame) fillSome(d *desk, first int) (end int) {
+	var ends [accountsAhead]int
+	d.addresses = d.addresses[:0]
+	for end = first; end < len(d.dealt) && len(d.addresses) < accountsAhead; {
+		account := r.senders[d.dealt[end].index()]
+		for end < len(d.dealt) && r.senders[d.dealt[end].index()] == account {
+			end++
+		}
+		ends[len(d.addresses)], d.addresses = end, append(d.addresses, account)
+	}
+	var known [accountsAhead]*book.Account
+	for i, account := range d.addresses {
+		known[i] = r.book.Known(account)
+		prefetch.Of(known[i])
+	}
+	r.draft.PrefetchAccounts(d.addresses)
+	for i, account := range d.addresses {
+		owner := r.fundedTrader(account, known[i])
+		if owner != nil {
+			owner.hasHeadroom = owner.funds.Headroom() > 0
+		}
+		for ; first < ends[i]; first++ {
+			position := d.dealt[first].index()
+			d.inbox[first] = letter{posting: posting{Envelope: r.envelopes[position], position: position}, owner: owner}
 		}
 	}
+	return end
 }
 
 // leadingRun is how many of the first letters pass a test.
@@ -164,22 +155,4 @@ func leadingRun(letters []letter, passes func(*letter) bool) (n int) {
 		n++
 	}
 	return n
-}
-
-// findOwners takes up some accounts, given the letters of each.
-func (r *frame) findOwners(d *desk, ofAccounts [][]letter) {
-	d.addresses = d.addresses[:0]
-	for _, letters := range ofAccounts {
-		d.addresses = append(d.addresses, letters[0].Account)
-	}
-	r.prefetchAccounts(d.addresses)
-	for _, letters := range ofAccounts {
-		owner := r.fundedTrader(letters[0].Account)
-		if owner != nil {
-			owner.hasHeadroom = owner.funds.Headroom() > 0
-		}
-		for i := range letters {
-			letters[i].owner = owner
-		}
-	}
 }

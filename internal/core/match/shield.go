@@ -105,7 +105,7 @@ func (r *walker) isWorthClearingTo(market unit.Market, side unit.Side, price uni
 func (k *arrival) isCrumb(h book.Handle) bool {
 	r := k.walker
 	o, account := r.book.Order(h)
-	owner := r.trader(account.Address())
+	owner := r.traderOf(account)
 	if r.funds(owner) == nil {
 		return true
 	}
@@ -145,7 +145,7 @@ func (k *arrival) realSize(owner *trader, h book.Handle) unit.Lots {
 func (r *walker) dropCrumbs(crumbs []book.Handle) {
 	for _, h := range crumbs {
 		_, owner := r.book.Order(h)
-		s := step{maker: h, owner: r.trader(owner.Address()), status: block.Dropped, reason: refusal.BlockFull}
+		s := step{maker: h, owner: r.traderOf(owner), status: block.Dropped, reason: refusal.BlockFull}
 		if cause, isOver := r.sweeper.endOf(s.owner, h); isOver {
 			s.status, s.reason = cause.status, cause.reason
 		}

@@ -1,9 +1,13 @@
 package match
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A keyedIndex is the index of an item in some list, under the number by which to sort that item.
@@ -48,4 +52,23 @@ func (s *sorter) sort(list []keyedIndex) {
 		from, to = to, from
 	}
 	copy(list, from)
+}
+
+// leadOf is the first bits of an address that its shard leaves open. They nearly always decide its place there.
+func leadOf(account *unit.Address) uint32 {
+	return uint32(binary.BigEndian.Uint64(account[:]) * shard.Count >> 32)
+}
+
+// sortByAddress is sort by the whole address, for the items of one shard. They are listed under their leads.
+func (s *sorter) sortByAddress(list []keyedIndex, addressOf func(keyedIndex) *unit.Address) {
+	s.sort(list)
+	for first, end := 0, 0; first < len(list); first = end {
+		isMixed := false
+		for end = first + 1; end < len(list) && list[end].key() == list[first].key(); end++ {
+			isMixed = isMixed || *addressOf(list[end]) != *addressOf(list[first])
+		}
+		if isMixed {
+			slices.SortStableFunc(list[first:end], func(x, y keyedIndex) int { return bytes.Compare(addressOf(x)[:], addressOf(y)[:]) })
+		}
+	}
 }

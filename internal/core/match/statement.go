@@ -86,19 +86,6 @@ func (d *desk) listings() []keyedIndex {
 			listed = append(listed, keyed(leadOf(new(t.Address())), i))
 		}
 	}
-	d.sortByAddress(listed)
+	d.sorter.sortByAddress(listed, func(k keyedIndex) *unit.Address { return new(d.roster[k.index()].Address()) })
 	return listed
-}
-
-// sortByAddress sorts the numbers of some of the desk's traders, which are listed under their leads.
-func (d *desk) sortByAddress(listed []keyedIndex) {
-	d.sorter.sort(listed)
-	for first, end := 0, 0; first < len(listed); first = end {
-		for end < len(listed) && listed[end].key() == listed[first].key() {
-			end++
-		}
-		if end-first > 1 {
-			slices.SortFunc(listed[first:end], func(x, y keyedIndex) int { return byAddress(d.roster[x.index()], d.roster[y.index()]) })
-		}
-	}
 }

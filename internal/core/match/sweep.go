@@ -136,7 +136,7 @@ func (r *sweeper) isDead(h book.Handle) bool {
 	}
 	o, owner := r.book.Order(h)
 	var s *sweep
-	if t := r.desk(owner.Address()).traders[owner.Address()]; t != nil {
+	if t := r.takenUp(owner); t != nil {
 		s = t.sweep
 	} else {
 		s = r.carriedSweepOver(h)
@@ -283,8 +283,12 @@ func (r *sweeper) chooseSweeps() {
 
 // appendUnswept appends the desk's accounts that have a sweep, whether or not this block has touched them.
 func (d *desk) appendUnswept(accounts []unswept) []unswept {
+	isResumed := map[unit.Address]bool{}
+	for _, t := range d.sweeping {
+		isResumed[t.Address()] = true
+	}
 	for _, u := range d.carried {
-		if d.traders[u.account] == nil {
+		if !isResumed[u.account] {
 			accounts = append(accounts, u)
 		}
 	}

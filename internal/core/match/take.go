@@ -143,11 +143,11 @@ func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 	o, owner := r.book.Order(h)
 	switch {
 	case envelope.Expired(o.Expiry, r.height, r.time):
-		return step{maker: h, owner: r.trader(owner.Address()), status: block.Expired}
+		return step{maker: h, owner: r.traderOf(owner), status: block.Expired}
 	case r.sweeper.isDead(h):
-		return step{maker: h, owner: r.trader(owner.Address()), status: block.Cancelled}
+		return step{maker: h, owner: r.traderOf(owner), status: block.Cancelled}
 	case r.isOwn(account, owner.Address()):
-		return r.meetOwn(account, h, r.trader(owner.Address()))
+		return r.meetOwn(account, h, r.traderOf(owner))
 	}
 	m := r.forecaster.maker(h, &o)
 	s := step{maker: h, owner: m.trader, status: block.Dropped}
@@ -157,6 +157,7 @@ func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 		s.reason = refusal.SiblingFilled
 	} else if offered > 0 {
 		s.size, s.reason = k.fill(m.order, offered)
+		r.forecaster.noteTaken(h, &o, s.size)
 	}
 	switch {
 	case s.reason != refusal.None:
@@ -337,7 +338,7 @@ func (r *walker) clearDeadInFront(o *envelope.Order) {
 		if len(r.steps) == r.room.steps || !o.Side.Accepts(o.Price, resting.Price) {
 			break
 		}
-		t := r.trader(owner.Address())
+		t := r.traderOf(owner)
 		cause, isOver := r.sweeper.endOf(t, h)
 		if !isOver {
 			break
@@ -351,6 +352,6 @@ func (r *walker) clearDeadInFront(o *envelope.Order) {
 
 func (r *walker) isOver(h book.Handle) bool {
 	_, owner := r.book.Order(h)
-	_, isOver := r.sweeper.endOf(r.trader(owner.Address()), h)
+	_, isOver := r.sweeper.endOf(r.traderOf(owner), h)
 	return isOver
 }

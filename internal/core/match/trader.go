@@ -10,11 +10,31 @@ import (
 
 // A trader is an account for the length of one run.
 type trader struct {
+	// What a trade reads comes first.
 	*book.Account
-	desk           *desk
-	funds          *ledger.Trader // nil until asked for, or if the ledger has no such account
-	number         uint32         // in the desk's roster
-	outcomes       uint32
+	desk     *desk
+	funds    *ledger.Trader // nil until asked for, or if the ledger has no such account
+	sweep    *sweep         // nil unless some of its orders may be dead
+	number   uint32         // in the desk's roster
+	outcomes uint32
+
+	hasHeadroom bool // before the block's trades; only for reading ahead
+	roomForAll  bool // its limit of open orders would allow all its placements
+	hasApproved bool // one of them has been approved
+	setSwitch   bool // it has set its dead-man switch
+	mayBePoorer bool // it has had a fill of any kind, or has sent money
+	isTripped   bool // the present taker has brought it to the limit of its protection
+	takes       bool // one of its placements is likely to trade
+
+	// Other reasons to review its orders.
+	positionsChanged     bool // in their leverage or margin
+	nearItsMargin        bool // see backs and noteLeaving
+	keysChanged          bool // in this block
+	restedReduceOnly     bool
+	holdsOrdersOfLostKey bool // or may, since an earlier block had no room for the review
+
+	tradeShare share // of the placements' room for trades
+
 	marked         unit.ID   // its highest mark: no ID above it needs to look at the others
 	quotesMarked   unit.ID   // likewise, of those that reach quotes alone
 	throttle       unit.ID   // IDs up to it count as used
@@ -24,46 +44,45 @@ type trader struct {
 	active         unit.ID   // the highest ID that this block has used or cancelled, where a wallet may need to know: see late.go
 	spareIDs       int       // it can use at least so many more within its rate
 	overflow       []unit.ID // the IDs used beyond its rate in this block
-	sweep          *sweep    // nil unless some of its orders may be dead
 
-	hasHeadroom bool // before the block's trades; only for reading ahead
-	roomForAll  bool // its limit of open orders would allow all its placements
-	hasApproved bool // one of them has been approved
-	setSwitch   bool // it has set its dead-man switch
-	mayBePoorer bool // it has had a fill of any kind, or has sent money
-	isTripped   bool // the present taker has brought it to the limit of its protection
-
-	takes        bool   // one of its placements is likely to trade
-	tradeShare   share  // of the placements' room for trades
-	triggerShare *share // of the room for triggers,
-	sharedInPass int    // in that pass over them
-	crumbs       int    // how many its orders have treated as such: see shield.go
-
-	// Other reasons to review its orders.
-	positionsChanged bool // in their leverage or margin
-	nearItsMargin    bool // see backs and noteLeaving
-	keysChanged      bool // in this block
-	restedReduceOnly bool
-
-	reviewDueSince       unit.Time // or 0, unless an earlier block had no room for the review
-	holdsOrdersOfLostKey bool      // or may, for that reason
+	triggerShare   *share    // of the room for triggers,
+	sharedInPass   int       // in that pass over them
+	crumbs         int       // how many its orders have treated as such: see shield.go
+	reviewDueSince unit.Time // or 0, unless an earlier block had no room for the review
 }
 
-func (r *frame) trader(address unit.Address) *trader {
-	d := r.desk(address)
-	t := d.traders[address]
-	if t == nil {
-		t = d.traderRoom.New()
-		*t = trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
-		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
-			t.throttle = r.book.Marked(t.Account, book.Throttle)
-			t.lastExcess = r.book.Marked(t.Account, book.LastExcess)
-			t.quotesMarked = r.book.Marked(t.Account, book.LatestOfQuotes)
-		}
-		d.traders[address], d.roster = t, append(d.roster, t)
-		r.resumeSweep(t)
+// trader returns the trader with that address. The block takes it up if it has not yet.
+func (r *frame) trader(address unit.Address) *trader { return r.traderOf(r.book.Account(address)) }
+
+// traderOf is trader for an account of the book.
+func (r *frame) traderOf(a *book.Account) *trader {
+	if t := r.takenUp(a); t != nil {
+		return t
 	}
+	d := r.desk(a.Address())
+	t := d.traderRoom.New()
+	t.Account, t.desk, t.number = a, d, uint32(len(d.roster))
+	if t.marked = r.book.Marked(a, book.Latest); t.marked != 0 {
+		t.throttle = r.book.Marked(a, book.Throttle)
+		t.lastExcess = r.book.Marked(a, book.LastExcess)
+		t.quotesMarked = r.book.Marked(a, book.LatestOfQuotes)
+	}
+	a.Visit.Block, a.Visit.Number = r.visit, t.number
+	d.roster = append(d.roster, t)
+	r.resumeSweep(t)
 	return t
+}
+
+// takenUp returns the trader of an account, which may be nil, if the block has taken it up.
+func (r *frame) takenUp(a *book.Account) *trader {
+	if a == nil || a.Visit.Block != r.visit {
+		return nil
+	}
+	// The count of visits may have gone round, so only the roster is sure.
+	if roster := r.desk(a.Address()).roster; int(a.Visit.Number) < len(roster) && roster[a.Visit.Number].Account == a {
+		return roster[a.Visit.Number]
+	}
+	return nil
 }
 
 // funds returns the ledger's side of a trader, or nil if it has none.
@@ -77,22 +96,25 @@ func (r *frame) funds(t *trader) *ledger.Trader {
 // sender returns the trader for whom an envelope speaks, or nil if its signer
 // may not. Such an envelope leaves no trace, or a stranger could use up IDs.
 func (r *frame) sender(e *envelope.Envelope) *trader {
-	if t := r.fundedTrader(e.Account); t != nil && t.funds.Heeds(&e.Seal) {
+	if t := r.fundedTrader(e.Account, r.book.Known(e.Account)); t != nil && t.funds.Heeds(&e.Seal) {
 		return t
 	}
 	return nil
 }
 
-// fundedTrader returns a trader with its funds, or nil if the ledger has no such account.
-func (r *frame) fundedTrader(address unit.Address) *trader {
-	if t := r.desk(address).traders[address]; t != nil && r.funds(t) != nil {
+// fundedTrader returns a trader with its funds, or nil if the ledger has no such account. It takes what book.Known gives.
+func (r *frame) fundedTrader(address unit.Address, known *book.Account) *trader {
+	if t := r.takenUp(known); t != nil && r.funds(t) != nil {
 		return t
 	}
 	funds := r.draft.Trader(address)
 	if funds == nil {
 		return nil
 	}
-	t := r.trader(address)
+	if known == nil {
+		known = r.book.Account(address)
+	}
+	t := r.traderOf(known)
 	t.funds = funds
 	return t
 }
