@@ -32,6 +32,7 @@ type Publisher struct {
 	charters     atomic.Pointer[knownCharters]   // see followCharter
 	seating      atomic.Pointer[genesis.Genesis] // see seats.go
 	trails       atomic.Bool                     // see LaneTrails
+	isSpent      atomic.Bool                     // likewise
 	runIsReached atomic.Bool                     // see protocol3_restarts.go
 
 	sealWake signal
@@ -94,9 +95,10 @@ func (p *Publisher) Admits(e *envelope.Envelope) error {
 	return p.queue.Check(e, unit.TimeOf(time.Now()))
 }
 
-// LaneTrails reports whether the last block left this lane well behind the others, so that traders would do better elsewhere.
+// LaneTrails reports whether traders would do better elsewhere: the last block left this lane well behind the others,
+// or cancels wait because it has spent its credit.
 // If all lanes wait alike the network is slow, and a copy in another lane would only make it slower.
-func (p *Publisher) LaneTrails() bool { return p.trails.Load() }
+func (p *Publisher) LaneTrails() bool { return p.trails.Load() || p.isSpent.Load() }
 
 // Appraise says what the cancels of e, which is older than the nonce window, would end.
 func (p *Publisher) Appraise(e *envelope.Envelope) admission.Effect {
@@ -145,6 +147,7 @@ func (p *Publisher) write(change func(now unit.Time)) {
 	if some, full := p.writer.Waiting(); full || some != begun {
 		p.sealWake.raise()
 	}
+	p.isSpent.Store(p.queue.UrgentWork() > max(p.writer.Room(), 0))
 	if p.queue.HasDue() {
 		p.dueWake.raise()
 	}

@@ -82,3 +82,17 @@ func TestALaneTrailsOnlyIfTheOthersDoNot(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneTrailsWhileItHasNoCreditForItsCancels(t *testing.T) {
+	net := newNetwork(t, 4, nil)
+	p := newPublisher(&net.nodes[0].holdings.cfg, time.Now())
+	for _, credit := range []lane.Work{0, lane.MaxBlockWork} {
+		ledger := ampleLedger(4)
+		ledger.budget.Lanes[0].Credit = credit
+		p.committed(1, ledger, nil, 0, 0)
+		p.write(func(now unit.Time) { p.queue.CarryAgain([]*envelope.Envelope{lanetest.Cancels(9, 3)}, now) })
+		if p.LaneTrails() != (credit == 0) {
+			t.Errorf("with a credit of %d, the lane trails: %v", credit, p.LaneTrails())
+		}
+	}
+}

@@ -20,10 +20,11 @@ All four had one fault: they could not tell a queue that will go from one that l
 
 | Where | The rule | File |
 |---|---|---|
-| The window | A gap that is over twice the recent ones is a hiccup. It teaches nothing, and what comes in it does not count | `budget/hiccup.go` |
+| The window | A gap that is over twice the recent ones is a hiccup. It teaches nothing, and what comes in it does not count, if the window had room | `budget/hiccup.go` |
+| The window and the cut | They are held to what the book can match, by the share of its time that it spends on that | `budget/matching.go` |
 | The lane | While the network has had room, a lane queues 4 s of its share for up to 8 s, and is not overloaded | `admission/patience.go` |
 | A silence | Orders wait in that same queue, until a second after it at most. Cancels go on, and so do the post-only orders beside them | `admission/route.go` |
-| A retry | One with a cancel, which another lane has, is held until blocks have read past its time | `admission/retries.go` |
+| A retry | One with a cancel, which another lane has, is held until blocks have read past its time, if this lane's receipts are late too | `admission/retries.go` |
 
 No rule of the ledger changed, so this works under protocol 3 too.
 
@@ -44,6 +45,19 @@ No rule of the ledger changed, so this works under protocol 3 too.
 - **That a full budget always means an overload.** What has waited comes all at once, filled the budget for a moment, and ended the lanes' patience. In a hiccup only the window counts.
 - A validator that woke shed its sockets' orders, because its wait to find itself current counted as their wait for its processor.
 
+## What the first version made worse
+
+`big-crash.toml` ran once on 60 machines of 8 cores without AVX-512, before and after it, with the round's other changes. Those hosts match about 430,000 units a second, so its falls are a true overload.
+More was accepted, 70% against 54%. But the longest block went from 4.7 to 7.4 s, and stale fills from 0.04% to **2.27%** in the phase with the crash of nine.
+
+- The match was the limit while cores were idle, so the window trusted the budget, and stood at 0.9 to 1.8 million. Cuts had the largest size, took 1.2 s to match, and lost rounds.
+- A lost round of 3.6 s was then a hiccup, and excused up to 1.9 million more. The backlog reached 2.8 million.
+- In the height of 7.4 s that followed, the busiest lanes spent their credit, and their cancels waited at the origin, answered `unknown_outcome`. Validator 59's did so from 67.5 s, and it was crashed at 72 s.
+  The lab's clients send again only their last 2 s, so those cancels were lost, and their quotes stayed. The first stale fill of each later phase is such a cancel, sent to 59 and answered by no other. The other 5,577 were not traced one by one.
+
+So the window now goes by the book's measured time, an excuse needs room, and a lane that has spent its credit says `slow`. In the model of `TestASlowMatchKeepsCutsAndTheBacklogSmallThoughCoresAreIdle` a match then takes under 0.8 s, and work waits under 2.5 s.
+Retries were at first carried as soon as a pause became a halt, which is when most come. **These repairs had not run on 60 machines when this was written.**
+
 ## What it gains
 
 `TestOrdinaryTroubleAtThePeakLosesNothing` has the real budget, window and queue among 60 lanes, with spare and with full cores. Its 14 cases refuse nothing, and commit all within 3 s more than the gap.
@@ -59,10 +73,11 @@ No rule of the ledger changed, so this works under protocol 3 too.
 | | Messages refused for want of room | Takers never filled | Stale fills |
 |---|---|---|---|
 | Before | 24,045 | 522 | none |
-| After | 14; 20 | 1; not read | none |
+| After, in a phase of 13 s | 14; 20 | 1; not read | none |
+| With the repairs, and the whole of `pauses.toml` | 134 | none | none |
 
-Those that are left were retries over 5 s old, or came just as a lane's queue was full.
-**The lab still calls that phase not sustained, with 97% accepted.** No receipt can be given without a quorum, so an envelope with a cancel is answered `unknown_outcome`.
+Those of the second row were retries over 5 s old, or came just as a lane's queue was full.
+**The lab still calls that phase not sustained, with 97 to 98% accepted.** No receipt can be given without a quorum, so an envelope with a cancel is answered `unknown_outcome`.
 If its order is then overtaken by its own cancel, the record cannot show that the order was carried. A build that logged every refusal and drop had none for those.
 
 With over two thirds frozen, the others stop being current after 4 s from the last block, and refuse with `catching_up`. So do the last moments of a freeze of two among four.

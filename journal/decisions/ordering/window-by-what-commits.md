@@ -1,6 +1,6 @@
 # The window goes by what commits
 
-Status: current.
+Status: current. [A later entry](riding-out-a-pause.md) adds hiccups and the book's measured time.
 
 ## The question for separate machines
 
