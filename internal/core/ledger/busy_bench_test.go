@@ -175,3 +175,38 @@ func BenchmarkVenue(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLoad times what a start and a state sync do with the ledger of a large venue.
+func BenchmarkLoad(b *testing.B) {
+	v := newVenue(1_000_000, 400)
+	for range 60 {
+		v.block(9000, func(_ string, do func()) { do() })
+	}
+	var saved [][2][]byte
+	v.state.Changes(nil, func(key, value []byte) { saved = append(saved, [2][]byte{key, value}) })
+	records := func(yield func(key, value []byte) bool) {
+		for i := 0; i < len(saved) && yield(saved[i][0], saved[i][1]); {
+			i++
+		}
+	}
+	b.Run("list", func(b *testing.B) {
+		for b.Loop() {
+			v.state.Changes(nil, func(_, _ []byte) {})
+		}
+	})
+	b.Run("root", func(b *testing.B) {
+		for b.Loop() {
+			if root, err := ledger.RootOf(v.state.Genesis(), records); err != nil || root != v.state.Root() {
+				b.Fatal(root, err)
+			}
+		}
+	})
+	b.Run("load", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			if s, err := ledger.Load(v.state.Genesis(), records); err != nil || s.Root() != v.state.Root() {
+				b.Fatal(err)
+			}
+		}
+	})
+}
