@@ -214,7 +214,7 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 	lists := make([][]duePool, len(surveyed)+len(changed)) // Each has the worst first.
 	crewFor(len(d.survey().suspects)+len(d.edited)/8).Each(len(lists), func(i int) {
 		if i < len(surveyed) {
-			lists[i] = slices.DeleteFunc(slices.Clone(surveyed[i]), func(p duePool) bool { return d.editedTrader(p.address) != nil })
+			lists[i] = d.unchangedAmong(surveyed[i])
 			return
 		}
 		var suspects []addressedAccount
@@ -240,6 +240,25 @@ func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 		}
 	}
 	return worst, len(sources.items) > 0
+}
+
+// unchangedAmong lists those of some pools whose accounts this block has left alone.
+func (d *Draft) unchangedAmong(pools []duePool) []duePool {
+	unchanged := make([]duePool, 0, len(pools))
+	for some := range slices.Chunk(pools, ahead) {
+		for i := range some {
+			d.prefetchPlace(&some[i].address)
+		}
+		for i := range some {
+			d.prefetchKnown(&some[i].address)
+		}
+		for _, p := range some {
+			if d.editedTrader(p.address) == nil {
+				unchanged = append(unchanged, p)
+			}
+		}
+	}
+	return unchanged
 }
 
 // A Liquidation is one position on offer to the book, much like an IOC order.

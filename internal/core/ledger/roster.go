@@ -40,6 +40,17 @@ func (d *Draft) knownTrader(address *unit.Address) *Trader {
 	return nil
 }
 
+// prefetchPlace and then prefetchKnown prepare for knownTrader.
+func (d *Draft) prefetchPlace(address *unit.Address) {
+	d.rosterOf(address).traders.prefetch(hashOf(address, 0))
+}
+
+func (d *Draft) prefetchKnown(address *unit.Address) {
+	for t := range d.rosterOf(address).traders.withHash(hashOf(address, 0)) {
+		prefetch.Line(t)
+	}
+}
+
 // editedTrader returns the account's Trader if this block has changed it, and otherwise nil.
 func (d *Draft) editedTrader(address unit.Address) *Trader {
 	if t := d.knownTrader(&address); t != nil && t.owned {

@@ -29,7 +29,10 @@ func (d *Draft) inBatchesByShard(count int, addressOf func(i int) *unit.Address,
 		unknown := make([]unit.Address, 0, ahead)
 		for some := range slices.Chunk(ofShard[own], ahead) {
 			for _, i := range some {
-				d.rosters[own].traders.prefetch(hashOf(addressOf(i), 0))
+				d.prefetchPlace(addressOf(i))
+			}
+			for _, i := range some {
+				d.prefetchKnown(addressOf(i))
 			}
 			unknown = unknown[:0]
 			for _, i := range some {

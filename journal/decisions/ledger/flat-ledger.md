@@ -1,5 +1,84 @@
 # The flat ledger
 
-Status: current.
+Status: current. It replaces the directory and the alarms of [a million accounts](million-accounts.md).
 
-Being written.
+**The ledger's part of a crash's block is about half of what it was, and still about three times its floor.** Every root, record and note is the same as before, in every protocol.
+[The design](../../../docs/internals/accounts.md) is described apart, and so are [the tests that changed](../../tests/flat-ledger.md).
+
+## The problem
+
+A block of `BenchmarkBigCrash` took 857 ms of CPU, and 414 of those were the ledger's. The table sorts a CPU profile by the ledger's functions on each stack.
+An ordinary block there has 9,000 trades, and names 9,000 accounts with 150,000 positions. It changes 3,000 of them, with 120,000 positions.
+Both profiles are single runs on a busy machine, good to about a fifth. The second also has the work on bankruptcy and on the book that landed meanwhile.
+
+| ms of CPU in a mean block | Before | After | Floor |
+|---|---|---|---|
+| Sealing accounts | 67 | 34 | 10 |
+| Finding and valuing the block's accounts | 54 | 24 | 6 |
+| Finding those that are due | 48 | 16 | 6 |
+| Records of orders | 42 | 28 | 7 |
+| Readying orders for their fills | 25 | 15 | 4 |
+| The shadow's trades | 24 | 18 | 4 |
+| Checks before trading | 20 | 9 | 4 |
+| Notes | 20 | 2 | 1 |
+| The matcher's trades, which are serial | 14 | 12 | 3 |
+| Trials for the impact prices | 11 | 5 | 2 |
+| Hashing fills, and the body | 9 | 7 | 4 |
+| Bankruptcy, liquidation and the rest | 80 | 38 | 15, a guess |
+| **All** | **414** | **208** | **66** |
+
+The floors are counts, at the measured 7 ns for a prefetched cache line, 2 for a streamed one, 36 for a short hash among sixteen, 0.6 a byte for a long one, and 17 to value a position.
+
+## Each change by itself
+
+These are CPU times for a block, from profiles before and after on the busy machine, unless a row names a benchmark.
+
+| Change | Gain |
+|---|---|
+| Tables of chunks, which keep the hashes of their branches | Sealing accounts 67 to about 40 ms, records 42 to 24, finding accounts 54 to 40 |
+| A scan of exposures in place of the alarms, the watchlist and the cushions | 48 to 22 ms, and to 15 once the scan had a table of one cache line for each market and a prefetch that did not stall |
+| Notes taken as each fill is stored, and not by taking the fills again | 18 to 1 ms |
+| Flat sets of Traders and Tickets, and one valuation for the matcher, the shadow and all trials | Finding accounts 40 to 26 ms, trials 8 to 5 |
+| Varints with no branch on their length, and a prefetched list of changes | Listing a block's changes for the archive 46 to 24 ms, in `BenchmarkVenue` |
+| Changed positions wait beside the parent's list | The serial trades of `BenchmarkVenue` 32 to 24 ms. Its CPU fell by less than the noise, since the sealed Draft still copies once |
+| Deposits' attestations in batches | 300 deposits 24 to 2 ms (`BenchmarkDeposits`). It was serial, and paid twice in a row: by the matcher, and by the shadow that it waits for |
+| Hashing sixteen branches at once, small shelves, a voter's orders taken up by shard, a Ticket's own position, the review beside the survey | Not timed apart |
+
+No benchmark had the deposits, since `BenchmarkBigCrash` leaves transfers out. A profile of one validator among 60 showed them: 0.9 s of 15.
+
+## Choices
+
+**How readers keep one height.** Three designs were counted, and only the last was built.
+
+| Design | For each changed account | Why not |
+|---|---|---|
+| A mutable ledger, and a second one under locks for readers | Two writes in place | Dozens of callers hold old states: the archive, history, a trailing book, state sync, two speculative blocks. Each would need a lock or a copy |
+| Versions appended to segments, with a table from slot to version | One write, and 4 MB copied for each block | Rules go by the order of addresses (the roll, delisting, the daily sweep), so it needs a sorted index besides. It also needs compaction, and reuse of closed accounts' slots |
+| **Chunks that are copied on write, with a few loose accounts over shared arrays** | About 4 KB copied, most of it hashes | It keeps `State` a plain value, and the collector frees old versions |
+
+**The root stayed.** Protocol 4 was free to commit to accounts otherwise, and these were counted against six short hashes (0.2 µs) for a changed account:
+
+| Commitment | Cost |
+|---|---|
+| A flat hash of each 16 leaves | Nine blocks of SHA-256, or 0.4 µs, and chunks would have to begin at fixed places |
+| A lattice hash, with no tree | Two expansions to 2 KB, about 1.4 µs. It would spare the copying of hashes, about 1 µs |
+| Each position its own leaf, or groups of eight | A maker changes about 6 of its 40 positions in a block, so the paths cost about what hashing all of them does |
+
+None was clearly cheaper, and one root means no conversion at a decree, no second check for state sync, and no change to stored ledgers.
+
+**Hostile addresses.** A depositor chooses any address, so nothing may assume that they are spread evenly. The search of a section starts from a guess and doubles its steps.
+Addresses that crowd one section make it a longer list, which one goroutine edits and scans. The sets within a block have a random seed.
+
+## Wrong guesses
+
+- That the million accounts were the cost. After the first step it was the few thousand makers, whose positions were read or copied eight times a block.
+- That taking the address of a field reads no memory. Go checks the pointer first, with the very load that the prefetch was to hide. That was a quarter of the scan.
+- That a slab which doubles is free. On a mass bankruptcy it wasted enough to fail the test of a block's allocation, so the ledger's slabs now stop at 16 KB.
+
+## What stands in the way
+
+- **Fresh memory.** An immutable state writes each block into memory that no cache holds: about 55 MB in a crash's block. Allocating is a quarter of sealing.
+  The largest part is a chunk's hashes, 2.9 KB of which are copied to change 200 bytes. Keeping only the changed ones beside a shared array, as for accounts, would cut that to a quarter.
+- **A maker still costs what it holds.** Its positions are read by the survey, valued, copied, encoded and hashed, and encoded again for the archive. Only a leaf for each position would end that, and it pays only for makers that change under a tenth of theirs in a block.
+- **Every trade is made twice,** by the matcher and by [the shadow](../consensus/shadow-draft.md). Each takes about 1.2 µs against 0.3, spread thinly over the whole rule.
+- **The scan grows with all open positions,** which the alarms did not. An account with over eight is read whole, at 80 bytes each.

@@ -1,6 +1,10 @@
 package ledger
 
+// This file compares and sorts by address, faster than the library would.
+
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -8,6 +12,19 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// sameAddress is ==, without the call that the compiler makes for twenty bytes.
+func sameAddress(a, b *unit.Address) bool {
+	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
+}
+
+func compareAddresses(a, b unit.Address) int {
+	// The first eight bytes nearly always decide, and are much faster to compare as a number.
+	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
+		return order
+	}
+	return bytes.Compare(a[8:], b[8:])
+}
 
 // dealToShards copies each item to the list of its address's shard, in order.
 func dealToShards[T any](items []T, addressOf func(*T) *unit.Address) (ofShard [shard.Count][]T) {
