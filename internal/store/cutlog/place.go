@@ -38,7 +38,7 @@ func (p *place) drop() {
 // pack appends a batch as a segment stores it. Compression finds the keys that it repeats, which are an eighth of its bytes.
 func pack(to []byte, b *lane.Batch) []byte {
 	to = slices.Grow(to, s2.MaxEncodedLen(len(b.Raw)))
-	return to[:len(to)+len(s2.Encode(to[len(to):cap(to)], b.Raw))]
+	return to[:len(to)+len(s2.EncodeSnappy(to[len(to):cap(to)], b.Raw))]
 }
 
 // unpack returns nil if the bytes are damaged.

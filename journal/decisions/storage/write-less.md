@@ -2,7 +2,7 @@
 
 Status: current. It replaces the warm memory of [the calm tail](../consensus/the-calm-tail.md), and the fixed period of [the saved book](saved-book.md).
 
-**Memory fell by over half, and a block waits for two syncs fewer. The bytes fell by only an eighth: 0.6 TB a day is missed by nearly three times, and so are both times for coming back.**
+**Memory with no limit fell by over half, and a block waits for two syncs fewer. The processor's time did not fall, and the bytes fell by an eighth at most: 0.6 TB a day is missed by nearly three times, and so are both times for coming back.**
 
 Unless it says otherwise, a figure is from one run of `halyard-lab rig` at the peak, where the validator shared three cores with its load on a very busy machine. Bytes and heaps are sound there, and times are not.
 
@@ -28,7 +28,7 @@ Only the signatures of envelopes that just cancel are known to be useless by the
 
 | Option | Gain | Verdict |
 |---|---|---|
-| Compress each batch with S2 | 12% of the log, at 1.2 GB/s | **Taken.** It needs no state, so damage spreads no further than before |
+| Compress each batch with Snappy; S2 does the same | 12% of the log, at 0.8 to 1.2 GB/s | **Taken.** It needs no state, so damage spreads no further than before |
 | With zstd; with S2's better mode | 10% at 190 MB/s; 12.4% at 540 | |
 | A dictionary of keys for each segment | About 19%, by arithmetic | Not built. One damaged page would cost a whole segment |
 | A period by the measured time of matches | None yet: see below | **Taken** |
@@ -105,6 +105,21 @@ On 13 machines it was 3,424 to 3,510 MiB, and 4,189 while they wrote checkpoints
 
 **Warm memory is gone,** and [lies here as a patch](write-less-warm-memory.patch). It took 3 GiB, and 0.19 cores for the first minute on virtual machines. A collection now comes each 5 s, and takes about 0.2 s of one core.
 It has a price. In the falls of `big-crash.toml` on 60 machines, copying and clearing memory took about 0.5 cores, where it had taken 0.2 with warm memory and an older matcher. Some of that is the first touch of new pages. The calm tail was not compared.
+
+## The processor, and a limit of 2.5 GiB
+
+Three rigs ran side by side on a fresh machine of 32 cores, three times for each commit, in turn: ab1a221b and 76bb7af9. The later one has everybody's changes of that hour. Each measured 20 to 30 s, just after the preload.
+
+| | Before | After |
+|---|---|---|
+| Checkpoints, history, compaction and the archive at 500,000 messages a second, in cores | 0.50, 0.51, 0.82 | 0.47, 0.53, 0.55 |
+| The log of batches there | 0.01, 0.01, 0.09 | 0.05, 0.07, 0.08 |
+| Those four with a million offered | 0.48 to 0.51, for 514,000 to 643,000 carried | 0.62 to 0.67, for 806,000 to 872,000 |
+| The peak with `memory_mib = 2560`: resident, MiB | 2,339 to 2,343 | 2,335 to 2,340 |
+
+**The aim of 0.25 cores is missed by twice, and nothing here gained.** Compressing the log costs 0.05. Checkpoints take 0.2, the archive 0.15, of which most is zstd, and history 0.11. Whether history keeps up at a million was not looked at.
+
+Both commits carried the peak within 2.5 GiB, and never said that they were short. **Half a minute proves little.** In five minutes on starved cores, before the cuts above, that limit was passed by a gigabyte: checkpoints took up to 35 s there, and the book reuses no memory meanwhile. That run was not repeated.
 
 ## A capped disk in the lab
 
