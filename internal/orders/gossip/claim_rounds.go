@@ -4,7 +4,7 @@ package gossip
 // floors are raised and saved, so that the frames can tell of them too.
 
 import (
-	"crypto/rand"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -107,7 +107,9 @@ type addressed struct {
 func (g *claimer) endRound(r *claimRound) (frames []addressed) {
 	g.reviewRound(r) // in case both alarms rang at once
 	var salt floor.Salt
-	_, _ = rand.Read(salt[:]) // It never fails.
+	for i := range salt {
+		salt[i] = byte(rand.Uint32()) // The runtime's ChaCha8, which nobody can foresee, and which the simulator can seed.
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.tally.Claim() {
