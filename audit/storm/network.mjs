@@ -224,6 +224,7 @@ export async function makeNetwork({
   relayed,
   upstreams = [],
   domains = ["--stock-domains"],
+  limits = ["--withdrawal-floor", "5000000"], // so that the checks of withdrawals do not meet the hourly limit
   roundTrip,
 }) {
   const prices = {};
@@ -252,8 +253,7 @@ export async function makeNetwork({
     `http://127.0.0.1:${port}/`,
     "--min-sources",
     "1",
-    "--withdrawal-floor", // so that the checks of withdrawals do not meet the hourly limit
-    "5000000",
+    ...limits,
     "--custodians",
     custodian,
     ...funds.flatMap(([address, dollars]) => ["--fund", `0x${address}=${dollars}`]),

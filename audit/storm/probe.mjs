@@ -27,6 +27,7 @@ import {
   trader,
   until,
 } from "./probes/harness.mjs";
+import { vaults } from "./probes/vaults.mjs";
 import { request, walletFromSeed } from "./wallet.mjs";
 import { IOC, POST_ONLY, STOP, envelope, hex, uint } from "./wire.mjs";
 
@@ -450,6 +451,7 @@ const CASES = {
   requotes,
   "held-stops": heldStops,
   overtaken,
+  vaults,
   ...CHANGES,
 };
 

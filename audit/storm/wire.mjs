@@ -149,6 +149,24 @@ export function encodeAction(a) {
       return cat(uint(21), hex(a.key));
     case "decree":
       return cat(uint(25), a.decree);
+    case "open_vault":
+      return cat(uint(26), bytes(Buffer.from(a.name)), uint(0), ...[a.amount, a.lock, a.commission, a.costLimit, a.lossLimit].map(int));
+    case "vault_deposit":
+      return cat(uint(27), hex(a.vault), int(a.amount));
+    case "vault_withdrawal":
+      return cat(uint(28), hex(a.vault), int(a.amount), int(a.closingCost));
+    case "configure_vault":
+      return cat(uint(29), hex(a.vault), uint(a.takesDeposits), uint(a.alwaysCloses));
+    case "distribute":
+      return cat(uint(30), hex(a.vault), int(a.amount));
+    case "approve_builder":
+      return cat(uint(31), hex(a.builder), int(a.rate), hex(a.key));
+    case "register_referrer":
+      return cat(uint(32), bytes(Buffer.from(a.code)));
+    case "set_referrer":
+      return cat(uint(33), bytes(Buffer.from(a.code)));
+    case "claim_rewards":
+      return uint(34);
   }
   const link = a.twap ? 3 : a.link ? (a.trigger ?? 0) + 4 * a.link : 0;
   const flags =

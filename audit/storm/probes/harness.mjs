@@ -55,7 +55,7 @@ export const order = (side, price, size, more = {}) => ({
 // launch starts four validators, so f is 1. It gives the means to trade on them, and to strike them.
 export async function launch(accounts, options = {}) {
   const home = path.join(folder, `net-${started.length}`);
-  const { validators, prices, genesis } = await makeNetwork({
+  const { validators, observers, prices, genesis } = await makeNetwork({
     binary,
     folder: home,
     port: Number(process.env.PORT ?? 15100) + 10 * started.length,
@@ -65,14 +65,16 @@ export async function launch(accounts, options = {}) {
     funds: accounts.map((a) => [a.address, a.dollars]),
     ...options,
   });
-  started.push(...validators);
-  validators.forEach((v) => v.start());
+  const nodes = [...validators, ...(observers ?? [])];
+  started.push(...nodes);
+  nodes.forEach((v) => v.start());
   const net = {
     home,
     validators,
+    nodes,
     prices,
     genesis,
-    ready: () => until("the validators", 120, async () => (await Promise.all(validators.map((v) => v.ready()))).every(Boolean)),
+    ready: () => until("the nodes", 120, async () => (await Promise.all(nodes.map((v) => v.ready()))).every(Boolean)),
     ask: (method, query) => until(method, 60, () => random.pick(validators).call(method, query, 20_000)),
     height: async () => Number((await net.ask("GetStatus")).height),
 

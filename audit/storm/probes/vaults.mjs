@@ -1,0 +1,213 @@
+// The probe `vaults`: vaults, builders, referrers, pay and a backstop, crossed with faults. It then audits every node's books.
+//
+// $FAULTS chooses among the faults below, and their order. With $HALYARD_OLD, the network is founded by that release, and upgraded.
+import fs from "node:fs";
+import path from "node:path";
+import { isDeepStrictEqual } from "node:util";
+import { runCommand, sleep } from "../network.mjs";
+import { NOTICE_BLOCKS, enact } from "../schedules/decrees.mjs";
+import { micros } from "../wire.mjs";
+import { binary, expect, launch, random, say, until } from "./harness.mjs";
+import { Crowd, MARKETS } from "./pooled.mjs";
+
+const BACKSTOP_KEY = Buffer.from("halyard/backstop").toString("hex").padEnd(40, "0");
+const oldRelease = process.env.HALYARD_OLD;
+const decree = ({ validators }, changes) => enact({ validators, record: { decrees: [], typists: [] }, say }, changes);
+const sum = (amounts) => amounts.reduce((total, usd) => total + micros(usd || "0"), 0n);
+const reach = (net, height) => until(`block ${height}`, 120, async () => (await net.height()) >= height);
+
+async function must(running) {
+  const { error } = await running;
+  if (error) throw error;
+}
+
+async function movePrices(net, crowd, ...factors) {
+  crowd.hasBook = false;
+  crowd.requote();
+  await sleep(700);
+  for (const factor of factors) {
+    for (const name in net.prices) net.prices[name] = (net.prices[name] * factor).toFixed(2);
+    await sleep(3000);
+  }
+  crowd.hasBook = true;
+}
+
+async function whileDown(nodes, act) {
+  await Promise.all(nodes.map((v) => v.kill()));
+  await act?.();
+  nodes.forEach((v) => v.start());
+}
+
+const FAULTS = {
+  kill: (net) => whileDown([random.pick(net.nodes)], () => sleep(3000)),
+  all: (net) => whileDown(net.nodes),
+  async pause(net) {
+    const some = random.draw(net.validators, 2);
+    some.forEach((v) => v.pause());
+    await sleep(7000);
+    some.forEach((v) => v.resume());
+  },
+  wipe: (net, _, v = net.validators[3]) => whileDown([v], async () => v.wipe()),
+  async restore(net) {
+    const [file, v] = [path.join(net.home, "backup.tar"), net.validators[2]];
+    await must(net.validators[0].command("backup", file));
+    await whileDown([v], () => must(v.command("restore", "--yes", file)));
+    fs.rmSync(file);
+  },
+  reindex: (net, _, v = net.validators[1]) => whileDown([v], () => must(v.command("reindex"))),
+  reset: (net) => whileDown(net.validators, async () => net.validators.forEach((v) => v.loseBook())),
+  slide: (net, crowd) => movePrices(net, crowd, 0.985, 0.985, 0.99),
+  gap: (net, crowd) => Promise.all([movePrices(net, crowd, 1.12), sleep(1500).then(() => FAULTS.kill(net))]),
+  async stale(net) {
+    const { ETH } = net.prices;
+    delete net.prices.ETH;
+    await sleep(25_000);
+    net.prices.ETH = ETH;
+  },
+  settle: async (net) => reach(net, await decree(net, `--settle SOL=${Math.round(0.97 * net.prices.SOL)}`)),
+};
+
+async function upgrade(net) {
+  for (const v of net.nodes) {
+    await whileDown([v], async () => (v.binary = binary));
+    await net.ready();
+  }
+  await reach(net, await decree(net, "--protocol 4"));
+}
+
+async function pages(node, method, field, query) {
+  const items = [];
+  for (let after; after !== ""; ) {
+    const range = { limit: 1000, oldestFirst: true, after };
+    const page = await until(`${method} at ${node.index}`, 60, () => node.call(method, { ...query, range }, 20_000));
+    items.push(...page[field]);
+    page.coverage.gaps.filter((gap) => gap.cause !== "trailing").forEach((gap) => items.push({ gap }));
+    after = page.coverage.next;
+  }
+  return items;
+}
+
+const orNothing = (error) => (/unknown_(account|vault)/.test(error.message) ? null : Promise.reject(error));
+
+// booksOf is all that a node says of some addresses.
+async function booksOf(node, addresses) {
+  const ask = (method, query) => node.call(method, query, 20_000).then(({ height, ...rest }) => rest, orNothing);
+  const info = async (query) => (await node.post("/info", query, 20_000)).answer;
+  const books = {};
+  for (const account of addresses) {
+    books[account] = {
+      account: await ask("GetAccount", { account }),
+      vault: await ask("GetVault", { vault: account }),
+      rewards: await ask("GetRewards", { account }),
+      transfers: await pages(node, "ListTransfers", "transfers", { account }),
+      fills: await pages(node, "ListAccountFills", "fills", { account }),
+      funding: await pages(node, "ListFunding", "funding", { account }),
+      updates: await info({ type: "userNonFundingLedgerUpdates", user: account, startTime: 0 }),
+    };
+    for (const timed of ["costRoom", "priceFloor"]) delete books[account].vault?.vault[timed];
+  }
+  return books;
+}
+
+// audit needs a network in which nothing moves any more.
+async function audit(net, crowd) {
+  const { seats } = await net.ask("GetPay");
+  const addresses = [...[...crowd.accounts, ...crowd.vaults].map((a) => `0x${a.address}`), ...seats.map((seat) => seat.payee)];
+  const [books, ...others] = await until("the network to be still", 200, async () => {
+    const first = await booksOf(net.nodes[0], addresses);
+    const rest = await Promise.all(net.nodes.slice(1).map((v) => booksOf(v, addresses)));
+    return isDeepStrictEqual(first, await booksOf(net.nodes[0], addresses)) && [first, ...rest];
+  });
+  if (process.env.KEEP) fs.writeFileSync(path.join(net.home, "books.json"), JSON.stringify([books, ...others]));
+  const each = (part) => Object.values(books).flatMap((b) => b[part] ?? []);
+  const equal = (promise, cases, got, want) => expect(promise, cases, got === want ? [] : [`${got}, not ${want}`]);
+  const tally = (names) => JSON.stringify(names.reduce((counts, name) => ({ ...counts, [name]: (counts[name] ?? 0) + 1 }), {}));
+  say(`fills: ${tally(each("fills").map((f) => f.cause))}, transfers: ${tally(each("transfers").map((t) => t.kind))}`);
+  say(`the backstop's fills: ${tally(books[`0x${crowd.backstop.address}`].fills.map((f) => f.cause))}`);
+
+  const differences = (other, i) =>
+    addresses.flatMap((a) =>
+      Object.keys(books[a]).flatMap((part) => (isDeepStrictEqual(books[a][part], other[a][part]) ? [] : `${i + 1}: ${part} of ${a}`)),
+    );
+  expect("every node has the same state and history", others.length * addresses.length, others.flatMap(differences));
+
+  const { insuranceFund, treasury, held, custody } = await net.ask("GetMarkets");
+  const [accounts, holdings] = [each("account"), each("vault").flatMap((v) => v.holders)];
+  equal("money is conserved", accounts.length, sum([insuranceFund, treasury, held, ...accounts.map((a) => a.equity)]), micros(custody));
+  expect(
+    "no collateral is negative",
+    accounts.length,
+    accounts.filter((a) => a.collateral < 0),
+  );
+  const owed = (await net.ask("GetPay")).seats.map((seat) => seat.owed);
+  const apart = [...owed, ...holdings.map((h) => h.depositing), ...each("rewards").map((r) => r.unclaimed)];
+  equal("what is held apart is somebody's", apart.length, sum(apart), sum([held]));
+  const withBuilders = each("fills").filter((f) => f.builderFee);
+  const earned = sum(each("rewards").map((r) => r.asBuilder));
+  equal("builders earn what traders paid them", withBuilders.length, earned, sum(withBuilders.map((f) => f.builderFee)));
+  const lacking = ({ vault, holders }) => micros(vault.equity) - sum(holders.map((h) => h.value));
+  expect(
+    "a vault's holdings add up to its equity",
+    each("vault").length,
+    each("vault").filter((v) => lacking(v) < 0 || lacking(v) > v.holders.length),
+  );
+  const deposits = each("transfers").filter((t) => t.kind === "vault_deposit");
+  const [asked, served] = [deposits.filter((t) => !t.to), deposits.filter((t) => !t.from)];
+  const once = (transfers) => [...new Map(transfers.map((t) => [JSON.stringify(t), t.amount])).values()];
+  const waiting = sum(holdings.map((h) => h.depositing));
+  equal("each deposit is served once, or waits", asked.length, sum(once(asked)), sum(once(served)) + waiting);
+
+  for (const program of [binary, oldRelease].filter(Boolean)) {
+    const failures = [];
+    for (const [i, account] of addresses.entries()) {
+      const words = ["statement", account, "--network", path.join(net.home, "operators.json"), "--via", `${i % 4}`];
+      const [error, , complaint] = books[account].account ? await runCommand(program, path.join(net.home, "home"), words) : [];
+      if (error) failures.push(`${account}: ${complaint}`);
+    }
+    expect(`statements by ${program} add up`, accounts.length, failures);
+  }
+}
+
+export async function vaults() {
+  const crowd = new Crowd();
+  const net = await launch(crowd.accounts, {
+    binary: oldRelease ?? binary,
+    limits: [],
+    relayed: true,
+    upstreams: [[0, 3]],
+    settings: { state_sync_after: 40 },
+    editGenesis(genesis) {
+      genesis.markets.length = MARKETS;
+      genesis.insurance_fund = "300";
+      const funding = { funding_interval_us: 20e6, funding_period_us: 3600e6, impact_value: "500" };
+      Object.assign(genesis.rules, funding, { decree_notice_blocks: NOTICE_BLOCKS, withdrawal_pause_us: 10e6 });
+    },
+  });
+  crowd.start(net);
+  if (oldRelease) await upgrade(net);
+
+  const terms = { commission: 1e5, costLimit: 1e6, lossLimit: 1e6 };
+  const backstop = await until("the backstop", 90, async () => {
+    const vault = crowd.openVault(crowd.banker, 5000, terms);
+    await until("its opening", 15, () => net.nodes[0].call("GetVault", { vault: `0x${vault.address}` }));
+    return vault;
+  });
+  await net.send(backstop, [{ kind: "grant", key: BACKSTOP_KEY, until: 2 ** 52 }]);
+  for (const leader of crowd.leaders) crowd.openVault(leader, 2000, terms);
+  crowd.backstop = backstop;
+  await decree(net, `--validators-share 20% --backstop 0x${backstop.address} --backstop-cap 15000`);
+
+  for (const name of process.env.FAULTS?.split(",") ?? random.draw(Object.keys(FAULTS), Object.keys(FAULTS).length)) {
+    await sleep(random.between(5000, 10_000));
+    say(`${name}, at height ${await net.height()}`);
+    await FAULTS[name](net, crowd);
+    await net.ready();
+  }
+  await sleep(5000);
+  await crowd.stop();
+  say(`answers: ${JSON.stringify(crowd.refusals)}`);
+  await sleep(20_000);
+  if (process.env.HOLD) process.on("SIGUSR2", () => process.exit(2));
+  await audit(net, crowd);
+  if (process.env.HOLD) await sleep(1000 * process.env.HOLD);
+}
