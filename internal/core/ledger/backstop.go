@@ -35,7 +35,7 @@ func (d *Draft) backstop() (b backstop, isActive bool) {
 // roomFor is how many of the lots that another closes on some side the backstop may take. It always takes those that reduce
 // its own position. Any beyond those must leave it within its cap, and within the share of its equity that may be margin.
 func (b backstop) roomFor(s *stake, closing unit.Side, lots unit.Lots) unit.Lots {
-	if s.position.Isolated {
+	if s.position.Isolated || s.market.spec.IsSettled() { // closeSettled needs each holder to be on the side that it had in the parent.
 		return 0
 	}
 	held := -closing.Signed(s.position.Size) // negative if the lots would reduce it

@@ -33,7 +33,7 @@ import (
 //	  NAME deposit USD NUMBER | withdraw USD | transfer USD NAME | open NUMBER USD
 //	  NAME grant KEY DURATION | revoke KEY | leverage MARKET N [isolated] | margin MARKET USD
 //	  backstop NAME fee=RATE margin=RATE slippage=RATE cap=USD [MARKET=USD] (a decree) | NAME consent
-//	  cancel NAME | replay (the last account action)
+//	  settle MARKET PRICE (a decree) | cancel NAME | replay (the last account action)
 //	show NAME|MARKET|funds...
 //
 // A line may end with by=KEY. An index of 0 is not reported, and silence is no
@@ -221,6 +221,9 @@ func (s *script) send(w []string) refusal.Code {
 		return s.shareFees(w)
 	case "backstop":
 		return s.nameBackstop(w)
+	case "settle":
+		settlement := charter.Settlement{Name: w[1], Price: usd(w[2])}
+		return enact(s.draft, testkit.Amend(s.state.Charters(), charter.Amendment{Settlements: charter.Settlements{settlement}}))
 	case "cancel":
 		s.book = slices.DeleteFunc(s.book, func(o *order) bool { return o.Account == s.address(w[1]) })
 		return refusal.None

@@ -124,7 +124,8 @@ func (t *Trader) renewLimits() {
 	v, now := t.vault, t.draft.time
 	next := v.at(now, &v.terms)
 	if start := t.equity().Add(v.lost); start.Positive() {
-		spent := wide.Ceil(v.lost, wide.Of[int64](wholeVault), start).Add(wide.Of(next.spent))
+		// The equity is only what earlier fills have left. If shares of it were added up, losing 5% and regaining 5% would seem to cost nothing.
+		spent := wide.Ceil(v.lost, wide.Of(wholeVault-next.spent), start).Add(wide.Of(next.spent))
 		next.spent = wide.Min(wide.Max(spent, wide.Zero), wide.Product(v.terms.CostLimit, int64(unit.Million))).Int64()
 	}
 	next.floor, next.lost = v.floorAt(now, t.equity()), wide.Zero

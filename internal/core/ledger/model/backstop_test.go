@@ -99,7 +99,7 @@ func (x *exchange) backstopCap(m *market) num {
 func (x *exchange) backstopRoom(b *account, id unit.Market, closing unit.Side, lots num) num {
 	m, held := x.markets[id], b.positions[id]
 	x.seen.count(x.vaults[b.address] != nil, "backstop: is a vault")
-	if held.isolated {
+	if held.isolated || m.IsSettled() {
 		return zero
 	}
 	fault := func(taken num) string {

@@ -81,7 +81,7 @@ func (x *exchange) limitsNow(v *vault) (spent, floor num) {
 func (x *exchange) renew(v *vault) {
 	v.spent, v.floor = x.limitsNow(v)
 	if start := x.vaultEquity(v).add(v.lost); start.sign() > 0 {
-		v.spent = v.spent.add(v.lost.mul(trillion).div(start).ceil()).max(zero).min(rate(v.CostLimit).mul(trillion))
+		v.spent = v.spent.add(v.lost.mul(trillion.sub(v.spent)).div(start).ceil()).max(zero).min(rate(v.CostLimit).mul(trillion))
 	}
 	v.renewed, v.lost = x.time, zero
 	_, v.floor = x.limitsNow(v)
