@@ -56,7 +56,7 @@ const FAULTS = {
   },
   reindex: (net, _, v = net.validators[1]) => whileDown([v], () => must(v.command("reindex"))),
   reset: (net) => whileDown(net.validators, async () => net.validators.forEach((v) => v.loseBook())),
-  slide: (net, crowd) => movePrices(net, crowd, 0.985, 0.985, 0.99),
+  slide: (net, crowd) => movePrices(net, crowd, 0.98, 0.98, 0.98, 0.98),
   gap: (net, crowd) => Promise.all([movePrices(net, crowd, 1.12), sleep(1500).then(() => FAULTS.kill(net))]),
   async stale(net) {
     const { ETH } = net.prices;
