@@ -150,7 +150,12 @@ export function encodeAction(a) {
     case "decree":
       return cat(uint(25), a.decree);
     case "open_vault":
-      return cat(uint(26), bytes(Buffer.from(a.name)), uint(0), ...[a.amount, a.lock, a.commission, a.costLimit, a.lossLimit].map(int));
+      return cat(
+        uint(26),
+        bytes(Buffer.from(a.name)),
+        uint(0),
+        ...[a.amount, a.lock, a.commission, a.costLimit, a.lossLimit].map(int),
+      );
     case "vault_deposit":
       return cat(uint(27), hex(a.vault), int(a.amount));
     case "vault_withdrawal":

@@ -318,6 +318,8 @@
 - [Bug 1640: after a halt, withdrawn margins began, and then rose with no notice](fixed/ledger/bug-1640-margins-rise-after-a-halt.md)
 - [Bug 1642: at the block that resets the book, nodes served the charter before](fixed/ledger/bug-1642-reset-serves-the-old-charter.md)
 - [Bug 1884: a lower isolated leverage was refused with $9,000 free](fixed/ledger/bug-1884-isolated-leverage-ignores-free-money.md)
+- [Bug 2200: a backstop in a market that was being settled left shorts with no longs](fixed/ledger/bug-2200-a-backstop-in-a-settled-market.md)
+- [Bug 2201: a leader could take any share of its vault within the cost limit](fixed/ledger/bug-2201-the-cost-limit-added-percentages.md)
 
 ## fixed/matching
 

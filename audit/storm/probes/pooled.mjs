@@ -95,7 +95,11 @@ export class Crowd {
     const ask = (who, kind, amount, more) => this.send(who, [{ kind, vault: vault.address, amount, ...more }]);
     const rarely = (chance, act) => () => random.chance(chance) && act();
     const lead = (act) => () => vault !== this.backstop && act();
-    const terms = { commission: random.pick([0, 1e5, 5e5]), costLimit: random.pick([5e4, 1e6]), lossLimit: random.pick([25e4, 1e6]) };
+    const terms = {
+      commission: random.pick([0, 1e5, 5e5]),
+      costLimit: random.pick([5e4, 1e6]),
+      lossLimit: random.pick([25e4, 1e6]),
+    };
     const amount = usd(random.pick([5, 300, 300, 1000.000001, 4000]));
     const side = random.pick([BUY, SELL]);
     const trade = lead(() => this.take(vault, random.pick([300, 3000, 15_000])));
@@ -125,7 +129,12 @@ export class Crowd {
 
   // The builder is also the referrer. A native order pays it only under an approval for its key, which here is the account's own.
   agree(who) {
-    const approval = { kind: "approve_builder", builder: this.builder.address, rate: random.pick([0, 100, 1000]), key: who.address };
+    const approval = {
+      kind: "approve_builder",
+      builder: this.builder.address,
+      rate: random.pick([0, 100, 1000]),
+      key: who.address,
+    };
     this.send(who, [approval, { kind: "set_referrer", code: "fRIEND" }]);
   }
 

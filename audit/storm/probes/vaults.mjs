@@ -77,7 +77,7 @@ async function upgrade(net) {
 
 async function pages(node, method, field, query) {
   const items = [];
-  for (let after; after !== ""; ) {
+  for (let after; after !== "";) {
     const range = { limit: 1000, oldestFirst: true, after };
     const page = await until(`${method} at ${node.index}`, 60, () => node.call(method, { ...query, range }, 20_000));
     items.push(...page[field]);
@@ -127,13 +127,20 @@ async function audit(net, crowd) {
 
   const differences = (other, i) =>
     addresses.flatMap((a) =>
-      Object.keys(books[a]).flatMap((part) => (isDeepStrictEqual(books[a][part], other[a][part]) ? [] : `${i + 1}: ${part} of ${a}`)),
+      Object.keys(books[a]).flatMap((part) =>
+        isDeepStrictEqual(books[a][part], other[a][part]) ? [] : `${i + 1}: ${part} of ${a}`,
+      ),
     );
   expect("every node has the same state and history", others.length * addresses.length, others.flatMap(differences));
 
   const { insuranceFund, treasury, held, custody } = await net.ask("GetMarkets");
   const [accounts, holdings] = [each("account"), each("vault").flatMap((v) => v.holders)];
-  equal("money is conserved", accounts.length, sum([insuranceFund, treasury, held, ...accounts.map((a) => a.equity)]), micros(custody));
+  equal(
+    "money is conserved",
+    accounts.length,
+    sum([insuranceFund, treasury, held, ...accounts.map((a) => a.equity)]),
+    micros(custody),
+  );
   expect(
     "no collateral is negative",
     accounts.length,

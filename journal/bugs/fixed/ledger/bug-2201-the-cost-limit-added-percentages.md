@@ -10,7 +10,7 @@ That renewed the whole limit, and left the friend 0.23% of the vault, less fees.
 ## Cause
 
 The limit added up each block's loss as a share of that block's equity. Shares of different sums do not add.
-The model had the same formula, and the thief never gave anything back.
+The model had the same formula, and the thief did not find it.
 
 ## Fix
 

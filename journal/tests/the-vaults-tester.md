@@ -1,0 +1,6 @@
+# Tests that changed when a fresh tester tried vaults and the backstop
+
+| Test | Change | Why |
+|---|---|---|
+| The script `vault-limits` of `internal/core/ledger` | Five figures of "fills may cost" | [Bug 2201](../bugs/fixed/ledger/bug-2201-the-cost-limit-added-percentages.md): losses compound. No refusal changed |
+| The ledger's model: `renew` and `backstopRoom` | They follow the two changed rules | That bug, and [bug 2200](../bugs/fixed/ledger/bug-2200-a-backstop-in-a-settled-market.md) |
