@@ -115,6 +115,7 @@
 
 ## ordering
 
+- [From the socket to the matcher, at a million messages a second](ordering/a-million-messages.md)
 - [When a cancel is called received](ordering/assured-cancels.md) (replaced)
 - [The sender says which copy is a backup](ordering/backups.md)
 - [Useful cancels without a current book, and short halts](ordering/cancels-without-a-book.md)

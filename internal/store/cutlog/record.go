@@ -14,6 +14,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -140,7 +142,7 @@ type draft struct {
 // bytes to write, which last until the next call. The places that the record lists are in use from now on.
 func (l *Log) lay(d draft) (r *record, head, carried []byte) {
 	t := &table{label: d.label, note: d.note, rows: make([]row, len(d.batches))}
-	carried = l.packed[:0]
+	carried = slices.Grow(l.packed[:0], l.mostPacked(d)) // To grow by steps would copy a large record several times.
 	for i, b := range d.batches {
 		row := &t.rows[i]
 		row.hash = b.Hash
@@ -160,6 +162,16 @@ func (l *Log) lay(d draft) (r *record, head, carried []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.index(t, l.current, l.current.end+len(head)), head, carried
+}
+
+// mostPacked bounds the bytes of the batches that a draft must carry.
+func (l *Log) mostPacked(d draft) (bytes int) {
+	for _, b := range d.batches {
+		if !l.hasSound(b.Hash, d.minSegment) {
+			bytes += s2.MaxEncodedLen(len(b.Raw))
+		}
+	}
+	return bytes
 }
 
 // hasSound reports whether a record may refer to an earlier one for a batch. Only the writer takes places out of the index.

@@ -1,0 +1,58 @@
+# From the socket to the matcher, at a million messages a second
+
+Status: current. It follows [the cost of a message](cheaper-messages.md).
+
+## The problem
+
+A whole validator should spend 4 µs on a message. At a55afadd the way to the matcher alone took about 3: 1.1 to verify, 1.2 to decode, and 0.6 for admission's summary of open orders.
+Nothing could show a million a second, since the rig needed five cores to sign half of that.
+
+## The rig
+
+Most of a signature's cost is the base point times a secret nonce. The rig's nonces now go in steps, so each point takes one addition, and 256 are encoded with one inversion (`rig/signer.go`).
+That gives the keys away, and changes nothing for whoever checks. With requests in flat arrays, a million a second takes under two cores.
+
+To reuse a table of nonces would be cheaper still, but the start of a signature serves as an envelope's tag.
+
+## Each change by itself
+
+These are from a busy machine with AVX-512, old and new side by side or in turn, one run each. The floors are those calculated for the plan.
+
+| Change | Benchmark | Before | After | Floor |
+|---|---|---|---|---|
+| Sixteen hashes at once | `BenchmarkSum`, ns for 20, 65 and 140 bytes | 103, 132, 175 | 23, 36, 52 | |
+| The same in a batch's decoding | `BenchmarkIntake`, ns a message | 474 | 282 | 300 |
+| Two at once, where there is no AVX-512 | `BenchmarkSum`, in a slower moment | 139, 139, 235 | 41, 72, 101 | |
+| The summary: one lookup for each statement, the signer in its order's slot, a bit for buckets that have spilled, huge pages | `BenchmarkSummary`, ns a message, by own keys and by trading keys | 615, 934 | 318, 301 | 200 |
+| The gate hashes once, and its lots side by side | `BenchmarkAdmit`, µs of processor for an order; for spam | 12.7; 2.1 | 11.9; 1.4 | |
+| The gate knows the signatures that gossip has checked | The same, for a copy against a new order | | 7.3 against 11.9 | |
+
+These were not timed alone:
+
+- A parked batch is decoded once, where a trailing validator had spent 0.34 cores on doing it twice. So is a batch with a cancel under protocol 3.
+- Batches stay decoded up to two full blocks, since a million a second had more than the old bound uncommitted.
+- A deposit's attestations join their batch's pool. They were 3% of a core in a crash.
+- Under protocol 4 a cut may fill the whole block, if the book matches that within 0.7 s. Half a block is a million a second only while blocks come under 370 ms apart.
+
+Merging the lanes takes 30 ns a message, and was left alone. Decoding already made four allocations for a batch and none for a message.
+
+## What was not worth it, or failed
+
+- **Searching a bucket without branches.** I had taken the summary's remaining cost for wrong guesses of the branch predictor. It was 316 and 277 ns, against 316 and 263. What is left is misses.
+- **Pools of one lane's batches,** whose keys repeat more. By arithmetic that saves 0.1 µs, but only in rounds of over 150 ms, and lanes would be verified out of level.
+- **Reusing the memory of decoded batches.** It is 330 bytes a message, and the largest source of garbage. But a reference that outlived its block would give a wrong match in silence.
+- **A lone signature at the gate** still costs about 37 µs, where one of a thousand costs 2.5. A pool waits 2 ms, so a gate pays that at most 500 times a second, which was 3.6% of a core on a typical validator among 60.
+  Only a longer wait would make it cheaper. At every other validator it is one of a large pool.
+
+## The crowd
+
+`crowd-and-whale`'s mix ran once with each build: four validators of one core, scale 0.33, phases of 10 and 20 s, each with its own lab on two cores.
+
+| | Accepted | Fill p99, ms | Stale fills | The lab's lateness, p99 |
+|---|---|---|---|---|
+| a55afadd: the crowd; with spam | 97%; 88% | never; never | none; 0.15% | 83; 2,887 |
+| e3dafbf3 | all; all | 1,257; 1,789 | none; none | 122; 387 |
+
+On a55afadd the largest makers' cancels waited for seconds, as on 60 machines. Its cores were full, a stream was admitted and answered in the order sent, and each refusal beyond 64 paused it for 5 ms.
+[Bug 1940](../../bugs/fixed/api/bug-1940-cancels-behind-their-senders-orders.md) had mended those. This run does not say how much each mattered, and the old lab was late itself. The target of 1.2 s is missed at this load, with 0.93 of each core in use.
+Admitting is then the largest stage at the busiest validator, with 0.29 cores. Under a third of that is signatures.
