@@ -64,6 +64,7 @@ func (m *Message) appendConnection(b []byte) []byte {
 
 func (m *Message) accountStruct() word {
 	const payment = "string destination,string amount,uint64 time"
+	const forVault = "string vault,string amount,uint64 time"
 	hash := func(name, members string, first, second word) word {
 		kind := text("HyperliquidTransaction:" + name + "(string hyperliquidChain," + members + ")")
 		return hashWords(kind, text(m.Domain), first, second, number(m.Nonce))
@@ -73,6 +74,10 @@ func (m *Message) accountStruct() word {
 		return hash("UsdSend", payment, text(m.Destination), text(m.Amount))
 	case Withdraw:
 		return hash("Withdraw", payment, text(m.Destination), text(m.Amount))
+	case VaultDeposit:
+		return hash("VaultDeposit", forVault, text(m.Destination), text(m.Amount))
+	case VaultWithdraw:
+		return hash("VaultWithdraw", forVault, text(m.Destination), text(m.Amount))
 	case ApproveAgent:
 		return hash("ApproveAgent", "address agentAddress,string agentName,uint64 nonce", address(m.Address), text(m.Name))
 	default:

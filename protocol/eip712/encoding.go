@@ -25,6 +25,7 @@ var encoded = []Type{
 	USDSend, Withdraw, ApproveAgent, Noop, TWAPOrder, TWAPCancel,
 	CreateSubAccount, SubAccountModify, SubAccountTransfer,
 	CreateVault, VaultTransfer, VaultModify, VaultDistribute, ApproveBuilderFee, RegisterReferrer, SetReferrer, ClaimRewards,
+	VaultDeposit, VaultWithdraw,
 }
 
 // An order's flags, above the three bits of its Kind.
@@ -67,7 +68,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, m.Asset), m.Cross), m.Leverage)
 	case UpdateIsolatedMargin:
 		b = wire.AppendInt(wire.AppendBool(wire.AppendUint(b, m.Asset), m.Buy), m.Margin)
-	case USDSend, Withdraw:
+	case USDSend, Withdraw, VaultDeposit, VaultWithdraw:
 		b = wire.AppendBytes(wire.AppendBytes(b, m.Destination), m.Amount)
 	case CreateSubAccount, RegisterReferrer, SetReferrer:
 		b = wire.AppendBytes(b, m.Name)
@@ -125,7 +126,7 @@ func (m *Message) Read(r *wire.Reader) {
 		m.Asset, m.Cross, m.Leverage = wire.Uint[uint32](r), r.Bool(), wire.Uint[uint32](r)
 	case UpdateIsolatedMargin:
 		m.Asset, m.Buy, m.Margin = wire.Uint[uint32](r), r.Bool(), wire.Int[unit.Micros](r)
-	case USDSend, Withdraw:
+	case USDSend, Withdraw, VaultDeposit, VaultWithdraw:
 		m.Destination, m.Amount = readText(r), readText(r)
 	case CreateSubAccount, RegisterReferrer, SetReferrer:
 		m.Name = readText(r)

@@ -44,11 +44,20 @@ const (
 	Withdraw          Type = "withdraw3"         // Destination, Amount
 	ApproveAgent      Type = "approveAgent"      // Address, Name
 	ApproveBuilderFee Type = "approveBuilderFee" // Address, Amount
+
+	// These two are Halyard's own. A browser's wallet will not sign a VaultTransfer, which names the chain 1337, and could not show what it says.
+	VaultDeposit  Type = "vaultDeposit"  // Destination, which is the vault; Amount
+	VaultWithdraw Type = "vaultWithdraw" // the same
 )
 
 // ByOwner reports whether t is an account action.
 func (t Type) ByOwner() bool {
-	return t == USDSend || t == Withdraw || t == ApproveAgent || t == ApproveBuilderFee
+	return t.IsPayment() || t == ApproveAgent || t == ApproveBuilderFee
+}
+
+// IsPayment reports whether t is an account action with a Destination and an Amount.
+func (t Type) IsPayment() bool {
+	return t == USDSend || t == Withdraw || t == VaultDeposit || t == VaultWithdraw
 }
 
 // OnSubaccounts reports whether t is an action on subaccounts.

@@ -18,7 +18,7 @@ const (
 
 // OnVaults reports whether t is an action on a vault.
 func (t Type) OnVaults() bool {
-	return t == CreateVault || t == VaultTransfer || t == VaultModify || t == VaultDistribute
+	return t == CreateVault || t == VaultTransfer || t == VaultModify || t == VaultDistribute || t == VaultDeposit || t == VaultWithdraw
 }
 
 // OnRewards reports whether t is about builders or referrers.

@@ -13,7 +13,7 @@ var saltedChain = regexp.MustCompile(`^(Halyard:[^#]*)#[0-9a-f]{16}$`)
 
 // unsaltedDomain is m's domain without the salt that a payment may have.
 func unsaltedDomain(m *eip712.Message) string {
-	if m.Type == eip712.USDSend || m.Type == eip712.Withdraw {
+	if m.Type.IsPayment() {
 		if parts := saltedChain.FindStringSubmatch(m.Domain); parts != nil {
 			return parts[1]
 		}

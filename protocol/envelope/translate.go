@@ -37,7 +37,8 @@ func translate(m *eip712.Message, t *terms, signer unit.Address) ([]Action, erro
 	case m.Vault != nil && (m.Type.OnVaults() || m.Type.OnRewards()):
 		return nil, refusal.Errorf(refusal.BadRequest, "%s cannot be for a vaultAddress: an account signs it for itself", m.Type)
 	case m.Type.OnVaults():
-		return []Action{translateVaultAction(m)}, nil
+		a, err := translateVaultAction(m)
+		return []Action{a}, err
 	case m.Type.OnRewards():
 		a, err := translateRewardsAction(m)
 		return []Action{a}, err

@@ -94,18 +94,27 @@ func isPlainText(s string, least, most int) bool {
 }
 
 // translateVaultAction gives the meaning of a message about a vault.
-func translateVaultAction(m *eip712.Message) Action {
+func translateVaultAction(m *eip712.Message) (Action, error) {
 	a := &AccountAction{Address: m.Address, Amount: m.USD}
+	if m.Type.IsPayment() {
+		var err error
+		if a.Address, err = unit.ParseAddress(m.Destination); err == nil {
+			a.Amount, err = unit.ParseMicros(m.Amount)
+		}
+		if err != nil {
+			return Action{}, refusal.Errorf(refusal.BadRequest, "%s: %v", m.Type, err)
+		}
+	}
 	kind := VaultDistribute
 	switch {
 	case m.Type == eip712.CreateVault:
 		kind, a.Name, a.Description, a.Terms = OpenVault, m.Name, m.Description, UsualVaultTerms
 	case m.Type == eip712.VaultModify:
 		kind, a.TakesDeposits, a.AlwaysCloses = ConfigureVault, m.AllowDeposits, m.AlwaysClose
-	case m.Type == eip712.VaultTransfer && m.Deposit:
+	case m.Type == eip712.VaultTransfer && m.Deposit, m.Type == eip712.VaultDeposit:
 		kind = VaultDeposit
-	case m.Type == eip712.VaultTransfer:
+	case m.Type == eip712.VaultTransfer, m.Type == eip712.VaultWithdraw:
 		kind, a.Rate = VaultWithdraw, UsualClosingCost
 	}
-	return Action{Kind: kind, Account: a}
+	return Action{Kind: kind, Account: a}, nil
 }

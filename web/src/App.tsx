@@ -24,6 +24,8 @@ import { NetworkPage } from "./network/NetworkPage";
 import { OpenDialog } from "./parts/Dialog";
 import { Guard } from "./parts/Guard";
 import { TradePage } from "./trade/TradePage";
+import { VaultPage } from "./vaults/VaultPage";
+import { VaultsPage } from "./vaults/VaultsPage";
 import { ReceiptPage } from "./wallet/Receipt";
 
 export function App({ site }: { site: Site }) {
@@ -76,6 +78,7 @@ function pageAt(page: string, [first = "", second = ""]: string[]) {
   const isCount = isNumber(first) && Number(first) > 0;
   if (isTradePage(page)) return <TradePage name={first} chartFirst={page === "chart"} />;
   if (page === "portfolio") return <PortfolioPage />;
+  if (page === "vaults") return first ? <VaultPage key={first} address={first.toLowerCase()} /> : <VaultsPage />;
   if (page === "network") return <NetworkPage />;
   if (page === "block" && isCount) return <BlockPage key={first} height={Number(first)} />;
   if (page === "fill" && isCount && isNumber(second)) return <FillPage height={Number(first)} sequence={Number(second)} />;

@@ -22,6 +22,7 @@ const PAGES = [
   { page: "chart", name: "Chart", href: link.chart(), icon: "M7 3v4m0 9v5M4.5 7h5v9h-5zM17 3v7m0 7v4m-2.5-11h5v7h-5z" },
   { page: "trade", name: "Trade", href: link.trade(), icon: "M4 8h16l-4-4M20 16H4l4 4" },
   { page: "portfolio", name: "Portfolio", href: link.portfolio, icon: "M3 7h18v13H3zM8 7V4h8v3M3 13h18" },
+  { page: "vaults", name: "Vaults", href: link.vault(), icon: "M4 4h16v15H4zM7 19v2m10-2v2M12 8.5a3 3 0 100 6 3 3 0 000-6" },
   { page: "network", name: "Network", href: link.network, icon: "M12 3l8 4.5v9L12 21l-8-4.5v-9zM4 7.5l8 4.5 8-4.5M12 12v9" },
 ];
 

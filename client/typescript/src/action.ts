@@ -14,6 +14,7 @@ import {
   type Ticks,
   type Time,
 } from "./unit.js";
+import { type VaultAction, writeVaultAction } from "./vaults.js";
 import { numberOf, Writer } from "./wire.js";
 
 const TIMES_IN_FORCE = ["limit", "post_only", "ioc", "fok"] as const;
@@ -129,7 +130,8 @@ export type Action =
   | { kind: "grant_key"; key: Address; until: Time }
   | { kind: "revoke_key"; key: Address }
   | { kind: "set_leverage"; market: number; leverage: number; isolated: boolean }
-  | { kind: "move_margin"; market: number; amount: Micros };
+  | { kind: "move_margin"; market: number; amount: Micros }
+  | VaultAction;
 
 /**
  * An order that trades at once, at prices no worse than reference by more than slippage (a share of it, in
@@ -215,7 +217,8 @@ function write(w: Writer, a: Action): Writer {
     case "move_margin":
       return w.uint(23).uint(a.market, MAX_UINT16).int(a.amount);
     default:
-      throw malformed(`no action is of the kind "${(a satisfies never as Action).kind}"`);
+      if (!writeVaultAction(w, a)) throw malformed(`no action is of the kind "${a.kind}"`);
+      return w;
   }
 }
 

@@ -5,7 +5,7 @@ import type { Action } from "./action.js";
 import type { Envelope } from "./signer.js";
 import type { Address, ID } from "./unit.js";
 
-export type Payment = Extract<Action, { kind: "withdraw" | "transfer" | "move_margin" }>;
+export type Payment = Extract<Action, { kind: "withdraw" | "transfer" | "move_margin" | "vault_deposit" | "vault_withdraw" }>;
 
 type WithTextAmount<P> = P extends Payment ? Omit<P, "amount"> & { amount: string } : never;
 

@@ -256,8 +256,7 @@ export class Client {
     const sender = this.#acting();
     checkPayeeOf(action);
     if (action.kind === "withdraw") await this.checkWithdrawal(action.destination, { ownerIsWallet: true });
-    const isPayment = action.kind === "withdraw" || action.kind === "transfer";
-    const isSalted = isPayment && (await this.#hasProtocol3());
+    const isSalted = "amount" in action && (await this.#hasProtocol3());
     const nonce = sender.reserveMillisecond();
     const envelope = await signWithWallet(this.genesis, wallet, this.account!, action, nonce, isSalted);
     sender.checkFresh(envelope);

@@ -6,8 +6,9 @@ import type { Sender } from "./sender.js";
 import type { Ticket } from "./ticket.js";
 import { Verdict } from "./wait.js";
 
-const isPayment = ({ kind }: Action) => ["withdraw", "transfer", "open_subaccount"].includes(kind);
-const movesMoney = (action: Action) => isPayment(action) || ["deposit", "set_leverage", "move_margin"].includes(action.kind);
+const isPayment = ({ kind }: Action) => ["withdraw", "transfer", "open_subaccount", "open_vault", "vault_deposit"].includes(kind);
+const movesMoney = (action: Action) =>
+  isPayment(action) || ["deposit", "set_leverage", "move_margin", "vault_withdraw", "claim_rewards"].includes(action.kind);
 
 /**
  * Sends a call's actions, some of them only once the payees of its withdrawals are checked. Actions that move money stay

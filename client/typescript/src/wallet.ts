@@ -9,6 +9,7 @@ import { HalyardError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import type { Envelope } from "./signer.js";
 import { type Address, addressBytes, addressOf, formatMicros, parseAddress, type Time } from "./unit.js";
+import { USUAL_CLOSING_COST } from "./vaults.js";
 import { Writer } from "./wire.js";
 
 /** An EIP-1193 provider, such as a browser's `window.ethereum`. */
@@ -17,7 +18,7 @@ export interface Wallet {
 }
 
 export type WalletAction =
-  | Extract<Action, { kind: "withdraw" | "transfer" }>
+  | Extract<Action, { kind: "withdraw" | "transfer" | "vault_deposit" | "vault_withdraw" | "approve_builder" }>
   /** Lets a key trade for the account, in place of any other key of that name. Without `until` it never expires. */
   | { kind: "approve_key"; key: Address; name: string; until?: Time }
   | { kind: "remove_key"; name: string };
@@ -44,6 +45,8 @@ interface Request {
   struct: Struct;
   /** The number by which the envelope names the struct. */
   type: number;
+  /** The members that the envelope carries, in its order. */
+  carried: Member[];
   action: Action;
 }
 
@@ -58,7 +61,27 @@ function requestFor(action: WalletAction, network: string, nonce: number): Reque
       { name: "time", type: "uint64", value: nonce },
     ];
     const name = `HyperliquidTransaction:${isTransfer ? "UsdSend" : "Withdraw"}`;
-    return { struct: { name, members }, type: isTransfer ? 8 : 9, action };
+    return { struct: { name, members }, type: isTransfer ? 8 : 9, carried: members.slice(1, 3), action };
+  }
+  if (action.kind === "vault_deposit" || action.kind === "vault_withdraw") {
+    const isDeposit = action.kind === "vault_deposit";
+    if (!isDeposit && (action.closingCost ?? USUAL_CLOSING_COST) !== USUAL_CLOSING_COST)
+      throw new HalyardError("bad_request", "a wallet's withdrawal has the usual closing cost");
+    const carried: Member[] = [
+      { name: "vault", type: "string", value: parseAddress(action.vault) },
+      { name: "amount", type: "string", value: formatMicros(payment(action.amount)) },
+    ];
+    const members: Member[] = [chain, ...carried, { name: "time", type: "uint64", value: nonce }];
+    const name = `HyperliquidTransaction:${isDeposit ? "VaultDeposit" : "VaultWithdraw"}`;
+    return { struct: { name, members }, type: isDeposit ? 25 : 26, carried, action };
+  }
+  if (action.kind === "approve_builder") {
+    if (action.key)
+      throw new HalyardError("bad_request", "a wallet approves a builder for the orders that name it, and for no key");
+    const rate: Member = { name: "maxFeeRate", type: "string", value: `${formatMicros(BigInt(action.rate) * 100n)}%` };
+    const builder: Member = { name: "builder", type: "address", value: parseAddress(action.builder) };
+    const members: Member[] = [chain, rate, builder, { name: "nonce", type: "uint64", value: nonce }];
+    return { struct: { name: "HyperliquidTransaction:ApproveBuilderFee", members }, type: 21, carried: [builder, rate], action };
   }
 
   const key = action.kind === "approve_key" ? parseAddress(action.key) : ZERO_ADDRESS;
@@ -75,6 +98,7 @@ function requestFor(action: WalletAction, network: string, nonce: number): Reque
   return {
     struct: { name: "HyperliquidTransaction:ApproveAgent", members },
     type: 10,
+    carried: members.slice(1, 3),
     action: revokes ? { kind: "revoke_key", key } : { kind: "grant_key", key, until: until ?? Number.MAX_SAFE_INTEGER },
   };
 }
@@ -141,9 +165,9 @@ export async function signWithWallet(
 ): Promise<Envelope> {
   const salt = isSalted ? `#${bytesToHex(randomBytes(SALT_BYTES))}` : "";
   const network = `Halyard:${genesis.chainId}${salt}`;
-  const { struct, type, action } = requestFor(walletAction, network, nonce);
+  const { struct, type, carried, action } = requestFor(walletAction, network, nonce);
   const fields = new Writer();
-  for (const member of struct.members.slice(1, 3)) {
+  for (const member of carried) {
     if (member.type === "address") fields.address(member.value);
     else fields.text(String(member.value), MAX_DESTINATION_BYTES);
   }

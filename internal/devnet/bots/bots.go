@@ -58,10 +58,17 @@ func Run(ctx context.Context, g *genesis.Genesis, endpoints []string, logger *sl
 		}
 		first, logger := bot%max(1, len(endpoints)), logger.With("bot", bot)
 		group.Go(func() error {
-			c, err := client.New(client.Config{
+			config := client.Config{
 				Genesis: g, Endpoints: slices.Concat(endpoints[first:], endpoints[:first]),
 				Key: key(g.ChainID, bot), Lifetime: quoteLifetime, Logger: logger,
-			})
+			}
+			if bot == vaultLeader {
+				var err error
+				if config.Account, err = findVault(ctx, config, logger); err != nil {
+					return err
+				}
+			}
+			c, err := client.New(config)
 			if err != nil {
 				return err
 			}

@@ -104,6 +104,10 @@ const gainOf = ({ to, amount }: api.Transfer, account: Address) => (to === accou
 const otherOf = ({ kind, from, to }: api.Transfer, account: Address) =>
   (to === account ? from : to) || (kind === "transfer" ? `0x${"0".repeat(40)}` : "");
 
+/** Who is at the other end if no account is. */
+const outsiderOf = ({ kind, destination }: api.Transfer) =>
+  destination || (kind === "rewards" ? "Builders' and referrers' rewards" : "Custodians");
+
 const TRANSFERS: History<api.Transfer> = {
   what: "transfers",
   empty: "No money has moved yet.",
@@ -149,12 +153,12 @@ export function Transfers({ address }: { address: Address }) {
         const [amount, other] = [gainOf(transfer, address), otherOf(transfer, address)];
         const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
         return (
-          <tr key={`${transfer.height} ${transfer.from} ${transfer.id} ${transfer.kind} ${transfer.number}`}>
+          <tr key={`${transfer.height} ${transfer.from} ${transfer.to} ${transfer.id} ${transfer.kind} ${transfer.number}`}>
             <td className="left">{transfer.kind === "deposit" ? <DepositName deposit={transfer} /> : words(kindOf(transfer))}</td>
             <td className={tone(amount)}>
               {signed(`${amount.startsWith("-") ? "−" : ""}${exactly(parseMicros(transfer.amount))}`)}
             </td>
-            <td className="left long">{other ? <AccountLink address={other} /> : transfer.destination || "Custodians"}</td>
+            <td className="left long">{other ? <AccountLink address={other} /> : outsiderOf(transfer)}</td>
             <td className="left">{dateTime(transfer.time)}</td>
             <td>{isWithdrawal(transfer) && <button onClick={() => openDialog(receipt)}>Receipt {transfer.number}</button>}</td>
           </tr>

@@ -16,6 +16,7 @@ export const link = {
   /** A phone has the chart on a page of its own. A wider screen shows the trade page. */
   chart: (market = "") => `#/chart/${market}`,
   portfolio: "#/portfolio",
+  vault: (address = "") => `#/vaults/${address}`,
   network: "#/network",
   block: (height: number | bigint | string) => `#/block/${height}`,
   fill: (height: number | bigint | string, sequence: number | string) => `#/fill/${height}/${sequence}`,

@@ -5,9 +5,12 @@ import { Holdings } from "../account/Holdings";
 import { Portfolio } from "../account/Portfolio";
 import { useOwnAccount } from "../data/live";
 import type { Answer } from "../data/poll";
+import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { AccountLink } from "../parts/AccountLink";
+import { usd } from "../parts/format";
 import { Pending } from "../parts/Table";
+import { Rewards } from "../vaults/Rewards";
 import { Keys } from "../wallet/Keys";
 import { MoneyButtons } from "../wallet/Money";
 import { NextStep } from "../wallet/Onboarding";
@@ -30,6 +33,9 @@ export function PortfolioPage() {
   );
 }
 
+const inVaults = ({ vaultHoldings }: api.GetAccountResponse) =>
+  vaultHoldings.reduce((sum, { value, depositing }) => sum + Number(value) + Number(depositing), 0);
+
 function Account({ address, account }: { address: Address; account: Answer<api.GetAccountResponse | null> }) {
   const own = address === useSession().client.account;
   const orders = useOpenOrders(address);
@@ -49,15 +55,21 @@ function Account({ address, account }: { address: Address; account: Answer<api.G
           </div>
         )}
         {own && <NextStep />}
+        {data && data.vaultHoldings.length > 0 && (
+          <p>
+            It has {usd(inVaults(data))} more in <a href={link.vault(own ? "" : data.vaultHoldings[0]!.vault)}>vaults</a>.
+          </p>
+        )}
         {data && data.owner !== address && (
           <p>
-            A subaccount of <AccountLink address={data.owner} />
+            {data.isVault ? <a href={link.vault(address)}>A vault</a> : "A subaccount"} of <AccountLink address={data.owner} />
           </p>
         )}
       </section>
       {data !== undefined && <Portfolio address={address} />}
       {data !== undefined && <Holdings address={address} account={account} orders={orders} />}
       {data && own && <Keys />}
+      {data && own && <Rewards />}
       <p className="note">
         Balances, positions, orders and profit are one validator's word. Fills and withdrawal receipts are verified.
       </p>

@@ -26,8 +26,11 @@ export async function pay(slot: Slot, what: string, sign: () => Promise<SignedPa
   }
 }
 
-/** A withdrawal has only left the account by then. */
-const doneOf = ({ payment }: SignedPayment) => (payment.kind === "withdraw" ? "Debited for the custodians to pay" : "Done");
+/** A withdrawal has only left the account by then, and a request to a vault may still wait for its price. */
+function doneOf({ payment }: SignedPayment): string {
+  if ("vault" in payment) return "The vault has the request";
+  return payment.kind === "withdraw" ? "Debited for the custodians to pay" : "Done";
+}
 
 function endingOf({ terms }: Client, signed: SignedPayment, { status, reason, height }: Result): Progress {
   if (status === "done") return { text: `${doneOf(signed)}.`, isOver: true, isPaid: true, height };
@@ -36,6 +39,7 @@ function endingOf({ terms }: Client, signed: SignedPayment, { status, reason, he
 
 function isRecordOf({ account, id, payment }: SignedPayment, transfer: api.Transfer): boolean {
   if (transfer.from !== account || transfer.id !== BigInt(id)) return false;
+  if (payment.kind === "vault_deposit") return transfer.kind === "vault_deposit" && transfer.destination === payment.vault;
   if (payment.kind === "withdraw") return transfer.kind === "withdrawal" && transfer.destination === payment.destination;
   return payment.kind === "transfer" && transfer.to === payment.to && parseMicros(transfer.amount) === BigInt(payment.amount);
 }
@@ -60,10 +64,10 @@ async function isInHistoryAt(endpoint: string, { genesis, clock }: Site, signed:
 
 /**
  * Validators keep outcomes for about an hour, and histories for weeks. A history proves nothing, so an answer counts only if
- * over a third of them give it. No history lists a move of margin.
+ * over a third of them give it. No history lists a move of margin, or a request to leave a vault.
  */
 async function askHistories(site: Site, signed: SignedPayment): Promise<Progress> {
-  const asked = signed.payment.kind === "move_margin" ? [] : site.endpoints;
+  const asked = ["move_margin", "vault_withdraw"].includes(signed.payment.kind) ? [] : site.endpoints;
   const answers = await Promise.all(asked.map((endpoint) => isInHistoryAt(endpoint, site, signed)));
   const isVouchedFor = (answer: boolean) => 3 * answers.filter((given) => given === answer).length > answers.length;
   if (isVouchedFor(true)) return { text: `${doneOf(signed)}, by the validators' histories.`, isOver: true, isPaid: true };

@@ -33,10 +33,18 @@ export function MoneyButtons() {
   );
 }
 
+interface AmountProps {
+  most: bigint;
+  value: string;
+  onChange: (value: string) => void;
+  /** What "Max" types. */
+  all?: string;
+}
+
 /** A field for an amount of at most `most` micros. */
-export function Amount({ most, value, onChange }: { most: bigint; value: string; onChange: (value: string) => void }) {
+export function Amount({ most, value, onChange, all = formatMicros(most) }: AmountProps) {
   // "Max" is exact, since an account may not be left with a few micros.
-  const pick = (share: bigint) => onChange(share === 100n ? formatMicros(most) : cents((most * share) / 100n));
+  const pick = (share: bigint) => onChange(share === 100n ? all : cents((most * share) / 100n));
   return (
     <>
       <Field label="Amount" unit="USD" value={value} onChange={onChange} />
@@ -52,7 +60,13 @@ export function readAmount(text: string, most: bigint): bigint {
 }
 
 /** Reads an amount that is to leave the account, with a fee on top. */
-function readOutgoing(text: string, most: bigint, fee: bigint, account: api.GetAccountResponse | null | undefined, rules: Rules) {
+export function readOutgoing(
+  text: string,
+  most: bigint,
+  fee: bigint,
+  account: api.GetAccountResponse | null | undefined,
+  rules: Rules,
+) {
   const amount = readAmount(text, most);
   const left = parseMicros(account?.equity ?? "0") - amount - fee;
   const empties = left === 0n && openPositions(account ?? null).length === 0;
@@ -75,7 +89,7 @@ function useConfirmation(address: Address | undefined, doubt: string | undefined
 }
 
 /** This amount takes all that may leave when its block comes, so a stranger's gift cannot spoil it. */
-const ALL_WITHDRAWABLE = 2n ** 63n - 1n;
+export const ALL_WITHDRAWABLE = 2n ** 63n - 1n;
 
 function WithdrawDialog() {
   const { client, login, clock, bridge, genesis } = useSession();
