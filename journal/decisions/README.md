@@ -77,6 +77,7 @@
 - [Where a validator's prices come from](ledger/prices.md)
 - [Rules of risk that cannot be robbed](ledger/risk-rules.md)
 - [A shorter crash](ledger/shorter-crash.md)
+- [Vaults](ledger/vaults.md)
 - [API wallets that sign in the same millisecond](ledger/wallet-slots.md)
 - [An owner's API wallets trade its subaccounts](ledger/wallets-of-subaccounts.md)
 

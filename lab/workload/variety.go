@@ -13,6 +13,8 @@ type Variety struct {
 	Teams int
 	// Desks is how many more accounts use a market maker's actions.
 	Desks int
+	// Vaults is how many more accounts lead a vault, each with two investors.
+	Vaults int
 }
 
 // A Specialty is what one of the variety's accounts does.
@@ -32,6 +34,8 @@ const (
 	Gambles
 	Slices
 	RunsDesk
+	LeadsVault
+	Invests // in the vault of the last leader before it
 )
 
 // The variety's accounts repeat their scripts in rounds, and the wild market its prices.
@@ -69,6 +73,9 @@ func (w *Workload) readVariety(t *table, teams int) Variety {
 	if v.Desks > 0 && v.Teams == 0 {
 		t.fail("desks", "needs at least one team, whose market they trade in")
 	}
+	if v.Vaults = t.integer("vaults", 0, between(0, maxTeams)); v.Vaults > 0 && v.Teams == 0 {
+		t.fail("vaults", "needs at least one team, whose markets they trade in")
+	}
 	if v.Teams > 0 && w.Duration() < VarietyRound {
 		t.fail("teams", "needs a run of at least %v, or some order types would never be sent", VarietyRound)
 	}
@@ -101,6 +108,11 @@ func (v Variety) specialists() []Account {
 	}
 	for range v.Desks {
 		add(RunsDesk, 1_000_000*USD, false)
+	}
+	for range v.Vaults {
+		for _, s := range []Specialty{LeadsVault, Invests, Invests} {
+			add(s, 100_000*USD, false)
+		}
 	}
 	return all
 }

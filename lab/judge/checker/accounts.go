@@ -26,6 +26,11 @@ type accounts struct {
 
 	takeovers, workedOff int // fills of the backstop's
 
+	vaults []*vault
+	queue  []turn
+	codes  map[string]*account
+	apart  unit.Micros // deposits that wait for a vault's price, and unclaimed rewards
+
 	paid charter.Number // the last whose payouts have been made
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
@@ -53,6 +58,8 @@ type account struct {
 	keys      map[unit.Address]grant
 	volume    map[unit.Time]unit.Micros // by day
 	allowance allowance
+	vault     *vault
+	affiliate *affiliate
 	wasDust   bool // it has been stripped of keys or settings
 }
 
@@ -65,6 +72,7 @@ func newAccounts(c *checker) (*accounts, error) {
 	l := &accounts{
 		prices: newPrices(c), byAddress: map[unit.Address]*account{}, deposits: map[uint64]bool{},
 		waits:     waits{closed: map[*account]bool{}},
+		codes:     map[string]*account{},
 		advances:  map[*account]unit.Micros{},
 		insurance: c.Genesis.Insurance, custody: c.Genesis.Insurance,
 	}
@@ -215,6 +223,12 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 		l.setLeverage(h, a, action)
 	case envelope.MoveMargin:
 		l.moveMargin(h, a, action)
+	case envelope.OpenVault:
+		l.openVault(h, a, x)
+	case envelope.VaultDeposit, envelope.VaultWithdraw, envelope.ConfigureVault, envelope.VaultDistribute:
+		l.actOnVault(h, a, &x.Action)
+	case envelope.ApproveBuilder, envelope.RegisterReferrer, envelope.SetReferrer, envelope.ClaimRewards:
+		l.actOnRewards(h, a, &x.Action)
 	}
 	return nil
 }
@@ -270,9 +284,10 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 	if abs(f.Price-m.index) > m.reach(m.Band) {
 		l.broke(Margin, h, "fill %d, at %d, is outside the band around %d", sequence, f.Price, m.index)
 	}
-	l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), l.makerRate(m, f.Maker.Account))
-	l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, l.takerRate(m, l.volumeOf(f.Taker.Account)))
-	l.shareFees(m, f.Maker.Fee+f.Taker.Fee)
+	makers := l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), l.makerRate(m, f.Maker.Account))
+	takers := l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, l.takerRate(m, l.volumeOf(f.Taker.Account)))
+	l.shareFees(m, makers+takers)
+	l.payReferrers(f, makers, takers)
 	if m.openInterest > openInterest && m.openInterest > unit.Lots(m.OpenInterestCap/m.lot) {
 		l.broke(Margin, h, "fill %d takes %s to %d lots of open interest, over its cap", sequence, m.Name, m.openInterest)
 	}
@@ -285,11 +300,13 @@ func (l *accounts) shareFees(m *market, fees unit.Micros) {
 	l.treasury += fees - insured
 }
 
-// tradeSide settles the side of a fill that has an order behind it, under the margin rule.
-func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side, rate unit.Decimal) {
-	if fee := shareOf(unit.Micros(f.Size)*l.markets[f.Market].value(f.Price), rate); l.fails(Fees, party.Fee == fee) {
+// tradeSide settles the side of a fill that has an order behind it, under the margin rule. It returns the venue's fee.
+func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side, rate unit.Decimal) unit.Micros {
+	builder, toBuilder := l.builderOf(f, party) // Those who approve one in a workload can always spare its fee.
+	if fee := shareOf(unit.Micros(f.Size)*l.markets[f.Market].value(f.Price), rate) + toBuilder; l.fails(Fees, party.Fee == fee) {
 		l.broke(Fees, h, "fill %d charges %v a fee of %v, not %v", sequence, party.Account, party.Fee, fee)
 	}
+	l.earn(builder, toBuilder, BuilderPaid)
 	o := l.trader(party.Account).order(party.Order)
 	if o != nil && o.terms != nil {
 		l.checkTermsOfFill(h, sequence, f, party.Account, o)
@@ -316,6 +333,10 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	if o != nil && o.reduceOnly && !reduced {
 		l.broke(WithinOrder, h, "fill %d does not reduce, but %v may do nothing else", sequence, o)
 	}
+	if pool.vault != nil {
+		l.checkCostLimit(h, pool.vault, before, after)
+	}
+	return party.Fee - toBuilder
 }
 
 // checkPriceIsAffordable follows one side of a fill. A price that is worse than the index may give away

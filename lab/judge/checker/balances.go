@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -48,6 +49,7 @@ func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountRes
 	address, _ := unit.ParseAddress(served.Account) // a bad one has no balance in the model
 	a := l.account(address)
 	l.checkAnswer(h, a, served)
+	l.compareHoldings(h, a, served)
 	equity := l.totalEquity(a)
 	l.expect(Conserved, is(served.Equity, equity) && is(served.Balance, a.balance), h,
 		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Balance, equity, a.balance)
@@ -78,9 +80,10 @@ func (l *accounts) compareMarkets(h unit.Height, served *halyardv1.GetMarketsRes
 		}
 	}
 	l.expect(Conserved, is(served.InsuranceFund, l.insurance) && is(served.Treasury, l.treasury) && is(served.Custody, l.custody) &&
-		equity+l.insurance+l.treasury == l.custody, h,
+		equity+l.insurance+l.treasury+l.apart == l.custody, h,
 		"insurance %s, treasury %s and custody %s are served, but the history gives %v, %v and %v, and equity of %v",
 		served.InsuranceFund, served.Treasury, served.Custody, l.insurance, l.treasury, l.custody, equity)
+	l.expect(Conserved, is(cmp.Or(served.Held, "0"), l.apart), h, "%s is served as held apart, but the history gives %v", served.Held, l.apart)
 	if !l.expect(Conserved, len(served.Markets) == l.listed, h, "%d markets are served", len(served.Markets)) {
 		return
 	}

@@ -9,8 +9,8 @@
 //
 // The models cover what workloads send, natively or as EIP-712 requests, in amounts that fit
 // 64 bits: orders with triggers, exits and replacements, TWAPs, cancels by ID, deposits, withdrawals,
-// transfers, leverage, isolated margin, keys, decrees and a market maker's actions. A record in which
-// clients sent anything else is an error, never a pass.
+// transfers, leverage, isolated margin, keys, decrees, a market maker's actions, vaults and rewards.
+// A record in which clients sent anything else is an error, never a pass.
 package checker
 
 import (
@@ -94,7 +94,8 @@ func open(dir string) (*checker, error) {
 		run.Genesis.Upgrade.Operators = append(run.Genesis.Upgrade.Operators, signature.KeyOf(keyring.Operator(run.Workload.Seed, seat)))
 	}
 	c := &checker{
-		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0, hasDesks: run.Workload.Variety.Desks > 0}, network: network, samples: samples,
+		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0, hasDesks: run.Workload.Variety.Desks > 0, hasVaults: run.Workload.Variety.Vaults > 0},
+		network: network, samples: samples,
 		allMarkets: decrees.AllMarkets(run.Workload, run.Genesis), clerk: signature.KeyOf(keyring.Clerk(run.Workload.Seed)).Address(),
 		liar:     make([]bool, run.Workload.Network.Nodes()),
 		traders:  map[unit.Address]*trader{},

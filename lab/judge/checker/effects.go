@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -34,7 +35,7 @@ const (
 	CashNegative
 	SliceFilled
 
-	// The rest are those of desks.
+	// Those of desks.
 	ShrunkFilled
 	ShrunkAway
 	CutMoveFilled
@@ -42,6 +43,16 @@ const (
 	QuotePulled
 	QuoteSwitchedOff
 	TakerStopped
+
+	// Those of vaults.
+	RequestWaited
+	ClosedForWithdrawal
+	CommissionPaid
+	Distributed
+	VaultEnded
+	BuilderPaid
+	ReferrerPaid
+	RewardsClaimed
 	effectCount
 )
 
@@ -78,16 +89,28 @@ var effects = [effectCount]struct {
 	QuotePulled:           {"quotes_pulled_by_protection", true},
 	QuoteSwitchedOff:      {"quotes_ended_by_their_switch", true},
 	TakerStopped:          {"takers_stopped_at_own_orders", true},
+	RequestWaited:         {"requests_to_vaults_that_waited", true},
+	ClosedForWithdrawal:   {"fills_for_withdrawals", true},
+	CommissionPaid:        {"commissions", false},
+	Distributed:           {"distributions", true},
+	VaultEnded:            {"vaults_ended", false},
+	BuilderPaid:           {"fees_to_builders", true},
+	ReferrerPaid:          {"shares_to_referrers", true},
+	RewardsClaimed:        {"claims_of_rewards", true},
 }
 
 func (e Effect) String() string { return effects[e].name }
 
 // counts are those of the effects that the workload is meant to have.
-func (v *Verdict) counts() []int {
-	if v.hasDesks {
-		return v.Effects[:]
+func (v *Verdict) counts() iter.Seq2[Effect, int] {
+	return func(yield func(Effect, int) bool) {
+		for e := range effectCount {
+			isMeant := e < ShrunkFilled || e < RequestWaited && v.hasDesks || e >= RequestWaited && v.hasVaults
+			if isMeant && !yield(e, v.Effects[e]) {
+				return
+			}
+		}
 	}
-	return v.Effects[:ShrunkFilled]
 }
 
 // Variety is the count of each effect by its name, or nil if the workload has no variety.
@@ -97,7 +120,7 @@ func (v *Verdict) Variety() map[string]int {
 	}
 	counts := map[string]int{}
 	for e, count := range v.counts() {
-		counts[Effect(e).String()] = count
+		counts[e.String()] = count
 	}
 	return counts
 }
@@ -107,7 +130,7 @@ func (v *Verdict) missingVariety() error {
 	var missing []string
 	for e, count := range v.counts() {
 		if v.hasVariety && effects[e].required && count == 0 {
-			missing = append(missing, Effect(e).String())
+			missing = append(missing, e.String())
 		}
 	}
 	if len(missing) == 0 {
@@ -122,7 +145,7 @@ func (v *Verdict) describeEffects(b *strings.Builder) {
 	}
 	b.WriteString("\nvariety:\n")
 	for e, count := range v.counts() {
-		fmt.Fprintf(b, "  %-31s %7d\n", Effect(e), count)
+		fmt.Fprintf(b, "  %-31s %7d\n", e, count)
 	}
 }
 

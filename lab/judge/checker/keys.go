@@ -18,7 +18,7 @@ type grant struct {
 
 // mayTrade reports whether a signer may now trade for the account whose cross pool is a.
 func (l *accounts) mayTrade(a *account, signer unit.Address) bool {
-	return signer == a.address || l.time < a.keys[signer].until
+	return signer == a.address || a.vault != nil && signer == a.vault.leader || l.time < a.keys[signer].until
 }
 
 // checkSigner checks that the key which signed an account action may take it.

@@ -24,6 +24,8 @@ func (l *accounts) liquidationShare(h unit.Height) (pools, fills int) {
 type closing struct {
 	*accounts
 	height unit.Height
+	fills  []block.Fill      // of the whole block
+	next   int               // the first of those that is yet to be applied
 	listed map[*account]bool // due after the trades
 	// The accounts whose positions were taken by force, and those that took them.
 	closed, took map[*account]bool
@@ -50,23 +52,17 @@ type positionOffer struct {
 // liquidate applies and checks the fills that follow a block's trades.
 func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	c := closing{
-		accounts: l, height: b.height, backstop: l.backstopAt(b.height), offers: map[*account][]positionOffer{},
+		accounts: l, height: b.height, fills: b.fills, next: trades, backstop: l.backstopAt(b.height), offers: map[*account][]positionOffer{},
 		listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{},
 	}
 	for _, a := range l.listDue(b.height) {
 		c.listed[a] = true
 	}
-	for i := trades; i < len(b.fills); i++ {
-		switch f := &b.fills[i]; {
-		case !l.known(b.height, f):
-		case c.isTakeover(f):
-			c.takeOver(i, f)
-		case c.isWorkingOff(f):
-			c.workOff(i, f)
-		default:
-			c.fill(i, f)
-		}
-	}
+	c.applyWhile(func(f *block.Fill) bool {
+		return f.Kind == block.Liquidation && c.listed[l.pool(f.Taker.Account, f.Market)]
+	})
+	c.serveVaults()
+	c.applyWhile(func(*block.Fill) bool { return true })
 	last := block.MaxMatches + b.unmatched()
 	if c.liquidations >= min(maxLiquidations, (last-trades)/2) {
 		resting = nil // the block could take no more from it
@@ -76,6 +72,20 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	l.expect(OnlyDue, room >= 0, b.height, "%d fills close positions by force, which is over the block's share", len(b.fills)-trades)
 	for a := range c.listed {
 		c.checkDealtWith(a, resting, room)
+	}
+}
+
+func (c *closing) applyWhile(test func(*block.Fill) bool) {
+	for ; c.next < len(c.fills) && test(&c.fills[c.next]); c.next++ {
+		switch i, f := c.next, &c.fills[c.next]; {
+		case !c.known(c.height, f):
+		case c.isTakeover(f):
+			c.takeOver(i, f)
+		case c.isWorkingOff(f):
+			c.workOff(i, f)
+		default:
+			c.fill(i, f)
+		}
 	}
 }
 
@@ -182,8 +192,7 @@ func (l *accounts) spare(pool *account) unit.Micros {
 // meetMaker applies and checks the resting order's side of a liquidation.
 func (c *closing) meetMaker(sequence int, f *block.Fill) {
 	m := &c.markets[f.Market]
-	c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, c.makerRate(m, f.Maker.Account)))
-	c.shareFees(m, f.Maker.Fee)
+	c.shareFees(m, c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, c.makerRate(m, f.Maker.Account))))
 	c.liquidations++
 }
 
@@ -327,7 +336,7 @@ func (c *closing) checkDealtWith(a *account, resting *book, room int) {
 
 // buyer is a resting order that could have taken, in its turn, some position that a still holds, or nil.
 func (c *closing) buyer(a *account, resting *book) *order {
-	if resting == nil {
+	if resting == nil || a.vault != nil { // whose cost limit may stop its liquidation sooner
 		return nil
 	}
 	for _, offer := range c.offersOf(a) {

@@ -22,6 +22,7 @@ type trader struct {
 	orders    []filed               // by rising ID, less those that are forgotten
 	cancels   []cancel              // the same
 	transfers map[unit.ID]*transfer // every account action
+	leader    unit.Address          // zero unless it is a vault, whose requests its leader's client sends
 	desk      *desk                 // nil unless it has sent a market maker's action
 
 	// oldCancels has the IDs of cancels up to some time, and so of all that are forgotten.
@@ -133,7 +134,12 @@ func (c *checker) addSent(s *record.Sent) error {
 	t := c.numbered[s.Account]
 	if t == nil || t.address != s.Address {
 		t = c.trader(s.Address)
-		t.number, c.numbered[s.Account] = s.Account, t
+		if t.number = s.Account; t.leader == (unit.Address{}) {
+			c.numbered[s.Account] = t
+		}
+	}
+	if len(s.Actions) > 0 && s.Actions[0].Kind == envelope.OpenVault {
+		c.trader(s.Address.Vault(s.ID(0))).leader = s.Address
 	}
 	if c.unfiled[t.part] = append(c.unfiled[t.part], unfiled{s, t}); len(c.unfiled[t.part]) == maxUnfiled {
 		return c.fileSent()
@@ -146,7 +152,7 @@ func (c *checker) fileSent() error {
 	var errs [parts]error
 	inParts(func(part int) {
 		for _, s := range c.unfiled[part] {
-			var key unit.Address
+			key := s.trader.leader
 			if s.Key != 0 {
 				key = keyring.DelegateAddress(c.Workload.Seed, int(s.Account), int(s.Key), s.Wallet)
 			}
@@ -200,7 +206,9 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 		t.fileDeskAction(e.ID(i), *a)
 		return true
 	case envelope.Deposit, envelope.Withdraw, envelope.Transfer,
-		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin:
+		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin,
+		envelope.OpenVault, envelope.VaultDeposit, envelope.VaultWithdraw, envelope.ConfigureVault, envelope.VaultDistribute,
+		envelope.ApproveBuilder, envelope.RegisterReferrer, envelope.SetReferrer, envelope.ClaimRewards:
 		t.transfers[e.ID(i)] = &transfer{action: a.Append(nil), signer: cmp.Or(key, t.address)}
 		return true
 	}

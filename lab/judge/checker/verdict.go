@@ -112,8 +112,8 @@ type Verdict struct {
 	Notes    []string         // what could not be checked, and why
 
 	// What the lab sent and did.
-	hasVariety, hasDesks, hasTakers, hasCancels, hasRestarts bool
-	lostEveryBook                                            bool
+	hasVariety, hasDesks, hasVaults, hasTakers, hasCancels, hasRestarts bool
+	lostEveryBook                                                       bool
 
 	sawReset bool
 }

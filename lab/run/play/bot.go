@@ -108,7 +108,9 @@ func (b *bot) start(ctx context.Context) error {
 
 func (b *bot) validator() unit.Validator { return b.servers[b.current.Load()] }
 
-func (d *draft) goesByBot() bool { return d.account.bot != nil && d.source != workload.FromPreload }
+func (d *draft) goesByBot() bool {
+	return d.account.bot != nil && d.source != workload.FromPreload && d.vault == unit.Address{}
+}
 
 // post hands a signed request to the client, and does not wait for an answer.
 func (b *bot) post(d *draft) {

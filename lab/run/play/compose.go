@@ -19,7 +19,8 @@ import (
 type draft struct {
 	request
 	style    workload.FloodStyle
-	key      int // the number of the trading key or API wallet that signs, or 0
+	key      int          // the number of the trading key or API wallet that signs, or 0
+	vault    unit.Address // that the account leads and sends it for, or zero
 	nonce    unit.ID
 	actions  []envelope.Action
 	crossing []byte             // indexes into actions

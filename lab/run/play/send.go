@@ -2,6 +2,7 @@ package play
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"runtime"
@@ -151,7 +152,7 @@ func (p *Player) sign(d *draft) (raw []byte) {
 	if d.key != 0 {
 		key = keyring.TradingKey(p.Workload.Seed, d.account.Number, d.key)
 	}
-	e := must(envelope.Sign(p.Genesis.ChainID, key, d.account.address, d.nonce, d.actions...))
+	e := must(envelope.Sign(p.Genesis.ChainID, key, cmp.Or(d.vault, d.account.address), d.nonce, d.actions...))
 	if d.style == workload.BadSignature {
 		// The lowest bit of the scalar: the signature stays well formed, so refusing
 		// it takes a full verification.
@@ -184,7 +185,7 @@ func (p *Player) send(d *draft) {
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
 		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.validator(),
 		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing,
-		Address: a.address, Key: uint32(d.key), Nonce: d.nonce, Actions: d.actions,
+		Address: cmp.Or(d.vault, a.address), Key: uint32(d.key), Nonce: d.nonce, Actions: d.actions,
 		Wallet: a.Wallet, ExpiresAfter: d.expiresAfter(),
 	})
 	if away != nil { // The checker knows an account by its first request.

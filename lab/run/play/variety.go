@@ -45,13 +45,18 @@ func (p *Player) tasks() iter.Seq[task] {
 // gatherStep is gather for a step of the variety.
 func (p *Player) gatherStep(step *variety.Step, scheduled time.Time) {
 	height, _ := p.prover.head()
-	p.enqueue(p.composer.composeStep(step, p.population[step.Account-1], now(), height), scheduled)
+	clock := now()
+	if step.OpensVault() {
+		clock = unit.TimeOf(scheduled)
+	}
+	p.enqueue(p.composer.composeStep(step, p.population[step.Account-1], clock, height), scheduled)
 }
 
 func (c *composer) composeStep(step *variety.Step, a *account, clock unit.Time, height unit.Height) draft {
 	d := draft{
 		request: request{number: c.requests, account: a, source: workload.FromVariety},
 		key:     step.Key,
+		vault:   step.Vault(),
 		nonce:   max(c.nextID[a.Number-1], unit.ID(clock)),
 		actions: step.Actions(clock, func(life time.Duration) unit.Height { return height + c.blocks(life) }),
 	}

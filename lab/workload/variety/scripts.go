@@ -29,6 +29,8 @@ var scripts = map[workload.Specialty]func(*round){
 	workload.Gambles:         gamble,
 	workload.Slices:          runTWAPs,
 	workload.RunsDesk:        runDesk,
+	workload.LeadsVault:      leadVault,
+	workload.Invests:         func(*round) {}, // Its leader's script has its steps.
 }
 
 // quietDiscount is how far below the index the quiet market's bid is, in percent. Its ask is at the index.

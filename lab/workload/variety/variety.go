@@ -1,7 +1,7 @@
 // Package variety scripts the accounts that a workload's [variety] table adds. Between them they
 // use every order type and account action that the flow does not: triggers, exits, TWAPs, replacements,
 // isolated margin, trading keys and API wallets. One spends the shared allowance, and one trades
-// itself down to dust. Desks use a market maker's actions.
+// itself down to dust. Desks use a market maker's actions, and others open vaults, invest in them and pay builders.
 //
 // Like the flow, a script never learns an outcome. Under faults some of its requests are lost or
 // late, and the rest then name orders, keys and positions that do not exist. That is part of the test.
@@ -26,16 +26,19 @@ type Step struct {
 	// Key is the number of the account's trading key or API wallet that signs, or 0 for its own key.
 	Key   int
 	items []*item
+	vault *item // the opening of the vault that it is for, or nil
 }
 
 // An item is one action of a step. It lacks what depends on when the step is sent.
 type item struct {
 	action envelope.Action
 	life   time.Duration // of an order, a grant or a switch
-	target *item         // the order that it cancels, shrinks or replaces
+	target *item         // the order that it cancels, shrinks or replaces, or the opening of the vault that it names
 	id     unit.ID       // once it has been sent
 
 	hasDeadline bool // the order expires at a time, and not at a height
+
+	leader unit.Address // of the vault that it opens
 }
 
 // Actions are the step's, if it is sent when the clock shows now. expiry gives the height at which
@@ -57,6 +60,8 @@ func (s *Step) Actions(now unit.Time, expiry func(life time.Duration) unit.Heigh
 			a.Deadline = end
 		case envelope.Cancel, envelope.Shrink:
 			a.Target = it.target.id
+		case envelope.VaultDeposit, envelope.VaultWithdraw, envelope.ConfigureVault, envelope.VaultDistribute:
+			a.Account.Address = it.target.openedVault()
 		case envelope.GrantKey:
 			if it.life > 0 {
 				a.Account.Until = end

@@ -1,0 +1,336 @@
+package checker
+
+// This file is docs/trading/vaults.md, but for the loss limit. Where that leaves a rounding open, it favours the holders who stay.
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+type vault struct {
+	*account
+	leader unit.Address
+	envelope.VaultTerms
+	shares                    *big.Int
+	holdings                  map[unit.Address]*stake
+	refusesDeposits           bool
+	alwaysCloses, closed      bool
+	distributing              unit.Decimal
+	hasPaidOthers             bool // in that distribution
+	opened                    unit.Time
+	highest, costs            unit.Micros // its highest equity, and what its orders have lost against the index beyond their gains
+	lastClosedForWithdrawalAt unit.Height
+}
+
+// A stake is one holder's part of a vault.
+type stake struct {
+	shares      *big.Int
+	mark        unit.Micros
+	lockedUntil unit.Time
+	request     *envelope.Action // that waits for its price
+}
+
+// A turn is a place in the queue of all vaults. Its holder is zero for a distribution.
+type turn struct {
+	due    unit.Time
+	vault  *vault
+	holder unit.Address
+}
+
+func compareAddresses(a, b unit.Address) int { return bytes.Compare(a[:], b[:]) }
+
+func (l *accounts) enqueue(v *vault, holder unit.Address, wait unit.Time) {
+	l.queue = append(l.queue, turn{l.time + wait, v, holder})
+	slices.SortFunc(l.queue, func(a, b turn) int {
+		return cmp.Or(cmp.Compare(a.due, b.due), compareAddresses(a.vault.address, b.vault.address), compareAddresses(a.holder, b.holder))
+	})
+}
+
+func (l *accounts) pricingDelay() unit.Time { return l.rules.ReportLife + l.rules.NonceAhead }
+
+// part is floor(n × of / whole).
+func part(n, of, whole *big.Int) *big.Int {
+	product := new(big.Int).Mul(n, of)
+	return product.Div(product, whole)
+}
+
+func partRoundedUp(n, of, whole *big.Int) *big.Int {
+	floor := part(new(big.Int).Neg(n), of, whole)
+	return floor.Neg(floor)
+}
+
+func bigOf[N ~int64](n N) *big.Int { return big.NewInt(int64(n)) }
+
+func (v *vault) worth(shares *big.Int, value unit.Micros) unit.Micros {
+	return unit.Micros(part(shares, bigOf(value), v.shares).Int64())
+}
+
+func (v *vault) sharesWorth(amount, value unit.Micros) *big.Int {
+	return partRoundedUp(bigOf(amount), v.shares, bigOf(max(value, 1)))
+}
+
+// give adds shares to a holding, or takes them away.
+func (v *vault) give(h *stake, shares *big.Int) {
+	h.shares, v.shares = new(big.Int).Add(h.shares, shares), new(big.Int).Add(v.shares, shares)
+}
+
+func (l *accounts) openVault(h unit.Height, leader *account, x *envelope.Excerpt) {
+	action := x.Action.Account
+	l.expect(Margin, l.mayPay(leader, action.Amount), h, "%v opened a vault with %v, which it could not spare", leader.address, action.Amount)
+	l.debit(leader, action.Amount)
+	v := &vault{
+		account: l.account(leader.address.Vault(x.ID())), leader: leader.address, VaultTerms: action.Terms, opened: l.time,
+		shares: times(action.Amount, int64(1e9)),
+	}
+	v.holdings = map[unit.Address]*stake{leader.address: {shares: v.shares, mark: action.Amount, lockedUntil: l.time + v.Lock}}
+	l.pay(v.account, action.Amount)
+	v.account.vault = v
+	l.vaults = append(l.vaults, v)
+}
+
+// actOnVault applies any action that names one.
+func (l *accounts) actOnVault(h unit.Height, a *account, action *envelope.Action) {
+	args := action.Account
+	v := l.account(args.Address).vault
+	isOfLeader := action.Kind == envelope.ConfigureVault || action.Kind == envelope.VaultDistribute
+	if !l.expect(Keys, v != nil && (!isOfLeader || v.leader == a.address && !v.closed), h, "%v took an action of kind %d on %v", a.address, action.Kind, args.Address) {
+		return
+	}
+	held := v.holdings[a.address]
+	switch action.Kind {
+	case envelope.ConfigureVault:
+		v.refusesDeposits, v.alwaysCloses = !args.TakesDeposits.Or(!v.refusesDeposits), args.AlwaysCloses.Or(v.alwaysCloses)
+		return
+	case envelope.VaultDistribute:
+		l.beginDistribution(h, v, args.Amount)
+		return
+	case envelope.VaultDeposit:
+		isOpen := !v.closed && (!v.refusesDeposits || a.address == v.leader)
+		l.expect(Margin, isOpen && l.mayPay(a, args.Amount), h, "%v may not deposit %v in %v", a.address, args.Amount, v.address)
+		l.debit(a, args.Amount)
+		l.apart += args.Amount
+		if held == nil {
+			held = &stake{shares: new(big.Int)}
+			v.holdings[a.address] = held
+		}
+	default:
+		if !l.expect(Margin, held != nil && (v.closed || l.time >= held.lockedUntil), h, "%v may not withdraw from %v", a.address, v.address) {
+			return
+		}
+	}
+	if !l.expect(Conserved, held.request == nil, h, "%v has two requests in %v", a.address, v.address) {
+		return
+	}
+	if held.request = action; l.hasPosition(v.account) {
+		l.enqueue(v, a.address, l.pricingDelay())
+	} else {
+		l.serve(v, a.address, nil)
+	}
+}
+
+// valueFor counts the funding that has built up, if that is against the request.
+func (l *accounts) valueFor(v *vault, isDeposit bool) unit.Micros {
+	owed := new(big.Int)
+	for _, p := range v.positions {
+		if m := &l.markets[p.market]; m.samples > 0 {
+			owed.Add(owed, part(times(p.size, m.lot), times(m.premiums/m.samples, l.time-l.paidUntil), times(l.rules.FundingPeriod, int64(unit.Million))))
+		}
+	}
+	value := l.standing(v.account).equity
+	if owed.Sign() < 0 == isDeposit {
+		value -= unit.Micros(owed.Int64())
+	}
+	return max(value, 0)
+}
+
+func (l *accounts) hasFairPrice(v *vault, isDeposit bool) bool {
+	const calm = unit.Million / 200
+	if !l.hasPosition(v.account) {
+		return true
+	}
+	var swing unit.Micros
+	for _, p := range v.positions {
+		m := &l.markets[p.market]
+		if p.size != 0 && !m.mayLiquidate() {
+			return false
+		}
+		back := m.volatility(1)
+		if p.size > 0 == isDeposit {
+			back = m.volatility(-1)
+		}
+		swing += unit.Micros(abs(p.size)) * max(0, back-m.value(m.reach(calm)))
+	}
+	s := l.standing(v.account)
+	return l.time >= l.pausedUntil && l.overdue[v.address] == 0 && !s.due() && swing <= shareOf(s.equity, calm)
+}
+
+// serve carries out a holder's request, and reports whether it could. c is nil if the vault has no position.
+func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
+	h := v.holdings[holder]
+	amount, isDeposit := h.request.Account.Amount, h.request.Kind == envelope.VaultDeposit
+	if !l.hasFairPrice(v, isDeposit) {
+		return false
+	}
+	value := l.valueFor(v, isDeposit)
+	switch {
+	case !isDeposit:
+		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.standing(v.account).withdrawable()}
+		needsClosing := l.hasPosition(v.account) && (v.alwaysCloses || r.most < v.worth(r.shares, value))
+		if needsClosing && !c.closeForWithdrawal(v, &r, h.request.Account.Rate) {
+			return false
+		}
+		l.redeem(v, holder, r)
+	case v.closed || value == 0:
+		l.apart -= amount
+		l.pay(l.account(holder), amount)
+	default:
+		v.give(h, part(bigOf(amount), v.shares, bigOf(value)))
+		h.mark, h.lockedUntil = h.mark+amount, l.time+v.Lock
+		v.balance, l.apart = v.balance+amount, l.apart-amount
+	}
+	if c != nil {
+		l.Effects[RequestWaited]++
+	}
+	h.request = nil
+	l.dropIfEmpty(v, holder)
+	return true
+}
+
+func (l *accounts) dropIfEmpty(v *vault, holder unit.Address) {
+	if h := v.holdings[holder]; h.shares.Sign() == 0 && h.request == nil {
+		delete(v.holdings, holder)
+	}
+	if len(v.holdings) == 0 {
+		v.account.vault = nil
+		l.vaults = slices.DeleteFunc(l.vaults, func(other *vault) bool { return other == v })
+		l.Effects[VaultEnded]++
+	}
+}
+
+// mayRedeem is how many shares a holder gives up if it wants so many. It leaves no crumb, and the leader keeps its stake.
+func (v *vault) mayRedeem(holder unit.Address, wanted *big.Int, value unit.Micros) *big.Int {
+	h := v.holdings[holder]
+	left := new(big.Int).Sub(h.shares, wanted)
+	leavesCrumb := left.Sign() <= 0 || v.worth(left, value) < envelope.MinVaultDeposit
+	switch {
+	case leavesCrumb && (holder != v.leader || len(v.holdings) == 1 && v.distributing == 0):
+		return h.shares
+	case holder != v.leader:
+		return wanted
+	}
+	var coming unit.Micros
+	for _, other := range v.holdings {
+		if other != h && other.request != nil && other.request.Kind == envelope.VaultDeposit {
+			coming += other.request.Account.Amount
+		}
+	}
+	others := new(big.Int).Sub(v.shares, h.shares)
+	least := partRoundedUp(others.Add(others, v.sharesWorth(coming, value)), bigOf(envelope.LeaderStake), bigOf(unit.Million-envelope.LeaderStake))
+	kept := slices.MaxFunc([]*big.Int{left, least, v.sharesWorth(envelope.MinVaultOpening, value)}, (*big.Int).Cmp)
+	if kept.Cmp(h.shares) > 0 {
+		return new(big.Int)
+	}
+	return new(big.Int).Sub(h.shares, kept)
+}
+
+type redemption struct {
+	shares *big.Int
+	// The vault's value before any closing, what the closing cost, and the most that may leave.
+	value, cost, most unit.Micros
+}
+
+func (l *accounts) redeem(v *vault, holder unit.Address, r redemption) {
+	h, shares, gross := v.holdings[holder], r.shares, v.worth(r.shares, r.value)
+	if shares.Cmp(v.shares) == 0 && !l.hasPosition(v.account) {
+		gross = v.balance + r.cost
+	} else if r.most+r.cost < gross {
+		shares, gross = v.sharesWorth(r.most+r.cost, r.value), r.most+r.cost
+	}
+	if shares.Sign() == 0 || shares.Cmp(v.shares) == 0 && l.hasPosition(v.account) {
+		return
+	}
+	returned := min(gross, unit.Micros(partRoundedUp(bigOf(h.mark), shares, h.shares).Int64()))
+	paid := max(0, gross-r.cost)
+	if commission := min(scaled(gross-returned, v.Commission, unit.Million), paid); holder != v.leader && commission > 0 {
+		v.give(v.holdings[v.leader], part(bigOf(commission), v.shares, bigOf(r.value)))
+		paid -= commission
+		l.Effects[CommissionPaid]++
+	}
+	v.give(h, new(big.Int).Neg(shares))
+	h.mark -= returned
+	v.balance -= paid
+	l.pay(l.account(holder), paid)
+}
+
+func (l *accounts) beginDistribution(h unit.Height, v *vault, amount unit.Micros) {
+	s := l.standing(v.account)
+	mayPay := amount <= s.withdrawable() && (amount > 0 || !l.hasPosition(v.account))
+	if !l.expect(Margin, mayPay && v.distributing == 0, h, "%v may not distribute %v", v.address, amount) {
+		return
+	}
+	if v.distributing, v.hasPaidOthers = unit.Million, false; amount > 0 {
+		v.distributing = unit.Decimal(scaled(amount, unit.Micros(unit.Million), s.equity))
+	}
+	if v.closed = v.distributing == unit.Million; v.closed {
+		l.enqueue(v, unit.Address{}, 0)
+	} else {
+		l.enqueue(v, unit.Address{}, l.pricingDelay())
+	}
+}
+
+// distribute reports whether the distribution is over. No workload has more holders than a block serves.
+func (l *accounts) distribute(v *vault) bool {
+	if !l.hasFairPrice(v, false) {
+		return false
+	}
+	share := v.distributing
+	pay := func(holder unit.Address) {
+		value := l.valueFor(v, false)
+		shares := v.mayRedeem(holder, part(v.holdings[holder].shares, bigOf(share), big.NewInt(unit.Million)), value)
+		l.redeem(v, holder, redemption{shares: shares, value: value, most: l.standing(v.account).withdrawable()})
+		l.dropIfEmpty(v, holder)
+	}
+	for _, holder := range slices.SortedFunc(maps.Keys(v.holdings), compareAddresses) {
+		if holder != v.leader && !v.hasPaidOthers {
+			pay(holder)
+		}
+	}
+	if v.hasPaidOthers = true; v.holdings[v.leader].request != nil || v.closed && len(v.holdings) > 1 {
+		return false
+	}
+	v.distributing = 0
+	pay(v.leader)
+	l.Effects[Distributed]++
+	return true
+}
+
+// checkCostLimit follows a fill of a vault's order. It allows for the highest equity that the vault has had.
+func (l *accounts) checkCostLimit(h unit.Height, v *vault, before, after standing) {
+	const day = 24 * 3600 * unit.Second
+	v.highest, v.costs = max(v.highest, before.equity), max(0, v.costs+before.equity-after.equity)
+	limit := scaled(shareOf(v.highest, v.CostLimit), day+l.time-v.opened, day)
+	l.expect(Margin, v.costs <= limit, h, "fills have cost the vault %v %v, and its limit is %v", v.address, v.costs, limit)
+}
+
+func (l *accounts) compareHoldings(h unit.Height, a *account, served *halyardv1.GetAccountResponse) {
+	if len(l.vaults)+len(served.VaultHoldings) == 0 {
+		return
+	}
+	got, want := map[string][2]string{}, map[string][2]string{}
+	for _, held := range served.VaultHoldings {
+		got[held.Vault] = [2]string{held.Value, held.Mark}
+	}
+	for _, v := range l.vaults {
+		if held := v.holdings[a.address]; held != nil {
+			want[v.address.String()] = [2]string{v.worth(held.shares, max(0, l.standing(v.account).equity)).String(), held.mark.String()}
+		}
+	}
+	l.expect(Conserved, maps.Equal(got, want), h, "%v is served with holdings and marks of %v, but its history gives %v", a.address, got, want)
+}
