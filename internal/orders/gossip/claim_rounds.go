@@ -69,7 +69,7 @@ func (g *claimer) beginRound(r *claimRound, willSeal bool) {
 func (g *claimer) scheduleRound(r *claimRound, willSeal bool) {
 	interval, lone := claimInterval(g.seats())
 	tick := g.nextTick(interval)
-	for !willSeal && tick.Sub(r.ended) < lone {
+	for !willSeal && tick.Sub(r.ended) < lone && time.Until(tick) < lone {
 		tick = tick.Add(interval)
 	}
 	if r.framesDue.isSet() && !tick.Before(r.framesDue.at) {

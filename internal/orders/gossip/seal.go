@@ -39,10 +39,13 @@ func (g *Gossip) sendLoop(ctx context.Context) {
 			claims.beat()
 			g.beginRound(&claims, sealDue.isSet())
 		case <-claims.reviewDue.C:
+			claims.reviewDue.hasRung = true
 			g.reviewRound(&claims)
 		case <-sealDue.C:
+			sealDue.hasRung = true
 			g.depart(sealDue, &claims)
 		case <-claims.framesDue.C:
+			claims.framesDue.hasRung = true
 			g.depart(sealDue, &claims)
 		case <-ctx.Done():
 			return
@@ -66,13 +69,15 @@ func (g *Gossip) depart(sealDue *alarm, claims *claimRound) {
 
 // nextTick is the first after now on a grid of that interval.
 func (g *holdings) nextTick(interval time.Duration) time.Time {
-	return g.started.Add((time.Since(g.started)/interval + 1) * interval)
+	now := time.Now()
+	return now.Add(interval - max(now.Sub(g.started), 0)%interval)
 }
 
 // An alarm is a timer that knows when it is due.
 type alarm struct {
 	*time.Timer
-	at time.Time // zero unless it is set
+	at      time.Time // zero unless it is set
+	hasRung bool      // so it is due, whatever the clock now says
 }
 
 func newAlarm() *alarm {
@@ -84,13 +89,13 @@ func newAlarm() *alarm {
 func (a *alarm) isSet() bool { return !a.at.IsZero() }
 
 func (a *alarm) set(at time.Time) {
-	a.at = at
+	a.at, a.hasRung = at, false
 	a.Reset(time.Until(at))
 }
 
 // takeIfDue clears the alarm if its time has come, whether or not it has rung.
 func (a *alarm) takeIfDue() bool {
-	if !a.isSet() || time.Until(a.at) > 0 {
+	if !a.isSet() || !a.hasRung && time.Until(a.at) > 0 {
 		return false
 	}
 	a.at = time.Time{}
