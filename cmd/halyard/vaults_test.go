@@ -20,8 +20,10 @@ func TestAVaultFromItsOpeningToItsEnd(t *testing.T) {
 	u.says("account "+vault, `a vault of `+u.run("keys show"))
 	u.run("order buy 1 BTC --price 65000 --key bob")
 	u.says("vault withdraw "+vault+" all --closing-cost 50% --key bob", `gets its price in about 15 s`)
+	u.run("vault deposit %s 5", vault)
 	u.says("account bob", vault+` .* withdrawing`)
 	u.await("the withdrawal", func() bool { return strings.Contains(u.run("history transfers bob"), "vault_withdrawal") })
+	u.await("the deposit", func() bool { return strings.Contains(u.run("history transfers alice"), "vault_shares_issued") })
 	u.says("history fills "+vault, `sell +0.75 +65000 .*vault_withdrawal`)
 	u.says("vault show "+vault, `(?s)"fund", led by .*100% +0s +20% +5% +25%`)
 

@@ -9207,6 +9207,7 @@ type Transfer struct {
 	//
 	// A deposit in a vault may wait, so it is two: one with no `to`, and then one with no `from`, to the
 	// vault or else back to the depositor. The `destination` of each is the other party.
+	// If it has waited and bought shares, the depositor also gets a "vault_shares_issued" of 0.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of the action, among its sender's.
 	Id uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`

@@ -81,6 +81,9 @@ type Transfer struct {
 // Redeemed explains a payment for a vault's shares. They were worth its Amount, ClosingCost and Commission together.
 type Redeemed struct{ Asked, Basis, ClosingCost, Commission unit.Micros }
 
+// IssuesShares reports whether t moves no money, and tells a depositor that its request has been served after a wait.
+func (t *Transfer) IssuesShares() bool { return t.Kind == envelope.VaultDeposit && t.Amount == 0 }
+
 func (t *Transfer) redeems() bool {
 	return t.Kind == envelope.VaultWithdraw || t.Kind == envelope.VaultDistribute
 }

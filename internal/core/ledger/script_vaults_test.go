@@ -131,6 +131,8 @@ func (s *script) printMovements(notes *ledger.Notes) {
 		switch x := t.Redeemed; {
 		case t.Kind == envelope.VaultWithdraw || t.Kind == envelope.VaultDistribute:
 			s.printf("%s pays %s %v (commission %v, closing cost %v)\n", s.names[t.From], s.names[t.To], t.Amount, x.Commission, x.ClosingCost)
+		case t.IssuesShares():
+			s.printf("%s has its shares\n", s.names[t.To])
 		case t.Kind.NeedsProtocol4() && t.To != unit.Address{}, t.From == genesis.TreasuryAddress:
 			s.printf("%s gets %v\n", s.names[t.To], t.Amount)
 		}

@@ -114,7 +114,7 @@ func (v *vault) canMint(value wide.Int) bool {
 }
 
 // mint gives h shares for its request, whose money has been held. If the vault can no longer take it, it goes back.
-func (t *Trader) mint(h *holding, value wide.Int) {
+func (t *Trader) mint(h *holding, value wide.Int, hasWaited bool) {
 	d, v, q := t.draft, t.editVault(), h.request
 	amount := wide.Of(q.amount)
 	v.depositing -= q.amount
@@ -129,6 +129,9 @@ func (t *Trader) mint(h *holding, value wide.Int) {
 	h.basis, h.lockedUntil = h.basis.Add(amount), d.time+v.terms.Lock
 	t.credit(amount)
 	d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: t.address, Amount: q.amount, Destination: h.holder.String()})
+	if hasWaited {
+		d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Destination: t.address.String()})
+	}
 }
 
 // sharesToRedeem is how many h gives up if it asks for so many. It leaves no crumb, and the leader keeps its stake unless it is alone and takes all.
@@ -176,6 +179,9 @@ func (t *Trader) redeem(h *holding, r redemption) {
 		shares, gross = v.sharesWorth(affordable, r.value), affordable
 	}
 	if !shares.Positive() || shares == v.shares && !t.account().flat() {
+		if r.kind == envelope.VaultWithdraw { // Its outcome was "done", and only this says that it has ended with nothing.
+			d.noteTransfer(Transfer{Kind: r.kind, ID: r.id, From: t.address, To: h.holder, Redeemed: Redeemed{Asked: r.asked}})
+		}
 		return
 	}
 	cash := wide.Max(gross.Sub(r.cost), wide.Zero)

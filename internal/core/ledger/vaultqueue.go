@@ -99,7 +99,7 @@ func (t *Trader) take(h *holding, q request) {
 	t.enqueue(h.holder, t.draft.pricingDelay())
 }
 
-// serve carries out h's request, and reports whether it could. The book may be nil if the vault has no position.
+// serve carries out h's request, and reports whether it could. The book is nil if the request has not waited, since the vault has no position.
 func (t *Trader) serve(h *holding, book *closingRoom) bool {
 	q, v := h.request, t.vault
 	isDeposit := q.kind == envelope.VaultDeposit
@@ -107,7 +107,7 @@ func (t *Trader) serve(h *holding, book *closingRoom) bool {
 		return false
 	}
 	if value := t.valueFor(isDeposit); isDeposit {
-		t.mint(h, value)
+		t.mint(h, value, book != nil)
 	} else {
 		shares := v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), value), value)
 		r := redemption{kind: q.kind, id: q.id, asked: q.amount, shares: shares, value: value, most: t.cross.Withdrawable()}

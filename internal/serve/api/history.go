@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -25,6 +26,13 @@ var transferNames = map[envelope.Kind]string{
 	envelope.Deposit: "deposit", envelope.Withdraw: "withdrawal", envelope.Transfer: "transfer", envelope.OpenSubaccount: "open_subaccount",
 	envelope.OpenVault: "open_vault", envelope.VaultDeposit: "vault_deposit", envelope.VaultWithdraw: "vault_withdrawal",
 	envelope.VaultDistribute: "vault_distribution", envelope.ClaimRewards: "rewards",
+}
+
+func nameOfTransfer(t *ledger.Transfer) string {
+	if t.IssuesShares() {
+		return "vault_shares_issued"
+	}
+	return transferNames[t.Kind]
 }
 
 // listHistory reads a page of the history of a subject, and describes each item.
@@ -245,7 +253,7 @@ func (x *exchange) ListTransfers(ctx context.Context, request *connect.Request[p
 	return queryNow(ctx, x, func(ctx context.Context) (*pb.ListTransfersResponse, error) {
 		transfers, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Transfers, func(t *history.Transfer) *pb.Transfer {
 			return &pb.Transfer{
-				Height: uint64(t.Height), Time: int64(t.Time), Kind: transferNames[t.Kind], Id: uint64(t.ID), From: addressIfAny(t.From), To: addressIfAny(t.To),
+				Height: uint64(t.Height), Time: int64(t.Time), Kind: nameOfTransfer(&t.Transfer), Id: uint64(t.ID), From: addressIfAny(t.From), To: addressIfAny(t.To),
 				Amount: t.Amount.String(), Number: t.Number, Destination: printable(t.Destination),
 				Commission: moneyIfAny(t.Redeemed.Commission), ClosingCost: moneyIfAny(t.Redeemed.ClosingCost),
 			}

@@ -4975,6 +4975,7 @@ export type Transfer = Message<"halyard.v1.Transfer"> & {
    *
    * A deposit in a vault may wait, so it is two: one with no `to`, and then one with no `from`, to the
    * vault or else back to the depositor. The `destination` of each is the other party.
+   * If it has waited and bought shares, the depositor also gets a "vault_shares_issued" of 0.
    *
    * @generated from field: string kind = 3;
    */
