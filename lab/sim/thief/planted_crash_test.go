@@ -20,7 +20,7 @@ func TestPlantedBugsInACrashAreFound(t *testing.T) {
 	}, model)
 	findPlanted(t, []plantedBug{
 		{"a vault takes over below its loss limit", backstop, "if b.vault != nil && ", "if false && "},
-		{"it does not reduce beyond its cap", backstop, "reducing := max(-held, 0)", "reducing := unit.Lots(0)"},
+		{"it does not reduce without margin", backstop, "reducing := max(-held, 0)", "reducing := unit.Lots(0)"},
 		{"one market takes all the room", backstop, "end: len(d.body.Matches) + fills,", "end: max(end, fills),"},
 		{"a plan waits for later blocks", ledgerFolder + "planning.go", "d.protocol >= genesis.Protocol4 ||", "d.protocol > genesis.Protocol4 ||"},
 	}, judge{"ledger's tests", "./internal/core/ledger", "TestScripts/backstop|TestTheBackstop|TestNoBlockIsSpent", aFailure})
