@@ -18,6 +18,7 @@ The test's limits were raised when [the window](../../decisions/ordering/window-
 
 So each way to the old limit refuses orders that the network could carry, or keeps trading closed for longer. None was kept.
 
-**A fix to try.** Shrink the window only while the validator's own matches take most of the time between blocks. That needs runs at the peak on separate machines.
+**The window now goes by the share of time that the book spends matching,** and the model still gives 1.10 s and 0.95 s, at 73% of the matcher's speed. Blocks of 0.7 s need a rate of at most 64% of it, and the test of the present limits requires two thirds.
+So in this model no window passes both tests. One of the two limits must be given up, or a block's fixed cost must fall. [Closing a bankruptcy in one block](../../decisions/ledger/crash-in-one-block.md) does not bear on it.
 
 **The expected failure.** `TestBlocksOfDearWorkAreAsShortAsInTheFirstRelease` has the old limits, and reads no clock. `TestDearWorkIsHeldToShortBlocks` keeps the present ones.

@@ -36,6 +36,8 @@ A stale market pays no funding, so that its move is always 0 and no position eve
 
 ## More bankruptcies than a block holds
 
+Protocol 4 [raises the bound eightfold, and plans at once](crash-in-one-block.md).
+
 | Option | Why not |
 |---|---|
 | No bound on these fills | Every reader of a block relies on the bound, and one huge block stops trading for as long as several full ones |

@@ -82,4 +82,4 @@ Reading the book beside the ledger could save 2.4 s where cores are spare. It wa
 ## Left
 
 - An ordinary block of the crash takes about a third of the time that it covers, on an idle machine. Nearly half of that is placements, mostly on one goroutine, and most of the rest is cancels and pre-trade checks.
-- A large plan still takes two blocks in which nobody trades, and its parties' orders are dropped. That alone leaves over 1% of the worst phase's crossing orders unfilled.
+- A large plan still takes two blocks in which nobody trades, and its parties' orders are dropped. That alone leaves over 1% of the worst phase's crossing orders unfilled. [Protocol 4 ends that](crash-in-one-block.md).

@@ -24,6 +24,6 @@ Two accounts with no position then traded in the planning block. But 70,002 of t
 And a ledger that was reloaded after that trade came to **another root** in the next block than one that kept running: its fund ended at $0, and the other's at $2.70.
 A restarted validator plans again from the present state, which the trade and its fees have changed.
 
-**The fix** is the first of those, once the plan had been made cheap enough. A block now also makes eight times as many of its fills, and its body leaves them out.
+**The fix** is the first of those, once the plan had been made cheap enough. A block now also makes eight times as many of its fills, and its body leaves them out. [The decision](../../../decisions/ledger/crash-in-one-block.md) has the figures, and the price: that block's work still grows with the pools.
 
 **The test.** `TestNoBlockIsSpentOnPlanningABankruptcy`, with 70,000 pools, was the expected failure.
