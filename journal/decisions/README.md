@@ -64,7 +64,9 @@
 ## ledger
 
 - [A key's consent to being an API wallet](ledger/a-keys-consent.md)
+- [The backstop](ledger/backstop.md)
 - [Listing, changing and settling markets](ledger/changing-markets.md)
+- [A mass bankruptcy closes in the block of its move](ledger/crash-in-one-block.md)
 - [Fee tiers, and adopting a key's stops](ledger/fee-tiers.md)
 - [The flat ledger](ledger/flat-ledger.md)
 - [Funding and fast makers](ledger/funding-and-fast-makers.md)

@@ -44,7 +44,7 @@ Only the last was built. The others lost on paper.
 
 ## Together
 
-RESULTS
+On four busy cores, once each, the mean block of `BenchmarkBigCrash` went from 330 ms to 248, and the slowest from 1,158 to 1,007. The ledger and the book were rebuilt between those runs.
 
 `BenchmarkManyPools/bankrupt` is the ledger alone, with a chain of hedged pools, which is the worst shape for refunds. Each ran once, on four busy cores.
 
