@@ -95,47 +95,63 @@ func (wanted byTraits) prefetch(p *accountPage) {
 }
 
 // readChosen yields some accounts of some pages. Each is valid only until the next.
-//
-// It keeps several pages on their way from memory, each one link further along than the page after it.
 func readChosen(lists iter.Seq[pageList], c chooser) iter.Seq2[unit.Address, *Account] {
 	return func(yield func(unit.Address, *Account) bool) {
 		room := new(Account)
-		var chosen [8]slots // of the pages on their way, by their places in the list
+		var line pipeline
+		advance := func(next *accountPage) bool {
+			page, chosen := line.advance(next, c)
+			for s := range chosen.all {
+				if !yield(page.entries[s].address, page.account(s, room)) {
+					return false
+				}
+			}
+			return true
+		}
 		for pages := range lists {
-			at := func(i int) (*accountPage, slots) {
-				if i < 0 || i >= len(pages) {
-					return nil, 0
-				}
-				return pages[i].Content, chosen[i%len(chosen)]
-			}
-			step := func(i int, do func(*accountPage, slot)) {
-				page, own := at(i)
-				for s := range own.all {
-					do(page, s)
-				}
-			}
-			for i := -10; i < len(pages) && len(pages) > 0; i++ {
-				if page, _ := at(i + 10); page != nil {
-					prefetch.Line(page)
-				}
-				if page, _ := at(i + 7); page != nil {
-					c.prefetch(page)
-				}
-				if page, _ := at(i + 4); page != nil {
-					if chosen[(i+4)%len(chosen)] = c.choose(page); chosen[(i+4)%len(chosen)] != 0 {
-						prefetch.Of(page)
-					}
-				}
-				step(i+3, (*accountPage).prefetchEntry)
-				step(i+2, (*accountPage).prefetchAccount)
-				step(i+1, (*accountPage).prefetchLoosePositions)
-				page, own := at(i)
-				for s := range own.all {
-					if !yield(page.entries[s].address, page.account(s, room)) {
-						return
-					}
+			for i := range pages {
+				if !advance(pages[i].Content) {
+					return
 				}
 			}
 		}
+		for i := 0; i < pipelineLength && advance(nil); {
+			i++
+		}
 	}
+}
+
+// A pipeline keeps some pages on their way from memory, each further along than the page after it.
+type pipeline struct {
+	taken  uint // pages so far
+	pages  [16]*accountPage
+	chosen [16]slots
+}
+
+const pipelineLength = 10
+
+// advance takes the next page, or nil, and returns the one that is ready, or nil.
+func (l *pipeline) advance(next *accountPage, c chooser) (*accountPage, slots) {
+	l.taken++
+	at := func(age uint) uint { return (l.taken - age) % uint(len(l.pages)) }
+	l.pages[at(0)], l.chosen[at(0)] = next, 0
+	prefetch.Line(next)
+	if page := l.pages[at(3)]; page != nil {
+		c.prefetch(page)
+	}
+	if page := l.pages[at(6)]; page != nil {
+		if l.chosen[at(6)] = c.choose(page); l.chosen[at(6)] != 0 {
+			prefetch.Of(page)
+		}
+	}
+	for s := range l.chosen[at(7)].all {
+		l.pages[at(7)].prefetchEntry(s)
+	}
+	for s := range l.chosen[at(8)].all {
+		l.pages[at(8)].prefetchAccount(s)
+	}
+	for s := range l.chosen[at(9)].all {
+		l.pages[at(9)].prefetchLoosePositions(s)
+	}
+	return l.pages[at(pipelineLength)], l.chosen[at(pipelineLength)]
 }

@@ -20,6 +20,9 @@ func crewFor(items int) shard.Crew { return min(shard.Crew(1+items/itemsPerHelpe
 // inBatchesByShard deals out the numbers below count by their accounts' shards, for goroutines to go through side by side.
 // It gives them to do a few dozen at a time, when it has asked for those accounts.
 func (d *Draft) inBatchesByShard(count int, addressOf func(i int) *unit.Address, do func(some []int)) {
+	if count == 0 {
+		return
+	}
 	numbers := make([]int, count)
 	for i := range numbers {
 		numbers[i] = i

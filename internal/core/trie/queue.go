@@ -1,8 +1,6 @@
 package trie
 
 import (
-	"sync"
-
 	"github.com/halyard-exchange/halyard/protocol/sha256x16"
 )
 
@@ -13,9 +11,6 @@ type hashQueue struct {
 	text   []byte
 	group  sha256x16.Group
 }
-
-// spareQueues are empty.
-var spareQueues = sync.Pool{New: func() any { return new(hashQueue) }}
 
 // A branch is a hash that is yet to be worked out.
 type branch struct {

@@ -3,6 +3,7 @@ package trie
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
@@ -58,8 +59,8 @@ func With[C, E any](t Table[C], layout Layout[C, E], edits []E, crew shard.Crew)
 	editors := make([]tableEditor[C, E], max(min(int(crew), len(tasks)), 1))
 	idle := make(chan *tableEditor[C, E], len(editors))
 	for i := range editors {
-		editors[i].layout, editors[i].queue = layout, spareQueues.Get().(*hashQueue)
-		defer spareQueues.Put(editors[i].queue)
+		editors[i].layout, editors[i].scratch = layout, spareScratch.Get().(*scratch)
+		defer editors[i].release()
 		idle <- &editors[i]
 	}
 	shard.Crew(len(editors)).Each(len(tasks), func(i int) {
@@ -89,12 +90,24 @@ type tableEditor[C, E any] struct {
 	layout Layout[C, E]
 	added  int // entries, less those deleted
 
-	queue   *hashQueue
-	splice  splice
-	leaves  [][32]byte // of the task's edits
+	*scratch
 	changes []chunkChange[C]
 	sources []Source[E]
 	made    []Chunk[C]
+}
+
+// scratch is the part of that room which later edits use again, so that a small block allocates little.
+type scratch struct {
+	queue  hashQueue
+	splice splice
+	leaves [][32]byte // of the task's edits
+}
+
+var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) release() {
+	s.splice.begin(row{})
+	spareScratch.Put(s)
 }
 
 // A chunkChange is the edits that fall in one chunk, or in one gap between chunks.
@@ -107,7 +120,7 @@ type chunkChange[C any] struct {
 
 // editSections makes edits that no other task's sections have. It goes through them all once for each level, so that the hashes come in batches.
 func (e *tableEditor[C, E]) editSections(sections *[Sections]*section[C], edits []E) {
-	e.changes, e.made = e.changes[:0], e.made[:0]
+	e.changes, e.made = slices.Grow(e.changes[:0], min(len(edits), editsPerTask)), slices.Grow(e.made[:0], min(len(edits), editsPerTask))
 	for first := 0; first < len(edits); first = e.changes[len(e.changes)-1].endEdit {
 		e.changes = append(e.changes, e.route(sections, edits, first))
 	}
@@ -181,7 +194,7 @@ func (e *tableEditor[C, E]) editChunk(c *chunkChange[C], edits []E) {
 	}
 	s := &e.splice
 	s.begin(oldRow)
-	e.sources = e.sources[:0]
+	e.sources = slices.Grow(e.sources[:0], max(e.layout.MaxChunk(), oldRow.len()+c.endEdit-c.firstEdit))
 	keepUntil := func(end int) {
 		for slot := s.next; slot < end; slot++ {
 			e.sources = append(e.sources, Source[E]{Slot: slot})
@@ -230,7 +243,7 @@ func (e *tableEditor[C, E]) cutChunks(old *C, low, high int) {
 		e.cutChunks(old, low, top)
 		e.cutChunks(old, top, high)
 	case high > low:
-		made := newChunk[C](e.splice.cut(low, high, e.queue))
+		made := newChunk[C](e.splice.cut(low, high, &e.queue))
 		e.layout.Build(made.Content, old, e.sources[low:high], e.splice.keepsKeys())
 		if !e.splice.keepsKeys() { // or else it has the old chunk's
 			made.first = e.keyOf(old, low)
@@ -275,30 +288,34 @@ func (e *tableEditor[C, E]) editSection(old *section[C], changes []chunkChange[C
 	}
 	chunks = append(chunks, old.chunks[s.next:]...)
 	s.finish(func(place int) Key { return chunks[place].first })
-	return &section[C]{chunks, s.cut(0, count, e.queue)}
+	return &section[C]{chunks, s.cut(0, count, &e.queue)}
 }
 
 // joinSections gives the top of a new table its row.
 func (e *tableEditor[C, E]) joinSections(old Table[C], next *top[C]) {
-	s, present := &e.splice, make([]*section[C], 0, Sections)
+	s, present, passed := &e.splice, make([]*section[C], 0, Sections), 0 // of the old sections
 	s.begin(next.row)
 	for i, now := range &next.sections {
-		switch was := old.section(i); {
-		case now == nil && was != nil:
-			s.drop()
-		case now == nil:
-		case was == nil:
-			s.insert(now.row.root())
-		case was != now:
-			s.replace(now.row.root())
-		default:
-			s.keepUntil(s.next + 1)
+		was := old.section(i)
+		if was != now {
+			s.keepUntil(passed)
+			switch {
+			case now == nil:
+				s.drop()
+			case was == nil:
+				s.insert(now.row.root())
+			default:
+				s.replace(now.row.root())
+			}
+		}
+		if was != nil {
+			passed++
 		}
 		if now != nil {
 			present = append(present, now)
 		}
 	}
 	s.finish(func(place int) Key { return present[place].chunks[0].first })
-	next.row = s.cut(0, len(present), e.queue)
+	next.row = s.cut(0, len(present), &e.queue)
 	e.queue.hashBranches()
 }
