@@ -144,6 +144,9 @@ func (m *Mode) settle(s Step, isHalt, isPaused, isCharged bool) {
 	}
 }
 
+// LastGap is the time of the last block that came more than the halt gap after the one before, or 0.
+func (m Mode) LastGap() unit.Time { return m.lastGap }
+
 // MayBeSlow reports whether a long gap that begins at that time could count as a slow block, and not as a halt.
 // A gap on its own is always a halt. But if each of a series were one, nothing would ever trade.
 func (m Mode) MayBeSlow(gapBegins unit.Time) bool {

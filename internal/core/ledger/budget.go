@@ -19,6 +19,9 @@ func (h *head) hasFloors() bool { return floor.Binds(h.protocol) }
 // CancelOnly reports whether nothing may take liquidity in this block.
 func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
 
+// LastGap is the time of the last cut that came after a halt or a slow block, or 0.
+func (h *head) LastGap() unit.Time { return h.mode.LastGap() }
+
 // NextGapMayBeSlow reports whether a long gap after this block could count as a slow block, and not as a halt.
 func (h *head) NextGapMayBeSlow() bool { return h.mode.MayBeSlow(h.time) }
 

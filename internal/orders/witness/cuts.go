@@ -96,16 +96,21 @@ func (s *Service) cutAfter(head voter.Head) block.Cut {
 // Liars may claim to others what they do not claim here, so any batch that has enough honest claims for a floor is
 // owed. Laggards need not have those. So a cut that waits for laggards goes by this validator's own floors alone.
 // It takes even the newest, since a laggard's claim is the last that a floor needs, and so its own floor rises first.
+//
+// But it does not wait for them with what came during a halt. The pause after that may be shorter than their lag, and
+// trading would then resume before those cancels were read.
 func (s *Service) owed(head voter.Head, waitsForLaggards bool) lane.Owed {
-	if waitsForLaggards {
-		return lane.Owed{Floors: s.Lanes.FloorsAt(s.Lanes.Now())}
-	}
 	validators := head.State.Charters().TermsAt(head.Height + 1).Validators
 	mostFaulty := validators.OneHonest() - 1
-	return lane.Owed{
-		Floors:  s.Lanes.FloorsAt(s.Lanes.Now() - owedAfter),
-		Claimed: s.Lanes.Claimed(floor.ThresholdsOf(validators).Floor - mostFaulty), HeldFor: unit.Time(owedAfter),
+	claimed := func() block.Cut { return s.Lanes.Claimed(floor.ThresholdsOf(validators).Floor - mostFaulty) }
+	if !waitsForLaggards {
+		return lane.Owed{Floors: s.Lanes.FloorsAt(s.Lanes.Now() - owedAfter), Claimed: claimed(), HeldFor: unit.Time(owedAfter)}
 	}
+	owed := lane.Owed{Floors: s.Lanes.FloorsAt(s.Lanes.Now())}
+	if resumed := head.State.LastGap(); head.State.CancelOnly() && resumed != 0 {
+		owed.Claimed, owed.HeldFor = claimed(), max(unit.TimeOf(time.Now())-resumed-unit.Time(owedAfter), 0)
+	}
+	return owed
 }
 
 // room is the most work that a cut should have. One empty block is most often a faulty proposer's, and leaves a backlog

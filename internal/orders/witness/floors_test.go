@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -165,4 +166,29 @@ func TestEveryKindOfCutReachesTheFloors(t *testing.T) {
 			t.Errorf("%s is %v, and the floor is %v", name, cut, floored)
 		}
 	}
+}
+
+// floorless is gossip whose floors wait for laggards, as they do while caught liars' claims do not count.
+type floorless struct{ Lanes }
+
+func (floorless) FloorsAt(floor.Instant) block.Cut { return nil }
+
+// The cancel has no receipt, and the block that ended the halt went at the laggards' pace too.
+func TestACutAtTheLaggardsPaceReadsWhatCameDuringAHalt(t *testing.T) {
+	t.Parallel()
+	const haltGap = 50 * unit.Millisecond
+	n := newNetwork(t, func(r *genesis.Rules) { r.HaltGap = haltGap })
+	n.commit(0)
+	n.awaitBooks(0, 1, 2, 3)
+	n.send(2, "ana", envelope.Action{Kind: envelope.CancelAll}, 0)
+	v := n.validators[0]
+	sent := v.cutAfter(v.Head.Load())[2]
+	time.Sleep(2 * haltGap.Duration())
+	honest := v.Lanes
+	v.Lanes = stubborn{honest}
+	if resumed := n.commit(0); !resumed.Header.CancelOnly || resumed.Body.Cut[2] == sent {
+		t.Fatal("the test could not be set up")
+	}
+	v.Lanes = floorless{laggardsView{honest}}
+	meshtest.Eventually(t, "the next cut reads the cancel", func() bool { return v.cutAfter(v.Head.Load())[2] == sent })
 }
