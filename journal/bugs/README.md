@@ -494,6 +494,7 @@
 - [Bug 1970: floors called a cancel received that its block could find too soon](fixed/ordering/bug-1970-received-cancel-found-too-soon.md)
 - [Bug 1990: two rare ways past a floor](fixed/ordering/bug-1990-two-ways-past-a-floor.md)
 - [Bug 2100: trading stops when f come back beside a few books that trail](fixed/ordering/bug-2100-witnesses-abstain-for-returners.md)
+- [Bug 2120: trading resumed before a halt's cancels were read](fixed/ordering/bug-2120-a-pause-shorter-than-the-lag.md)
 
 ## fixed/recovery
 

@@ -40,6 +40,7 @@
 - [A report for CometBFT's maintainers](consensus/cometbft-report.md)
 - [Votes go straight to everyone; flooding only repairs](consensus/consensus-gossip.md)
 - [The starting design: what was measured and set aside before any code](consensus/design-starting-point.md)
+- [Early words, and a body before its proposal](consensus/early-words.md)
 - [An engine that can be read a piece at a time](consensus/engine-layout.md)
 - [The time from an order to its proven fill](consensus/fill-latency.md)
 - [How clients follow a change of validators](consensus/handovers.md)
@@ -121,6 +122,7 @@
 - [From the socket to the matcher, at a million messages a second](ordering/a-million-messages.md)
 - [When a cancel is called received](ordering/assured-cancels.md) (replaced)
 - [The sender says which copy is a backup](ordering/backups.md)
+- [Claims in brief, on the ticks of batches](ordering/brief-claims.md)
 - [Useful cancels without a current book, and short halts](ordering/cancels-without-a-book.md)
 - [The cost of a message and of a fill](ordering/cheaper-messages.md)
 - [Claims, floors and receipts](ordering/claims-and-floors.md)

@@ -9,3 +9,4 @@
 | `TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread` | With no wasted turn it tries one empty block, where it tried two | Two call for a fallback, and it required that one with no base be an ordinary cut. That was the fault |
 | `TestTurnsThatCaughtLiarsWasteCastNoDoubtOnTheVoters` | All of its batches count as spread | Its fallback has no base, so it is now careful. The test is about laggards |
 | The tests in `protocol3_lateness_test.go` | They found their networks with protocol 3 | Leads serve only the level check, and are now off where floors bind |
+| The adversary's `-validators` | It now also sizes the usual seeds, which had ignored it | Earlier runs that name it without `-extra` had networks of drawn sizes |

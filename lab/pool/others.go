@@ -26,6 +26,10 @@ func simulations() (jobs []job) {
 		"adversary -extra=siege -validators 7 -seeds 5",
 		"adversary -extra=siege -validators 19 -seeds 1",
 		"adversary -extra=oldreports -validators 4 -seeds 1",
+		"adversary -extra=lostpolka -seeds 2",
+		"adversary -extra=snapshots -validators 4 -seeds 1",
+		"adversary -extra=busy -validators 10 -seeds 1",
+		"adversary -extra=backlog -validators 4 -seeds 1",
 		"adversary -extra=latevoter -validators 7 -seeds 2",
 	} {
 		jobs = append(jobs, job{name: run, command: strings.Fields("bin/halyard-" + run + " -jobs 4")})

@@ -79,7 +79,8 @@ A remote signer keeps the lock and not its prevotes. If a node loses its whole h
 | `-row=60 -spoil`, seeds 1 to 6 | All pass. The stalls are 2.9, 9.7, 12.3, 12.3, 12.9 and 13.2 s | All pass, before the quick skip: 3.0, 3.7, 9.7, 12.1, 12.2 and 13.2 s. Cuts that read nothing are now refused |
 
 Each patch in `lab/sim/adversary/testdata/floors` fails its scenario: a grace of 2 s, a waiver at f+2, a receipt at one floor fewer, unsaved floors, a later run that ends a floor, a wholly exempt cancel-only block, no names, and no overdraft.
-A lock without its prevotes fails the engine's test, and has no tactic in the adversary. Nor have the review's flaws 4 and 5, which only the model and the tests of `lane` and `budget` cover.
+So do a lock without its prevotes (`lostpolka`), an equal quota (`busy`), no spells (`backlog`) and a snapshot on the votes of f (`snapshots`).
+`backlog` requires only that nothing trades while cancels are backed up. It counts no stale fills, so it does not say whether the spells could go.
 No test of whole validators shows the cancel-only way out draining floors to their end: the overdraft gets there first, and without it the judge ends the seed at 15 s.
 
 **A false alarm.** A siege once showed holders coming back from a power cut without their floors. The adversary had not seen the syncs of the log of batches, and so took all of it.

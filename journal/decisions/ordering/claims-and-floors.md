@@ -1,6 +1,6 @@
 # Claims, floors and receipts
 
-Status: current.
+Status: current. [Claims in brief](brief-claims.md) replaces what this says of frames, their bytes and their times.
 
 This is gossip's half of floors, beside [the voter's](../consensus/voting-by-floors.md). [The manual](../../../docs/internals/ordering.md) has the rules.
 
@@ -100,6 +100,9 @@ The plan counted 27 special rules in protocol 3.
 | Which cut | 10: fallback; shrinking; renewal; laggards' pace; doubt of voters; held lanes; careful cuts; probes; chasing; reminders | 10: renewal and reminders go, and the base that is owed and the overdraft come. None but the last two bears on whether a cut is accepted |
 | Cancel-only | 7: end by reports; slow blocks; lone backlog; spells; unsettled; slices' wait; reopening | 6: the reports, the lone backlog and the slices' wait go, and the pause and the long stall come |
 | In all | 27 | 20, or 21 with the leads |
+
+Since then the leads are off, and [counted runs](../../bugs/fixed/ordering/bug-1990-two-ways-past-a-floor.md) have replaced the passing over of old runs. The last block of a notice has a rule of its own, so there are 20 in all.
+We tried on paper to replace careful cuts, held lanes and chasing by claims. That fails while a run that no block has entered has none, and chasing is what spreads a base that liars have claimed to its proposer alone.
 
 The plan hoped for 12. It would have removed spells and six of the rules for choosing cuts. Spells stay until an overload shows that they can go, and nobody has yet tried the cuts without those six.
 About 1,300 lines are in files that serve only protocol 3, and can go with the last release that must run it. About 1,750 have come in gossip, the lanes and the witness.

@@ -24,7 +24,7 @@ func (w *world) pass(from, to *machine, packet forge.Packet, blocks *forge.Assem
 	if err != nil {
 		w.fail("%v sent a message that the adversary does not know: %v", from, err)
 	}
-	if w.siege.stopsProposal(from, m) {
+	if w.siege.stopsProposal(from, m) || w.polka.drops(from, to, m) {
 		return
 	}
 	if from.liar {

@@ -43,6 +43,7 @@ type world struct {
 	row       *row        // or nil
 	slowness  slowness    // or nil
 	siege     *siege      // or nil
+	polka     *lonePolka  // or nil
 	laggards  []*machine
 	lateVoter *machine        // or nil
 	reportAge time.Duration   // of price reports as they are sent
@@ -73,6 +74,9 @@ func newWorld(validators int, hasHalts bool) *world {
 	}
 	if *extra == "decrees" || *extra == "seats" || *extra == "forgotten" {
 		testkit.WithOperators(w.genesis).Rules.DecreeNotice = 16
+	}
+	if *extra == "backlog" {
+		fundStrangers(w.genesis)
 	}
 	if *extra == "forgotten" {
 		w.genesis.Upgrade.Founding = genesis.Newest - 1
@@ -113,7 +117,7 @@ func drawGenesis(validators int) *genesis.Genesis {
 	}
 	g := traders.Genesis(validators, time.Now())
 	g.Draw = fmt.Sprint(rand.Uint64())
-	if dice.Chance(0.15) && *rowAmong == 0 {
+	if dice.Chance(0.15) && *rowAmong == 0 && *extra != "lostpolka" {
 		for v := range g.Validators {
 			g.Validators[v].Power = dice.Between[int64](2, 5)
 		}
@@ -150,6 +154,7 @@ var lineup = []scenario{
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
 	"siege": (*world).runSiege, "overdrawn": (*world).runOverdrawn, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
+	"busy": (*world).runBusyLane, "backlog": (*world).runBacklog, "lostpolka": (*world).runLostPolka, "snapshots": (*world).runFalseSnapshots,
 	"deserted": (*world).runDeserted, "doubles": (*world).runDoubleVotes,
 	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
 	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
@@ -158,6 +163,9 @@ var extras = map[string]func(*world){
 func scenarioOf(seed uint64) scenario {
 	if *rowAmong > 0 {
 		return scenario{name: "row", play: func(w *world) { w.runRow(seed) }, validators: *rowAmong}
+	}
+	if *extra == "lostpolka" {
+		return scenario{name: *extra, play: extras[*extra], validators: 4}
 	}
 	if *extra != "" {
 		return scenario{name: *extra, play: extras[*extra], validators: *size}

@@ -84,6 +84,13 @@ func (t *Traders) MovePrices(mayJump func() bool) {
 	}
 }
 
+// Reserve gives an outsider the nonce for so many actions. The checker takes every id to be one order's.
+func (t *Traders) Reserve(actions int) unit.ID {
+	nonce := t.nextNonce()
+	t.nonce = nonce + unit.ID(actions)
+	return nonce
+}
+
 func (t *Traders) nextNonce() unit.ID { return max(t.nonce, unit.ID(unit.TimeOf(t.now()))) }
 
 func (t *Traders) sign(trader int, actions ...envelope.Action) *envelope.Envelope {

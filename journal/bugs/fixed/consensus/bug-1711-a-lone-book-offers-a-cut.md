@@ -36,3 +36,4 @@ Their clocks stop for `propose_timeout`, 3 s, since they are unable to witness (
 A proposer offers an empty block if no cut has committed for 3 s, and under a third of the power advertises a book (`app.lacksWitnesses`). Liars cannot lower that count below the honest one. It needs no decree.
 
 The expected failure now passes. It tests the proposer's choice in an assembled validator, and the storm's stall was not run again.
+`TestBlocksKeepComingWhileOnlyOneValidatorHasABook` has four whole validators. With the fix undone, blocks stop there for over 2 s.
