@@ -101,9 +101,34 @@ func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
 		move.Detail = context.Cause(a.lines[i].ctx).Error()
 	}
 	move.Resent = uint32(p.reconnect(a, p.drawValidators(int(move.From)), due, now))
+	if cause == record.ConnectionFailed {
+		move.Resent += uint32(p.resendDoubted(a, due, now))
+	}
 	move.To = a.lines[0].validator
 	p.Record.Add(move)
 	p.progress.Failovers++
+}
+
+// doubtLife is how long a cancel that had no receipt is kept. The shipped clients would then sign it again.
+const doubtLife = 15 * time.Second
+
+// noteDoubt keeps a request whose cancels its validator could not vouch for. They may go down with that validator.
+func (a *account) noteDoubt(r *request) {
+	for len(a.doubted) > 0 && r.sent.Sub(a.doubted[0].sent) > doubtLife {
+		a.doubted = a.doubted[1:]
+	}
+	a.doubted = append(a.doubted, r)
+}
+
+// resendDoubted sends those that reconnect has found too old.
+func (p *Player) resendDoubted(a *account, due, now time.Time) (resent int) {
+	for _, r := range a.doubted {
+		if r.receivedOn == nil && r.sent.Before(due.Add(-p.Workload.Clients.Failover)) && now.Sub(r.sent) <= doubtLife {
+			a.submit(r)
+			resent++
+		}
+	}
+	return resent
 }
 
 // drawValidators draws an account's validators uniformly, leaving out the one that it

@@ -125,12 +125,13 @@ type account struct {
 	signer  int  // its index in Player.signers
 
 	// Guarded by Player.mu.
-	lines  []*line   // it reads from the first
-	heard  time.Time // when it last connected or got a block
-	recent []*request
-	takers []waitingTaker
-	places [feeds]place
-	visit  *visit // nil unless it is a visitor, and connected
+	lines   []*line   // it reads from the first
+	heard   time.Time // when it last connected or got a block
+	recent  []*request
+	doubted []*request // see noteDoubt
+	takers  []waitingTaker
+	places  [feeds]place
+	visit   *visit // nil unless it is a visitor, and connected
 
 	leftAsSlow   map[unit.Validator]time.Time
 	excusedUntil time.Time // see excuse

@@ -356,6 +356,22 @@ func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestAnOldCancelInDoubtIsSentAgainWhenItsValidatorGoes(t *testing.T) {
+	r := newRig(t, hastyClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		a, now := r.accounts[0], time.Now()
+		for _, age := range []time.Duration{doubtLife + time.Second, 6 * time.Second} {
+			r.refuse(&request{account: a, source: workload.FromFlow, endsOrders: true, sent: now.Add(-age)}, refusal.UnknownOutcome)
+		}
+		doubted := slices.Clone(a.doubted)
+		r.failOver(a, record.ConnectionFailed, now, now)
+		if len(doubted[0].queuedOn) != 0 || len(doubted[1].queuedOn) != 1 {
+			t.Errorf("the cancels wait on %d and %d lines", len(doubted[0].queuedOn), len(doubted[1].queuedOn))
+		}
+	})
+}
+
 func TestSubscriptionsMerge(t *testing.T) {
 	r := newRig(t, patientClients)
 	r.play(func() {

@@ -241,6 +241,9 @@ func (p *Player) refuse(r *request, code refusal.Code) {
 		return
 	}
 	r.refused = true
+	if code == refusal.UnknownOutcome && r.endsOrders {
+		r.account.noteDoubt(r)
+	}
 	p.progress.Refused += r.messages
 	if code == refusal.PlacementsShed {
 		p.progress.Refused -= r.cancels // the validator took those
