@@ -96,16 +96,18 @@ func (b *Book) newRoom(l *locker, length uint16) ref {
 	class, _ := sizeClass(length)
 	rooms := &l.rooms[class]
 	if len(rooms.refs) == 0 {
-		if length > fineBytes { // Those are too rare and too large to keep in stock.
-			rooms.batch = 0
+		most := maxRefill
+		if length > fineBytes { // Those are too rare and too large to take ahead.
+			most = 1
 		}
 		b.storageMu.Lock()
-		rooms.refill(len(b.evidence.freed[class]), func() ref { return b.evidence.alloc(length) })
+		rooms.refill(most, len(b.evidence.freed[class]), func() ref { return b.evidence.alloc(length) })
 		l.view = b.evidence.view()
 		b.storageMu.Unlock()
-		l.prefetchRooms(rooms.refs, length)
 	}
-	return pop(&rooms.refs)
+	r, soon := rooms.take()
+	l.prefetchRooms(soon, length)
+	return r
 }
 
 // Keep stores the client ID and the evidence of an order that the account is
@@ -207,7 +209,7 @@ func (l *locker) restock(r ref, length uint16) {
 	l.rooms[class].refs = append(l.rooms[class].refs, r)
 }
 
-// giveBackRooms returns all the locker's stocks to the arena.
+// giveBackRooms returns to the arena what the locker does not need in stock.
 func (l *locker) giveBackRooms(to *arena) {
 	for class := range l.rooms {
 		l.rooms[class].giveBack(&to.freed[class])

@@ -163,6 +163,7 @@ func (b *Book) commitSection(s *section, end sectionLengths) {
 		b.free(s, ended)
 		b.freeSomeHeld(s)
 	}
+	b.giveBack(s)
 	s.changes = dropFront(s.changes, end.changes)
 	s.uses = dropFront(s.uses, end.uses)
 	s.ended = dropFront(s.ended, end.ended)
@@ -188,16 +189,17 @@ func dropFront[T any](s []T, n int) []T {
 	return s[:copy(s, s[n:])]
 }
 
-// free gives some of a section's garbage back to the storage that all sections share.
+// free puts some of a section's garbage back in its stocks.
 func (b *Book) free(s *section, freed []garbage) {
-	if len(freed) == 0 {
-		return
-	}
 	for i := range freed {
 		s.prefetchUsers(freed[min(i+editsAhead, len(freed)-1)].evidence)
 		s.spareOrders.refs = append(s.spareOrders.refs, freed[i].order)
 		s.release(freed[i].evidence)
 	}
+}
+
+// giveBack returns to the storage that all sections share what one does not need in stock.
+func (b *Book) giveBack(s *section) {
 	b.storageMu.Lock()
 	defer b.storageMu.Unlock()
 	s.spareOrders.giveBack(&b.orders.freed)

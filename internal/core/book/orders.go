@@ -89,41 +89,57 @@ func pop(refs *[]ref) ref {
 	return r
 }
 
-// A stock is the free refs of one size that a section has taken from the storage that all sections share. It takes
-// many at a time, so that sections seldom meet at the lock, and so that their cache misses overlap.
+// A stock is a section's free refs of one size. A section frees about as many as it uses, and keeps those. So sections
+// seldom meet at the lock of the storage that they share, where a goroutine that has to wait would be put to sleep.
 type stock struct {
 	refs  []ref // the last is used first
-	batch int   // how many it took last time, since the last commit: a quiet section takes few
+	ready int   // how many of the last have had their memory asked for
+	used  int   // since the last commit
 }
 
-const maxBatch = 32
+const (
+	readyAtOnce = 32  // hints that come together overlap their cache misses
+	maxRefill   = 256 // refs that a stock takes from the shared storage at a time
+)
 
-// refill is for an empty stock. While alloc has any refs that were freed, it takes only those.
-func (s *stock) refill(freed int, alloc func() ref) {
-	s.batch = min(2*s.batch+1, maxBatch)
-	s.refs = append(s.refs, make([]ref, min(s.batch, cmp.Or(freed, maxBatch)))...)
+// refill is for an empty stock. It takes more the more it has used, and while alloc has any refs that were freed, only those.
+func (s *stock) refill(most, freed int, alloc func() ref) {
+	s.refs = append(s.refs, make([]ref, min(1+s.used, most, cmp.Or(freed, most)))...)
 	for i := range slices.Backward(s.refs) {
 		s.refs[i] = alloc()
 	}
 }
 
-// giveBack empties the stock into a list of free refs.
+// take returns the next ref of a stock that is not empty, and any whose memory should now be asked for.
+func (s *stock) take() (next ref, soon []ref) {
+	if s.ready == 0 {
+		s.ready = min(1+s.used, readyAtOnce, len(s.refs))
+		soon = lastOf(s.refs, s.ready)
+	}
+	s.ready--
+	s.used++
+	return pop(&s.refs), soon
+}
+
+// giveBack moves to a list of free refs all that the stock has beyond twice what it has just used.
 func (s *stock) giveBack(freed *[]ref) {
-	*freed, s.batch = append(*freed, s.refs...), 0
-	if s.refs = s.refs[:0]; cap(s.refs) > maxFreedAtOnce {
-		s.refs = nil
+	kept := min(len(s.refs), 2*s.used)
+	*freed = append(*freed, s.refs[kept:]...)
+	if s.refs, s.ready, s.used = s.refs[:kept], 0, 0; cap(s.refs) > max(maxFreedAtOnce, 4*kept) {
+		s.refs = slices.Clone(s.refs)
 	}
 }
 
 func (b *Book) newRef(s *section) ref {
 	if len(s.spareOrders.refs) == 0 {
 		if !b.sharded {
-			b.orders.reserve(maxBatch)
+			b.orders.reserve(maxRefill)
 		}
 		b.storageMu.Lock()
-		s.spareOrders.refill(len(b.orders.freed), b.orders.alloc)
+		s.spareOrders.refill(maxRefill, len(b.orders.freed), b.orders.alloc)
 		b.storageMu.Unlock()
-		b.orders.prefetchSpares(s.spareOrders.refs)
 	}
-	return pop(&s.spareOrders.refs)
+	r, soon := s.spareOrders.take()
+	b.orders.prefetchSpares(soon)
+	return r
 }

@@ -58,7 +58,7 @@ func (b *Book) editLadder(r ref, kind changeKind, lots unit.Lots, sign int8) {
 
 // Reserve lets the next ByShard stage that many orders. The storage of records cannot grow while
 // several goroutines read it.
-func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*maxBatch) }
+func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*maxRefill) }
 
 // ExpectLoads says about how much each shard will have to do, so that ByShard can begin with the busiest.
 // A core that began with one of those last would keep the others waiting.
