@@ -110,6 +110,12 @@ func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
 	return sub != nil && sub.account().inherits(signer) && isFor(seal, sub.account(), d.wallets)
 }
 
+// IsUnusedWallet is false for a signer of whom no seal IsFirstUse. Any goroutine may call it, while none changes the Draft.
+func (d *Draft) IsUnusedWallet(signer unit.Address) bool {
+	w, bound := d.wallets.Get(signer[:])
+	return bound && !w.used
+}
+
 // UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it
 // has signed anything, but a lie here gives nobody the right to trade an account.
 func (d *Draft) UseWallet(wallet unit.Address) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -15,6 +17,7 @@ type accountActor struct {
 	ids *idKeeper
 
 	actionsRation     ration // of the room for them
+	hasDelegates      bool   // some envelope's signer is not its account
 	walletsLeftOut    bool   // more API wallets have signed for the first time than a block can note
 	custodiansChanged bool   // since the charter of some batch: see isCreditable
 }
@@ -32,12 +35,8 @@ func (a accountAction) claimant() *share { return a.share }
 // that a deposit or a new key serves the orders of its own block.
 func (r *accountActor) actOnAccounts(envelopes []*envelope.Envelope) {
 	var queue []accountAction
-	var delegated []*envelope.Envelope
 	var deposits []*envelope.AccountAction
 	for _, e := range envelopes {
-		if e.Signer != e.Account {
-			delegated = append(delegated, e)
-		}
 		if e.Decree() != nil && !e.CancelsOnly {
 			r.act(e, 0) // At most one can succeed, so it waits for no share of the room.
 			continue
@@ -59,7 +58,7 @@ func (r *accountActor) actOnAccounts(envelopes []*envelope.Envelope) {
 	for _, a := range queue { // if they were crowded out, this tells them so
 		r.act(a.Envelope, a.index)
 	}
-	r.useWallets(delegated)
+	r.useWallets()
 }
 
 // A claimant is who has a share of the room for account actions. A deposit has its own,
@@ -239,13 +238,44 @@ func (r *accountActor) revoke(t *trader, e *envelope.Envelope, x *envelope.Excer
 
 // useWallets tells the ledger of the API wallets that sign for the first time. It never
 // hears of an order that does not fill, and must not let a payment end such an order.
-func (r *accountActor) useWallets(delegated []*envelope.Envelope) {
-	for _, e := range delegated {
+func (r *accountActor) useWallets() {
+	for _, position := range r.findUnusedWallets() {
+		e := r.envelopes[position]
 		if r.draft.IsFirstUse(&e.Seal) {
 			r.draft.UseWallet(e.Signer)
 			r.walletsLeftOut = r.walletsLeftOut || r.draft.IsFirstUse(&e.Seal)
 		}
 	}
+}
+
+// findUnusedWallets lists, in order, the positions of the envelopes that such a wallet may have signed.
+// Most bots sign with a trading key, so the desks look through the block side by side, and ask about each key once.
+func (r *accountActor) findUnusedWallets() []int {
+	if !r.hasDelegates {
+		return nil
+	}
+	var found [shard.Count][]int
+	r.crew.Each(shard.Count, func(i int) {
+		isUnused := map[unit.Address]bool{}
+		for j, k := range r.desks[i].dealt {
+			prefetch.Line(&r.parties[r.desks[i].dealt[min(j+accountsAhead, len(r.desks[i].dealt)-1)].index()])
+			p := &r.parties[k.index()]
+			if p.signer == p.account {
+				continue
+			}
+			verdict, isKnown := isUnused[p.signer]
+			if !isKnown {
+				verdict = r.draft.IsUnusedWallet(p.signer)
+				isUnused[p.signer] = verdict
+			}
+			if verdict {
+				found[i] = append(found[i], k.index())
+			}
+		}
+	})
+	positions := slices.Concat(found[:]...)
+	slices.Sort(positions)
+	return positions
 }
 
 // isFromUnnotedWallet reports whether e's signer is an API wallet whose first use the block had no room to note.

@@ -48,6 +48,9 @@ func BenchmarkPhases(b *testing.B) {
 		f.isNamed = true
 		benchmarkPhases(b, f.open(b, false))
 	})
+	b.Run("peak-by-trading-keys", func(b *testing.B) {
+		benchmarkPhases(b, newFloor(b, quarterOfThePeak...).withTradingKeys(b).open(b, false))
+	})
 	b.Run("builders", func(b *testing.B) {
 		benchmarkPhases(b, newFloor(b, quarterOfThePeak...).withBuilders(b, false).open(b, false))
 	})

@@ -37,18 +37,19 @@ func unsigned(key unit.Key, account unit.Address, nonce unit.ID, actions ...enve
 // A floor plays a workload into a Matcher, a second to a block.
 type floor struct {
 	*workload.Workload
-	span    time.Duration // of the workload's time, in each block
-	genesis *genesis.Genesis
-	matcher *Matcher
-	state   *ledger.State
-	height  unit.Height
-	zero    unit.Height // the last block of the preload
-	next    func() (workload.Request, bool)
-	waiting workload.Request
-	keys    []ed25519.PrivateKey // by account number
-	nonces  []unit.ID            // the next of each account
-	isNamed bool                 // every order has a client ID, and is cancelled by that
-	ids     []unit.ID            // of each placement
+	span        time.Duration // of the workload's time, in each block
+	genesis     *genesis.Genesis
+	matcher     *Matcher
+	state       *ledger.State
+	height      unit.Height
+	zero        unit.Height // the last block of the preload
+	next        func() (workload.Request, bool)
+	waiting     workload.Request
+	keys        []ed25519.PrivateKey // by account number
+	nonces      []unit.ID            // the next of each account
+	isDelegated bool                 // a trading key signs every order
+	isNamed     bool                 // every order has a client ID, and is cancelled by that
+	ids         []unit.ID            // of each placement
 
 	// See withBuilders.
 	setUp  func()                      // plays blocks before the preload
@@ -166,10 +167,30 @@ func (f *floor) envelope(account int, at unit.Time, messages []workload.Message)
 		}
 	}
 	key := signature.KeyOf(f.keys[account])
+	if f.isDelegated {
+		return unsigned(tradingKeyOf(account), key.Address(), nonce, actions...)
+	}
 	if vault, isLeader := f.vaults[account]; isLeader {
 		return unsigned(key, vault, nonce, actions...)
 	}
 	return unsigned(key, key.Address(), nonce, actions...)
+}
+
+// withTradingKeys has every account trade by a key that it has granted, as most bots do.
+func (f *floor) withTradingKeys(b testing.TB) *floor {
+	const setUpBlocks = 20
+	f.setUp = func() {
+		f.zero += setUpBlocks
+		f.actForAll(b, func(n int) envelope.Action {
+			return actionOf(envelope.GrantKey, envelope.AccountAction{Address: tradingKeyOf(n).Address(), Until: f.timeOf(100_000)})
+		}, 1, len(f.Population))
+		f.height, f.isDelegated = setUpBlocks, true
+	}
+	return f
+}
+
+func tradingKeyOf(account int) unit.Key {
+	return unit.Key(unit.Sum(binary.AppendUvarint(nil, uint64(account))))
 }
 
 // nameOf is a client ID that looks random, as most bots' do.

@@ -46,9 +46,9 @@ type subject struct {
 type buffers struct {
 	visit      uint32 // counts the blocks that have been begun: see takenUp
 	desks      [shard.Count]desk
-	routes     []uint8        // the shard of each envelope
-	senders    []unit.Address // and its account
-	queue      []turn         // in the block's order
+	routes     []uint8   // the shard of each envelope
+	parties    []parties // and who is behind it
+	queue      []turn    // in the block's order
 	steps      []step
 	takerPlans []takerPlan // of each turn in the takers' queue
 	forecasts  []forecast  // by demandIndex

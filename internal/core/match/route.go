@@ -36,25 +36,30 @@ func (l *letter) sender() *trader {
 	return l.owner
 }
 
+// parties are an envelope's account and its signer.
+type parties struct{ account, signer unit.Address }
+
 // route deals the envelopes to their accounts' desks. It returns those that have an account
-// action or a signer other than their account, in order. The envelopes are scattered in memory, so the
+// action, in order. The envelopes are scattered in memory, so the
 // crew shares the reading.
 func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelope) {
 	const envelopesPerTask = 1024
 	type stretch struct {
 		special, late []*envelope.Envelope
 		placements    int
+		hasDelegates  bool
 		switchSetters []*envelope.Envelope
 	}
 	stretches := make([]stretch, (len(envelopes)+envelopesPerTask-1)/envelopesPerTask)
 	r.envelopes = envelopes
-	r.routes, r.senders = grow.Resize(r.routes, len(envelopes)), grow.Resize(r.senders, len(envelopes))
+	r.routes, r.parties = grow.Resize(r.routes, len(envelopes)), grow.Resize(r.parties, len(envelopes))
 	r.crew.Each(len(stretches), func(task int) {
 		var found stretch
 		first := task * envelopesPerTask
 		for i, e := range envelopes[first:min(first+envelopesPerTask, len(envelopes))] {
 			prefetchRouting(envelopes[first+i:])
-			r.routes[first+i], r.senders[first+i] = uint8(shard.Of(e.Account)), e.Account
+			r.routes[first+i], r.parties[first+i] = uint8(shard.Of(e.Account)), parties{e.Account, e.Signer}
+			found.hasDelegates = found.hasDelegates || e.Signer != e.Account
 			placements, accountActions, switches := countActions(e)
 			if switches > 0 {
 				found.switchSetters = append(found.switchSetters, e)
@@ -63,7 +68,7 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 			if e.Request != nil && e.Nonce < r.book.Horizon() {
 				found.late = append(found.late, e)
 			}
-			if accountActions > 0 || e.Signer != e.Account {
+			if accountActions > 0 {
 				found.special = append(found.special, e)
 			}
 		}
@@ -74,6 +79,7 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 	for _, s := range stretches {
 		special = append(special, s.special...)
 		placements += s.placements
+		r.accounts.hasDelegates = r.accounts.hasDelegates || s.hasDelegates
 		r.ids.late = append(r.ids.late, s.late...)
 		r.switches.setters = append(r.switches.setters, s.switchSetters...)
 	}
@@ -106,7 +112,7 @@ func countActions(e *envelope.Envelope) (placements, accountActions, switches in
 
 // fillInbox lists the envelopes that were dealt to a desk by account, and each account's in the block's order.
 func (r *frame) fillInbox(d *desk) {
-	senderOf := func(k keyedIndex) *unit.Address { return &r.senders[k.index()] }
+	senderOf := func(k keyedIndex) *unit.Address { return &r.parties[k.index()].account }
 	for i, k := range d.dealt {
 		prefetch.Line(senderOf(d.dealt[min(i+accountsAhead, len(d.dealt)-1)]))
 		prefetch.Line(&r.envelopes[k.index()])
@@ -124,8 +130,8 @@ func (r *frame) fillSome(d *desk, first int) (end int) {
 	var ends [accountsAhead]int
 	d.addresses = d.addresses[:0]
 	for end = first; end < len(d.dealt) && len(d.addresses) < accountsAhead; {
-		account := r.senders[d.dealt[end].index()]
-		for end < len(d.dealt) && r.senders[d.dealt[end].index()] == account {
+		account := r.parties[d.dealt[end].index()].account
+		for end < len(d.dealt) && r.parties[d.dealt[end].index()].account == account {
 			end++
 		}
 		ends[len(d.addresses)], d.addresses = end, append(d.addresses, account)
