@@ -105,3 +105,22 @@ func benchmarkPhases(b *testing.B, f *floor) {
 	b.ReportMetric(float64(allocated)/1e6/blocks, "MB/block")
 	b.ReportMetric(float64(fills)/blocks, "fills/block")
 }
+
+// BenchmarkInTheCache matches one block of a small book again and again, on one goroutine. So it counts instructions, and no waiting for memory.
+func BenchmarkInTheCache(b *testing.B) {
+	f := newFloor(b, "count = 20_000", "count = 64", "count = 40\n", "count = 8\n", "rate = 120_000", "rate = 2_000",
+		"resting_orders = 3_000_000", "resting_orders = 5_000", "life_s = 571", "life_s = 9", "life_s = 8", "life_s = 2").open(b, false)
+	f.matcher.crew = always(1)
+	in, messages := f.second(), 0
+	for _, e := range in.Envelopes {
+		messages += len(e.Actions)
+	}
+	best := time.Hour
+	for b.Loop() {
+		f.matcher.Undo()
+		start := time.Now()
+		f.matcher.Run(f.state, in)
+		best = min(best, time.Since(start))
+	}
+	b.ReportMetric(float64(best)/float64(messages), "ns/message")
+}
