@@ -29,6 +29,8 @@ func TestAVaultFromItsOpeningToItsEnd(t *testing.T) {
 
 	u.fails("vault close "+vault, "insufficient_funds")
 	u.says("order sell 0.25 BTC --price 65000 --account "+vault, `is filled`)
+	price := u.says("vault show "+vault+" --json", `"share_?[pP]rice": ?"([0-9.]+)"`)
+	u.says("vault show "+vault+" --json", `"growth": ?"`+price+`"[^{]*$`) // Bob's money and his closing cost are no part of the returns.
 	u.run("vault close %s", vault)
 	u.says("vault list", `No vaults`)
 	for _, account := range []string{"alice", "bob", vault} {

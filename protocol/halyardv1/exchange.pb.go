@@ -5187,7 +5187,7 @@ func (x *VaultHolding) GetWithdrawing() string {
 type VaultReturn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	// What a dollar that was in the vault at the first of these times had become.
+	// The price of a share, which was 1 when the vault was opened.
 	Growth string `protobuf:"bytes,2,opt,name=growth,proto3" json:"growth,omitempty"`
 	// The share by which that was below its highest so far.
 	Drawdown      string `protobuf:"bytes,3,opt,name=drawdown,proto3" json:"drawdown,omitempty"`

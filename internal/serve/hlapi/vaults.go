@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"sort"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/history"
@@ -61,7 +60,7 @@ func (s *presenter) vaultDetails(ctx context.Context, r request) (any, error) {
 	valuations, err := s.valuations(ctx, r)
 	details := object{
 		"name": v.Name, "vaultAddress": address, "leader": v.Leader, "description": v.Description,
-		"portfolio": portfolioOf(r.present, valuations), "apr": yearlyReturn(r.state.Time(), valuations), "followerState": nil,
+		"portfolio": portfolioOf(r.present, valuations), "apr": yearlyReturn(r.state.Time(), &v, valuations), "followerState": nil,
 		"leaderFraction": number(v.LeaderShare), "leaderCommission": number(v.Terms.Commission),
 		"maxDistributable": number(v.Distributable), "maxWithdrawable": 0, "isClosed": v.Closed, "relationship": standsAlone,
 		"allowDeposits": v.TakesDeposits, "alwaysCloseOnWithdraw": v.AlwaysCloses,
@@ -89,14 +88,17 @@ func number[N unit.Decimal | unit.Micros](millionths N) json.Number {
 }
 
 // yearlyReturn is that of the last 30 days, or of at least one, at the same pace for a year.
-func yearlyReturn(now unit.Time, valuations []history.Valuation) float64 {
-	recent := sort.Search(len(valuations), func(i int) bool { return valuations[i].Time > now-30*oneDay })
-	returns := history.ReturnsOf(valuations[max(recent-1, 0):])
-	if len(returns) == 0 {
+func yearlyReturn(now unit.Time, v *ledger.VaultView, valuations []history.Valuation) float64 {
+	first := history.Return{Time: v.Opened, Growth: unit.Million}
+	for _, r := range history.ReturnsOf(valuations) {
+		if r.Time <= now-30*oneDay {
+			first = r
+		}
+	}
+	if first.Growth == 0 {
 		return 0
 	}
-	last := returns[len(returns)-1]
-	return float64(last.Growth-unit.Million) / unit.Million * float64(365*oneDay) / float64(max(last.Time-returns[0].Time, oneDay))
+	return float64(v.SharePrice-first.Growth) / float64(first.Growth) * float64(365*oneDay) / float64(max(now-first.Time, oneDay))
 }
 
 // equityIn counts a deposit that waits for its price, since it has left the account.

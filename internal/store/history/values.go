@@ -50,6 +50,15 @@ type Valuation struct {
 	// UnsampledFrom is set in the first valuation after an absence that has been made good. It is when that began.
 	// The totals take in the absence, but this node cannot tell what they were during it.
 	UnsampledFrom unit.Time
+
+	IsVault    bool
+	SharePrice unit.Decimal // of a vault
+}
+
+// notePrice sets the last two fields.
+func (v *Valuation) notePrice(state *ledger.State, account unit.Address) {
+	vault, isVault := state.Vault(account)
+	v.IsVault, v.SharePrice = isVault, vault.SharePrice
 }
 
 // Profit is all that trading, fees and funding have brought, whether realised or not.
@@ -251,6 +260,7 @@ func (s *sampler) store(
 	defer b.Close()
 	for _, account := range accounts {
 		v, err := value(account)
+		v.notePrice(state, account)
 		if err = cmp.Or(err, putValuation(b, account, &v)); err != nil {
 			return err
 		}
@@ -349,6 +359,7 @@ func (x *Index) Valuations(ctx context.Context, account unit.Address) (all []Val
 			return errStillCounting
 		}
 		now, err := s.present(account)
+		now.notePrice(s.state, account)
 		for _, g := range valueGrains {
 			walkErr := v.walk(series{g.kind, account}, window{to: now.Time, oldest: true}, func(value []byte) bool {
 				past, malformed := decodeValuation(value)
@@ -418,13 +429,20 @@ func (l *lastSample) Read(r *wire.Reader) {
 // Append encodes v.
 func (v *Valuation) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(b, v.Time), v.Missed)
-	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, v.Equity), v.Inflow), v.Volume)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, v.Equity), v.Inflow), v.Volume)
+	if v.IsVault {
+		b = wire.AppendInt(b, v.SharePrice)
+	}
+	return b
 }
 
 func decodeValuation(value []byte) (Valuation, error) {
 	r := wire.NewReader(value)
 	v := Valuation{Time: wire.Int[unit.Time](r), Missed: wire.Int[unit.Time](r)}
 	v.Equity, v.Inflow, v.Volume = wire.Int[unit.Micros](r), wire.Int[unit.Micros](r), wire.Int[unit.Micros](r)
+	if v.IsVault = len(r.Rest()) > 0; v.IsVault {
+		v.SharePrice = wire.Int[unit.Decimal](r)
+	}
 	if r.Close() != nil {
 		return Valuation{}, fmt.Errorf("%w: a valuation is %w", errUnfit, r.Err())
 	}

@@ -2855,7 +2855,7 @@ export type VaultReturn = Message<"halyard.v1.VaultReturn"> & {
   time: bigint;
 
   /**
-   * What a dollar that was in the vault at the first of these times had become.
+   * The price of a share, which was 1 when the vault was opened.
    *
    * @generated from field: string growth = 2;
    */
