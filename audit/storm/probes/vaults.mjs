@@ -4,10 +4,10 @@
 import fs from "node:fs";
 import path from "node:path";
 import { isDeepStrictEqual } from "node:util";
-import { runCommand, sleep } from "../network.mjs";
+import { Validator, runCommand, sleep } from "../network.mjs";
 import { NOTICE_BLOCKS, enact } from "../schedules/decrees.mjs";
 import { micros } from "../wire.mjs";
-import { binary, expect, launch, random, say, until } from "./harness.mjs";
+import { CHAIN, binary, expect, launch, random, say, started, until } from "./harness.mjs";
 import { Crowd, MARKETS } from "./pooled.mjs";
 
 const BACKSTOP_KEY = Buffer.from("halyard/backstop").toString("hex").padEnd(40, "0");
@@ -54,6 +54,18 @@ const FAULTS = {
     await whileDown([v], () => must(v.command("restore", "--yes", file)));
     fs.rmSync(file);
   },
+  // Every validator loses all but its keys. The chain is halted for the backup, so that it has every block.
+  async ruin(net) {
+    const [file, [donor, heir, ...others]] = [path.join(net.home, "backup.tar"), net.validators];
+    await Promise.all(others.map((v) => v.terminate(20_000)));
+    await sleep(2000);
+    await must(donor.command("backup", file));
+    await whileDown(net.validators, async () => {
+      net.validators.forEach((v) => v.wipe());
+      await must(heir.command("restore", "--yes", file));
+    });
+    fs.rmSync(file);
+  },
   reindex: (net, _, v = net.validators[1]) => whileDown([v], () => must(v.command("reindex"))),
   reset: (net) => whileDown(net.validators, async () => net.validators.forEach((v) => v.loseBook())),
   slide: (net, crowd) => movePrices(net, crowd, 0.98, 0.98, 0.98, 0.98),
@@ -66,6 +78,23 @@ const FAULTS = {
   },
   settle: async (net) => reach(net, await decree(net, `--settle SOL=${Math.round(0.97 * net.prices.SOL)}`)),
 };
+
+// replaceFounder comes last, since `enact` has every founder sign.
+async function replaceFounder(net) {
+  const [witness, , leaver] = net.validators;
+  const heir = new Validator(binary, net.home, 5, witness.port + 25);
+  const halyard = (words) => must(heir.command(...words.split(" ")));
+  const prices = `http://127.0.0.1:${witness.port - 5}/`;
+  await halyard(`enrol --chain-id ${CHAIN} --name heir --host 127.0.0.1 --port ${heir.port} --prices ${prices} --min-sources 1`);
+  await halyard(`join --newcomer --network ${witness.home} --hash ${(await net.ask("GetGenesis")).hash}`);
+  started.push(heir);
+  heir.start();
+  const card = path.join(heir.home, "card.json");
+  await reach(net, 8 + (await decree(net, `--add ${card} --retire ${net.genesis.validators[leaver.index].name}`)));
+  await leaver.kill();
+  for (const list of [net.validators, net.nodes]) list[leaver.index] = heir;
+  await net.ready();
+}
 
 async function upgrade(net) {
   for (const v of net.nodes) {
@@ -164,13 +193,17 @@ async function audit(net, crowd) {
   const waiting = sum(holdings.map((h) => h.depositing));
   equal("each deposit is served once, or waits", asked.length, sum(once(asked)), sum(once(served)) + waiting);
 
+  const url = (i) => `http://127.0.0.1:${net.nodes[i % net.nodes.length].port}`;
   for (const program of [binary, oldRelease].filter(Boolean)) {
     const failures = [];
     for (const [i, account] of addresses.entries()) {
-      const words = ["statement", account, "--network", path.join(net.home, "operators.json"), "--via", `${i % 4}`];
+      const words = ["statement", account, "--network", path.join(net.home, "operators.json"), "--via", url(i)];
       const [error, , complaint] = books[account].account ? await runCommand(program, path.join(net.home, "home"), words) : [];
       if (error) failures.push(`${account}: ${complaint}`);
     }
+    const fills = ["fills", "--all", "--from", "1", "--network", path.join(net.home, "operators.json"), "--via", url(0)];
+    const [error, , complaint] = await runCommand(program, path.join(net.home, "home"), fills);
+    expect(`${program} proves every fill`, each("fills").length, error ? [complaint] : []);
     expect(`statements by ${program} add up`, accounts.length, failures);
   }
 }
@@ -210,11 +243,11 @@ export async function vaults() {
     await FAULTS[name](net, crowd);
     await net.ready();
   }
+  await replaceFounder(net);
   await sleep(5000);
   await crowd.stop();
   say(`answers: ${JSON.stringify(crowd.refusals)}`);
   await sleep(20_000);
-  if (process.env.HOLD) process.on("SIGUSR2", () => process.exit(2));
   await audit(net, crowd);
   if (process.env.HOLD) await sleep(1000 * process.env.HOLD);
 }
