@@ -125,6 +125,7 @@
 - [Bug 1883: subscribers of l4Book that came together never got a snapshot](fixed/api/bug-1883-snapshots-never-finish.md)
 - [Bug 1940: in an overload, cancels waited for seconds behind their senders' orders](fixed/api/bug-1940-cancels-behind-their-senders-orders.md)
 - [Bug 1942: an observer called cancels received on the word of an upstream of 0.2.0](fixed/api/bug-1942-an-upstream-of-the-second-release.md)
+- [Bug 2203: a vault's leader could choose its returns](fixed/api/bug-2203-returns-that-a-leader-could-choose.md)
 
 ## fixed/bridge
 
