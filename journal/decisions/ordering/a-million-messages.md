@@ -36,6 +36,40 @@ These were not timed alone:
 
 Merging the lanes takes 30 ns a message, and was left alone. Decoding already made four allocations for a batch and none for a message.
 
+## The whole, against a55afadd
+
+a55afadd, with only the new rig added, and 94e0049b ran in turn, three times each, on a fresh machine of 32 cores **without AVX-512**. The validator had 8 cores, and a second rig ran beside it at 600,000 a second.
+Each run measured 12 s of `a-million.toml`, after 3 s. 94e0049b also has the flat ledger and book. About 970,000 outcomes a second would be all of the load.
+
+| | a55afadd | 94e0049b |
+|---|---|---|
+| Outcomes a second | 474,000; 672,000; 704,000 | 830,000; 912,000; 917,000 |
+| Fills a second | 31,600; 45,200; 47,300 | 57,700; 62,600; 65,000 |
+| ms from cut to commit | 834; 550; 523 | 732; 318; 365 |
+| At 600,000: cores | 7.2, and not carried; 6.3; 6.3 | 5.5; 5.1; 5.1 |
+| At 600,000: ms from cut to commit | 762; 205; 202 | 179; 167; 167 |
+
+| Cores in the last run of each | a55afadd | 94e0049b |
+|---|---|---|
+| Verify | 2.22, and falling behind | 2.66 |
+| Match | 2.18 | 2.20 |
+| Decode | 1.09 | 0.37 |
+| Summary of open orders | 0.45 | 0.26 |
+| Gossip and the log of cuts | 0.30 | 0.31 |
+| All | 7.38 | 7.16 |
+
+**A million is missed by about 6%, and 4 µs a message by nearly twice:** it is 7.6, with its fills. The cores are the limit. Signatures are the largest part, at 6.7 µs each on AVX2, and the match is next.
+With IFMA verifying took 0.6 cores for 750,000 outcomes a second, which would free about 1.9 cores here. No idle machine with it was to be had, so that is not shown.
+
+The default capacity stays at 200,000 a core, which admits about 790,000 messages a second on 8. The rig has no clients or votes, so it is no ground for more. A network that wants a million must state 2.4 million.
+At that rate a lane has more uncommitted than its quota, so many cancels' receipts would wait for their block.
+
+## What is next
+
+1. Keep points in ten limbs throughout on AVX2, whose multiplication splits and joins them every time. Hash four challenges at once there.
+2. The match's serial part.
+3. A smaller decoded action. It has 96 bytes, and decoding was twice as dear on a busy rig as in its benchmark, most likely for the first touch of that memory.
+
 ## What was not worth it, or failed
 
 - **Searching a bucket without branches.** I had taken the summary's remaining cost for wrong guesses of the branch predictor. It was 316 and 277 ns, against 316 and 263. What is left is misses.
