@@ -86,10 +86,11 @@
 
 ## matching
 
-- [Three million orders on one core](matching/book-layout.md)
+- [Three million orders on one core](matching/book-layout.md) (replaced)
 - [Cheaper fills](matching/cheaper-fills.md)
 - [An edit waits for its turn, and is no cancel](matching/edits.md)
 - [Exits that belong to a position](matching/exits.md)
+- [A flat book, read account by account](matching/flat-book.md)
 - [Giving way to a match](matching/giving-way-to-a-match.md)
 - [The setting signed last stands](matching/last-setting-stands.md)
 - [Makers before takers](matching/makers-before-takers.md)

@@ -1,6 +1,6 @@
 # Three million orders on one core
 
-Status: current.
+Status: replaced by [a flat book](flat-book.md).
 
 **Problem.** Follow a peak block (120,000 actions) in 250 ms with 3 million orders resting, at 400 bytes an order with its signature,
 while a match can be undone and the committed book can be read and saved. Every profile said the same: the time goes in waiting for memory.
