@@ -76,7 +76,7 @@ Retries were at first carried as soon as a pause became a halt, which is when mo
 | After, in a phase of 13 s | 14; 20 | 1; not read | none |
 | With the repairs, and the whole of `pauses.toml` | 134 | none | none |
 
-Those of the second row were retries over 5 s old, or came just as a lane's queue was full.
+Those of the second row were retries over 5 s old, or came just as a lane's queue was full. In one more run of the last build there were 59, all at the frozen validator, which had read them over 0.3 s before it could check them.
 **The lab still calls that phase not sustained, with 97 to 98% accepted.** No receipt can be given without a quorum, so an envelope with a cancel is answered `unknown_outcome`.
 If its order is then overtaken by its own cancel, the record cannot show that the order was carried. A build that logged every refusal and drop had none for those.
 
