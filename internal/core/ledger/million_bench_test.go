@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,7 +91,7 @@ func BenchmarkManyPools(b *testing.B) {
 }
 
 // BenchmarkAccounts gives what each of a million accounts costs a ledger of 400 markets: its memory, and the time to
-// collect garbage and to make a quiet block. Run it with -benchtime 1x.
+// collect garbage, and to make a block with no trades, with every price standing and moving. Run it with -benchtime 1x.
 func BenchmarkAccounts(b *testing.B) {
 	const accounts, markets = 1_000_000, 400
 	liveBytes := func() float64 {
@@ -117,10 +118,18 @@ func BenchmarkAccounts(b *testing.B) {
 			began := time.Now()
 			runtime.GC()
 			b.ReportMetric(time.Since(began).Seconds()*1000, "collect-ms")
-			for range 20 {
-				w.block(0, nil)
+			w.block(0, nil)
+			for _, name := range []string{"block-ms", "moving-ms"} {
+				w.total = 0
+				for i := range 20 {
+					price := unit.Ticks(start)
+					if name == "moving-ms" {
+						price += unit.Ticks(1 + i%2)
+					}
+					w.block(0, slices.Repeat([]unit.Ticks{price}, markets))
+				}
+				b.ReportMetric(w.total.Seconds()*1000/20, name)
 			}
-			b.ReportMetric(w.total.Seconds()*1000/20, "block-ms")
 			b.ReportMetric(0, "ns/op")
 		})
 	}
