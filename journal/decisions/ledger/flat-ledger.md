@@ -2,14 +2,14 @@
 
 Status: current. It replaces the directory and the alarms of [a million accounts](million-accounts.md).
 
-**The ledger's part of a crash's block is about half of what it was, and still about three times its floor.** Every root, record and note is the same as before, in every protocol.
+**The ledger's part of a crash's block is a little over half of what it was, and still about three times its floor.** Every root, record and note is the same as before, in every protocol.
 [The design](../../../docs/internals/accounts.md) is described apart, and so are [the tests that changed](../../tests/flat-ledger.md).
 
 ## The problem
 
 A block of `BenchmarkBigCrash` took 857 ms of CPU, and 414 of those were the ledger's. The table sorts a CPU profile by the ledger's functions on each stack.
 An ordinary block there has 9,000 trades, and names 9,000 accounts with 150,000 positions. It changes 3,000 of them, with 120,000 positions.
-Both profiles are single runs on a busy machine, good to about a fifth. The second also has the work on bankruptcy and on the book that landed meanwhile.
+Both profiles are single runs on a busy machine, good to about a fifth. The second also has the work on bankruptcy and on the book that landed meanwhile, and a later one under more load gave 238.
 
 | ms of CPU in a mean block | Before | After | Floor |
 |---|---|---|---|
@@ -28,6 +28,29 @@ Both profiles are single runs on a busy machine, good to about a fifth. The seco
 | **All** | **414** | **208** | **66** |
 
 The floors are counts, at the measured 7 ns for a prefetched cache line, 2 for a streamed one, 36 for a short hash among sixteen, 0.6 a byte for a long one, and 17 to value a position.
+
+## Together
+
+`BenchmarkVenue` takes a matcher's and a shadow's steps with no book, and lists the changes as the archive does. Its busiest accounts hold every market.
+These are medians and ranges of three alternating runs against 168d8ec0, on five cores of a busy machine, in ms for a block.
+
+| Venue | CPU before | CPU after | Time before | Time after |
+|---|---|---|---|---|
+| A million accounts, 400 markets, 9,000 trades | 435 (429 to 538) | 277 (255 to 287) | 180 (166 to 209) | 115 (109 to 132) |
+| The same, with no trades | 3.1 (2.4 to 3.7) | **6.9** (6.2 to 7.8) | 2.7 (2.1 to 2.9) | 2.7 (2.2 to 4.4) |
+| 20,000 accounts, 40 markets, 600 trades | 33 (30 to 36) | 23 (19 to 25) | 18 (17 to 19) | 11 (7 to 14) |
+| 100 accounts, 10 trades | 1.2 (0.9 to 1.5) | 0.9 (0.8 to 1.3) | 1.0 (0.6 to 1.2) | 0.7 (0.6 to 0.9) |
+| The same, with no trades | 0.20 (0.18 to 0.29) | 0.24 (0.19 to 0.25) | 0.19 (0.18 to 0.26) | 0.19 (0.15 to 0.20) |
+
+**The scan loses to the alarms where positions are very many and few change.** These are single runs of `BenchmarkAccounts`, before and after:
+
+| Positions for each of a million accounts | Bytes for each | A collection, ms | A block whose prices stand, ms | One whose prices move, ms |
+|---|---|---|---|---|
+| 0 | 197, 212 | 17, 11 | 0.5, 0.2 | 0.4, 0.9 |
+| 3 | 652, 569 | 45, 28 | 2.4, 0.2 | 2.3, **7.8** |
+| 30 | 5,172, 3,184 | 638, 338 | 2.5, 0.3 | 2.0, **164** |
+
+`big-crash.toml` has about 650,000 open positions. For ten million or more, bring back an index for the accounts that have been quiet: a55afadd has one, in `ledger/dueindex.go`.
 
 ## Each change by itself
 
@@ -73,12 +96,13 @@ Addresses that crowd one section make it a longer list, which one goroutine edit
 
 - That the million accounts were the cost. After the first step it was the few thousand makers, whose positions were read or copied eight times a block.
 - That taking the address of a field reads no memory. Go checks the pointer first, with the very load that the prefetch was to hide. That was a quarter of the scan.
+- That what is fast for a million is fast for a hundred. The editor's fresh room and the scan's start in each section made a small block nearly twice as slow, until both were shared.
 - That a slab which doubles is free. On a mass bankruptcy it wasted enough to fail the test of a block's allocation, so the ledger's slabs now stop at 16 KB.
 
 ## What stands in the way
 
 - **Fresh memory.** An immutable state writes each block into memory that no cache holds: about 55 MB in a crash's block. Allocating is a quarter of sealing.
-  The largest part is a chunk's hashes, 2.9 KB of which are copied to change 200 bytes. Keeping only the changed ones beside a shared array, as for accounts, would cut that to a quarter.
+  The largest part is a chunk's hashes, 2.9 KB of which are copied to change 200 bytes. Keeping only the changed ones beside a shared array, as for accounts, would about halve that.
 - **A maker still costs what it holds.** Its positions are read by the survey, valued, copied, encoded and hashed, and encoded again for the archive. Only a leaf for each position would end that, and it pays only for makers that change under a tenth of theirs in a block.
-- **Every trade is made twice,** by the matcher and by [the shadow](../consensus/shadow-draft.md). Each takes about 1.2 µs against 0.3, spread thinly over the whole rule.
-- **The scan grows with all open positions,** which the alarms did not. An account with over eight is read whole, at 80 bytes each.
+- **Every trade is made twice,** by the matcher and by [the shadow](../consensus/shadow-draft.md). Each takes about 1.2 µs against 0.3, and 0.6 on a venue small enough for the cache, spread thinly over the whole rule.
+- **A fill's signatures are checked again** if they have left the memory of good ones. On a validator without AVX-512 that was 1.3 s of 15 in the falls, more than any other part of the ledger.
