@@ -66,13 +66,14 @@ At that rate a lane has more uncommitted than its quota, so many cancels' receip
 
 ## What is next
 
-1. Keep points in ten limbs throughout on AVX2, whose multiplication splits and joins them every time. Hash four challenges at once there.
+1. Keep points in ten limbs throughout on AVX2, whose multiplication splits and joins them every time.
 2. The match's serial part.
 3. A smaller decoded action. It has 96 bytes, and decoding was twice as dear on a busy rig as in its benchmark, most likely for the first touch of that memory.
 
 ## What was not worth it, or failed
 
 - **Searching a bucket without branches.** I had taken the summary's remaining cost for wrong guesses of the branch predictor. It was 316 and 277 ns, against 316 and 263. What is left is misses.
+- **[Four challenges at once with AVX2](sha512-with-avx2.patch),** which has no rotation. With AVX-512 switched off one took 374, 350 and 351 ns, against 475, 515 and 360 alone. I had expected half. It is at most 2% of a signature there.
 - **Pools of one lane's batches,** whose keys repeat more. By arithmetic that saves 0.1 µs, but only in rounds of over 150 ms, and lanes would be verified out of level.
 - **Reusing the memory of decoded batches.** It is 330 bytes a message, and the largest source of garbage. But a reference that outlived its block would give a wrong match in silence.
 - **A lone signature at the gate** still costs about 37 µs, where one of a thousand costs 2.5. A pool waits 2 ms, so a gate pays that at most 500 times a second, which was 3.6% of a core on a typical validator among 60.
