@@ -87,8 +87,9 @@ func (p *accountPage) describe(old *accountPage, accounts []trie.Source[addresse
 	}
 	room := len(kept)
 	for i := range accounts {
-		if edit := accounts[i].Edit; edit != nil && !edit.isLarge() {
-			room += len(edit.positions)
+		if edit := accounts[i].Edit; edit != nil {
+			open, _ := edit.listedPositions()
+			room += open
 		}
 	}
 	p.traits, p.exposures = make([]traits, len(accounts)), make([]exposure, 0, room)
@@ -113,8 +114,8 @@ func (p *accountPage) describe(old *accountPage, accounts []trie.Source[addresse
 func (p *accountPage) describeEdited(i slot, a *Account) {
 	p.traits[i] = traitsOf(a)
 	p.isUnfit.set(i, !a.fitsInPage())
-	p.isLarge.set(i, a.isLarge())
-	if !a.isLarge() {
+	_, isListed := a.listedPositions()
+	if p.isUnlisted.set(i, !isListed); isListed {
 		p.exposures = appendExposures(p.exposures, a, i)
 	}
 }
@@ -124,7 +125,7 @@ func (p *accountPage) describeKept(i slot, old *accountPage, first slot, run int
 	copy(p.traits[i:i+run], old.traits[first:])
 	ofRun := slots(1)<<run - 1
 	p.isUnfit |= old.isUnfit >> first & ofRun << i
-	p.isLarge |= old.isLarge >> first & ofRun << i
+	p.isUnlisted |= old.isUnlisted >> first & ofRun << i
 	for len(kept) > 0 && slot(kept[0].slot) < first {
 		kept = kept[1:]
 	}

@@ -26,10 +26,10 @@ const (
 // those that have changed since the page was last packed. So a busy account's change copies none of its neighbours.
 type accountPage struct {
 	// These fill one cache line, which is all that a scan reads of most pages.
-	exposures []exposure // of the accounts that are not large, by slot
-	traits    []traits   // by slot
-	anyTraits traits
-	isLarge   slots
+	exposures  []exposure // by slot
+	traits     []traits   // by slot
+	anyTraits  traits
+	isUnlisted slots // those with too many open positions to have exposures
 
 	isLoose   slots
 	loose     []*Account            // in order of slot

@@ -232,7 +232,7 @@ func queueOfHolder(m unit.Market, size unit.Lots) queueID {
 func (wantedSides) prefetch(p *accountPage) { prefetch.Slice(p.exposures) }
 
 func (wanted wantedSides) choose(p *accountPage) slots {
-	chosen := p.isLarge
+	chosen := p.isUnlisted
 	for i := range p.exposures {
 		if x := &p.exposures[i]; wanted[queueOfHolder(x.market, x.size)] {
 			chosen |= 1 << x.slot

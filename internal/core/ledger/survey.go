@@ -2,8 +2,8 @@ package ledger
 
 // Every block must find the accounts that are due for liquidation. If any mark has changed, it values them all.
 //
-// That reads little: each page keeps an exposure for every open position of its small accounts, and they stream from memory.
-// Only a large account, or one that turns out to be due, is read itself. If no mark has changed, only an account
+// That reads little: each page keeps an exposure for each open position, and they stream from memory.
+// Only an account with many open positions, or one that turns out to be due, is read itself. If no mark has changed, only an account
 // that was due in the last block or that changed in it can be due now, and the last block has listed those.
 
 import (
@@ -24,6 +24,21 @@ type exposure struct {
 	market   unit.Market
 	slot     uint8
 	endsPool bool
+}
+
+// maxListedPositions is the most open ones that an account with exposures has. A change of any account copies all its page's.
+const maxListedPositions = 8
+
+// listedPositions counts the open positions, unless they are too many. An old account has a closed one in each market that it has traded.
+func (a *Account) listedPositions() (open int, isListed bool) {
+	for i := range a.positions {
+		if a.positions[i].Size != 0 {
+			if open++; open > maxListedPositions {
+				return 0, false
+			}
+		}
+	}
+	return open, true
 }
 
 // appendExposures leaves out what could never make a pool due.
@@ -72,7 +87,7 @@ func (*valuer) prefetch(p *accountPage) {
 }
 
 func (v *valuer) choose(p *accountPage) slots {
-	chosen := p.isLarge | p.having(isOverdue)
+	chosen := p.isUnlisted | p.having(isOverdue)
 	var excess wide.Int
 	for i := range p.exposures {
 		x := &p.exposures[i]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -75,6 +76,11 @@ func TestTheSurveyFindsJustTheAccountsThatAreDue(t *testing.T) {
 			trader := d.Trader(addressOf(n))
 			a := trader.edit()
 			*a = *leveragedAccount(random, d.markets, random.IntN(markets+1))
+			for m := range unit.Market(markets * random.IntN(2)) { // as in an old account
+				if _, isHeld := a.find(m); !isHeld {
+					a.setPosition(margin.Position{Market: m, Leverage: 2, Isolated: m%3 == 0})
+				}
+			}
 			if random.IntN(10) == 0 {
 				a.balance = a.balance.Neg()
 			}
@@ -99,5 +105,20 @@ func wander(random *rand.Rand, markets []market) {
 			m.spec.MaintenanceMargin, m.spec.MinMargin = unit.Decimal(10_000+random.IntN(30_000)), unit.Micros(random.IntN(3))*unit.USD
 		}
 		m.setIndex(m.index + m.index*unit.Ticks(random.IntN(201)-100)/10_000)
+	}
+}
+
+func TestASurveyDoesNotReadAnAccountForItsClosedPositions(t *testing.T) {
+	s := New(testkit.Genesis(1, 100))
+	a := leveragedAccount(rand.New(rand.NewPCG(1, 1)), s.markets, 3)
+	for m := range unit.Market(len(s.markets)) {
+		p := a.position(m)
+		p.FundingPaid.AllTime, p.Isolated, p.Margin = 1, false, wide.Zero
+		a.setPosition(p)
+	}
+	a.balance = wide.Of(1_000_000 * unit.USD)
+	whole := accountRun{s.directory.with([]addressedAccount{{unit.Address{1}, a}}), 0, trie.Sections}
+	for address := range readChosen(whole.pages, newValuer(s.markets)) {
+		t.Errorf("%v is read, though it is far from due and has three open positions", address)
 	}
 }

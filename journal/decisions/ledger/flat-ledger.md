@@ -97,6 +97,7 @@ Addresses that crowd one section make it a longer list, which one goroutine edit
 - That the million accounts were the cost. After the first step it was the few thousand makers, whose positions were read or copied eight times a block.
 - That taking the address of a field reads no memory. Go checks the pointer first, with the very load that the prefetch was to hide. That was a quarter of the scan.
 - That what is fast for a million is fast for a hundred. The editor's fresh room and the scan's start in each section made a small block nearly twice as slow, until both were shared.
+- That an account with a long list of positions is a maker. A closed position stays for its total of funding, so any old account has one, and the scan would have read it whole. Exposures now go by the open ones.
 - That a slab which doubles is free. On a mass bankruptcy it wasted enough to fail the test of a block's allocation, so the ledger's slabs now stop at 16 KB.
 
 ## What stands in the way
