@@ -10,3 +10,4 @@
 | `TestTurnsThatCaughtLiarsWasteCastNoDoubtOnTheVoters` | All of its batches count as spread | Its fallback has no base, so it is now careful. The test is about laggards |
 | The tests in `protocol3_lateness_test.go` | They found their networks with protocol 3 | Leads serve only the level check, and are now off where floors bind |
 | The adversary's `-validators` | It now also sizes the usual seeds, which had ignored it | Earlier runs that name it without `-extra` had networks of drawn sizes |
+| The adversary's `spenders`, `overdrawn` and `-spoil` | Their liars' own runs are numbered 2^50, and not by a clock an hour ahead | Counted runs are above any clock's, so those batches were never read. `overdrawn` said that it could not be set up, and the other two passed without their attack |

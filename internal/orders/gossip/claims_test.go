@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,10 +90,10 @@ func (p *seatPort) Broadcast(kind mesh.Kind, body []byte) {
 
 // inFloorNetwork runs a test once a block has entered every lane.
 func inFloorNetwork(t *testing.T, size int, protocol genesis.Protocol, test func(*floorNetwork)) {
-	inFloorNetworkWith(t, size, protocol, func(_, _ int) time.Duration { return crossing }, test)
+	inFloorNetworkWith(t, size, 1, protocol, func(_, _ int) time.Duration { return crossing }, test)
 }
 
-func inFloorNetworkWith(t *testing.T, size int, protocol genesis.Protocol, delay func(from, to int) time.Duration, test func(*floorNetwork)) {
+func inFloorNetworkWith(t *testing.T, size, regions int, protocol genesis.Protocol, delay func(from, to int) time.Duration, test func(*floorNetwork)) {
 	bubble.Test(t, func(t *testing.T) {
 		net := &floorNetwork{T: t, delay: delay}
 		for v := range size {
@@ -101,6 +102,9 @@ func inFloorNetworkWith(t *testing.T, size int, protocol genesis.Protocol, delay
 		}
 		net.genesis = lanetest.Genesis(net.keys)
 		net.genesis.Upgrade.Founding, net.genesis.Rules.NonceAhead = protocol, genesis.DefaultRules().NonceAhead
+		for v := range size {
+			net.genesis.Validators[v].Region = fmt.Sprint(v % regions)
+		}
 		net.ledger = charteredLedger{datedLedger{fakeLedger: ampleLedger(size)}, charter.Founding(net.genesis)}
 		for v := range size {
 			net.start(v)
@@ -326,8 +330,7 @@ func TestAValidatorWhoseLedgerTrailsPullsNothingThatIsClaimed(t *testing.T) {
 
 func TestAValidatorWithNothingToSealSendsFewerFrames(t *testing.T) {
 	const size = 40
-	inFloorNetwork(t, size, genesis.Protocol4, func(net *floorNetwork) {
-		net.genesis.Validators[0].Region = "elsewhere"
+	inFloorNetworkWith(t, size, 2, genesis.Protocol4, func(_, _ int) time.Duration { return crossing }, func(net *floorNetwork) {
 		var busy, idle atomic.Int64
 		net.lose(func(from, to int, kind mesh.Kind) bool {
 			if kind == mesh.KindClaims && to == 2 && from < 2 {

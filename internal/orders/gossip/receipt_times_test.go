@@ -40,9 +40,8 @@ func TestReceiptTimes(t *testing.T) {
 		}
 		for _, protocol := range []genesis.Protocol{genesis.Protocol3, genesis.Protocol4} {
 			t.Run(fmt.Sprintf("%d regions, %d down, protocol %d", c.regions, c.down, protocol), func(t *testing.T) {
-				inFloorNetworkWith(t, size, protocol, delay, func(net *floorNetwork) {
+				inFloorNetworkWith(t, size, c.regions, protocol, delay, func(net *floorNetwork) {
 					for v, s := range net.seats {
-						net.genesis.Validators[v].Region = fmt.Sprint(v % c.regions)
 						if s.syncTakes.Store(int64(2 * time.Millisecond)); v >= size-c.down {
 							s.stop()
 						}

@@ -39,4 +39,4 @@ It does not report itself unready, since liars can make others trail, and only r
 Those runs have no host that is short of CPU, so they show only the crossing that the words save. **The gain for a starved host has not been measured by itself.**
 
 `deserted` (10 validators, seeds 11 to 26) passed with 689 blocks and stalls of 4.3 s on average, and `starved` (9 validators, 12 seeds) with 4.4 s. a55afadd gave 667 and 5.7 s, and 4.8 s.
-`spenders` passed 8 seeds. Seeds 2 and 3 of `-row=60 -spoil` stalled for 2.7 and 12.3 s, within a55afadd's range of 2.9 to 13.2.
+Our first runs of `spenders` and `-spoil` passed without their attacks, since [no cut could enter the liars' runs](../../tests/changed-tests-of-floors.md). Mended, `-row=10 -spoil` passes its 7 seeds.

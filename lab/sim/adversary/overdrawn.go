@@ -22,7 +22,7 @@ func (w *world) runOverdrawn() {
 	go w.reportOften()
 	usual := w.judge.measurePace()
 
-	s := &spender{w.liars()[0], block.Tip{Incarnation: uint64(time.Now().Add(time.Hour).UnixMilli())}, map[block.Tip]lane.Work{}}
+	s := &spender{w.liars()[0], block.Tip{Incarnation: ownRun}, map[block.Tip]lane.Work{}}
 	w.plot.act = &act{muted: s.machine}
 	for range 4 {
 		s.claimDemand()

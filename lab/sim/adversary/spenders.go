@@ -18,6 +18,9 @@ import (
 // spendersNetwork has room for four liars, and so many lanes that a block can give one less credit than a batch takes.
 const spendersNetwork = 13
 
+// ownRun is that of the batches which liars seal by hand. It is above any that their validators begin, in every protocol.
+const ownRun = 1 << 50
+
 // A spender is a liar that writes its lane by hand. Every batch of it is sound.
 type spender struct {
 	*machine
@@ -38,8 +41,7 @@ func (w *world) runSpenders() {
 	w.plot.act = mute
 	var liars []*spender
 	for _, m := range w.liars() {
-		incarnation := uint64(time.Now().Add(time.Hour).UnixMilli())
-		liars = append(liars, &spender{m, block.Tip{Incarnation: incarnation}, map[block.Tip]lane.Work{}})
+		liars = append(liars, &spender{m, block.Tip{Incarnation: ownRun}, map[block.Tip]lane.Work{}})
 	}
 	go func() {
 		for ; w.plot.act == mute; time.Sleep(time.Second) {

@@ -40,9 +40,8 @@ type spoilers struct {
 // spoilFrom strikes at every honest turn after that height.
 func (s *spoilers) spoilFrom(height int) {
 	s.from = uint64(max(height, 0))
-	incarnation := uint64(time.Now().Add(time.Hour).UnixMilli())
 	for _, m := range s.liars() {
-		l := &spender{m, block.Tip{Incarnation: incarnation}, map[block.Tip]lane.Work{}}
+		l := &spender{m, block.Tip{Incarnation: ownRun}, map[block.Tip]lane.Work{}}
 		s.give(l, new(lane.Contents), s.machines)
 		s.lanes = append(s.lanes, l)
 	}

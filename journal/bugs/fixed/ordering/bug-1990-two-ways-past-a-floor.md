@@ -34,3 +34,4 @@ So in that one case the chain waits for a cut or a reset, where it would have go
 
 Each was seen to fail without its fix. `TestARunThatOnlyALiarKeptCannotPassOverAReceivedCancel` is in `internal/core/lane`.
 `TestAReceivedCancelIsReadBeforeThoseWhoAnswerForItAreReplaced` has five whole validators waste a notice of each kind.
+Five validators of a55afadd then took this release in turn under load, protocol 4, a kill, a wiped disk and a retirement (`make upgrade ARGS='-trials rolling-third'`). Every block around the start of protocol 4 had a fill.
