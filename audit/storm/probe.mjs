@@ -9,6 +9,7 @@ import crypto from "node:crypto";
 import fs from "node:fs";
 import path from "node:path";
 import { sleep } from "./network.mjs";
+import { massBankruptcy } from "./probes/bankruptcy.mjs";
 import { CHANGES } from "./probes/changes.mjs";
 import {
   BUY,
@@ -452,6 +453,7 @@ const CASES = {
   "held-stops": heldStops,
   overtaken,
   vaults,
+  "mass-bankruptcy": massBankruptcy,
   ...CHANGES,
 };
 
