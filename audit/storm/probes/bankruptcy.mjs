@@ -14,7 +14,8 @@ const program = process.env.HALYARD_OLD ?? binary;
 
 function addPositions(genesis, addresses) {
   genesis.markets.length = 4; // Nobody starts with a position in the last.
-  const holding = (dollars) => genesis.markets.slice(0, 3).map((m, market) => ({ market, lots: dollars * Math.round(100 / m.price / m.lot) }));
+  const holding = (dollars) =>
+    genesis.markets.slice(0, 3).map((m, market) => ({ market, lots: dollars * Math.round(100 / m.price / m.lot) }));
   addresses.forEach((address, i) => {
     const isLoser = i < LOSERS;
     const collateral = isLoser ? 16 + (i % 19) : 400 + i;
@@ -24,7 +25,7 @@ function addPositions(genesis, addresses) {
 
 async function fillsAt(node, height) {
   const fills = [];
-  for (let from = { height }; Number(from.height) === height; ) {
+  for (let from = { height }; Number(from.height) === height;) {
     const answer = await until(`block ${height} at node ${node.index}`, 120, () => node.call("ListFills", { from }, 30_000));
     for (const page of answer.pages) page.fills.forEach((f) => Number(f.height) === height && fills.push(f));
     from = answer.next;
@@ -34,7 +35,10 @@ async function fillsAt(node, height) {
 
 export async function massBankruptcy() {
   const [maker, taker, typist] = [1e7, 1e7, 1e6].map(trader);
-  const holders = Array.from({ length: LOSERS + LOSERS / LOSERS_PER_WINNER }, () => `0x${crypto.randomBytes(20).toString("hex")}`);
+  const holders = Array.from(
+    { length: LOSERS + LOSERS / LOSERS_PER_WINNER },
+    () => `0x${crypto.randomBytes(20).toString("hex")}`,
+  );
   const net = await launch([maker, taker, typist], {
     relayed: true,
     upstreams: [[0, 1]],
@@ -45,7 +49,8 @@ export async function massBankruptcy() {
   fs.writeFileSync(key, typist.seed.toString("hex"), { mode: 0o600 });
   const command = (...words) => runCommand(program, home, [...words, "--network", net.home, "--timeout", "120s"]);
   const { name, price, tick, lot } = net.genesis.markets[3];
-  const calm = (side, dollars, more) => order(side, Math.round(price / tick), Math.ceil(dollars / price / lot), { market: 3, ...more });
+  const calm = (side, dollars, more) =>
+    order(side, Math.round(price / tick), Math.ceil(dollars / price / lot), { market: 3, ...more });
   await net.rest(maker, 1, () => calm(SELL, 1e6));
 
   let isTrading = true;
@@ -96,23 +101,31 @@ export async function massBankruptcy() {
   expect("a fill comes with its own order", drawn.length, wrong);
 
   const [addresses, accounts] = [[...holders, ...[maker, taker, typist].map((a) => `0x${a.address}`)], []];
-  const read = (account) => watcher.call("GetAccount", { account }, 20_000).catch((e) => (/unknown_account/.test(e) ? [] : Promise.reject(e)));
-  for (let i = 0; i < addresses.length; i += 32) accounts.push(...(await Promise.all(addresses.slice(i, i + 32).map(read))).flat());
+  const read = (account) =>
+    watcher.call("GetAccount", { account }, 20_000).catch((e) => (/unknown_account/.test(e) ? [] : Promise.reject(e)));
+  for (let i = 0; i < addresses.length; i += 32)
+    accounts.push(...(await Promise.all(addresses.slice(i, i + 32).map(read))).flat());
   const { insuranceFund, treasury, custody } = await net.ask("GetMarkets");
   const total = [insuranceFund, treasury, ...accounts.map((a) => a.equity)].reduce((sum, usd) => sum + micros(usd), 0n);
   expect("money is conserved", accounts.length, total === micros(custody) ? [] : [`${total}, not ${custody}`]);
-  expect("no collateral is negative", accounts.length, accounts.filter((a) => a.collateral < 0));
+  expect(
+    "no collateral is negative",
+    accounts.length,
+    accounts.filter((a) => a.collateral < 0),
+  );
 
   const failures = typed.filter(([error]) => error).map(([, , complaint]) => complaint);
   say(`${failures.length} of ${typed.length} orders of the command failed`);
-  expect("the command meets no bad proof", typed.length, failures.filter((complaint) => /bad_proof|panic/.test(complaint)));
+  expect(
+    "the command meets no bad proof",
+    typed.length,
+    failures.filter((complaint) => /bad_proof|panic/.test(complaint)),
+  );
   const parties = [fills[0], fills.at(-1), random.pick(fills)].flatMap((f) => [f.maker.account, f.taker.account]);
   const readings = net.nodes.flatMap((node) =>
-    [...parties.map((a) => ["statement", a]), ...parties.slice(0, 4).map((a) => ["fills", a, "--from", `${from}`])].map((words) => [
-      ...words,
-      "--via",
-      `http://127.0.0.1:${node.port}`,
-    ]),
+    [...parties.map((a) => ["statement", a]), ...parties.slice(0, 4).map((a) => ["fills", a, "--from", `${from}`])].map(
+      (words) => [...words, "--via", `http://127.0.0.1:${node.port}`],
+    ),
   );
   const complaints = [];
   for (const words of readings) await command(...words).then(([error, , text]) => error && complaints.push(`${words}: ${text}`));

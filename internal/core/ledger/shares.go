@@ -37,18 +37,20 @@ type request struct {
 	id          unit.ID
 	amount      unit.Micros
 	closingCost unit.Decimal
+	asked       unit.Time
 }
 
 func (h *holding) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(h.gained.Append(h.basis.Append(h.shares.Append(b))), h.since), h.lockedUntil)
 	q := &h.request
-	return wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, q.kind), q.id), q.amount), q.closingCost)
+	b = wire.AppendInt(wire.AppendUint(wire.AppendUint(b, q.kind), q.id), q.amount)
+	return wire.AppendInt(wire.AppendInt(b, q.closingCost), q.asked)
 }
 
 func (h *holding) Read(r *wire.Reader) {
 	h.shares, h.basis, h.gained = wide.Read(r), wide.Read(r), wide.Read(r)
 	h.since, h.lockedUntil = wire.Int[unit.Time](r), wire.Int[unit.Time](r)
-	h.request = request{wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r), wire.Int[unit.Micros](r), wire.Int[unit.Decimal](r)}
+	h.request = request{wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r), wire.Int[unit.Micros](r), wire.Int[unit.Decimal](r), wire.Int[unit.Time](r)}
 }
 
 func (h *holding) isWaiting() bool { return h.request.kind != 0 }

@@ -31,6 +31,9 @@ type vault struct {
 	distributing unit.Decimal
 	next         unit.Address
 
+	// oldestExit is when the oldest withdrawal was asked for that has had to wait for the book, or 0. No later one goes before it.
+	oldestExit unit.Time
+
 	limits
 	isEdited bool // in this block; no part of the record
 }
@@ -39,7 +42,8 @@ func (v *vault) Append(b []byte) []byte {
 	b = v.shares.Append(v.terms.Append(append(b, v.leader[:]...)))
 	b = wire.AppendInt(wire.AppendUint(b, v.holders), v.depositing)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, v.takesDeposits), v.alwaysCloses), v.closed)
-	return v.limits.append(append(wire.AppendInt(b, v.distributing), v.next[:]...))
+	b = append(wire.AppendInt(b, v.distributing), v.next[:]...)
+	return v.limits.append(wire.AppendInt(b, v.oldestExit))
 }
 
 func (v *vault) Read(r *wire.Reader) {
@@ -49,6 +53,7 @@ func (v *vault) Read(r *wire.Reader) {
 	v.takesDeposits, v.alwaysCloses, v.closed = r.Bool(), r.Bool(), r.Bool()
 	v.distributing = wire.Int[unit.Decimal](r)
 	r.Fill(v.next[:])
+	v.oldestExit = wire.Int[unit.Time](r)
 	v.limits.read(r)
 }
 

@@ -23,11 +23,15 @@ type closingRoom struct {
 // leastClosingRoom is the room for fills without which a withdrawal waits, so that a crowded block does not cut it short.
 const leastClosingRoom = maxLiquidationFills / 4
 
-// closeFor closes r's share of t's positions, at a cost of at most that rate of r's worth, and sets r.cost and r.most.
+// closeFor closes r's share of t's positions, at no more than the cost that q allows, and sets r.cost and r.most.
 // It reports false if r must wait for another block.
-func (b *closingRoom) closeFor(t *Trader, r *redemption, rate unit.Decimal) bool {
+func (b *closingRoom) closeFor(t *Trader, r *redemption, q request) bool {
 	d, v := t.draft, t.editVault()
+	if v.oldestExit != 0 && v.oldestExit < q.asked { // The leader's friends could otherwise take every turn.
+		return false
+	}
 	if b.end-len(d.body.Matches) < leastClosingRoom || slices.Contains(b.used, t) {
+		v.oldestExit = q.asked
 		return false
 	}
 	b.used = append(b.used, t)
@@ -43,7 +47,7 @@ func (b *closingRoom) closeFor(t *Trader, r *redemption, rate unit.Decimal) bool
 	worth, before := v.worth(r.shares, r.value), t.cross
 	closedAll := true
 	for _, l := range offers {
-		l.setExitLimit(wide.Floor(worth, wide.Of(rate), notional))
+		l.setExitLimit(wide.Floor(worth, wide.Of(q.closingCost), notional))
 		b.sweep(l)
 		closedAll = closedAll && *l.exitLots == 0
 	}

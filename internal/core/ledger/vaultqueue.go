@@ -85,7 +85,7 @@ func (d *Draft) requestWithdrawal(holder *Trader, id unit.ID, a *envelope.Accoun
 	case !v.sharesToRedeem(h, v.sharesWorth(wide.Of(a.Amount), value), value).Positive():
 		return refusal.LeaderStake
 	}
-	t.take(h, request{envelope.VaultWithdraw, id, a.Amount, a.Rate})
+	t.take(h, request{envelope.VaultWithdraw, id, a.Amount, a.Rate, d.time})
 	return refusal.None
 }
 
@@ -112,10 +112,13 @@ func (t *Trader) serve(h *holding, book *closingRoom) bool {
 		shares := v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), value), value)
 		r := redemption{kind: q.kind, id: q.id, asked: q.amount, shares: shares, value: value, most: t.cross.Withdrawable()}
 		needsClosing := v.alwaysCloses || r.most.Less(v.worth(shares, value))
-		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q.closingCost) {
+		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q) {
 			return false
 		}
 		t.redeem(h, r)
+		if v.oldestExit == q.asked {
+			v.oldestExit = 0
+		}
 	}
 	h.request = request{}
 	t.saveHolding(h)

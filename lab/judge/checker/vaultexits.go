@@ -20,8 +20,12 @@ func (c *closing) serveVaults() {
 }
 
 // closeForWithdrawal sets r's cost and the most that may leave. It reports false if r must wait for another block.
-func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Decimal) bool {
+func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Decimal, asked unit.Time) bool {
+	if v.oldestExit != 0 && v.oldestExit < asked {
+		return false
+	}
 	if v.lastClosedForWithdrawalAt == c.height || c.liquidations > maxLiquidations*3/4 {
+		v.oldestExit = asked
 		return false
 	}
 	v.lastClosedForWithdrawalAt = c.height

@@ -27,6 +27,7 @@ type vault struct {
 	opened                    unit.Time
 	highest, costs            unit.Micros // its highest equity, and what its orders have lost against the index beyond their gains
 	lastClosedForWithdrawalAt unit.Height
+	oldestExit                unit.Time // when the oldest withdrawal that has lost a turn was asked for, or 0
 }
 
 // A stake is one holder's part of a vault.
@@ -35,6 +36,7 @@ type stake struct {
 	mark        unit.Micros
 	lockedUntil unit.Time
 	request     *envelope.Action // that waits for its price
+	asked       unit.Time
 }
 
 // A turn is a place in the queue of all vaults. Its holder is zero for a distribution.
@@ -128,7 +130,7 @@ func (l *accounts) actOnVault(h unit.Height, a *account, action *envelope.Action
 	if !l.expect(Conserved, held.request == nil, h, "%v has two requests in %v", a.address, v.address) {
 		return
 	}
-	if held.request = action; l.hasPosition(v.account) {
+	if held.request, held.asked = action, l.time; l.hasPosition(v.account) {
 		l.enqueue(v, a.address, l.pricingDelay())
 	} else {
 		l.serve(v, a.address, nil)
@@ -183,10 +185,13 @@ func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 	case !isDeposit:
 		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.standing(v.account).withdrawable()}
 		needsClosing := l.hasPosition(v.account) && (v.alwaysCloses || r.most < v.worth(r.shares, value))
-		if needsClosing && !c.closeForWithdrawal(v, &r, h.request.Account.Rate) {
+		if needsClosing && !c.closeForWithdrawal(v, &r, h.request.Account.Rate, h.asked) {
 			return false
 		}
 		l.redeem(v, holder, r)
+		if v.oldestExit == h.asked {
+			v.oldestExit = 0
+		}
 	case v.closed || value == 0:
 		l.apart -= amount
 		l.pay(l.account(holder), amount)

@@ -25,6 +25,8 @@ type vault struct {
 	distributing num  // a share, or 0
 	leaderIsNext bool // the distribution has paid all others
 
+	oldestExit unit.Time // when the oldest withdrawal that has lost a turn was asked for, or 0
+
 	spent, floor num // of the cost limit, in 10^-12 of the vault; under the price of 10^27 shares
 	renewed      unit.Time
 	lost         num // by this block's fills
@@ -34,6 +36,7 @@ type stake struct {
 	shares, mark num
 	lockedUntil  unit.Time
 	waiting      *envelope.Action
+	asked        unit.Time
 }
 
 // A turn is a place in the queue. Its holder is zero for a distribution.
@@ -272,7 +275,7 @@ func (x *exchange) request(v *vault, a *account, action *envelope.Action) verdic
 		a.spend(of(amount))
 		s = cmp.Or(s, new(stake))
 	}
-	s.waiting, v.stakes[a.address] = action, s
+	s.waiting, s.asked, v.stakes[a.address] = action, x.time, s
 	if x.accounts[v.address].flat() {
 		x.serve(v, a.address, nil)
 	} else {
@@ -303,12 +306,19 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 		shares := v.redeemable(holder, v.sharesFor(args.Amount, value), value)
 		cost, most := zero, x.standing(a.cross()).withdrawable()
 		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (v.alwaysClose || most.less(worth)) {
+			if x.renew(v); x.seen.count(v.oldestExit != 0 && v.oldestExit < s.asked, "vault: a withdrawal waits for an older one") {
+				return false
+			}
 			if f.closedFor[v] {
+				v.oldestExit = s.asked
 				return false
 			}
 			cost, most = f.closeShare(v, shares.div(v.shares()), worth.mul(of(args.Rate)))
 		}
 		x.redeem(v, holder, shares, value, cost, most)
+		if v.oldestExit == s.asked {
+			v.oldestExit = 0
+		}
 	}
 	s.waiting = nil
 	x.tidy(v, holder)
