@@ -44,7 +44,18 @@ Only the last was built. The others lost on paper.
 
 ## Together
 
-On four busy cores, once each, the mean block of `BenchmarkBigCrash` went from 330 ms to 248, and the slowest from 1,158 to 1,007. The ledger and the book were rebuilt between those runs.
+The ledger and the book were rebuilt in the same hours, so these gains are not this change's alone. **Both targets are missed:** 250 ms for the longest block on 8 cores, and 150 with a backstop.
+
+| `BenchmarkBigCrash`, ms | Mean | Longest |
+|---|---|---|
+| Before, on 8 idle cores, [in three runs](shorter-crash.md#together) | 215 to 242 | 709 to 802 |
+| After, on 8 cores of another idle machine, [in six](../matching/flat-book.md) | 156 to 162 | 527 to 656 |
+| Before, once, on four busy cores | 330 | 1,158 |
+| After, likewise | 248 | 1,007 |
+| After, likewise, with a backstop of 2% and of 10% | 283, 263 | 1,231, 1,497 |
+
+`BenchmarkGap` took 576, 644 and 822 ms on 8 cores, with three other benchmarks on the machine's other 24. The best run had 172 of opening, 91 of cancels, 61 of placements, 89 of liquidating, 40 of closing, 92 of sealing and 32 of committing.
+Those three were old, new and a backstop side by side. I lost their figures, by filtering for a unit that they do not print. So there is no paired comparison, and none of a backstop on idle cores.
 
 `BenchmarkManyPools/bankrupt` is the ledger alone, with a chain of hedged pools, which is the worst shape for refunds. Each ran once, on four busy cores.
 
@@ -63,6 +74,6 @@ On four busy cores, once each, the mean block of `BenchmarkBigCrash` went from 3
 
 ## What stands in the way
 
-- **The gap's block is about 3 s of CPU,** so even eight perfect cores need 375 ms. In a profile of `BenchmarkGap`, opening took 0.6 s, the shadow's own opening 0.15, stranded orders 0.19, closing fills 0.25, closing the block 0.15 and sealing 0.46. The rest was its ordinary trading and the collector. No one part is the cause.
+- **The gap's block is 3 to 4 s of CPU,** so even eight perfect cores need 375 ms or more. In a profile of `BenchmarkGap`, opening took 0.6 s, the shadow's own opening 0.15, stranded orders 0.19, closing fills 0.25, closing the block 0.15 and sealing 0.46. The rest was its ordinary trading and the collector. No one part is the cause.
 - **Beyond 262,144 fills the exchange still settles,** and its parties wait. Of the 5.6 s above, planning took 3.9, of which refunds were 1.15 on one goroutine. The rest is mostly copying every bankrupt account, though only the first block's are changed.
 - **On 60 validators** the gap's block had 143,277 fills and took 1.6 s, about as long as its neighbours. That run had no backstop, and the checker did not judge it. Its blocks in the falls took 1 to 1.5 s, so nine of them may well pass 10 s: **that no pool is due for longer has not been shown there.**
