@@ -66,6 +66,7 @@
 
 - [A key's consent to being an API wallet](ledger/a-keys-consent.md)
 - [The backstop](ledger/backstop.md)
+- [Builders' fees, referrals and validators' pay](ledger/builders-and-pay.md)
 - [Listing, changing and settling markets](ledger/changing-markets.md)
 - [A mass bankruptcy closes in the block of its move](ledger/crash-in-one-block.md)
 - [Fee tiers, and adopting a key's stops](ledger/fee-tiers.md)

@@ -37,4 +37,21 @@ An absent seat's share stays in the treasury. If it went to the others, leaving 
 
 ## Cost
 
-COST
+The target is 5% of a validator's CPU at the peak, with a builder on every order and 10,000 vaults. **It is not shown.** No whole validator was timed with them.
+
+`BenchmarkPhases` matches a quarter of a second of the peak in each block, with 715 fills. In `builders` each of 20,000 accounts pays a builder and has a referrer, validators have a share, and there are 10,000 vaults.
+In `builders-and-busy-vaults` a tenth of the accounts also trade for their vaults, and each block has 10 deposits. These are three runs of 100 blocks, each on one core of a very busy machine:
+
+| | CPU, ms a block | MB allocated a block |
+|---|---|---|
+| `peak` | 58, 75, 76 | 20.1 |
+| `builders` | 71, 71, 85 | 22.2 |
+| `builders-and-busy-vaults` | 74, 137, 139 | 22.4 |
+
+The noise is larger than the effect. In a profile of the last, the functions of vaults and rewards come to about 13 ms a block. That is an eighth of the matcher, and 0.05 cores: under 4% of the 1.4 cores that a validator took at the peak before this round.
+A validator that has since got cheaper would see more.
+
+The first profile had another 16 ms, for two prices in big integers on each order of a vault. Comparing products instead took allocation from 31 to 23 MB a block.
+
+**What stands in the way** is the registry's trie, whose nodes are cold: about 3.5 ms a block in lookups, and 4 ms in saving and hashing the records of up to 1,100 earners.
+The roofline is one cache miss for each side of a fill, which is under 0.5 ms. A flag in the account, or earnings that are saved once a minute, would come near it.

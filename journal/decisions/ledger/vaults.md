@@ -59,6 +59,10 @@ A browser's wallet signs only for the chain that it is on, and Hyperliquid's `va
 `go test ./lab/sim/thief -run Planted -plant -timeout 30m` plants 18 bugs, one at least in each of the nine actions, in about 8 minutes on 3 cores. The gang and the model each find all 18. For one of them, the isolated vault, it is the ledger's own audit that speaks first.
 The rarest is found in 2 of the gang's 12 games. The model has the ledger's author, so it checks the code and not the design.
 
+The lab's checker has a third model, by the same author. `make planted` has nine bugs for it, one in each action. It found eight at first, and missed a withdrawal that closed nothing when it should have: it now looks at what the book would have taken.
+`workloads/audit/vaults.toml` on 4 validators at scale 0.002, with liars, a crash of all and a reset, had no violation in 4,179 fills, with 80 requests that waited and 217 fills for withdrawals.
+The checker knows neither the loss limit nor validators' pay, and the storm knows none of this.
+
 ## Wrong guesses
 
 - That a vault with no position needs no delay. It needs none only if the request is served before any fill.

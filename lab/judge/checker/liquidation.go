@@ -23,10 +23,11 @@ func (l *accounts) liquidationShare(h unit.Height) (pools, fills int) {
 // A closing is the part of a block after its trades.
 type closing struct {
 	*accounts
-	height unit.Height
-	fills  []block.Fill      // of the whole block
-	next   int               // the first of those that is yet to be applied
-	listed map[*account]bool // due after the trades
+	height  unit.Height
+	fills   []block.Fill      // of the whole block
+	next    int               // the first of those that is yet to be applied
+	resting *book             // as the block leaves it, or nil
+	listed  map[*account]bool // due after the trades
 	// The accounts whose positions were taken by force, and those that took them.
 	closed, took map[*account]bool
 	liquidations int
@@ -61,6 +62,7 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	c.applyWhile(func(f *block.Fill) bool {
 		return f.Kind == block.Liquidation && c.listed[l.pool(f.Taker.Account, f.Market)]
 	})
+	c.resting = resting
 	c.serveVaults()
 	c.applyWhile(func(*block.Fill) bool { return true })
 	last := block.MaxMatches + b.unmatched()

@@ -31,9 +31,11 @@ func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Deci
 	v.lastClosedForWithdrawalAt = c.height
 	before, left := c.standing(v.account), map[unit.Market]unit.Lots{}
 	var leftInAll unit.Lots
+	var notional unit.Micros
 	for _, p := range v.positions {
 		left[p.market] = unit.Lots(partRoundedUp(bigOf(abs(p.size)), r.shares, v.shares).Int64())
 		leftInAll += left[p.market]
+		notional += unit.Micros(left[p.market]) * c.markets[p.market].lot
 	}
 	for ; c.next < len(c.fills) && c.fills[c.next].Kind == block.Liquidation && c.fills[c.next].Taker.Account == v.address; c.next++ {
 		if f := &c.fills[c.next]; c.known(c.height, f) {
@@ -46,6 +48,9 @@ func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Deci
 	r.cost = max(0, before.equity-after.equity)
 	c.expect(Fees, r.cost <= shareOf(v.worth(r.shares, r.value), mostCost), c.height, "closing positions for a withdrawal from %v cost %v", v.address, r.cost)
 
+	mayCost := shareOf(v.worth(r.shares, r.value), mostCost)
+	c.checkLeftOpen(v, left, unit.Decimal(scaled(mayCost, unit.Micros(unit.Million), max(notional, 1))))
+
 	r.most = after.equity - after.maintenance
 	if leftInAll > 0 { // What stays must be as well backed as it was.
 		cover := func(s standing) unit.Micros { return s.equity - max(0, s.unrealised) }
@@ -54,6 +59,22 @@ func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Deci
 	}
 	r.most = max(r.most, after.withdrawable())
 	return true
+}
+
+// checkLeftOpen requires that no order still rests which would have closed more of a withdrawal's share, for half of what a lot may cost.
+func (c *closing) checkLeftOpen(v *vault, left map[unit.Market]unit.Lots, mayCost unit.Decimal) {
+	for _, p := range v.positions {
+		if left[p.market] <= 0 || c.resting == nil || c.liquidations >= maxLiquidations {
+			continue
+		}
+		m, side := &c.markets[p.market], unit.Sell
+		if p.size < 0 {
+			side = unit.Buy
+		}
+		limit := m.index + unit.Ticks(side.Signed(1))*m.reach(min(mayCost, m.MaintenanceMargin)/2-m.TakerFee)
+		o := c.resting.best(p.market, side.Opposite())
+		c.expect(AllDue, o == nil || !side.Accepts(limit, o.price), c.height, "a withdrawal from %v left its share open, though %v would take it", v.address, o)
+	}
 }
 
 func (c *closing) exitFill(sequence int, f *block.Fill) {
