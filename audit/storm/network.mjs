@@ -30,7 +30,7 @@ export class Process {
     const log = fs.openSync(this.log, "a");
     const child = spawn(this.runsAs ?? this.binary, this.words(), {
       stdio: ["pipe", log, log],
-      env: { ...process.env, HALYARD_RUNTIME_DIR: this.memory },
+      env: { ...process.env, HALYARD_RUNTIME_DIR: this.memory, ...this.env },
     });
     fs.closeSync(log);
     this.child = child;

@@ -28,6 +28,7 @@ import {
   trader,
   until,
 } from "./probes/harness.mjs";
+import { ordering } from "./probes/ordering.mjs";
 import { vaults } from "./probes/vaults.mjs";
 import { request, walletFromSeed } from "./wallet.mjs";
 import { IOC, POST_ONLY, STOP, envelope, hex, uint } from "./wire.mjs";
@@ -452,6 +453,7 @@ const CASES = {
   requotes,
   "held-stops": heldStops,
   overtaken,
+  ordering,
   vaults,
   "mass-bankruptcy": massBankruptcy,
   ...CHANGES,

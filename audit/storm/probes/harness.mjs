@@ -55,7 +55,7 @@ export const order = (side, price, size, more = {}) => ({
 // launch starts four validators, so f is 1. It gives the means to trade on them, and to strike them.
 export async function launch(accounts, options = {}) {
   const home = path.join(folder, `net-${started.length}`);
-  const { validators, observers, prices, genesis } = await makeNetwork({
+  const { validators, observers, prices, genesis, links } = await makeNetwork({
     binary,
     folder: home,
     port: Number(process.env.PORT ?? 15100) + 10 * started.length,
@@ -74,6 +74,7 @@ export async function launch(accounts, options = {}) {
     nodes,
     prices,
     genesis,
+    links,
     ready: () => until("the nodes", 120, async () => (await Promise.all(nodes.map((v) => v.ready()))).every(Boolean)),
     ask: (method, query) => until(method, 60, () => random.pick(validators).call(method, query, 20_000)),
     height: async () => Number((await net.ask("GetStatus")).height),
