@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/core/budget"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -439,4 +441,21 @@ func TestAValidatorWithNoBookTakesOnlyCancelsWhileTradingIsStopped(t *testing.T)
 
 	r.Adopt(NewBook(), r.terms.CutTime, r.now)
 	takesOrders("with a book", true)
+}
+
+// Bug 2230. A validator that has just started knows of no halt, though others refuse the orders from one.
+func TestAnOldOrderFromBeforeTheStartIsRefused(t *testing.T) {
+	r := &rig{T: t, Queue: New(haltGap, nonceBehind), now: 1_000_000 * unit.Second}
+	fromAHalt := r.envelope(1, place)
+	r.now += 15 * unit.Second
+	inFlight := r.envelope(2, place)
+	r.now += unit.Second
+	r.Adopt(NewBook(), r.now, r.now)
+	r.wait(unit.Second)
+
+	require.ErrorIs(t, r.offer(fromAHalt), errHeldUp)
+	require.NoError(t, r.offer(inFlight))
+	ofASlowClock := r.envelope(3, place)
+	r.wait(10 * unit.Second)
+	require.NoError(t, r.offer(ofASlowClock))
 }

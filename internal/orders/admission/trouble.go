@@ -164,10 +164,11 @@ func (q *Queue) noteTrouble(now unit.Time) {
 //
 // The time that they have waited here always counts. The time since they were signed counts only if
 // that was before the trouble had ended, since otherwise a trader whose clock is slow could never trade.
+// There may have been any trouble before the validator's start.
 func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
 	signed := w.SignedAt()
 	fromTrouble := signed <= t.until && now-signed > maxTroubleAge
-	fromCancelOnly := signed <= t.cancelOnlyUntil && now-signed > maxCancelOnlyAge
+	fromCancelOnly := signed <= max(t.cancelOnlyUntil, t.firstTick) && now-signed > maxCancelOnlyAge
 	if !fromTrouble && !fromCancelOnly && now-w.since <= maxPlacementWait {
 		return false
 	}
