@@ -251,3 +251,16 @@ func TestWitnessedBooksShareAWriteAndOutliveAPowerCutBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+func TestABookThatWasNotWitnessedWaitsForNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		c := newChain(t, Options{FS: disk})
+		r := c.publish()
+		c.save(r.State)
+		c.PublishBook(c.height, r.Statements, r.Terms, r.Depth)
+		synctest.Wait()
+		c.reopen(Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})
+		require.True(t, c.HasOutcomes(1))
+	})
+}
