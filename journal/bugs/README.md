@@ -497,6 +497,7 @@
 - [Bug 1990: two rare ways past a floor](fixed/ordering/bug-1990-two-ways-past-a-floor.md)
 - [Bug 2100: trading stops when f come back beside a few books that trail](fixed/ordering/bug-2100-witnesses-abstain-for-returners.md)
 - [Bug 2120: trading resumed before a halt's cancels were read](fixed/ordering/bug-2120-a-pause-shorter-than-the-lag.md)
+- [Bug 2230: a validator that had restarted took the orders of a halt](fixed/ordering/bug-2230-a-restart-forgets-a-halt.md)
 
 ## fixed/recovery
 

@@ -11,6 +11,7 @@ import { Validator, sleep } from "../network.mjs";
 import { NOTICE_BLOCKS, enact } from "../schedules/decrees.mjs";
 import { CHAIN, binary, expect, folder, launch, random, say, started, until } from "./harness.mjs";
 import { Racers, keyOf } from "./racers.mjs";
+import { Requoter } from "./requoter.mjs";
 
 // An order waits for 5 s at most at its validator, and a gap of over 5 s between cuts makes blocks cancel-only.
 const LONGEST_WAIT_MS = 15_000;
@@ -50,7 +51,8 @@ async function install(net, release) {
 function setClock(node, ms) {
   const [library, file] = [path.join(folder, "clock.so"), `${node.home}.clock`];
   const source = fileURLToPath(new URL("../testdata/clock.c", import.meta.url));
-  if (!fs.existsSync(library)) execFileSync("gcc", ["-O2", "-shared", "-fPIC", "-fno-stack-protector", "-Wl,-z,now", "-o", library, source]);
+  if (!fs.existsSync(library))
+    execFileSync("gcc", ["-O2", "-shared", "-fPIC", "-fno-stack-protector", "-Wl,-z,now", "-o", library, source]);
   fs.writeFileSync(file, new BigInt64Array([BigInt(ms * 1e6)]), { flag: fs.existsSync(file) ? "r+" : "w" });
   node.env = { LD_PRELOAD: library, CLOCK_FILE: file };
 }
@@ -69,11 +71,23 @@ const FAULTS = {
     for (const seconds of [2, 4, 8]) {
       const apart = some(net, random.pick([1, 2]));
       say(`  cut off ${names(apart)}`);
-      net.links({ cut: apart.flatMap((v) => net.nodes.filter((w) => !apart.includes(w)).map((w) => [v.index, w.index].sort().join("-"))) });
+      net.links({
+        cut: apart.flatMap((v) => net.nodes.filter((w) => !apart.includes(w)).map((w) => [v.index, w.index])),
+      });
       await sleep(1000 * seconds);
       net.links({ cut: [], close: random.chance(0.5) });
       await random.rest(2, 4);
     }
+  },
+  // One validator hears late of the cancels that the others call received, and they are killed meanwhile.
+  async lag(net) {
+    const [slow, ...others] = some(net, 4);
+    say(`  slow ${slow.index}`);
+    net.links({ slow: [slow.index], slowMs: 1500 });
+    await sleep(8000);
+    await whileDown(others.slice(0, random.pick([1, 3])), () => random.rest(0, 2));
+    await sleep(8000);
+    net.links({ slow: [] });
   },
   // Each start in a halt begins a run of the same number.
   async runs(net) {
@@ -84,6 +98,12 @@ const FAULTS = {
   },
   async "all-in-a-pause"(net) {
     await whilePaused(some(net, 2), () => random.rest(1, 4).then(() => whileDown(net.nodes)));
+  },
+  // Those that restart have forgotten the halt, and are sent its orders again.
+  async "restart-after-a-halt"(net) {
+    await whilePaused(net.validators, () => sleep(10_000));
+    await sleep(7000);
+    await whileDown(some(net, 2));
   },
   async clock(net) {
     const [v] = some(net, 1);
@@ -128,6 +148,13 @@ const FAULTS = {
     net.nodes.splice(net.nodes.indexOf(leaver), 1);
   },
   "one-book": (net) => whileDown(net.nodes, async () => net.nodes.slice(1).forEach((v) => v.loseBook())),
+  // The only book that is left has just been fetched.
+  async heir(net, _, [v] = some(net, 1)) {
+    await whileDown([v], async () => Object.assign(v, { binary }).loseBook());
+    await net.ready();
+    await random.rest(0, 3);
+    await whileDown(net.nodes, async () => net.nodes.filter((w) => w !== v).forEach((w) => w.loseBook()));
+  },
   "no-book": (net, racers) => whileDown(net.nodes, async () => net.nodes.forEach((v) => v.loseBook()) ?? racers.forgetKept()),
 };
 
@@ -145,9 +172,13 @@ async function awaitLanes(net, racers) {
   const [since, height] = [Date.now(), await net.height()];
   let idle;
   await until("every lane", 60, async () => {
-    const filled = (await net.list("Fills", racers.takers, height)).map((f) => racers.orders.get(keyOf(f.taker.account, f.taker.orderId)));
+    const filled = (await net.list("Fills", racers.takers, height)).map((f) =>
+      racers.orders.get(keyOf(f.taker.account, f.taker.orderId)),
+    );
     const quotes = [...racers.orders.values()].filter((o) => o.sent > since);
-    idle = net.nodes.filter(({ index }) => !filled.some((o) => o.sent > since && o.via === index) || !quotes.some((o) => o.receivedBy === index));
+    idle = net.nodes.filter(
+      ({ index }) => !filled.some((o) => o.sent > since && o.via === index) || !quotes.some((o) => o.receivedBy === index),
+    );
     return idle.length === 0 || sleep(500);
   }).catch(() => {});
   return idle.map((v) => v.index);
@@ -176,21 +207,43 @@ async function judge(net, racers) {
   const wait = (t) => t.time - t.taker.sent;
   say(`the latest taker to pass a receipt came ${Math.max(...trades.map(lead))} ms after it`);
   say(`the oldest taker to fill was ${Math.max(...trades.map(wait))} ms old; answers: ${JSON.stringify(racers.answers)}`);
-  expect("P4: every node lists the same fills", fills.length, others.flatMap((list, i) => (isDeepStrictEqual(list, fills) ? [] : [i + 1])));
-  expect("P51: no taker passes a received cancel", trades.length, trades.filter((t) => lead(t) > (t.height < net.floorsBegin ? 1250 : 1000)));
-  expect("no order fills after its deadline, or long after a pause", trades.length, trades.filter((t) => t.time > t.taker.expiry || wait(t) > LONGEST_WAIT_MS));
+  expect(
+    "P4: every node lists the same fills",
+    fills.length,
+    others.flatMap((list, i) => (isDeepStrictEqual(list, fills) ? [] : [i + 1])),
+  );
+  expect(
+    "P51: no taker passes a received cancel",
+    trades.length,
+    trades.filter((t) => lead(t) > (t.height < net.floorsBegin ? 1250 : 1000)),
+  );
+  expect(
+    "no order fills after its deadline, or long after a pause",
+    trades.length,
+    trades.filter((t) => t.time > t.taker.expiry || wait(t) > LONGEST_WAIT_MS),
+  );
 
-  const quotes = await Promise.all(racers.makers.map(async (m) => (await net.openOrders(m)).map((o) => racers.orders.get(keyOf(m.address, o.id)))));
-  expect("P51: a received cancel ends its order", [...racers.orders.values()].filter((o) => o.receivedAt).length, quotes.flat().filter((o) => o.receivedAt));
+  const quotes = await Promise.all(
+    racers.makers.map(async (m) => (await net.openOrders(m)).map((o) => racers.orders.get(keyOf(m.address, o.id)))),
+  );
+  expect(
+    "P51: a received cancel ends its order",
+    [...racers.orders.values()].filter((o) => o.receivedAt).length,
+    quotes.flat().filter((o) => o.receivedAt),
+  );
   const open = new Set((await net.openOrders(racers.keeper)).map((o) => o.id));
-  expect("resting orders outlive every crash", racers.kept.size, [...racers.kept].filter((id) => !open.has(id)));
+  expect(
+    "resting orders outlive every crash",
+    racers.kept.size,
+    [...racers.kept].filter((id) => !open.has(id)),
+  );
   const lies = await Promise.all(net.validators.map(async (v) => (await v.call("ListLies", {}, 20_000)).lies));
   expect("P5: no validator is accused of a lie, such as a double vote", lies.length, lies.flat());
 }
 
 export async function ordering() {
-  const racers = new Racers();
-  const net = await launch(racers.accounts, {
+  const [racers, requoter] = [new Racers(), new Requoter()];
+  const net = await launch([...racers.accounts, requoter.account], {
     ...(oldRelease && { binary: path.resolve(oldRelease), limits: [] }),
     relayed: true,
     upstreams: process.env.NO_OBSERVER ? [] : [[0, 1]],
@@ -201,6 +254,7 @@ export async function ordering() {
   });
   net.floorsBegin = oldRelease ? Infinity : 0;
   racers.start(net);
+  await requoter.start(net);
   const usual = Object.keys(FAULTS).filter((name) => ![...UPGRADE, "seats"].includes(name));
   const drawn = [...(oldRelease ? UPGRADE : []), ...random.draw(usual, usual.length), "seats"];
   const [faults, stuck] = [process.env.FAULTS?.split(",") ?? drawn, []];
@@ -213,7 +267,8 @@ export async function ordering() {
     if (idle.length) stuck.push({ fault, idle });
   }
   expect("P42: after each fault, every node's orders fill and its cancels are received", faults.length, stuck);
-  await racers.stop();
+  await Promise.all([racers.stop(), requoter.stop()]);
   await sleep(4000);
   await judge(net, racers);
+  await requoter.judge(net);
 }
