@@ -38,7 +38,7 @@ The project's own testers left these. None has a number yet.
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
 | New seeds of the adversary | Beside three liars, restarted validators' saved floors cost a height three rounds, and [one was not back in 10 s](../runs/reviews/first-check-of-protocol-4.md#new-seeds-of-the-adversary-on-4bc97414) | Seed 410192 |
-| The measure of protocol 4 | Among 60 on one machine, [the phase of restarts was never sustained](../runs/measurements/cost-of-protocol-4.md), and one run on a busy host broke `recovers` | Three runs; one |
+| The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
 | The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.

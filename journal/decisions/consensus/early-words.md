@@ -39,4 +39,6 @@ It does not report itself unready, since liars can make others trail, and only r
 Those runs have no host that is short of CPU, so they show only the crossing that the words save. **The gain for a starved host has not been measured by itself.**
 
 `deserted` (10 validators, seeds 11 to 26) passed with 689 blocks and stalls of 4.3 s on average, and `starved` (9 validators, 12 seeds) with 4.4 s. a55afadd gave 667 and 5.7 s, and 4.8 s.
-Our first runs of `spenders` and `-spoil` passed without their attacks, since [no cut could enter the liars' runs](../../tests/changed-tests-of-floors.md). Mended, `-row=10 -spoil` passes its 7 seeds.
+Our first runs of `spenders` and `-spoil` passed without their attacks, since [no cut could enter the liars' runs](../../tests/changed-tests-of-floors.md). Mended, `spenders` passes 8 seeds, and `-row=10 -spoil` its 7. Of `-row=60 -spoil` only seed 3 was run again, and it stalled for 2.7 s.
+
+On the final rules, 47 new seeds of the usual scenarios passed: 19 on 4 validators from 440002, 19 on 7 from 740002, and 9 on 10 from 1040002. Another 100 on 4, from 430001, passed before the fix of bug 2120. That is far short of 2,000.

@@ -56,6 +56,8 @@ The receipts are of `TestReceiptTimes`, in simulated time, with 40 cancels a sec
 
 Two of those three runs did not sustain the restarts, where all of a55afadd's did. The machine used 6% more CPU. It is nearly full, and over half of the difference was the lab's own relays.
 
+**The final code has not been run on 60.** On 13 validators, as four came back from 25 s away, the worst got each batch 2.1 times where it was 10.5, and 0.63 MB/s where it was 2.78. That is one run of each.
+
 ## What stands in the way
 
 - **An order's receipt of over 100 ms after the restarts is the clients' distance.** Those who left a crashed validator went to one of any region.
