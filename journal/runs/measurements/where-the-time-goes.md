@@ -203,3 +203,8 @@ Of those with 8 cores, one host that lost 18% was replaced, and one machine of t
 Nine machines of 8 cores sent `big-crash.toml`. Where a region had two, they used 2.1 to 2.4 cores, and a crossing order was at most 0.7 s late, and in most spans of 5 s under 0.1 s.
 **The region with one fell up to 3.8 s behind** in run 4, on 3.6 cores, while accounts moved 500,000 times. In run 5 the lab was up to 4.9 s late. A machine's accounts share one lock, which is the likely limit, but no profile was taken.
 `half-a-million.toml` was not run. Against validators that only refuse, 8 busy cores sent 196,000 messages a second on 3.7 cores and ended 154 ms late (`BenchmarkOverload`), which is a third of 600,000.
+
+## Again, with early words and cuts by match time
+
+**Question.** Do early words shorten the wait for the 41st prevoter with 19 down? Do cuts that follow the match's time remove the long block and the stale fills of run 5, and does the checker pass a big crash with a backstop?
+Both turn on hosts of uneven speed and on 60 lanes at full rate, which one machine cannot give.
