@@ -15,6 +15,7 @@
 - [Bug 934: liars with turns in a row stop fills for 5 to 15 s](open/bug-934-liars-in-a-row.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
+- [Bug 2260: one block's work grows with the pools that its move bankrupts](open/bug-2260-a-block-grows-with-its-bankruptcies.md)
 
 ## fixed/api
 

@@ -18,6 +18,7 @@
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
 - [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
+- [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)

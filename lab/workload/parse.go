@@ -151,6 +151,7 @@ func readClients(t *table, servers int) Clients {
 		ValidatorZipf: t.number("validator_zipf", 0.7, exponent),
 		Copies:        t.integer("copies", 1, between(1, float64(servers))),
 		Failover:      t.duration("failover_ms", 2*time.Second, positive),
+		Restless:      get(t, "restless", false, "true or false"),
 		SeekOutcomes:  get(t, "seek_outcomes", false, "true or false"),
 	}
 }

@@ -94,6 +94,10 @@ type Clients struct {
 	ValidatorZipf float64
 	Copies        int
 	Failover      time.Duration
+	// Restless accounts move and resend even while no validator does better, as clients up to a55afadd do, and never resend an old cancel.
+	// That is harder on a halted network, and gains nothing. It is off because measurements should have today's clients.
+	// The fault tests turn it on. See journal/tests/review-of-flat-state-and-vaults.md.
+	Restless bool
 	// SeekOutcomes extends the format: an account also leaves a validator which says that it
 	// lacks what was asked of it, as Halyard's own clients do.
 	// In one run with lag, it cut the p99 of a cancel from 13.1 s to 2.4 s. It is off because the format's clients

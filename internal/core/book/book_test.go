@@ -306,9 +306,12 @@ func TestMemoryIsReused(t *testing.T) {
 			ids += b.owner(a).ids.len
 		}
 	}
-	levels := 0
+	levels, slots := 0, 0
 	for _, d := range b.ladders {
-		levels += d.levels.len
+		levels, slots = levels+d.levels.len, slots+len(d.levels.slots)
+	}
+	if slots > 600 { // Tables are at most two thirds full.
+		t.Errorf("%d levels take %d slots", levels, slots)
 	}
 	if b.orders.last > 500 || grains > grainsPerPage || len(b.evidence.pages) > 2 || levels > 300 || accounts > 20 || ids > 1000 {
 		t.Errorf("for %d orders: %d records, %d grains in %d pages of evidence, %d levels, %d accounts and %d IDs",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -112,23 +113,38 @@ func TestAMassLiquidationTakesABoundedShareOfEachBlockWorstFirst(t *testing.T) {
 	}
 }
 
-// More bankrupt pools than a block can close should take more blocks, and add only their planning to the first.
-// The bytes that a block allocates stand for its work.
-func TestABlocksFillsAreBoundedHoweverManyPoolsAreBankrupt(t *testing.T) {
-	firstBlockBytes := func(pools int) uint64 {
-		g, prices := chainOfPools(pools)
-		c := newSettlingChain(t, g)
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		c.open(0, prices)
-		runtime.ReadMemStats(&after)
-		if fills := len(c.draft.OpeningFills()); fills != smallShare {
-			t.Errorf("the first block of %d pools makes %d fills", pools, fills)
-		}
-		return after.TotalAlloc - before.TotalAlloc
+// firstBlockOfASettlement gives the fills that open it, and the bytes that it allocates, which stand for its work.
+func firstBlockOfASettlement(t *testing.T, pools int) (fills int, bytes uint64) {
+	g, prices := chainOfPools(pools)
+	c := newSettlingChain(t, g)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	c.open(0, prices)
+	runtime.ReadMemStats(&after)
+	return len(c.draft.OpeningFills()), after.TotalAlloc - before.TotalAlloc
+}
+
+// Once a settlement fills a block, more bankrupt pools should take more blocks, and not make the first one slower.
+// Otherwise enough of them stop the chain for any length of time.
+func TestABlocksWorkIsBoundedHoweverManyPoolsAreBankrupt(t *testing.T) {
+	if knownbug.Open(t, 2260, "for four times as many") {
+		return
 	}
+	_, few := firstBlockOfASettlement(t, smallShare)
+	if _, many := firstBlockOfASettlement(t, 4*smallShare); many > few*3/2 {
+		t.Errorf("the first block of a settlement allocates %d MiB for %d pools, and %d MiB for four times as many", few>>20, smallShare, many>>20)
+	}
+}
+
+// Until that bug is fixed, further pools must add only their planning to the first block.
+func TestABlocksFillsAreBoundedHoweverManyPoolsAreBankrupt(t *testing.T) {
 	const few, many, mostForAPool = smallShare, 4 * smallShare, 4096
-	if each := (firstBlockBytes(many) - firstBlockBytes(few)) / (many - few); each > mostForAPool {
+	fillsOfFew, bytesOfFew := firstBlockOfASettlement(t, few)
+	fillsOfMany, bytesOfMany := firstBlockOfASettlement(t, many)
+	if fillsOfFew != smallShare || fillsOfMany != smallShare {
+		t.Errorf("the first blocks make %d and %d fills", fillsOfFew, fillsOfMany)
+	}
+	if each := (bytesOfMany - bytesOfFew) / (many - few); each > mostForAPool {
 		t.Errorf("each further pool adds %d bytes to the first block of a settlement", each)
 	}
 }
@@ -149,15 +165,28 @@ func reloaded(s *ledger.State) *ledger.State {
 // While a plan is being made, hours pass, other prices are reported, and a winner changes its leverage. Every block is
 // checked by a validator that has just restarted, and by one whose planner has run ahead for a block that was dropped.
 func TestAPlanIsTheSameForAValidatorThatRestartsWhileItIsMade(t *testing.T) {
+	// With 560,000 positions and 140,000 fills, the first block stops in the turns and the second in the writing.
+	settleThroughRestarts(t, genesis.Protocol3, 2)
+}
+
+// Protocol 4 spends no block on planning. With a smaller share, this plan takes it three.
+func TestAPlanIsTheSameForAValidatorThatRestartsWhileItIsCarriedOut(t *testing.T) {
+	settleThroughRestarts(t, genesis.Protocol4, 0)
+}
+
+func settleThroughRestarts(t *testing.T, protocol genesis.Protocol, planningBlocks int) {
 	const pools = 140_000
 	g, prices := chainOfPools(pools)
-	g.Upgrade.Founding = genesis.Protocol3 // Later ones spend no block on planning.
+	g.Upgrade.Founding = protocol
 	g.Insurance = 1000 * unit.USD
 	g.Markets[2].InsurancePerDay = unit.USD
 	for name, dollars := range map[string]unit.Micros{"ana": 10_000, "ben": 600} {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(name), Collateral: dollars * unit.USD})
 	}
 	c := newChain(t, g)
+	if protocol >= genesis.Protocol4 {
+		c.share = 2 * smallShare
+	}
 
 	// Ben's fees let the fund pay in M2, and his bankruptcy uses up its limit for the day, which then comes back bit by bit.
 	c.open(0, nil)
@@ -191,7 +220,11 @@ func TestAPlanIsTheSameForAValidatorThatRestartsWhileItIsMade(t *testing.T) {
 		validators.Go(func() {
 			r.State.Begin(c.height+1, r.State.Time()+unit.Second, r.State.Cut()).Open(nil, nil)
 		})
-		for name, parent := range map[string]*ledger.State{"a running": c.state, "a restarted": reloaded(c.state)} {
+		restarted := reloaded(c.state)
+		if c.share > 0 {
+			restarted = restarted.WithSettlementShare(c.share)
+		}
+		for name, parent := range map[string]*ledger.State{"a running": c.state, "a restarted": restarted} {
 			validators.Go(func() {
 				if _, err := parent.Check(c.height, certified); err != nil {
 					t.Errorf("%s validator refuses block %d: %v", name, c.height, err)
@@ -204,8 +237,7 @@ func TestAPlanIsTheSameForAValidatorThatRestartsWhileItIsMade(t *testing.T) {
 		}
 		c.state = r.State
 	}
-	// With 560,000 positions and 140,000 fills, the first block stops in the turns and the second in the writing.
-	if blocksWithoutFills != 2 {
+	if blocksWithoutFills != planningBlocks {
 		t.Errorf("%d blocks did nothing but plan", blocksWithoutFills)
 	}
 }

@@ -34,6 +34,11 @@ func leveragedAccount(random *rand.Rand, markets []market, positions int) *Accou
 // Prices wander or stand still, funding is paid, margins are amended and accounts change.
 // The survey must find just what a pass over all accounts does.
 func TestTheSurveyFindsJustTheAccountsThatAreDue(t *testing.T) {
+	t.Run("all wander", func(t *testing.T) { followTheSurvey(t, wander) })
+	t.Run("prices stand", func(t *testing.T) { followTheSurvey(t, changeOneTerm) })
+}
+
+func followTheSurvey(t *testing.T, change func(*rand.Rand, []market)) {
 	const accounts, markets, blocks = 6000, 12, 200
 	random := rand.New(rand.NewPCG(2, 3))
 	g := testkit.Genesis(1, markets)
@@ -49,7 +54,7 @@ func TestTheSurveyFindsJustTheAccountsThatAreDue(t *testing.T) {
 	for height := range unit.Height(blocks) {
 		d := s.Begin(height+1, s.time, s.cut)
 		if random.IntN(3) > 0 {
-			wander(random, d.markets)
+			change(random, d.markets)
 		}
 		var got, want []unit.Address
 		anyBankrupt := false
@@ -121,4 +126,24 @@ func TestASurveyDoesNotReadAnAccountForItsClosedPositions(t *testing.T) {
 	for address := range readChosen(whole.pages, newValuer(s.markets)) {
 		t.Errorf("%v is read, though it is far from due and has three open positions", address)
 	}
+}
+
+// changeOneTerm pays funding or amends a margin in one market. That alone must call for a scan.
+func changeOneTerm(random *rand.Rand, markets []market) {
+	m := &markets[random.IntN(len(markets))]
+	term := random.IntN(4)
+	if term > 0 {
+		m.spec = new(*m.spec)
+	}
+	switch term {
+	case 0:
+		m.funding.total = m.funding.total.Add(wide.Of(m.mark.Value / 100 * unit.Micros(random.IntN(3)-1)))
+	case 1:
+		m.spec.MaintenanceMargin = unit.Decimal(10_000 + random.IntN(40_000))
+	case 2:
+		m.spec.MinMargin = unit.Micros(random.IntN(3)) * unit.USD
+	default:
+		m.spec.Tiers = []genesis.Tier{{Above: unit.Micros(1+random.IntN(100)) * 1000 * unit.USD, InitialMargin: 200_000, MaintenanceMargin: 100_000}}
+	}
+	m.setIndex(m.index)
 }

@@ -716,7 +716,7 @@ func TestNoTakerIsCarriedWhileCancelsMayBeStuckAtSilentValidators(t *testing.T) 
 	takers := []*envelope.Envelope{r.envelope(2, place), r.envelope(1, cancel(8), place)}
 	carriedWhole := func() (count int) {
 		for _, e := range r.carried {
-			if mayTakeQuotes(e) {
+			if !e.CancelsOnly && slices.Contains(e.Actions, place) {
 				count++
 			}
 		}
@@ -760,20 +760,51 @@ func TestOrdersThatWereHeldForSilentValidatorsDoNotOutlastAHalt(t *testing.T) {
 	}
 }
 
+// The taker is first out of the sockets. Makers' cancels follow it, until a cut from after that time has committed, or else for longestHold.
 func TestAValidatorThatWasFrozenCarriesNoOrderAheadOfTheCancelsInItsSockets(t *testing.T) {
-	for frozen, isTaken := range map[unit.Time]bool{3 * unit.Second: true, 7 * unit.Second: false} {
-		r := newRig(t)
-		r.HeardQuorum(r.now, r.now)
-		r.now += frozen - 500*unit.Millisecond
-		taker := r.envelope(1, place)
-		r.now += 500 * unit.Millisecond
-		r.HeardQuorum(r.now, r.now)
-		if err := r.offer(taker); (err == nil) != isTaken {
-			t.Errorf("after %v the order got %v", frozen.Duration(), err)
-		}
-		if r.wait(drainedAfter - tick); r.hasCarried(taker) {
-			t.Error("the order was carried at once")
-		}
+	for name, c := range map[string]struct {
+		frozen, reading unit.Time
+		staysHalted     bool
+		isTaken         bool
+	}{
+		"a pause":                     {3 * unit.Second, 500 * unit.Millisecond, false, true},
+		"a pause, and a slow block":   {3 * unit.Second, unit.Second, true, true},
+		"the longest pause":           {6500 * unit.Millisecond, 500 * unit.Millisecond, false, true},
+		"the shortest halt":           {6500*unit.Millisecond + tick, 500 * unit.Millisecond, false, false},
+		"a halt, and no block so far": {7 * unit.Second, unit.Second, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			quotes := int(c.reading/tick) - 1
+			for maker := range quotes {
+				r.rest(100+maker, 7)
+			}
+			r.HeardQuorum(r.now, r.now)
+			r.now += c.frozen - 500*unit.Millisecond
+			taker := r.envelope(1, place)
+			var cancels []*envelope.Envelope
+			for maker := range quotes {
+				cancels = append(cancels, r.envelope(100+maker, cancel(7)))
+			}
+			r.now += 500 * unit.Millisecond
+			r.HeardQuorum(r.now, r.now)
+			if err := r.offer(taker); (err == nil) != c.isTaken {
+				t.Errorf("the order got %v", err)
+			}
+
+			r.halted = c.staysHalted
+			for i, e := range cancels {
+				r.wait(tick)
+				r.HeardQuorum(r.now, r.now)
+				if err := r.offer(e); err != nil || !r.hasCarried(e) || r.hasCarried(taker) {
+					t.Fatalf("cancel %d got %v. It was carried: %v, and the order: %v", i, err, r.hasCarried(e), r.hasCarried(taker))
+				}
+			}
+			r.halted = false
+			if r.wait(2 * unit.Second); r.hasCarried(taker) != c.isTaken {
+				t.Errorf("in the end the order was carried: %v", !c.isTaken)
+			}
+		})
 	}
 }
 

@@ -207,8 +207,7 @@ func TestAReceiptTakesThreeCrossings(t *testing.T) {
 		net.seats[6].stop()
 		e := net.publish(0, lanetest.Cancels)
 		require.False(net, net.awaitReceipt(0, e, 3*crossing))
-		interval, _ := claimInterval(net.genesis.Validators)
-		require.True(net, net.awaitReceipt(0, e, defaultSealInterval(7)+gatherTime+2*interval))
+		require.True(net, net.awaitReceipt(0, e, defaultSealInterval(7)+gatherTime+40*time.Millisecond))
 	})
 }
 

@@ -105,10 +105,15 @@ func TestLaggardsAndTimelyValidatorsFindEachOthersCutsLevel(t *testing.T) {
 
 // Every lane goes through relays. A cut that waits for the laggards is level only if the others got its batches in time.
 func TestLaggardsAreNotKeptAsRelays(t *testing.T) {
+	t.Run("by leads", func(t *testing.T) { relayPastLaggards(t, genesis.Protocol3) })
+	t.Run("with floors", func(t *testing.T) { relayPastLaggards(t, genesis.Protocol4) })
+}
+
+func relayPastLaggards(t *testing.T, protocol genesis.Protocol) {
 	bubble.Test(t, func(t *testing.T) {
 		everyone := []int{0, 1, 2, 3, 4, 5, 6}
 		net := runLate(t, nil, map[int][]int{3: everyone, 4: everyone, 5: everyone, 6: everyone}, func(cfg *Config) {
-			cfg.DirectRate = 1
+			cfg.DirectRate, cfg.Genesis.Upgrade.Founding = 1, protocol
 			cfg.Control.(*farMesh).drops = []mesh.Kind{mesh.KindMissed}
 		})
 		net.trade(lateBy)

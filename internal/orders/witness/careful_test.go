@@ -27,14 +27,20 @@ func TestOnlyAWastedTurnMakesAProposerWaitForBatchesToSpread(t *testing.T) {
 	v.Lanes = nothingHasSpread{v.Lanes}
 	head := v.Head.Load()
 	readsLane1 := func(cut block.Cut) bool { return cut[1] != head.State.Cut()[1] }
-	twoFailed, oneFailed := head, head
-	oneFailed.Idle = 1
-	if !readsLane1(v.cutAfter(head)) || !readsLane1(v.cutAfter(oneFailed)) {
+	after := func(emptyBlocks int) block.Cut {
+		idle := head
+		idle.Idle = emptyBlocks
+		return v.cutAfter(idle)
+	}
+	// Each second empty block calls for a fallback, which is always careful.
+	if !readsLane1(after(0)) || !readsLane1(after(1)) || !readsLane1(after(3)) {
 		t.Error("cuts are held back while all is well")
 	}
+	if readsLane1(after(2)) {
+		t.Error("a fallback names what only its proposer may have")
+	}
 	v.wasteATurn()
-	twoFailed.Idle = 1
-	if readsLane1(v.cutAfter(head)) || readsLane1(v.cutAfter(twoFailed)) {
+	if readsLane1(after(0)) || readsLane1(after(1)) {
 		t.Error("after a wasted turn, a cut still names what only its proposer may have")
 	}
 }

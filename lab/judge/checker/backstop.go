@@ -4,7 +4,9 @@ package checker
 
 import (
 	"math"
+	"slices"
 
+	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -27,7 +29,9 @@ func (l *accounts) backstopAt(h unit.Height) backstop {
 
 // isClerksConsent reports whether x is the one account action that no record has: the clerk is the lab's backstop.
 func (c *checker) isClerksConsent(x *envelope.Excerpt) bool {
-	return x.Account == c.clerk && x.Action.Kind == envelope.GrantKey && x.Action.Account.Address == genesis.BackstopKey
+	namesBackstop := func(d workload.Decree) bool { return d.Backstop != 0 }
+	return x.Account == c.clerk && x.Signer == c.clerk && slices.ContainsFunc(c.Workload.Decrees, namesBackstop) &&
+		x.Action.Kind == envelope.GrantKey && x.Action.Account.Address == genesis.BackstopKey
 }
 
 // reducesBy reports whether lots that another closes on some side would only reduce a's position.

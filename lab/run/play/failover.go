@@ -81,7 +81,7 @@ func (p *Player) tend(a *account, now time.Time) {
 // do so once they have asked another. Here one account in each failover_ms is not excused, and its move stands for those questions.
 func (p *Player) excuse(a *account, now time.Time) bool {
 	limit := p.Workload.Clients.Failover
-	if now.Sub(p.scouted) >= limit {
+	if p.Workload.Clients.Restless || now.Sub(p.scouted) >= limit {
 		p.scouted = now
 		return false
 	}
@@ -101,7 +101,7 @@ func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
 		move.Detail = context.Cause(a.lines[i].ctx).Error()
 	}
 	move.Resent = uint32(p.reconnect(a, p.drawValidators(int(move.From)), due, now))
-	if cause == record.ConnectionFailed {
+	if cause == record.ConnectionFailed && !p.Workload.Clients.Restless {
 		move.Resent += uint32(p.resendDoubted(a, due, now))
 	}
 	move.To = a.lines[0].validator

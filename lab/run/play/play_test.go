@@ -255,7 +255,19 @@ func TestClientsLeaveASilentValidator(t *testing.T) {
 }
 
 func TestClientsStayWhereTheyAreInAHalt(t *testing.T) {
-	r := newRig(t, patientClients)
+	if moves, accounts := movesInAHalt(t, patientClients); moves != 1 {
+		t.Errorf("%d of %d accounts moved", moves, accounts)
+	}
+}
+
+func TestRestlessClientsMoveInAHalt(t *testing.T) {
+	if moves, accounts := movesInAHalt(t, patientClients+"clients.restless = true\n"); moves <= accounts/2 {
+		t.Errorf("%d of %d accounts moved", moves, accounts)
+	}
+}
+
+func movesInAHalt(t *testing.T, clients string) (moves, accounts int) {
+	r := newRig(t, clients)
 	r.must(r.Preload(r.Context()))
 	r.chain.halted.Store(true)
 	r.locked(func() { r.progress.Running = true })
@@ -264,15 +276,14 @@ func TestClientsStayWhereTheyAreInAHalt(t *testing.T) {
 		last++
 	}
 	r.locked(func() {
-		moves, later := r.progress.Failovers, time.Now().Add(time.Hour)
+		before, later := r.progress.Failovers, time.Now().Add(time.Hour)
 		for _, a := range r.accounts {
 			a.places[fillFeed].next = last + 2 // as if each had the last block
 			r.tend(a, later)
 		}
-		if moves = r.progress.Failovers - moves; moves != 1 {
-			t.Errorf("%d of %d accounts moved", moves, len(r.accounts))
-		}
+		moves = r.progress.Failovers - before
 	})
+	return moves, len(r.accounts)
 }
 
 func TestClientsLeaveASlowValidatorAndResendWhatItRefused(t *testing.T) {

@@ -60,6 +60,11 @@ func (w *world) runSiege() {
 		for _, v := range w.turnsFrom(1, lateCut) {
 			inARow = append(inARow, w.machines[v])
 		}
+		for _, m := range w.machines { // With unequal powers, the row may leave room for more.
+			if !slices.Contains(inARow, m) {
+				inARow = append(inARow, m)
+			}
+		}
 		w.corruptFirst(inARow, false)
 	} else {
 		w.corrupt(false)
