@@ -115,17 +115,21 @@ func (v *vault) canMint(value wide.Int) bool {
 	return value.Positive() && !v.shares.Less(value) && !value.Mul(mostSharesPerMicro).Less(v.shares)
 }
 
-// mint gives h shares for its request, whose money has been held. If the vault can no longer take it, it goes back.
+// giveBack returns the deposit that h has waiting.
+func (t *Trader) giveBack(h *holding) {
+	d, q := t.draft, h.request
+	t.editVault().depositing -= q.amount
+	d.hold(wide.Of(-q.amount))
+	d.pay(h.holder, q.amount)
+	d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Amount: q.amount, Destination: t.address.String(), IsRefund: true})
+}
+
+// mint gives h shares for its request, whose money has been held.
 func (t *Trader) mint(h *holding, value wide.Int, hasWaited bool) {
 	d, v, q := t.draft, t.editVault(), h.request
 	amount := wide.Of(q.amount)
 	v.depositing -= q.amount
 	d.hold(amount.Neg())
-	if v.closed || !v.canMint(value) {
-		d.pay(h.holder, q.amount)
-		d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Amount: q.amount, Destination: t.address.String(), IsRefund: true})
-		return
-	}
 	shares := wide.Floor(amount, v.shares, value)
 	v.shares, h.shares = v.shares.Add(shares), h.shares.Add(shares)
 	h.basis, h.lockedUntil = h.basis.Add(amount), d.time+v.terms.Lock

@@ -25,7 +25,7 @@ const leastClosingRoom = maxLiquidationFills / 4
 
 // closeFor closes r's share of t's positions, at no more than the cost that q allows, and sets r.cost and r.most.
 // It reports false if r must wait for another block.
-func (b *closingRoom) closeFor(t *Trader, r *redemption, q request) bool {
+func (b *closingRoom) closeFor(t *Trader, r *redemption, q request, isCalm bool) bool {
 	d, v := t.draft, t.editVault()
 	if v.oldestExit != 0 && v.oldestExit < q.asked { // The leader's friends could otherwise take every turn.
 		return false
@@ -45,15 +45,19 @@ func (b *closingRoom) closeFor(t *Trader, r *redemption, q request) bool {
 		}
 	}
 	worth, before := v.worth(r.shares, r.value), t.cross
-	closedAll := true
+	closedAll, swing := true, wide.Zero // The swing is what the lots that are left would lose if their index went back.
 	for _, l := range offers {
 		l.setExitLimit(wide.Floor(worth, wide.Of(q.closingCost), notional))
 		b.sweep(l)
 		closedAll = closedAll && *l.exitLots == 0
+		swing = swing.Add(wide.Product(*l.exitLots, d.markets[l.Market].moveBeyondCalm(l.Side == unit.Sell)))
 	}
 	v.lost = wide.Zero // The leaver bears the cost, so it uses none of the leader's limit.
 	r.cost = wide.Max(before.Equity.Sub(t.cross.Equity), wide.Zero)
 	r.most = payableAfter(before, t.cross, closedAll)
+	if !isCalm && margin.Share(worth, calmMove).Less(swing) {
+		r.most = wide.Zero
+	}
 	return true
 }
 

@@ -4,12 +4,15 @@ package ledger
 //
 //   - The index trails the true price. So a request is priced only once every report that counts is later than the request,
 //     and cannot be taken back meanwhile.
-//   - An index can be pushed, and come back. So a request waits while it would gain by a recent move.
+//   - An index can be pushed, and come back. So a request waits while it would gain by a recent move. A leader can make that
+//     so for ever. After longestWait a deposit therefore goes back, and a withdrawal sells its share, and so needs no true index.
 //   - Funding is known before it is paid. So what has built up counts against whoever asks.
 //
 // A vault with no position has none of these faults, and its requests do not wait.
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -17,6 +20,9 @@ import (
 
 // calmMove is the share of its index by which a market may lately have moved, and also the share of the vault that moves beyond that may come to.
 const calmMove unit.Decimal = unit.Million / 200
+
+// longestWait is longer than any one move counts as recent.
+const longestWait = 15 * 60 * unit.Second
 
 // pricingDelay is how long a request waits at least. A report may be dated ahead of the block that takes it.
 func (h *head) pricingDelay() unit.Time {
@@ -44,27 +50,34 @@ func (t *Trader) valueFor(isDeposit bool) wide.Int {
 }
 
 // hasFairPrice reports whether a deposit in the vault t, or else a withdrawal, may be priced now.
-func (t *Trader) hasFairPrice(isDeposit bool) bool {
+func (t *Trader) hasFairPrice(isDeposit bool) bool { return t.hasLivePrice() && t.isCalmFor(isDeposit) }
+
+// hasLivePrice is hasFairPrice, but for recent moves.
+func (t *Trader) hasLivePrice() bool {
 	d := t.draft
 	if t.account().flat() {
 		return true
 	}
-	if d.time < d.pausedUntil || t.isListed || t.cross.Due() {
-		return false
+	lacksPrice := func(p margin.Position) bool { // A settled market's positions are about to be closed.
+		return p.Size != 0 && (d.markets[p.Market].stale || d.markets[p.Market].spec.IsSettled())
 	}
+	return d.time >= d.pausedUntil && !t.isListed && !t.cross.Due() && !slices.ContainsFunc(t.account().positions, lacksPrice)
+}
+
+func (t *Trader) isCalmFor(isDeposit bool) bool {
 	var swing wide.Int // what the vault would gain, or else lose, if each index went back
 	for i := range t.account().positions {
 		p := &t.account().positions[i]
-		m := &d.markets[p.Market]
-		if p.Size != 0 && (m.stale || m.spec.IsSettled()) { // A settled market's positions are about to be closed.
-			return false
-		}
-		back := m.mark.LongVolatility // down to the recent low
-		if (p.Size > 0) == isDeposit {
-			back = m.mark.ShortVolatility
-		}
-		calm := margin.LotValue(m.spec, m.shareOfIndex(calmMove))
-		swing = swing.Add(wide.Product(p.Lots(), max(back-calm, 0)))
+		swing = swing.Add(wide.Product(p.Lots(), t.draft.markets[p.Market].moveBeyondCalm((p.Size > 0) != isDeposit)))
 	}
 	return !margin.Share(t.equity(), calmMove).Less(swing)
+}
+
+// moveBeyondCalm is how much more than calmMove a lot's value has lately risen, or else fallen.
+func (m *market) moveBeyondCalm(isRise bool) unit.Micros {
+	move := m.mark.ShortVolatility
+	if isRise {
+		move = m.mark.LongVolatility
+	}
+	return max(move-margin.LotValue(m.spec, m.shareOfIndex(calmMove)), 0)
 }

@@ -85,12 +85,13 @@ func (d *Draft) requestWithdrawal(holder *Trader, id unit.ID, a *envelope.Accoun
 	case !v.sharesToRedeem(h, v.sharesWorth(wide.Of(a.Amount), value), value).Positive():
 		return refusal.LeaderStake
 	}
-	t.take(h, request{envelope.VaultWithdraw, id, a.Amount, a.Rate, d.time})
+	t.take(h, request{kind: envelope.VaultWithdraw, id: id, amount: a.Amount, closingCost: a.Rate})
 	return refusal.None
 }
 
 // take serves a request at once if the vault has no position, and otherwise queues it.
 func (t *Trader) take(h *holding, q request) {
+	q.asked = t.draft.time
 	if h.request = q; t.account().flat() {
 		t.serve(h, nil)
 		return
@@ -103,16 +104,19 @@ func (t *Trader) take(h *holding, q request) {
 func (t *Trader) serve(h *holding, book *closingRoom) bool {
 	q, v := h.request, t.vault
 	isDeposit := q.kind == envelope.VaultDeposit
-	if !t.hasFairPrice(isDeposit) {
+	isFair, mayWait := t.hasFairPrice(isDeposit), t.draft.time < q.asked+longestWait
+	switch value := t.valueFor(isDeposit); {
+	case !isFair && mayWait, !isDeposit && !t.hasLivePrice():
 		return false
-	}
-	if value := t.valueFor(isDeposit); isDeposit {
+	case isDeposit && (!isFair || v.closed || !v.canMint(value)):
+		t.giveBack(h)
+	case isDeposit:
 		t.mint(h, value, book != nil)
-	} else {
+	default:
 		shares := v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), value), value)
 		r := redemption{kind: q.kind, id: q.id, asked: q.amount, shares: shares, value: value, most: t.cross.Withdrawable()}
-		needsClosing := v.alwaysCloses || r.most.Less(v.worth(shares, value))
-		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q) {
+		needsClosing := !isFair || v.alwaysCloses || r.most.Less(v.worth(shares, value))
+		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q, isFair) {
 			return false
 		}
 		t.redeem(h, r)

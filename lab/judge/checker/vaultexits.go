@@ -20,7 +20,7 @@ func (c *closing) serveVaults() {
 }
 
 // closeForWithdrawal sets r's cost and the most that may leave. It reports false if r must wait for another block.
-func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Decimal, asked unit.Time) bool {
+func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Decimal, asked unit.Time, isCalm bool) bool {
 	if v.oldestExit != 0 && v.oldestExit < asked {
 		return false
 	}
@@ -58,6 +58,13 @@ func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Deci
 		r.most = min(after.equity-inProportion(before.equity), cover(after)-inProportion(max(0, cover(before))))
 	}
 	r.most = max(r.most, after.withdrawable())
+	var swing unit.Micros
+	for _, p := range v.positions {
+		swing += c.markets[p.market].swing(left[p.market], p.size > 0)
+	}
+	if !isCalm && swing > shareOf(v.worth(r.shares, r.value), calm) {
+		r.most = 0
+	}
 	return true
 }
 

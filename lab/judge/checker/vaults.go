@@ -153,46 +153,54 @@ func (l *accounts) valueFor(v *vault, isDeposit bool) unit.Micros {
 }
 
 func (l *accounts) hasFairPrice(v *vault, isDeposit bool) bool {
-	const calm = unit.Million / 200
-	if !l.hasPosition(v.account) {
-		return true
-	}
 	var swing unit.Micros
 	for _, p := range v.positions {
-		m := &l.markets[p.market]
-		if p.size != 0 && !m.mayLiquidate() {
+		swing += l.markets[p.market].swing(abs(p.size), p.size > 0 != isDeposit)
+	}
+	return l.hasLivePrice(v) && swing <= shareOf(l.standing(v.account).equity, calm)
+}
+
+const calm, longestWait = unit.Million / 200, 900 * unit.Second
+
+// swing is what some lots have lately gained or lost beyond a calm move.
+func (m *market) swing(lots unit.Lots, isRise bool) unit.Micros {
+	back := m.volatility(-1)
+	if isRise {
+		back = m.volatility(1)
+	}
+	return unit.Micros(lots) * max(0, back-m.value(m.reach(calm)))
+}
+
+func (l *accounts) hasLivePrice(v *vault) bool {
+	for _, p := range v.positions {
+		if p.size != 0 && !l.markets[p.market].mayLiquidate() {
 			return false
 		}
-		back := m.volatility(1)
-		if p.size > 0 == isDeposit {
-			back = m.volatility(-1)
-		}
-		swing += unit.Micros(abs(p.size)) * max(0, back-m.value(m.reach(calm)))
 	}
-	s := l.standing(v.account)
-	return l.time >= l.pausedUntil && l.overdue[v.address] == 0 && !s.due() && swing <= shareOf(s.equity, calm)
+	return !l.hasPosition(v.account) || l.time >= l.pausedUntil && l.overdue[v.address] == 0 && !l.standing(v.account).due()
 }
 
 // serve carries out a holder's request, and reports whether it could. c is nil if the vault has no position.
 func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 	h := v.holdings[holder]
 	amount, isDeposit := h.request.Account.Amount, h.request.Kind == envelope.VaultDeposit
-	if !l.hasFairPrice(v, isDeposit) {
+	isFair := l.hasFairPrice(v, isDeposit)
+	if !isFair && l.time < h.asked+longestWait || !isDeposit && !l.hasLivePrice(v) {
 		return false
 	}
 	value := l.valueFor(v, isDeposit)
 	switch {
 	case !isDeposit:
 		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.standing(v.account).withdrawable()}
-		needsClosing := l.hasPosition(v.account) && (v.alwaysCloses || r.most < v.worth(r.shares, value))
-		if needsClosing && !c.closeForWithdrawal(v, &r, h.request.Account.Rate, h.asked) {
+		needsClosing := l.hasPosition(v.account) && (!isFair || v.alwaysCloses || r.most < v.worth(r.shares, value))
+		if needsClosing && !c.closeForWithdrawal(v, &r, h.request.Account.Rate, h.asked, isFair) {
 			return false
 		}
 		l.redeem(v, holder, r)
 		if v.oldestExit == h.asked {
 			v.oldestExit = 0
 		}
-	case v.closed || value == 0:
+	case !isFair || v.closed || value == 0:
 		l.apart -= amount
 		l.pay(l.account(holder), amount)
 	default:

@@ -144,24 +144,34 @@ func (x *exchange) value(v *vault, isDeposit bool) num {
 }
 
 func (x *exchange) mayPrice(v *vault, isDeposit bool) bool {
+	isLive, isWild := x.judgePrice(v, isDeposit)
+	return isLive && !isWild
+}
+
+// swing is what a position has lately gained beyond a calm move.
+func (m *market) swing(size num) num {
+	calm := m.value(of(m.index).div(of(200)).floor().ticks())
+	return m.volatility(size).sub(size.abs().mul(calm)).max(zero)
+}
+
+func (x *exchange) judgePrice(v *vault, isDeposit bool) (isLive, isWild bool) {
 	a := x.accounts[v.address]
 	if a.flat() {
-		return true
+		return true, false
 	}
 	var gain num
 	for _, id := range a.cross().held() {
 		m, size := x.markets[id], a.positions[id].size
 		if m.stale || m.IsSettled() {
-			return false
+			return false, false
 		}
 		if isDeposit {
 			size = size.neg()
 		}
-		calm := m.value(of(m.index).div(of(200)).floor().ticks())
-		gain = gain.add(m.volatility(size).sub(size.abs().mul(calm)).max(zero))
+		gain = gain.add(m.swing(size))
 	}
-	isWild := x.seen.count(x.equity(a).div(of(200)).ceil().less(gain), "vault: a request waits for calm")
-	return !isWild && x.time >= x.pausedUntil && a.overdue == 0 && !x.standing(a.cross()).due()
+	isWild = x.seen.count(x.equity(a).div(of(200)).ceil().less(gain), "vault: a request waits for calm")
+	return x.time >= x.pausedUntil && a.overdue == 0 && !x.standing(a.cross()).due(), isWild
 }
 
 func (v *vault) takesDeposits(value num) bool {
@@ -288,13 +298,15 @@ func (x *exchange) request(v *vault, a *account, action *envelope.Action) verdic
 func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 	s, a := v.stakes[holder], x.accounts[v.address]
 	args, isDeposit := s.waiting.Account, s.waiting.Kind == envelope.VaultDeposit
-	if !x.mayPrice(v, isDeposit) {
+	isLive, isWild := x.judgePrice(v, isDeposit)
+	isFair, isLate := isLive && !isWild, x.time-s.asked >= 900*unit.Second
+	if !isFair && !x.seen.count(isLate && (isDeposit || isLive), "vault: a request waits no longer") {
 		return false
 	}
 	value, amount := x.value(v, isDeposit), of(args.Amount)
 	x.seen.count(value.cmp(x.equity(a)) != 0, "vault: funding counts against a request")
 	switch {
-	case isDeposit && x.seen.count(!v.takesDeposits(value), "vault: a deposit goes back"):
+	case isDeposit && x.seen.count(!isFair || !v.takesDeposits(value), "vault: a deposit goes back"):
 		x.renew(v)
 		x.receive(holder, amount)
 	case isDeposit:
@@ -305,7 +317,7 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 	default:
 		shares := v.redeemable(holder, v.sharesFor(args.Amount, value), value)
 		cost, most := zero, x.standing(a.cross()).withdrawable()
-		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (v.alwaysClose || most.less(worth)) {
+		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (isWild || v.alwaysClose || most.less(worth)) {
 			if x.renew(v); x.seen.count(v.oldestExit != 0 && v.oldestExit < s.asked, "vault: a withdrawal waits for an older one") {
 				return false
 			}
@@ -313,7 +325,11 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 				v.oldestExit = s.asked
 				return false
 			}
-			cost, most = f.closeShare(v, shares.div(v.shares()), worth.mul(of(args.Rate)))
+			var swing num
+			cost, most, swing = f.closeShare(v, shares.div(v.shares()), worth.mul(of(args.Rate)))
+			if isWild && worth.div(of(200)).ceil().less(swing) {
+				most = zero
+			}
 		}
 		x.redeem(v, holder, shares, value, cost, most)
 		if v.oldestExit == s.asked {
@@ -435,7 +451,7 @@ func (f *fills) serveVaults() {
 }
 
 // closeShare follows a share of each of a vault's positions into the book, as liquidate does. The budget is in millionths of a micro.
-func (f *fills) closeShare(v *vault, share, budget num) (cost, most num) {
+func (f *fills) closeShare(v *vault, share, budget num) (cost, most, swingLeft num) {
 	x := f.x
 	x.renew(v)
 	f.closedFor[v] = true
@@ -448,7 +464,9 @@ func (f *fills) closeShare(v *vault, share, budget num) (cost, most num) {
 	for _, id := range a.cross().held() {
 		if lots[id].sign() > 0 {
 			f.offered[a] = true
-			closedAll = f.closeLots(a, id, lots[id], budget.div(notional).floor().div(million)) && closedAll
+			heldSide := a.positions[id].closingSide().Opposite()
+			left := f.closeLots(a, id, lots[id], budget.div(notional).floor().div(million))
+			closedAll, swingLeft = closedAll && left.sign() == 0, swingLeft.add(x.markets[id].swing(signed(heldSide, left)))
 		}
 	}
 	v.lost = zero
@@ -459,11 +477,11 @@ func (f *fills) closeShare(v *vault, share, budget num) (cost, most num) {
 		kept := after.maintenance.div(before.maintenance)
 		most = after.equity.sub(before.equity.mul(kept).ceil()).min(cover(after).sub(cover(before).max(zero).mul(kept).ceil()))
 	}
-	return before.equity.sub(after.equity).max(zero), most.max(after.withdrawable())
+	return before.equity.sub(after.equity).max(zero), most.max(after.withdrawable()), swingLeft
 }
 
-// closeLots reports whether the book took them all, at a cost of at most that share of their value.
-func (f *fills) closeLots(a *account, id unit.Market, left, most num) bool {
+// closeLots returns those that the book did not take, at a cost of at most that share of their value.
+func (f *fills) closeLots(a *account, id unit.Market, left, most num) num {
 	x, m, side := f.x, f.x.markets[id], a.positions[id].closingSide()
 	takers := x.takerRate(m, x.volume(a.address))
 	highestFee := of(takers).add(of(takers).mul(rate(m.Band)).ceil()).div(million)
@@ -502,5 +520,5 @@ func (f *fills) closeLots(a *account, id unit.Market, left, most num) bool {
 			f.failf("a withdrawal from %v did not close into %+v", a.address, maker.Action.Order)
 		}
 	}
-	return left.sign() == 0
+	return left
 }
