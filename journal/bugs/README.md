@@ -324,6 +324,7 @@
 - [Bug 2201: a leader could take any share of its vault within the cost limit](fixed/ledger/bug-2201-the-cost-limit-added-percentages.md)
 - [Bug 2202: A request to a vault ended with no record](fixed/ledger/bug-2202-request-ends-in-silence.md)
 - [Bug 2204: a leader could keep a holder from ever leaving its vault](fixed/ledger/bug-2204-a-leader-could-keep-a-holder-in.md)
+- [Bug 2205: a request to a vault could wait for calm prices for ever](fixed/ledger/bug-2205-a-wait-for-calm-with-no-end.md)
 
 ## fixed/matching
 

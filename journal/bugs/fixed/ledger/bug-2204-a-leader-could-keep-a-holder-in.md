@@ -27,4 +27,4 @@ A vault still serves about one such withdrawal a second, so a thousand holders w
 
 ## Tests
 
-`TestLaterWithdrawalsCannotKeepAHolderInAVault` in `internal/core/ledger`.
+`TestLaterWithdrawalsCannotKeepAHolderInAVault` in `internal/core/ledger`. The model has the rule too, but its usual traffic never reaches it.
