@@ -2,7 +2,7 @@
 
 Status: current. It replaces the directory and the alarms of [a million accounts](million-accounts.md).
 
-**The ledger's part of a crash's block is a little over half of what it was, and still about three times its floor.** Every root, record and note is the same as before, in every protocol.
+**The ledger's own benchmark takes 29% less time. By profiles, its part of a crash's block is a little over half of what it was, and still about three times its floor.** Every root, record and note is the same as before, in every protocol.
 [The design](../../../docs/internals/accounts.md) is described apart, and so are [the tests that changed](../../tests/flat-ledger.md).
 
 ## The problem
@@ -32,23 +32,28 @@ The floors are counts, at the measured 7 ns for a prefetched cache line, 2 for a
 ## Together
 
 `BenchmarkVenue` takes a matcher's and a shadow's steps with no book, and lists the changes as the archive does. Its busiest accounts hold every market.
-These are medians and ranges of three alternating runs against 168d8ec0, on five cores of a busy machine, in ms for a block.
+These are medians and ranges of three alternating runs against 168d8ec0, in ms for a block. Each benchmark had eight cores of a fresh machine of 32, beside the others.
+The new code also had the variant below beside it, and the old did not.
 
 | Venue | CPU before | CPU after | Time before | Time after |
 |---|---|---|---|---|
-| A million accounts, 400 markets, 9,000 trades | 435 (429 to 538) | 277 (255 to 287) | 180 (166 to 209) | 115 (109 to 132) |
-| The same, with no trades | 3.1 (2.4 to 3.7) | **6.9** (6.2 to 7.8) | 2.7 (2.1 to 2.9) | 2.7 (2.2 to 4.4) |
-| 20,000 accounts, 40 markets, 600 trades | 33 (30 to 36) | 23 (19 to 25) | 18 (17 to 19) | 11 (7 to 14) |
-| 100 accounts, 10 trades | 1.2 (0.9 to 1.5) | 0.9 (0.8 to 1.3) | 1.0 (0.6 to 1.2) | 0.7 (0.6 to 0.9) |
-| The same, with no trades | 0.20 (0.18 to 0.29) | 0.24 (0.19 to 0.25) | 0.19 (0.18 to 0.26) | 0.19 (0.15 to 0.20) |
+| A million accounts, 400 markets, 9,000 trades | 391 (373 to 417) | 285 (277 to 288) | 129 (124 to 139) | 92 (92 to 94) |
+| The same, with no trades | 2.9 (2.4 to 4.8) | **8.8** (7.2 to 9.2) | 2.4 (2.0 to 4.1) | 3.6 (2.9 to 3.9) |
+| 20,000 accounts, 40 markets, 600 trades | 32 (28 to 33) | 22 (22 to 30) | 13.1 (11.6 to 13.6) | 10.8 (10.4 to 13.8) |
+| 100 accounts, 10 trades | 1.5 (1.2 to 1.8) | 1.1 (1.0 to 1.3) | 0.9 (0.7 to 1.1) | 0.7 (0.7 to 0.8) |
+| The same, with no trades | 0.27 (0.26 to 0.35) | 0.22 (0.21 to 0.31) | 0.22 (0.18 to 0.23) | 0.17 (0.17 to 0.25) |
+| A voter's check of 2,400 trades, with signatures (`BenchmarkPeakBlock`, 20 positions each) | | | 38 (36 to 40) | 29 (27 to 29) |
 
-**The scan loses to the alarms where positions are very many and few change.** These are single runs of `BenchmarkAccounts`, before and after:
+In the first row, opening went from 6 to 8 ms, fetching from 22 to 10, trading from 32 to 21, and listing the changes from 43 to 26. **Sealing stayed at 27.**
+Pages of 32 accounts in place of 64 (`maxPageAccounts`) took 275 ms of CPU there (261 to 297), and 10.9 with no trades, so they are no better.
+
+**The scan loses to the alarms where positions are very many and few change.** These are medians of `BenchmarkAccounts` in the same runs, before and after:
 
 | Positions for each of a million accounts | Bytes for each | A collection, ms | A block whose prices stand, ms | One whose prices move, ms |
 |---|---|---|---|---|
-| 0 | 197, 212 | 17, 11 | 0.5, 0.2 | 0.4, 0.9 |
-| 3 | 652, 569 | 45, 28 | 2.4, 0.2 | 2.3, **7.8** |
-| 30 | 5,172, 3,184 | 638, 338 | 2.5, 0.3 | 2.0, **164** |
+| 0 | 197, 212 | 9, 9 | 0.4, 0.3 | 0.4, 0.8 |
+| 3 | 652, 569 | 35, 19 | 1.2, 0.3 | 0.9, **5.3** |
+| 30 | 5,172, 3,184 | 349, 257 | 1.1, 0.3 | 1.2, **130** |
 
 `big-crash.toml` has about 650,000 open positions. For ten million or more, bring back an index for the accounts that have been quiet: a55afadd has one, in `ledger/dueindex.go`.
 
@@ -79,7 +84,7 @@ No benchmark had the deposits, since `BenchmarkBigCrash` leaves transfers out. A
 | Versions appended to segments, with a table from slot to version | One write, and 4 MB copied for each block | Rules go by the order of addresses (the roll, delisting, the daily sweep), so it needs a sorted index besides. It also needs compaction, and reuse of closed accounts' slots |
 | **Chunks that are copied on write, with a few loose accounts over shared arrays** | About 4 KB copied, most of it hashes | It keeps `State` a plain value, and the collector frees old versions |
 
-**The root stayed.** Protocol 4 was free to commit to accounts otherwise, and these were counted against six short hashes (0.2 µs) for a changed account:
+**The root stayed.** Protocol 4 was free to commit to accounts otherwise, and these were estimated, not built, against six short hashes (0.2 µs) for a changed account:
 
 | Commitment | Cost |
 |---|---|
