@@ -53,8 +53,19 @@ The restore's first figure is partly the host's: a page that the virtual machine
 a55afadd was not run on that machine. On another it had a mean of about 206 and a longest of 716.
 
 A small block costs what it did: `Phases/quiet` took 4.5 to 5.1 ms of CPU before and 4.2 to 4.8 after. Taking a checkpoint holds the book for 0.5 ms.
-One figure of `BenchmarkMillionAccounts` got worse, in single runs on three loaded cores: the longest block in which every switch fires went from 0.45 to 0.71 s.
-The marking was then cut into rounds, and not timed again. The longest in which orders expire went from 0.77 to 0.62 s.
+
+Against a55afadd on one such machine, the commits in turn: medians of three runs of 20 blocks, with the four benchmarks side by side on cores of their own.
+A block's time is the sum of its phases. These too have the ledger's gains in them.
+
+| | Cores | A block, ms | CPU, ms |
+|---|---|---|---|
+| `Phases/half-a-million` | 8 | 126 to 100 | 436 to 322 |
+| `Phases/peak` | 4 | 43 to 33 | 116 to 89 |
+| `Phases/peak` | 2 | 52 to 36 | 97 to 64 |
+| `MillionAccounts/switches_fire`, its longest block | 8 | **249 to 398: worse** | |
+
+The switches' loss has not been traced. It is in the first block, which lists the lapsed orders of a million accounts: the blocks that follow take a fifth as long.
+Opening a block got slower too, from 3.4 ms to 5.2 at half a million. In single runs on three loaded cores, the longest block in which a million orders expire went from 0.77 to 0.62 s.
 
 ## Wrong guesses, and what was not built
 
