@@ -49,3 +49,4 @@
 - [A third review of the rules of money](reviews/third-money-review.md)
 - [A third review of the protocol](reviews/third-protocol-review.md)
 - [The first upgrade, tried by hand](reviews/upgrade-by-hand.md)
+- [Vaults, rewards and the backstop under faults](reviews/vaults-under-faults.md)

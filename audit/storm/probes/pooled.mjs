@@ -6,6 +6,7 @@ import { FOK, H, IOC, POST_ONLY, envelope, hex } from "../wire.mjs";
 import { BUY, CHAIN, SELL, now, order, random, trader } from "./harness.mjs";
 
 export const MARKETS = 3;
+const PREMIUM = 0.001; // of the quotes over the index, so that funding is paid
 const several = (count, make) => Array.from({ length: count }, make);
 const usd = (dollars) => Math.round(dollars * 1e6);
 const wallet = (dollars) => ({ ...walletFromSeed(crypto.randomBytes(32)), dollars });
@@ -67,7 +68,8 @@ export class Crowd {
   }
 
   requote() {
-    const quote = (market, side, away) => this.orderFor(market, side, 8000, side === BUY ? -away : away, { style: POST_ONLY });
+    const quote = (market, side, away) =>
+      this.orderFor(market, side, 8000, PREMIUM + (side ? away : -away), { style: POST_ONLY });
     const quotes = several(MARKETS, (_, m) => [BUY, SELL].flatMap((side) => [0.0005, 0.002].map((away) => quote(m, side, away))));
     for (const maker of this.makers) {
       this.send(maker, [{ kind: "cancel_all" }]);

@@ -178,6 +178,14 @@ async function audit(net, crowd) {
   const owed = (await net.ask("GetPay")).seats.map((seat) => seat.owed);
   const apart = [...owed, ...holdings.map((h) => h.depositing), ...each("rewards").map((r) => r.unclaimed)];
   equal("what is held apart is somebody's", apart.length, sum(apart), sum([held]));
+  const wages = seats.flatMap((seat) => books[seat.payee].transfers);
+  equal(
+    "validators get what they are said to be paid",
+    wages.length,
+    sum(wages.map((t) => t.amount)),
+    sum(seats.map((s) => s.paid)),
+  );
+  equal("funding adds up to nothing", each("funding").length, sum(each("funding").map((f) => f.amount)), 0n);
   const withBuilders = each("fills").filter((f) => f.builderFee);
   const earned = sum(each("rewards").map((r) => r.asBuilder));
   equal("builders earn what traders paid them", withBuilders.length, earned, sum(withBuilders.map((f) => f.builderFee)));
@@ -219,6 +227,7 @@ export async function vaults() {
     editGenesis(genesis) {
       genesis.markets.length = MARKETS;
       genesis.insurance_fund = "300";
+      genesis.time = new Date(Date.now() - 3500_000).toISOString(); // Validators are paid an hour after it.
       const funding = { funding_interval_us: 20e6, funding_period_us: 3600e6, impact_value: "500" };
       Object.assign(genesis.rules, funding, { decree_notice_blocks: NOTICE_BLOCKS, withdrawal_pause_us: 10e6 });
     },
@@ -249,5 +258,4 @@ export async function vaults() {
   say(`answers: ${JSON.stringify(crowd.refusals)}`);
   await sleep(20_000);
   await audit(net, crowd);
-  if (process.env.HOLD) await sleep(1000 * process.env.HOLD);
 }

@@ -4,7 +4,8 @@
 
 ## How it showed
 
-On a devnet, `halyard vault show` gave a worst drawdown of 1.6% for a vault whose share had fallen by 0.9% at most, and then stood at 1.0046. A holder had come and gone.
+On a devnet, `halyard vault show` gave a worst drawdown of 1.6% for a vault whose share stood at 1.0046, after a holder had come and gone. That may have been a true dip, but it led to the formula.
+A test then showed that a vault's last return was not its share's price.
 
 ## Cause
 
