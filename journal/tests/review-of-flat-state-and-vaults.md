@@ -10,7 +10,7 @@ The changes that it made itself have had no second reader. Each adds to a test, 
 | `TestABlocksWorkIsBoundedHoweverManyPoolsAreBankrupt` | Its replacement allows what it forbade: a block whose work grows with the pools, under every protocol | It is back, with its sizes and its limit. **It fails,** as [bug 2260](../bugs/open/bug-2260-a-block-grows-with-its-bankruptcies.md), which is not fixed. The replacement stays too | 131 MiB against 481, where the limit is half as much again. The replacement measures 3,737 bytes a pool, against its 4,096 |
 | The test of a frozen validator | It had refused an order from the freeze. Its replacement was named for the cancels in the sockets, but sent none, and waited only 0.5 s | It now has makers' cancels behind the taker, for 0.5 s, or 1 s if no block comes. It has both sides of the limit of 6.5 s, and requires that a refused order is never carried and a held one is | It fails with no hold, with half the hold, and if the validator does not notice its freeze. **The rule is still looser:** see below |
 | `TestNoTakerIsCarried…` | It asked the product's own function what a taker is | It looks at the actions | It fails with no hold |
-| The fault test, and six workloads of `cmd/halyard-lab` with faults | Their clients no longer moved and resent in a halt, and now resent old cancels. That changed their workload. Clients of a55afadd still behave the old way | `clients.restless` gives the old clients, and those workloads set it | The tests of the pace and of every fault pass with them, once each, on four validators |
+| The fault test, and six workloads of `cmd/halyard-lab` with faults | Their clients no longer moved and resent in a halt, and now resent old cancels. That changed their workload. Clients of a55afadd still behave the old way | `clients.restless` gives the old clients, and those workloads set it | The tests of the pace and of every fault pass with them on four validators, and the fault test on seven, once each. It was not run on 60 for this review |
 | `TestTheSurveyFindsJustTheAccountsThatAreDue` | Funding and margins changed only together with prices, though the new survey skips its scan when nothing changes | A second case changes one of them alone | A survey that compares only prices passed the test, and fails the new case. The product passes |
 | `TestAPlanIsTheSameForAValidatorThatRestarts…` | Pinned to protocol 3, it no longer restarted a validator in a large settlement of protocol 4 | It runs under both | Both pass |
 | `TestLaggardsAreNotKeptAsRelays` | It was pinned to protocol 3 with the tests of leads, but relays serve protocol 4 too | It runs under both | Both pass |
@@ -47,5 +47,7 @@ These were judged by reading, unless a check is named.
 | Three tests of `lane`, and the other tests of leads, are pinned to protocol 3 | Clocked runs and leads exist only there. `runs_test.go` has the like for counted runs |
 | The other tests of floors and claims | They follow the new frames, and `wholeBeats` is the 4 that `calmBeats` was |
 | `TestASubscriptionThatIsRenewed…` stops the feed elsewhere | It fails with `owesEventsToLaterChange` undone |
-| Planted bugs and the simulator's plants follow moved lines | They describe the same faults. They were not run again for this review |
+| Planted bugs and the simulator's plants follow moved lines | The checker catches `books-drift`, `newest-first`, `never-liquidates` and `rounding-loses-money`. The simulator catches `undo-leaves-sizes`, `shards-depend-on-their-order` and `save-is-not-synced`. The patches that changed only in their context were not run |
+| The adversary's spenders and spoilers number their runs above the counted ones | Counted runs had made their attacks void with no line of a test changed, and this mends that. The other tests that seal batches by hand were searched: none of their runs has changed sides of a validator's own |
+| The model and the checker follow bugs 2200 to 2205 | They follow changed rules of vaults, which are new, and excuse nothing |
 | `approveBuilderFee` and `setReferrer` left the lists of refusals | They are served, and have tests of their own |
