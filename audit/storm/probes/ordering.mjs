@@ -2,6 +2,7 @@
 //
 // $FAULTS chooses among the faults below, and their order. With $HALYARD_OLD, the network is founded by that release, and
 // takes this one in the fault `upgrade`. The fault `clock` needs gcc, and a binary that is linked dynamically.
+// With $FROM_DISK there is no observer, and validators keep so few batches in memory that they serve the rest from their disks.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
@@ -14,6 +15,7 @@ import { Racers, keyOf } from "./racers.mjs";
 import { Requoter } from "./requoter.mjs";
 
 // An order waits for 5 s at most at its validator, and a gap of over 5 s between cuts makes blocks cancel-only.
+// A validator whose clock is set back takes an old order for a new one.
 const LONGEST_WAIT_MS = 15_000;
 const UPGRADE = ["upgrade", "downgrade", "upgrade", "decree"];
 const oldRelease = process.env.HALYARD_OLD;
@@ -55,6 +57,7 @@ function setClock(node, ms) {
     execFileSync("gcc", ["-O2", "-shared", "-fPIC", "-fno-stack-protector", "-Wl,-z,now", "-o", library, source]);
   fs.writeFileSync(file, new BigInt64Array([BigInt(ms * 1e6)]), { flag: fs.existsSync(file) ? "r+" : "w" });
   node.env = { LD_PRELOAD: library, CLOCK_FILE: file };
+  node.hasWrongClock = ms !== 0;
 }
 
 const FAULTS = {
@@ -110,6 +113,13 @@ const FAULTS = {
     await whileDown([v], async () => setClock(v, -random.pick([3000, 20_000, 600_000])));
     await sleep(8000);
     await whileDown(random.chance(0.5) ? [v] : net.nodes, async () => setClock(v, 0));
+  },
+  // It is away for too few blocks to fetch a ledger, so its book replays them.
+  async away(net, _, [v] = some(net, 1)) {
+    const logged = fs.statSync(v.log).size;
+    await whileDown([v], () => sleep(45_000));
+    await net.ready();
+    say(`  it ${fs.readFileSync(v.log).includes("recovered the book", logged) ? "fetched a" : "kept its"} book`);
   },
   wipe: (net, _, [v] = some(net, 1)) => whileDown([v], async () => v.wipe()),
   async old(net, _, [v] = some(net, 1)) {
@@ -220,7 +230,7 @@ async function judge(net, racers) {
   expect(
     "no order fills after its deadline, or long after a pause",
     trades.length,
-    trades.filter((t) => t.time > t.taker.expiry || wait(t) > LONGEST_WAIT_MS),
+    trades.filter((t) => t.time > t.taker.expiry || (wait(t) > LONGEST_WAIT_MS && !t.taker.metWrongClock)),
   );
 
   const quotes = await Promise.all(
@@ -246,7 +256,7 @@ export async function ordering() {
   const net = await launch([...racers.accounts, requoter.account], {
     ...(oldRelease && { binary: path.resolve(oldRelease), limits: [] }),
     relayed: true,
-    upstreams: process.env.NO_OBSERVER ? [] : [[0, 1]],
+    ...(process.env.FROM_DISK ? { settings: { follow: "''", strangers: 0, retain_mib: 1 } } : { upstreams: [[0, 1]] }),
     editGenesis(genesis) {
       genesis.markets.length = 3;
       genesis.rules.decree_notice_blocks = 3 * NOTICE_BLOCKS;

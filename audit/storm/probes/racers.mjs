@@ -51,9 +51,10 @@ export class Racers {
   // cancel sends the same bytes to another node each 1.2 s until one calls them received. Half are sent with a taker.
   async cancel(maker, quote) {
     const cancel = { kind: "cancel", target: quote.id };
-    const { text } = Math.random() < 0.5 ? this.sign(maker, [cancel]) : this.place(maker, this.taking(), [cancel]);
+    const { text, placed } = Math.random() < 0.5 ? this.sign(maker, [cancel]) : this.place(maker, this.taking(), [cancel]);
     while (!quote.receivedAt && Date.now() < quote.sent + 25_000) {
       const node = this.anyNode();
+      if (placed && node.hasWrongClock) placed.metWrongClock = true;
       const asking = this.submit(node, text).then((answer) => {
         if (quote.receivedAt || !["received", "replayed", "placements_shed"].includes(answer)) return;
         Object.assign(quote, { receivedAt: Date.now(), receivedBy: node.index });
