@@ -165,7 +165,13 @@ const FAULTS = {
     await random.rest(0, 3);
     await whileDown(net.nodes, async () => net.nodes.filter((w) => w !== v).forEach((w) => w.loseBook()));
   },
-  "no-book": (net, racers) => whileDown(net.nodes, async () => net.nodes.forEach((v) => v.loseBook()) ?? racers.forgetKept()),
+  async "no-book"(net, racers) {
+    await racers.checkKept();
+    await whileDown(net.nodes, async () => {
+      net.nodes.forEach((v) => v.loseBook());
+      racers.kept.clear(); // The book is reset.
+    });
+  },
 };
 
 // strikeNotice has one fault come early in a decree's notice, and one just before its last block. $AT_THE_END chooses that.
@@ -241,11 +247,11 @@ async function judge(net, racers) {
     [...racers.orders.values()].filter((o) => o.receivedAt).length,
     quotes.flat().filter((o) => o.receivedAt),
   );
-  const open = new Set((await net.openOrders(racers.keeper)).map((o) => o.id));
+  await racers.checkKept();
   expect(
     "resting orders outlive every crash",
-    racers.kept.size,
-    [...racers.kept].filter((id) => !open.has(id)),
+    racers.survived.size,
+    [...racers.survived].filter(([, isOpen]) => !isOpen),
   );
   const lies = await Promise.all(net.validators.map(async (v) => (await v.call("ListLies", {}, 20_000)).lies));
   expect("P5: no validator is accused of a lie, such as a double vote", lies.length, lies.flat());

@@ -15,6 +15,7 @@ export class Racers {
   keeper = trader(5e6); // Its orders are far from the market, and must rest to the end.
   orders = new Map(); // by key: {sent, via, expiry}, and for a quote the time and node of its cancel's first receipt
   kept = new Set(); // the keeper's orders that a node has called open
+  survived = new Map(); // whether each of those was still open at every check
   answers = {}; // how often each was given
   pending = new Set();
 
@@ -88,9 +89,11 @@ export class Racers {
     for (const { id } of open?.orders ?? []) this.kept.add(id);
   }
 
-  // forgetKept comes while all nodes are down, if a reset is to follow.
-  forgetKept() {
-    this.kept.clear();
+  // checkKept notes those of the keeper's orders that were open, and are no longer.
+  async checkKept() {
+    const wereOpen = [...this.kept];
+    const open = new Set((await this.net.openOrders(this.keeper)).map((o) => o.id));
+    for (const id of wereOpen) this.survived.set(id, open.has(id) && (this.survived.get(id) ?? true));
   }
 
   start(net) {
