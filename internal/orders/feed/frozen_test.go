@@ -131,3 +131,23 @@ func TestAStreamVouchesOnlyForWhatItsPresentConnectionHasSent(t *testing.T) {
 		require.Equal(t, Old, problem())
 	})
 }
+
+// A coin's price may have changed while no connection was up, so a new one's news of another coin says nothing of it.
+func TestANewConnectionDoesNotVouchForWhatTheLastOneSent(t *testing.T) {
+	tickers := make(chan []byte, 2)
+	tickers <- tickerOf("kraken", "ETH", 3000, time.Now().Add(-2*MaxAge))
+	tickers <- tickerOf("kraken", "BTC", 60_000, time.Now())
+	url := serve(t, "ws", func(w http.ResponseWriter, r *http.Request) {
+		if conn, err := websocket.Accept(w, r, nil); err == nil {
+			defer conn.Close(websocket.StatusGoingAway, "")
+			_ = conn.Write(r.Context(), websocket.MessageText, <-tickers) // A loss shows as a missing quote.
+		}
+	})
+	kraken := readerOf(t, Source{Preset: "kraken", URL: url}, slog.DiscardHandler)
+	for range cap(tickers) {
+		require.Error(t, kraken.stream(t.Context()), "the venue hangs up")
+	}
+	require.Contains(t, kraken.quotes, "BTC")
+	require.Contains(t, kraken.quotes, "ETH")
+	require.Zero(t, kraken.quotes["ETH"].stands)
+}
