@@ -22,6 +22,8 @@ test("a page that is loaded in a halt can cancel, though only one validator is l
     // The banner comes with the page, and does not wait for a block's proof.
     await expect(page.getByRole("banner")).toBeVisible();
     expect(await page.getByRole("alert").allInnerTexts()).toEqual([expect.stringContaining("No new block")]);
+    // The page cannot tell a halt from a lost connection, so it must not promise that nothing fills.
+    await expect(page.getByRole("alert")).toContainText("orders can still fill");
     await showTable(page, "Open orders");
     await expect(page.getByText("Cannot load open orders.")).toBeVisible({ timeout: 30_000 });
     await page.getByRole("button", { name: "Cancel all orders" }).click();
