@@ -20,3 +20,10 @@ The third column is an attempt to break each proof, by a model that had written 
 | [One lane's backlog is always waited for](bugs/fixed/ordering/bug-134-one-lanes-backlog.md); [a stop always fires](bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md); [a laggard is never waited for](bugs/fixed/ordering/bug-118-laggards-are-waited-for.md) | See the entries | Only by the earlier review | See that review |
 
 **One argument does not stand as a proof.** [Bug 127](bugs/open/bug-127-starved-hosts.md) says that no protocol protects a cancel which is unread in a socket. That is true only of one socket for cancels and orders alike, which is a choice. So it stays open.
+
+**One proof covers less than its wish.** That of bug 924 was written here, so another model attacked it later, by argument. It stands for an address that the stranger knows well before its approval is sent.
+To ignore the payment, or to let the approval override it, gives a newcomer's order to a thief. A bot could name its account in each order, but stock bots do not.
+
+It does not cover a fresh key, whose address a stranger first sees in the approval as that gossips. The two cases then differ in time: the approval was on its way before the payment was signed.
+So let a transfer that would open another's account wait for longer than an approval takes to commit, and refuse it if one has. That spoiler then always loses. A thief who answers a payment with an approval gets only a refused payment, as one who comes first does today, and the key can free itself.
+What would be left is an address that is known earlier, or a node that holds the approval back. The price is a wait for every such transfer, and payments that are pending in the ledger. It was not built, so the bound in the guarantees is true of Halyard, but a design can narrow it.

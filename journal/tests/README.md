@@ -12,6 +12,7 @@
 - [Tests that changed with a crash in one block, and the backstop](crash-and-backstop.md)
 - [Why the engine's tests timed out on a busy machine](engine-tests-under-load.md)
 - [Tests that changed with the feed's rounds and the lab's clients](feed-and-lab-clients.md)
+- [Fixes of lost data, money and wrong answers, each undone](fixes-undone.md)
 - [Flaky Go tests](flaky-go-tests.md)
 - [Tests that the flat book changed](flat-book.md)
 - [Tests that changed with the flat ledger](flat-ledger.md)

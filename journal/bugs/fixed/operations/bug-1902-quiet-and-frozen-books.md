@@ -19,4 +19,5 @@ or after 10 s once two moving sources are 0.5% away on one side.
 **What is left.** Frozen books beside at most one working venue can hold a price for a minute, and USDT's for an hour. A source that gives one price, such as an operator's own service, has no such limit.
 A coin whose books all stand still for a minute loses its price.
 
-**Tests.** `TestOneVenuesOutageTakesNoOtherAway`, `TestBooksThatStandStillUnderNewDatesDoNotHoldThePrice`, `TestAQuietMarketKeepsItsPriceForAMinuteWhateverOneVenueSays`, `TestAStreamVouchesOnlyForWhatItsPresentConnectionHasSent`.
+**Tests.** `TestOneVenuesOutageTakesNoOtherAway`, `TestBooksThatStandStillUnderNewDatesDoNotHoldThePrice`, `TestAQuietMarketKeepsItsPriceForAMinuteWhateverOneVenueSays`, `TestAStreamVouchesOnlyForWhatItsPresentConnectionHasSent`,
+`TestANewConnectionDoesNotVouchForWhatTheLastOneSent`. Each [fails with its part undone](../../../tests/fixes-undone.md).
