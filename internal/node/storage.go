@@ -76,11 +76,8 @@ const (
 // surveyStore looks for files that the cold store has lost. It returns nil at once if there is no store.
 func (n *node) surveyStore(ctx context.Context) error {
 	for n.coldStore != nil {
-		began, result := time.Now(), surveyed
-		if n.archive.SurveyStore(ctx) != nil || n.history.SurveyStore(ctx) != nil {
-			result = storeWasDown
-		}
-		n.survey.Store(result)
+		began := time.Now()
+		result := n.surveyOnce(func() bool { return n.archive.SurveyStore(ctx) == nil && n.history.SurveyStore(ctx) == nil })
 		least := time.Since(began)
 		if result == surveyed {
 			least *= 20
@@ -90,6 +87,16 @@ func (n *node) surveyStore(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// surveyOnce notes how a survey ends, unless another store has been adopted since the last. That one has yet to be surveyed.
+func (n *node) surveyOnce(storeAnswers func() bool) int32 {
+	before, result := n.survey.Load(), surveyed
+	if !storeAnswers() {
+		result = storeWasDown
+	}
+	n.survey.CompareAndSwap(before, result)
+	return result
 }
 
 // mayLackFiles reports whether a survey is due before its day.

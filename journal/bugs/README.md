@@ -603,6 +603,7 @@
 - [Bug 1664: an archive that was restored onto an empty disk stopped go-aheads](fixed/recovery/bug-1664-empty-replaced-archive.md)
 - [Bug 1701: a restore after a start on an empty disk stopped go-aheads](fixed/recovery/bug-1701-set-aside-at-block-zero.md)
 - [Bug 1862: a new disk, and a rebuilt book, synced once for each block](fixed/recovery/bug-1862-a-sync-for-each-block.md)
+- [Bug 2261: a survey of the old store could count for an adopted one](fixed/recovery/bug-2261-a-survey-of-the-old-store.md)
 
 ## fixed/screen
 

@@ -50,4 +50,5 @@ These were judged by reading, unless a check is named.
 | Planted bugs and the simulator's plants follow moved lines | The checker catches `books-drift`, `newest-first`, `never-liquidates` and `rounding-loses-money`. The simulator catches `undo-leaves-sizes`, `shards-depend-on-their-order` and `save-is-not-synced`. The patches that changed only in their context were not run |
 | The adversary's spenders and spoilers number their runs above the counted ones | Counted runs had made their attacks void with no line of a test changed, and this mends that. The other tests that seal batches by hand were searched: none of their runs has changed sides of a validator's own |
 | The model and the checker follow bugs 2200 to 2205 | They follow changed rules of vaults, which are new, and excuse nothing |
+| The new probe of ordering excuses an old taker that met a validator with a wrong clock | Only from its own limit of 15 s, which is no promise. The order's deadline and P51 are still judged |
 | `approveBuilderFee` and `setReferrer` left the lists of refusals | They are served, and have tests of their own |
