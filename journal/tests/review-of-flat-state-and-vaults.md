@@ -52,3 +52,11 @@ These were judged by reading, unless a check is named.
 | The model and the checker follow bugs 2200 to 2205 | They follow changed rules of vaults, which are new, and excuse nothing |
 | The new probe of ordering excuses an old taker that met a validator with a wrong clock | Only from its own limit of 15 s, which is no promise. The order's deadline and P51 are still judged |
 | `approveBuilderFee` and `setReferrer` left the lists of refusals | They are served, and have tests of their own |
+
+## Two failures in the slow jobs
+
+The review also ran the slow jobs of `internal/node`, `internal/devnet` and `cmd/halyard`, and those of the bridge and three Node packages, on a busy machine. Two failed.
+
+- One was [bug 2261](../bugs/fixed/recovery/bug-2261-a-survey-of-the-old-store.md), which is fixed.
+- `TestASecondPowerCutDuringTheReplayLosesNothing` could not be set up, and then passed when run again. **That is not mended.** Its stall of the disk held one validator before that had read its book, and so before any replay.
+  The likely cause is that a start reads the batches of its floors from the same log, and the test allows only ten reads. That was not confirmed. The test never got to its check, so nothing was seen to be lost.
