@@ -2,12 +2,14 @@
 
 import assert from "node:assert/strict";
 import { after, it } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Client, Key, twapOrder } from "@halyard-exchange/client";
 import * as hl from "@nktkas/hyperliquid";
 import { devnet, trader } from "./devnet.js";
 import { areProven, connect, eventually, has, refused, socketURL } from "./support.js";
 
 const [coin, asset] = ["ETC", 19];
+const loaded = Date.now(); // The devnet is older.
 
 export default function twap() {
   const [makerKey, takerKey, ccxtKey] = [trader(), trader(), trader()];
@@ -31,6 +33,8 @@ export default function twap() {
     for (const name of Object.keys(heard)) await subscriptions[name]({ user }, (data) => heard[name].push(data));
 
     // The schedule runs from the nonce, so an old one spares the test most of the wait.
+    // But a validator refuses an old order from before its own start, which may have been held up by a halt.
+    await setTimeout(20_000 - (Date.now() - loaded));
     const early = new hl.ExchangeClient({ transport, wallet: takerKey.account, nonceManager: () => Date.now() - 20_000 });
     const reply = await early.twapOrder({ twap: terms });
     twapId = reply.response.data.status.running.twapId;

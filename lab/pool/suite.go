@@ -19,7 +19,7 @@ var (
 	// These packages take minutes, so each of their tests is a job.
 	splitPackages = []string{
 		"cmd/halyard", "cmd/halyard-lab", "internal/consensus/engine", "internal/core/ledger", "internal/core/match",
-		"internal/core/ledger/model", "internal/node", "internal/node/seats", "internal/orders/gossip", "internal/store/history",
+		"internal/core/ledger/model", "internal/node", "internal/node/seats", "internal/orders/gossip", "internal/store/history", "lab/sim/thief",
 	}
 	// These have tests that also run without the race detector, in plainRuns.
 	plainPackages = []string{"internal/core/match", "internal/devnet", "lab/crossing"}

@@ -302,6 +302,9 @@ func TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead(t *testing.T
 // keptFile is a Keeper on a validator's disk.
 type keptFile struct{ vfs.File }
 
+// Write spares its caller's bytes, which a file in memory spoils under the race detector.
+func (f keptFile) Write(p []byte) (int, error) { return f.File.Write(bytes.Clone(p)) }
+
 func (f keptFile) Commit(*ledger.State) (string, error) { return "/kept", f.Sync() }
 
 func TestAFetchedBookThatIsKeptIsTheBaseOfTheSavedOne(t *testing.T) {

@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/store/history"
@@ -15,8 +16,11 @@ func TestPortfolioCountsProfitAndNotDeposits(t *testing.T) {
 	v.rest(ben, buy(2, 1000)) // for a fee of $0.70
 	v.SetPrices(101_000)
 	v.commit(testkit.Sign(testkit.Key("custodian"), unit.ID(v.nonce.Add(1))*1000, testkit.Deposit(1, ben.Address(), 500*unit.USD)))
-	v.about(ben, "portfolio").has("#", 8, "0.0", "day", "7.0", "perpAllTime",
-		"0.1.accountValueHistory.1.1", 100_519.3, "0.1.pnlHistory.1.1", 19.3, "0.1.vlm", 2000)
+	portfolio := v.about(ben, "portfolio")
+	points, _ := strconv.Atoi(portfolio.at("0.1.pnlHistory.#")) // There is one more if a valuation fell due meanwhile.
+	last := strconv.Itoa(max(points-1, 1))
+	portfolio.has("#", 8, "0.0", "day", "7.0", "perpAllTime",
+		"0.1.accountValueHistory."+last+".1", 100_519.3, "0.1.pnlHistory."+last+".1", 19.3, "0.1.vlm", 2000)
 	v.about(nobody, "portfolio").has("3.1", `{"accountValueHistory":[],"pnlHistory":[],"vlm":"0"}`)
 }
 
