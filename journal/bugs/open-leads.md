@@ -40,6 +40,11 @@ The project's own testers left these. None has a number yet.
 | New seeds of the adversary | Beside three liars, restarted validators' saved floors cost a height three rounds, and [one was not back in 10 s](../runs/reviews/first-check-of-protocol-4.md#new-seeds-of-the-adversary-on-4bc97414) | Seed 410192 |
 | The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
 | The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
+| [Runs on 60 machines](../runs/measurements/where-the-time-goes.md#again-with-early-words-and-cuts-by-match-time) | The lab sent up to 21 s and 61 s late, in both runs of its newer clients with 19 down. Its machines were robbed, but the older lab did not stall so | Two runs |
+| The same | In a big crash about 15,000 useful cancels were answered `unknown_outcome` and never had an outcome. The lab's clients resend those only when a connection fails | One run |
+| The same | Readers that trail by 30 s cost each validator 0.7 cores, since a block's outcomes are decoded whole for a few accounts | One profile |
+| [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
+| [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.

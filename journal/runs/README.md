@@ -28,8 +28,11 @@
 
 - [Where the time went: crash, after](results/time-crash-after.md)
 - [Where the time went: crash, before](results/time-crash-before.md)
+- [Where the time went: crash, later](results/time-crash-later.md)
 - [Where the time went: peak, after](results/time-peak-after.md)
+- [Where the time went: peak, before again](results/time-peak-before-again.md)
 - [Where the time went: peak, before](results/time-peak-before.md)
+- [Where the time went: peak, later](results/time-peak-later.md)
 
 ## reviews
 

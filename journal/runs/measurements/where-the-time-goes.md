@@ -208,3 +208,143 @@ Nine machines of 8 cores sent `big-crash.toml`. Where a region had two, they use
 
 **Question.** Do early words shorten the wait for the 41st prevoter with 19 down? Do cuts that follow the match's time remove the long block and the stale fills of run 5, and does the checker pass a big crash with a backstop?
 Both turn on hosts of uneven speed and on 60 lanes at full rate, which one machine cannot give.
+
+**Answer. At the peak a typical fill is 23% quicker, and now takes 1.6 times its limit. With 19 down it is only 15% quicker, and with 20 lagging too it is slower. The crash passes the checker, and is still far from carried.**
+
+Runs 7 and 8 were on one new set of hosts of 4 cores, with the workload of run 1. Run 7 is *before*, and run 8 is 2d23eb7e. Each used its own lab, and the later lab's clients [move less](../../decisions/clients/slow-network-or-bad-validator.md).
+The fixed work took a median of 78 and 80 ms. In each region the host that hashed slowest was left out, and none lost over 3% in the probe.
+
+| Phase | Accepted, before and after | Fill p50 / p99, before | After | Longest block | Stale fills | Cancels first in doubt | Largest validator, MiB |
+|---|---|---|---|---|---|---|---|
+| The peak | 99.95%, all | 848 / 1,511 | **655 / 1,156** | 808, 651 | none, none | 13,414, 1,092 | 6,811, 3,953 |
+| 19 down | 94.8%, 99.1% | 2,065 / 4,432 | 1,750 / void | 1,694, 1,700 | none, **1.06%** | 1,917,624, 508,520 | 7,581, 5,102 |
+| 20 lag too | 89.4%, 95.9% | 2,250 / never | **2,471** / 4,298 | 3,082, 1,968 | 0.07%, none | 1,318,056, 1,485,693 | 7,642, 4,338 |
+| All back | 93.7%, 97.7% | 1,932 / never | 1,240 / 3,378 | 3,452, 1,350 | 0.02%, 0.006% | 1,285,042, 715,905 | 7,646, 6,399 |
+
+Run 8 had no violation in 386,639 fills. Run 7 was stopped before its check.
+
+**In run 8 the lab sent up to 21 s late, from the crash of 19 until 85 s.** So that phase's p99 is void, and its stale fills are probably of cancels that the lab held up, though that was not traced.
+One machine of the load lost 36% of its time over the two runs, and three lost a fifth. But run 3 stalled too, and neither run of the old lab stalled for over 3.5 s. **So the new lab may be at fault: look there before the next run.**
+
+| Leg | The peak, before | After | 19 down, before | After | 20 lag too, before | After |
+|---|---|---|---|---|---|---|
+| The lab is late | 2 (0) | 2 (0) | 3 (0) | 2 (0) | 6 (0) | 2 (0) |
+| To the validator | 18 (3) | 12 (2) | 79 (49) | 51 (36) | 88 (58) | 55 (39) |
+| Waiting for a batch | 25 (0) | 21 (0) | 26 (0) | 22 (0) | 26 (0) | 21 (0) |
+| Gossip | 79 (55) | 72 (55) | 79 (55) | 87 (54) | 81 (53) | 77 (52) |
+| Waiting for a cut | 201 (115) | 150 (114) | 510 (146) | 412 (145) | 634 (145) | 535 (145) |
+| Match | 135 (1) | 80 (1) | 310 (3) | 246 (3) | 290 (3) | 307 (4) |
+| Waiting for the block before | 31 (0) | 25 (0) | 144 (0) | 166 (0) | 114 (0) | 329 (0) |
+| Words and proposal | 152 (79) | 119 (79) | 540 (109) | 416 (107) | 544 (105) | 778 (107) |
+| Prevotes | 98 (80) | 84 (79) | 179 (112) | 192 (111) | 194 (111) | 202 (112) |
+| Precommits | 81 (68) | 74 (69) | 95 (65) | 96 (67) | 90 (69) | 88 (65) |
+| Commit | 10 (0) | 5 (0) | 9 (0) | 8 (0) | 10 (0) | 8 (0) |
+| Delivery and proof | 16 (3) | 12 (2) | 86 (47) | 54 (35) | 109 (53) | 69 (41) |
+| **All** | 848 (405) | 655 (401) | 2,060 (585) | 1,750 (558) | 2,184 (596) | 2,471 (566) |
+
+| Step | The peak, before | After | 19 down, before | After |
+|---|---|---|---|---|
+| (Has verified a batch, from its seal) | 103 / 151 / 232 / 450 | 91 / 114 / 166 / 372 | 94 / 3,382 / 186 / 1,086 | 90 / 1,177 / 147 / 386 |
+| Has the cut | 62 / 82 / 112 / 144 | 53 / 78 / 110 / 131 | 53 / 128 / 113 / 128 | 53 / 131 / 110 / 131 |
+| Has its book at the block before | 73 / 95 / 118 / 409 | 54 / 79 / 112 / 262 | 57 / - / 120 / 626 | 56 / 1,080 / 114 / 294 |
+| Has the cut's batches | 89 / 124 / 182 / 486 | 76 / 99 / 136 / 376 | 93 / - / 170 / 679 | 84 / 1,810 / 141 / 478 |
+| Has matched | 199 / 249 / 352 / 709 | 145 / 173 / 242 / 507 | 283 / - / 419 / 796 | 214 / - / 360 / 866 |
+| Has saved the match | 220 / 276 / 385 / 762 | 158 / 187 / 269 / 557 | 308 / - / 470 / 852 | 241 / - / 410 / 949 |
+| Has the block | 259 / 288 / 340 / 481 | 180 / 202 / 246 / 388 | 480 / 998 / 544 / 883 | 453 / 881 / 520 / 707 |
+| Has checked it | 270 / 307 / 373 / 508 | 188 / 211 / 244 / 378 | 485 / 876 / 641 / 876 | 461 / 751 / 529 / 751 |
+| Has prevoted | 273 / 311 / 381 / 519 | 190 / 215 / 249 / 386 | 487 / 891 / 643 / 891 | 466 / 761 / 531 / 761 |
+| Has a quorum's prevotes | 387 / 406 / 436 / 546 | 282 / 292 / 312 / 408 | 967 / 1,027 / 1,008 / 1,027 | 846 / 914 / 885 / 914 |
+| Has precommitted | 393 / 411 / 454 / 589 | 285 / 298 / 318 / 431 | 973 / 1,056 / 1,012 / 1,056 | 852 / 951 / 894 / 951 |
+| Has a quorum's precommits | 492 / 503 / 517 / 704 | 368 / 380 / 398 / 555 | 1,167 / 1,239 / 55,133 / 57,600 | 1,034 / 1,108 / 1,083 / 1,108 |
+| Has committed | 500 / 512 / 537 / 802 | 375 / 384 / 404 / 603 | 1,173 / 1,299 / 55,253 / 57,668 | 1,041 / 1,144 / 1,089 / 1,144 |
+| A quorum's limit for the commit | 228 | 227 | 328 | 326 |
+| Between blocks, median / p99 | 368 / 826 | 297 / 451 | 881 / 1,691 | 729 / 1,719 |
+
+|  | The peak, before | After | 19 down, before | After | 20 lag too, before | After |
+|---|---|---|---|---|---|---|
+| From the cut to the commit | 510 | 387 | 1,337 | 1,104 | 2,833 | 1,661 |
+| **Computing** | 25% | 20% | 19% | 19% | 60% | 11% |
+| **Sending** | 43% | 53% | 21% | 24% | 9% | 18% |
+| **On disk** | 7% | 6% | 3% | 4% | 2% | 2% |
+| **Waiting** | 25% | 21% | 57% | 53% | 28% | 69% |
+| of which for its book, or the batches | 6% | 5% | 4% | 3% | 4% | 4% |
+| of which for the proposer | 3% | 2% | 16% | 15% | 6% | 24% |
+| of which for others' votes | 13% | 13% | 37% | 35% | 16% | 29% |
+| Cores in use during the match | 2.3 | 2.4 | 2.4 | 2.5 | 2.5 | 2.6 |
+| Cores that the validator used | 1.90 | 1.64 | 1.70 | 1.55 | 1.71 | 1.51 |
+| Idle cores | 0.86 | 1.35 | 1.22 | 1.42 | 1.07 | 1.39 |
+| % of the time that the disk was busy | 5.68 | 5.78 | 2.68 | 3.75 | 3.28 | 1.99 |
+| Cores stolen, median / 90% / most | 0.25 / 0.76 / 1.66 | 0.18 / 1.00 / 1.84 | 0.21 / 0.81 / 1.75 | 0.27 / 1.04 / 2.13 | 0.29 / 0.68 / 1.42 | 0.33 / 0.92 / 1.65 |
+
+Run 9 was 4281e9d3 on 60 other hosts of 8 cores, with the first 120 s of `big-crash.toml` and a backstop of 2%. The fixed work took 79 ms. Twelve hosts lost 6 to 15% in the probe, and none was replaced.
+**It had no violation in 1,697,231 fills,** `all_due` included. 110,511 pools were closed by force, and the longest was due for 10.7 s, against a target of 10.
+
+| Phase | Accepted | Fills, of ideal | Fill p50 / p99 | Longest block | Stale fills | Useful cancels never received | Largest validator, MiB |
+|---|---|---|---|---|---|---|---|
+| Calm | 99.99% | all | 748 / 1,309 | 532 | none | none | 6,173 |
+| Two falls | 69% | 59% | 5,091 / never | 4,487 | 0.004% | 7,520 | 11,654 |
+| The gap, and faults | 76% | 66% | 3,392 / never | 2,242 | 0.14% | 7,177 | 12,649 |
+| The rebound | 95% | 88% | 1,582 / never | 2,185 | 0.09% | 723 | 13,553 |
+
+Run 5 was on other hosts, so the comparison is loose: its longest block of 7.4 s and its 2.27% of stale fills did not come again.
+
+| Leg | Calm | Two falls | The gap, and faults | The rebound |
+|---|---|---|---|---|
+| The lab is late | 4 (0) / 6 | 11 (0) / 30 | 38 (0) / 261 | 2 (0) / 3 |
+| To the validator | 18 (6) / 161 | 98 (48) / 489 | 107 (54) / 864 | 77 (55) / 382 |
+| Waiting for a batch | 21 (0) / 79 | 23 (0) / 37 | 23 (0) / 105 | 22 (0) / 80 |
+| Gossip | 74 (55) / 115 | 121 (58) / 83 | 90 (54) / 72 | 80 (56) / 89 |
+| Waiting for a cut | 175 (114) / 238 | 762 (120) / 3,041 | 749 (145) / 2,060 | 344 (143) / 1,243 |
+| Match | 99 (1) / 150 | 888 (4) / 1,225 | 501 (4) / 550 | 381 (2) / 548 |
+| Waiting for the block before | 21 (0) / 14 | 61 (0) / 6 | 136 (0) / 380 | 74 (0) / 45 |
+| Words and proposal | 135 (78) / 173 | 333 (81) / 474 | 685 (105) / 932 | 259 (101) / 281 |
+| Prevotes | 91 (79) / 92 | 107 (87) / 119 | 171 (110) / 200 | 109 (111) / 105 |
+| Precommits | 79 (69) / 274 | 108 (69) / 246 | 112 (68) / 177 | 94 (71) / 147 |
+| Commit | 8 (0) / 65 | 40 (0) / 126 | 27 (0) / 45 | 13 (0) / 21 |
+| Delivery and proof | 24 (6) / 217 | 131 (51) / 617 | 110 (52) / 2,697 | 76 (53) / 1,461 |
+| **All** | 748 (407) / 1,584 | 2,685 (520) / 6,494 | 2,749 (594) / 8,341 | 1,531 (591) / 4,406 |
+
+| Step | Calm | Two falls | The gap, and faults |
+|---|---|---|---|
+| (Has verified a batch, from its seal) | 93 / 128 / 199 / 403 | 102 / 141 / 280 / 79,372 | 102 / 2,106 / 2,022 / 2,158 |
+| Has the cut | 52 / 78 / 111 / 182 | 76 / 85 / 118 / 209 | 60 / 109 / 114 / 263 |
+| Has its book at the block before | 54 / 87 / 115 / 391 | 82 / 121 / 524 / 1,574 | 75 / 295 / 707 / 1,340 |
+| Has the cut's batches | 84 / 119 / 160 / 459 | 141 / 211 / 613 / 1,804 | 127 / 856 / 1,392 / 2,076 |
+| Has matched | 168 / 214 / 304 / 673 | 646 / 956 / 1,247 / 2,459 | 514 / 1,030 / 1,132 / 1,924 |
+| Has saved the match | 185 / 236 / 342 / 690 | 715 / 1,063 / 1,407 / 2,786 | 574 / 1,139 / 1,241 / 2,126 |
+| Has the block | 203 / 233 / 311 / 4,408 | 1,032 / 1,077 / 1,349 / 2,098 | 784 / 990 / 1,191 / 2,553 |
+| Has checked it | 214 / 244 / 309 / 483 | 1,099 / 1,176 / 1,391 / 1,823 | 841 / 1,210 / 1,369 / 1,955 |
+| Has prevoted | 216 / 246 / 316 / 503 | 1,102 / 1,177 / 1,396 / 1,832 | 842 / 1,233 / 1,370 / 1,958 |
+| Has a quorum's prevotes | 322 / 336 / 357 / 503 | 1,276 / 1,292 / 1,424 / 1,842 | 1,315 / 1,389 / 1,413 / 1,959 |
+| Has precommitted | 325 / 341 / 376 / 528 | 1,278 / 1,310 / 1,447 / 1,897 | 1,321 / 1,394 / 1,463 / 2,025 |
+| Has a quorum's precommits | 417 / 429 / 449 / 4,694 | 1,402 / 1,426 / 1,737 / 3,029 | 1,514 / 1,529 / 1,722 / 4,482 |
+| Has committed | 425 / 438 / 466 / 4,798 | 1,438 / 1,463 / 2,050 / 3,956 | 1,543 / 1,596 / 1,841 / 4,682 |
+| A quorum's limit for the commit | 227 | 255 | 327 |
+| Between blocks, median / p99 | 324 / 421 | 916 / 4,473 | 1,120 / 2,255 |
+
+|  | Calm | Two falls | The gap, and faults | The rebound |
+|---|---|---|---|---|
+| From the cut to the commit | 430 | 1,489 | 1,746 | 1,047 |
+| **Computing** | 23% | 37% | 27% | 35% |
+| **Sending** | 47% | 21% | 19% | 27% |
+| **On disk** | 7% | 7% | 4% | 5% |
+| **Waiting** | 23% | 35% | 50% | 33% |
+| of which for its book, or the batches | 6% | 10% | 9% | 6% |
+| of which for the proposer | 2% | 14% | 13% | 14% |
+| of which for others' votes | 14% | 9% | 26% | 11% |
+| Cores in use during the match | 4.1 | 4.9 | 4.8 | 4.6 |
+| Cores that the validator used | 2.57 | 4.09 | 3.55 | 3.54 |
+| Idle cores | 3.40 | 2.07 | 2.59 | 2.75 |
+| % of the time that the disk was busy | 7.94 | 9.20 | 6.57 | 8.99 |
+| Cores stolen, median / 90% / most | 1.16 / 3.49 / 5.47 | 0.74 / 2.34 / 4.31 | 0.78 / 2.50 / 4.01 | 0.57 / 2.76 / 4.11 |
+
+The full tables are those of runs [7](../results/time-peak-before-again.md), [8](../results/time-peak-later.md) and [9](../results/time-crash-later.md). The two clusters cost about 135 core-hours.
+A few steps show tens of seconds. Those are probably of validators that were away or trailing, and passed them on catching up.
+
+**Why the last were last, in run 8.** At the peak, a robbed host (51%) or distance (34%). With 19 down, a robbed host (48%): validator 24 lost 2.1 of its 4 cores, and was in the last tenth for 60% of the blocks.
+
+**What stands in the way now.**
+
+1. **With a third down, one robbed host.** Half have prevoted 466 ms after the cut, and the 41st at 761. Early words cut that gap from 404 ms to 295. With 20 lagging too, the words and the proposal take 778 ms, where they took 544, and the cause is not known.
+2. **In the falls, the wall time of one match.** The median witness takes about 500 ms while two of its eight cores are idle and another 0.7 is stolen. A block there holds about 190,000 messages.
+3. **Memory.** A validator takes 13 GiB in the crash, against a target of 5, when nothing limits it.
