@@ -22,3 +22,9 @@ The tapes draw on the release's own traffic, which is frozen with it, and add up
 Seventeen seeds reach 85% of the statements of `book`, `match` and `ledger`.
 
 **It does not reach** the bounds of a block that take over 100,000 orders, such as deferred sweeps, nor deltas of checkpoints. The model has those, with small bounds.
+
+## A million blocks
+
+On 668e8d0d, which has the flat ledger and book, `make differ ARGS="-first 1000 -seeds 1344"` found no difference in 1,016,820 blocks. It took eight minutes of 32 cores, and none of those seeds had been run before.
+They had 343 million outcomes, 28.6 million trades, 505,152 liquidations, 3.5 million fills by deleveraging, 1,176 decrees, 14,556 blocks of a settlement and 38,052 cancel-only blocks.
+With two bounds of a block lowered on purpose (`steps` and `namesakes`), all of the first eight seeds differed.
