@@ -13,3 +13,4 @@ These were mended after a whole run of CI. Nobody else has checked them.
 | `compat/test/twap.js` | Its order with a nonce of 20 s ago waits until the devnet is 20 s old | Since bug 2230 a validator refuses an order that is over 5 s old and from before its start. So for 25 s after a restart, a wallet whose clock is that slow is told to sign again |
 | `TestPortfolioCountsProfitAndNotDeposits` | It reads the last point, and not the second | A valuation fell due by the real clock in the middle of one run |
 | `TestAFetchedBookThatIsKeptIsTheBaseOfTheSavedOne` | Its file copies what it is given | Pebble's file in memory spoils its caller's bytes under the race detector, which a real file does not |
+| `TestNoLossOfPowerTakesWhatWasSaved` | The disk has dice of its own. Its seeds and limits are the same | The disk drew from the dice of the steps, in the order of a map, so no seed repeated. About one play in a hundred then kept half of its segments, at 47117258 too. In 580 plays now the most is 45% |

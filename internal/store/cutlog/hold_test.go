@@ -77,14 +77,15 @@ func TestABatchThatIsNeverReleasedKeepsNoMoreThanAFewSegments(t *testing.T) {
 // A model says what must be on disk, while segments are written over and the power is cut in the middle of writes.
 func TestNoLossOfPowerTakesWhatWasSaved(t *testing.T) {
 	for seed := range uint64(20) {
-		random := rand.New(rand.NewPCG(seed, 0))
+		// The disk draws in the order of a map, so it has dice of its own, and a seed decides the steps.
+		random, tearing := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
 		w := newWitness(t)
 		var torn *vfs.MemFS // the disk as a power cut would have left it before the last sync
 		start := func() {
 			disk := w.disk
 			tear := errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
-					torn = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+					torn = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: tearing})
 				}
 				return nil
 			})
