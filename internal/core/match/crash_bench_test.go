@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime/metrics"
 	"runtime/pprof"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 )
 
 // BenchmarkBigCrash matches the worst minute of big-crash.toml as a voter does, in blocks of half a second and with no transfers.
-// With -v it prints each block. In a CPU profile, the blocks that count have the label phase. It needs about 10 GiB:
+// With -v it prints each block. In a CPU profile, the blocks that count have the labels phase and at. It needs about 10 GiB:
 //
 //	go test ./internal/core/match -run '^$' -bench BigCrash -cpu 8 -benchtime 1x
 func BenchmarkBigCrash(b *testing.B) { bigCrash(b, 0) }
@@ -108,7 +109,7 @@ func (f *floor) timePhases(b *testing.B, in Input, last func(), spent map[string
 	var r *run
 	phase := func(name string, do func()) {
 		start := time.Now()
-		pprof.Do(b.Context(), pprof.Labels("phase", name), func(context.Context) { do() })
+		pprof.Do(b.Context(), pprof.Labels("phase", name, "at", (time.Duration(in.Height-f.zero)*f.span).String()), func(context.Context) { do() })
 		spent[name] += time.Since(start)
 		line += fmt.Sprintf("\t%s %d", name, time.Since(start).Milliseconds())
 	}
@@ -140,11 +141,14 @@ func bigCrash(b *testing.B, backstopThousandths unit.Micros) {
 	capital, _ := f.state.View(testkit.Address("backstop"))
 	spent := map[string]time.Duration{}
 	var worst, cpu time.Duration
+	var allocated uint64
 	var forcing []time.Duration // of the blocks that used all their room for liquidations, or made more forced fills still
 	for range blocks {
 		in := f.second()
-		began, cpuBefore := time.Now(), cpuTime()
+		began, cpuBefore, bytesBefore := time.Now(), cpuTime(), allocatedBytes()
 		result, line := f.timePhases(b, in, f.matcher.Commit, spent)
+		line += fmt.Sprintf("\tcpu %d\tMB %d", (cpuTime() - cpuBefore).Milliseconds(), (allocatedBytes()-bytesBefore)/1e6)
+		allocated += allocatedBytes() - bytesBefore
 		f.state, worst, cpu = result.State, max(worst, time.Since(began)), cpu+cpuTime()-cpuBefore
 		spent["all"] += time.Since(began)
 		took, fills := time.Since(began), map[block.FillKind]int{}
@@ -176,6 +180,13 @@ func bigCrash(b *testing.B, backstopThousandths unit.Micros) {
 		b.ReportMetric(100*float64(backstop.Equity-capital.Equity)/float64(capital.Equity), "%-return")
 	}
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(allocated)/1e6/blocks, "MB/block")
 	b.ReportMetric(milliseconds(cpu/blocks), "ms-cpu")
 	b.ReportMetric(milliseconds(worst), "ms-worst")
+}
+
+func allocatedBytes() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
