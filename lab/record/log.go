@@ -29,7 +29,7 @@ const (
 type Writer struct {
 	dir      string
 	manifest manifest
-	file     *os.File
+	file     *spool
 	packer   *zstd.Encoder // compresses on goroutines of its own
 
 	mu      sync.Mutex
@@ -42,11 +42,12 @@ func newWriter(dir string, m manifest) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create record: %w", err)
 	}
-	packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	spool := newSpool(file)
+	packer, err := zstd.NewWriter(spool, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, spool.Close())
 	}
-	return &Writer{dir: dir, manifest: m, file: file, packer: packer, out: bufio.NewWriterSize(packer, logBufferBytes)}, nil
+	return &Writer{dir: dir, manifest: m, file: spool, packer: packer, out: bufio.NewWriterSize(packer, logBufferBytes)}, nil
 }
 
 // SetZero notes the workload's time 0.

@@ -43,7 +43,7 @@ func (me *member) play(ctx context.Context, g *genesis.Genesis, log *record.Writ
 	}
 	defer play.CollectSeldom()()
 	player := play.New(play.Config{
-		Workload: me.workload, Genesis: g, Record: log,
+		Workload: me.workload, Genesis: g, Record: log, Say: me.Say,
 		Endpoint: func(_, validator int) string { return me.layout.Endpoint(validator) },
 		Plays:    func(a *workload.Account) bool { return me.shardOf[a.Number-1] == me.self },
 	})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,12 +58,15 @@ func (p *Player) newBot(a *account) *bot {
 	return b
 }
 
-// serversOf lists a bot's servers: the one that the workload gave it, and then the others in an order of its own.
+// serversOf lists a bot's servers: the one that the workload gave it, and then the others, nearest first.
 func (p *Player) serversOf(a *account) []int {
 	first := a.Validators[0]
 	random := rand.New(rand.NewPCG(uint64(p.Workload.Seed), uint64(a.Number)))
 	others := slices.DeleteFunc(p.Workload.Network.Servers(), func(v int) bool { return v == first })
 	random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	net := &p.Workload.Network
+	trip := func(server int) time.Duration { return net.RTT[a.region][net.RegionOf[server]] }
+	slices.SortStableFunc(others, func(x, y int) int { return cmp.Compare(trip(x), trip(y)) })
 	return append([]int{first}, others...)
 }
 

@@ -60,6 +60,9 @@ func (p *Player) tend(a *account, now time.Time) {
 		}
 		return
 	}
+	if !down {
+		p.offerDoubtsElsewhere(a, now)
+	}
 	switch limit := p.Workload.Clients.Failover; {
 	case down:
 		p.failOver(a, record.ConnectionFailed, now, now)
@@ -100,49 +103,10 @@ func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
 	if i := slices.IndexFunc(a.lines, (*line).down); i >= 0 {
 		move.Detail = context.Cause(a.lines[i].ctx).Error()
 	}
-	move.Resent = uint32(p.reconnect(a, p.drawValidators(int(move.From)), due, now))
-	if cause == record.ConnectionFailed && !p.Workload.Clients.Restless {
-		move.Resent += uint32(p.resendDoubted(a, due, now))
-	}
+	move.Resent = uint32(p.reconnect(a, p.leave(a, now), due, now) + p.carryDoubts(a, now))
 	move.To = a.lines[0].validator
 	p.Record.Add(move)
 	p.progress.Failovers++
-}
-
-// doubtLife is how long a cancel that had no receipt is kept. The shipped clients would then sign it again.
-const doubtLife = 15 * time.Second
-
-// noteDoubt keeps a request whose cancels its validator could not vouch for. They may go down with that validator.
-func (a *account) noteDoubt(r *request) {
-	for len(a.doubted) > 0 && r.sent.Sub(a.doubted[0].sent) > doubtLife {
-		a.doubted = a.doubted[1:]
-	}
-	a.doubted = append(a.doubted, r)
-}
-
-// resendDoubted sends those that reconnect has found too old.
-func (p *Player) resendDoubted(a *account, due, now time.Time) (resent int) {
-	for _, r := range a.doubted {
-		if r.receivedOn == nil && r.sent.Before(due.Add(-p.Workload.Clients.Failover)) && now.Sub(r.sent) <= doubtLife {
-			a.submit(r)
-			resent++
-		}
-	}
-	return resent
-}
-
-// drawValidators draws an account's validators uniformly, leaving out the one that it
-// is fleeing if there are enough others.
-func (p *Player) drawValidators(avoid int) (chosen []int) {
-	servers := p.Workload.Network.Servers()
-	n, copies := len(servers), p.Workload.Clients.Copies
-	for len(chosen) < copies {
-		mayRepeat := len(chosen) == n-1
-		if v := servers[p.random.IntN(n)]; !slices.Contains(chosen, v) && (v != avoid || mayRepeat) {
-			chosen = append(chosen, v)
-		}
-	}
-	return chosen
 }
 
 // reconnect moves an account and resends its requests of the last failover_ms. That is

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,10 +48,12 @@ type line struct {
 	fail context.CancelCauseFunc
 	wake chan struct{}
 
+	flying   sync.Mutex            // guards the next two
+	inFlight map[uint64][]*request // by tag
+	answers  uint64
+
 	// Guarded by Player.mu.
 	queue         []queued
-	inFlight      map[uint64][]*request // by tag
-	answers       uint64
 	subscriptions [feeds][]*subscription // oldest first
 	visits        [feeds][]*subscription // those of visitors
 	subscribed    int                    // how many it has ever had
@@ -68,19 +71,24 @@ func (l *line) down() bool { return l.ctx.Err() != nil }
 func (p *Player) connect(a *account, validators []int, now time.Time) {
 	a.lines, a.heard = a.lines[:0], now
 	for _, v := range validators {
-		key := lineKey{region: a.region, validator: unit.Validator(v)}
-		if a.Role == workload.Flooder {
-			key.flooder = a.Number
-		}
-		if l := p.lines[key]; l == nil || l.down() {
-			p.lines[key] = p.openLine(key)
-		}
-		a.lines = append(a.lines, p.lines[key])
+		a.lines = append(a.lines, p.lineTo(a, v))
 	}
 	for feed := range a.places {
 		a.places[feed].subscription = nil
 		p.hasMoved[feed] = true
 	}
+}
+
+// lineTo is the line by which a reaches a validator. It opens one if it must.
+func (p *Player) lineTo(a *account, validator int) *line {
+	key := lineKey{region: a.region, validator: unit.Validator(validator)}
+	if a.Role == workload.Flooder {
+		key.flooder = a.Number
+	}
+	if l := p.lines[key]; l == nil || l.down() {
+		p.lines[key] = p.openLine(key)
+	}
+	return p.lines[key]
 }
 
 func (p *Player) openLine(key lineKey) *line {
@@ -145,7 +153,7 @@ func (p *Player) serve(l *line) {
 				requests[i] = e.request
 				submission.Envelopes = append(submission.Envelopes, e.raw)
 			}
-			p.locked(func() { l.inFlight[tag] = requests })
+			l.noteInFlight(tag, requests)
 			err = cmp.Or(err, stream.Send(submission))
 		}
 		if len(waiting) < maxSubmission { // A pause after a full one would cap the line's rate, and a late lab would never catch up.
@@ -216,8 +224,16 @@ func (p *Player) dequeue(l *line) (batch []queued) {
 	}
 }
 
+func (l *line) noteInFlight(tag uint64, requests []*request) {
+	l.flying.Lock()
+	defer l.flying.Unlock()
+	l.inFlight[tag] = requests
+}
+
 // takeInFlight removes the submission that an answer with that tag is to. A node that gives no tags answers in order.
 func (l *line) takeInFlight(tag uint64) []*request {
+	l.flying.Lock()
+	defer l.flying.Unlock()
 	l.answers++
 	tag = cmp.Or(tag, l.answers)
 	defer delete(l.inFlight, tag)
@@ -226,8 +242,7 @@ func (l *line) takeInFlight(tag uint64) []*request {
 
 func (p *Player) takeReceipts(l *line, answer *halyardv1.SubmitResponse) error {
 	receipts := answer.Receipts
-	var batch []*request
-	p.locked(func() { batch = l.takeInFlight(answer.Tag) })
+	batch := l.takeInFlight(answer.Tag)
 	if len(batch) == 0 || len(receipts) != len(batch) {
 		return fmt.Errorf("%d receipts for %d envelopes", len(receipts), len(batch))
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	// Plays, if set, picks the accounts to act for. Players that split the accounts among
 	// them send the same requests, under the same numbers, as one player of them all.
 	Plays func(*workload.Account) bool
+	// Say, if set, is told when the player falls far behind its schedule.
+	Say func(format string, args ...any)
 }
 
 // CollectSeldom makes garbage collections rarer in this process, unless GOGC is set, until restore is called.
@@ -98,6 +100,8 @@ type Player struct {
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
 	lateness atomic.Int64 // of the last request behind its schedule, in nanoseconds
+	// sentUpTo is when the last request that was sent had been due, in Unix nanoseconds.
+	sentUpTo atomic.Int64
 
 	// mu guards the rest, and the parts of accounts and lines that say so. Nothing
 	// is signed, verified or waited for under it.
@@ -125,14 +129,15 @@ type account struct {
 	signer  int  // its index in Player.signers
 
 	// Guarded by Player.mu.
-	lines   []*line   // it reads from the first
-	heard   time.Time // when it last connected or got a block
-	recent  []*request
-	doubted []*request // see noteDoubt
-	takers  []waitingTaker
-	places  [feeds]place
-	visit   *visit // nil unless it is a visitor, and connected
+	lines  []*line   // it reads from the first
+	heard  time.Time // when it last connected or got a block
+	recent []*request
+	doubts doubts
+	takers []waitingTaker
+	places [feeds]place
+	visit  *visit // nil unless it is a visitor, and connected
 
+	left         map[unit.Validator]time.Time // for any reason
 	leftAsSlow   map[unit.Validator]time.Time
 	excusedUntil time.Time // see excuse
 }

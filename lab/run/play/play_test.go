@@ -1,6 +1,7 @@
 package play
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -372,15 +373,54 @@ func TestAnOldCancelInDoubtIsSentAgainWhenItsValidatorGoes(t *testing.T) {
 	r.must(r.Preload(r.Context()))
 	r.locked(func() {
 		a, now := r.accounts[0], time.Now()
-		for _, age := range []time.Duration{doubtLife + time.Second, 6 * time.Second} {
-			r.refuse(&request{account: a, source: workload.FromFlow, endsOrders: true, sent: now.Add(-age)}, refusal.UnknownOutcome)
-		}
-		doubted := slices.Clone(a.doubted)
-		r.failOver(a, record.ConnectionFailed, now, now)
-		if len(doubted[0].queuedOn) != 0 || len(doubted[1].queuedOn) != 1 {
-			t.Errorf("the cancels wait on %d and %d lines", len(doubted[0].queuedOn), len(doubted[1].queuedOn))
+		tooOld, old := r.doubt(a, 10, now.Add(-doubtLife-time.Second)), r.doubt(a, 20, now.Add(-6*time.Second))
+		r.failOver(a, record.ConnectionFailed, time.Now(), time.Now())
+		if len(tooOld.queuedOn) != 0 || !slices.Equal(old.queuedOn, a.lines) {
+			t.Errorf("the cancels wait on %d and %d lines", len(tooOld.queuedOn), len(old.queuedOn))
 		}
 	})
+}
+
+// doubt has a validator answer unknown_outcome to a cancel of that order.
+func (r *rig) doubt(a *account, target unit.ID, sent time.Time) *request {
+	q := &request{account: a, source: workload.FromFlow, endsOrders: true, cancel: cancel{target + 1, target}, sent: sent}
+	r.refuse(q, refusal.UnknownOutcome)
+	return q
+}
+
+func TestACancelInDoubtGoesToAnotherValidatorUntilItHasAnOutcome(t *testing.T) {
+	r := newRig(t, hastyClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		a, now := r.accounts[0], time.Now()
+		lost, cancelled, refused := r.doubt(a, 10, now), r.doubt(a, 20, now), r.doubt(a, 30, now)
+		r.noteOutcomes(a, []block.Outcome{{ID: 10, Status: block.Resting}, {ID: 20, Status: block.Cancelled}, {ID: 31, Status: block.Refused}})
+		if r.offerDoubtsElsewhere(a, now); len(lost.queuedOn) > 0 {
+			t.Error("it was sent again at once")
+		}
+		r.offerDoubtsElsewhere(a, time.Now().Add(time.Second))
+		if len(lost.queuedOn) != 1 || lost.queuedOn[0] == a.lines[0] {
+			t.Errorf("the cancel with no outcome waits on %v", lost.queuedOn)
+		}
+		if len(cancelled.queuedOn)+len(refused.queuedOn) > 0 {
+			t.Error("a cancel that had its outcome was sent again")
+		}
+	})
+}
+
+func TestAnAccountMovesToTheNearestValidatorThatItHasNotLeft(t *testing.T) {
+	w := must(workload.Parse([]byte("network.validators = 10\naccounts.count = 24\nphase = [{duration_s = 1}]"), workload.Overrides{}))
+	p := &Player{Config: Config{Workload: w}, random: rand.New(rand.NewPCG(1, 2))}
+	a, now := &account{lines: []*line{{}}}, time.Now()
+	var regions []int
+	for i := range 10 {
+		next := p.leave(a, now.Add(time.Duration(i)))[0]
+		a.lines[0].validator = unit.Validator(next)
+		regions = append(regions, w.Network.RegionOf[next])
+	}
+	if want := []int{0, 1, 1, 2, 2, 3, 3, 4, 4, 0}; !slices.Equal(regions, want) {
+		t.Errorf("it went through regions %v, want %v", regions, want)
+	}
 }
 
 func TestSubscriptionsMerge(t *testing.T) {

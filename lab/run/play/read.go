@@ -195,8 +195,9 @@ func (p *Player) noteOutcomes(a *account, outcomes []block.Outcome) {
 	if !p.progress.Running {
 		p.notePreloaded(a, len(outcomes)) // nothing trades or expires yet, so an order has just one
 	}
-	for i := 0; i < len(outcomes) && len(a.takers) > 0; i++ {
+	for i := range outcomes {
 		a.answer(outcomes[i].ID)
+		a.doubts.noteOutcome(&outcomes[i])
 	}
 }
 

@@ -81,6 +81,10 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 		return err
 	}
 	p.locked(func() { p.progress.Running = true })
+	if p.Say != nil {
+		p.sentUpTo.Store(zero.UnixNano())
+		p.workers.Go(func() { p.watchForStalls(zero.Add(p.Workload.Duration())) })
+	}
 	for r := range workload.Ahead(p.tasks(), lookahead) {
 		scheduled := zero.Add(r.At)
 		if wait := time.Until(scheduled); wait > 0 {

@@ -20,9 +20,10 @@ import (
 const (
 	// signerQueue bounds the flushes that wait for one signer. When it is full the
 	// schedule slips, which the report shows as the lab's own lateness.
-	signerQueue = 1024
-	maxGathered = 32
-	maxSigners  = 16
+	signerQueue     = 1024
+	maxSignedAtOnce = 256
+	maxGathered     = 32
+	maxSigners      = 16
 	// retryDelay is the pause before trying the same validator again.
 	retryDelay = 250 * time.Millisecond
 )
@@ -37,9 +38,11 @@ type request struct {
 	scheduled, sent time.Time
 	raw             []byte
 	endsOrders      bool
+	cancel          cancel // the first, if any
 
 	// Guarded by Player.mu.
 	refused    bool
+	hasOutcome bool    // noted only while it is in doubt
 	receivedOn *line   // the last on which it was
 	queuedOn   []*line // where it waits to be sent
 }
@@ -62,6 +65,9 @@ func (p *Player) startSigners() {
 			for {
 				select {
 				case drafts := <-queue:
+					for len(queue) > 0 && len(drafts) < maxSignedAtOnce { // One that is behind waits for the lock less often.
+						drafts = append(drafts, <-queue...)
+					}
 					p.signAndSend(drafts)
 				case <-p.ctx.Done():
 					return
@@ -173,7 +179,7 @@ func (a *account) ownKey(seed int64) ed25519.PrivateKey {
 
 func (p *Player) send(d *draft) {
 	r, a := new(d.request), d.account
-	r.sent = time.Now()
+	r.sent, r.cancel = time.Now(), d.firstCancel()
 	var away *record.Gap
 	if p.isVisitor(a) {
 		away = p.welcome(a, r)
@@ -206,6 +212,7 @@ func (p *Player) send(d *draft) {
 	p.replays.offer(p.random, r.raw)
 	p.progress.Sent += r.messages
 	p.lateness.Store(int64(r.sent.Sub(r.scheduled)))
+	p.sentUpTo.Store(r.scheduled.UnixNano())
 }
 
 // validator is the first that the account uses now.
@@ -242,7 +249,7 @@ func (p *Player) refuse(r *request, code refusal.Code) {
 	}
 	r.refused = true
 	if code == refusal.UnknownOutcome && r.endsOrders {
-		r.account.noteDoubt(r)
+		p.noteDoubt(r, time.Now())
 	}
 	p.progress.Refused += r.messages
 	if code == refusal.PlacementsShed {

@@ -25,7 +25,7 @@ func (p *Player) leaveSlow(l *line, batch []*request, receipts []record.Receipt)
 			a.leftAsSlow = map[unit.Validator]time.Time{}
 		}
 		a.leftAsSlow[l.validator] = now
-		p.connect(a, p.drawValidators(int(l.validator)), now)
+		p.connect(a, p.leave(a, now), now)
 		resends := a.notReceived(batch, receipts)
 		for _, resend := range resends {
 			a.submit(resend)
@@ -37,7 +37,7 @@ func (p *Player) leaveSlow(l *line, batch []*request, receipts []record.Receipt)
 		}
 		p.Record.Add(&record.Failover{
 			At: unit.TimeOf(now), Account: uint32(a.Number), From: l.validator, To: a.lines[0].validator,
-			Cause: record.Slow, Resent: uint32(len(resends)),
+			Cause: record.Slow, Resent: uint32(len(resends) + p.carryDoubts(a, now)),
 		})
 		p.progress.Failovers++
 	}

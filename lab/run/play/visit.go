@@ -68,7 +68,7 @@ func (p *Player) notePreloaded(a *account, orders int) {
 // dismissVisitors disconnects those that have nothing more to wait for.
 func (p *Player) dismissVisitors() {
 	p.accounts = slices.DeleteFunc(p.accounts, func(a *account) bool {
-		if a.visit == nil || a.visit.unanswered > 0 || len(a.takers) > 0 ||
+		if a.visit == nil || a.visit.unanswered > 0 || len(a.takers) > 0 || len(a.doubts.queue) > 0 ||
 			min(a.places[fillFeed].readTo, a.places[outcomeFeed].readTo) < a.visit.lastSent+visitLength {
 			return false
 		}
