@@ -4,6 +4,7 @@
 
 ## measurements
 
+- [A third missing, on uneven hosts](measurements/a-third-missing-on-uneven-hosts.md)
 - [An hour at the peak](measurements/an-hour-at-the-peak.md)
 - [What each attack gained, before and after](measurements/attack-gains.md)
 - [Baseline: commit 901e050](measurements/baseline.md)
