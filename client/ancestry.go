@@ -1,6 +1,6 @@
 package client
 
-// This file ties the blocks that retired keys could have signed to one that they could not. docs/api/old-blocks.md has the rules.
+// This file ties the blocks that retired keys could have signed to one that they could not. protocol/spec/old-blocks.md has the rules.
 
 import (
 	"context"

@@ -1,6 +1,6 @@
 package client
 
-// This file follows the network from one set of validators to the next. docs/api/handovers.md has the rules.
+// This file follows the network from one set of validators to the next. protocol/spec/handovers.md has the rules.
 
 import (
 	"context"

@@ -91,12 +91,12 @@ func TestDecreeVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(got, read(t, "protocol-decrees.json")) {
+	if !bytes.Equal(got, read(t, "docs/protocol-decrees.json")) {
 		t.Error("the code no longer gives docs/protocol-decrees.json; -rewrite shows how it differs")
 	}
 	for _, fund := range []unit.Address{genesis.InsuranceAddress, genesis.TreasuryAddress} {
-		if !bytes.Contains(read(t, "trading/changes.md"), []byte(fund.String())) {
-			t.Errorf("docs/trading/changes.md lacks the address %v", fund)
+		if !bytes.Contains(read(t, "docs/trading/markets.md"), []byte(fund.String())) {
+			t.Errorf("docs/trading/markets.md lacks the address %v", fund)
 		}
 	}
 }

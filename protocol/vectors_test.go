@@ -37,7 +37,7 @@ var (
 
 func read(t *testing.T, name string) []byte {
 	t.Helper()
-	text, err := os.ReadFile("../docs/" + name)
+	text, err := os.ReadFile("../" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -130,7 +130,7 @@ func TestSigningVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(got, read(t, "protocol-vectors.json")) {
+	if !bytes.Equal(got, read(t, "docs/protocol-vectors.json")) {
 		t.Error("the code no longer gives docs/protocol-vectors.json; -rewrite shows how it differs")
 	}
 }
@@ -139,8 +139,8 @@ func TestTheWorkedExample(t *testing.T) {
 	e := sign(t, address, client.Place(bid))
 	want := fmt.Sprintf("seed       %x\nkey        %v\naddress    %v\naction     %x\nroot       %v\nmessage    %x\nsignature  %x\nenvelope   %x\n",
 		key.Seed(), e.Key, address, e.Actions[0].Append(nil), e.Tree.Root(), e.Message(chainID, e.Tree.Root()), e.Signature, e.Raw)
-	if !bytes.Contains(read(t, "api/test-vectors.md"), []byte(want)) {
-		t.Errorf("docs/api/test-vectors.md lacks:\n%s", want)
+	if !bytes.Contains(read(t, "protocol/spec/test-vectors.md"), []byte(want)) {
+		t.Errorf("protocol/spec/test-vectors.md lacks:\n%s", want)
 	}
 }
 
@@ -153,16 +153,16 @@ func TestTheWorkedRequest(t *testing.T) {
 	}
 	want := fmt.Sprintf("request    %s\nsigner     %v\nmsgpack    %x\ndigest     %x\nid         %d\nexpiry     %d\nenvelope   %x\n",
 		body, e.Signer, e.Request.AppendMsgpack(nil), e.Request.Digest(), e.Nonce, e.Actions[0].Order.Expiry, e.Raw)
-	if !bytes.Contains(read(t, "api/test-vectors.md"), []byte(want)) {
-		t.Errorf("docs/api/test-vectors.md lacks:\n%s", want)
+	if !bytes.Contains(read(t, "protocol/spec/test-vectors.md"), []byte(want)) {
+		t.Errorf("protocol/spec/test-vectors.md lacks:\n%s", want)
 	}
 }
 
 func TestEveryCodeAndStatusIsDocumentedUnderItsNumber(t *testing.T) {
-	document := string(read(t, "api/refusals.md")) + string(read(t, "api/outcomes.md"))
+	document := string(read(t, "docs/api/refusals.md")) + string(read(t, "docs/api/submitting.md"))
 	require := func(row string, args ...any) {
 		if row = fmt.Sprintf(row, args...); !strings.Contains(document, row) {
-			t.Errorf("docs/api/refusals.md and outcomes.md lack the row %q", row)
+			t.Errorf("docs/api/refusals.md and submitting.md lack the row %q", row)
 		}
 	}
 	for code := refusal.Code(1); !strings.HasPrefix(code.String(), "code_"); code++ {
@@ -186,7 +186,7 @@ func TestRecordedProofs(t *testing.T) {
 			Decoded json.RawMessage
 		}
 	}
-	if err := json.Unmarshal(read(t, "protocol-proofs.json"), &file); err != nil || len(file.Proofs) < 3 {
+	if err := json.Unmarshal(read(t, "docs/protocol-proofs.json"), &file); err != nil || len(file.Proofs) < 3 {
 		t.Fatalf("%d proofs, %v", len(file.Proofs), err)
 	}
 	for _, p := range file.Proofs {

@@ -60,7 +60,7 @@ function fundingPayments({ record, blocks }) {
   return cuts.filter((block, i) => period(block.header.time) > period(i ? cuts[i - 1].header.time : founded));
 }
 
-// mayLackFunding is whether a node has a cause, by docs/api/hyperliquid-data.md, not to know an account's funding of all time.
+// mayLackFunding is whether a node has a cause, by internal/serve/hlapi/doc.go, not to know an account's funding of all time.
 function mayLackFunding(j, q, height) {
   j.payments ??= fundingPayments(j);
   const since = q.sentAt - HISTORY_LAG_MS,

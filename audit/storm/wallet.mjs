@@ -1,4 +1,4 @@
-// Ethereum keys and Hyperliquid's requests, from docs/api/eip712.md ("EIP-712 envelopes"), and a WebSocket. For tests only.
+// Ethereum keys and Hyperliquid's requests, from protocol/spec/eip712.md ("EIP-712 envelopes"), and a WebSocket. For tests only.
 import crypto from "node:crypto";
 import http from "node:http";
 

@@ -19,7 +19,7 @@ func drawCommand() *cobra.Command {
 		Use:   "draw --seed N",
 		Short: "Print a random workload file",
 		Long: "Draw prints a workload of 90 to 120 s: calm, trouble, ten seconds to drain, and calm again.\n" +
-			"The ranges that it draws from are in docs/internals/lab-overload.md.",
+			"The ranges that it draws from are in lab/workload/overload.md.",
 		Example: "  halyard-lab draw --seed 7 --validators 4 --scale 0.025 > drawn.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -1,5 +1,5 @@
 // Command halyard-lab plays a workload against a real network of validators, on one
-// machine or many, and judges what happened. See docs/internals/lab.md.
+// machine or many, and judges what happened. See lab/README.md.
 package main
 
 import (

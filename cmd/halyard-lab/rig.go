@@ -23,7 +23,7 @@ func rigCommand() *cobra.Command {
 		Use:   "rig FILE --out DIR",
 		Short: "Measure what one validator among 60 costs",
 		Long: "Rig starts one validator, and pushes it a workload as the lanes of 59 others. For each measured phase it prints\n" +
-			"the rates, the times and the cores of each stage. It fails if a phase is not carried. See docs/internals/rig.md.",
+			"the rates, the times and the cores of each stage. It fails if a phase is not carried. See lab/rig.md.",
 		Example: "  halyard-lab rig workloads/a-million.toml --cores 8 --out /tmp/rig",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -65,7 +65,7 @@ func stagesCommand() *cobra.Command {
 		Use:   "stages PROFILE...",
 		Short: "Sort validators' CPU profiles into stages",
 		Long: "Stages prints the cores that each stage of a validator's work used, with a column for each profile. Given two\n" +
-			"profiles and their rates, it also prints what a message and a fill cost. See docs/internals/rig.md.",
+			"profiles and their rates, it also prints what a message and a fill cost. See lab/rig.md.",
 		Example: "  halyard-lab stages peak.pprof crash.pprof --messages 120000,120000 --fills 2400,19000",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {

@@ -9,7 +9,7 @@ import {Committee} from "./Committee.sol";
 
 /// @title Holds the one token that backs the accounts of one Halyard network.
 /// @notice Deposits are numbered here and credited on the ledger. Withdrawals are numbered on the ledger and paid
-/// here. docs/internals/bridge-contract.md lists the invariants.
+/// here. contracts/README.md lists the invariants.
 /// @dev The contract has no owner, no proxy and no call to an address of the caller's choosing. It stores every
 /// deposit and payment, so that a custodian's program needs neither logs nor a disk.
 contract Bridge is Committee, ReentrancyGuard {

@@ -1,13 +1,3 @@
-// Package mesh carries authenticated, encrypted messages between validators.
-//
-// A Mesh is one listening port. Connections are one-way: a validator dials
-// every peer and sends only on what it dialled, so trouble on the way into one
-// validator leaves its outgoing traffic alone. Each connection is TLS 1.3 with
-// both ends' keys pinned and the chain's id bound into the handshake.
-//
-// Delivery is best effort. The messages that one peer does receive arrive whole,
-// once and in the order sent; those sent while its link is down or backed up
-// are lost, and repairing that is left to the protocol above.
 package mesh
 
 import (

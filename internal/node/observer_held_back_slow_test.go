@@ -41,7 +41,7 @@ func requireServingWithin(t *testing.T, n *observedNetwork, observer halyardv1co
 	}
 }
 
-// docs/internals/following.md: "One liar among several can delay blocks by just under 600 ms". Both liars here send only true
+// internal/serve/follow/doc.go: "One liar among several can delay blocks by just under 600 ms". Both liars here send only true
 // blocks, at about three quarters of the chain's pace. One does so evenly, and the other in bursts.
 func TestAnUpstreamThatSendsBlocksInBurstsCannotHoldAnObserverBack(t *testing.T) {
 	n := newObservedNetwork(t)

@@ -86,7 +86,7 @@ func (r *verdictRig) openOrders(t *testing.T, account unit.Address) int {
 	return len(await(t, "open orders", r.honest.GetOpenOrders, &pb.GetOpenOrdersRequest{Account: account.String()}, nil).Orders)
 }
 
-// docs/internals/following.md: a cancel that an upstream loses goes to a second one, and one liar among several
+// internal/serve/follow/doc.go: a cancel that an upstream loses goes to a second one, and one liar among several
 // can lose only "a minority of the placements that it is given".
 func TestOneLyingUpstreamCannotKeepACancelFromTheOthers(t *testing.T) {
 	r := newVerdictRig(t)
@@ -127,7 +127,7 @@ func TestOneLyingUpstreamCannotKeepACancelFromTheOthers(t *testing.T) {
 	}
 }
 
-// docs/api/hyperliquid-actions.md: "err" means that "this request changed nothing", and 503 that "nothing was sent". The observer is
+// docs/api/hyperliquid-answers.md: "err" means that "this request changed nothing", and 503 that "nothing was sent". The observer is
 // honest, and "takes an upstream's word for no fact". A bot that believes it signs the order again, and has it twice.
 func TestAnObserverDoesNotCallAnOrderRefusedOnALiarsWord(t *testing.T) {
 	r := newVerdictRig(t)

@@ -53,7 +53,7 @@ func (c drippingConn) Write(b []byte) (int, error) {
 }
 
 // An observer that starts behind has two upstreams. The first drips a long false ledger, and the second is honest.
-// docs/internals/following.md says that one liar among several can delay blocks by just under 600 ms.
+// internal/serve/follow/doc.go says that one liar among several can delay blocks by just under 600 ms.
 func TestOneUpstreamThatDripsAFalseLedgerDoesNotHoldUpAnObserver(t *testing.T) {
 	n := newObservedNetwork(t)
 	for _, accounts := range []int{1, 1_000_000} { // the first is the control; the limit of 512 MiB allows over ten times the second

@@ -392,7 +392,7 @@ This covers 70e87f02, 8319afaa, bc86f090, 2b76fe6d and the changes for bugs 1512
 
 | Test | Verdict |
 |---|---|
-| The storm's P61 | **The old rule was wrong, and the new one is as strict for all else.** P61 and P91 are about the present. A range is final once the index has passed its end, and [such a page need not say that it trails](../../docs/api/history.md#gaps). The old rule allowed that too, but not at a block with no header. The new one takes the last header at or below the answer's height, whose time is no later, so every block that the answer lacks is after the range. Open ranges, and the checks of a page's items and of a range that is called whole too soon, are unchanged |
+| The storm's P61 | **The old rule was wrong, and the new one is as strict for all else.** P61 and P91 are about the present. A range is final once the index has passed its end, and [such a page need not say that it trails](../../docs/api/native.md#gaps). The old rule allowed that too, but not at a block with no header. The new one takes the last header at or below the answer's height, whose time is no later, so every block that the answer lacks is after the range. Open ranges, and the checks of a page's items and of a range that is called whole too soon, are unchanged |
 | The storm's P87 and P51 | Stricter. Each had excused without a cause what it now counts, and each has a control |
 | The storm's `boundaries` | Both kinds of newcomer now meet f faults, and no draw moved. A true record, which has no excuse, comes half as often in a run |
 | The storm's `forgery` | The same verdict, on more cases. Its honest validators are the lab's build, so only `forgeries` puts false blocks to the shipped one. For `omit_certificate`, a late liar looks the same as a refused one |

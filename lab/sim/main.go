@@ -1,5 +1,5 @@
 // Command sim runs whole networks of real validators on a simulated clock,
-// network and disk, under faults that a seed chooses. See docs/internals/simulator.md.
+// network and disk, under faults that a seed chooses. See lab/sim/README.md.
 package main
 
 import (

@@ -1,6 +1,6 @@
 package block
 
-// This file has the validators' word on what no block proves. docs/api/old-blocks.md specifies it.
+// This file has the validators' word on what no block proves. protocol/spec/old-blocks.md specifies it.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"

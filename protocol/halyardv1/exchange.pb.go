@@ -6753,7 +6753,7 @@ type GetChartersResponse struct {
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// By number. The last is pending if its height is above height + 1.
 	Charters []*Charter `protobuf:"bytes,2,rep,name=charters,proto3" json:"charters,omitempty"`
-	// The same in the canonical encoding, with what gives the ledger's root; see docs/api/ledger-proofs.md.
+	// The same in the canonical encoding, with what gives the ledger's root; see protocol/spec/ledger-proofs.md.
 	Proof []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest block that is not empty, with its proof. Its header has that root.
 	Block         *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
@@ -7077,7 +7077,7 @@ type GetAncestryResponse struct {
 	// For a from_height of 0 there is one: the node's newest, with its commit.
 	Headers [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
 	// In place of headers that are gone: the old block's hash, signed by over two
-	// thirds of the sitting validators. See docs/api/old-blocks.md.
+	// thirds of the sitting validators. See protocol/spec/old-blocks.md.
 	Vouched       []byte `protobuf:"bytes,2,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7127,7 +7127,7 @@ func (x *GetAncestryResponse) GetVouched() []byte {
 	return nil
 }
 
-// Handover proves a change of validators; see docs/api/handovers.md.
+// Handover proves a change of validators; see protocol/spec/handovers.md.
 type Handover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a BlockProof, of the last block of the validators that leave.

@@ -1,6 +1,6 @@
 package handover
 
-// This file has the links by which a header names some of its ancestors. docs/api/old-blocks.md specifies them.
+// This file has the links by which a header names some of its ancestors. protocol/spec/old-blocks.md specifies them.
 
 import (
 	"fmt"

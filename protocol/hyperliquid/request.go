@@ -2,7 +2,7 @@
 // /exchange, and turns them into envelopes under the trader's own signature.
 //
 // Nothing here is trusted: every validator checks the envelope again. See
-// "EIP-712 envelopes" in docs/api/eip712.md.
+// "EIP-712 envelopes" in protocol/spec/eip712.md.
 package hyperliquid
 
 import (

@@ -1,4 +1,4 @@
-// Shrinks, moves, self-trades and adopted stops, by docs/trading/amendments.md and accounts.md.
+// Shrinks, moves, self-trades and adopted stops, by docs/trading/orders.md and accounts.md.
 import { IOC, OPTION, REASONS, micros } from "../wire.mjs";
 import { lotValue } from "./arithmetic.mjs";
 

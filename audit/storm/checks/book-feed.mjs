@@ -1,4 +1,4 @@
-// A copy of a book that is made from StreamBookOrders or l4Book is the replay's book at every height, by docs/api/desk-feeds.md.
+// A copy of a book that is made from StreamBookOrders or l4Book is the replay's book at every height, by docs/api/streams.md.
 import { micros } from "../wire.mjs";
 import { filledAt, sizeAt } from "./amendments.mjs";
 

@@ -1,4 +1,4 @@
-// What `halyard statement` wrote is the account's history in the replay, by docs/trading/statements.md.
+// What `halyard statement` wrote is the account's history in the replay, by docs/trading/accounts.md.
 import { micros } from "../wire.mjs";
 
 export function exported(j) {

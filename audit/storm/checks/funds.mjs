@@ -16,7 +16,7 @@ export function funds(j) {
   }
 }
 
-// lacksReports is whether the blocks up to a height leave some market stale, by docs/trading/prices.md.
+// lacksReports is whether the blocks up to a height leave some market stale, by docs/trading/markets.md.
 function lacksReports({ record, blocks }, height) {
   const { markets, rules } = record.genesis;
   const cuts = blocks.slice(0, height).filter((b) => b.header);

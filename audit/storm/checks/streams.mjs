@@ -1,4 +1,4 @@
-// The streams of the index and of an account, by docs/api/desk-feeds.md.
+// The streams of the index and of an account, by docs/api/streams.md.
 import { micros, provenBlock, provenIndex, trust } from "../wire.mjs";
 
 // resumes requires that every honest node served a whole stream once the faults had ended.

@@ -1,4 +1,4 @@
-// The lab's liars, as validators of the storm's network. docs/internals/lab-faults.md describes each lie.
+// The lab's liars, as validators of the storm's network. lab/faults.md describes each lie.
 import fs from "node:fs";
 import path from "node:path";
 import { outwaitedHeights, rejectedHeights } from "../operator.mjs";

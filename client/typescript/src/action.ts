@@ -1,4 +1,4 @@
-// What a trader can sign. docs/api/encoding.md gives each action's effect and encoding.
+// What a trader can sign. protocol/spec/encoding.md gives each action's effect and encoding.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { HalyardError, malformed } from "./errors.js";

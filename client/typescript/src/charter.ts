@@ -1,4 +1,4 @@
-// What decrees have changed since the genesis: see section 8 of docs/api/ledger-proofs.md.
+// What decrees have changed since the genesis: see section 8 of protocol/spec/ledger-proofs.md.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// CometBFT's part of a proof: a header, and the validators' votes for it. docs/api/proofs.md gives the layout.
+// CometBFT's part of a proof: a header, and the validators' votes for it. protocol/spec/proofs.md gives the layout.
 
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { equalBytes } from "@noble/curves/utils.js";

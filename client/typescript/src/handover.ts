@@ -1,4 +1,4 @@
-// Who validates each height, from the genesis alone: see docs/api/handovers.md.
+// Who validates each height, from the genesis alone: see protocol/spec/handovers.md.
 
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import { bytesToHex } from "@noble/hashes/utils.js";

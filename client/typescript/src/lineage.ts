@@ -1,4 +1,4 @@
-// Ties a block that retired keys could have signed to one that they could not: see docs/api/old-blocks.md.
+// Ties a block that retired keys could have signed to one that they could not: see protocol/spec/old-blocks.md.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { parseHeader, type SignedHeader } from "./commit.js";

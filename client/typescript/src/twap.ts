@@ -1,4 +1,4 @@
-// Orders that trade in slices over time. docs/trading/twap.md has their rules.
+// Orders that trade in slices over time. docs/trading/stops.md has their rules.
 
 import type { Order, Schedule } from "./action.js";
 import { malformed } from "./errors.js";

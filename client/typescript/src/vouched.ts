@@ -1,4 +1,4 @@
-// Checks the validators' word on the hash of a block to which no headers lead: see docs/api/old-blocks.md.
+// Checks the validators' word on the hash of a block to which no headers lead: see protocol/spec/old-blocks.md.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// Account actions that an Ethereum wallet signs, as the EIP-712 envelopes of docs/api/eip712.md.
+// Account actions that an Ethereum wallet signs, as the EIP-712 envelopes of protocol/spec/eip712.md.
 // They always name this network, so no other venue accepts them.
 
 import { secp256k1 } from "@noble/curves/secp256k1.js";

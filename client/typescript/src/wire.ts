@@ -1,4 +1,4 @@
-// The canonical encoding of all that is signed or hashed: see docs/api/encoding.md.
+// The canonical encoding of all that is signed or hashed: see protocol/spec/encoding.md.
 
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { malformed } from "./errors.js";

@@ -1,7 +1,3 @@
-// Package transfer carries a checkpoint, of a book or of a ledger, from donors to an asker.
-//
-// The asker sends a Want. A donor writes a checkpoint if its Ration allows, puts that on its Shelf, and offers the Merkle
-// root of its chunks. The asker's Finder gathers the offers, and downloads one from all who have it, checking each chunk.
 package transfer
 
 import (

@@ -1,27 +1,3 @@
-// Package engine orders blocks among the validators. It is the only
-// part of a validator that knows CometBFT, and it knows nothing of trading.
-//
-// CometBFT's state machine, write-ahead log, block store and transport are used
-// unmodified. The engine adds what makes sixty validators cheap and quick:
-// votes and blocks go straight to every peer (direct.go), CometBFT's gossip
-// runs only for a validator that is stuck (repair.go), proposers follow from the
-// committed blocks (package rota, apphash.go), and it takes a quorum to give
-// a round up (turns.go). None of this bears on safety.
-// Nor does the forwarding of the votes behind a lock (locks.go), or the
-// fetching of a locked block that has gone with the disk (lostlock.go).
-// What peers send is checked before CometBFT sees it (package intake), and a
-// proposal is held until some honest validator is known to back it (backing.go),
-// and two to have saved the data that it names (saved.go).
-//
-// It also adds what lets a validator come back on any disk. A poll of the peers
-// (statuspoll.go) tells it what it may sign and whether it is current (package
-// signguard), and it fetches the blocks that it lacks (fetch.go) or jumps over
-// them (jump.go). wiring.go says what each of these parts uses of the others.
-//
-// All that relies on CometBFT's behaviour beyond its documentation is in package comet.
-//
-// Validators are numbered from 0 in genesis order, and then as decrees add them. An Engine runs among one
-// set of them, and a Succession (succession.go) passes the chain from one to the next.
 package engine
 
 import (

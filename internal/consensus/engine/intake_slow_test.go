@@ -134,7 +134,7 @@ func paddedVoteHeapMiB() int {
 	return int(stats.HeapAlloc >> 20)
 }
 
-// docs/internals/peer-limits-consensus.md allows each peer 40 MiB of early messages. This test reads the heap, so it is not parallel.
+// internal/consensus/engine/doc.go allows each peer 40 MiB of early messages. This test reads the heap, so it is not parallel.
 func TestALiarsEarlyVotesHoldNoMoreMemoryThanTheirBound(t *testing.T) {
 	const victim, liar, votes, boundMiB, slackMiB = 0, 3, 700, 40, 24
 	for _, c := range []struct {

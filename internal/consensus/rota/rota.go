@@ -1,10 +1,3 @@
-// Package rota decides who proposes each block, and how long the others wait for it. docs/internals/consensus.md has the rules.
-//
-// A Rota is a function of the committed blocks alone, so every validator has the same one. It gives no turns to
-// validators that are down or lag, and rests those that waste theirs. Every validator still has some round of every
-// height and keeps its vote, so a wrong judgement costs time and never safety.
-//
-// The package is pure: it reads no clock and does no I/O.
 package rota
 
 import (

@@ -1,17 +1,3 @@
-// Package budget decides how much work the exchange takes on, and whose.
-//
-// Every validator reports its stated capacity and its traders' demand with its prices,
-// and blocks carry those reports. From them the ledger works out one total, in
-// work a second, and shares it among the lanes. Each lane earns credit at its
-// share's rate. An origin admits only what its rate covers, and witnesses refuse
-// a cut that reads more of a lane than its credit.
-//
-// So queues stay at the origins, which can put cancels first, and the validators
-// are never asked for more than most of them say they can do. No capacity depends on
-// how the network is faring, so trouble cannot lower the budget. While blocks are slow,
-// a Window bounds the work that waits for them.
-//
-// The package is pure, and every validator gets the same result.
 package budget
 
 import (

@@ -414,7 +414,7 @@ func TestAnHonestLaneLosesNothingInALongStall(t *testing.T) {
 	}
 }
 
-// This pins a limit that docs/internals/liars.md states. A cut is judged against its own freshest batch and not the
+// This pins a limit that docs/internals/attacks.md states. A cut is judged against its own freshest batch and not the
 // clock, because an honest cut may be old in a backlog. So liars can keep a taker in hand, and decide on it later.
 func TestACutOfOldBatchesAloneIsLevelHoweverLateItComes(t *testing.T) {
 	w := newWorld(t, 4)

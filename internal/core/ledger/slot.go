@@ -60,7 +60,7 @@ func (s *State) admitSlot(e *envelope.Envelope) error {
 		return nil
 	}
 	if slot := s.SlotOf(e.Signer, e.Account); slot != envelope.NoSlot && slot != e.Request.Slot {
-		const text = "the API wallet %v has slot %d, and this envelope names slot %d: see docs/api/eip712.md"
+		const text = "the API wallet %v has slot %d, and this envelope names slot %d: see protocol/spec/eip712.md"
 		return refusal.Errorf(refusal.KeyNotAllowed, text, e.Signer, slot, e.Request.Slot)
 	}
 	return nil

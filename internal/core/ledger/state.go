@@ -1,14 +1,3 @@
-// Package ledger is the exchange's committed state and every rule that changes
-// it: accounts, prices, margin, funding, liquidation. docs/trading states
-// the same rules for traders.
-//
-// A State is an immutable value. A Draft makes the next one, step by step, and
-// records the steps that succeeded as a block's body. The matcher builds a
-// block through a Draft, and a voter checks it by taking the same steps through
-// another, so that what an honest proposer makes always passes.
-//
-// The package reads no clock and does no I/O. A trader's mistake is a
-// refusal.Code and changes nothing. No state of the market is an error.
 package ledger
 
 import (

@@ -1,13 +1,3 @@
-// Package margin is the arithmetic of positions: what they are worth, what
-// they must be backed by, and what a trade does to them. docs/trading/margin.md gives
-// the same rules to traders.
-//
-// Overflow is kept away by bounds, not checks. Genesis holds a lot's value below
-// 2^44 micros, a position below 2^50 lots and the markets to 2^10, so an
-// account's notional is below 2^104. A price move or a funding payment changes
-// its equity by less than that, and a fill by far less. So a wide.Int has room
-// for millions of moves across the whole range of prices, all one way, with
-// every market at its limit.
 package margin
 
 import (

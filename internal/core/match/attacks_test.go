@@ -269,7 +269,7 @@ func TestAnIndexThatIsWrongForOneBlockCannotBeCashedThroughAFriend(t *testing.T)
 	}
 }
 
-// docs/trading/prices.md: while a market is stale, no money leaves a pool that has a position in it. M0 is stale, and the long
+// docs/trading/markets.md: while a market is stale, no money leaves a pool that has a position in it. M0 is stale, and the long
 // knows that it has really fallen 25%. It loses its spare money to a friend in M1, by trades far from M1's index.
 func TestMoneyCannotBeTradedOutOfAPoolWithAStalePosition(t *testing.T) {
 	for _, trick := range []bool{false, true} {

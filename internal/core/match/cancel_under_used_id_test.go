@@ -8,7 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// docs/trading/cancels.md: a cancel "beats every fill in its own block", "works even under an ID that has been used", and
+// docs/trading/orders.md: a cancel "beats every fill in its own block", "works even under an ID that has been used", and
 // reaches the orders "still on their way". Two processes of one account have signed at the same moment here.
 func TestACancelByClientIDUnderAUsedIDBeatsTheFillsOfItsBlock(t *testing.T) {
 	name := unit.ClientID{7}

@@ -141,7 +141,7 @@ func TestAuditTheFundCannotBeEmptiedAtAConstantIndex(t *testing.T) {
 	}
 }
 
-// docs/trading/funding.md: an order counts for funding only if "its fill would pass every rule of a trade". The thief is short, and
+// doc.go: an order counts for funding only if "its fill would pass every rule of a trade". The thief is short, and
 // open interest is at its cap. Its other account bids 4% over the index, where no seller but a present long can reach it.
 func TestABidThatTheCapShieldsDoesNotSetFunding(t *testing.T) {
 	g := testkit.Genesis(4, 1, "thief's bidder", "arbitrageur")

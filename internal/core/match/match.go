@@ -1,11 +1,3 @@
-// Package match turns the envelopes below a cut into a block: it applies the
-// rules of trading to the book, and offers each fill to the ledger, which
-// checks it as a voter would.
-//
-// It is pure. The same ledger state, book and input give the same block and
-// the same book on every validator, which is what lets witnesses vouch for a
-// proposer. The parts of a block that concern one account at a time are spread
-// over cores, and no result depends on how. docs/trading states the rules for traders.
 package match
 
 import (

@@ -1,6 +1,6 @@
 package match
 
-// The model's part for requests from before the nonce window: "Nonces that count" in docs/api/eip712-rules.md.
+// The model's part for requests from before the nonce window: "Nonces that count" in protocol/spec/eip712-rules.md.
 // It keeps IDs and cancels well beyond each account's horizon, so it disagrees with a book that forgets too soon.
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This is the model's part for "Sharing a block's room" in docs/trading/full-blocks.md.
+// This is the model's part for "Sharing a block's room" in doc.go.
 
 // A job waits for room. Do reports false if it found none.
 type job struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This is the model's part for "Dust orders" in docs/trading/full-blocks.md.
+// This is the model's part for "Dust orders" in doc.go.
 
 // inTheWay yields the makers that a taker meets, each with the steps that it takes, and drops the others.
 // The caller adds those up in met.

@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This is the model's part for "TWAP orders" in docs/trading/twap.md.
+// This is the model's part for "The slices of a TWAP" in doc.go.
 
 func (t *traffic) twap() envelope.Order {
 	o := envelope.Order{

@@ -284,7 +284,7 @@ func TestACrowdOfNewWalletsCannotLetAPaymentEndAStop(t *testing.T) {
 }
 
 // Each bid of $1 comes from a request of its own, which the block must carry whole. So far fewer of them
-// than a stop may meet use up the room for requests. docs/trading/full-blocks.md gives this price of delaying a stop.
+// than a stop may meet use up the room for requests. doc.go gives this price of delaying a stop.
 func TestSmallBidsFromLargeRequestsDelayAStopButDoNotEndIt(t *testing.T) {
 	const bids = 1300
 	g := testkit.Genesis(4, 1, "maker")

@@ -1,9 +1,3 @@
-// Package gossip moves lanes between validators.
-//
-// An origin pushes each batch once to every peer on the orders mesh, through
-// relays if its lane is busy. Adverts of how far each lane has got, and pulls for what is
-// missing, go on the control mesh, so that order traffic cannot delay its own repair. All
-// the rules are in package lane; this one adds the clock, the goroutines and the sockets.
 package gossip
 
 import (

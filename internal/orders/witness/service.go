@@ -1,17 +1,3 @@
-// Package witness has a cut matched on every validator, before its block is voted on.
-//
-// The proposer names a cut, and proposes its own match of it. A block needs one honest witness, so that below its cut
-// priority held and every cancel was honoured. Voters can check neither from the block alone. So each validator whose
-// book is current matches the cut too, and prevotes once its own match agrees, or f+1 others have prevoted; see
-// package engine. A block also needs its batches on two honest disks; see saved.go. And its cut must reach the
-// voters' floors, so that no taker passes a cancel that was called received; see floors.go.
-//
-// The cut for a block is taken while the block before is still being voted on, on the guess that it will commit. A
-// header names its parent, so if the guess is wrong the block is worthless, and another cut is taken. The cut is timed
-// so that the block is ready just as its parent commits (timing.go).
-//
-// The judgements made here (clocks, floors, whose turn it is) are local, and may differ between honest
-// validators. That can cost a round. It cannot stop blocks, since an empty one needs no witness.
 package witness
 
 import (

@@ -1,9 +1,3 @@
-// Package api serves the trader's API, which proto/halyard/v1 defines and
-// docs/api/native.md describes, to gRPC, Connect and plain JSON clients.
-//
-// It decides nothing. It hands envelopes to the gate, and shows what the
-// ledger, the book, the archive and the history hold.
-// Every caller is a stranger, so all that a call can cost has a bound.
 package api
 
 import (

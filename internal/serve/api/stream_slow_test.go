@@ -52,7 +52,7 @@ func liveHeapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// docs/internals/defences.md: "Callers' memory is bounded", and a slow subscriber "holds only a cursor".
+// internal/orders/admission/doc.go: "Callers' memory is bounded", and a slow subscriber "holds only a cursor".
 // One address may have 4,096 calls, and here one connection has 200, none of which is read.
 func TestStreamsThatAreNotReadDoNotEachHoldAnOldBlock(t *testing.T) {
 	const streams, blocks, oldBlocks = 200, 24, 8

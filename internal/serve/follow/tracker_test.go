@@ -270,7 +270,7 @@ func TestCopiesOfACancelDoNotKeepItFromTheOtherUpstreams(t *testing.T) {
 }
 
 // The first upstream hangs up and loses the cancel, and the second fails once too. The trader is told "received", so it
-// is for the observer to send the cancel again (docs/internals/following.md, "When an upstream fails").
+// is for the observer to send the cancel again (internal/serve/follow/doc.go, "When an upstream fails").
 func TestACancelInDoubtIsSentAgainHoweverTheSecondUpstreamFailed(t *testing.T) {
 	for name, failure := range map[string]http.HandlerFunc{
 		"it hung up":     hangUp, // the control

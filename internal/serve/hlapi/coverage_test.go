@@ -15,7 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// docs/api/hyperliquid-data.md: a list "with a startTime is whole as far as history is kept, or fails with 503 and not_kept".
+// doc.go: a list "with a startTime is whole as far as history is kept, or fails with 503 and not_kept".
 // A startTime of 0 is how a client asks for everything.
 func TestAListFromTimeZeroIsWholeOrFails(t *testing.T) {
 	c := newChain(t)

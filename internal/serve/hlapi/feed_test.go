@@ -23,7 +23,7 @@ func (n oneBlockBehind) OpenOrders(account unit.Address) ([]match.OpenOrder, uni
 	return orders, height, err
 }
 
-// docs/api/hyperliquid-data.md: "A socket never skips a trade, a fill or an order update". A bot subscribes and then reads its open
+// docs/api/hyperliquid-answers.md: "A socket never skips a trade, a fill or an order update". A bot subscribes and then reads its open
 // orders, while the book trails by one block. An order that it reads as open must end on the socket.
 func TestAnOrderThatIsOpenAfterSubscribingEndsOnTheSocket(t *testing.T) {
 	for name, othersListen := range map[string]bool{"control: others are subscribed": true, "it is the first subscriber": false} {

@@ -34,7 +34,7 @@ func TestHistoricalOrdersDoesNotSilentlySkipARestart(t *testing.T) {
 	}
 }
 
-// docs/api/hyperliquid-data.md: a list "with a startTime is whole as far as history is kept, or fails with 503 and not_kept".
+// doc.go: a list "with a startTime is whole as far as history is kept, or fails with 503 and not_kept".
 // A validator that jumped over a block gets its fills from a peer, without the notes that say which were slices.
 func TestSliceFillsByTimeAreWholeOrRefusedAfterAJump(t *testing.T) {
 	for _, jumped := range []bool{false, true} { // the first is the control

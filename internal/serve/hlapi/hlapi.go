@@ -1,14 +1,3 @@
-// Package hlapi serves Hyperliquid's API, so that a bot written for that venue
-// trades here by changing a URL: POST /info, POST /exchange and /ws.
-//
-// It decides nothing and holds no key. The trader's own signature goes through
-// the native API's gate, and what the trader is told comes from committed
-// blocks. What no block has said is called unknown, and a validator that is
-// behind says so instead of showing an old state.
-//
-// Three loops follow the blocks, and all sleep while nobody needs them: two
-// answer the requests that wait for an outcome, the other feeds the sockets.
-// They are apart so that no number of subscribers can delay an answer.
 package hlapi
 
 import (

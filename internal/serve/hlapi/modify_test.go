@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// docs/api/hyperliquid-actions.md: HTTP 200 with the status "err" and a refusal's code means "this request changed nothing".
+// docs/api/hyperliquid-answers.md: HTTP 200 with the status "err" and a refusal's code means "this request changed nothing".
 func TestAModifyThatIsSaidToHaveChangedNothingLeavesTheOldOrder(t *testing.T) {
 	for name, c := range map[string]struct {
 		replacement envelope.Action
@@ -53,7 +53,7 @@ func TestAModificationThatIsCarriedOutInPartNamesTheOrderThatItCanceled(t *testi
 	}
 }
 
-// docs/api/hyperliquid-actions.md: the status err with any code but replayed means "this request changed nothing".
+// docs/api/hyperliquid-answers.md: the status err with any code but replayed means "this request changed nothing".
 func TestAModifyThatIsAnsweredErrLeavesTheOldOrder(t *testing.T) {
 	for name, price := range map[string]int64{"the new quote rests": 991, "the new quote would cross": 1001} { // the first is the control
 		t.Run(name, func(t *testing.T) {

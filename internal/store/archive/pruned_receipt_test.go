@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A withdrawal has debited its account, and its receipt is the trader's only claim on that money. docs/api/proofs.md
+// A withdrawal has debited its account, and its receipt is the trader's only claim on that money. protocol/spec/proofs.md
 // says that "a receipt is good for ever and anyone can fetch it", and docs/operating/install.md sizes a disk for keep_blocks.
 func TestAWithdrawalsReceiptOutlivesThePruningOfOldBlocks(t *testing.T) {
 	for _, keep := range []uint64{0, 64} { // 0 keeps everything, and is the control

@@ -1,9 +1,3 @@
-// Package seating keeps a node's knowledge of who validates each height, with the proof of it.
-//
-// The ledger has the charters, but it cannot be the only source. A new or old disk must learn the validators before it
-// can talk to them or check their commits, and a ledger from a copy cannot vouch for its own signers. So each node also
-// keeps every handover, and a proof of the charters under a header to which those lead. That is small, proves itself
-// from the genesis, and is never pruned. Any peer may supply it, and it is checked again at each start.
 package seating
 
 import (

@@ -57,7 +57,7 @@ These ways to shorten it, or to take away its worth, were thought through and no
 | Punish whoever keeps a cut | An honest proposer whose block was slow looks the same, and validators have no stake |
 
 The option is shorter for [bug 44](../fixed/consensus/bug-44-turns-in-a-row.md): it lasts for the liars' turns in a row, at about 0.7 s each, which is under 15 s for 19 of them. Liars can also still propose
-a fresh cut of old batches, as [the guarantees](../../../docs/internals/liars.md#lies-that-gain-something) describe.
+a fresh cut of old batches, as [the guarantees](../../../docs/internals/attacks.md#lies-that-gain-something) describe.
 
 ## Two attempts to shorten it
 

@@ -7,7 +7,7 @@ Status: current.
 Bots written for Hyperliquid sign an EIP-712 hash with secp256k1. If a validator signed on their behalf it would hold custody, so
 their own signature has to be what voters check. But it covers less than a native envelope does: no account, no expiry, no venue,
 only a millisecond for an id, and a whole batch under one flat hash. Whatever it leaves open, a lying relayer gets to choose.
-[EIP-712 envelopes](../../../docs/api/eip712.md) has the result. Only the library and the costs were measured; the other
+[EIP-712 envelopes](../../../protocol/spec/eip712.md) has the result. Only the library and the costs were measured; the other
 options below were rejected by reasoning and never built.
 
 All times are from one core of a shared, busy Xeon (load 20 to 37 on 32 cores), so they are rough.

@@ -8,7 +8,7 @@ The brief has 20,000 traders. The lab's reached the validators over about 60 sha
 not for serving them. A trial with a connection for each account cost a validator 0.7 more cores for each 1,000 clients. The busiest of 60 validators
 has about 2,100 of them, and an observer would have up to 2,500. The target was 0.2 cores.
 
-The first step was to let the lab [play the real client](../../../docs/internals/lab-workloads.md#shipped-clients) (a8ea703), and to read what that client did. In each second
+The first step was to let the lab [play the real client](../../../lab/workload/README.md#shipped-clients) (a8ea703), and to read what that client did. In each second
 at the peak, the mean bot made its validator:
 
 | Work | How often |

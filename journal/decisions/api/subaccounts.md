@@ -6,7 +6,7 @@ Status: current.
 
 The ledger already had subaccounts: an address that follows from an owner and a number, opened by a transfer and signed for by the owner's key.
 Hyperliquid's clients could not open one. They expect three things that Halyard's lack: a subaccount has a name, it exists before it has any money,
-and the owner's API wallets trade for it and move its money. [Rules for EIP-712 requests](../../../docs/api/eip712-rules.md#subaccounts) has the rules that we chose.
+and the owner's API wallets trade for it and move its money. [Rules for EIP-712 requests](../../../protocol/spec/eip712-rules.md#subaccounts) has the rules that we chose.
 The options were weighed by reasoning, and nothing was run against Hyperliquid itself.
 
 ## Moving money

@@ -17,7 +17,7 @@ clients showed that they did not. These faults were found by reading, and were n
 ## What was built
 
 One outbox replaces the two paths for first sends and resends. It does no I/O, so its tests run a 100 s halt in milliseconds.
-[The guide](../../../docs/api/clients.md#what-the-native-clients-send-again) has its rules. These were the choices, all made by argument:
+[The guide](../../../docs/api/clients.md#what-they-send-again) has its rules. These were the choices, all made by argument:
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

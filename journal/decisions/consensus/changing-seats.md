@@ -3,7 +3,7 @@
 Status: current.
 
 **The problem.** The validators were fixed at genesis, so a leaked key was a faulty seat for good. Lanes, cuts, reports, the mesh and the engine all index by a validator's number and count a quorum of one set.
-Trading could stop for under 5 s at a change, and better not at all. [The result](../../../docs/internals/seats.md) is in the docs. Options that have no figure here were turned down by reading, and were not built.
+Trading could stop for under 5 s at a change, and better not at all. [The result](../../../internal/store/seating/doc.go) is in the docs. Options that have no figure here were turned down by reading, and were not built.
 
 ## What restarts
 

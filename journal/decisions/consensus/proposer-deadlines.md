@@ -22,7 +22,7 @@ Only the last was built. The other verdicts are reasoning.
 | Stop waiting for votes as well, at the deadline | It would kill honest rounds whose votes are merely slow, which is the tail that the peak is judged by |
 | **One local deadline for the proposal, whose clock stops for the validator's own work** | Kept |
 
-[The architecture](../../../docs/internals/consensus.md#one-timeout) has the rules. The reasons for the less obvious ones:
+[The architecture](../../../internal/consensus/rota/doc.go) has the rules. The reasons for the less obvious ones:
 
 - **The next proposer begins when it stops waiting,** and not when the round has failed. That is a head start of two crossings of the network.
 - **Only the first cut of a turn stops the clock.** Otherwise a liar would buy time by asking again.

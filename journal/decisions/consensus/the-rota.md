@@ -3,7 +3,7 @@
 Status: current.
 
 [Trading collapsed under faults](../ordering/collapse-under-faults.md) because each validator judged for itself who was down, slow or lying. They disagreed about who was next, every book
-matched several cuts for one height, and one impatient validator failed a round that needed every vote. [The rules that replaced those judgements](../../../docs/internals/consensus.md)
+matched several cuts for one height, and one impatient validator failed a round that needed every vote. [The rules that replaced those judgements](../../../internal/consensus/rota/doc.go)
 take proposers from committed blocks, and give a round up only by a quorum.
 
 ## The question for separate machines

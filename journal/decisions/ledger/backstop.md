@@ -2,7 +2,7 @@
 
 Status: current. It adds a step to [liquidation](liquidation.md), between the book and deleveraging.
 
-**With 2% of the open interest, it halves the winners that a crash deleverages, and haircuts do not rise. It lost a fifth of its capital in that crash.** [The manual](../../../docs/trading/liquidation.md#the-backstop) has the rules.
+**With 2% of the open interest, it halves the winners that a crash deleverages, and haircuts do not rise. It lost a fifth of its capital in that crash.** [The manual](../../../docs/trading/margin.md#the-backstop) has the rules.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 Status: replaced by [the flat ledger](flat-ledger.md), as to the directory and the alarms. The rule for deadlines is still current.
 
 A million accounts nearly tripled a validator's CPU, several steps of a block went through all of them ([bug 129](../../bugs/fixed/ledger/bug-129-passes-over-all-accounts.md)), and the lab could not start such a run.
-[The design](../../../docs/internals/accounts.md) is described apart.
+[The design](../../../internal/core/ledger/doc.go) is described apart.
 
 Unless it says otherwise, a figure is the median of three alternating runs on eight cores of an idle machine, with the range.
 

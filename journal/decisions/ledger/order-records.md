@@ -77,7 +77,7 @@ Sizes are measured where a benchmark is named or a size is in bold, and prices f
 The disk rows count the block alone. Receipts, fills and the history index add to them, and I did not measure by how much. The history keeps
 only what blocks did, for a set time, so it has no cheaper way in.
 
-**Account actions** now have [an allowance](../../../docs/trading/limits.md#account-actions). A fee would be cleaner, but it changes every balance that a client or checker works out,
+**Account actions** now have [an allowance](../../../docs/trading/overload.md#account-limits). A fee would be cleaner, but it changes every balance that a client or checker works out,
 and "withdraw everything". An allowance for each account alone fails twice: if a new account starts with some, one deposit hops from account to account
 for more, and if it starts with none, nobody can approve a wallet on arriving. Hence a shared one too. Its price is that $10 keeps the
 shared one spent, and holds everyone to their own. That is still better than before, when $4,100 could leave a block no room for anyone's withdrawal.

@@ -40,4 +40,4 @@ blocked region and four frozen venues. `TestRunningValidatorsFollowTheirEditedPr
 - **The limits of 1%, 2% and 10 s are guesses,** not measurements. In a crash, spreads widen and venues part, so markets may go stale just when
   liquidations are due. Small coins may lack three fresh quotes in a quiet hour. An operator can widen the first two limits while running.
 - A venue that puts new times on a frozen price is caught only when the others have moved 2% away.
-- Three venues that are pushed together still set the index. The [cap on open interest](../../../docs/trading/price-risk.md) bounds that.
+- Three venues that are pushed together still set the index. The [cap on open interest](../../../docs/trading/margin.md#what-a-bad-price-can-cost) bounds that.

@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Decision.** A placement's ID, margin test and storage are dealt with shard by shard, before the block's first trade. That [changes a rule](../../../docs/trading/matching.md#pre-trade-checks).
+**Decision.** A placement's ID, margin test and storage are dealt with shard by shard, before the block's first trade. That [changes a rule](../../../internal/core/match/doc.go).
 Only trades, and the crossing test of each new order, remain on one goroutine. The aim was to halve the time of a match on four cores.
 **That is missed:** a block takes 0.6 of the time at the peak and at twice the peak, and 0.75 on a crash day.
 

@@ -3,7 +3,7 @@
 Status: current.
 
 **Decision.** Half of the room for triggers, and for account actions, is reserved for those who wait, in proportion to their equity. A trigger that finds no room
-stays armed. [Full blocks](../../../docs/trading/full-blocks.md#sharing-a-blocks-room) has the rule, and what an attack still costs.
+stays armed. [Full blocks](../../../internal/core/match/doc.go) has the rule, and what an attack still costs.
 
 ## The problem
 

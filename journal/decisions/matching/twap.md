@@ -6,7 +6,7 @@ Status: current.
 
 A TWAP spreads a large order over minutes or hours. ccxt and Hyperliquid's other clients can send one, and Halyard refused it. A client can slice an order itself,
 but only while it stays connected. On an exchange with one server, that server makes the slices. Here a slice that nobody signed would be an invented order,
-and voters must be able to check every fill from the block alone. [TWAP orders](../../../docs/trading/twap.md) has the rules. The options were weighed by reasoning;
+and voters must be able to check every fill from the block alone. [TWAP orders](../../../docs/trading/stops.md#twap-orders) has the rules. The options were weighed by reasoning;
 only the chosen one was built. What we know of Hyperliquid comes from its documentation and its clients' types.
 
 ## What a slice is

@@ -8,7 +8,7 @@ With AVX-512 IFMA a message costs about 8 µs, by the rig on a busy machine, and
 ## The problem
 
 A profile of db3998e8 on an EPYC with IFMA gave 10.5 µs a message and 40 a fill, about five times what the hardware needs. One validator could not carry 500,000 messages and 50,000 fills a second.
-[The rig](../../../docs/internals/rig.md) was built to find out why. Protocol 2's new commitments and rules cost little: on a busy machine, one run each, its match took 3.3 µs a message and db3998e8's 3.2.
+[The rig](../../../lab/rig.md) was built to find out why. Protocol 2's new commitments and rules cost little: on a busy machine, one run each, its match took 3.3 µs a message and db3998e8's 3.2.
 
 ## Old and new in turn
 

@@ -4,7 +4,7 @@ Status: replaced by [voting by floors](../consensus/voting-by-floors.md).
 
 **Decision.** Witnesses always check that a cut is level. To make that safe for trading, a witness makes room for whatever a cut names,
 insists only on what a proposer could have got from it, and sends what is missing. A proposer whose cut fails tries a fallback in the same turn.
-[The architecture](../../../docs/internals/gossip.md#no-lane-can-block-a-cut) states the rules. They replace the last section of [level cuts](level-cuts.md).
+[The architecture](../../../internal/orders/gossip/doc.go) states the rules. They replace the last section of [level cuts](level-cuts.md).
 
 ## The problem
 

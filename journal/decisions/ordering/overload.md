@@ -15,7 +15,7 @@ I had expected the trouble to be cuts too large to match. It was verification: t
 
 ## Conditions
 
-Four validators on **one core** of a shared 32-core machine, and the lab on three others ([how](../../../docs/internals/lab-overload.md#overload)). Other work
+Four validators on **one core** of a shared 32-core machine, and the lab on three others ([how](../../../lab/workload/overload.md#overload)). Other work
 used the same cores, with a load average of 25 to 400. Blocks were 500 ms apart. Each figure is one run, so trust only large
 differences. "Before" is 60700dd and "after" is 0d38fc9. No run broke a promise. A ramp (at 0946617) put the limit at
 12,000 to 14,000 messages a second: 12,300 gave a fill p99 of 1.3 s, and at 14,900 shedding began.

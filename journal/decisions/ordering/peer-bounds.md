@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Decision.** Everything that a peer can make a validator keep has a row in [one table](../../../docs/internals/peer-limits.md). Five things that had no useful bound now have one.
+**Decision.** Everything that a peer can make a validator keep has a row in [one table](../../../docs/internals/attacks.md#lies-that-cost-memory). Five things that had no useful bound now have one.
 
 ## The problem
 

@@ -14,8 +14,8 @@ The logs of db3998e8 on nine validators of two cores show how.
 
 ## What was tried
 
-[overload.md](../../../docs/internals/budget.md) has the rules that were kept. Each figure is one run, unless two are given. Times are p50 / p99 in seconds.
-"Thirty machines" are validators of 4 cores in five regions, at the full peak. "Four on one core" is `overload.toml` as [the lab's guide](../../../docs/internals/lab-overload.md#overload) runs it, on a busy machine. Each of those four states seven times what it can do.
+[overload.md](../../../internal/core/budget/doc.go) has the rules that were kept. Each figure is one run, unless two are given. Times are p50 / p99 in seconds.
+"Thirty machines" are validators of 4 cores in five regions, at the full peak. "Four on one core" is `overload.toml` as [the lab's guide](../../../lab/workload/overload.md#overload) runs it, on a busy machine. Each of those four states seven times what it can do.
 
 **1. A constant capacity, and a window of 2 s of the budget** (f6946dc2). It cured the shedding. On thirty machines:
 

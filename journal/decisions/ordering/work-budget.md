@@ -12,7 +12,7 @@ watched the books, cancels were shed with the orders in their envelopes, and cop
 
 ## The design
 
-[The architecture](../../../docs/internals/budget.md) describes it. It replaces the windows, the strain and the pace.
+[The architecture](../../../internal/core/budget/doc.go) describes it. It replaces the windows, the strain and the pace.
 
 | Question | Set aside | Chosen, and why |
 |---|---|---|

@@ -3,7 +3,7 @@
 Status: current.
 
 **Decision.** Whole validators, CometBFT included, run on the simulator's clock against liars whose tactics are drawn from general
-operators. [docs/internals/adversary.md](../../../docs/internals/adversary.md) says how to use it.
+operators. [docs/internals/adversary.md](../../../lab/sim/adversary/README.md) says how to use it.
 
 ## The problem
 

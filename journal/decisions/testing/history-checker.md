@@ -11,7 +11,7 @@ The order of placements within a block comes from the lanes' stamps, and those a
    validator does, and a second engine needs every rule of the first. Not built, so there are no figures for it.
 2. Rebuild the book from committed outcomes, and ask only what must hold in any order of arrival. Chosen. A block's cancels,
    expiries and drops leave first; every fill must then respect all that remains; new orders join last. It cannot see one
-   account's order jump another's within a block. [docs/internals/lab.md](../../../docs/internals/lab.md) lists that and its other blind spots.
+   account's order jump another's within a block. [docs/internals/lab.md](../../../lab/README.md) lists that and its other blind spots.
 
 Option 2 excuses any order that was dropped, so a false drop would hide a broken priority. Hence the promise `fair_drops`.
 

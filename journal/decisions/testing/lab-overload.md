@@ -61,7 +61,7 @@ What is left is mostly signing (a third) and the connections. A busy region need
 
 ## Drawn workloads
 
-[`halyard-lab draw`](../../../docs/internals/lab-overload.md#drawn-workloads) writes an ordinary file, and not a hidden stream, so a miss can be read, edited and run again.
+[`halyard-lab draw`](../../../lab/workload/overload.md#drawn-workloads) writes an ordinary file, and not a hidden stream, so a miss can be read, edited and run again.
 Its drain phase is measured: left unmeasured, it would have hidden the stale fills of the very moment at which trading resumes.
 Tolerated faults always strike the same f validators, since those of an earlier phase may still be catching up.
 

@@ -4,7 +4,7 @@ Status: current.
 
 All runs had 13 validators (7 for the first twin) on one shared 32-core machine whose load average was between 30 and 400, one run a
 figure. Differences of less than a factor of two mean little. The final figures are in
-[docs/guarantees.md](../../../docs/internals/liars.md).
+[docs/guarantees.md](../../../docs/internals/attacks.md).
 
 ## How to build a liar
 

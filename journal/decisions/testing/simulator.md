@@ -30,7 +30,7 @@ On a shared machine of 32 cores with a load average of 60 to 190, eight seeds at
   over 30 s. The ten slow ones that were read had lost most of their books. Of 2,520 seeds with at most f faulty, 5 had a gap of over
   7.5 s between blocks that were not empty.
 - **Seeds 10,001 to 20,000** at 82aea95: 9,999 passed. The other found the bug in opening Pebble, and passes with its fix.
-- **The excused case** of [docs/internals/simulator.md](../../../docs/internals/simulator.md) stopped 71 liars in the first 10,000 seeds, and 64 in the second.
+- **The excused case** of [docs/internals/simulator.md](../../../lab/sim/README.md) stopped 71 liars in the first 10,000 seeds, and 64 in the second.
 - **Planted bugs:** 15 of 15 caught, each within the first 100 seeds.
 
 ## What went wrong

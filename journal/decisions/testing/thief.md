@@ -51,7 +51,7 @@ A later run with new seeds (from 1305000) failed in 2 games of 400. In both, a d
 could take them. That is the owner's own cancel, which the rules allow, so the referee was wrong. It now tries those orders again before the switch's deadline.
 
 It then passed 100,000 blocks. That was weak evidence: [a second review](../../runs/reviews/second-money-review.md) then found six more attacks by reading, and
-the search had found none of them. Its referee also allows a gang to gain the deficits of its bankrupt pools, as [the rules do](../../../docs/trading/price-risk.md).
+the search had found none of them. Its referee also allows a gang to gain the deficits of its bankrupt pools, as [the rules do](../../../docs/trading/margin.md#what-a-bad-price-can-cost).
 For a time it [allowed far more](../../tests/changed-tests.md#a-second-check).
 
 ## Two defects that more seeds found
@@ -61,7 +61,7 @@ More seeds broke a promise in five games. One was the referee's mistake. The oth
 
 | Seed | What happened | Whose fault |
 |---|---|---|
-| 1306039 | A hedged pool had $171,593 and could not pay its haircut, by $262,385. All its losing lots were closed, for $2.1 million of other winners' gains, and it kept the $1.84 million that its winning lots had gained | [The rules'](../../../docs/trading/bankruptcy.md) |
+| 1306039 | A hedged pool had $171,593 and could not pay its haircut, by $262,385. All its losing lots were closed, for $2.1 million of other winners' gains, and it kept the $1.84 million that its winning lots had gained | [The rules'](../../../docs/trading/margin.md#bankruptcy) |
 | 1307233 | The same, and the pool kept $40.46 | The rules' |
 | 1307341 | A long with no spare margin offered 6,480 lots at 5% under the index. That rested only on the margin that its dearer asks would free, and a taker meets those later | [The rules'](../../../docs/trading/orders.md#what-may-rest) |
 | 1308105 | The same, with an order of $4.7 million | The rules' |

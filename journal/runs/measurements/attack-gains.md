@@ -31,7 +31,7 @@ The tiers refuse each attack at its first size, so the last column is for a size
 | 7. An isolated loss reaches the cross pool | The victim lost $40,000 beyond her margin | Nothing beyond it |
 
 In these attacks the attacker is the only holder in its market. Beside honest winners a hedged pair can still gain from a gap, within
-[a stated bound](../../../docs/trading/price-risk.md).
+[a stated bound](../../../docs/trading/margin.md#what-a-bad-price-can-cost).
 
 ## Prices and wrong answers
 

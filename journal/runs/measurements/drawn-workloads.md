@@ -1,13 +1,13 @@
 # Twenty drawn workloads, and twenty more
 
-The aim was that 20 [drawn workloads](../../../docs/internals/lab-overload.md#drawn-workloads) which nobody had run all keep the limits on stale fills and cancels, and are
+The aim was that 20 [drawn workloads](../../../lab/workload/overload.md#drawn-workloads) which nobody had run all keep the limits on stale fills and cancels, and are
 normal within 10 s of their trouble. In [the latest trial](#seeds-401-to-420-at-a0e8610) all 20 kept the limits, and **19 were normal in time.**
 One of those 19 failed afterwards, because a validator did not stop.
 
 The first two trials missed by far more. Ten of the first 20 met every target. After two fixes, 11 of 20 other seeds did, and one of
 those 20 broke the promise `trading`. No run gave a wrong answer, had a useful cancel refused, or used over 1 GiB in a validator.
 
-Every run had 4 validators on one core, as [the lab's guide](../../../docs/internals/lab-overload.md#overload) describes:
+Every run had 4 validators on one core, as [the lab's guide](../../../lab/workload/overload.md#overload) describes:
 
 ```sh
 bin/halyard-lab draw --seed 101 --validators 4 --scale 0.025 > /tmp/drawn.toml
@@ -21,7 +21,7 @@ for the second, so the two tables are no fair comparison. Each row is the seed's
 
 An earlier run, of seed 3 at 922f6fe, broke `all_due`: a short was left due although an ask rested at its limit, 106,606. The first block after a halt
 looked like the cause, and was not. The account had bought in market 1 up to its limit, then 106,603. Closing its position in market 5 then raised its
-ratio of equity to maintenance margin, and so widened the limit. [The rule](../../../docs/trading/liquidation.md) gives each position one turn in a block, so the
+ratio of equity to maintenance margin, and so widened the limit. [The rule](../../../docs/trading/margin.md#liquidation) gives each position one turn in a block, so the
 validators were right.
 
 The checker had used the limit at the block's end. It now uses the limit with which each position's turn ended. The same record then had no violation.

@@ -8,7 +8,7 @@ hosts.** On fast ones, earlier code took 0.72 and 0.96 s. The targets are **miss
 faults, and with 150 validators. No run gave a wrong answer.
 
 [The next section but one](#since-the-budget-of-work) has the present code's figures. All the sections after it are from before the
-[budget of work](../../../docs/internals/budget.md), and "the last code" in them and in the conditions means commit 5c9ce8b.
+[budget of work](../../../internal/core/budget/doc.go), and "the last code" in them and in the conditions means commit 5c9ce8b.
 
 ## Conditions
 
@@ -33,7 +33,7 @@ On one quiet machine with four validators, three alternating runs a side, the la
 against 890, 861 and 884, with 6% less CPU and 16% more memory. Batches waited 20 ms longer to be verified. That has since been
 [won back](../../decisions/ordering/overload.md#the-20-ms-that-verification-had-lost); the memory has not.
 
-To repeat a row, run this on every machine ([lab.md](../../../docs/internals/lab-machines.md)):
+To repeat a row, run this on every machine ([lab.md](../../../lab/machines.md)):
 
 ```sh
 make build

@@ -1,11 +1,11 @@
 # What each lie gained, as measured
 
 These figures stood in the guarantees until the documents were rewritten as a manual. They are from before [the rota](../../decisions/consensus/the-rota.md), when a block carried a certificate of its witnesses.
-[The page on liars](../../../docs/internals/liars.md) has the bounds that hold now.
+[The page on liars](../../../docs/internals/attacks.md) has the bounds that hold now.
 
 The figures are from one run of each file in [workloads/lies](../../../workloads/lies) on 5c9ce8b, with `--validators 13 --scale 0.02`: four colluding
 liars, 2,400 messages a second, five regions, a 250 ms block interval. The machine was shared and short of CPU, so the times are rough.
-With no lies, fill p99 was 0.8 to 1.2 s. [lab.md](../../../docs/internals/lab-faults.md#lies) describes each lie, and the [journal](../../decisions/testing/liars.md) what they led us to change.
+With no lies, fill p99 was 0.8 to 1.2 s. [lab.md](../../../lab/faults.md#lies) describes each lie, and the [journal](../../decisions/testing/liars.md) what they led us to change.
 
 ### Lies that get no block
 
@@ -63,7 +63,7 @@ They gained more with 60 validators at the peak, in [the audit](../reviews/audit
 | `stall_inside`, `stall_split` and `stall_beyond`, by 13 of 40 in drawn turns (on 788bd2d) | 57 | 3.1 s | 2.7 s |
 | The same by 19 of 60, [at the full peak on slow hosts](twice-the-peak.md#slow-hosts) (on 80ba154) | 51 | never; 20% shed | **7.4 s** |
 
-These runs had other rules for turns than [the present ones](../../../docs/internals/consensus.md), whose figures are in [the journal](../../decisions/consensus/the-rota.md#measured).
+These runs had other rules for turns than [the present ones](../../../internal/consensus/rota/doc.go), whose figures are in [the journal](../../decisions/consensus/the-rota.md#measured).
 
 ## Checkpoints
 

@@ -70,7 +70,7 @@ All six sustained every phase, accepted at least 99.9% of the load, had no stale
 - Each row is one run. Times are in ms. "Cores" and "MiB" are those of the worst validator that no fault touched.
 - "Never" means that over 1% of crossing orders had no result.
 
-The reports are in [results/](../results), under the names in the first column. To repeat a row, run this on every machine ([lab.md](../../../docs/internals/lab-machines.md)):
+The reports are in [results/](../results), under the names in the first column. To repeat a row, run this on every machine ([lab.md](../../../lab/machines.md)):
 
 ```sh
 make build

@@ -52,7 +52,7 @@ The first two were there for native orders as well, where a decoding is cheap. R
 
 ## Left
 
-[guarantees.md](../../../docs/internals/defences.md) lists these for operators.
+[guarantees.md](../../../internal/orders/admission/doc.go) lists these for operators.
 
 - **Records of filled orders** are the worst. Each takes 208 bytes of heap (measured over 400,000) until its order expires. A
   $1 trade between two accounts of one owner makes two for $0.00045 of fees: about **$1,100 a gigabyte** on every validator, for 30

@@ -66,7 +66,7 @@ What those verdicts let pass:
 
 - **Refusals are not judged**, since acceptance is best-effort: 4,907 calls were refused or unanswered, and 2,436 orders got no outcome. Three refusals were of a
   withdrawal's receipt that another validator had already given. All came from validators just wiped, as [recovery.md](../../../docs/internals/recovery.md#state-sync) allows.
-- **Every false block was refused for its certificate.** So the voters' own checks of fills were never what stopped one. [The lab's runs with f+1 liars](../../../docs/internals/liars.md#lies-that-get-no-block) show those.
+- **Every false block was refused for its certificate.** So the voters' own checks of fills were never what stopped one. [The lab's runs with f+1 liars](../../../docs/internals/attacks.md#lies-that-get-no-block) show those.
 - **`recovers` and `laggards` ask for fills and blocks, not for a current book.** Books took much longer, as below.
 - **`unlevel_cut` is not counted as a false block**, and 3 of 6 committed.
 
@@ -80,7 +80,7 @@ What those verdicts let pass:
 | Records of ended orders are folded, and no overfill follows | trading | `within_order` and `once` held over it. That memory stays bounded rests on [tests and a benchmark](../../decisions/ledger/order-records.md) |
 | Keys cannot put liars' turns in a row | guarantees | No liar stalled here. [Runs on one machine](../../decisions/consensus/order-of-turns.md), and `TestTurnsFollowTheDrawAfterAJumpAndARestart` |
 | Checkpoints are rationed, and liars cannot keep the honest from one | recovery | Only in the logs: while 9 liars begged, dripped and spoiled chunks, 10 restarted validators had books in 10 to 15 s. No honest donor wrote over 9 in the run. The rule of debts rests on [a model](../../decisions/recovery/book-recovery.md#askers-and-donors-that-lie) |
-| Equivocation, withheld blocks, fills of dead orders and replayed certificates gain nothing | guarantees | Not in this schedule. [The lab's runs](../../../docs/internals/liars.md) with 13 validators |
+| Equivocation, withheld blocks, fills of dead orders and replayed certificates gain nothing | guarantees | Not in this schedule. [The lab's runs](../../../docs/internals/attacks.md) with 13 validators |
 | If the book is lost, traders are told and no fill is. An old or damaged disk is safe | README, recovery | The project's own tests and [earlier runs](fault-audit.md) |
 | Funding, deleveraging, short custody, stale prices; subaccounts, client ids, modifications, limits | trading, protocol | The project's own tests and models |
 | A socket never skips; candles; floods are shed first; memory is bounded; only validators are peers; TLS, remote signers | hyperliquid-server, guarantees, operating | The project's own tests, and [one pass of attacks](attacks.md) |
@@ -154,7 +154,7 @@ The documents were mended too: how to sign an EIP-712 request, how to work out a
 - All that was poor above: latency under faults, cancels shed after a halt, slow books, and how long a cancel can be hidden.
 - [Liars whose turns are in a row](../../decisions/consensus/order-of-turns.md#what-is-left): usually a gap of up to 10 s, and 45 to over 100 s for whoever takes over 19 neighbours after the draw.
 - With 19 lying and 20 lagging there is no witness to spare, and [one stall needs an operator](../../../docs/guarantees.md#the-promises).
-- [What money buys an attacker](../../../docs/internals/defences.md): memory, disk, the shared allowance, and fills of 3 to 5 s for everyone.
+- [What money buys an attacker](../../../internal/orders/admission/doc.go): memory, disk, the shared allowance, and fills of 3 to 5 s for everyone.
 - A third lone restart within two hours waits long for its book, and if the chain needs that book, [so does trading](fault-test-review.md#drawn-turns-rationed-checkpoints-and-the-second-audit).
 - Dependencies were [not checked for known vulnerabilities](attacks.md#known-vulnerabilities-in-dependencies): the databases could not be reached.
 

@@ -133,7 +133,7 @@ All have the delays of five regions. A scale of 0.05 is 6,000 messages a second 
 - **An alarm of P41** with seed 249794 came from the stricter storm's `flap`. It records two validators as paused while only their links to the other two come and go. All four were running, and blocks committed between the cuts.
 - **A lie that was never told** fails a run, since it then shows nothing about that lie. It breaks no promise.
 
-Some runs missed [the lab's targets](../../../docs/internals/lab-report.md#targets), which are not promises. In `one-machine` and `audit/observers`, 347 and 710 useful cancels were answered `unknown_outcome` and never called received.
+Some runs missed [the lab's targets](../../../lab/judge/report.md#targets), which are not promises. In `one-machine` and `audit/observers`, 347 and 710 useful cancels were answered `unknown_outcome` and never called received.
 In one phase of `overload`, 12% of the fills were stale, though its checker found no violation. In `all-crash` and `crash-after-reset`, 471 and 696 useful cancels were refused, and seven runs missed the target that their last phase be normal. None of this was traced further.
 
 ## The promises
@@ -142,7 +142,7 @@ A promise that an open or partly fixed bug breaks is **broken**, whatever the ru
 Six such bugs are not in the table. No promise of the list speaks of the funding premium ([bug 145](../../bugs/fixed/ledger/bug-145-premium-held-at-the-cap.md)), or of the order of an account's envelopes ([bug 242](../../bugs/fixed/clients/bug-242-resent-out-of-order.md), [bug 253](../../bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) and [bug 257](../../bugs/fixed/api/bug-257-order-overtakes-after-a-quick-restart.md)).
 [Bug 233](../../bugs/fixed/ordering/bug-233-flood-looks-like-starvation.md) takes away a defence of P40, which is broken already. [Bug 83](../../bugs/fixed/testing/bug-83-weak-checks.md) is in a check.
 
-The fourth column is summed over both storms, the tangled orders, the probes and the cases of open bugs. The last gives the nearest rows of the audit and [the lab's checker](../../../docs/internals/lab-checks.md),
+The fourth column is summed over both storms, the tangled orders, the probes and the cases of open bugs. The last gives the nearest rows of the audit and [the lab's checker](../../../lab/judge/README.md),
 summed over their runs. Such a row may count more than that one promise.
 
 | | In short | Verdict | Cases | Other rows, and their cases |
@@ -377,7 +377,7 @@ The code moved during the check, so each run names its commit: A 268dfa33, B d44
 | `power,store,rolling,damage --local-blocks 64 --seconds 120 --delay 10` | 482672 | H | Passed |
 | `power,rollback,lies,beyond --observers 1 --seconds 120 --delay 20` | 267813 | H | Failure 8 |
 
-**[The lab](../../../docs/internals/lab.md):** `halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+**[The lab](../../../lab/README.md):** `halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
 
 | Workload | N | S | V | Seed | Commit | Result |
 |---|---|---|---|---|---|---|
@@ -422,7 +422,7 @@ No check was loosened for any of these, so the same seeds may fail again.
 7. **No violation,** but the lab fails a run in which some kind of its variety never occurs, and this one lasts 30 s.
 8. **P81: three cancels that an observer had received were lost.** Its only upstream was the liar, which was dropping orders. P81 assumes a healthy one, but the judge only waits for the lie to end.
 
-Three starts of the lab gave no verdict: two for slips in a new workload, and one for lack of disk. Some runs of the lab missed [its targets](../../../docs/internals/lab-report.md#targets), which are not promises, and were not traced. `drawn-4` had 0.24% stale fills in one phase, `all-crash` refused 1,396 useful cancels, and several ended with a p99 of 2 to 4 s.
+Three starts of the lab gave no verdict: two for slips in a new workload, and one for lack of disk. Some runs of the lab missed [its targets](../../../lab/judge/report.md#targets), which are not promises, and were not traced. `drawn-4` had 0.24% stale fills in one phase, `all-crash` refused 1,396 useful cancels, and several ended with a p99 of 2 to 4 s.
 
 **Found by reading, and fixed:**
 
@@ -594,7 +594,7 @@ All runs are of **ee92d890**, but for two storms of 79fbdd14. Later commits are 
 | `boundaries,crashloop,fees --observers 1 --seconds 100 --delay 10 --sync-after 32` | 357979 | Passed, on 79fbdd14 |
 | `seats,power,flap --seconds 100 --delay 20` | 731426 | Passed, on 79fbdd14 |
 
-**[The lab](../../../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+**[The lab](../../../lab/README.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
 
 | Workload | N | S | V | Seed | Result |
 |---|---|---|---|---|---|
@@ -634,7 +634,7 @@ No check was loosened for these, so the same seeds may fail again.
 1. **P53: blocks were cancel-only for over 23 s.** All validators lost power five times in 23 s. P52 requires cancel-only blocks after each halt, so both cannot hold through halts in a row. None of those blocks had a trade.
 2. **No violation in 82,342 fills at 30,000 messages a second,** but the lab fails a run in which a lie is never told. The liar found no chance to ignore a cancel in its 20 s.
 
-Five runs of the lab missed one of [its targets](../../../docs/internals/lab-report.md#targets), which are not promises. `desks` (twice) and `all-crash`, which kill every validator, had useful cancels refused.
+Five runs of the lab missed one of [its targets](../../../lab/judge/report.md#targets), which are not promises. `desks` (twice) and `all-crash`, which kill every validator, had useful cancels refused.
 The last phase was not normal in `halts`, where it begins as a split ends, nor in `restarts-in-a-settlement`, where traders lack margin after its moves.
 
 ## The check of 13b2f093
@@ -671,7 +671,7 @@ This is the project's own check, and not a third party's. Those who designed and
 | `rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 541176 | Passed |
 | `forgeries --seconds 60 --delay 10` | 860129 | Passed |
 
-**[The lab](../../../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+**[The lab](../../../lab/README.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
 
 | Workload | N | S | V | Seed | Result |
 |---|---|---|---|---|---|
@@ -718,7 +718,7 @@ No check was loosened for these.
 2. **No violation in 15,636 fills,** but the lab fails a run in which no account is stripped as dust. Both accounts that were to become dust sent their first two sells to a liar, and those had no outcome.
    Their script reads no outcomes and bought more, so its next sells were dropped for want of margin. That is a defect of the workload, and is not fixed.
 
-Five runs of the lab missed some of [its targets](../../../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
+Five runs of the lab missed some of [its targets](../../../lab/judge/report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
 In `drawn-4`, 0.25% of a phase's fills were stale, against 0.1%. No validator that stayed in service had received those cancels. The last phase was not normal in `restarts-in-a-settlement`, `all-crash` and `observers`, where some takers found no quote. In the first of those, traders also lacked margin, and in the second 1.3% of messages were not accepted.
 
 ## The check of 52946c9e
@@ -752,7 +752,7 @@ Of 52 runs, 51 passed, and one failed by a mistake in a check. `git show d0952ac
 | `rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 269568 | Passed |
 | `forgeries --seconds 60 --delay 10` | 886679 | Passed |
 
-**[The lab](../../../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+**[The lab](../../../lab/README.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
 
 | Workload | N | S | V | Seed | Result |
 |---|---|---|---|---|---|
@@ -797,7 +797,7 @@ No check was loosened, and no run was repeated.
 1. **P87: the storm called a socket's snapshot "not the latest", and was wrong.** The snapshot had the latest 100 ledger updates, which began with the last 12 of one block's 13.
    The storm sorts a block's updates in an order of its own, and allows for that only in the oldest 10. The check has been mended since.
 
-Five runs of the lab missed one of [its targets](../../../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
+Five runs of the lab missed one of [its targets](../../../lab/judge/report.md#targets), which are not promises. `desks`, `all-crash` and `observers`, which kill every validator, had useful cancels refused.
 In `drawn-4`, 0.13% of a phase's fills were stale, against 0.1%. In the last phase of `restarts-in-a-settlement`, 86.7% of messages were accepted, and over 1% of takers never filled.
 
 ## The runs after the check of 52946c9e
@@ -873,7 +873,7 @@ By the old rules, these records would also fail: 538980 (P53). The journal says 
 | `forgeries --seconds 60 --delay 10` | 214679 | Passed |
 | `rolling,hasty,long --seconds 100 --delay 10 --sync-after 32 --keep-blocks 64` | 155488 | Passed |
 
-**[The lab](../../../docs/internals/lab.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
+**[The lab](../../../lab/README.md):** `bin/halyard-lab run workloads/NAME.toml --validators N --scale S --variety V --seed SEED --out DIR`.
 
 | Workload | N | S | V | Seed | Result |
 |---|---|---|---|---|---|
@@ -919,7 +919,7 @@ Both count as failed, and no run was repeated.
 
 **`faults-in-brief` had no fill for 16.4 s** while four of 13 were down and five lagged, and an earlier run for 20.6 s. Fills came back only after those faults. That leaves just f with timely gossip, so the checker allowed it. It is [bug 925](../../bugs/fixed/ordering/bug-925-laggards-stop-fills.md), and what is left is [bug 1251](../../bugs/fixed/ordering/bug-1251-crash-as-a-cut-off-ends.md).
 
-Five runs of the lab missed one of [its targets](../../../docs/internals/lab-report.md#targets), which are not promises. `desks`, `all-crash` and `observers` had useful cancels refused.
+Five runs of the lab missed one of [its targets](../../../lab/judge/report.md#targets), which are not promises. `desks`, `all-crash` and `observers` had useful cancels refused.
 In `drawn-4`, 0.14% of a phase's fills were stale, against 0.1%. The last phase of `restarts-in-a-settlement` accepted 87.7% of messages, and over 1% of takers never filled.
 
 ### The promises

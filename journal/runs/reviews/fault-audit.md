@@ -141,7 +141,7 @@ The last file was first started without its `--scale`; that run gave up in the p
 ## Every lie again, on 5c9ce8b
 
 By a reviewer who wrote none of Halyard. Each file ran once, unchanged, three or four at a time beside other tests on 32 cores; the run of 60 ran alone.
-The lab's clients were at most 21 ms late at p99. [The guarantees](../../../docs/internals/liars.md) now have these runs' figures.
+The lab's clients were at most 21 ms late at p99. [The guarantees](../../../docs/internals/attacks.md) now have these runs' figures.
 
 | What | Validators, scale | Result |
 |---|---|---|

@@ -55,7 +55,7 @@ The matcher's model follows 5. The lab's checker and the audit needed no change.
 - **Forged slices.** A voter refuses one that is early, repeated, a lot too large, a tick beyond its slippage, beyond the signed size or after its grace
   (`TestAVoterRefusesASliceThatIsRepeated…`). A slice after a cancel is kept out by the witnesses and not by voters, as any order's fill is.
 - **An approved ed25519 key** cannot withdraw, transfer, open a subaccount, or grant or revoke a key. Its approval works once, and only on the network that it names.
-  The trading screen always names this one. A genesis that lists a stock name accepts approvals signed for that name too, as [EIP-712 envelopes](../../../docs/api/eip712.md) warns.
+  The trading screen always names this one. A genesis that lists a stock name accepts approvals signed for that name too, as [EIP-712 envelopes](../../../protocol/spec/eip712.md) warns.
 - **Subaccounts.** By reading, their requests move money only between the signer and addresses that derive from it, and a stranger who pays one first gains no right to it.
 - **The third review's other four fixes** were read, and we found nothing in them.
 

@@ -63,7 +63,7 @@ proposal. The bytes written are the same, so nothing came of it. CometBFT is now
 
 ## Left open
 
-These are from reading, and none was run. They are now in [the guarantees](../../../docs/internals/liars.md#lies-that-cost-time) and [recovery.md](../../../docs/internals/recovery.md).
+These are from reading, and none was run. They are now in [the guarantees](../../../docs/internals/attacks.md#lies-that-cost-time) and [recovery.md](../../../docs/internals/recovery.md).
 [The third review](third-protocol-review.md) has since dealt with the second and the third.
 
 - **A certified cut can be held** for as long as liars have turns, because voters have no clock.

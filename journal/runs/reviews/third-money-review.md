@@ -47,7 +47,7 @@ The ledger's model has no cancel-only or settling blocks, so it does not test th
   The wash trades need the other 560, so the thief's deposit falls only from $10,000 to a few thousand. The same trades keep wallets' orders from taking, for under $1 a block.
   Dropping a maker whose request does not fit would be worse: a thief could then clear the honest bids away from a stop, and buy from it lower down.
   A higher least value for such orders does nothing, since the thief can fill all of an order but one lot itself.
-  **So "nobody can delay another's stop" is not true without a price**, and [Full blocks](../../../docs/trading/full-blocks.md#sharing-a-blocks-room) gives the prices.
+  **So "nobody can delay another's stop" is not true without a price**, and [Full blocks](../../../internal/core/match/doc.go) gives the prices.
 - **One message can have all of an account's orders tested for margin.** With 190,001 orders and $1 million, that took 96 to 136 ms a block in four blocks on a busy machine,
   against under 1 ms with no message. The second review suspected it. It is now listed with the other [ways to slow blocks](../../../docs/guarantees.md).
 

@@ -87,7 +87,7 @@ validators sent 101,771 sketches, 18,750 wishes, 33,966 parts for relaying and 5
 
 ## Left open
 
-These are from reading, and none was run. The first three are in [the guarantees](../../../docs/internals/liars.md#lies-that-cost-time).
+These are from reading, and none was run. The first three are in [the guarantees](../../../docs/internals/attacks.md#lies-that-cost-time).
 
 - **The deadline ends a turn before its fallback begins.** This is the one to do next. Liars give megabytes to the next proposer alone, on another branch each time. Its cut
   cannot reach the witnesses in 450 ms, and it is the honest proposer that is passed over. A cure might have a proposer take little of a lane that its peers have not advertised. That would

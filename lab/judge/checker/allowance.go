@@ -1,6 +1,6 @@
 package checker
 
-// This file is the allowance for account actions, from docs/trading/limits.md.
+// This file is the allowance for account actions, from internal/core/ledger/doc.go.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"

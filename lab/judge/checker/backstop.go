@@ -1,6 +1,6 @@
 package checker
 
-// This file is "The backstop" of docs/trading/liquidation.md.
+// This file is "The backstop" of internal/core/ledger/doc.go.
 
 import (
 	"math"

@@ -1,5 +1,5 @@
 // Package checker judges the record of a lab run against Halyard's promises, which
-// docs/internals/lab-checks.md lists with the check of each.
+// lab/judge/README.md lists with the check of each.
 //
 // It is a second opinion. It was written from the documents, and shares only the
 // formats in protocol/ with the validator: no matching, margin or ledger code. It

@@ -1,6 +1,6 @@
 package checker
 
-// This file is the model of docs/trading/changes.md: what a block's decree may order, and what follows when its charter begins.
+// This file is the model of internal/core/ledger/doc.go: what a block's decree may order, and what follows when its charter begins.
 
 import (
 	"bytes"

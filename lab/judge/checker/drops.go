@@ -97,7 +97,7 @@ func (t *trader) restingWith(o *order, h unit.Height) []*order {
 }
 
 // approvedAndCrossed lists the orders that may still have held margin when o came to rest, and were dropped in
-// their own turns because they crossed. An approved order does that; see docs/trading/matching.md. Own is the account's
+// their own turns because they crossed. An approved order does that; see internal/core/match/doc.go. Own is the account's
 // outcomes in the order in which they came about.
 func (m *market) approvedAndCrossed(o *order, own []report) (orders []*order) {
 	droppedInItsTurn := o.timeInForce.Rests() && o.rested == 0

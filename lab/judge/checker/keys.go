@@ -1,6 +1,6 @@
 package checker
 
-// This file is what docs/trading says of trading keys and of dust, and docs/api/eip712-rules.md of API wallets.
+// This file is what docs/trading says of trading keys and of dust, and protocol/spec/eip712-rules.md of API wallets.
 
 import (
 	"maps"

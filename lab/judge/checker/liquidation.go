@@ -9,7 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxLiquidations bounds one block's liquidation fills, in docs/trading/liquidation.md.
+// maxLiquidations bounds one block's liquidation fills, in internal/core/ledger/doc.go.
 const maxLiquidations = 4096
 
 // liquidationShare bounds a block's list of due pools, and the fills that it makes for them.

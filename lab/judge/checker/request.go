@@ -1,6 +1,6 @@
 package checker
 
-// This file is "EIP-712 envelopes" of docs/api/eip712.md over again, for the requests that
+// This file is "EIP-712 envelopes" of protocol/spec/eip712.md over again, for the requests that
 // workloads send. It works from a request's bytes, and uses none of the validator's code for
 // that form: not its decoding, hashing or rules, nor the library with which it recovers keys.
 

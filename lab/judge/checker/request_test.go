@@ -18,12 +18,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// workedRequest is that of docs/api/test-vectors.md, with the genesis that it assumes.
+// workedRequest is that of protocol/spec/test-vectors.md, with the genesis that it assumes.
 func workedRequest() (*genesis.Genesis, []byte) {
 	g := testkit.Genesis(1, 1)
 	g.Rules, g.Markets[0].Tick, g.Markets[0].Lot = genesis.DefaultRules(), unit.USD/10, 10
 	g.EIP712 = genesis.MainnetDomains(g.ChainID)
-	found := regexp.MustCompile(`(?m)^envelope +(03[0-9a-f]+)$`).FindSubmatch(must(os.ReadFile("../../../docs/api/test-vectors.md")))
+	found := regexp.MustCompile(`(?m)^envelope +(03[0-9a-f]+)$`).FindSubmatch(must(os.ReadFile("../../../protocol/spec/test-vectors.md")))
 	return g, must(hex.DecodeString(string(found[1])))
 }
 

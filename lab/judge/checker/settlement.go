@@ -1,6 +1,6 @@
 package checker
 
-// This file is the plan of docs/trading/bankruptcy.md: who closes which lots against whom, and who pays.
+// This file is the plan of internal/core/ledger/doc.go: who closes which lots against whom, and who pays.
 
 import (
 	"bytes"
@@ -154,7 +154,7 @@ func (s *settlement) nextWinner(m unit.Market) *account {
 	return ranked[0]
 }
 
-// score is that of "Who takes the position" in docs/trading/liquidation.md.
+// score is that of "Who takes the position" in internal/core/ledger/doc.go.
 func (l *accounts) score(a *account, m unit.Market) *big.Int {
 	equity := l.standing(a).equity
 	if equity <= 0 {

@@ -1,6 +1,6 @@
 package checker
 
-// This file is what docs/trading/twap.md says of TWAP orders.
+// This file is what internal/core/match/doc.go says of TWAP orders.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"

@@ -3,7 +3,7 @@
 // It is the real validator with a tap between each two of its parts. Outside the
 // spells of its Plot every tap passes everything through, so a liar turns and
 // turns back with no restart. Liars hold each other's keys, and so can put all
-// their signatures on anything. docs/internals/lab-faults.md gives the strategy behind each lie.
+// their signatures on anything. lab/faults.md gives the strategy behind each lie.
 //
 // A liar only says what it tried. What came of that is for package report to find.
 package liar

@@ -2,7 +2,7 @@
 //
 // The validator is a real one, with nearly all the voting power, so it commits alone. The rig signs a workload's
 // requests ahead of time, and pushes them to it as the other validators' lanes. There are no clients, no other votes and
-// no distance, and nothing is shed. So its figures bound those of a network from above. See docs/internals/rig.md.
+// no distance, and nothing is shed. So its figures bound those of a network from above. See lab/rig.md.
 package rig
 
 import (

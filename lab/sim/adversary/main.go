@@ -1,5 +1,5 @@
 // Command adversary runs whole validators, CometBFT included, against random liars on a simulated clock and
-// network. See docs/internals/adversary.md.
+// network. See lab/sim/adversary/README.md.
 package main
 
 import (
@@ -37,10 +37,10 @@ func main() {
 		fmt.Fprintln(os.Stderr, `The adversary needs its own build: run "make adversary".`)
 		os.Exit(2)
 	case slices.ContainsFunc(strings.FieldsFunc(*only, isComma), isNoScenario):
-		fmt.Fprintf(os.Stderr, "-only=%s names a scenario that docs/internals/adversary.md does not list.\n", *only)
+		fmt.Fprintf(os.Stderr, "-only=%s names a scenario that lab/sim/adversary/README.md does not list.\n", *only)
 		os.Exit(2)
 	case *extra != "" && extras[*extra] == nil:
-		fmt.Fprintf(os.Stderr, "-extra=%s names a scenario that docs/internals/adversary.md does not list.\n", *extra)
+		fmt.Fprintf(os.Stderr, "-extra=%s names a scenario that lab/sim/adversary/README.md does not list.\n", *extra)
 		os.Exit(2)
 	}
 	adversary := seeds.Simulator{

@@ -1,7 +1,7 @@
 // Package draw writes random workloads, so that Halyard is not tuned to a few fixed files.
 //
 // Every drawn workload tells the same story: calm, then trouble, then ten seconds in which the
-// backlog may drain, and calm again. The ranges are listed in docs/internals/lab-overload.md#drawn-workloads.
+// backlog may drain, and calm again. The ranges are listed in lab/workload/overload.md#drawn-workloads.
 // Rates are those of scale 1, and the file's scale multiplies them as usual.
 package draw
 

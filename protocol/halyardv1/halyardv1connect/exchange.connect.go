@@ -171,7 +171,7 @@ type ExchangeClient interface {
 	// the chain on to the next. They are never pruned.
 	ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error)
 	// GetAncestry gives the headers that tie an old block to a later one, which
-	// is what proves it once its validators have retired; see docs/api/old-blocks.md.
+	// is what proves it once its validators have retired; see protocol/spec/old-blocks.md.
 	GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
@@ -797,7 +797,7 @@ type ExchangeHandler interface {
 	// the chain on to the next. They are never pruned.
 	ListHandovers(context.Context, *connect.Request[halyardv1.ListHandoversRequest]) (*connect.Response[halyardv1.ListHandoversResponse], error)
 	// GetAncestry gives the headers that tie an old block to a later one, which
-	// is what proves it once its validators have retired; see docs/api/old-blocks.md.
+	// is what proves it once its validators have retired; see protocol/spec/old-blocks.md.
 	GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)

@@ -1,4 +1,4 @@
-// Changes a resting order's price or size. docs/trading/amendments.md has the rules.
+// Changes a resting order's price or size. docs/trading/orders.md has the rules.
 
 import {
   type api,

@@ -1,4 +1,4 @@
-// What a page of history is known to lack. docs/api/history.md has the causes.
+// What a page of history is known to lack. docs/api/native.md has the causes.
 
 import type { api } from "@halyard-exchange/client";
 

@@ -1,5 +1,5 @@
 // The screen sends no change of an order that it expects a block to drop. The trader hears why at once, and before protocol 4
-// the old order would be lost. docs/trading/amendments.md has the rules.
+// the old order would be lost. docs/trading/orders.md has the rules.
 
 import type { api, Order } from "@halyard-exchange/client";
 import { shareOf } from "../parts/format";

@@ -14,7 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This file is docs/trading/changes.md. The model takes from a block only that its decree was enacted.
+// This file is "Changes by decree" in the ledger's doc.go. The model takes from a block only that its decree was enacted.
 
 func TestLedgerAgreesWithModelThroughDecrees(t *testing.T) { playDecrees(t, false) }
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester of the clients suspected it, and another showed it on four validators. A stop was armed, fired, and found no liquidity.
-Hyperliquid's API listed it as `rejected`, which tells a bot that the order was never taken. [Its page](../../../../docs/api/hyperliquid-data.md) says that an order which might have rested first is `canceled`.
+Hyperliquid's API listed it as `rejected`, which tells a bot that the order was never taken. [Its page](../../../../docs/api/hyperliquid-answers.md) says that an order which might have rested first is `canceled`.
 
 ## Cause
 

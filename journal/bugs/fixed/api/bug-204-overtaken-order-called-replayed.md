@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester of the clients sent a batch once, under a nonce of its own, after a cancel of its first order had committed. That order was answered `replayed`, "duplicate nonce", which breaks P24.
-[The API's page](../../../../docs/api/hyperliquid-actions.md) says that such an order is called unknown.
+[The API's page](../../../../docs/api/hyperliquid-answers.md) says that such an order is called unknown.
 
 ## Cause
 

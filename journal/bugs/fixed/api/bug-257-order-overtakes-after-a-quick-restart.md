@@ -9,7 +9,7 @@ An account sent an order, which was called `received`. The observer was paused f
 In 12 of 12 tries the second order committed two or three blocks before the first. Nothing was lost. If the second was sent 1.5 s later, they were in order in 6 of 6.
 
 The pause only makes sure that no poll falls within the restart. Bug 255 shows that this also happens without one, but this bug was not tried that way.
-[The guide to observers](../../../../docs/internals/following.md#when-an-upstream-fails) says that an account's received orders go ahead of its new ones.
+[The guide to observers](../../../../internal/serve/follow/doc.go) says that an account's received orders go ahead of its new ones.
 
 ## Cause
 

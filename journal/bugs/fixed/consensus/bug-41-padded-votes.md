@@ -20,7 +20,7 @@ is over 512 bytes. That covers every later holder of the message too.
 
 ## Cost
 
-Each consensus message is decoded twice. That was not measured. The other bounds on a peer are as they were: [docs/internals/peer-limits.md](../../../../docs/internals/peer-limits.md#what-it-adds-up-to) has their sum.
+Each consensus message is decoded twice. That was not measured. The other bounds on a peer are as they were: [docs/internals/peer-limits.md](../../../../docs/internals/attacks.md#lies-that-cost-memory) has their sum.
 
 ## Tests
 

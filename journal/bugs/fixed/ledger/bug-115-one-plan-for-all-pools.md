@@ -25,7 +25,7 @@ No amount is final until the last refund, so no fill is made until the plan is c
 The fund's daily limit was the exception, and now stands still too. A plan whose fills fit in one block is still made in one.
 
 So the plan is a pure function of any of those blocks' states, and the state holds only a count of them. The planner's progress is a cache beside the state. A validator that restarts, or
-fetches a ledger, does that work again and gets the same plan. The rules of who pays what did not change. [Bankruptcy](../../../../docs/trading/bankruptcy.md) gives the number of blocks, and `lab/judge/checker` requires exactly that many.
+fetches a ledger, does that work again and gets the same plan. The rules of who pays what did not change. [Bankruptcy](../../../../docs/trading/margin.md#bankruptcy) gives the number of blocks, and `lab/judge/checker` requires exactly that many.
 
 **A block lists the worst 65,536 due pools,** which is all that it could close, and changes no other account but those that the last block listed. If it leaves any out, the next block searches all of them for bankruptcies,
 and the blocks in a row that have done so count against every listed pool's grace.

@@ -20,7 +20,7 @@ A position's initial margin is the greater of the usual one and the way back, wi
 After a fill in a fresh market, a cross pool must have the whole value of its stale positions to spare (`ledger/stale.go`), unless the fill reduces near the index.
 That exemption was at first too wide: see [bug 101](bug-101-stale-pool-closes-at-a-loss.md). A bound on each fill's price was rejected: the same money leaves in more fills.
 
-What is inherent, with its bounds, is in [the rules](../../../../docs/trading/price-risk.md).
+What is inherent, with its bounds, is in [the rules](../../../../docs/trading/margin.md#what-a-bad-price-can-cost).
 
 ## Cost
 

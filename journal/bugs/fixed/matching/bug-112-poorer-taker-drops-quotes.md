@@ -15,7 +15,7 @@ The fix of [bug 63](bug-63-stop-kept-from-the-book.md) compared the taker's equi
 
 ## Fix
 
-An order is no [crumb](../../../../docs/trading/full-blocks.md#dust-orders) if its owner has more equity than the taker (`match/shield.go`). So it takes as much money to drop a trader's orders as to shield them from that trader.
+An order is no [crumb](../../../../docs/trading/overload.md#full-blocks) if its owner has more equity than the taker (`match/shield.go`). So it takes as much money to drop a trader's orders as to shield them from that trader.
 
 Not counting a taker's own orders against its room was set aside, since a friend's orders do the same for 50 cents.
 

@@ -11,7 +11,7 @@ and trades with a worse bid behind them. P10 says that a taker meets resting ord
 
 ## Cause
 
-It is the cost of the fix of [bug 63](bug-63-stop-kept-from-the-book.md). A block has room for only so many fills, so a taker that has used half its room drops [crumbs](../../../../docs/trading/full-blocks.md#dust-orders).
+It is the cost of the fix of [bug 63](bug-63-stop-kept-from-the-book.md). A block has room for only so many fills, so a taker that has used half its room drops [crumbs](../../../../docs/trading/overload.md#full-blocks).
 
 A placement's room was at most its 2,048 steps, so it did that after 1,024 fills even in a block with room for ten times as many.
 

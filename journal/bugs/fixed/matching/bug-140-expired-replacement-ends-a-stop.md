@@ -5,7 +5,7 @@
 ## How it showed
 
 A reviewer found it by reading, and tests of the book then showed it. A trader sends a stop, and then replaces it by an IOC. A halt or a liar holds both back for over 10 s, so the IOC expires.
-The block that took the replacement ended the stop, whether that came in the same block or a later one. Nothing was placed, although [the rules](../../../../docs/trading/cancels.md) say that an expired replacement does nothing to a guard.
+The block that took the replacement ended the stop, whether that came in the same block or a later one. Nothing was placed, although [the rules](../../../../docs/trading/orders.md#cancels) say that an expired replacement does nothing to a guard.
 A second replacement in that block, which was in time, was dropped with `order_closed`.
 
 ## Cause

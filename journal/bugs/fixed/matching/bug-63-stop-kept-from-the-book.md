@@ -16,7 +16,7 @@ The bound of 2,048 steps for one taker also applied to a trigger, which had paid
 
 A trigger or a slice may use all the steps of its share. An order from a large request counts as several (bug 74), so those are no longer a cheaper shield.
 
-That left a block's worth of $1 orders, for about $60,000 whatever the victim had. So a taker that has used half its room now drops the [crumbs](../../../../docs/trading/full-blocks.md#dust-orders) between it and a real quote
+That left a block's worth of $1 orders, for about $60,000 whatever the victim had. So a taker that has used half its room now drops the [crumbs](../../../../docs/trading/overload.md#full-blocks) between it and a real quote
 near the index (`match/shield.go`). That holds for stops, slices and ordinary orders. A crumb is small beside the taker's order, and its owner's equity for each order is small beside the taker's.
 
 | Set aside | Why |
@@ -25,7 +25,7 @@ near the index (`match/shield.go`). That holds for stops, slices and ordinary or
 | Crumbs by the taker's measure alone | This was built first. A very rich trader could then drop every quote near the index, for the fees on 1,024 wash trades |
 | Dropping them for a quote at any price | A stranger's far bid would get a large stop whenever honest small orders had used half its room |
 
-**What is inherent.** Orders that are no crumbs must be filled first. [The rules](../../../../docs/trading/full-blocks.md#what-it-takes-to-delay-someone) give the measured prices: a shield takes more than its victim has, up to $839,000 for a stop.
+**What is inherent.** Orders that are no crumbs must be filled first. [The rules](../../../../internal/core/match/doc.go) give the measured prices: a shield takes more than its victim has, up to $839,000 for a stop.
 In a block that wash trades have filled, that bound is worked out to be about $70,000. A richer victim can then still be slowed by a poorer thief.
 
 ## Cost

@@ -19,7 +19,7 @@ A fill-or-kill trigger that met 2,048 orders stayed armed, to do the same in eac
 - Slices have 4,096 steps of their own, shared by equity. Placements and stops each leave a quarter of the room for trades if a slice is due.
 - A twelfth of the placements' room is reserved, by equity, for the accounts that are likely to take (`match/share.go`).
 
-[The rules](../../../../docs/trading/full-blocks.md#sharing-a-blocks-room) give the price of each delay that is left. Those prices are worked out from the bounds, and were not measured.
+[The rules](../../../../internal/core/match/doc.go) give the price of each delay that is left. Those prices are worked out from the bounds, and were not measured.
 A taker's share is small, 384 to 512 trades for all together, so a small account among rich takers can still find none.
 
 ## Cost

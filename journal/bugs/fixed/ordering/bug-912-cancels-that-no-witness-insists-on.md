@@ -9,6 +9,6 @@
 **The fix.** [Such a cancel is not called received](../../../decisions/ordering/assured-cancels.md) until blocks have brought it within the quota. After 1.25 s the trader is told to try another validator as well.
 A funded flood of one lane therefore makes that validator doubt its cancels.
 
-**What is not this bug.** Liars with turns in a row can still publish takers both ways, and read only the winner. That taker arrived in time, so the 1.25 s hold. It is the option of [liars that keep a block](../../../../docs/internals/liars.md#lies-that-gain-something), and stays.
+**What is not this bug.** Liars with turns in a row can still publish takers both ways, and read only the winner. That taker arrived in time, so the 1.25 s hold. It is the option of [liars that keep a block](../../../../docs/internals/attacks.md#lies-that-gain-something), and stays.
 
 **Tests.** `TestACancelBeyondTheQuotaIsAssuredOnlyOnceBlocksHaveMadeRoom` and `TestNoCancelIsAssuredUntilABlockHasReadThisRun`.

@@ -29,7 +29,7 @@ For the same reason a copy that can be checked piece by piece was not built: it 
 
 No format or message has changed. None of this was measured at the design peak, or with more than four real validators.
 
-- A copy is matched only once all of it has come, and is written to disk once more. With 19 liars that is up to 27 GB by arithmetic, or 60 GB with the oldest anchor ([peer-bounds.md](../../../../docs/internals/peer-limits.md)).
+- A copy is matched only once all of it has come, and is written to disk once more. With 19 liars that is up to 27 GB by arithmetic, or 60 GB with the oldest anchor ([peer-bounds.md](../../../../docs/internals/attacks.md#lies-that-cost-memory)).
 - After a failed try, every holder serves every asker, and an asker shares its link among all donors. So some holder needs 40 MB/s, as a lone one always did, and an asker 20 MB/s. The guide asks for 1 Gbit/s.
 - An honest holder that first offers after those 10 minutes is still tried, but a reset that is due does not wait for it. With no liars the reset would have come long before, unless another holder's copy was failing all that while.
 

@@ -23,7 +23,7 @@ The index was thought of as a cache of the archive, and its folder was removed. 
 ## Cost
 
 `reindex` first reads the whole index. A salvage copies it, so history is refused for that long, and it needs free room of 1.25 times the index. Neither was measured at full size.
-Without that room, or if the index cannot be opened at all, the node serves only what the archive has, with gaps. [History](../../../../docs/api/history.md) says how to try again.
+Without that room, or if the index cannot be opened at all, the node serves only what the archive has, with gaps. [History](../../../../docs/api/native.md#history) says how to try again.
 A disk sized by the guide does not have that room once the index is full.
 
 ## Tests

@@ -9,7 +9,7 @@ Its account had $993 of the $614,000 behind the due triggers. Its other stop had
 
 ## Cause
 
-A trace of the matcher shows that it followed [the rule for sharing a block](../../../../docs/trading/full-blocks.md#sharing-a-blocks-room). The room for triggers was 4,608: the 6,144 requests, less a quarter
+A trace of the matcher shows that it followed [the rule for sharing a block](../../../../internal/core/match/doc.go). The room for triggers was 4,608: the 6,144 requests, less a quarter
 for a slice that was due. Half was reserved, and the account's part of that, 3.7, was rounded down to 3. Its first stop paid one step to fire and two to trade, and richer accounts used all the rest.
 P54 assumes room in the block, and P55 held, since the stop stayed armed.
 

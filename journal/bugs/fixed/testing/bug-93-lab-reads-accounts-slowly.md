@@ -13,7 +13,7 @@ The same 20,000 accounts under a light load of 10 s showed it too: blocks went o
 
 After the load the lab asks for every account, and it asked for eight at a time. Since the fix of bug 22 each answer waits for a round trip to a quorum, where it had taken none.
 
-The questions that the lab asks during the load were slowed likewise. Each waited for the one before, so a small network was asked for fewer than the 50 accounts a second that [the lab's guide](../../../../docs/internals/lab.md) states.
+The questions that the lab asks during the load were slowed likewise. Each waited for the one before, so a small network was asked for fewer than the 50 accounts a second that [the lab's guide](../../../../lab/README.md) states.
 
 ## Fix
 

@@ -3710,7 +3710,7 @@ export type GetChartersResponse = Message<"halyard.v1.GetChartersResponse"> & {
   charters: Charter[];
 
   /**
-   * The same in the canonical encoding, with what gives the ledger's root; see docs/api/ledger-proofs.md.
+   * The same in the canonical encoding, with what gives the ledger's root; see protocol/spec/ledger-proofs.md.
    *
    * @generated from field: bytes proof = 3;
    */
@@ -3876,7 +3876,7 @@ export type GetAncestryResponse = Message<"halyard.v1.GetAncestryResponse"> & {
 
   /**
    * In place of headers that are gone: the old block's hash, signed by over two
-   * thirds of the sitting validators. See docs/api/old-blocks.md.
+   * thirds of the sitting validators. See protocol/spec/old-blocks.md.
    *
    * @generated from field: bytes vouched = 2;
    */
@@ -3891,7 +3891,7 @@ export const GetAncestryResponseSchema: GenMessage<GetAncestryResponse> = /*@__P
   messageDesc(file_halyard_v1_exchange, 87);
 
 /**
- * Handover proves a change of validators; see docs/api/handovers.md.
+ * Handover proves a change of validators; see protocol/spec/handovers.md.
  *
  * @generated from message halyard.v1.Handover
  */
@@ -5316,7 +5316,7 @@ export const Exchange: GenService<{
   },
   /**
    * GetAncestry gives the headers that tie an old block to a later one, which
-   * is what proves it once its validators have retired; see docs/api/old-blocks.md.
+   * is what proves it once its validators have retired; see protocol/spec/old-blocks.md.
    *
    * @generated from rpc halyard.v1.Exchange.GetAncestry
    */

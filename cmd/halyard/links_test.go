@@ -1,0 +1,57 @@
+package main
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	markdownLink = regexp.MustCompile(`\]\(([^)\s:#]*)(?:#([^)\s]+))?\)`)
+	heading      = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	notInAnchors = regexp.MustCompile(`[^\pL\pN_ -]`)
+)
+
+// The journal is history, so its links may name what has gone.
+func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
+	followed := 0
+	require.NoError(t, filepath.WalkDir(repository, func(page string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() && slices.Contains([]string{".git", "journal", "node_modules", "out", "dist"}, entry.Name()) {
+			return fs.SkipDir
+		}
+		if filepath.Ext(page) != ".md" {
+			return nil
+		}
+		for _, link := range markdownLink.FindAllStringSubmatch(textOf(t, page), -1) {
+			followed++
+			target, anchor := page, link[2]
+			if link[1] != "" {
+				target = filepath.Join(filepath.Dir(page), link[1])
+			}
+			if _, err := os.Stat(target); err != nil {
+				t.Errorf("%s links to %s, which does not exist", page, link[1])
+			} else if anchor != "" && !slices.Contains(anchorsOf(textOf(t, target)), anchor) {
+				t.Errorf("%s links to %s#%s, which is no heading", page, link[1], anchor)
+			}
+		}
+		return nil
+	}))
+	require.Greater(t, followed, 100)
+}
+
+func anchorsOf(page string) []string {
+	var anchors []string
+	for _, found := range heading.FindAllStringSubmatch(page, -1) {
+		anchors = append(anchors, strings.ReplaceAll(notInAnchors.ReplaceAllString(strings.ToLower(found[1]), ""), " ", "-"))
+	}
+	return anchors
+}
