@@ -110,6 +110,7 @@
 
 ## operations
 
+- [A shorter manual](operations/a-shorter-manual.md)
 - [The collector goes by the memory that is given](operations/collector-by-memory.md)
 - [Decrees, and upgrades that roll](operations/decrees.md)
 - [The first upgrade](operations/first-upgrade.md)
