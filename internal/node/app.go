@@ -196,6 +196,9 @@ func (n *node) note(d engine.Decided, result *ledger.Result) {
 		after = now - time.Duration(last)
 	}
 	health.CountBlock(&header, d.Round, after)
+	if d.MissedVote && n.sitting().PowerOf(n.self) > 0 {
+		n.missedVotes.Add(1)
+	}
 	if after > time.Second {
 		n.Logger.Info("a slow block", "height", d.Height, "after", after.Round(time.Millisecond), "round", d.Round,
 			"proposer", d.Proposer, "empty", len(d.Txs) == 0, "fills", header.Fills.Count, "cut", header.Time.Clock())

@@ -95,6 +95,7 @@ type node struct {
 	signer  *remotesigner.Link // nil if the consensus key is here
 
 	running     *watch.Value[*served] // nil unless every part has started
+	missedVotes atomic.Uint64         // see health.Work
 	lastApplied atomic.Int64          // when the last block was, as a time.Duration since started
 
 	observer     *observer // nil in a validator

@@ -101,6 +101,13 @@ func (n *node) report() health.Report {
 
 func (n *node) reportOwnLane(r *health.Report, state *ledger.State) {
 	r.Prices = n.prices.Load()
+	if pay := state.Pay(); state.Terms().Validators.PowerOf(n.self) > 0 {
+		own := pay[n.self]
+		r.Work = &health.Work{
+			MissedVotes: n.missedVotes.Load(), SeenVoting: own.Votes, SeenPricing: own.ReportsPrices,
+			PaidBlocks: own.BlocksWorked, UnpaidBlocks: own.BlocksMissed, Owed: own.Owed, Paid: own.Paid, Forgone: own.Forgone,
+		}
+	}
 	stats := n.gossip.Stats()
 	r.Traffic.Vouched = stats.Vouched
 	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes

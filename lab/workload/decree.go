@@ -24,6 +24,8 @@ type Decree struct {
 	Settle int
 	// Backstop names one, whose capital is that share of the open interest at the start.
 	Backstop float64
+	// ValidatorsShare is the share of the fees that pays validators.
+	ValidatorsShare float64
 	// Replace retires the founders of these nodes, and seats an heir for each.
 	Replace []int
 }
@@ -48,12 +50,12 @@ func (w *Workload) readDecrees(t *table) []Decree {
 		At: w.readStart(t), ListLike: market("list_like"), ChangeFeesOf: market("change_fees_of"), Settle: market("settle"),
 		RaiseMarginsOf: market("raise_margins_of"), MarginFactor: t.number("margin_factor", 2, between(1, 100)),
 		PayOut: get(t, "pay_out", false, "true or false"), FeeTiers: get(t, "fee_tiers", false, "true or false"),
-		Backstop: t.number("backstop", 0, between(0.0001, 1)),
+		Backstop: t.number("backstop", 0, between(0.0001, 1)), ValidatorsShare: t.number("validators_share", 0, between(0.0001, 0.9)),
 	}
 	if t.has("replace_of_n") {
 		return w.readReplacements(t, d)
 	}
-	if d.ListLike+d.ChangeFeesOf+d.Settle+d.RaiseMarginsOf == 0 && !d.PayOut && !d.FeeTiers && d.Backstop == 0 {
+	if d.ListLike+d.ChangeFeesOf+d.Settle+d.RaiseMarginsOf == 0 && !d.PayOut && !d.FeeTiers && d.Backstop+d.ValidatorsShare == 0 {
 		t.fail("at_s", "this decree changes nothing")
 	}
 	return []Decree{d}

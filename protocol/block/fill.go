@@ -14,7 +14,7 @@ type FillKind uint8
 
 // The kinds of fill.
 const (
-	Trade       FillKind = iota // two orders met
+	Trade       FillKind = iota // two orders met, or a vault closed a position into one for a holder who withdrew
 	Liquidation                 // the taker was liquidated into a resting order
 	Deleverage                  // the taker's position was closed against the maker's, with no order
 )
@@ -46,6 +46,13 @@ type Fill struct {
 	Size         unit.Lots
 	Maker, Taker Party
 }
+
+// HasBothOrders reports whether two orders met in f.
+func (f *Fill) HasBothOrders() bool { return f.Kind == Trade && f.Taker.Order != 0 }
+
+// IsForWithdrawal reports whether f's taker is a vault that closed a position for a holder who withdrew. The vault
+// signed no order for that, so the fill's Match has the form of a Liquidation's.
+func (f *Fill) IsForWithdrawal() bool { return f.Kind == Trade && f.Taker.Order == 0 }
 
 // Party is one side of a fill.
 type Party struct {

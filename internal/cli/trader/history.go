@@ -122,7 +122,7 @@ func listFillHistory(ctx context.Context, s *session, account unit.Address, r *h
 	page, err := s.client.FillHistory(ctx, account, r)
 	t := newTable("TIME", "FILL", "MARKET", "SIDE", "SIZE", "PRICE", "AS", "FEE", "CLOSED PNL", "ORDER")
 	for _, f := range page.GetFills() {
-		role := cmp.Or(when(f.Taker, "taker"), "maker") + when(f.Kind != "trade", ", "+cmp.Or(f.Cause, f.Kind))
+		role := cmp.Or(when(f.Taker, "taker"), "maker") + when(cmp.Or(f.Cause, f.Kind) != "trade", ", "+cmp.Or(f.Cause, f.Kind))
 		role += when(f.Haircut != "", ", haircut "+f.Haircut)
 		t.add(clock(unit.Time(f.Time)), fmt.Sprint(f.Height, "/", f.Sequence), f.Market, f.Side, f.Size, f.Price, role, f.Fee, cmp.Or(f.ClosedPnl, "?"), f.OrderId)
 	}

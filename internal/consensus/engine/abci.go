@@ -125,6 +125,7 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	}
 	commit := e.stores.Blocks.LoadSeenCommit(req.Height)
 	if !e.replaying() {
+		d.MissedVote = e.missedVote(req.Height)
 		e.echo(votingStep{position{req.Height, d.Round}, cmtproto.PrecommitType})
 		e.isOver.Store(e.commits.seating.from(req.Height+1) != e.from)
 		e.schedule.reach(position{height: req.Height + 1})

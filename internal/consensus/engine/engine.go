@@ -57,6 +57,8 @@ type Decided struct {
 	// and the signatures of over 2/3 of the voting power. Validators may hold
 	// different sets of signatures for one block.
 	Commit []byte
+	// MissedVote says that this validator cast no vote for a block at this height. It is false in a replay from its own disk.
+	MissedVote bool
 }
 
 // An Engine is one running validator. Its methods are safe for concurrent use.

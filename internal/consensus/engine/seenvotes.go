@@ -222,9 +222,13 @@ const (
 func (s *seenVotes) isMute(peer int, height int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	since, highest := height-muteHeights, &s.highest[peer]
-	wasThere := s.first != 0 && s.first < since && s.sent.backedHeight >= height-1
-	return wasThere && highest.backedHeight < since && time.Since(highest.backedAt) >= muteTime
+	highest := &s.highest[peer]
+	return s.couldHear(height) && highest.backedHeight < height-muteHeights && time.Since(highest.backedAt) >= muteTime
+}
+
+// couldHear reports whether this validator has taken part in the heights just before one. It needs s.mu.
+func (s *seenVotes) couldHear(height int64) bool {
+	return s.first != 0 && s.first < height-muteHeights && s.sent.backedHeight >= height-1
 }
 
 // quorumIn returns votes of one kind that a quorum has cast at p, if there are such. It needs s.mu.

@@ -167,14 +167,17 @@ func envelopeWork(e *envelope.Envelope) Work {
 	return Work(e.Weight() + (len(e.Raw)+maxLengthBytes+BytesPerWork-1)/BytesPerWork)
 }
 
-// Report signs prices, one for each market, and the validator's load for the next batch. It
+// Report signs prices, one for each market, the validator's load and the seats whose votes it misses, for the next batch. It
 // replaces a report that is still waiting, and is dropped if the lane has no credit left.
-func (w *Writer) Report(prices []unit.Ticks, load block.Load, now unit.Time) {
+func (w *Writer) Report(prices []unit.Ticks, load block.Load, now unit.Time, silent ...unit.Validator) {
 	if w.Backlog() >= w.credit {
 		return
 	}
 	w.report = &block.Report{Validator: w.self, Time: now, Prices: make([]unit.Ticks, len(w.charters.Newest().Markets)), Load: load}
 	copy(w.report.Prices, prices)
+	if w.charters.Protocol(w.charter) >= genesis.Protocol4 {
+		w.report.NameSilent(silent)
+	}
 	w.report.Signature = signature.Sign(w.key, w.report.Message(w.genesis.ChainID))
 }
 

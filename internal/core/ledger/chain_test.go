@@ -24,9 +24,10 @@ type chain struct {
 	height unit.Height
 	nonce  unit.ID
 	disk   map[string][]byte
-	silent bool     // validators send no reports
-	absent []string // nor do those with these names
-	share  int      // of a settlement, if it is not the usual one
+	silent bool                        // validators send no reports
+	absent []string                    // nor do those with these names
+	misses map[string][]unit.Validator // the seats whose votes each does not get
+	share  int                         // of a settlement, if it is not the usual one
 
 	draft   *ledger.Draft
 	book    []*order // oldest first
@@ -42,7 +43,7 @@ func newChain(t testing.TB, g *genesis.Genesis) *chain {
 	if err := g.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	c := &chain{t: t, g: g, state: ledger.New(g), disk: map[string][]byte{}, evicted: func(*order, refusal.Code) {}}
+	c := &chain{t: t, g: g, state: ledger.New(g), disk: map[string][]byte{}, misses: map[string][]unit.Validator{}, evicted: func(*order, refusal.Code) {}}
 	c.save(nil)
 	return c
 }
@@ -54,6 +55,13 @@ func (c *chain) open(wait unit.Time, prices []unit.Ticks, impacts ...block.Impac
 	if !c.silent {
 		reports = testkit.Reports(c.g, now, prices...)
 		reports = slices.DeleteFunc(reports, func(p block.Report) bool { return slices.Contains(c.absent, c.g.Validators[p.Validator].Name) })
+		for i, p := range reports {
+			if silent := c.misses[c.g.Validators[p.Validator].Name]; len(silent) > 0 {
+				p.Prices = slices.Clone(p.Prices)
+				p.NameSilent(silent)
+				reports[i] = testkit.Report(int(p.Validator), now, p.Prices)
+			}
+		}
 	}
 	c.height++
 	c.nonce = max(c.nonce, unit.ID(now))

@@ -282,7 +282,7 @@ func (d *Draft) parties() []*Trader {
 		add(t)
 	}
 	for i := d.handoverFills; i < len(d.fills); i++ {
-		if f := &d.fills[i]; f.Kind != block.Trade { // a party to it may have no order
+		if f := &d.fills[i]; !f.HasBothOrders() { // a party to it may have no order
 			add(d.Trader(f.Maker.Account))
 			add(d.Trader(f.Taker.Account))
 		}

@@ -93,7 +93,7 @@ func (d *Draft) countVolume() {
 	for i := range d.fills {
 		f := &d.fills[i]
 		spec := d.markets[f.Market].spec
-		if f.Kind != block.Trade || d.feesCancelOut(f, spec) {
+		if !f.HasBothOrders() || d.feesCancelOut(f, spec) {
 			continue
 		}
 		if maker, taker := d.Trader(f.Maker.Account).Owner(), d.Trader(f.Taker.Account).Owner(); maker != taker {

@@ -118,7 +118,7 @@ func (d *Draft) shareFees() {
 	toBuilders := d.builderFees
 	for i := range d.fills {
 		f := &d.fills[i]
-		if f.Kind != block.Trade {
+		if !f.HasBothOrders() {
 			continue
 		}
 		maker, taker := f.Maker.Fee, f.Taker.Fee

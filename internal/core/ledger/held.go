@@ -17,7 +17,6 @@ import (
 type dealings struct {
 	movements   []Transfer
 	builderFees []builderFee // in the order of their fills
-	exitFills   []int        // those that closed a vault's positions for a withdrawal
 }
 
 func (d *Draft) noteTransfer(t Transfer) { d.movements = append(d.movements, t) }
@@ -30,9 +29,6 @@ func (all *dealings) annotate(fills []FillNote) {
 		} else {
 			fills[fee.fill].Maker.BuilderFee = fee.amount
 		}
-	}
-	for _, i := range all.exitFills {
-		fills[i].Taker.Index, fills[i].Taker.ForWithdrawal = 0, true
 	}
 }
 

@@ -60,7 +60,6 @@ type Effect struct {
 	Index         unit.Ticks  // at which the party was liquidated into the book, or taken over at another price; otherwise 0
 	Slice         bool        // the party's order is a TWAP
 	BuilderFee    unit.Micros // the part of its fee that went to a builder
-	ForWithdrawal bool        // it is a vault, and was not liquidated: a depositor has withdrawn
 }
 
 // Transfer is money that moved other than by trading.
@@ -223,7 +222,6 @@ const (
 	hasIndex
 	isSlice
 	hasBuilderFee
-	isForWithdrawal
 )
 
 // Append encodes e.
@@ -240,9 +238,6 @@ func (e *Effect) Append(b []byte) []byte {
 	}
 	if e.BuilderFee != 0 {
 		flags |= hasBuilderFee
-	}
-	if e.ForWithdrawal {
-		flags |= isForWithdrawal
 	}
 	b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), flags)
 	if flags&hasClientID != 0 {
@@ -261,8 +256,8 @@ func (e *Effect) Append(b []byte) []byte {
 func (e *Effect) Read(r *wire.Reader) {
 	e.StartPosition = wire.Int[unit.Lots](r)
 	e.ClosedPnL = wire.Int[unit.Micros](r)
-	flags := wire.UpTo(r, hasClientID|hasIndex|isSlice|hasBuilderFee|isForWithdrawal)
-	e.Slice, e.ForWithdrawal = flags&isSlice != 0, flags&isForWithdrawal != 0
+	flags := wire.UpTo(r, hasClientID|hasIndex|isSlice|hasBuilderFee)
+	e.Slice = flags&isSlice != 0
 	if flags&hasClientID != 0 {
 		r.Fill(e.ClientID[:])
 	}

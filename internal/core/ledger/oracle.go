@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -42,7 +43,11 @@ func (d *Draft) usable(p *block.Report) bool {
 		return false
 	}
 	// A validator may not yet have heard of a listing, or may price one that is still pending.
-	isOfSomeCharter := len(p.Prices) >= len(d.Genesis().Markets) && len(p.Prices) <= len(d.charters.Newest().Markets)
+	priced := len(p.Prices)
+	if d.protocol >= genesis.Protocol4 {
+		priced = p.Priced()
+	}
+	isOfSomeCharter := priced >= len(d.Genesis().Markets) && priced <= len(d.charters.Newest().Markets)
 	return isOfSomeCharter && d.recent(p) && p.Time <= d.time+d.rules.NonceAhead
 }
 

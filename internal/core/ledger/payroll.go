@@ -2,11 +2,13 @@ package ledger
 
 // This file pays the validators their share of the fees.
 //
-// A seat is at work while the ledger has a recent report from it. Each voter checks that report's signature, and any
-// proposer of the last ten seconds or so could have brought it. A seat at work earns its share of the voting power,
-// whoever else is. What an absent one would have earned stays in the treasury, so nobody gains by leaving another out.
+// A seat is at work while it reports prices and votes. A proposer chooses which votes a commit holds, so commits are no
+// measure of that. Instead each validator's signed report names the seats whose votes it does not get, and any proposer of
+// the last ten seconds or so could have brought it. A seat at work earns its share of the voting power, whoever else is.
+// What an absent one would have earned stays in the treasury, so nobody gains by leaving another out, or by naming it falsely.
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -48,9 +50,36 @@ func (d *Draft) saveWages(seats []wages) {
 	d.registry.Set(payrollSection.key(), (&payroll{seats}).Append(nil))
 }
 
-func (d *Draft) isAtWork(seat int) bool {
-	p, found := d.reports.Get(numberKey(uint64(seat)))
-	return found && d.recent(&p.Report) && slices.ContainsFunc(p.Prices, func(price unit.Ticks) bool { return price > 0 })
+// Attendance is what the recent reports say of one seat.
+type Attendance struct {
+	ReportsPrices bool
+	// Votes is false if over half of the power says that it gets none of the seat's. Liars can neither make that so, nor prevent it.
+	Votes bool
+}
+
+// IsAtWork reports whether the seat earns its pay.
+func (a Attendance) IsAtWork() bool { return a.ReportsPrices && a.Votes }
+
+// attendance is by seat.
+func (h *head) attendance(reports iter.Seq2[[]byte, *report]) []Attendance {
+	validators := h.genesis.Validators
+	all, missedBy := make([]Attendance, len(validators)), make([]int64, len(validators))
+	for _, p := range reports {
+		if int(p.Validator) >= len(all) || p.Time < h.time-h.genesis.Rules.ReportLife {
+			continue
+		}
+		all[p.Validator].ReportsPrices = slices.ContainsFunc(p.Prices, func(price unit.Ticks) bool { return price > 0 })
+		for _, seat := range p.Silent() {
+			if int(seat) < len(all) {
+				missedBy[seat] += validators[p.Validator].Power
+			}
+		}
+	}
+	half := validators.Power() / 2
+	for seat := range all {
+		all[seat].Votes = missedBy[seat] <= half
+	}
+	return all
 }
 
 // creditValidators shares out a block's pay.
@@ -58,12 +87,12 @@ func (d *Draft) creditValidators(pay wide.Int) {
 	validators, seats := d.genesis.Validators, wagesIn(d.registry)
 	seats = append(seats, make([]wages, len(validators)-len(seats))...)
 	var earned wide.Int
-	total := wide.Of(validators.Power())
+	total, attendance := wide.Of(validators.Power()), d.attendance(d.reports.Range(nil))
 	for i := range validators {
 		w, part := &seats[i], wide.Floor(pay, wide.Of(validators[i].Power), total)
 		switch {
 		case validators[i].Power == 0:
-		case d.isAtWork(i):
+		case attendance[i].IsAtWork():
 			w.owed, earned = w.owed.Add(part), earned.Add(part)
 			w.worked++
 		default:

@@ -171,17 +171,18 @@ type PayView struct {
 	Payee                      unit.Address // zero if there is none, and the pay then waits
 	Owed, Paid, Forgone        unit.Micros
 	BlocksWorked, BlocksMissed uint64
+	Attendance                 // now, even if validators have no share
 }
 
 // Pay lists every seat's.
 func (s *State) Pay() []PayView {
 	views, seats := make([]PayView, len(s.genesis.Validators)), wagesIn(&s.registry)
-	for i := range views {
+	for i, attendance := range s.attendance(s.reports.Range(nil)) {
 		var w wages
 		if i < len(seats) {
 			w = seats[i]
 		}
-		views[i] = PayView{s.charters.PayeeOf(unit.Validator(i), s.charter), w.owed.Micros(), w.paid.Micros(), w.forgone.Micros(), w.worked, w.missed}
+		views[i] = PayView{s.charters.PayeeOf(unit.Validator(i), s.charter), w.owed.Micros(), w.paid.Micros(), w.forgone.Micros(), w.worked, w.missed, attendance}
 	}
 	return views
 }

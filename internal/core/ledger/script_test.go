@@ -190,6 +190,11 @@ func (s *script) block(lines [][]string) {
 			s.silent = true
 		case "absent":
 			s.absent = w[1:]
+		case "misses":
+			s.misses[w[1]] = nil
+			for _, seat := range w[2:] {
+				s.misses[w[1]] = append(s.misses[w[1]], unit.Validator(integer(seat[1:])))
+			}
 		case "impact":
 			impacts = append(impacts, block.Impact{Market: market(w[1]), Bid: price(w[2]), Ask: price(w[3])})
 		case "index":

@@ -9,6 +9,7 @@ package ledger_test
 //	  NAME approve NAME RATE [key=KEY] | register CODE | referrer CODE | claim
 //	  share [referrers=RATE] [validators=RATE] [payee=SEAT:NAME] (a decree, with a notice of 16 blocks)
 //	  absent SEAT... (from now on)
+//	  misses SEAT SEAT... (from now on, the first gets no votes of the others)
 //	idle BLOCKS
 //	show VAULT | NAME.rewards | pay
 //
@@ -122,9 +123,6 @@ func (s *script) printMovements(notes *ledger.Notes) {
 	for i, n := range notes.Fills {
 		if n.Maker.BuilderFee+n.Taker.BuilderFee > 0 {
 			s.printf("  of fill %d, builders get %v from the maker and %v from the taker\n", i, n.Maker.BuilderFee, n.Taker.BuilderFee)
-		}
-		if n.Taker.ForWithdrawal {
-			s.printf("  fill %d is for a withdrawal\n", i)
 		}
 	}
 	for _, t := range notes.Transfers {

@@ -38,19 +38,22 @@ type request struct {
 	amount      unit.Micros
 	closingCost unit.Decimal
 	asked       unit.Time
+	staleSince  unit.Time // when a stale market first held up a withdrawal, or 0
 }
 
 func (h *holding) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(h.gained.Append(h.basis.Append(h.shares.Append(b))), h.since), h.lockedUntil)
 	q := &h.request
 	b = wire.AppendInt(wire.AppendUint(wire.AppendUint(b, q.kind), q.id), q.amount)
-	return wire.AppendInt(wire.AppendInt(b, q.closingCost), q.asked)
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, q.closingCost), q.asked), q.staleSince)
 }
 
 func (h *holding) Read(r *wire.Reader) {
 	h.shares, h.basis, h.gained = wide.Read(r), wide.Read(r), wide.Read(r)
 	h.since, h.lockedUntil = wire.Int[unit.Time](r), wire.Int[unit.Time](r)
-	h.request = request{wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r), wire.Int[unit.Micros](r), wire.Int[unit.Decimal](r), wire.Int[unit.Time](r)}
+	q := &h.request
+	q.kind, q.id, q.amount = wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r), wire.Int[unit.Micros](r)
+	q.closingCost, q.asked, q.staleSince = wire.Int[unit.Decimal](r), wire.Int[unit.Time](r), wire.Int[unit.Time](r)
 }
 
 func (h *holding) isWaiting() bool { return h.request.kind != 0 }
@@ -173,6 +176,8 @@ type redemption struct {
 	value  wide.Int // of the whole vault, before any position was closed
 	cost   wide.Int // of closing positions, which the leaver bears
 	most   wide.Int // that may leave the vault
+
+	writtenOff wide.Int // what value leaves out for stale positions
 }
 
 // redeem pays h for as many of those shares as r.most allows. The leader's commission stays in the vault, as shares.
@@ -191,6 +196,7 @@ func (t *Trader) redeem(h *holding, r redemption) {
 		return
 	}
 	cash := wide.Max(gross.Sub(r.cost), wide.Zero)
+	allCosts := r.cost.Add(v.worth(shares, r.writtenOff))
 	returned := wide.Min(gross, wide.Ceil(h.basis, shares, h.shares))
 	var commission wide.Int
 	if h.holder != v.leader {
@@ -209,7 +215,7 @@ func (t *Trader) redeem(h *holding, r redemption) {
 	d.paidVaults = append(d.paidVaults, t.address)
 	d.noteTransfer(Transfer{
 		Kind: r.kind, ID: r.id, From: t.address, To: h.holder, Amount: paid.Micros(),
-		Redeemed: Redeemed{Asked: r.asked, Basis: returned.Micros(), ClosingCost: r.cost.Micros(), Commission: commission.Micros()},
+		Redeemed: Redeemed{Asked: r.asked, Basis: returned.Micros(), ClosingCost: allCosts.Micros(), Commission: commission.Micros()},
 	})
 }
 

@@ -96,7 +96,7 @@ func (d *Draft) noteFills() []FillNote {
 		if f.Kind == block.Liquidation || f.Kind == block.Deleverage && f.Price != h.Price(f.Market) {
 			n.Taker.Index = h.Price(f.Market)
 		}
-		if f.Kind == block.Trade {
+		if f.HasBothOrders() {
 			taker := &body.Orders[match.Taker].Action.Order
 			n.Taker.ClientID = taker.ClientID
 			n.Taker.Slice = taker.IsTWAP()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -23,7 +24,7 @@ type closingRoom struct {
 // leastClosingRoom is the room for fills without which a withdrawal waits, so that a crowded block does not cut it short.
 const leastClosingRoom = maxLiquidationFills / 4
 
-// closeFor closes r's share of t's positions, at no more than the cost that q allows, and sets r.cost and r.most.
+// closeFor closes r's share of those of t's positions that have a price, at no more than the cost that q allows, and sets r.cost and r.most.
 // It reports false if r must wait for another block.
 func (b *closingRoom) closeFor(t *Trader, r *redemption, q request, isCalm bool) bool {
 	d, v := t.draft, t.editVault()
@@ -39,7 +40,7 @@ func (b *closingRoom) closeFor(t *Trader, r *redemption, q request, isCalm bool)
 	var notional wide.Int
 	for i := range t.account().positions {
 		p := &t.account().positions[i]
-		if lots := unit.Lots(wide.Ceil(wide.Of(p.Lots()), r.shares, v.shares).Int64()); lots > 0 {
+		if lots := unit.Lots(wide.Ceil(wide.Of(p.Lots()), r.shares, v.shares).Int64()); lots > 0 && !d.markets[p.Market].stale {
 			offers = append(offers, &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), trader: t, end: b.end, exitLots: &lots})
 			notional = notional.Add(wide.Product(lots, d.markets[p.Market].mark.Value))
 		}
@@ -95,8 +96,8 @@ func (l *Liquidation) fillExit(maker Order, available unit.Lots) (unit.Lots, ref
 	fee := taker.close(size, price, wide.Floor(wide.Product(size, margin.LotValue(m.spec, price)), wide.Of(taker.takerFee()), margin.Million))
 	taker.store()
 	*l.exitLots -= size
-	d.exitFills = append(d.exitFills, len(d.fills))
 	d.recordLiquidation(l, &resting, size, fee)
+	d.fills[len(d.fills)-1].Kind = block.Trade // Nobody has been liquidated.
 	d.collect(m, fee)
 	return size, refusal.None
 }

@@ -7,6 +7,8 @@ package ledger
 //   - An index can be pushed, and come back. So a request waits while it would gain by a recent move. A leader can make that
 //     so for ever. After longestWait a deposit therefore goes back, and a withdrawal sells its share, and so needs no true index.
 //   - Funding is known before it is paid. So what has built up counts against whoever asks.
+//   - A stale position may be worth anything, and its market may never return. So a withdrawal waits for longestWait, and then
+//     counts the position's whole value as lost. It ends unpaid if that is more than the closing cost that it allows.
 //
 // A vault with no position has none of these faults, and its requests do not wait.
 
@@ -50,18 +52,18 @@ func (t *Trader) valueFor(isDeposit bool) wide.Int {
 }
 
 // hasFairPrice reports whether a deposit in the vault t, or else a withdrawal, may be priced now.
-func (t *Trader) hasFairPrice(isDeposit bool) bool { return t.hasLivePrice() && t.isCalmFor(isDeposit) }
+func (t *Trader) hasFairPrice(isDeposit bool) bool {
+	return !t.isFrozen() && !t.staleValue().Positive() && t.isCalmFor(isDeposit)
+}
 
-// hasLivePrice is hasFairPrice, but for recent moves.
-func (t *Trader) hasLivePrice() bool {
+// isFrozen reports whether nothing may leave the vault t at any price, for a reason that passes by itself.
+func (t *Trader) isFrozen() bool {
 	d := t.draft
 	if t.account().flat() {
-		return true
+		return false
 	}
-	lacksPrice := func(p margin.Position) bool { // A settled market's positions are about to be closed.
-		return p.Size != 0 && (d.markets[p.Market].stale || d.markets[p.Market].spec.IsSettled())
-	}
-	return d.time >= d.pausedUntil && !t.isListed && !t.cross.Due() && !slices.ContainsFunc(t.account().positions, lacksPrice)
+	isAboutToClose := func(p margin.Position) bool { return p.Size != 0 && d.markets[p.Market].spec.IsSettled() }
+	return d.time < d.pausedUntil || t.isListed || t.cross.Due() || slices.ContainsFunc(t.account().positions, isAboutToClose)
 }
 
 func (t *Trader) isCalmFor(isDeposit bool) bool {

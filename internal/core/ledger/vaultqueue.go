@@ -102,30 +102,47 @@ func (t *Trader) take(h *holding, q request) {
 
 // serve carries out h's request, and reports whether it could. The book is nil if the request has not waited, since the vault has no position.
 func (t *Trader) serve(h *holding, book *closingRoom) bool {
-	q, v := h.request, t.vault
+	q, v := &h.request, t.vault
 	isDeposit := q.kind == envelope.VaultDeposit
-	isFair, mayWait := t.hasFairPrice(isDeposit), t.draft.time < q.asked+longestWait
+	if !isDeposit && q.staleSince == 0 && t.staleValue().Positive() {
+		q.staleSince = t.draft.time
+		t.saveHolding(h)
+	}
+	isFair, mayWait := t.hasFairPrice(isDeposit), t.draft.time < max(q.asked, q.staleSince)+longestWait
 	switch value := t.valueFor(isDeposit); {
-	case !isFair && mayWait, !isDeposit && !t.hasLivePrice():
+	case !isFair && mayWait, !isDeposit && t.isFrozen():
 		return false
 	case isDeposit && (!isFair || v.closed || !v.canMint(value)):
 		t.giveBack(h)
 	case isDeposit:
 		t.mint(h, value, book != nil)
-	default:
-		shares := v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), value), value)
-		r := redemption{kind: q.kind, id: q.id, asked: q.amount, shares: shares, value: value, most: t.cross.Withdrawable()}
-		needsClosing := !isFair || v.alwaysCloses || r.most.Less(v.worth(shares, value))
-		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q, isFair) {
-			return false
-		}
-		t.redeem(h, r)
-		if v.oldestExit == q.asked {
-			v.oldestExit = 0
-		}
+	case !t.withdraw(h, value, book, isFair):
+		return false
 	}
 	h.request = request{}
 	t.saveHolding(h)
+	return true
+}
+
+// withdraw is the part of serve that pays a withdrawal. It reports false if that must wait for the book.
+func (t *Trader) withdraw(h *holding, value wide.Int, book *closingRoom, isFair bool) bool {
+	q, v := h.request, t.vault
+	r := redemption{kind: q.kind, id: q.id, asked: q.amount, most: t.cross.Withdrawable(), writtenOff: t.staleValue()}
+	if allowed := wide.Floor(value, wide.Of(q.closingCost), margin.Million); !allowed.Less(r.writtenOff) { // Otherwise it ends unpaid.
+		if r.writtenOff.Positive() {
+			q.closingCost -= unit.Decimal(wide.Ceil(r.writtenOff, margin.Million, value).Int64())
+		}
+		r.value = value.Sub(r.writtenOff)
+		r.shares = v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), r.value), r.value)
+		needsClosing := !isFair || v.alwaysCloses || r.most.Less(v.worth(r.shares, r.value))
+		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q, isFair) {
+			return false
+		}
+	}
+	t.redeem(h, r)
+	if v.oldestExit == q.asked {
+		v.oldestExit = 0
+	}
 	return true
 }
 

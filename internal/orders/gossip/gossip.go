@@ -82,6 +82,8 @@ type Config struct {
 	Wary func() bool
 	// Unready, if set, reports whether this validator should be given no turns to propose. Its reports say so.
 	Unready func() bool
+	// Silent, if set, lists in order the seats whose votes this validator is not getting. Its reports name them.
+	Silent func() []unit.Validator
 	// Strain, if set, is what its reports say of the time that its book spends matching; see block.Load.Strain.
 	Strain func() int
 	// Matching, if set, is that time as a percentage. It must not wait for a match.

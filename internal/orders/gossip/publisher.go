@@ -110,6 +110,10 @@ func (p *Publisher) Appraise(e *envelope.Envelope) admission.Effect {
 // Report signs index prices, by market, into the next batch, together with this validator's load.
 func (p *Publisher) Report(prices []unit.Ticks) {
 	isUnready := p.cfg.Unready != nil && p.cfg.Unready()
+	var silent []unit.Validator
+	if p.cfg.Silent != nil {
+		silent = p.cfg.Silent()
+	}
 	p.write(func(now unit.Time) {
 		p.load = p.queue.Load(now)
 		p.load.BackedUp = p.load.BackedUp || p.recalledAreBackedUp(now)
@@ -121,7 +125,7 @@ func (p *Publisher) Report(prices []unit.Ticks) {
 		if p.cfg.Strain != nil {
 			p.load.SetStrain(p.cfg.Strain())
 		}
-		p.writer.Report(prices, p.load, now)
+		p.writer.Report(prices, p.load, now, silent...)
 		isShort := p.load.Demand > p.queue.Rate() || p.load.BackedUp || p.terms.CancelOnly
 		if isShort && p.shortLog.Allow() {
 			p.cfg.Logger.Info("this lane is short of room",

@@ -85,7 +85,7 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 	}
 	fill.Fee, fill.Haircut = describeFee(f.Kind, f.Fee, f.Taker)
 	fill.BuilderFee = moneyIfAny(f.BuilderFee)
-	if f.ForWithdrawal {
+	if f.IsForWithdrawal() {
 		fill.Cause = "vault_withdrawal"
 	}
 	if f.Detailed {

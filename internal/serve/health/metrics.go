@@ -64,6 +64,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if r.Prices != nil {
 		out.prices(r.Prices)
 	}
+	if r.Work != nil {
+		out.work(r.Work)
+	}
 }
 
 type exporter chan<- prometheus.Metric

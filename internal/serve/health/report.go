@@ -41,6 +41,8 @@ type Report struct {
 	Traffic  Traffic  `json:"traffic"`
 	// Prices is nil for an observer, and until the sources have had time to answer.
 	Prices *feed.Summary `json:"prices,omitempty"`
+	// Work is nil unless it has a seat.
+	Work *Work `json:"work,omitempty"`
 }
 
 // Ledger is all that decides whether the validator votes.
@@ -293,6 +295,9 @@ func (r *Report) String() string {
 		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
 	if r.Prices != nil {
 		line("Prices:", "%s", describePrices(r.Prices))
+	}
+	if r.Work != nil {
+		r.Work.describe(line)
 	}
 	if r.Observer == nil {
 		line("May stop:", "%s", r.describeSparing())

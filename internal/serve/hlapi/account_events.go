@@ -80,7 +80,7 @@ func (s *presenter) notices(h *happenings, t topic) ([]any, error) {
 		}
 	}
 	for _, f := range h.block.Fills(t.user) {
-		if forced := f.Kind == block.Deleverage || (f.Kind == block.Liquidation && f.Taker && !f.ForWithdrawal); forced {
+		if forced := f.Kind == block.Deleverage || (f.Kind == block.Liquidation && f.Taker); forced {
 			notify(func() string { return s.forcedFillNotice(&f) })
 		}
 	}

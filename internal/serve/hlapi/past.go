@@ -126,7 +126,7 @@ func (s *describer) describeFill(f *history.Fill) fill {
 	}
 	if s.isSettlement(f) {
 		described.Dir, described.Haircut = "Settlement", nil
-	} else if f.Taker && f.Kind != block.Trade && !f.ForWithdrawal {
+	} else if f.Taker && f.Kind != block.Trade {
 		described.Liquidation = describeLiquidation(m, f)
 	}
 	return described

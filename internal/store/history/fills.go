@@ -47,7 +47,12 @@ func (f *Fill) Side() unit.Side {
 }
 
 // mayBeSlice reports whether this validator cannot tell if the fill was of a TWAP.
-func (f *Fill) mayBeSlice() bool { return !f.Detailed && f.Taker && f.Kind == block.Trade }
+func (f *Fill) mayBeSlice() bool {
+	return !f.Detailed && f.Taker && f.Kind == block.Trade && !f.IsForWithdrawal()
+}
+
+// IsForWithdrawal reports whether the account is a vault, and closed a position for a holder who withdrew.
+func (f *Fill) IsForWithdrawal() bool { return f.Kind == block.Trade && f.Order == 0 }
 
 // Fills lists an account's fills.
 func (x *Index) Fills(ctx context.Context, account unit.Address, p Page) (List[Fill], error) {

@@ -29,7 +29,8 @@ type accounts struct {
 	vaults []*vault
 	queue  []turn
 	codes  map[string]*account
-	apart  unit.Micros // deposits that wait for a vault's price, and unclaimed rewards
+	apart  unit.Micros // deposits that wait for a vault's price, unclaimed rewards, and pay that is owed
+	payroll
 
 	paid charter.Number // the last whose payouts have been made
 
@@ -125,7 +126,9 @@ func (l *accounts) apply(b *contents, resting *book) {
 	l.open(b)
 	l.renewLimits(elapsed)
 	poor := l.poorParties(b.fills)
-	l.applyFillsAndActions(b, resting, wasHeld)
+	l.applyFillsAndActions(b, resting, wasHeld, l.time/hour > (l.time-elapsed)/hour)
+	l.raiseFloors(b.fills)
+	l.creditSeats(b.height)
 	l.countVolume(b.fills)
 	l.stripDust(b.fills)
 	for _, a := range poor {
@@ -133,7 +136,7 @@ func (l *accounts) apply(b *contents, resting *book) {
 	}
 }
 
-func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool) {
+func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld, beginsHour bool) {
 	trades := l.closeBankrupt(b)
 	settling := wasHeld || l.held
 	if wasHeld {
@@ -142,6 +145,7 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 	if !settling {
 		trades = l.closeSettled(b, trades)
 		l.payOut(b.height)
+		l.paySeats(b.height, beginsHour)
 	}
 	l.takeDecree(b)
 	custody := l.custody
@@ -156,7 +160,7 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 		l.holdOverdue(b.height)
 		return
 	}
-	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {
+	for ; trades < len(b.fills) && b.fills[trades].HasBothOrders(); trades++ {
 		l.trade(b.height, trades, &b.fills[trades])
 	}
 	if settling {
@@ -254,12 +258,11 @@ func (l *accounts) hourlyLimit() unit.Micros {
 
 // renewLimits lets time restore what may be withdrawn, and what the fund may pay.
 func (l *accounts) renewLimits(elapsed unit.Time) {
-	const hour, day = 3600 * unit.Second, 24 * 3600 * unit.Second
 	faded := scaled(l.hourlyLimit(), min(elapsed, hour), hour)
 	l.outflow -= max(-faded, min(faded, l.outflow))
 	for i := range l.markets {
 		m := &l.markets[i]
-		m.insured = max(0, m.insured-scaled(m.InsurancePerDay, min(elapsed, day), day))
+		m.insured = max(0, m.insured-scaled(m.InsurancePerDay, min(elapsed, oneDay), oneDay))
 	}
 }
 
@@ -287,7 +290,7 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 	makers := l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), l.makerRate(m, f.Maker.Account))
 	takers := l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, l.takerRate(m, l.volumeOf(f.Taker.Account)))
 	l.shareFees(m, makers+takers)
-	l.payReferrers(f, makers, takers)
+	l.passOnFees(h, f, makers, takers)
 	if m.openInterest > openInterest && m.openInterest > unit.Lots(m.OpenInterestCap/m.lot) {
 		l.broke(Margin, h, "fill %d takes %s to %d lots of open interest, over its cap", sequence, m.Name, m.openInterest)
 	}
@@ -335,6 +338,7 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	}
 	if pool.vault != nil {
 		l.checkCostLimit(h, pool.vault, before, after)
+		l.checkLossLimit(h, pool.vault, after, reduced)
 	}
 	return party.Fee - toBuilder
 }

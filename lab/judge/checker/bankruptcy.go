@@ -77,7 +77,7 @@ func (l *accounts) checkFillsWhileSettling(h unit.Height, fills []block.Fill) {
 	for i := range fills {
 		f := &fills[i]
 		isAmongOthers := l.awaited[f.Maker.Account] == 0 && l.awaited[f.Taker.Account] == 0
-		if l.fails(Margin, f.Kind == block.Trade && isAmongOthers) {
+		if l.fails(Margin, f.HasBothOrders() && isAmongOthers) {
 			l.broke(Margin, h, "%+v should have waited for the bankruptcies that were open", *f)
 		}
 	}

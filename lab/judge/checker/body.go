@@ -105,7 +105,8 @@ func (b *contents) checkMatches() {
 		f := &b.fills[unmatched+i]
 		maker := m.Kind != block.Deleverage && behind(f.Maker, m.Maker) || m.Kind == block.Deleverage && f.Maker.Account == m.Counterparty
 		taker := m.Kind == block.Trade && behind(f.Taker, m.Taker) || m.Kind != block.Trade && f.Taker.Account == m.Account
-		if f.Kind != m.Kind || f.Size != m.Size || !maker || !taker {
+		isOfItsKind := f.Kind == m.Kind || f.IsForWithdrawal() && m.Kind == block.Liquidation
+		if !isOfItsKind || f.Size != m.Size || !maker || !taker {
 			b.broke(Signed, b.height, "fill %d, %+v, is not that of the signed orders in match %+v", unmatched+i, *f, m)
 		}
 	}

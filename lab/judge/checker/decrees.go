@@ -139,6 +139,7 @@ func (l *accounts) checkDecreesTookEffect(last unit.Height) {
 		return
 	}
 	l.checkSeats(last)
+	l.checkPayBegan(last)
 	begun := int(l.charters.At(last) - charter.OfUpgrade)
 	l.expect(Trading, begun == len(l.Workload.Decrees), last, "only %d of the %d decrees have taken effect", begun, len(l.Workload.Decrees))
 	for i := range l.markets {

@@ -47,6 +47,7 @@ const (
 	// Those of vaults.
 	RequestWaited
 	ClosedForWithdrawal
+	ReducedBelowFloor
 	CommissionPaid
 	Distributed
 	VaultEnded
@@ -91,6 +92,7 @@ var effects = [effectCount]struct {
 	TakerStopped:          {"takers_stopped_at_own_orders", true},
 	RequestWaited:         {"requests_to_vaults_that_waited", true},
 	ClosedForWithdrawal:   {"fills_for_withdrawals", true},
+	ReducedBelowFloor:     {"fills_below_a_vaults_floor", false},
 	CommissionPaid:        {"commissions", false},
 	Distributed:           {"distributions", true},
 	VaultEnded:            {"vaults_ended", false},

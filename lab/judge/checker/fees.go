@@ -40,7 +40,7 @@ func (l *accounts) countVolume(fills []block.Fill) {
 }
 
 func (l *accounts) earnsNoVolume(f block.Fill) bool {
-	if f.Kind != block.Trade || int(f.Market) >= l.listed {
+	if !f.HasBothOrders() || int(f.Market) >= l.listed {
 		return true
 	}
 	m := &l.markets[f.Market]

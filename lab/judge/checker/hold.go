@@ -77,7 +77,7 @@ func (m *market) heldLimit(side unit.Side) unit.Ticks {
 // checkHeldNearIndex checks that no held trigger or slice has traded or come to rest beyond that limit.
 func (r *replay) checkHeldNearIndex(b *contents) {
 	for sequence, f := range b.fills {
-		if f.Kind != block.Trade {
+		if !f.HasBothOrders() {
 			continue
 		}
 		taker := r.trader(f.Taker.Account).order(f.Taker.Order)

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/lab/workload"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -31,7 +30,7 @@ func (r *replay) noteLots(b *contents) {
 	}
 	var takers []*order
 	for _, f := range b.fills {
-		if f.Kind != block.Trade {
+		if !f.HasBothOrders() {
 			continue
 		}
 		if o := r.trader(f.Taker.Account).order(f.Taker.Order); o != nil && !o.hasTrigger() {

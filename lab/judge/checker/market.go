@@ -257,7 +257,11 @@ func (p *prices) move(h unit.Height, number unit.Market, paidFor unit.Time, leap
 
 func (p *prices) takeReport(h unit.Height, r *block.Report) {
 	g := p.charters.Newest()
-	hasItsPrices := len(p.Genesis.Markets) <= len(r.Prices) && len(r.Prices) <= len(p.charters.Newest().Markets)
+	priced := len(r.Prices)
+	if p.charters.ProtocolAt(h) >= genesis.Protocol4 {
+		priced = r.Priced()
+	}
+	hasItsPrices := len(p.Genesis.Markets) <= priced && priced <= len(p.charters.Newest().Markets)
 	good := int(r.Validator) < len(g.Validators) && hasItsPrices && r.Time > p.reports[r.Validator].Time &&
 		p.time-g.Rules.ReportLife <= r.Time && r.Time <= p.time+g.Rules.NonceAhead &&
 		signature.Verify(g.Validators[r.Validator].Node(), r.Message(g.ChainID), r.Signature)

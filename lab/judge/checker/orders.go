@@ -258,7 +258,7 @@ func (s *orders) fill(sequence int, f *block.Fill) {
 	if f.Kind == block.Deleverage {
 		return
 	}
-	if f.Kind == block.Trade {
+	if f.HasBothOrders() {
 		s.fillSide(sequence, f, f.Taker, f.TakerSide)
 	}
 	maker := s.fillSide(sequence, f, f.Maker, f.TakerSide.Opposite())

@@ -165,7 +165,7 @@ func (l *accounts) afterIsolatedFill(h unit.Height, f *block.Fill, pool *account
 	equity := l.standing(pool).equity
 	l.expect(Isolated, equity >= 0, h, "the isolated position of %v in market %d lost %v more than its margin",
 		pool.address, f.Market, -equity)
-	if f.Kind != block.Trade && f.Taker.Account == pool.address {
+	if !f.HasBothOrders() && f.Taker.Account == pool.address {
 		l.Effects[IsolatedClosedByForce]++
 	} else {
 		l.Effects[IsolatedFilled]++

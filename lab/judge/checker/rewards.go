@@ -1,6 +1,6 @@
 package checker
 
-// This file is "Builders" and "Referrers" of docs/trading/fees.md. A workload approves builders only for keys, and gives validators no share.
+// This file is "Builders" and "Referrers" of docs/trading/fees.md. A workload approves builders only for keys.
 
 import (
 	"strings"
@@ -69,13 +69,17 @@ func (l *accounts) earn(a *account, amount unit.Micros, as Effect) {
 	}
 }
 
-// payReferrers takes the venue's fees on a trade, which shareFees has shared.
-func (l *accounts) payReferrers(f *block.Fill, makers, takers unit.Micros) {
-	if len(l.codes) == 0 {
+// passOnFees gives validators and referrers their parts of the venue's fees on a trade, which shareFees has shared.
+func (l *accounts) passOnFees(h unit.Height, f *block.Fill, makers, takers unit.Micros) {
+	validators := l.charters.TermsAt(h).FeeShares().Validators
+	if len(l.codes) == 0 && validators == 0 {
 		return
 	}
 	net := makers + takers
 	left := net - shareOf(net, l.rules.InsuranceShare)
+	pay := max(0, min(scaled(net, validators, unit.Million), left))
+	left, l.blocksPay = left-pay, l.blocksPay+pay
+	l.markets[f.Market].paidIn -= pay
 	for _, side := range []struct {
 		*account
 		amount unit.Micros

@@ -78,7 +78,7 @@ func (r *replay) findSuspects(b *contents) {
 			height: b.height, sequence: i, maker: block.Party{Account: f.Maker.Account, Order: f.Maker.Order},
 			cut: b.Header.Time,
 		}
-		if f.Kind == block.Trade {
+		if f.HasBothOrders() {
 			s.takerSigned = f.Taker.Order.Time()
 		}
 		r.Findings[NoStaleFill].Checked++

@@ -33,11 +33,14 @@ func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Deci
 	var leftInAll unit.Lots
 	var notional unit.Micros
 	for _, p := range v.positions {
+		if c.markets[p.market].stale {
+			continue
+		}
 		left[p.market] = unit.Lots(partRoundedUp(bigOf(abs(p.size)), r.shares, v.shares).Int64())
 		leftInAll += left[p.market]
 		notional += unit.Micros(left[p.market]) * c.markets[p.market].lot
 	}
-	for ; c.next < len(c.fills) && c.fills[c.next].Kind == block.Liquidation && c.fills[c.next].Taker.Account == v.address; c.next++ {
+	for ; c.next < len(c.fills) && c.fills[c.next].IsForWithdrawal() && c.fills[c.next].Taker.Account == v.address; c.next++ {
 		if f := &c.fills[c.next]; c.known(c.height, f) {
 			left[f.Market], leftInAll = left[f.Market]-f.Size, leftInAll-f.Size
 			c.expect(OnlyDue, left[f.Market] >= 0, c.height, "fill %d, %+v, closes more than a withdrawal's share", c.next, *f)

@@ -1,6 +1,6 @@
 package checker
 
-// This file is docs/trading/vaults.md, but for the loss limit. Where that leaves a rounding open, it favours the holders who stay.
+// This file is docs/trading/vaults.md. Where that leaves a rounding open, it favours the holders who stay.
 
 import (
 	"bytes"
@@ -26,6 +26,7 @@ type vault struct {
 	hasPaidOthers             bool // in that distribution
 	opened                    unit.Time
 	highest, costs            unit.Micros // its highest equity, and what its orders have lost against the index beyond their gains
+	floors                    []priceFloor
 	lastClosedForWithdrawalAt unit.Height
 	oldestExit                unit.Time // when the oldest withdrawal that has lost a turn was asked for, or 0
 }
@@ -37,6 +38,7 @@ type stake struct {
 	lockedUntil unit.Time
 	request     *envelope.Action // that waits for its price
 	asked       unit.Time
+	staleSince  unit.Time // when a stale market first held up its withdrawal, or 0
 }
 
 // A turn is a place in the queue of all vaults. Its holder is zero for a distribution.
@@ -130,7 +132,7 @@ func (l *accounts) actOnVault(h unit.Height, a *account, action *envelope.Action
 	if !l.expect(Conserved, held.request == nil, h, "%v has two requests in %v", a.address, v.address) {
 		return
 	}
-	if held.request, held.asked = action, l.time; l.hasPosition(v.account) {
+	if held.request, held.asked, held.staleSince = action, l.time, 0; l.hasPosition(v.account) {
 		l.enqueue(v, a.address, l.pricingDelay())
 	} else {
 		l.serve(v, a.address, nil)
@@ -157,7 +159,7 @@ func (l *accounts) hasFairPrice(v *vault, isDeposit bool) bool {
 	for _, p := range v.positions {
 		swing += l.markets[p.market].swing(abs(p.size), p.size > 0 != isDeposit)
 	}
-	return l.hasLivePrice(v) && swing <= shareOf(l.standing(v.account).equity, calm)
+	return l.mayPayHolders(v) && l.staleValue(v.account) == 0 && swing <= shareOf(l.standing(v.account).equity, calm)
 }
 
 const calm, longestWait = unit.Million / 200, 900 * unit.Second
@@ -171,9 +173,9 @@ func (m *market) swing(lots unit.Lots, isRise bool) unit.Micros {
 	return unit.Micros(lots) * max(0, back-m.value(m.reach(calm)))
 }
 
-func (l *accounts) hasLivePrice(v *vault) bool {
+func (l *accounts) mayPayHolders(v *vault) bool {
 	for _, p := range v.positions {
-		if p.size != 0 && !l.markets[p.market].mayLiquidate() {
+		if p.size != 0 && l.markets[p.market].IsSettled() {
 			return false
 		}
 	}
@@ -185,21 +187,25 @@ func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 	h := v.holdings[holder]
 	amount, isDeposit := h.request.Account.Amount, h.request.Kind == envelope.VaultDeposit
 	isFair := l.hasFairPrice(v, isDeposit)
-	if !isFair && l.time < h.asked+longestWait || !isDeposit && !l.hasLivePrice(v) {
+	unpriced := l.staleValue(v.account)
+	if !isDeposit && unpriced > 0 {
+		h.staleSince = cmp.Or(h.staleSince, l.time)
+	}
+	if !isFair && l.time < cmp.Or(h.staleSince, h.asked)+longestWait || !isDeposit && !l.mayPayHolders(v) {
 		return false
 	}
-	value := l.valueFor(v, isDeposit)
+	value, mayCost := l.valueFor(v, isDeposit), h.request.Account.Rate
 	switch {
+	case !isDeposit && unpriced > scaled(value, mayCost, unit.Million): // It ends unpaid.
 	case !isDeposit:
+		mayCost += unit.Decimal(scaled(-unpriced, unit.Million, max(value, 1)))
+		value -= unpriced
 		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.standing(v.account).withdrawable()}
 		needsClosing := l.hasPosition(v.account) && (!isFair || v.alwaysCloses || r.most < v.worth(r.shares, value))
-		if needsClosing && !c.closeForWithdrawal(v, &r, h.request.Account.Rate, h.asked, isFair) {
+		if needsClosing && !c.closeForWithdrawal(v, &r, mayCost, h.asked, isFair) {
 			return false
 		}
 		l.redeem(v, holder, r)
-		if v.oldestExit == h.asked {
-			v.oldestExit = 0
-		}
 	case !isFair || v.closed || value == 0:
 		l.apart -= amount
 		l.pay(l.account(holder), amount)
@@ -207,6 +213,9 @@ func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 		v.give(h, part(bigOf(amount), v.shares, bigOf(value)))
 		h.mark, h.lockedUntil = h.mark+amount, l.time+v.Lock
 		v.balance, l.apart = v.balance+amount, l.apart-amount
+	}
+	if !isDeposit && v.oldestExit == h.asked {
+		v.oldestExit = 0
 	}
 	if c != nil {
 		l.Effects[RequestWaited]++
@@ -322,14 +331,6 @@ func (l *accounts) distribute(v *vault) bool {
 	pay(v.leader)
 	l.Effects[Distributed]++
 	return true
-}
-
-// checkCostLimit follows a fill of a vault's order. It allows for the highest equity that the vault has had.
-func (l *accounts) checkCostLimit(h unit.Height, v *vault, before, after standing) {
-	const day = 24 * 3600 * unit.Second
-	v.highest, v.costs = max(v.highest, before.equity), max(0, v.costs+before.equity-after.equity)
-	limit := scaled(shareOf(v.highest, v.CostLimit), day+l.time-v.opened, day)
-	l.expect(Margin, v.costs <= limit, h, "fills have cost the vault %v %v, and its limit is %v", v.address, v.costs, limit)
 }
 
 func (l *accounts) compareHoldings(h unit.Height, a *account, served *halyardv1.GetAccountResponse) {

@@ -298,7 +298,7 @@ func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
 			m.held += f.Size
 		}
 	}
-	if f.Kind != block.Trade {
+	if !f.HasBothOrders() {
 		if first {
 			h.tallyAt(h.since(d.At)).liquidationFills++
 		}

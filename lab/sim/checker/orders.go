@@ -72,7 +72,7 @@ func (c *Checker) filled(h *block.Header, f *block.Fill) {
 
 func (c *Checker) filledSide(h *block.Header, f *block.Fill, p block.Party, side unit.Side) {
 	height := h.Height
-	if p.Order == 0 && f.Kind != block.Trade {
+	if p.Order == 0 && !f.HasBothOrders() {
 		return
 	}
 	o := c.orders[p.Order]

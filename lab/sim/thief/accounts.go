@@ -168,8 +168,13 @@ func (g *game) legsOf(before map[unit.Address]ledger.AccountView, result *match.
 		held[place] += change
 	}
 	for _, fill := range result.Fills {
+		isExit := fill.IsForWithdrawal()
+		if isExit {
+			fill.Kind = block.Liquidation // The vault has no say in it, so the promises about forced fills hold for it.
+		}
 		add(fill, fill.Maker, fill.Taker, fill.TakerSide.Opposite())
 		add(fill, fill.Taker, fill.Maker, fill.TakerSide)
+		legs[len(legs)-1].isExit = isExit
 	}
 	return legs
 }

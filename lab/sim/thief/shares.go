@@ -34,7 +34,7 @@ func (b *blockAccounts) addMovements() {
 	}
 	for i, n := range b.notes.Fills {
 		maker, taker := &b.legs[2*i], &b.legs[2*i+1]
-		maker.builderFee, taker.builderFee, taker.isExit = n.Maker.BuilderFee, n.Taker.BuilderFee, n.Taker.ForWithdrawal
+		maker.builderFee, taker.builderFee = n.Maker.BuilderFee, n.Taker.BuilderFee
 		maker.rebate = max(min(maker.builderFee-maker.fee, taker.fee-taker.builderFee), 0)
 	}
 }
@@ -216,7 +216,12 @@ func (r *referee) checkPayments(b *blockAccounts, vault *ledger.VaultView) {
 		if t.Kind == envelope.VaultDistribute {
 			waited = b.Header.Time - r.asked[block.Party{Account: vault.Address}]
 		}
-		if (wasExposed || t.Kind == envelope.VaultDistribute && len(after) > 0) && (isStale || waited < r.genesis.Rules.ReportLife) {
+		// A leaver may go once it has waited long, if it gives up its part of the stale positions' whole value.
+		x := t.Redeemed
+		staleShare := float64(r.staleValue(b.after[vault.Address], b.State)) / float64(max(b.opening[pool{account: vault.Address}], 1))
+		givesThemUp := t.Kind == envelope.VaultWithdraw && waited >= 900*unit.Second &&
+			float64(x.ClosingCost) >= staleShare*float64(t.Amount+x.Commission)*0.99-3
+		if (wasExposed || t.Kind == envelope.VaultDistribute && len(after) > 0) && (isStale && !givesThemUp || waited < r.genesis.Rules.ReportLife) {
 			r.breach(SharesAreFair, "%v was served after %v, at an index that it could have known to be wrong", holder, waited.Duration())
 		}
 		r.checkCommission(b, vault, holder, &t)

@@ -78,6 +78,9 @@ func Draft(w *workload.Workload, plan workload.Decree, charters charter.History,
 			Account: account.Address, FeeShare: 800_000, MarginShare: 500_000, Slippage: 4000, Cap: min(4*account.Collateral, genesis.MaxMoney),
 		}
 	}
+	if plan.ValidatorsShare != 0 {
+		a.Sharing.Validators = new(unit.Decimal(plan.ValidatorsShare * unit.Million))
+	}
 	if plan.PayOut {
 		treasury, err := unit.ParseMicros(present.Treasury)
 		if err != nil {

@@ -28,10 +28,7 @@ func leadVault(r *round) {
 		it.target = opening
 		return it
 	}
-	trade := func(o envelope.Order) {
-		r.send(place(o))
-		r.steps[len(r.steps)-1].vault = opening
-	}
+	trade := func(o envelope.Order) { r.sendFor(opening, o) }
 	dollars := func(n unit.Micros) envelope.AccountAction { return envelope.AccountAction{Amount: n * unit.USD} }
 
 	r.at(0.1).send(opening)
@@ -61,8 +58,30 @@ func leadVault(r *round) {
 	trade(r.closing(busiest, side.Opposite()))
 	r.at(lastMoment).send(onVault(envelope.VaultDistribute, dollars(0)))
 
+	r.loseWithVault()
 	r.earnFrom(big, small)
 	r.steps = append(append(r.steps, big.steps...), small.steps...)
+}
+
+// loseWithVault opens a second vault, which buys at a high, falls below its floor, and must then be refused any more.
+func (r *round) loseWithVault() {
+	opening := accountAction(envelope.OpenVault, envelope.AccountAction{Name: "loser", Amount: 200 * unit.USD, Terms: envelope.VaultTerms{
+		CostLimit: unit.Million / 10, LossLimit: unit.Million / 20,
+	}})
+	opening.leader = r.address()
+	r.at(0.2).send(opening)
+	r.at(6.1).sendFor(opening, r.market(r.wild(), unit.Buy, 50))
+	r.at(13.5).sendFor(opening, r.market(r.wild(), unit.Buy, 5))
+	r.at(14.5).sendFor(opening, r.closing(r.wild(), unit.Sell))
+	closing := accountAction(envelope.VaultDistribute, envelope.AccountAction{})
+	closing.target = opening
+	r.at(18).send(closing)
+}
+
+// sendFor places an order for the vault of an opening.
+func (r *round) sendFor(opening *item, o envelope.Order) {
+	r.send(place(o))
+	r.steps[len(r.steps)-1].vault = opening
 }
 
 // earnFrom has the investors trade through the leader's front end, and on its referral.

@@ -128,7 +128,11 @@ func (w *world) followFills(f *fills) {
 }
 
 func (f *fills) nextIs(kind block.FillKind) bool {
-	return f.next < len(f.made.Fills) && f.made.Fills[f.next].Kind == kind
+	return f.next < len(f.made.Fills) && f.made.Fills[f.next].Kind == kind && !f.nextIsForWithdrawal()
+}
+
+func (f *fills) nextIsForWithdrawal() bool {
+	return f.next < len(f.made.Fills) && f.made.Fills[f.next].Kind == block.Trade && f.made.Fills[f.next].Taker.Order == 0
 }
 
 func (f *fills) settle(settle func() block.Fill, v verdict) {
@@ -150,7 +154,7 @@ func (f *fills) expect(fill block.Fill) {
 	}
 	for _, party := range []block.Party{fill.Maker, fill.Taker} {
 		a := f.x.accounts[party.Account]
-		if f.x.standing(a.poolOf(fill.Market)).equity.sign() < 0 || fill.Kind == block.Trade && f.x.equity(a).sign() < 0 {
+		if f.x.standing(a.poolOf(fill.Market)).equity.sign() < 0 || fill.HasBothOrders() && f.x.equity(a).sign() < 0 {
 			f.failf("%+v leaves %v below zero", fill, party.Account)
 		}
 		f.x.seen.count(f.x.equity(a).sign() < 0, "forced fill: beside a bankrupt pool of the same account")

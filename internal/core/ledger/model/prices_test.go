@@ -38,7 +38,8 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 	}
 	for _, r := range reports {
 		dated := now-x.g.Rules.ReportLife <= r.Time && r.Time <= now+x.g.Rules.NonceAhead
-		if dated && len(r.Prices) >= markets && len(r.Prices) <= len(x.markets) && r.Time > x.reports[r.Validator].Time {
+		priced := len(r.Prices) - len(silentIn(r))
+		if dated && priced >= markets && priced <= len(x.markets) && r.Time > x.reports[r.Validator].Time {
 			x.reports[r.Validator] = r
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -145,11 +146,33 @@ func (x *exchange) creditSeats() {
 		r, hasReport := x.reports[unit.Validator(i)]
 		part := x.pay.mul(of(validator.Power)).div(of(x.g.Validators.Power())).floor()
 		isAtWork := hasReport && x.time-r.Time <= x.g.Rules.ReportLife && slices.Max(r.Prices) > 0
+		isAtWork = isAtWork && !x.seen.count(2*x.powerThatMisses(i) > x.g.Validators.Power(), "pay: forgone for votes")
 		if !x.seen.count(!isAtWork && part.sign() > 0, "pay: forgone") {
 			x.seats[i].owed, x.treasury = x.seats[i].owed.add(part), x.treasury.sub(part)
 		}
 	}
 	x.pay = zero
+}
+
+// silentIn lists the seats that a report names. They end its prices, in order.
+func silentIn(r block.Report) (seats []int) {
+	for _, price := range slices.Backward(r.Prices) {
+		seat := int(-price) - 1
+		if seat < 0 || len(seats) > 0 && seat >= seats[len(seats)-1] {
+			break
+		}
+		seats = append(seats, seat)
+	}
+	return seats
+}
+
+func (x *exchange) powerThatMisses(seat int) (power int64) {
+	for v, r := range x.reports {
+		if x.time-r.Time <= x.g.Rules.ReportLife && slices.Contains(silentIn(r), seat) {
+			power += x.g.Validators[v].Power
+		}
+	}
+	return power
 }
 
 func (x *exchange) paySeats() {

@@ -246,6 +246,9 @@ func (t *traffic) reports() (reports []block.Report) {
 				prices[id] = pick(t.dice, 1, price+1, price*2, math.MaxInt64, -1)
 			}
 		}
+		if t.hasVaults && v < int(t.x.height%9) { // So seat 2 is named by none, by some, and by most. No seat 40 exists.
+			prices = append(prices, -1-2, -1-40)
+		}
 		if rules, at := &t.x.g.Rules, t.now; !t.oneIn(20) && !(t.hasVaults && v == 5 && t.x.height%20 < 10) {
 			if t.oneIn(30) {
 				at += pick(t.dice, -rules.ReportLife, rules.NonceAhead) + pick[unit.Time](t.dice, -1, 0, 1)

@@ -37,6 +37,7 @@ type stake struct {
 	lockedUntil  unit.Time
 	waiting      *envelope.Action
 	asked        unit.Time
+	staleSince   unit.Time // when a stale market first held up its withdrawal, or 0
 }
 
 // A turn is a place in the queue. Its holder is zero for a distribution.
@@ -145,7 +146,17 @@ func (x *exchange) value(v *vault, isDeposit bool) num {
 
 func (x *exchange) mayPrice(v *vault, isDeposit bool) bool {
 	isLive, isWild := x.judgePrice(v, isDeposit)
-	return isLive && !isWild
+	return isLive && !isWild && x.staleWorth(v).sign() == 0
+}
+
+// staleWorth is the whole value of a vault's positions in stale markets.
+func (x *exchange) staleWorth(v *vault) (sum num) {
+	for id, p := range x.accounts[v.address].positions {
+		if m := x.markets[id]; m.stale {
+			sum = sum.add(p.size.abs().mul(m.v))
+		}
+	}
+	return sum
 }
 
 // swing is what a position has lately gained beyond a calm move.
@@ -162,7 +173,7 @@ func (x *exchange) judgePrice(v *vault, isDeposit bool) (isLive, isWild bool) {
 	var gain num
 	for _, id := range a.cross().held() {
 		m, size := x.markets[id], a.positions[id].size
-		if m.stale || m.IsSettled() {
+		if m.IsSettled() {
 			return false, false
 		}
 		if isDeposit {
@@ -285,7 +296,7 @@ func (x *exchange) request(v *vault, a *account, action *envelope.Action) verdic
 		a.spend(of(amount))
 		s = cmp.Or(s, new(stake))
 	}
-	s.waiting, s.asked, v.stakes[a.address] = action, x.time, s
+	s.waiting, s.asked, s.staleSince, v.stakes[a.address] = action, x.time, 0, s
 	if x.accounts[v.address].flat() {
 		x.serve(v, a.address, nil)
 	} else {
@@ -299,7 +310,12 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 	s, a := v.stakes[holder], x.accounts[v.address]
 	args, isDeposit := s.waiting.Account, s.waiting.Kind == envelope.VaultDeposit
 	isLive, isWild := x.judgePrice(v, isDeposit)
-	isFair, isLate := isLive && !isWild, x.time-s.asked >= 900*unit.Second
+	unpriced := x.staleWorth(v)
+	if !isDeposit && unpriced.sign() > 0 {
+		s.staleSince = cmp.Or(s.staleSince, x.time)
+	}
+	isWild = isWild || unpriced.sign() > 0
+	isFair, isLate := isLive && !isWild, x.time-cmp.Or(s.staleSince, s.asked) >= 900*unit.Second
 	if !isFair && !x.seen.count(isLate && (isDeposit || isLive), "vault: a request waits no longer") {
 		return false
 	}
@@ -314,7 +330,15 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 		s.shares = s.shares.add(amount.mul(v.shares()).div(value).floor())
 		s.mark, s.lockedUntil = s.mark.add(amount), x.time+v.Lock
 		a.cross().credit(amount)
+	case x.seen.count(value.mul(rate(args.Rate)).less(unpriced), "vault: stale positions leave a withdrawal unpaid"):
+		if x.renew(v); v.oldestExit == s.asked {
+			v.oldestExit = 0
+		}
 	default:
+		mayCost := of(args.Rate)
+		if x.seen.count(unpriced.sign() > 0, "vault: a withdrawal writes off stale positions") {
+			mayCost, value = mayCost.sub(unpriced.mul(million).div(value).ceil()), value.sub(unpriced)
+		}
 		shares := v.redeemable(holder, v.sharesFor(args.Amount, value), value)
 		cost, most := zero, x.standing(a.cross()).withdrawable()
 		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (isWild || v.alwaysClose || most.less(worth)) {
@@ -326,7 +350,7 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 				return false
 			}
 			var swing num
-			cost, most, swing = f.closeShare(v, shares.div(v.shares()), worth.mul(of(args.Rate)))
+			cost, most, swing = f.closeShare(v, shares.div(v.shares()), worth.mul(mayCost))
 			if isWild && worth.div(of(200)).ceil().less(swing) {
 				most = zero
 			}
@@ -458,8 +482,10 @@ func (f *fills) closeShare(v *vault, share, budget num) (cost, most, swingLeft n
 	a := x.accounts[v.address]
 	before, lots, notional, closedAll := x.standing(a.cross()), map[unit.Market]num{}, zero, true
 	for _, id := range a.cross().held() {
-		lots[id] = a.positions[id].size.abs().mul(share).ceil()
-		notional = notional.add(lots[id].mul(x.markets[id].v))
+		if !x.markets[id].stale {
+			lots[id] = a.positions[id].size.abs().mul(share).ceil()
+			notional = notional.add(lots[id].mul(x.markets[id].v))
+		}
 	}
 	for _, id := range a.cross().held() {
 		if lots[id].sign() > 0 {
@@ -507,12 +533,12 @@ func (f *fills) closeLots(a *account, id unit.Market, left, most num) num {
 			x.collect(m, makersFee)
 			x.collect(m, fee)
 			return block.Fill{
-				Kind: block.Liquidation, Market: id, TakerSide: side, Price: o.Price, Size: lots.lots(),
+				Kind: block.Trade, Market: id, TakerSide: side, Price: o.Price, Size: lots.lots(),
 				Maker: x.keep(other, maker, lots.lots(), o.Price, makersFee), Taker: block.Party{Account: a.address, Fee: fee.micros()},
 			}
 		}, v
 	}
-	for left.sign() > 0 && f.nextIs(block.Liquidation) && f.made.Fills[f.next].Taker.Account == a.address && f.made.Fills[f.next].Market == id {
+	for left.sign() > 0 && f.nextIsForWithdrawal() && f.made.Fills[f.next].Taker.Account == a.address && f.made.Fills[f.next].Market == id {
 		f.settle(offer(&f.made.Body.Orders[f.made.Body.Matches[f.next].Maker]))
 	}
 	for _, maker := range f.resting(id) {
