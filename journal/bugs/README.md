@@ -325,6 +325,8 @@
 - [Bug 2202: A request to a vault ended with no record](fixed/ledger/bug-2202-request-ends-in-silence.md)
 - [Bug 2204: a leader could keep a holder from ever leaving its vault](fixed/ledger/bug-2204-a-leader-could-keep-a-holder-in.md)
 - [Bug 2205: a request to a vault could wait for calm prices for ever](fixed/ledger/bug-2205-a-wait-for-calm-with-no-end.md)
+- [Bug 2440: a vault's withdrawal was shown as a liquidation](fixed/ledger/bug-2440-a-withdrawal-shown-as-a-liquidation.md)
+- [Bug 2441: one lot in a stale market kept every holder in a vault](fixed/ledger/bug-2441-a-stale-lot-kept-every-holder-in.md)
 
 ## fixed/matching
 
