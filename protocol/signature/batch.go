@@ -55,6 +55,7 @@ type equation struct {
 	key       unit.Key
 	signature Signature
 	challenge [sha512.Size]byte
+	hint      *Hint // may be nil
 }
 
 func (c *equation) r() [32]byte { return [32]byte(c.signature[:32]) }
@@ -203,7 +204,7 @@ func (s *sum) isZero(equations []*equation) bool {
 	var baseWeight productSum
 	for i, c := range equations {
 		weight := weightFrom(s.bytes[i*weightBytes:])
-		inR := term{point: c.r()}
+		inR := term{point: c.r(), hint: c.hint}
 		copy(inR.weight[:], weight[:])
 		s.terms.inR = append(s.terms.inR, inR)
 		s.weightOf(c.key).add(&weight, c.challenge[:])

@@ -13,6 +13,7 @@ type signed struct {
 	key     unit.Key
 	message []byte
 	sig     Signature
+	hint    *Hint
 }
 
 // signedAtThePeak makes signatures by 20,000 traders as unequally busy as in workloads/peak.toml.
@@ -23,7 +24,7 @@ func signedAtThePeak() []signed {
 	for i := range all {
 		seed := unit.Sum(fmt.Append(nil, trader.Uint64()))
 		key, message := ed25519.NewKeyFromSeed(seed[:]), fmt.Appendf(nil, "%90d", i)
-		all[i] = signed{KeyOf(key), message, Sign(key, message)}
+		all[i] = signed{KeyOf(key), message, Sign(key, message), nil}
 	}
 	var first Batch
 	for _, s := range all {
@@ -42,9 +43,16 @@ func BenchmarkBatch(b *testing.B) {
 	}
 }
 
-// Gossip is checked so: in large batches, with a Memory that has not seen the signatures.
-func BenchmarkBatchWithMemory(b *testing.B) {
+// Gossip is checked so: in large batches, with hints, and with a Memory that has not seen the signatures.
+func BenchmarkGossip(b *testing.B) {
 	all := signedAtThePeak()
+	signatures := make([]Signature, len(all))
+	for i := range all {
+		signatures[i] = all[i].sig
+	}
+	for i, hint := range Hints(signatures) {
+		all[i].hint = &hint
+	}
 	b.ResetTimer()
 	checkInBatches(b, all, 1024, new(Memory))
 }
@@ -61,6 +69,7 @@ func checkInBatches(b *testing.B, all []signed, size int, memory *Memory) {
 		for ; batch.Len() < size && i < b.N; i++ {
 			s := &all[i%len(all)]
 			batch.Add(s.key, s.message, s.sig)
+			batch.Hint(s.hint)
 		}
 		if ok, _ := batch.Verify(); !ok {
 			b.Fatal("a good signature failed")

@@ -100,12 +100,30 @@ func (f forger) batch() []claim {
 	return claims
 }
 
+// addWithHints gives no hints, or right ones, or those mixed with wrong and missing ones.
+func addWithHints(batch *Batch, claims []claim) {
+	way := rand.N(3)
+	for _, c := range claims {
+		batch.Add(c.key, c.message, c.sig)
+		hints := Hints([]Signature{c.sig})
+		if way == 0 || hints == nil {
+			continue
+		}
+		if way == 2 && rand.N(40) == 0 {
+			mirrored := c.sig
+			mirrored[31] ^= 0x80
+			wrong := []*Hint{nil, {}, {1}, &Hints([]Signature{mirrored})[0]}
+			batch.Hint(wrong[rand.N(len(wrong))])
+			continue
+		}
+		batch.Hint(&hints[0])
+	}
+}
+
 // checkSum holds the sum itself to the library. Verify would hide a sum that wrongly fails.
 func checkSum(t *testing.T, claims []claim) {
 	var batch Batch
-	for _, c := range claims {
-		batch.Add(c.key, c.message, c.sig)
-	}
+	addWithHints(&batch, claims)
 	equations := batch.parseOpen()
 	want := true
 	for i, c := range claims {
@@ -140,9 +158,7 @@ func TestHostileBatchesGetTheLibrarysVerdicts(t *testing.T) {
 }
 
 func checkVerdicts(t *testing.T, batch *Batch, claims []claim) {
-	for _, c := range claims {
-		batch.Add(c.key, c.message, c.sig)
-	}
+	addWithHints(batch, claims)
 	_, each := batch.Verify()
 	for i, c := range claims {
 		if each[i] != c.valid {

@@ -17,6 +17,7 @@ var useVectors = edwards8.Supported()
 type term struct {
 	point  [32]byte
 	weight [32]byte // little-endian, and below 2^253
+	hint   *Hint    // may be nil
 }
 
 // terms is a sum of points, with the memory for adding it up.
@@ -27,6 +28,7 @@ type terms struct {
 
 	vectorTerms []edwards8.Term
 	pointsOfR   []edwards8.Point
+	hinted      hinted
 	undecoded   []*edwards8.Point
 	encodings   [][32]byte
 	keySlots    []*atomic.Pointer[knownKey[edwards8.Point]] // of inKeys
@@ -75,9 +77,15 @@ func (t *terms) askVectors() bool {
 
 	t.pointsOfR = slices.Grow(t.pointsOfR[:0], len(t.inR))[:len(t.inR)]
 	for i := range t.inR {
-		t.addVectorTerm(&t.pointsOfR[i], &t.inR[i].weight)
-		t.decodeLater(&t.pointsOfR[i], t.inR[i].point)
+		point, r := &t.pointsOfR[i], &t.inR[i]
+		t.addVectorTerm(point, &r.weight)
+		if r.hint != nil {
+			t.decodeHinted(point, r.point, r.hint)
+		} else {
+			t.decodeLater(point, r.point)
+		}
 	}
+	t.flushHinted()
 	var newKeys []*knownKey[edwards8.Point]
 	t.prefetchKeys()
 	for i := range t.inKeys {

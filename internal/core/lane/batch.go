@@ -119,9 +119,8 @@ func Seal(chainID string, key ed25519.PrivateKey, h Header, c *Contents) *Batch 
 	return b
 }
 
-// Parse reads a batch's header and hashes it. The batch keeps raw.
-// Nothing in it is to be believed until Verify has passed it.
-func Parse(raw []byte) (*Batch, error) {
+// parse reads a batch's header and hashes it. The batch keeps raw.
+func parse(raw []byte) (*Batch, error) {
 	signed := raw[:max(0, len(raw)-ed25519.SignatureSize)]
 	b, r := &Batch{Raw: raw}, wire.NewReader(signed)
 	b.Header.read(r)

@@ -35,6 +35,8 @@ type Checked struct {
 	// Undecided is set if the batch is Void only because its charter was not known. See Span.Under.
 	Undecided bool
 	Waited    unit.Time // for the verdict, as far as that counts towards its age when a cut is judged
+
+	hints []byte // until Verify has used them
 }
 
 // Verify gives each batch its verdict, checking all their signatures as one
@@ -46,7 +48,7 @@ func Verify(charters charter.History, known *signature.Memory, batches []*Checke
 	ends := make([]int, len(batches)) // of each batch's signatures in the pool
 	for i, c := range batches {
 		c.enlist(&pool, charters)
-		ends[i] = pool.Len()
+		ends[i], c.hints = pool.Len(), nil
 	}
 	_, good := pool.Verify()
 	start := 0
@@ -108,7 +110,9 @@ func (c *Checked) enlist(pool *signature.Batch, charters charter.History) {
 		pool.Add(key, report.Message(g.ChainID), report.Signature)
 	}
 	for _, e := range c.Contents.Envelopes {
-		e.Enlist(pool, g)
+		if e.Enlist(pool, g); e.Request == nil {
+			pool.Hint(c.nextHint())
+		}
 		for i := range e.Actions {
 			if a := &e.Actions[i]; a.Kind == envelope.Deposit && !a.Account.EnlistAttestations(pool, g) {
 				pool.AddVerdict(false)

@@ -246,7 +246,7 @@ func (g *Gossip) Fallback(from block.Cut, credits lane.Credits, room lane.Work) 
 func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (Span, error) {
 	g.mu.Lock()
 	began, named := g.now(), g.firstNamed(to)
-	r := &reader{walk: g.store.Walk(from, to, named), source: source, done: newSignal()}
+	r := &reader{walk: g.store.Walk(from, to, named), to: to, source: source, done: newSignal()}
 	if !r.walk.Done() {
 		g.readers = append(g.readers, r)
 		g.mu.Unlock()

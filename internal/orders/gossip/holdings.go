@@ -35,6 +35,7 @@ type holdings struct {
 // A reader is a call of Read that is waiting.
 type reader struct {
 	walk   *lane.Walk
+	to     block.Cut
 	source unit.Validator
 	done   signal
 }

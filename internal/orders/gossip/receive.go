@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 const (
 	// Rounds begin gatherTime apart, unless a pool of poolWork has formed or a Read
-	// is waiting: the larger the pool, the less each signature costs. A round's own
+	// waits for a batch: the larger the pool, the less each signature costs. A round's own
 	// length counts as gathering, so pools grow past that only when the CPU is short.
 	// For a Read, time matters more, so pools of hurriedWork are spread over the cores.
 	gatherTime            = 15 * time.Millisecond
@@ -48,19 +49,20 @@ type intake struct {
 }
 
 func (g *intake) onBatch(from unit.Validator, route lane.Route, raw []byte) {
-	b, _ := lane.Parse(raw)
-	g.takeIn(from, route, b, len(raw))
+	c, _ := lane.Receive(raw)
+	g.takeIn(from, route, c, len(raw))
 }
 
 // takeIn queues a batch of so many bytes for its verdict. The batch is nil if it was malformed or forged.
-func (g *intake) takeIn(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) {
-	if parked := g.enqueue(from, route, b, bytes); parked != nil {
-		g.overhear(parked, b)
+func (g *intake) takeIn(from unit.Validator, route lane.Route, c lane.Checked, bytes int) {
+	if parked := g.enqueue(from, route, c, bytes); parked != nil {
+		g.overhear(parked, c.Batch)
 	}
 }
 
 // enqueue does the part of takeIn that needs the lock, and returns the delivery if it parked the batch.
-func (g *intake) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, bytes int) (parked *delivery) {
+func (g *intake) enqueue(from unit.Validator, route lane.Route, c lane.Checked, bytes int) (parked *delivery) {
+	b := c.Batch
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stats.Received++
@@ -87,7 +89,7 @@ func (g *intake) enqueue(from unit.Validator, route lane.Route, b *lane.Batch, b
 		g.stats.Dropped++
 		return nil
 	}
-	d := &delivery{from: from, route: route, checked: lane.Checked{Batch: b}}
+	d := &delivery{from: from, route: route, checked: c}
 	put := g.deliver
 	if g.parking && route == lane.Direct && g.store.MayBeVouched(b) {
 		put = g.park
@@ -119,10 +121,17 @@ func (g *intake) deliver(d *delivery) bool {
 	if idle {
 		g.checkWake.raise()
 	}
-	if g.inbox.work >= poolWork || len(g.readers) > 0 || g.hurrying > 0 {
+	if g.inbox.work >= poolWork || g.isAwaited(d) {
 		g.checkNow.raise()
 	}
 	return true
+}
+
+// isAwaited reports whether a Read may be waiting for d. Most of what comes meanwhile lies beyond its cut.
+func (g *intake) isAwaited(d *delivery) bool {
+	return slices.ContainsFunc(g.readers, func(r *reader) bool {
+		return d.served != nil || !tipOf(r.to, d.checked.Origin).Before(d.checked.Tip())
+	})
 }
 
 // punish is for a peer that sent what no honest validator would have kept.
@@ -146,7 +155,7 @@ func (g *intake) verifyLoop(ctx context.Context) {
 		}
 		for more := true; more && ctx.Err() == nil; {
 			gaveWay := g.awaitMatch(ctx)
-			gathered.Reset(gatherTime)
+			gathered.Reset(g.gathering())
 			more = g.verifyRound(verifyCores(), roundWork)
 			if gaveWay {
 				g.caughtUp()

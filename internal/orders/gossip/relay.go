@@ -54,6 +54,8 @@ const (
 type departure struct {
 	batch    *lane.Batch
 	isDirect bool
+	// hinted are its envelopes, if their hints go with it.
+	hinted []*envelope.Envelope
 }
 
 // dispatch says what to send, now that b has been sealed. It needs the lock.
@@ -62,7 +64,12 @@ type departure struct {
 // copies for all peers together come to less than one block's work.
 func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
 	p.relayed = slices.DeleteFunc(p.relayed, func(earlier *lane.Batch) bool { return !p.writer.Uncommitted(earlier) })
-	upload := len(b.Raw) * (p.seats().Sitting() - 1)
+	peers := p.seats().Sitting() - 1
+	var hinted []*envelope.Envelope
+	if peersReadHints := p.charters.Load().floorsBind(); peersReadHints && peers > 0 && b.Contents != nil {
+		hinted = b.Contents.Envelopes
+	}
+	upload := (len(b.Raw) + len(hinted)*lane.HintBytes) * peers
 	affordable := p.directUpload.AllowN(time.Now(), upload)
 	isUrgent := p.writer.WithinQuota() && hasCancel(b)
 	switch {
@@ -74,7 +81,7 @@ func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
 	case !affordable:
 		p.relayed = append(p.relayed, b.Batch)
 	}
-	return append(departures, departure{batch: b.Batch, isDirect: isUrgent || affordable})
+	return append(departures, departure{batch: b.Batch, isDirect: isUrgent || affordable, hinted: hinted})
 }
 
 func hasCancel(b lane.Checked) bool {
@@ -93,8 +100,9 @@ type relayer struct {
 // push sends a batch on its way to every peer.
 func (g *relayer) push(d departure) {
 	b := d.batch
+	msg := b.WithHints(lane.HintsOf(d.hinted))
 	if d.isDirect {
-		g.cfg.Orders.Broadcast(mesh.KindPush, b.Raw)
+		g.cfg.Orders.Broadcast(mesh.KindPush, msg)
 		return
 	}
 	g.mu.Lock()
@@ -105,9 +113,9 @@ func (g *relayer) push(d departure) {
 	g.mu.Unlock()
 	for _, r := range routes {
 		if len(r.recipients) == 0 {
-			g.cfg.Orders.Send(int(r.relay), mesh.KindPush, b.Raw)
+			g.cfg.Orders.Send(int(r.relay), mesh.KindPush, msg)
 		} else {
-			g.cfg.Orders.Send(int(r.relay), mesh.KindEntrust, (&entrusted{r.recipients, b.Raw}).Append(nil))
+			g.cfg.Orders.Send(int(r.relay), mesh.KindEntrust, (&entrusted{r.recipients, msg}).Append(nil))
 		}
 	}
 }
@@ -121,16 +129,16 @@ func (g *relayer) canRelay(peer int, own lane.Run) bool {
 
 // onEntrusted forwards a batch, and then takes it like any other push.
 func (g *relayer) onEntrusted(origin unit.Validator, m *entrusted) {
-	b, err := lane.Parse(m.batch)
+	b, err := lane.Receive(m.batch)
 	if err != nil || b.Origin != origin {
-		g.intake.takeIn(origin, lane.Direct, nil, len(m.batch))
+		g.intake.takeIn(origin, lane.Direct, lane.Checked{}, len(m.batch))
 		return
 	}
-	allowed := g.chargeCheck(origin) && g.chargeForwarding(b, len(m.recipients))
+	allowed := g.chargeCheck(origin) && g.chargeForwarding(b.Batch, len(m.recipients)*len(m.batch))
 	if allowed && b.SignedByOrigin(g.seating.Load()) {
 		for _, to := range m.recipients {
 			if g.cfg.Orders.Queued(int(to)) < maxForwardQueue {
-				g.cfg.Orders.Send(int(to), mesh.KindForward, b.Raw)
+				g.cfg.Orders.Send(int(to), mesh.KindForward, m.batch)
 			}
 		}
 	}
@@ -139,7 +147,7 @@ func (g *relayer) onEntrusted(origin unit.Validator, m *entrusted) {
 
 // chargeForwarding charges a batch to its origin's and this relay's allowances, and reports whether they
 // cover it. An origin's is what its lane could commit, so a liar cannot spend much of a relay's upload.
-func (g *relayer) chargeForwarding(b *lane.Batch, copies int) bool {
+func (g *relayer) chargeForwarding(b *lane.Batch, upload int) bool {
 	now := time.Now()
 	g.mu.Lock()
 	withinShare := g.peers[b.Origin].entrustable.AllowN(now, int(b.Work()))
@@ -147,7 +155,7 @@ func (g *relayer) chargeForwarding(b *lane.Batch, copies int) bool {
 	if !withinShare {
 		return false
 	}
-	return g.forwardUpload.AllowN(now, copies*len(b.Raw))
+	return g.forwardUpload.AllowN(now, upload)
 }
 
 // onForwarded takes a batch from a relay as if its origin had pushed it.
@@ -158,16 +166,16 @@ func (g *relayer) chargeForwarding(b *lane.Batch, copies int) bool {
 // A true batch is charged to its origin and not to the relay. An honest relay
 // forwards for liars too, and their batches must not use up the room for others'.
 func (g *relayer) onForwarded(relay unit.Validator, raw []byte) {
-	b, err := lane.Parse(raw)
+	b, err := lane.Receive(raw)
 	if err != nil || int(b.Origin) >= len(g.seats()) {
-		g.intake.takeIn(relay, lane.Direct, nil, len(raw))
+		g.intake.takeIn(relay, lane.Direct, lane.Checked{}, len(raw))
 		return
 	}
-	if !g.deservesCheck(relay, b) {
+	if !g.deservesCheck(relay, b.Batch) {
 		return
 	}
 	if !b.SignedByOrigin(g.seating.Load()) {
-		g.intake.takeIn(relay, lane.Direct, nil, len(raw))
+		g.intake.takeIn(relay, lane.Direct, lane.Checked{}, len(raw))
 		return
 	}
 	g.mu.Lock()

@@ -167,7 +167,12 @@ func (t ordersTap) Broadcast(kind mesh.Kind, msg []byte) {
 	}
 }
 
-func (o *origin) takeSibling(batch []byte) []byte {
+func (o *origin) takeSibling(msg []byte) []byte {
+	b, err := lane.Parse(msg)
+	if err != nil {
+		return nil
+	}
+	batch := b.Raw
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	sibling := o.siblings[string(batch)]

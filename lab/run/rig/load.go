@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -48,6 +49,7 @@ type request struct {
 	count   uint8  // of its actions
 	size    uint16 // of its encoding
 	nonce   unit.ID
+	hint    signature.Hint
 }
 
 type round struct {
@@ -159,7 +161,7 @@ func (l *load) sign(rounds <-chan *round, traders []atomic.Pointer[trader]) {
 				traders[q.account].Store(t)
 			}
 			seal := envelope.Seal{Key: t.key, Signer: t.address, Account: t.address, Nonce: q.nonce, Count: q.count}
-			seal.Signature = signer.sign(t, seal.Message(l.genesis.ChainID, merkle.Of(actions[:q.count]).Root()))
+			seal.Signature, q.hint = signer.sign(t, seal.Message(l.genesis.ChainID, merkle.Of(actions[:q.count]).Root()))
 			before := len(encoded)
 			encoded = seal.AppendEnvelope(encoded, actions[:q.count])
 			q.size, actions = uint16(len(encoded)-before), actions[q.count:]
@@ -192,6 +194,7 @@ func (l *load) push(ctx context.Context, rounds <-chan *round) {
 		for _, q := range r.requests {
 			lane := lanes[int(q.account)%len(lanes)]
 			lane.waiting = append(lane.waiting, envelope.Envelope{Raw: r.encoded[:q.size], Actions: blankActions[:q.count]})
+			lane.hints = append(lane.hints, q.hint)
 			r.encoded = r.encoded[q.size:]
 		}
 		for i := ticks % ticksPerSeal; i < len(lanes); i += ticksPerSeal {

@@ -27,6 +27,7 @@ type origin struct {
 	key     ed25519.PrivateKey
 	header  lane.Header // of its last batch, but for Previous
 	waiting []envelope.Envelope
+	hints   []signature.Hint // of those
 	seals   int
 	work    unit.Work // since its last report
 }
@@ -47,19 +48,19 @@ func (o *origin) seal() {
 	if o.seals++; o.seals%sealsPerReport == 0 {
 		contents.Report = o.report()
 	}
-	work := 0
+	work, first := 0, 0
 	for i := range o.waiting {
 		e := &o.waiting[i]
 		contents.Envelopes = append(contents.Envelopes, e)
 		if work += 1 + len(e.Actions) + len(e.Raw)/lane.BytesPerWork; work >= fullBatch {
-			o.push(&contents)
-			contents, work = lane.Contents{}, 0
+			o.push(&contents, o.hints[first:i+1])
+			contents, work, first = lane.Contents{}, 0, i+1
 		}
 	}
 	if work > 0 || contents.Report != nil {
-		o.push(&contents)
+		o.push(&contents, o.hints[first:])
 	}
-	o.waiting = o.waiting[:0]
+	o.waiting, o.hints = o.waiting[:0], o.hints[:0]
 }
 
 func (o *origin) report() *block.Report {
@@ -73,11 +74,11 @@ func (o *origin) report() *block.Report {
 	return report
 }
 
-func (o *origin) push(contents *lane.Contents) {
+func (o *origin) push(contents *lane.Contents, hints []signature.Hint) {
 	o.header.Number++
 	o.header.Stamp = max(o.header.Stamp+1, unit.TimeOf(time.Now()))
 	batch := lane.Seal(o.load.genesis.ChainID, o.key, o.header, contents)
 	o.header.Previous = batch.Hash
 	o.work += batch.Work()
-	o.mesh.Send(0, mesh.KindPush, batch.Raw)
+	o.mesh.Send(0, mesh.KindPush, batch.WithHints(hints))
 }

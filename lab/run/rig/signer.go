@@ -43,6 +43,7 @@ type carelessSigner struct {
 type commitment struct {
 	nonce edwards25519.Scalar
 	point [32]byte
+	hint  signature.Hint
 }
 
 func newCarelessSigner() *carelessSigner {
@@ -60,7 +61,7 @@ func uniformScalar(b [64]byte) (s edwards25519.Scalar) {
 	return s
 }
 
-func (s *carelessSigner) sign(t *trader, message []byte) (sig signature.Signature) {
+func (s *carelessSigner) sign(t *trader, message []byte) (sig signature.Signature, _ signature.Hint) {
 	if len(s.ready) == 0 {
 		s.prepare()
 	}
@@ -70,7 +71,7 @@ func (s *carelessSigner) sign(t *trader, message []byte) (sig signature.Signatur
 	challenge := uniformScalar(sha512.Sum512(s.hashed))
 	copy(sig[:32], c.point[:])
 	copy(sig[32:], challenge.MultiplyAdd(&challenge, &t.secret, &c.nonce).Bytes())
-	return sig
+	return sig, c.hint
 }
 
 // prepare makes the next commitments. It inverts the product of their points' Z, and gets each inverse from that.
@@ -93,6 +94,8 @@ func (s *carelessSigner) prepare() {
 		overZ.Multiply(inverse, &p.earlierZs)
 		inverse.Multiply(inverse, &p.z)
 		copy(encoded[:], p.y.Multiply(&p.y, &overZ).Bytes())
-		encoded[31] |= byte(p.x.Multiply(&p.x, &overZ).IsNegative() << 7)
+		x := signature.Hint(p.x.Multiply(&p.x, &overZ).Bytes())
+		encoded[31] |= x[0] << 7
+		s.ready[i].hint = x
 	}
 }

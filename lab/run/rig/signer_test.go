@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
 func TestCarelessSignaturesAreValidAndDistinct(t *testing.T) {
@@ -14,9 +15,12 @@ func TestCarelessSignaturesAreValidAndDistinct(t *testing.T) {
 	const count = 600
 	for i := range count {
 		message := fmt.Append(nil, i)
-		sig := s.sign(newTrader(key), message)
+		sig, hint := s.sign(newTrader(key), message)
 		if !ed25519.Verify(key.Public().(ed25519.PublicKey), message, sig[:]) {
 			t.Fatalf("signature %d is bad", i)
+		}
+		if want := signature.Hints([]signature.Signature{sig}); want != nil && hint != want[0] {
+			t.Fatalf("signature %d has the wrong hint", i)
 		}
 		points[[32]byte(sig[:])] = true
 	}

@@ -1,29 +1,10 @@
 //go:build amd64 && !purego
 
-// The arithmetic of field.go for processors with AVX2. A register holds one limb of four
+// The arithmetic of floats.go, for processors with AVX2 and FMA. A register holds one limb of four
 // numbers, so each function does its work twice: for slots 0 to 3, and then for slots 4 to 7.
 // The last operand of an instruction is its destination.
 
 #include "textflag.h"
-
-DATA limbMask<>(SB)/8, $0x7ffffffffffff
-GLOBL limbMask<>(SB), RODATA|NOPTR, $8
-
-DATA halfMask<>(SB)/8, $0x3ffffff
-GLOBL halfMask<>(SB), RODATA|NOPTR, $8
-
-DATA wrap<>(SB)/8, $19
-GLOBL wrap<>(SB), RODATA|NOPTR, $8
-
-#define HALF_MASK Y13
-#define LIMB_MASK Y14
-#define WRAP Y15
-
-// BEGIN sets the constants, and the count of passes in CX.
-#define BEGIN \
-	VPBROADCASTQ limbMask<>(SB), LIMB_MASK; \
-	VPBROADCASTQ wrap<>(SB), WRAP;          \
-	MOVQ         $2, CX
 
 // ADVANCE moves the three pointers on by four slots, and counts a pass.
 #define ADVANCE \
@@ -32,56 +13,244 @@ GLOBL wrap<>(SB), RODATA|NOPTR, $8
 	ADDQ $32, BX; \
 	DECQ CX
 
-// LOAD reads four slots of the element at AX into Y0 to Y4.
-#define LOAD \
-	VMOVDQU 0(AX), Y0;   \
-	VMOVDQU 64(AX), Y1;  \
-	VMOVDQU 128(AX), Y2; \
-	VMOVDQU 192(AX), Y3; \
-	VMOVDQU 256(AX), Y4
+// HIGHk and LOWk are the two parts of column k.
+#define HIGH0 Y0
+#define HIGH1 Y1
+#define HIGH2 Y2
+#define HIGH3 Y3
+#define HIGH4 Y4
+#define HIGH5 Y5
+#define LOW0 Y6
+#define LOW1 Y7
+#define LOW2 Y8
+#define LOW3 Y9
+#define LOW4 Y10
+#define LOW5 Y11
 
-// CARRY_AND_STORE does number.carried to Y0 to Y4, and writes the result to four slots of the element at DI.
-#define CARRY_AND_STORE \
-	VPSRLQ   $51, Y0, Y5;       \
-	VPSRLQ   $51, Y1, Y6;       \
-	VPSRLQ   $51, Y2, Y7;       \
-	VPSRLQ   $51, Y3, Y8;       \
-	VPSRLQ   $51, Y4, Y9;       \
-	VPMULUDQ WRAP, Y9, Y9;      \
-	VPAND    LIMB_MASK, Y0, Y0; \
-	VPAND    LIMB_MASK, Y1, Y1; \
-	VPAND    LIMB_MASK, Y2, Y2; \
-	VPAND    LIMB_MASK, Y3, Y3; \
-	VPAND    LIMB_MASK, Y4, Y4; \
-	VPADDQ   Y9, Y0, Y0;        \
-	VPADDQ   Y5, Y1, Y1;        \
-	VPADDQ   Y6, Y2, Y2;        \
-	VPADDQ   Y7, Y3, Y3;        \
-	VPADDQ   Y8, Y4, Y4;        \
-	VMOVDQU  Y0, 0(DI);         \
-	VMOVDQU  Y1, 64(DI);        \
-	VMOVDQU  Y2, 128(DI);       \
-	VMOVDQU  Y3, 192(DI);       \
-	VMOVDQU  Y4, 256(DI)
+// FACTOR is the first factor of the products that follow.
+#define FACTOR Y12
+#define SPARE Y13
+#define FOLD Y14
 
-// func addAVX2(out, a, b *element)
-TEXT ·addAVX2(SB), NOSPLIT, $0-24
+// ROUNDER is rounders[k], in four slots.
+#define ROUNDER(k) ·wideRounders+(32*k)(SB)
+
+// FOLDED is where a limb of the second factor is kept times fold. SI is the first address in the frame that is a multiple of 32.
+#define FOLDED(j) (32*j)(SI)
+#define LIMB(j, of) (64*j)(of)
+
+#define BEGIN \
+	LEAQ         31(SP), SI; \
+	ANDQ         $-32, SI;   \
+	MOVQ         $2, CX;     \
+	VBROADCASTSD ·wideFold(SB), FOLD
+
+#define KEEP_FOLDED(j, of) \
+	VMULPD  LIMB(j, of), FOLD, SPARE; \
+	VMOVAPD SPARE, FOLDED(j)
+
+// FIRST begins column k with FACTOR × y.
+#define FIRST(y, k, high, low) \
+	VMOVUPD     ROUNDER(k), low; \
+	VMOVAPD     low, high;       \
+	VFMADD231PD y, FACTOR, high; \
+	VSUBPD      high, low, low;  \
+	VFMADD231PD y, FACTOR, low
+
+// NEXT is column.add of FACTOR and y.
+#define NEXT(y, high, low) \
+	VMOVAPD     high, SPARE;        \
+	VFMADD231PD y, FACTOR, high;    \
+	VSUBPD      high, SPARE, SPARE; \
+	VFMADD231PD y, FACTOR, SPARE;   \
+	VADDPD      SPARE, low, low
+
+// SPLIT leaves in low what fits limb k, and puts the rest in high.
+#define SPLIT(k, high, low) \
+	VADDPD ROUNDER(k), low, high;  \
+	VSUBPD ROUNDER(k), high, high; \
+	VSUBPD high, low, low
+
+// PASS_UP adds each high part to the next limb.
+#define PASS_UP \
+	VFMADD231PD HIGH5, FOLD, LOW0; \
+	VADDPD      HIGH0, LOW1, LOW1; \
+	VADDPD      HIGH1, LOW2, LOW2; \
+	VADDPD      HIGH2, LOW3, LOW3; \
+	VADDPD      HIGH3, LOW4, LOW4; \
+	VADDPD      HIGH4, LOW5, LOW5
+
+// FINISH is columns.carried. It writes the result to four slots of the element at DI.
+#define FINISH \
+	VSUBPD ROUNDER(0), HIGH0, HIGH0; \
+	VSUBPD ROUNDER(1), HIGH1, HIGH1; \
+	VSUBPD ROUNDER(2), HIGH2, HIGH2; \
+	VSUBPD ROUNDER(3), HIGH3, HIGH3; \
+	VSUBPD ROUNDER(4), HIGH4, HIGH4; \
+	VSUBPD ROUNDER(5), HIGH5, HIGH5; \
+	PASS_UP; \
+	SPLIT(0, HIGH0, LOW0); \
+	SPLIT(1, HIGH1, LOW1); \
+	SPLIT(2, HIGH2, LOW2); \
+	SPLIT(3, HIGH3, LOW3); \
+	SPLIT(4, HIGH4, LOW4); \
+	SPLIT(5, HIGH5, LOW5); \
+	PASS_UP; \
+	VMOVUPD LOW0, LIMB(0, DI); \
+	VMOVUPD LOW1, LIMB(1, DI); \
+	VMOVUPD LOW2, LIMB(2, DI); \
+	VMOVUPD LOW3, LIMB(3, DI); \
+	VMOVUPD LOW4, LIMB(4, DI); \
+	VMOVUPD LOW5, LIMB(5, DI)
+
+// func multiplyAVX2(out, a, b *element)
+TEXT ·multiplyAVX2(SB), NOSPLIT, $224-24
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
 	BEGIN
 
 pass:
-	LOAD
-	VPADDQ 0(BX), Y0, Y0
-	VPADDQ 64(BX), Y1, Y1
-	VPADDQ 128(BX), Y2, Y2
-	VPADDQ 192(BX), Y3, Y3
-	VPADDQ 256(BX), Y4, Y4
-	CARRY_AND_STORE
+	KEEP_FOLDED(1, BX)
+	KEEP_FOLDED(2, BX)
+	KEEP_FOLDED(3, BX)
+	KEEP_FOLDED(4, BX)
+	KEEP_FOLDED(5, BX)
 
+	VMOVUPD LIMB(0, AX), FACTOR
+	FIRST(LIMB(0, BX), 0, HIGH0, LOW0)
+	FIRST(LIMB(1, BX), 1, HIGH1, LOW1)
+	FIRST(LIMB(2, BX), 2, HIGH2, LOW2)
+	FIRST(LIMB(3, BX), 3, HIGH3, LOW3)
+	FIRST(LIMB(4, BX), 4, HIGH4, LOW4)
+	FIRST(LIMB(5, BX), 5, HIGH5, LOW5)
+
+	VMOVUPD LIMB(1, AX), FACTOR
+	NEXT(FOLDED(5), HIGH0, LOW0)
+	NEXT(LIMB(0, BX), HIGH1, LOW1)
+	NEXT(LIMB(1, BX), HIGH2, LOW2)
+	NEXT(LIMB(2, BX), HIGH3, LOW3)
+	NEXT(LIMB(3, BX), HIGH4, LOW4)
+	NEXT(LIMB(4, BX), HIGH5, LOW5)
+
+	VMOVUPD LIMB(2, AX), FACTOR
+	NEXT(FOLDED(4), HIGH0, LOW0)
+	NEXT(FOLDED(5), HIGH1, LOW1)
+	NEXT(LIMB(0, BX), HIGH2, LOW2)
+	NEXT(LIMB(1, BX), HIGH3, LOW3)
+	NEXT(LIMB(2, BX), HIGH4, LOW4)
+	NEXT(LIMB(3, BX), HIGH5, LOW5)
+
+	VMOVUPD LIMB(3, AX), FACTOR
+	NEXT(FOLDED(3), HIGH0, LOW0)
+	NEXT(FOLDED(4), HIGH1, LOW1)
+	NEXT(FOLDED(5), HIGH2, LOW2)
+	NEXT(LIMB(0, BX), HIGH3, LOW3)
+	NEXT(LIMB(1, BX), HIGH4, LOW4)
+	NEXT(LIMB(2, BX), HIGH5, LOW5)
+
+	VMOVUPD LIMB(4, AX), FACTOR
+	NEXT(FOLDED(2), HIGH0, LOW0)
+	NEXT(FOLDED(3), HIGH1, LOW1)
+	NEXT(FOLDED(4), HIGH2, LOW2)
+	NEXT(FOLDED(5), HIGH3, LOW3)
+	NEXT(LIMB(0, BX), HIGH4, LOW4)
+	NEXT(LIMB(1, BX), HIGH5, LOW5)
+
+	VMOVUPD LIMB(5, AX), FACTOR
+	NEXT(FOLDED(1), HIGH0, LOW0)
+	NEXT(FOLDED(2), HIGH1, LOW1)
+	NEXT(FOLDED(3), HIGH2, LOW2)
+	NEXT(FOLDED(4), HIGH3, LOW3)
+	NEXT(FOLDED(5), HIGH4, LOW4)
+	NEXT(LIMB(0, BX), HIGH5, LOW5)
+
+	FINISH
 	ADVANCE
 	JNZ pass
+	VZEROUPPER
+	RET
+
+// squareAVX2 takes each product of two different limbs once, with the first doubled.
+//
+// func squareAVX2(a *element)
+TEXT ·squareAVX2(SB), NOSPLIT, $224-8
+	MOVQ a+0(FP), DI
+	BEGIN
+
+pass:
+	KEEP_FOLDED(3, DI)
+	KEEP_FOLDED(4, DI)
+	KEEP_FOLDED(5, DI)
+
+	VMOVUPD LIMB(0, DI), FACTOR
+	FIRST(LIMB(0, DI), 0, HIGH0, LOW0)
+	VADDPD FACTOR, FACTOR, FACTOR
+	FIRST(LIMB(1, DI), 1, HIGH1, LOW1)
+	FIRST(LIMB(2, DI), 2, HIGH2, LOW2)
+	FIRST(LIMB(3, DI), 3, HIGH3, LOW3)
+	FIRST(LIMB(4, DI), 4, HIGH4, LOW4)
+	FIRST(LIMB(5, DI), 5, HIGH5, LOW5)
+
+	VMOVUPD LIMB(1, DI), FACTOR
+	NEXT(LIMB(1, DI), HIGH2, LOW2)
+	VADDPD FACTOR, FACTOR, FACTOR
+	NEXT(LIMB(2, DI), HIGH3, LOW3)
+	NEXT(LIMB(3, DI), HIGH4, LOW4)
+	NEXT(LIMB(4, DI), HIGH5, LOW5)
+	NEXT(FOLDED(5), HIGH0, LOW0)
+
+	VMOVUPD LIMB(2, DI), FACTOR
+	NEXT(LIMB(2, DI), HIGH4, LOW4)
+	VADDPD FACTOR, FACTOR, FACTOR
+	NEXT(LIMB(3, DI), HIGH5, LOW5)
+	NEXT(FOLDED(4), HIGH0, LOW0)
+	NEXT(FOLDED(5), HIGH1, LOW1)
+
+	VMOVUPD LIMB(3, DI), FACTOR
+	NEXT(FOLDED(3), HIGH0, LOW0)
+	VADDPD FACTOR, FACTOR, FACTOR
+	NEXT(FOLDED(4), HIGH1, LOW1)
+	NEXT(FOLDED(5), HIGH2, LOW2)
+
+	VMOVUPD LIMB(4, DI), FACTOR
+	NEXT(FOLDED(4), HIGH2, LOW2)
+	VADDPD FACTOR, FACTOR, FACTOR
+	NEXT(FOLDED(5), HIGH3, LOW3)
+
+	VMOVUPD LIMB(5, DI), FACTOR
+	NEXT(FOLDED(5), HIGH4, LOW4)
+
+	FINISH
+	ADDQ $32, DI
+	DECQ CX
+	JNZ  pass
+	VZEROUPPER
+	RET
+
+// ONE_LIMB adds or subtracts the limb at an offset, in all eight slots.
+#define ONE_LIMB(OP, at) \
+	VMOVUPD (at)(AX), Y0;        \
+	VMOVUPD (at+32)(AX), Y1;     \
+	OP      (at)(BX), Y0, Y0;    \
+	OP      (at+32)(BX), Y1, Y1; \
+	VMOVUPD Y0, (at)(DI);        \
+	VMOVUPD Y1, (at+32)(DI)
+
+#define EACH_LIMB(OP) \
+	ONE_LIMB(OP, 0);   \
+	ONE_LIMB(OP, 64);  \
+	ONE_LIMB(OP, 128); \
+	ONE_LIMB(OP, 192); \
+	ONE_LIMB(OP, 256); \
+	ONE_LIMB(OP, 320)
+
+// func addAVX2(out, a, b *element)
+TEXT ·addAVX2(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), AX
+	MOVQ b+16(FP), BX
+	EACH_LIMB(VADDPD)
 	VZEROUPPER
 	RET
 
@@ -90,233 +259,6 @@ TEXT ·subtractAVX2(SB), NOSPLIT, $0-24
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), AX
 	MOVQ b+16(FP), BX
-	BEGIN
-
-	// The upper four limbs of 4p are equal.
-	VPBROADCASTQ ·fourP+0(SB), Y10
-	VPBROADCASTQ ·fourP+8(SB), Y11
-
-pass:
-	VPADDQ 0(AX), Y10, Y0
-	VPADDQ 64(AX), Y11, Y1
-	VPADDQ 128(AX), Y11, Y2
-	VPADDQ 192(AX), Y11, Y3
-	VPADDQ 256(AX), Y11, Y4
-	VPSUBQ 0(BX), Y0, Y0
-	VPSUBQ 64(BX), Y1, Y1
-	VPSUBQ 128(BX), Y2, Y2
-	VPSUBQ 192(BX), Y3, Y3
-	VPSUBQ 256(BX), Y4, Y4
-	CARRY_AND_STORE
-
-	ADVANCE
-	JNZ pass
-	VZEROUPPER
-	RET
-
-// AVX2 multiplies only 32-bit numbers. So each limb is split into a low and a high half of 26 bits,
-// which makes a = lowA + 2^26 highA, where lowA and highA are numbers with small limbs. Then
-//
-//	a × b = low + 2^26 middle + 2^52 high, where
-//	low    = lowA × lowB
-//	high   = highA × highB
-//	middle = (lowA + highA) × (lowB + highB) - low - high.
-//
-// That is Karatsuba's method, with three small products in place of four.
-// The numbers with small limbs are kept on the stack, at these offsets from SI.
-#define LOW_A 0
-#define HIGH_A 160
-#define SUM_A 320
-#define LOW_B 480
-#define HIGH_B 640
-#define SUM_B 800
-#define LOW 960
-#define HIGH 1120
-
-// SPLIT_LIMB stores the two halves of a limb, and their sum.
-#define SPLIT_LIMB(limb, from, low, high, sum) \
-	VMOVDQU (64*limb)(from), Y0;     \
-	VPAND   HALF_MASK, Y0, Y1;       \
-	VPSRLQ  $26, Y0, Y2;             \
-	VPADDQ  Y1, Y2, Y3;              \
-	VMOVDQA Y1, (low+32*limb)(SI);   \
-	VMOVDQA Y2, (high+32*limb)(SI);  \
-	VMOVDQA Y3, (sum+32*limb)(SI)
-
-#define SPLIT(from, low, high, sum) \
-	SPLIT_LIMB(0, from, low, high, sum); \
-	SPLIT_LIMB(1, from, low, high, sum); \
-	SPLIT_LIMB(2, from, low, high, sum); \
-	SPLIT_LIMB(3, from, low, high, sum); \
-	SPLIT_LIMB(4, from, low, high, sum)
-
-// NEXT_LIMB puts a limb of the second factor in Y10, and 19 times it in Y11. That is below 19 × 2^27, so it fits in 32 bits.
-#define NEXT_LIMB(offset) \
-	VMOVDQA  (offset)(SI), Y10; \
-	VPMULUDQ WRAP, Y10, Y11
-
-#define ADD_PRODUCT(x, y, sum) \
-	VPMULUDQ x, y, Y12; \
-	VPADDQ   Y12, sum, sum
-
-// SMALL_PRODUCT multiplies two numbers with limbs below 2^27, and leaves five limbs below 2^61 in Y0 to Y4.
-// Limb i times limb j belongs in limb i + j. If that is 5 or more, 19 times it goes to limb i + j - 5.
-#define SMALL_PRODUCT(x, y) \
-	VMOVDQA  (x+0)(SI), Y5;   \
-	VMOVDQA  (x+32)(SI), Y6;  \
-	VMOVDQA  (x+64)(SI), Y7;  \
-	VMOVDQA  (x+96)(SI), Y8;  \
-	VMOVDQA  (x+128)(SI), Y9; \
-	VMOVDQA  (y+0)(SI), Y10;  \
-	VPMULUDQ Y5, Y10, Y0;     \
-	VPMULUDQ Y6, Y10, Y1;     \
-	VPMULUDQ Y7, Y10, Y2;     \
-	VPMULUDQ Y8, Y10, Y3;     \
-	VPMULUDQ Y9, Y10, Y4;     \
-	NEXT_LIMB(y+32);          \
-	ADD_PRODUCT(Y5, Y10, Y1); \
-	ADD_PRODUCT(Y6, Y10, Y2); \
-	ADD_PRODUCT(Y7, Y10, Y3); \
-	ADD_PRODUCT(Y8, Y10, Y4); \
-	ADD_PRODUCT(Y9, Y11, Y0); \
-	NEXT_LIMB(y+64);          \
-	ADD_PRODUCT(Y5, Y10, Y2); \
-	ADD_PRODUCT(Y6, Y10, Y3); \
-	ADD_PRODUCT(Y7, Y10, Y4); \
-	ADD_PRODUCT(Y8, Y11, Y0); \
-	ADD_PRODUCT(Y9, Y11, Y1); \
-	NEXT_LIMB(y+96);          \
-	ADD_PRODUCT(Y5, Y10, Y3); \
-	ADD_PRODUCT(Y6, Y10, Y4); \
-	ADD_PRODUCT(Y7, Y11, Y0); \
-	ADD_PRODUCT(Y8, Y11, Y1); \
-	ADD_PRODUCT(Y9, Y11, Y2); \
-	NEXT_LIMB(y+128);         \
-	ADD_PRODUCT(Y5, Y10, Y4); \
-	ADD_PRODUCT(Y6, Y11, Y0); \
-	ADD_PRODUCT(Y7, Y11, Y1); \
-	ADD_PRODUCT(Y8, Y11, Y2); \
-	ADD_PRODUCT(Y9, Y11, Y3)
-
-#define KEEP(offset) \
-	VMOVDQA Y0, (offset+0)(SI);  \
-	VMOVDQA Y1, (offset+32)(SI); \
-	VMOVDQA Y2, (offset+64)(SI); \
-	VMOVDQA Y3, (offset+96)(SI); \
-	VMOVDQA Y4, (offset+128)(SI)
-
-// COMBINE begins with one limb of the third small product in own. It works out that limb of
-// low + 2^26 middle + 2^52 high in two parts: own stays in the limb, and up belongs in the next.
-#define COMBINE(limb, own, up) \
-	VMOVDQA (LOW+32*limb)(SI), Y10;  \
-	VMOVDQA (HIGH+32*limb)(SI), Y11; \
-	VPSUBQ  Y10, own, own;           \
-	VPSUBQ  Y11, own, own;           \
-	VPSRLQ  $25, own, up;            \
-	VPSLLQ  $26, own, own;           \
-	VPAND   LIMB_MASK, own, own;     \
-	VPADDQ  Y10, own, own;           \
-	VPADDQ  Y11, Y11, Y11;           \
-	VPADDQ  Y11, up, up
-
-// FINISH_PRODUCT begins with the third small product in Y0 to Y4, and stores the whole product.
-// What the top limb passes up goes to the lowest, 1 + 2 + 16 times. It is below 2^56,
-// since no product in the top limb was multiplied by 19.
-#define FINISH_PRODUCT \
-	COMBINE(0, Y0, Y5); \
-	COMBINE(1, Y1, Y6); \
-	COMBINE(2, Y2, Y7); \
-	COMBINE(3, Y3, Y8); \
-	COMBINE(4, Y4, Y9); \
-	VPADDQ Y5, Y1, Y1; \
-	VPADDQ Y6, Y2, Y2; \
-	VPADDQ Y7, Y3, Y3; \
-	VPADDQ Y8, Y4, Y4; \
-	VPADDQ Y9, Y0, Y0; \
-	VPADDQ Y9, Y9, Y9; \
-	VPADDQ Y9, Y0, Y0; \
-	VPSLLQ $3, Y9, Y9; \
-	VPADDQ Y9, Y0, Y0; \
-	CARRY_AND_STORE
-
-// func multiplyAVX2(out, a, b *element)
-TEXT ·multiplyAVX2(SB), 0, $1312-24
-	MOVQ out+0(FP), DI
-	MOVQ a+8(FP), AX
-	MOVQ b+16(FP), BX
-	BEGIN
-	VPBROADCASTQ halfMask<>(SB), HALF_MASK
-
-	// SI is the first address in the frame that is a multiple of 32.
-	LEAQ 31(SP), SI
-	ANDQ $-32, SI
-
-pass:
-	SPLIT(AX, LOW_A, HIGH_A, SUM_A)
-	SPLIT(BX, LOW_B, HIGH_B, SUM_B)
-
-	SMALL_PRODUCT(LOW_A, LOW_B)
-	KEEP(LOW)
-	SMALL_PRODUCT(HIGH_A, HIGH_B)
-	KEEP(HIGH)
-	SMALL_PRODUCT(SUM_A, SUM_B)
-
-	FINISH_PRODUCT
-
-	ADVANCE
-	JNZ pass
-	VZEROUPPER
-	RET
-
-// SMALL_SQUARE gives what SMALL_PRODUCT(x, x) does. It takes each product of two different limbs once, with the first doubled.
-#define SMALL_SQUARE(x) \
-	VMOVDQA  (x+0)(SI), Y5;   \
-	VMOVDQA  (x+32)(SI), Y6;  \
-	VMOVDQA  (x+64)(SI), Y7;  \
-	VMOVDQA  (x+96)(SI), Y8;  \
-	VMOVDQA  (x+128)(SI), Y9; \
-	VPMULUDQ WRAP, Y8, Y10;   \
-	VPMULUDQ WRAP, Y9, Y11;   \
-	VPMULUDQ Y5, Y5, Y0;      \
-	VPMULUDQ Y8, Y10, Y1;     \
-	VPMULUDQ Y6, Y6, Y2;      \
-	VPMULUDQ Y9, Y11, Y3;     \
-	VPMULUDQ Y7, Y7, Y4;      \
-	VPADDQ   Y5, Y5, Y5;      \
-	ADD_PRODUCT(Y5, Y6, Y1);  \
-	ADD_PRODUCT(Y5, Y7, Y2);  \
-	ADD_PRODUCT(Y5, Y8, Y3);  \
-	ADD_PRODUCT(Y5, Y9, Y4);  \
-	VPADDQ   Y6, Y6, Y6;      \
-	ADD_PRODUCT(Y6, Y7, Y3);  \
-	ADD_PRODUCT(Y6, Y8, Y4);  \
-	ADD_PRODUCT(Y6, Y11, Y0); \
-	VPADDQ   Y7, Y7, Y7;      \
-	ADD_PRODUCT(Y7, Y10, Y0); \
-	ADD_PRODUCT(Y7, Y11, Y1); \
-	VPADDQ   Y8, Y8, Y8;      \
-	ADD_PRODUCT(Y8, Y11, Y2)
-
-// func squareAVX2(a *element)
-TEXT ·squareAVX2(SB), 0, $1312-8
-	MOVQ a+0(FP), DI
-	BEGIN
-	VPBROADCASTQ halfMask<>(SB), HALF_MASK
-	LEAQ         31(SP), SI
-	ANDQ         $-32, SI
-
-pass:
-	SPLIT(DI, LOW_A, HIGH_A, SUM_A)
-
-	SMALL_SQUARE(LOW_A)
-	KEEP(LOW)
-	SMALL_SQUARE(HIGH_A)
-	KEEP(HIGH)
-	SMALL_SQUARE(SUM_A)
-	FINISH_PRODUCT
-
-	ADDQ $32, DI
-	DECQ CX
-	JNZ  pass
+	EACH_LIMB(VSUBPD)
 	VZEROUPPER
 	RET

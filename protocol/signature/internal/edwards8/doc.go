@@ -8,12 +8,12 @@
 //
 // The package has three layers:
 //
-//   - An element is eight numbers modulo p = 2^255 - 19 (field.go).
+//   - An element is eight numbers modulo p = 2^255 - 19, as integers (field.go) or as floats (floats.go).
 //   - The type points is eight points of the curve, with the textbook formulas (point.go).
 //   - Decode and HasSmallOrder are built on those, and are what a caller uses.
 //
-// Add, subtract, multiply and square are written in assembly, for AVX-512 IFMA and for AVX2.
-// With IFMA, so are the moves of move.go. Each has a twin in plain Go that is
+// Add, subtract, multiply, square and the moves of move.go are written in assembly: with integers for
+// AVX-512 IFMA, and with floats for AVX2. Each has a twin in plain Go that is
 // easier to read. The tests hold them to their twins, and the arithmetic to big integers.
 //
 // Nothing here takes constant time, so it must never be given a secret.

@@ -28,32 +28,46 @@ const (
 // value has several forms: compare only canonical ones.
 type number [limbCount]uint64
 
-// An element is eight numbers. The same limbs of all eight lie together, and fill one register.
-type element [limbCount][Width]uint64
+// words are one value in the form that the vectors work on. With IFMA that is a number and a spare word. Without, it is floats.
+type words [wordCount]uint64
+
+const wordCount = 6
+
+// An element is eight values. The same words of all eight lie together, and fill one register or two.
+type element [wordCount][Width]uint64
 
 // fourP is 4p, with every limb over 2^52. Adding it before a subtraction keeps each limb positive.
 var fourP = number{4 * (limbMask + 1 - wrap), 4 * limbMask, 4 * limbMask, 4 * limbMask, 4 * limbMask}
 
 func (e *element) get(slot int) number {
-	return number{e[0][slot], e[1][slot], e[2][slot], e[3][slot], e[4][slot]}
+	w := e.wordsAt(slot)
+	if useFloats {
+		return w.floats().number()
+	}
+	return number(w[:limbCount])
 }
 
-// set and copyOut are written out limb by limb, because without IFMA they take a fifth of the time of a sum.
-
+// set takes a number whose limbs are below 2^51, unless the processor has IFMA.
 func (e *element) set(slot int, n *number) {
-	e[0][slot] = n[0]
-	e[1][slot] = n[1]
-	e[2][slot] = n[2]
-	e[3][slot] = n[3]
-	e[4][slot] = n[4]
+	w := n.words()
+	e.setWords(slot, &w)
 }
 
-func (e *element) copyOut(slot int, n *number) {
-	n[0] = e[0][slot]
-	n[1] = e[1][slot]
-	n[2] = e[2][slot]
-	n[3] = e[3][slot]
-	n[4] = e[4][slot]
+func (n *number) words() words {
+	if useFloats {
+		return n.floats().words()
+	}
+	return words{n[0], n[1], n[2], n[3], n[4]}
+}
+
+func (e *element) wordsAt(slot int) words {
+	return words{e[0][slot], e[1][slot], e[2][slot], e[3][slot], e[4][slot], e[5][slot]}
+}
+
+func (e *element) setWords(slot int, w *words) {
+	for i, word := range w {
+		e[i][slot] = word
+	}
 }
 
 // everywhere is the element with n in every slot.
@@ -73,6 +87,15 @@ func numberOf(b *[32]byte) number {
 		binary.LittleEndian.Uint64(b[19:]) >> 1 & limbMask,
 		binary.LittleEndian.Uint64(b[24:]) >> 12 & limbMask,
 	}
+}
+
+// bytes is the little-endian integer of a canonical number.
+func (n number) bytes() (b [32]byte) {
+	binary.LittleEndian.PutUint64(b[0:], n[0]|n[1]<<51)
+	binary.LittleEndian.PutUint64(b[8:], n[1]>>13|n[2]<<38)
+	binary.LittleEndian.PutUint64(b[16:], n[2]>>26|n[3]<<25)
+	binary.LittleEndian.PutUint64(b[24:], n[3]>>39|n[4]<<12)
+	return b
 }
 
 // carried brings limbs of any size back below 2^52, without changing the value.
@@ -118,7 +141,7 @@ func (n number) isZero() bool { return n.canonical() == number{} }
 
 func (n number) isOdd() bool { return n.canonical()[0]&1 == 1 }
 
-// addPortable is the twin of add.
+// addPortable is the twin of addIFMA.
 func addPortable(out, a, b *element) {
 	for slot := range Width {
 		var sum number
@@ -130,7 +153,7 @@ func addPortable(out, a, b *element) {
 	}
 }
 
-// subtractPortable is the twin of subtract.
+// subtractPortable is the twin of subtractIFMA.
 func subtractPortable(out, a, b *element) {
 	for slot := range Width {
 		var difference number
@@ -142,7 +165,7 @@ func subtractPortable(out, a, b *element) {
 	}
 }
 
-// multiplyPortable is the twin of multiply. It is long multiplication.
+// multiplyPortable is the twin of multiplyIFMA. It is long multiplication.
 func multiplyPortable(out, a, b *element) {
 	for slot := range Width {
 		// A column gets at most five low halves and five doubled high ones, so it stays below 2^56.
@@ -170,7 +193,7 @@ func splitProduct(a, b uint64) (low, high uint64) {
 	return lower & (1<<productBits - 1), upper<<(64-productBits) | lower>>productBits
 }
 
-// squareBothPortable is the twin of squareBoth. It squares two different elements in place, once or more.
+// squareBothPortable is the twin of squareBothIFMA. It squares two different elements in place, once or more.
 func squareBothPortable(a, b *element, times int) {
 	for range times {
 		multiplyPortable(a, a, a)

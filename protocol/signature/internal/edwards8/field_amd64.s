@@ -6,8 +6,8 @@
 
 // func add(out, a, b *element)
 TEXT ·add(SB), NOSPLIT, $0-24
-	CMPB ·useIFMA(SB), $0
-	JEQ  avx2
+	CMPB ·useFloats(SB), $0
+	JNE  avx2
 	JMP  ·addIFMA(SB)
 
 avx2:
@@ -15,8 +15,8 @@ avx2:
 
 // func subtract(out, a, b *element)
 TEXT ·subtract(SB), NOSPLIT, $0-24
-	CMPB ·useIFMA(SB), $0
-	JEQ  avx2
+	CMPB ·useFloats(SB), $0
+	JNE  avx2
 	JMP  ·subtractIFMA(SB)
 
 avx2:
@@ -24,8 +24,8 @@ avx2:
 
 // func multiply(out, a, b *element)
 TEXT ·multiply(SB), NOSPLIT, $0-24
-	CMPB ·useIFMA(SB), $0
-	JEQ  avx2
+	CMPB ·useFloats(SB), $0
+	JNE  avx2
 	JMP  ·multiplyIFMA(SB)
 
 avx2:

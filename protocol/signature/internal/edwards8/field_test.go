@@ -16,9 +16,21 @@ func withEachAssembly(t *testing.T, check func()) {
 		t.Skip("this processor or build has no AVX2")
 	}
 	check()
-	if useIFMA {
-		useIFMA = false
-		defer func() { useIFMA = true }()
+	if Supported() && !useFloats {
+		defer chooseFloats(false)
+		chooseFloats(true)
+		check()
+	}
+}
+
+func chooseFloats(chosen bool) {
+	useFloats = chosen
+	setConstants()
+}
+
+// withIntegers runs a check unless this processor works on floats, which have tests of their own.
+func withIntegers(check func()) {
+	if !useFloats {
 		check()
 	}
 }
@@ -29,6 +41,11 @@ func (n number) integer() *big.Int {
 		sum.Add(sum, new(big.Int).Lsh(new(big.Int).SetUint64(limb), uint(limbBits*i)))
 	}
 	return sum
+}
+
+func (e *element) integersAt(slot int) number {
+	w := e.wordsAt(slot)
+	return number(w[:limbCount])
 }
 
 // awkwardLimbs are those at which a carry begins or ends, and the largest allowed.
@@ -91,7 +108,7 @@ func TestArithmeticAgreesWithBigIntegers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 1500 {
 		a, b := drawElement(random), drawElement(random)
-		withEachAssembly(t, func() { checkArithmetic(t, &a, &b) })
+		withIntegers(func() { checkArithmetic(t, &a, &b) })
 	}
 }
 
@@ -107,7 +124,7 @@ func FuzzArithmetic(f *testing.F) {
 		}
 		a := everywhere(number(limbs[:limbCount]))
 		b := everywhere(number(limbs[limbCount:]))
-		withEachAssembly(t, func() { checkArithmetic(t, &a, &b) })
+		withIntegers(func() { checkArithmetic(t, &a, &b) })
 	})
 }
 
@@ -116,7 +133,7 @@ func TestEqualValuesHaveOneCanonicalForm(t *testing.T) {
 	for range 3000 {
 		e := drawElement(random)
 		for slot := range Width {
-			n := e.get(slot)
+			n := e.integersAt(slot)
 			got := n.canonical()
 			want := new(big.Int).Mod(n.integer(), prime)
 			if got.integer().Cmp(want) != 0 || got != got.carried() {
@@ -132,7 +149,7 @@ func TestParityIsThatOfTheValueAndNotOfItsForm(t *testing.T) {
 	for range 100 {
 		e := drawElement(random)
 		for slot := range Width {
-			n := e.get(slot)
+			n := e.integersAt(slot)
 			if odd := new(big.Int).Mod(n.integer(), prime).Bit(0) == 1; n.isOdd() != odd {
 				t.Fatalf("%x is odd: %v", n, n.isOdd())
 			}

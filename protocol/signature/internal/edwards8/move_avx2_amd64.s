@@ -1,7 +1,7 @@
 //go:build amd64 && !purego
 
 // The moves of move.go for processors with AVX2. Each does its work twice: for slots 0 to 3, and then for slots 4 to 7.
-// A bucket has its 20 limbs side by side, and the points have a row of 64 bytes for each limb.
+// A bucket has its 24 words side by side, and the points have a row of 64 bytes for each.
 
 #include "textflag.h"
 
@@ -18,7 +18,7 @@
 #define NEXT \
 	ADDQ $128, DX; \
 	ADDQ $16, AX;  \
-	CMPQ AX, $160; \
+	CMPQ AX, $192; \
 	JNE  limbs;    \
 	ADDQ $32, DI;  \
 	ADDQ $32, SI;  \
@@ -84,18 +84,18 @@ pass:
 
 limb:
 	VPBROADCASTQ 0(SI)(AX*1), Y0   // yPlusX
-	VPBROADCASTQ 40(SI)(AX*1), Y1  // yMinusX
-	VPBROADCASTQ 80(SI)(AX*1), Y2  // twoDXY
-	VPBROADCASTQ 120(SI)(AX*1), Y3 // minusTwoDXY
+	VPBROADCASTQ 48(SI)(AX*1), Y1  // yMinusX
+	VPBROADCASTQ 96(SI)(AX*1), Y2  // twoDXY
+	VPBROADCASTQ 144(SI)(AX*1), Y3 // minusTwoDXY
 	VBLENDVPD    Y7, Y1, Y0, Y4
 	VBLENDVPD    Y7, Y0, Y1, Y5
 	VBLENDVPD    Y7, Y3, Y2, Y6
 	VMOVDQU      Y4, 0(DX)
-	VMOVDQU      Y5, 320(DX)
-	VMOVDQU      Y6, 640(DX)
+	VMOVDQU      Y5, 384(DX)
+	VMOVDQU      Y6, 768(DX)
 	ADDQ         $64, DX
 	ADDQ         $8, AX
-	CMPQ         AX, $40
+	CMPQ         AX, $48
 	JNE          limb
 	ADDQ         $32, DI
 	ADDQ         $4, BX

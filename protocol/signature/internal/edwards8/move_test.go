@@ -8,6 +8,9 @@ import (
 // checkMoves holds each function of move.go, and squareBoth, to its twin limb by limb.
 func checkMoves(t *testing.T, random *rand.Rand, digits [Width]int8, squarings int) {
 	p := points{drawElement(random), drawElement(random), drawElement(random), drawElement(random)}
+	if useFloats {
+		p = points{drawFloats(random, 1), drawFloats(random, 2), drawFloats(random, 3), drawFloats(random, 4)}
+	}
 	var got, want [2 * Width]bucket // Those that are not chosen must stay as they are.
 	var gotAt, wantAt [Width]*bucket
 	for slot, i := range random.Perm(len(got))[:Width] {
@@ -25,13 +28,16 @@ func checkMoves(t *testing.T, random *rand.Rand, digits [Width]int8, squarings i
 		t.Fatal("gather differs from its twin")
 	}
 
-	point := Point{p.x.get(0), p.y.get(1), p.z.get(2), p.t.get(3)}
+	point := Point{p.x.wordsAt(0), p.y.wordsAt(1), p.z.wordsAt(2), p.t.wordsAt(3)}
 	var spreadOut, wantSpread addends
 	spread(&spreadOut, &point, &digits)
 	if spreadPortable(&wantSpread, &point, &digits); spreadOut != wantSpread {
 		t.Fatal("spread differs from its twin")
 	}
 
+	if useFloats {
+		return
+	}
 	wantX, wantY := p.x, p.y
 	squareBothPortable(&wantX, &wantY, squarings)
 	squareBoth(&p.x, &p.y, squarings)

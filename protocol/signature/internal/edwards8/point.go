@@ -1,21 +1,30 @@
 package edwards8
 
 var (
-	zero = everywhere(number{})
-	one  = everywhere(number{1})
-
+	zero, one element
 	// curveD is -121665/121666. The curve is -x² + y² = 1 + d x² y².
+	curveD, twiceD element
+	// rootOfMinusOne is 2^((p-1)/4).
+	rootOfMinusOne element
+
+	identity    points
+	emptyBucket bucket
+)
+
+func init() { setConstants() }
+
+// setConstants writes them in the form that useFloats chooses.
+func setConstants() {
+	one = everywhere(number{1})
 	curveD = everywhere(number{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
 	twiceD = everywhere(number{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff})
-
-	// rootOfMinusOne is 2^((p-1)/4).
 	rootOfMinusOne = everywhere(number{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
-)
+	identity = points{x: zero, y: one, z: one, t: zero}
+	identity.store(0, &emptyBucket)
+}
 
 // points is eight points in extended coordinates. Each stands for (x/z, y/z), and has t = xy/z.
 type points struct{ x, y, z, t element }
-
-var identity = points{x: zero, y: one, z: one, t: zero}
 
 // isIdentity reports whether one slot holds the neutral point, (0, 1).
 func (p *points) isIdentity(slot int) bool {
@@ -24,43 +33,23 @@ func (p *points) isIdentity(slot int) bool {
 	return z != number{} && p.x.get(slot).isZero() && p.y.get(slot).canonical() == z
 }
 
-// A Point is one point of the curve, in the form that is cheapest to add to another. Only Decode makes one.
-type Point struct {
-	yPlusX, yMinusX     number
-	twoDXY, minusTwoDXY number
-}
+// A Point is one point of the curve, in the form that is cheapest to add to another: y+x, y-x, 2dxy and -2dxy.
+// Only decoding makes one.
+type Point bucket
 
 // Touch reads from each of p's cache lines, for a caller that wants them fetched ahead. Its result means nothing.
-func (p *Point) Touch() uint64 {
-	return p.yPlusX[0] + p.yMinusX[3] + p.minusTwoDXY[1] + p.minusTwoDXY[4]
-}
+func (p *Point) Touch() uint64 { return p[0][0] + p[1][2] + p[2][4] + p[3][5] }
 
-// An addend is a Point or its negative.
-type addend struct{ yPlusX, yMinusX, twoDXY *number }
-
-// signed gives p the sign of a digit. The negative of (x, y) is (-x, y).
-func (p *Point) signed(digit int8) addend {
-	// The signs are random, so a branch would be guessed wrongly half of the time.
-	negative := uint8(digit) >> 7
-	sums := [2]*number{&p.yPlusX, &p.yMinusX}
-	products := [2]*number{&p.twoDXY, &p.minusTwoDXY}
-	return addend{yPlusX: sums[negative], yMinusX: sums[1-negative], twoDXY: products[negative]}
-}
-
-// addends is eight of them.
+// addends are eight Points, or their negatives.
 type addends struct{ yPlusX, yMinusX, twoDXY element }
-
-func (a *addends) load(slot int, from addend) {
-	a.yPlusX.set(slot, from.yPlusX)
-	a.yMinusX.set(slot, from.yMinusX)
-	a.twoDXY.set(slot, from.twoDXY)
-}
 
 // A calculator is room for the intermediate values of the formulas. They could be
 // local variables, but the stack is not aligned for vectors, which makes it slow.
 //
 // The formulas and their letters are those of section 5.1.4 of RFC 8032. They
 // have no exceptions: they are right for equal points, and for those of small order.
+//
+// A sum of floats is not carried, so each product here must keep within maxSpread.
 type calculator struct{ a, b, c, d, e, f, g, h element }
 
 // add adds q to p.

@@ -2,6 +2,7 @@ package edwards8
 
 import (
 	"bytes"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -152,6 +153,64 @@ func TestAPointOffTheCurveFailsInEverySlot(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A told x must give Decode's very point or be refused, or else whoever tells it could make a forgery pass.
+func TestOnlyTheRightXIsTaken(t *testing.T) {
+	withEachAssembly(t, func() {
+		source := rand.NewChaCha8([32]byte{6})
+		random := rand.New(source)
+		taken := 0
+		for round := range 3000 {
+			encodings := make([][32]byte, 1+random.IntN(2*Width+1))
+			xs, want, got := slices.Clone(encodings), make([]*Point, len(encodings)), make([]*Point, len(encodings))
+			for i := range encodings {
+				encodings[i], want[i], got[i] = encode(curve.ED25519_BASEPOINT_POINT), new(Point), new(Point)
+			}
+			at := random.IntN(len(encodings))
+			encodings[at] = drawTerm(source).Point
+			if !Decode(want, encodings) || !FindX(xs, encodings) {
+				t.Fatalf("%x is not on the curve", encodings[at])
+			}
+			right := numberOf(&xs[at])
+			switch round % 5 {
+			case 1:
+				xs[at][random.IntN(31)] ^= 1 << random.IntN(8)
+			case 2:
+				xs[at] = right.negated().canonical().bytes()
+			case 3: // This is p - x as an integer, so for x = 0 it is odd.
+				xs[at] = [32]byte(new(big.Int).Sub(prime, right.integer()).FillBytes(make([]byte, 32)))
+				slices.Reverse(xs[at][:])
+			case 4:
+				xs[at] = [32]byte{}
+			}
+			isRight := numberOf(&xs[at]).canonical() == right && right.isOdd() == wantsOdd(&encodings[at])
+			if DecodeWithX(got, encodings, xs) != isRight {
+				t.Fatalf("%x as the x of %x is right: %v", xs[at], encodings[at], isRight)
+			}
+			if !isRight {
+				continue
+			}
+			taken++
+			for i := range got {
+				if valuesOf(got[i]) != valuesOf(want[i]) {
+					t.Fatalf("%x gives another point with its x", encodings[i])
+				}
+			}
+		}
+		if taken < 500 {
+			t.Errorf("only %d were taken", taken)
+		}
+	})
+}
+
+func valuesOf(p *Point) (values [4]number) {
+	var e element
+	for i := range p {
+		e.setWords(0, &p[i])
+		values[i] = e.get(0).canonical()
+	}
+	return values
 }
 
 func TestAllZeroesAreNotTheIdentity(t *testing.T) {
