@@ -61,6 +61,9 @@ func (p *Phase) summarise(b *strings.Builder) {
 	useful := p.UsefulCancels
 	line("useful", "%d cancels, %v ms; refused and never received: %s; refused but received elsewhere: %d",
 		useful.Sent, useful.MS, counts(useful.RefusedByCode), useful.RefusedButReceived)
+	if useful.Refused > 0 {
+		line("left open", "the orders of %d of those never received; the other %d ended without them", useful.LeftOpen, useful.Refused-useful.LeftOpen)
+	}
 	p.Stragglers.summarise(line)
 	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)
 	if p.CancelOnly != (CancelOnly{}) {

@@ -124,11 +124,11 @@ func (h *history) countCancel(t *tally, a *account, i int) {
 	h.timeline.at(cancel.scheduled).cancelLatency.count(latency)
 	if useful {
 		t.usefulLatency.count(latency)
-		t.usefulCancels.add(cancel)
+		t.usefulCancels.add(cancel, order)
 	}
 }
 
-func (u *UsefulCancels) add(cancel *message) {
+func (u *UsefulCancels) add(cancel, order *message) {
 	u.Sent++
 	if !cancel.refusedByHonest {
 		return
@@ -138,6 +138,9 @@ func (u *UsefulCancels) add(cancel *message) {
 		return
 	}
 	u.Refused++
+	if !order.status.Ends() {
+		u.LeftOpen++
+	}
 	u.RefusedByCode[cancel.refusal.String()]++
 }
 

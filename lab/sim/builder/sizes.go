@@ -9,7 +9,7 @@ var sizeEdits = []edit{
 	{"internal/orders/replica/watcher.go", "// A trial is a", "var SimulatedMatch = func(*ledger.State) {}\n\n// A trial is a"},
 	{"internal/core/lane/batch.go", "hashOf(b.digest, sig)\n", "hashOf(b.digest, sig)\n\tSimulatedBatch(b)\n"},
 	{"internal/core/lane/batch.go", "hashOf(b.digest, b.signature())\n", "hashOf(b.digest, b.signature())\n\tSimulatedBatch(b)\n"},
-	{"internal/core/lane/batch.go", "// Parse reads", "var SimulatedBatch = func(*Batch) {}\n\n// Parse reads"},
+	{"internal/core/lane/batch.go", "// parse reads", "var SimulatedBatch = func(*Batch) {}\n\n// parse reads"},
 	{"internal/orders/replica/period.go", "periodBlocks     = 64", "periodBlocks     = 32"},
 	{"internal/consensus/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
 	{"internal/consensus/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},
