@@ -30,7 +30,7 @@ type Account struct {
 // plainFields are all of an Account that has no pointer. A page packs only these and the positions: see fitsInPage.
 type plainFields struct {
 	owner     unit.Address // of a subaccount; otherwise zero
-	overdue   uint32       // for how many blocks it has been due for liquidation; see overdueAfter
+	overdue   overdue      // see grace.go
 	balance   wide.Int     // the cross pool's
 	held      uint64       // bit m is set if positions has market m, for the first heldBits markets
 	since     unit.ID      // orders with lower IDs are from before it was opened, and their records may be gone
@@ -187,7 +187,7 @@ func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
 
 // AppendTo encodes a.
 func (a *Account) AppendTo(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
+	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), uint32(a.overdue)), a.since)
 	b = wire.AppendUint(b, a.unrecorded)
 	b = wire.AppendUint(b, a.ownSince)
 	b = a.subaccounts.append(b)
@@ -208,7 +208,7 @@ func (a *Account) AppendTo(b []byte) []byte {
 func readAccount(r *wire.Reader) *Account {
 	a := new(Account)
 	r.Fill(a.owner[:])
-	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
+	a.balance, a.overdue, a.since = wide.Read(r), overdue(wire.Uint[uint32](r)), wire.Uint[unit.ID](r)
 	a.unrecorded = wire.Uint[unit.ID](r)
 	a.ownSince = wire.Uint[unit.ID](r)
 	a.subaccounts = readSubaccountNames(r)

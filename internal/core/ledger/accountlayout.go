@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -46,7 +47,6 @@ func (accountLayout) Prefetch(p *accountPage, edit *addressedAccount) {
 	p.prefetchEntry(p.nextTagged(0, &edit.address))
 	prefetch.Slice(p.loose)
 	prefetch.Slice(p.traits)
-	prefetch.Slice(p.exposures)
 }
 
 func (accountLayout) Build(p, old *accountPage, accounts []trie.Source[addressedAccount], keepsKeys bool) {
@@ -81,63 +81,30 @@ func (a *Account) loosened() *Account {
 
 // describe sets what scans read of a new page. It reads only the accounts that were edited.
 func (p *accountPage) describe(old *accountPage, accounts []trie.Source[addressedAccount]) {
-	var kept []exposure
-	if old != nil {
-		kept = old.exposures
-	}
-	room := len(kept)
-	for i := range accounts {
-		if edit := accounts[i].Edit; edit != nil {
-			open, _ := edit.listedPositions()
-			room += open
-		}
-	}
-	p.traits, p.exposures = make([]traits, len(accounts)), make([]exposure, 0, room)
-	for i := 0; i < len(accounts); {
-		if edit := accounts[i].Edit; edit != nil {
-			p.describeEdited(i, edit.Account)
-			i++
+	var room [maxPageAccounts]traits
+	all := room[:len(accounts)]
+	for i, run := 0, 0; i < len(accounts); i += run {
+		if run = 1; accounts[i].Edit != nil {
+			var own kinds
+			all[i], own = describe(accounts[i].Edit.Account)
+			p.copyFrom(i, &own, 0, run)
 			continue
 		}
-		first, run := accounts[i].Slot, 1
+		first := accounts[i].Slot
 		for i+run < len(accounts) && accounts[i+run] == (trie.Source[addressedAccount]{Slot: first + run}) {
 			run++
 		}
-		kept = p.describeKept(i, old, first, run, kept)
-		i += run
+		copy(all[i:i+run], old.traits[first:])
+		p.copyFrom(i, &old.kinds, first, run)
 	}
-	for _, own := range p.traits {
+	for _, own := range all {
 		p.anyTraits |= own
 	}
-}
-
-func (p *accountPage) describeEdited(i slot, a *Account) {
-	p.traits[i] = traitsOf(a)
-	p.isUnfit.set(i, !a.fitsInPage())
-	_, isListed := a.listedPositions()
-	if p.isUnlisted.set(i, !isListed); isListed {
-		p.exposures = appendExposures(p.exposures, a, i)
+	if old != nil && slices.Equal(all, old.traits) {
+		p.traits = old.traits
+	} else {
+		p.traits = slices.Clone(all)
 	}
-}
-
-// describeKept copies to the slots from i on what old says of a run of its own. It takes their exposures from kept, and returns the rest.
-func (p *accountPage) describeKept(i slot, old *accountPage, first slot, run int, kept []exposure) []exposure {
-	copy(p.traits[i:i+run], old.traits[first:])
-	ofRun := slots(1)<<run - 1
-	p.isUnfit |= old.isUnfit >> first & ofRun << i
-	p.isUnlisted |= old.isUnlisted >> first & ofRun << i
-	for len(kept) > 0 && slot(kept[0].slot) < first {
-		kept = kept[1:]
-	}
-	own := 0
-	for own < len(kept) && slot(kept[own].slot) < first+run {
-		own++
-	}
-	p.exposures = append(p.exposures, kept[:own]...)
-	for j := len(p.exposures) - own; j < len(p.exposures) && i != first; j++ {
-		p.exposures[j].slot += uint8(i - first)
-	}
-	return kept[own:]
 }
 
 // pack gives a new page arrays of its own, and leaves loose only the accounts that do not fit them.

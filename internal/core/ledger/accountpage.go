@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,19 +26,23 @@ const (
 // its next version. The others are loose, each in an Account of its own. Those are the accounts that do not fit the arrays, and
 // those that have changed since the page was last packed. So a busy account's change copies none of its neighbours.
 type accountPage struct {
-	// These fill one cache line, which is all that a scan reads of most pages.
-	exposures  []exposure // by slot
-	traits     []traits   // by slot
-	anyTraits  traits
-	isUnlisted slots // those with too many open positions to have exposures
+	// These fill one cache line, which is all that a scan reads of a page in which it wants nothing.
+	traits    []traits // by slot
+	anyTraits traits
+	kinds
 
 	isLoose   slots
 	loose     []*Account            // in order of slot
 	entries   []pageEntry           // by slot; of a loose account only the address counts
 	positions []margin.Position     // of the entries, in the same order
 	tags      [maxPageAccounts]byte // the last byte of each address, so that a search reads no other entry
+}
 
-	isUnfit slots // see fitsInPage
+// kinds are the slots of a page's accounts of each kind.
+type kinds struct {
+	isAtRisk          slots // it has an open position, a debt, or a wait for liquidation
+	hasLong, hasShort slots
+	isUnfit           slots // see fitsInPage
 }
 
 // A slot is an account's place in its page.
@@ -77,9 +82,8 @@ type pageEntry struct {
 type traits uint64
 
 const (
-	isEmpty traits = 1 << iota
-	isOverdue
-	isPresent // every account is
+	isEmpty   traits = 1 << iota
+	isPresent        // every account is
 	firstMarketTrait
 
 	marketTraits = 61 // how many there are
@@ -89,20 +93,35 @@ const (
 // holds is the trait of an open position in a market.
 func holds(m unit.Market) traits { return firstMarketTrait << (m % marketTraits) }
 
-func traitsOf(a *Account) traits {
-	all := isPresent
-	for i := 0; i < len(a.positions) && all&holdsAny != holdsAny; i++ {
-		if p := &a.positions[i]; p.Size != 0 {
-			all |= holds(p.Market)
+// describe returns an account's traits, and its kinds as if it were in slot 0.
+func describe(a *Account) (all traits, k kinds) {
+	all = isPresent
+	hasDebt := a.balance.Negative()
+	for i := range a.positions {
+		switch p := &a.positions[i]; {
+		case p.Size > 0:
+			all, k.hasLong = all|holds(p.Market), 1
+		case p.Size < 0:
+			all, k.hasShort = all|holds(p.Market), 1
+		default:
+			hasDebt = hasDebt || p.Margin.Less(p.Cost)
 		}
 	}
-	if a.overdue > 0 {
-		all |= isOverdue
-	}
-	if all&holdsAny == 0 && a.empty() {
+	if all&holdsAny == 0 && a.balance == wide.Zero {
 		all |= isEmpty
 	}
-	return all
+	k.isAtRisk.set(0, all&holdsAny != 0 || hasDebt || a.overdue != 0)
+	k.isUnfit.set(0, !a.fitsInPage())
+	return all, k
+}
+
+// copyFrom gives a run of slots from i on, which have no kinds yet, those of other's slots from first on.
+func (k *kinds) copyFrom(i slot, other *kinds, first slot, run int) {
+	move := func(s slots) slots { return s >> first & (1<<run - 1) << i }
+	k.isAtRisk |= move(other.isAtRisk)
+	k.hasLong |= move(other.hasLong)
+	k.hasShort |= move(other.hasShort)
+	k.isUnfit |= move(other.isUnfit)
 }
 
 // having is the slots of the accounts that have any of some traits.

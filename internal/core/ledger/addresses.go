@@ -65,3 +65,21 @@ func sortByAddress[T any](items []T, addressOf func(*T) *unit.Address, compare f
 		}
 	}
 }
+
+func itsOwnAddress(a *unit.Address) *unit.Address { return a }
+
+// appendMerged merges two lists that are in order of address. Of two items with one address, it keeps the later list's.
+func appendMerged[T any](merged, earlier, later []T, addressOf func(*T) *unit.Address) []T {
+	for len(earlier) > 0 && len(later) > 0 {
+		order := compareAddresses(*addressOf(&earlier[0]), *addressOf(&later[0]))
+		if order < 0 {
+			merged = append(merged, earlier[0])
+		} else {
+			merged, later = append(merged, later[0]), later[1:]
+		}
+		if order <= 0 {
+			earlier = earlier[1:]
+		}
+	}
+	return append(append(merged, earlier...), later...)
+}

@@ -133,7 +133,7 @@ func (d *Draft) workOff(sweep func(*Liquidation), end int) {
 // So the backstop sells in all its markets at once, and the thin ones are not left until last.
 func (b backstop) shareOut(room func() int) iter.Seq2[*margin.Position, int] {
 	return func(yield func(*margin.Position, int) bool) {
-		positions := pool{poolID{address: b.address}, b.Trader}.liquidable()
+		positions := pool{poolID{address: b.address}, b.Trader}.liquidable(nil)
 		weight := func(p *margin.Position) wide.Int { return b.draft.markets[p.Market].mark.MaintenanceOf(p.Lots()) }
 		var left wide.Int
 		for i := range positions {

@@ -30,7 +30,7 @@ func (d *Draft) closeBankrupt() {
 	switch {
 	case d.planningBlocks > 0:
 		// The block's own survey must come after markDrifted, whether or not the plan was kept.
-		due = d.advancePlan(func() []addressedAccount { return d.takeSurvey().suspects })
+		due = d.advancePlan(func() []locatedAccount { return d.takeSurvey(d.parent.directory, d.parent.watchlist).suspects })
 	case d.unsettled:
 		due = numberParties(d.takeWaitingHandovers())
 	default:
@@ -39,7 +39,7 @@ func (d *Draft) closeBankrupt() {
 			return
 		}
 		d.plan = d.ownPlan
-		due = d.advancePlan(func() []addressedAccount { return suspects })
+		due = d.advancePlan(func() []locatedAccount { return suspects })
 	}
 	if d.planningBlocks > 0 {
 		d.unsettled = true
@@ -56,7 +56,7 @@ func (d *Draft) closeBankrupt() {
 }
 
 // findBankrupt lists some accounts, among which are all with a bankrupt pool. It lists none if there is no such pool.
-func (d *Draft) findBankrupt() []addressedAccount {
+func (d *Draft) findBankrupt() []locatedAccount {
 	if s := d.survey(); s.anyBankrupt {
 		return s.suspects
 	}

@@ -94,7 +94,7 @@ func (q *queue) advance(d *Draft) unit.Lots {
 	return next.lots
 }
 
-// wantedSides says, by queueID, which holders to rank. It chooses the accounts that may have such a position.
+// wantedSides says, by queueID, which holders to rank.
 type wantedSides []bool
 
 // rankHolders fills the queues of which some lots are wanted, from the accounts as they now stand.
@@ -156,7 +156,7 @@ func (p *parentsHolders) including(wanted wantedSides, d *Draft) [][]holder {
 	}
 	var parts []iter.Seq2[unit.Address, *Account]
 	for _, part := range d.parent.directory.parts() {
-		parts = append(parts, readChosen(part.pages, missing))
+		parts = append(parts, byAddress(readChosen(part.pages, missing.chooser())))
 	}
 	scored := d.scoreParts(parts, missing)
 	scanCrew.Each(len(missing), func(id int) {
@@ -169,27 +169,7 @@ func (p *parentsHolders) including(wanted wantedSides, d *Draft) [][]holder {
 }
 
 // rankAhead scores the parent's holders for the pools that may be deleveraged in this block. It changes nothing but speed.
-func (d *Draft) rankAhead() {
-	var wanted wantedSides
-	for _, pools := range d.surveyedDue() {
-		for _, p := range pools {
-			if p.ratio.Positive() && max(p.account.overdue, d.parent.listOverdue) < d.rules.LiquidationGrace {
-				continue
-			}
-			if wanted == nil {
-				wanted = make(wantedSides, 2*len(d.markets))
-			}
-			for i := range p.account.positions {
-				if position := &p.account.positions[i]; d.mayClose(p.poolID, position) {
-					wanted[queueFor(position.Market, position.ClosingSide())] = true
-				}
-			}
-		}
-	}
-	if wanted != nil {
-		d.parentsHolders.including(wanted, d)
-	}
-}
+func (d *Draft) rankAhead() { d.parentsHolders.including(d.rating().likely, d) }
 
 // scoreParts reads some parts of the accounts side by side. It lists their wanted holders by queueID, in no order.
 func (h *head) scoreParts(parts []iter.Seq2[unit.Address, *Account], wanted wantedSides) [][]holder {
@@ -229,16 +209,25 @@ func queueOfHolder(m unit.Market, size unit.Lots) queueID {
 	return queueFor(m, unit.Sell)
 }
 
-func (wantedSides) prefetch(p *accountPage) { prefetch.Slice(p.exposures) }
+// holdersOf chooses the accounts that may be in the wanted queues.
+type holdersOf struct{ longs, shorts traits }
 
-func (wanted wantedSides) choose(p *accountPage) slots {
-	chosen := p.isUnlisted
-	for i := range p.exposures {
-		if x := &p.exposures[i]; wanted[queueOfHolder(x.market, x.size)] {
-			chosen |= 1 << x.slot
+func (wanted wantedSides) chooser() (of holdersOf) {
+	for m := range unit.Market(len(wanted) / 2) {
+		if wanted[queueOfHolder(m, 1)] {
+			of.longs |= holds(m)
+		}
+		if wanted[queueOfHolder(m, -1)] {
+			of.shorts |= holds(m)
 		}
 	}
-	return chosen
+	return of
+}
+
+func (of holdersOf) prefetch(p *accountPage) { byTraits(of.longs | of.shorts).prefetch(p) }
+
+func (of holdersOf) choose(p *accountPage) slots {
+	return p.hasLong&p.having(of.longs) | p.hasShort&p.having(of.shorts)
 }
 
 // scoreHolders lists the wanted positions of some accounts.

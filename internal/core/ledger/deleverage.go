@@ -12,13 +12,12 @@ import (
 // deleverage closes those of the due pools that have no equity or have waited too long for the book: first against
 // the backstop, and then against the other side at the index. They are solvent, so their counterparties pay nothing.
 // It stops when the block has end matches.
-func (d *Draft) deleverage(due []pool, end int) {
-	due = slices.DeleteFunc(due, func(p pool) bool {
-		h := p.health()
-		waited := max(p.trader.fields().overdue, d.listOverdue)
-		mayWait := h.Equity.Positive() && waited <= d.rules.LiquidationGrace
-		return !h.Due() || mayWait
-	})
+func (d *Draft) deleverage(end int) {
+	due := d.poolsThatCannotWait()
+	if len(due) == 0 {
+		return
+	}
+	d.takeUpListed(due)
 	expected := max(min(2*len(due), end-len(d.body.Matches)), 0) // Most fills close one of their two positions.
 	d.fills, d.body.Matches = slices.Grow(d.fills, expected), slices.Grow(d.body.Matches, expected)
 	if b, isActive := d.backstop(); isActive {
@@ -27,7 +26,7 @@ func (d *Draft) deleverage(due []pool, end int) {
 				b.takeOver(p, position, lots)
 			}
 		})
-		due = slices.DeleteFunc(due, func(p pool) bool { return !p.health().Due() })
+		due = slices.DeleteFunc(due, func(p listedPool) bool { return !p.health().Due() })
 	}
 	if len(due) == 0 || len(d.body.Matches) >= end {
 		return
@@ -38,34 +37,47 @@ func (d *Draft) deleverage(due []pool, end int) {
 	})
 }
 
+// poolsThatCannotWait overwrites the block's list with them.
+func (d *Draft) poolsThatCannotWait() []listedPool {
+	return slices.DeleteFunc(d.due, func(p listedPool) bool {
+		hasGrace := max(p.waited, d.listOverdue) <= d.rules.LiquidationGrace
+		if p.trader = d.editedTrader(p.address); p.trader == nil {
+			return hasGrace && p.hadEquity
+		}
+		h := p.health()
+		return !h.Due() || hasGrace && h.Equity.Positive()
+	})
+}
+
 // closeEach tells close, for each position of some pools in turn, how many lots its pool's shortfall calls for.
-func (d *Draft) closeEach(due []pool, end int, close func(pool, *margin.Position, unit.Lots)) {
+func (d *Draft) closeEach(due []listedPool, end int, close func(pool, *margin.Position, unit.Lots)) {
+	var positions []margin.Position
 	for i, p := range due {
-		prefetchTraders(due[i:], pool.owner)
+		prefetchTraders(due[i:], listedPool.owner)
 		if !p.health().Due() {
 			continue // it has been the counterparty to a worse pool
 		}
-		for _, position := range p.liquidable() {
+		positions = p.liquidable(positions)
+		for j := range positions {
+			position := &positions[j]
 			if len(d.body.Matches) >= end {
 				return
 			}
 			if shortfall, m := p.health().Shortfall(), &d.markets[position.Market]; shortfall.Remains() {
-				close(p, &position, shortfall.Close(&m.mark, d.liquidationFee(m), position.Lots()))
+				close(p.pool, position, shortfall.Close(&m.mark, d.liquidationFee(m), position.Lots()))
 			}
 		}
 	}
 }
 
 // rankCounterparties ranks the positions that those pools could be closed against. No position may grow while they are in use.
-func (d *Draft) rankCounterparties(due []pool) queues {
+func (d *Draft) rankCounterparties(due []listedPool) queues {
 	qs := newQueues(len(d.markets))
 	for i, p := range due {
-		prefetchTraders(due[i:], pool.owner)
-		for j := range p.trader.account().positions {
-			if position := &p.trader.account().positions[j]; d.mayClose(p.poolID, position) {
-				qs[queueFor(position.Market, position.ClosingSide())].wanted += (position.Lots() + 1) / 2 // Few close in full.
-			}
-		}
+		prefetchTraders(due[i:], listedPool.owner)
+		d.eachClosable(p.poolID, p.trader.account(), func(position *margin.Position) {
+			qs[queueFor(position.Market, position.ClosingSide())].wanted += (position.Lots() + 1) / 2 // Few close in full.
+		})
 	}
 	d.rankHolders(qs)
 	d.takeUpFronts(qs)

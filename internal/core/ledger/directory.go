@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -24,6 +25,56 @@ type addressedAccount struct {
 
 func (a addressedAccount) compare(b addressedAccount) int {
 	return compareAddresses(a.address, b.address)
+}
+
+// A locatedAccount is where a directory has one.
+type locatedAccount struct {
+	page *accountPage
+	slot slot
+}
+
+func (at locatedAccount) address() *unit.Address { return &at.page.entries[at.slot].address }
+
+// readLocated yields some accounts, each after its index. Each is valid only until the next.
+func readLocated(list []locatedAccount) iter.Seq2[int, *Account] {
+	return func(yield func(int, *Account) bool) {
+		room := new(Account)
+		for first := 0; first < len(list); first += ahead {
+			some := list[first:min(first+ahead, len(list))]
+			for _, at := range some {
+				prefetch.Of(at.page)
+			}
+			for _, at := range some {
+				at.page.prefetchEntry(at.slot)
+			}
+			for _, at := range some {
+				at.page.prefetchAccount(at.slot)
+			}
+			for _, at := range some {
+				at.page.prefetchLoosePositions(at.slot)
+			}
+			for i, at := range some {
+				if !yield(first+i, at.page.account(at.slot, room)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// lookUp yields the accounts at those of some addresses that have one. Each is valid only until the next.
+func (d directory) lookUp(addresses []unit.Address) iter.Seq2[locatedAccount, *Account] {
+	return func(yield func(locatedAccount, *Account) bool) {
+		room := new(Account)
+		for some := range slices.Chunk(addresses, ahead) {
+			d.prefetch(some, (*accountPage).prefetchLoosePositions)
+			for i := range some {
+				if page, at := d.locate(&some[i]); at >= 0 && !yield(locatedAccount{page, at}, page.account(at, room)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (d directory) len() int { return d.table.Len() }

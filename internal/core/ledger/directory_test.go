@@ -19,7 +19,7 @@ func crowdedAddress(random *rand.Rand) (address unit.Address) {
 }
 
 func randomAccount(random *rand.Rand) *Account {
-	a := &Account{plainFields: plainFields{balance: wide.Of(random.Int64N(3)), overdue: uint32(random.IntN(20) / 19)}}
+	a := &Account{plainFields: plainFields{balance: wide.Of(random.Int64N(3)), overdue: overdue(random.IntN(20) / 19)}}
 	for range random.IntN(1 << random.IntN(5)) {
 		a.setPosition(margin.Position{Market: unit.Market(random.IntN(100)), Size: unit.Lots(random.IntN(5) - 2), Leverage: 1})
 	}
@@ -111,16 +111,16 @@ func requireSameAccounts(t *testing.T, d directory, twin trie.Trie[*Account]) {
 		if found, _ := d.find(unit.Address(key)); !bytes.Equal(encodeChange(key, found), encodeChange(key, a)) {
 			t.Fatalf("account %x is %+v, and should be %+v", key, found, a)
 		}
-		if a.overdue > 0 || a.empty() || a.position(3).Size != 0 || a.position(3+marketTraits).Size != 0 {
+		if a.empty() || a.position(3).Size != 0 || a.position(3+marketTraits).Size != 0 {
 			want = append(want, unit.Address(key))
 		}
 	}
-	for address := range d.scan(isOverdue | isEmpty | holds(3)) {
+	for address := range d.scan(isEmpty | holds(3)) {
 		got = append(got, address)
 	}
 	for _, first := range []unit.Address{{}, {0x30, 9: 2, 19: 17}, {0x81}} {
 		later := slices.DeleteFunc(slices.Clone(want), func(a unit.Address) bool { return compareAddresses(a, first) < 0 })
-		for address := range d.scanFrom(first, isOverdue|isEmpty|holds(3)) {
+		for address := range d.scanFrom(first, isEmpty|holds(3)) {
 			got = append(got, address)
 		}
 		wantAll = append(wantAll, later...)

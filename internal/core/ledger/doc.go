@@ -552,12 +552,12 @@
 //
 // # Holding a million accounts
 //
-// Nothing caps the number of accounts. A block costs what it changes, and one scan of the open positions if a price has moved.
+// Nothing caps the number of accounts. A block costs what it changes, and one scan of the open positions if a price has moved far.
 // Large networks and venues has the figures.
 //
 // The accounts and the records of filled orders each lie in a trie.Table. A key's first byte picks a sorted list of chunks, and
-// a chunk holds a few dozen entries with the hashes of the branches between them. A block copies only the chunks that it
-// changes, and their lists, so every state is an immutable value: readers take no lock, and to undo a block is to drop it. The
+// a chunk holds a few dozen entries with the hashes of the branches between them. A block copies only what it changes
+// of a chunk, and the chunk's list, so every state is an immutable value: readers take no lock, and to undo a block is to drop it. The
 // root is that of a crit-bit trie of the entries, in every protocol and wherever the chunks begin.
 //
 // A chunk of accounts (ledger/accountpage.go) has / Which is:
@@ -566,23 +566,22 @@
 //   - Loose accounts: Those with keys, subaccounts or over eight positions, and up to eight that have changed since it was
 //     packed.
 //   - Tags: A byte of each address, so that a search reads one entry.
-//   - Traits: Whether each account is empty, is overdue, or has a position in a market, so that a scan passes over the rest.
-//   - Exposures: 32 bytes for each open position of an account that has up to eight open.
+//   - Traits: Whether each account is empty, or has a position in a market, so that a scan passes over the rest.
 //
 // Within a block an account is a Trader, which keeps its equity and margins up to date, so a check costs the same however many
 // positions it holds.
 //
 // # Finding the accounts that are due
 //
-// If any price, funding total or margin has changed, a block values every account (ledger/survey.go). It streams through the
-// exposures, and reads an account itself only if that is due or has over eight open. The time therefore grows with the number
-// of open positions. If nothing has changed, it values only the accounts that the last block left due.
+// A scan values every account that has a position, and keeps a watchlist of those that could fall due before some price has
+// moved by a quarter of its market's maintenance margin (ledger/survey.go). Later blocks value only those, and add to them the
+// accounts that they change. A larger move, a payment of funding or a change of terms brings the next scan.
 //
 // # Events that reach many accounts
 //
 // Event:
 //
-//   - Many pools fall due. In its own block: All are valued, and the worst 8,192 are listed. In later blocks: The next worst.
+//   - Many pools fall due. In its own block: All are valued, and the worst 16,384 are listed. In later blocks: The next worst.
 //   - A pool is deleveraged or bankrupt. In its own block: The opposite positions of its markets are ranked, beside the trading
 //     if that can be foreseen.
 //   - Very many are bankrupt. In its own block: It plans all their fills, and makes 262,144. In later blocks: As many each,

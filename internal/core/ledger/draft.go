@@ -49,13 +49,13 @@ type Draft struct {
 	registry *trie.Editor[entry]
 
 	rosters        [shard.Count]roster
-	edited         []*Trader          // Seal puts their accounts in the directory
-	survey         func() survey      // takeSurvey, run once
-	surveyedDue    func() [][]duePool // rateSuspects, likewise
+	edited         []*Trader     // Seal puts their accounts in the directory
+	survey         func() survey // takeSurvey, run once
+	rating         func() rating // rateSuspects, likewise
 	parentsHolders *parentsHolders
 	ownPlan        *sharedPlan       // of the settlement that this block begins, if it does
 	unopened       func() *trialBase // the block as it began, for Trial to copy
-	due            []pool            // nil until endTrading
+	due            []listedPool      // nil until endTrading
 	emptied        []*Trader         // by a payment, or see listEmptied; Seal closes those that stay so
 	lostKeys       []unit.Address    // see TakeLostKeys
 	records        []filledOrder     // of body.Orders; see storeRecords
@@ -139,7 +139,8 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.body.Cut = d.cut
 	d.noteStaleness()
 	d.unopened = sync.OnceValue(func() *trialBase { return newTrialBase(d.parent.Begin(d.height, d.time, nil)) })
-	d.survey, d.surveyedDue = sync.OnceValue(d.takeSurvey), sync.OnceValue(d.rateSuspects)
+	d.survey = sync.OnceValue(func() survey { return d.takeSurvey(d.parent.directory, d.parent.watchlist) })
+	d.rating = sync.OnceValue(d.rateSuspects)
 	return d
 }
 
@@ -234,7 +235,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	if len(d.fills) == 0 {
 		d.fills = nil // whether or not some were rolled back
 	}
-	edits := d.accountEdits()
+	edits, watched := d.accountEdits()
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts, dealings: d.dealings}
 	r.Header.CancelOnly = d.mode.CancelOnly
@@ -252,7 +253,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		next.switches = d.switches.Freeze()
 	})
 	hashing.Go(func() { next.registry = d.registry.Freeze() })
-	hashing.Go(func() { next.leftDue = d.listLeftDue() })
+	hashing.Go(func() { next.watchlist = d.survey().with(watched) })
 	next.directory = d.parent.directory.with(edits) // They are sorted, so it only reads them.
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()
@@ -307,7 +308,8 @@ func poorAmong(traders []*Trader) []*Trader {
 }
 
 // accountEdits closes the accounts that are to close, and lists the block's changes by address.
-func (d *Draft) accountEdits() []addressedAccount {
+// It also lists the changed accounts that belong on the watchlist.
+func (d *Draft) accountEdits() ([]addressedAccount, []unit.Address) {
 	for _, t := range d.emptied {
 		if t.account().empty() && !t.isClosed && !t.walletsServeSubaccounts() && !t.hasMoneyElsewhere() {
 			d.forgetAffiliate(t.address)
@@ -322,18 +324,23 @@ func (d *Draft) accountEdits() []addressedAccount {
 	for i := range ofShard {
 		firsts[i+1] = firsts[i] + len(ofShard[i])
 	}
-	edits := make([]addressedAccount, len(d.edited))
+	edits, watchlist := make([]addressedAccount, len(d.edited)), d.survey().watchlist
+	var watched [shard.Count][]unit.Address
 	crewForEdits(len(edits)).Each(shard.Count, func(i int) {
 		own := edits[firsts[i]:firsts[i+1]]
 		for j, t := range ofShard[i] {
 			prefetchTraders(ofShard[i][j:], itself)
-			if own[j].address = t.address; !t.isClosed {
-				own[j].Account = t.account()
+			if own[j].address = t.address; t.isClosed {
+				continue
+			}
+			if own[j].Account = t.account(); watchlist.wants(own[j].Account) {
+				watched[i] = grow.Append(watched[i], t.address)
 			}
 		}
+		sortByAddress(watched[i], itsOwnAddress, compareAddresses)
 		sortByAddress(own, func(a *addressedAccount) *unit.Address { return &a.address }, addressedAccount.compare)
 	})
-	return edits
+	return edits, slices.Concat(watched[:]...)
 }
 
 // hashBody and hashLists fill in the part of the header that does not depend on the state.

@@ -44,7 +44,8 @@ func TestATradersPendingPositionsAgreeWithAPlainAccount(t *testing.T) {
 				t.Fatalf("block %d: the Trader has other positions in markets %d and %d", block, m, p.Market)
 			}
 		}
-		s = &State{head: d.head, directory: s.directory.with(d.accountEdits())}
+		edits, _ := d.accountEdits()
+		s = &State{head: d.head, directory: s.directory.with(edits)}
 		got, _ := s.Account(address)
 		if !slices.Equal(got.positions, plain.positions) || got.held != plain.held || !reflect.DeepEqual(got.allHeld, plain.allHeld) {
 			t.Fatalf("block %d: the account is %+v, and should be %+v", block, got, plain)

@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -47,7 +44,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		return
 	}
 	d.liquidated = true
-	due := d.endTrading()
+	d.endTrading()
 	if d.liquidationsWait() {
 		d.offerTheRest()
 		return
@@ -60,16 +57,15 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	lastEnd := min(len(d.body.Matches)+share, block.MaxMatches)
 	// Half the room is kept for deleveraging.
 	end := len(d.body.Matches) + min(maxLiquidationFills, (block.MaxMatches-len(d.body.Matches))/2)
-	for i, p := range due {
-		if len(d.body.Matches) == end {
-			break
-		}
-		prefetchTraders(due[i:], pool.owner)
+	var positions []margin.Position
+	for i := 0; i < len(d.due) && len(d.body.Matches) < end; i++ {
+		p := d.listedAt(i)
 		if !p.health().Due() {
 			continue // it has been the maker to a worse pool
 		}
-		for _, position := range p.liquidable() {
-			if l := newLiquidation(p.trader, &position, end); l.Wants() {
+		positions = p.liquidable(positions)
+		for j := range positions {
+			if l := newLiquidation(p.trader, &positions[j], end); l.Wants() {
 				offer(l)
 			}
 		}
@@ -77,17 +73,16 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	d.serveVaults(offer, end)
 	d.workOff(offer, end)
 	d.offerTheRest()
-	d.deleverage(due, lastEnd)
+	d.deleverage(lastEnd)
 }
 
 // endTrading lists the pools to liquidate, unless it has already. No trade may follow it.
-func (d *Draft) endTrading() []pool {
+func (d *Draft) endTrading() {
 	if d.due == nil {
 		d.offerAllTrades()
 		d.shutOut = d.mayHaveShutOutTakers()
-		d.due = d.duePools()
+		d.due = d.listDue()
 	}
-	return d.due
 }
 
 // An Offer is a position that Liquidate is likely to offer to the book.
@@ -100,13 +95,14 @@ type Offer struct {
 // ListDue takes the first step of Liquidate, and returns the first Offers, so that the caller can fetch the orders that they
 // will meet. No trade may follow it. It changes nothing but speed.
 func (d *Draft) ListDue() (offers []Offer) {
-	due := d.endTrading()
+	d.endTrading()
 	if d.liquidationsWait() {
 		return nil
 	}
-	for i := 0; i < len(due) && len(offers) < maxLiquidationFills/2; i++ { // Most take several fills.
-		prefetchTraders(due[i:], pool.owner)
-		for _, position := range due[i].liquidable() {
+	var positions []margin.Position
+	for i := 0; i < len(d.due) && len(offers) < maxLiquidationFills/2; i++ { // Most take several fills.
+		positions = d.listedAt(i).liquidable(positions)
+		for _, position := range positions {
 			offers = append(offers, Offer{position.Market, position.ClosingSide(), position.Lots()})
 		}
 	}
@@ -121,7 +117,7 @@ func (d *Draft) expectedForced() (withBook, without int) {
 	if b, isActive := d.backstop(); isActive && b.cross.Maintenance.Positive() {
 		withBook = maxLiquidationFills
 	}
-	if d.parent.listOverdue >= d.rules.LiquidationGrace || slices.ContainsFunc(suspects, func(a addressedAccount) bool { return a.overdue >= d.rules.LiquidationGrace }) {
+	if d.parent.usesUpGrace(d.survey().longestOverdue) {
 		without = min(fillsPerPool*len(suspects), MaxForcedFills-withBook)
 	}
 	return withBook, without
@@ -130,136 +126,6 @@ func (d *Draft) expectedForced() (withBook, without int) {
 // liquidationsWait reports whether the block offers no pool to the book. In a cancel-only
 // block, a liquidation would take the very quotes whose cancels are held up.
 func (d *Draft) liquidationsWait() bool { return d.settling() || d.CancelOnly() }
-
-// overdueAfter is the count of an account that is due in this block. The grace is the book's time to
-// take a position, so it stands still while liquidations wait. But the count is never 0.
-func (d *Draft) overdueAfter(before uint32) uint32 {
-	if d.liquidationsWait() {
-		return max(before, 1)
-	}
-	return min(before, d.rules.LiquidationGrace) + 1
-}
-
-// waitedUnlisted is for how many blocks a pool may have been due already, and left off a full list. Its grace has run
-// meanwhile. In protocol 1 the last pools to be listed began theirs anew.
-func (d *Draft) waitedUnlisted() uint32 {
-	if d.protocol < genesis.Protocol2 {
-		return 0
-	}
-	return d.parent.listOverdue
-}
-
-// duePools lists the pools to liquidate, in order, and counts each account's wait. The list is never nil.
-func (d *Draft) duePools() []pool {
-	worst, leftOut := d.worstDue()
-	d.listOverdue = 0
-	if leftOut {
-		d.listOverdue = d.overdueAfter(d.parent.listOverdue)
-	}
-
-	addresses := make([]unit.Address, len(worst))
-	for i := range worst {
-		addresses[i] = worst[i].address
-	}
-	for _, a := range d.survey().suspects {
-		if a.overdue > 0 {
-			addresses = append(addresses, a.address)
-		}
-	}
-	traders := d.takeUp(addresses)
-	list := make([]pool, len(worst))
-	for i, p := range worst {
-		prefetchTraders(traders[i:], itself)
-		t := traders[i]
-		if !t.isListed {
-			t.isListed = true
-			t.editFields().overdue = d.overdueAfter(max(t.fields().overdue, d.waitedUnlisted()))
-		}
-		list[i] = pool{p.poolID, t}
-	}
-	for _, t := range traders[len(worst):] {
-		if !t.isListed {
-			t.editFields().overdue = 0
-		}
-	}
-	return list
-}
-
-// A duePool is below its maintenance margin, and has a position to close.
-type duePool struct {
-	ratedPool
-	account *Account
-}
-
-func worstDueFirst(a, b *duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) }
-
-// rateDue lists the due pools of some accounts, worst first.
-func (h *head) rateDue(accounts []addressedAccount) []duePool {
-	due := make([]duePool, 0, len(accounts))
-	for _, a := range accounts {
-		for id, health := range h.poolsOf(a.address, a.Account) {
-			if health.Due() && h.hasLiquidable(id, a.Account) {
-				due = grow.Append(due, duePool{rate(id, health), a.Account})
-			}
-		}
-	}
-	slices.SortFunc(due, func(a, b duePool) int { return worstDueFirst(&a, &b) })
-	return due
-}
-
-// worstDue lists the worst of the due pools, and reports whether there are more. The survey has rated
-// them beside the trading, so only the accounts that this block has changed are rated here.
-func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
-	surveyed, changed := d.surveyedDue(), slices.Collect(slices.Chunk(d.edited, accountsPerPart))
-	lists := make([][]duePool, len(surveyed)+len(changed)) // Each has the worst first.
-	crewFor(len(d.survey().suspects)+len(d.edited)/8).Each(len(lists), func(i int) {
-		if i < len(surveyed) {
-			lists[i] = d.unchangedAmong(surveyed[i])
-			return
-		}
-		var suspects []addressedAccount
-		for _, t := range changed[i-len(surveyed)] {
-			if t.isDue() {
-				suspects = append(suspects, addressedAccount{t.address, t.account()})
-			}
-		}
-		lists[i] = d.rateDue(suspects)
-	})
-	sources := ranking[[]duePool]{
-		compare: func(a, b *[]duePool) int { return worstDueFirst(&(*a)[0], &(*b)[0]) },
-		items:   slices.DeleteFunc(lists, func(pools []duePool) bool { return len(pools) == 0 }),
-	}
-	sources.order()
-	for most, _ := d.liquidationShare(); len(worst) < most && len(sources.items) > 0; {
-		first := sources.first()
-		worst = grow.Append(worst, (*first)[0])
-		if *first = (*first)[1:]; len(*first) > 0 {
-			sources.sink(0)
-		} else {
-			sources.dropFirst()
-		}
-	}
-	return worst, len(sources.items) > 0
-}
-
-// unchangedAmong lists those of some pools whose accounts this block has left alone.
-func (d *Draft) unchangedAmong(pools []duePool) []duePool {
-	unchanged := make([]duePool, 0, len(pools))
-	for some := range slices.Chunk(pools, ahead) {
-		for i := range some {
-			d.prefetchPlace(&some[i].address)
-		}
-		for i := range some {
-			d.prefetchKnown(&some[i].address)
-		}
-		for _, p := range some {
-			if d.editedTrader(p.address) == nil {
-				unchanged = append(unchanged, p)
-			}
-		}
-	}
-	return unchanged
-}
 
 // A Liquidation is one position on offer to the book, much like an IOC order.
 // It is valid only during the call that it is passed to.

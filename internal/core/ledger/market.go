@@ -40,11 +40,17 @@ type market struct {
 func (m *market) setIndex(index unit.Ticks) {
 	m.maxPrice = m.spec.MaxPrice()
 	m.index = min(index, m.maxPrice)
-	m.mark = margin.NewMark(m.spec, m.index, m.funding.total)
-	if m.isRiskless {
-		m.mark.Waive()
-	}
+	m.mark = m.markAt(m.index)
 	m.band = m.shareOfIndex(m.spec.Band)
+}
+
+// markAt is the one that another index would give, with no volatility margins.
+func (m *market) markAt(index unit.Ticks) margin.Mark {
+	mark := margin.NewMark(m.spec, index, m.funding.total)
+	if m.isRiskless {
+		mark.Waive()
+	}
+	return mark
 }
 
 // shareOfIndex is rounded down.

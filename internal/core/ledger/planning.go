@@ -46,7 +46,7 @@ func (d *Draft) writtenBy(p *plan, blocks uint32) int {
 
 // advancePlan does one block's work on the plan, and returns the handovers that are due.
 // If the plan has yet to be made, suspects must include every bankrupt account.
-func (d *Draft) advancePlan(suspects func() []addressedAccount) (due handovers) {
+func (d *Draft) advancePlan(suspects func() []locatedAccount) (due handovers) {
 	d.plan.once.Do(func() { d.plan.plan = d.planSettlement(suspects()) })
 	all := d.plan.list
 	d.planningBlocks++

@@ -66,16 +66,23 @@ func (h *head) hasLiquidable(id poolID, a *Account) bool {
 	return false
 }
 
-// closable is the positions that may be closed in one of a's pools, largest maintenance margin first.
-func (h *head) closable(id poolID, a *Account) []margin.Position {
-	var positions []margin.Position
+// eachClosable visits the positions that may be closed in one of a's pools.
+func (h *head) eachClosable(id poolID, a *Account, visit func(*margin.Position)) {
 	for i := range a.positions {
 		if h.mayClose(id, &a.positions[i]) {
-			positions = append(positions, a.positions[i])
+			visit(&a.positions[i])
 		}
 	}
-	weight := func(p *margin.Position) wide.Int { return h.markets[p.Market].mark.MaintenanceOf(p.Lots()) }
-	slices.SortStableFunc(positions, func(a, b margin.Position) int { return weight(&b).Cmp(weight(&a)) })
+}
+
+// closable copies those positions, largest maintenance margin first. It overwrites room, which may be nil.
+func (h *head) closable(room []margin.Position, id poolID, a *Account) []margin.Position {
+	positions := room[:0]
+	h.eachClosable(id, a, func(p *margin.Position) { positions = append(positions, *p) })
+	if len(positions) > 1 {
+		weight := func(p *margin.Position) wide.Int { return h.markets[p.Market].mark.MaintenanceOf(p.Lots()) }
+		slices.SortStableFunc(positions, func(a, b margin.Position) int { return weight(&b).Cmp(weight(&a)) })
+	}
 	return positions
 }
 
@@ -113,7 +120,7 @@ func (p pool) health() margin.Health {
 }
 
 // liquidable is those of the closable positions whose closing would free some margin.
-func (p pool) liquidable() []margin.Position {
+func (p pool) liquidable(room []margin.Position) []margin.Position {
 	d := p.trader.draft
-	return slices.DeleteFunc(d.closable(p.poolID, p.trader.account()), func(held margin.Position) bool { return d.markets[held.Market].isRiskless })
+	return slices.DeleteFunc(d.closable(room, p.poolID, p.trader.account()), func(held margin.Position) bool { return d.markets[held.Market].isRiskless })
 }

@@ -59,7 +59,13 @@ func (d directory) openPositions() int64 {
 
 // scan yields the accounts that have any of some traits. Each is valid only until the next.
 func (r accountRun) scan(wanted traits) iter.Seq2[unit.Address, *Account] {
-	return readChosen(r.pages, byTraits(wanted))
+	return byAddress(readChosen(r.pages, byTraits(wanted)))
+}
+
+func byAddress(accounts iter.Seq2[locatedAccount, *Account]) iter.Seq2[unit.Address, *Account] {
+	return func(yield func(unit.Address, *Account) bool) {
+		accounts(func(at locatedAccount, a *Account) bool { return yield(*at.address(), a) })
+	}
 }
 
 // scan is that of a run with all the accounts.
@@ -70,7 +76,7 @@ func (d directory) scan(wanted traits) iter.Seq2[unit.Address, *Account] {
 // scanFrom is scan of the addresses that are not below first.
 func (d directory) scanFrom(first unit.Address, wanted traits) iter.Seq2[unit.Address, *Account] {
 	return func(yield func(unit.Address, *Account) bool) {
-		for address, a := range readChosen(d.table.From(keyOfAddress(&first)), byTraits(wanted)) {
+		for address, a := range byAddress(readChosen(d.table.From(keyOfAddress(&first)), byTraits(wanted))) {
 			if compareAddresses(address, first) >= 0 && !yield(address, a) {
 				return
 			}
@@ -95,14 +101,14 @@ func (wanted byTraits) prefetch(p *accountPage) {
 }
 
 // readChosen yields some accounts of some pages. Each is valid only until the next.
-func readChosen(lists iter.Seq[pageList], c chooser) iter.Seq2[unit.Address, *Account] {
-	return func(yield func(unit.Address, *Account) bool) {
+func readChosen(lists iter.Seq[pageList], c chooser) iter.Seq2[locatedAccount, *Account] {
+	return func(yield func(locatedAccount, *Account) bool) {
 		room := new(Account)
 		var line pipeline
 		advance := func(next *accountPage) bool {
 			page, chosen := line.advance(next, c)
 			for s := range chosen.all {
-				if !yield(page.entries[s].address, page.account(s, room)) {
+				if !yield(locatedAccount{page, s}, page.account(s, room)) {
 					return false
 				}
 			}

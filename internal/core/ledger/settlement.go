@@ -90,7 +90,7 @@ type payment struct {
 }
 
 // planSettlement makes the plan that leaves no pool below zero. The suspects must include every bankrupt account.
-func (d *Draft) planSettlement(suspects []addressedAccount) *plan {
+func (d *Draft) planSettlement(suspects []locatedAccount) *plan {
 	p := &planner{draft: d, winners: newQueues(len(d.markets)), fund: d.insurance, insurer: newPlannedPool()}
 	p.payers = make([]*plannedPool, len(p.winners))
 	for i := range d.markets {
@@ -130,13 +130,13 @@ type bankruptPool struct {
 }
 
 // bankruptPools finds those of some accounts, side by side.
-func (d *Draft) bankruptPools(suspects []addressedAccount) []bankruptPool {
+func (d *Draft) bankruptPools(suspects []locatedAccount) []bankruptPool {
 	parts := slices.Collect(slices.Chunk(suspects, itemsPerHelper))
 	addresses := make([][]unit.Address, len(parts))
 	scanCrew.Each(len(parts), func(i int) {
-		for _, a := range parts[i] {
-			if d.anyBankrupt(a.Account) {
-				addresses[i] = append(addresses[i], a.address)
+		for j, a := range readLocated(parts[i]) {
+			if d.anyBankrupt(a) {
+				addresses[i] = append(addresses[i], *parts[i][j].address())
 			}
 		}
 	})
@@ -187,7 +187,7 @@ func (p *planner) prefetchTurns(turn int) {
 // addLosses counts in the pool's positions, which only one that is to have a turn needs.
 func (p *plannedPool) addLosses() {
 	d := p.trader.draft
-	positions := d.closable(p.poolID, p.trader.account()) // Stale markets did not move.
+	positions := d.closable(nil, p.poolID, p.trader.account()) // Stale markets did not move.
 	p.losing = make([]losingLots, 0, len(positions))
 	for i := range positions {
 		position := &positions[i]

@@ -47,7 +47,7 @@ func (d *Draft) BeginShadow(known *signature.Memory) {
 	s.signatures = &earlySignatures{known: known}
 	d.shadow = s
 	// These follow from the parent, the time, the marks and which are stale, and sealShadow compares the last two.
-	s.draft.survey, s.draft.surveyedDue = d.survey, d.surveyedDue
+	s.draft.survey, s.draft.rating = d.survey, d.rating
 	s.draft.parentsHolders, s.draft.ownPlan = d.parentsHolders, d.ownPlan
 	s.idle.Go(func() {
 		var body *block.Body

@@ -35,7 +35,7 @@ type State struct {
 	others   unit.Hash // of all but the prices; with notesHash it gives the index's Rest
 
 	directory directory // the accounts
-	leftDue   *leftDue
+	watchlist watchlist
 
 	viewOf *State // the committed state, if AsOf has made this one from it
 }
@@ -89,8 +89,9 @@ type head struct {
 	testedClosings int // see WithClosingShare
 
 	// listOverdue counts the blocks in a row that have found more due pools than they could list, as an account's overdue does.
-	// It stands for the wait of the pools that were left out, whose own counts do not run. See liquidate.go.
+	// It stands for the wait of the pools that were left out, whose own counts do not run. See grace.go.
 	listOverdue uint32
+	graceClock  uint32 // the blocks in which liquidations have run since no pool was due; from protocol 4
 
 	// roll is set while the notes have yet to list some holders of the last payment of funding. See roll.go.
 	roll *roll

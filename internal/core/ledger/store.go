@@ -247,7 +247,7 @@ func (h *head) append(b []byte) []byte {
 		b = wire.AppendList(b, h.pauses)
 	}
 	if h.protocol >= genesis.Protocol4 {
-		b = wire.AppendInt(b, h.protocol4From)
+		b = wire.AppendUint(wire.AppendInt(b, h.protocol4From), h.graceClock)
 		b = h.snapshots.append(b)
 	}
 	b = h.mode.Append(h.budget.Append(b), h.hasFloors())
@@ -287,7 +287,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 		h.pauses = wire.List[pause](r, maxPauses)
 	}
 	if h.protocol >= genesis.Protocol4 {
-		h.protocol4From = wire.Int[unit.Time](r)
+		h.protocol4From, h.graceClock = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 		h.snapshots.read(r, lanes)
 	}
 	h.budget = budget.Read(r, lanes)

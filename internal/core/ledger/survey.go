@@ -1,232 +1,145 @@
 package ledger
 
-// Every block must find the accounts that are due for liquidation. If any mark has changed, it values them all.
+// Every block must find the accounts that are due for liquidation.
 //
-// That reads little: each page keeps an exposure for each open position, and they stream from memory.
-// Only an account with many open positions, or one that turns out to be due, is read itself. If no mark has changed, only an account
-// that was due in the last block or that changed in it can be due now, and the last block has listed those.
+// A scan values them all. It also makes a watchlist, of those that could fall due while each price stays within a
+// narrow range. Later blocks value only those, and add the accounts that they change, until a price leaves its range.
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
-	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// An exposure is what a survey needs of one position. Those of a pool come together, and
-// their sum is the pool's equity less its maintenance margin.
-type exposure struct {
-	fixed    wide.Int // the part that no mark changes, which for a cross pool's last includes its balance
-	size     unit.Lots
-	market   unit.Market
-	slot     uint8
-	endsPool bool
+// A watchlist has all the accounts that are overdue, or may be due at some marks within its ranges.
+// It only spares a scan, so it is no part of the root. After a load it is empty, and has no ranges.
+type watchlist struct {
+	ranges   []margin.Range // by market
+	accounts []unit.Address // in order
 }
 
-// maxListedPositions is the most open ones that an account with exposures has. A change of any account copies all its page's.
-const maxListedPositions = 8
+const (
+	// A range reaches one part in rangeParts of its market's maintenance margin to each side.
+	rangeParts = 4
+	// To look up more than one in lookupCost of the accounts takes longer than to scan them.
+	lookupCost = 4
+)
 
-// listedPositions counts the open positions, unless they are too many. An old account has a closed one in each market that it has traded.
-func (a *Account) listedPositions() (open int, isListed bool) {
-	for i := range a.positions {
-		if a.positions[i].Size != 0 {
-			if open++; open > maxListedPositions {
-				return 0, false
-			}
-		}
-	}
-	return open, true
-}
-
-// appendExposures leaves out what could never make a pool due.
-func appendExposures(exposures []exposure, a *Account, i slot) []exposure {
-	for j := range a.positions {
-		if p := &a.positions[j]; p.Isolated && (p.Size != 0 || p.Fixed().Negative()) {
-			exposures = append(exposures, exposure{p.Fixed(), p.Size, p.Market, uint8(i), true})
-		}
-	}
-	before, fixed := len(exposures), a.balance
-	for j := range a.positions {
-		if p := &a.positions[j]; !p.Isolated {
-			if fixed = fixed.Add(p.Fixed()); p.Size != 0 {
-				exposures = append(exposures, exposure{size: p.Size, market: p.Market, slot: uint8(i)})
-			}
-		}
-	}
-	if len(exposures) == before {
-		if !fixed.Negative() {
-			return exposures
-		}
-		exposures = append(exposures, exposure{slot: uint8(i)})
-	}
-	last := &exposures[len(exposures)-1]
-	last.fixed, last.endsPool = fixed, true
-	return exposures
-}
-
-// A valuer chooses the accounts that may be suspects at the marks of some markets.
-type valuer struct {
-	markets []market
-	plain   []margin.PlainExcess // by market
-}
-
-func newValuer(markets []market) *valuer {
-	v := &valuer{markets, make([]margin.PlainExcess, len(markets))}
+// rangesAround are those of a new watchlist.
+func rangesAround(markets []market) []margin.Range {
+	ranges, ends := make([]margin.Range, len(markets)), make([][2]margin.Mark, len(markets))
 	for i := range markets {
-		v.plain[i] = markets[i].mark.PlainExcess()
+		m := &markets[i]
+		reach := m.shareOfIndex(m.spec.MaintenanceMargin) / rangeParts
+		ends[i] = [2]margin.Mark{m.markAt(m.index - reach), m.markAt(min(m.index+reach, m.maxPrice))}
+		ranges[i] = margin.NewRange(&ends[i][0], &ends[i][1])
 	}
-	return v
+	return ranges
 }
 
-func (*valuer) prefetch(p *accountPage) {
-	prefetch.Slice(p.exposures)
-	byTraits(isOverdue).prefetch(p)
-}
-
-func (v *valuer) choose(p *accountPage) slots {
-	chosen := p.isUnlisted | p.having(isOverdue)
-	var excess wide.Int
-	for i := range p.exposures {
-		x := &p.exposures[i]
-		if plain, lots := &v.plain[x.market], max(x.size, -x.size); plain.Covers(lots) {
-			excess = excess.Add(x.fixed).Add(plain.Of(x.size, lots))
-		} else {
-			excess = excess.Add(x.fixed).Add(v.markets[x.market].mark.ExcessOf(x.size))
-		}
-		if x.endsPool {
-			if excess.Negative() {
-				chosen |= 1 << (x.slot % maxPageAccounts)
-			}
-			excess = wide.Zero
-		}
-	}
-	return chosen
-}
-
-// anyDue reports whether any of a's pools is below its maintenance margin. It works out nothing else.
-func (v *valuer) anyDue(a *Account) bool {
-	cross := a.balance
-	for i := range a.positions {
-		p := &a.positions[i]
-		var excess wide.Int
-		if plain := &v.plain[p.Market]; plain.Covers(p.Lots()) {
-			excess = p.Fixed().Add(plain.Of(p.Size, p.Lots()))
-		} else {
-			excess = p.Excess(&v.markets[p.Market].mark)
-		}
-		if !p.Isolated {
-			cross = cross.Add(excess)
-		} else if excess.Negative() {
-			return true
-		}
-	}
-	return cross.Negative()
-}
-
-// A survey is what a block finds among its parent's accounts, at its own prices.
-type survey struct {
-	// suspects were due in the last block, or would be in this one if it left them alone.
-	// They are in order of address.
-	suspects    []addressedAccount
-	anyBankrupt bool
-}
-
-// BeginSurvey starts to rate, on other goroutines, the pools that are due. Liquidate would otherwise wait for that.
-// Call it after Open, when there are cores to spare. It changes nothing but speed.
-func (d *Draft) BeginSurvey() {
-	if _, hasBackstop := d.backstop(); d.liquidationsWait() || hasBackstop && d.handoverFills == 0 {
-		go d.surveyedDue()
-	} else {
-		go d.rankAhead()
-	}
-}
-
-// takeSurvey reads only the parent and the marks, neither of which changes after Open,
-// so any goroutine may run it.
-func (d *Draft) takeSurvey() (all survey) {
-	v := newValuer(d.markets)
-	if left := d.parent.leftDue; left.holdsAt(d.markets) {
-		var room Account
-		var copies grow.Pile[Account]
-		for _, address := range left.accounts {
-			if a := d.parent.directory.peek(address, &room); a != nil {
-				all.consider(d, v, address, a, &copies)
-			}
-		}
-		return all
-	}
-	parts := d.parent.directory.parts()
-	found, suspects := make([]survey, len(parts)), make([][]addressedAccount, len(parts))
-	scanCrew.Each(len(parts), func(i int) {
-		var own survey
-		var copies grow.Pile[Account]
-		for address, a := range readChosen(parts[i].pages, v) {
-			own.consider(d, v, address, a, &copies)
-		}
-		found[i], suspects[i] = own, own.suspects
-	})
-	return survey{slices.Concat(suspects...), slices.ContainsFunc(found, func(s survey) bool { return s.anyBankrupt })}
-}
-
-// consider adds a copy of an account, if it is a suspect.
-func (s *survey) consider(d *Draft, v *valuer, address unit.Address, a *Account, copies *grow.Pile[Account]) {
-	if a.overdue > 0 || v.anyDue(a) {
-		kept := copies.New()
-		*kept = *a
-		s.suspects = grow.Append(s.suspects, addressedAccount{address, kept})
-		s.anyBankrupt = s.anyBankrupt || d.anyBankrupt(a)
-	}
-}
-
-// rateSuspects lists their pools that could be liquidated, in several lists that each have the worst first.
-func (d *Draft) rateSuspects() [][]duePool {
-	parts := slices.Collect(slices.Chunk(d.survey().suspects, accountsPerPart))
-	due := make([][]duePool, len(parts))
-	scanCrew.Each(len(parts), func(i int) { due[i] = d.rateDue(parts[i]) })
-	return due
-}
-
-// leftDue lists, in order, all the accounts that a block may have left due or overdue at its marks. It only spares
-// the next block a scan, so it is no part of the root. It is nil after a load, and if they were too many.
-type leftDue struct {
-	markets  []market
-	accounts []unit.Address
-}
-
-// maxLeftDue is where looking them up one by one would take as long as the scan.
-const maxLeftDue = 4096
-
-func (l *leftDue) holdsAt(markets []market) bool {
-	if l == nil || len(l.markets) != len(markets) {
+// holdsAt reports whether the list has all the accounts that are due at the marks of some markets.
+func (w *watchlist) holdsAt(markets []market) bool {
+	if len(w.ranges) != len(markets) {
 		return false
 	}
 	for i := range markets {
-		if l.markets[i].mark != markets[i].mark {
+		if !w.ranges[i].Holds(&markets[i].mark) {
 			return false
 		}
 	}
 	return true
 }
 
-// listLeftDue is for a block whose accounts will change no more.
-func (d *Draft) listLeftDue() *leftDue {
-	suspects := d.survey().suspects
-	if len(suspects) > maxLeftDue {
-		return nil
+// wants reports whether an account belongs on the list.
+func (w *watchlist) wants(a *Account) bool {
+	return a.overdue != 0 || margin.MayBeDue(w.ranges, a.balance, a.positions)
+}
+
+// with adds some accounts, which are in order.
+func (w watchlist) with(more []unit.Address) watchlist {
+	if len(more) > 0 {
+		w.accounts = appendMerged(make([]unit.Address, 0, len(w.accounts)+len(more)), w.accounts, more, itsOwnAddress)
 	}
-	left := &leftDue{markets: d.markets}
-	for _, a := range suspects {
-		left.accounts = append(left.accounts, a.address)
+	return w
+}
+
+// A survey is what a block finds among the accounts that it begins with, at its own prices.
+type survey struct {
+	watchlist
+	// suspects are overdue, or would be due if the block left them alone. They are in order of address.
+	suspects    []locatedAccount
+	anyBankrupt bool
+	// longestOverdue is that of the suspect which has waited longest.
+	longestOverdue overdue
+}
+
+// BeginSurvey starts to rate, on other goroutines, the pools that are due. Liquidate would otherwise wait for that.
+// Call it after Open, when there are cores to spare. It changes nothing but speed.
+func (d *Draft) BeginSurvey() {
+	if _, hasBackstop := d.backstop(); d.liquidationsWait() || hasBackstop {
+		go d.rating()
+	} else {
+		go d.rankAhead()
 	}
-	for _, t := range d.edited {
-		if t.fields().overdue > 0 || t.isDue() {
-			left.accounts = append(left.accounts, t.address)
+}
+
+// takeSurvey reads of h only the marks, which do not change after Open. So any goroutine may run it.
+func (h *head) takeSurvey(accounts directory, last watchlist) survey {
+	var parts []iter.Seq2[locatedAccount, *Account]
+	if last.holdsAt(h.markets) && len(last.accounts) <= max(accounts.len()/lookupCost, accountsPerPart) {
+		for some := range slices.Chunk(last.accounts, itemsPerHelper) {
+			parts = append(parts, accounts.lookUp(some))
+		}
+	} else {
+		last.ranges = rangesAround(h.markets)
+		for _, part := range accounts.parts() {
+			parts = append(parts, readChosen(part.pages, atRisk{}))
 		}
 	}
-	slices.SortFunc(left.accounts, compareAddresses)
-	left.accounts = slices.Compact(left.accounts)
-	return left
+	marks := make([]margin.Range, len(h.markets))
+	for i := range marks {
+		marks[i] = margin.NewRange(&h.markets[i].mark, &h.markets[i].mark)
+	}
+	found := make([]survey, len(parts))
+	scanCrew.Each(len(parts), func(i int) {
+		own := survey{watchlist: watchlist{ranges: last.ranges}}
+		for at, a := range parts[i] {
+			own.consider(h, marks, at, a)
+		}
+		found[i] = own
+	})
+	return joinSurveys(last.ranges, found)
 }
+
+// consider adds an account, if it belongs on the watchlist. Each of the marks is a range of one.
+func (s *survey) consider(h *head, marks []margin.Range, at locatedAccount, a *Account) {
+	if !s.wants(a) {
+		return
+	}
+	s.accounts = grow.Append(s.accounts, *at.address())
+	if a.overdue != 0 || margin.MayBeDue(marks, a.balance, a.positions) {
+		s.suspects = grow.Append(s.suspects, at)
+		s.anyBankrupt = s.anyBankrupt || h.anyBankrupt(a)
+		s.longestOverdue = longerOverdue(s.longestOverdue, a.overdue)
+	}
+}
+
+func joinSurveys(ranges []margin.Range, parts []survey) (all survey) {
+	watched, suspects := make([][]unit.Address, len(parts)), make([][]locatedAccount, len(parts))
+	for i, part := range parts {
+		watched[i], suspects[i] = part.accounts, part.suspects
+		all.anyBankrupt = all.anyBankrupt || part.anyBankrupt
+		all.longestOverdue = longerOverdue(all.longestOverdue, part.longestOverdue)
+	}
+	all.watchlist, all.suspects = watchlist{ranges, slices.Concat(watched...)}, slices.Concat(suspects...)
+	return all
+}
+
+// atRisk chooses the accounts that a watchlist could want.
+type atRisk struct{}
+
+func (atRisk) prefetch(*accountPage)       {}
+func (atRisk) choose(p *accountPage) slots { return p.isAtRisk }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
-	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -35,6 +34,7 @@ func leveragedAccount(random *rand.Rand, markets []market, positions int) *Accou
 // The survey must find just what a pass over all accounts does.
 func TestTheSurveyFindsJustTheAccountsThatAreDue(t *testing.T) {
 	t.Run("all wander", func(t *testing.T) { followTheSurvey(t, wander) })
+	t.Run("all creep", func(t *testing.T) { followTheSurvey(t, creep) })
 	t.Run("prices stand", func(t *testing.T) { followTheSurvey(t, changeOneTerm) })
 }
 
@@ -68,12 +68,12 @@ func followTheSurvey(t *testing.T, change func(*rand.Rand, []market)) {
 			}
 		}
 		for _, a := range d.survey().suspects {
-			got = append(got, a.address)
+			got = append(got, *a.address())
 		}
 		if !slices.Equal(got, want) || d.survey().anyBankrupt != anyBankrupt {
 			t.Fatalf("block %d: the survey finds %d accounts due, and %d are; any bankrupt: %v", height+1, len(got), len(want), anyBankrupt)
 		}
-		if due += len(want); s.leftDue.holdsAt(d.markets) {
+		if due += len(want); s.watchlist.holdsAt(d.markets) {
 			dueWithNoScan += len(want)
 		}
 
@@ -89,10 +89,11 @@ func followTheSurvey(t *testing.T, change func(*rand.Rand, []market)) {
 			if random.IntN(10) == 0 {
 				a.balance = a.balance.Neg()
 			}
-			a.overdue = uint32(random.IntN(20) / 19)
+			a.overdue = overdue(random.IntN(20) / 19)
 			trader.standing = d.standing(a)
 		}
-		s = &State{head: d.head, leftDue: d.listLeftDue(), directory: s.directory.with(d.accountEdits())}
+		edits, watched := d.accountEdits()
+		s = &State{head: d.head, watchlist: d.survey().with(watched), directory: s.directory.with(edits)}
 	}
 	if due < 10*blocks || dueWithNoScan < blocks {
 		t.Errorf("only %d accounts were due, and %d of them in blocks with no scan", due, dueWithNoScan)
@@ -113,18 +114,25 @@ func wander(random *rand.Rand, markets []market) {
 	}
 }
 
-func TestASurveyDoesNotReadAnAccountForItsClosedPositions(t *testing.T) {
-	s := New(testkit.Genesis(1, 100))
-	a := leveragedAccount(rand.New(rand.NewPCG(1, 1)), s.markets, 3)
-	for m := range unit.Market(len(s.markets)) {
-		p := a.position(m)
-		p.FundingPaid.AllTime, p.Isolated, p.Margin = 1, false, wide.Zero
-		a.setPosition(p)
+// creep moves each price so little that it leaves its range only after some blocks.
+func creep(random *rand.Rand, markets []market) {
+	for i := range markets {
+		m := &markets[i]
+		m.setIndex(m.index + m.index*unit.Ticks(random.IntN(41)-20)/10_000)
 	}
-	a.balance = wide.Of(1_000_000 * unit.USD)
-	whole := accountRun{s.directory.with([]addressedAccount{{unit.Address{1}, a}}), 0, trie.Sections}
-	for address := range readChosen(whole.pages, newValuer(s.markets)) {
-		t.Errorf("%v is read, though it is far from due and has three open positions", address)
+}
+
+func TestASmallMoveReadsNoAccountThatIsFarFromDue(t *testing.T) {
+	s := New(testkit.Genesis(1, 100))
+	a := leveragedAccount(rand.New(rand.NewPCG(1, 1)), s.markets, 30)
+	for i := range a.positions {
+		a.positions[i].Isolated, a.positions[i].Margin = false, wide.Zero
+	}
+	a.balance = wide.Of(1_000_000_000 * unit.USD)
+	first := s.takeSurvey(s.directory.with([]addressedAccount{{unit.Address{1}, a}}), watchlist{})
+	creep(rand.New(rand.NewPCG(1, 1)), s.markets)
+	if !first.holdsAt(s.markets) || len(first.accounts) > 0 {
+		t.Errorf("the watchlist has %v, or does not outlast the move", first.accounts)
 	}
 }
 

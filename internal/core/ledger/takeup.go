@@ -51,12 +51,17 @@ func (d *Draft) inBatchesByShard(count int, addressOf func(i int) *unit.Address,
 
 // takeUp returns the Trader of each of some accounts, which must exist and are likely to change.
 func (d *Draft) takeUp(addresses []unit.Address) []*Trader {
+	return d.fetch(addresses, (*Trader).copyAccount)
+}
+
+// fetch returns the Trader of each of some accounts, which must exist. Each one's shard calls ready with it.
+func (d *Draft) fetch(addresses []unit.Address, ready func(*Trader)) []*Trader {
 	traders := make([]*Trader, len(addresses))
 	d.tradersPerShard = max(d.tradersPerShard, len(addresses)/shard.Count)
 	d.inBatchesByShard(len(addresses), func(i int) *unit.Address { return &addresses[i] }, func(some []int) {
 		for _, i := range some {
 			traders[i] = d.Trader(addresses[i])
-			traders[i].copyAccount()
+			ready(traders[i])
 		}
 	})
 	return traders
@@ -87,10 +92,14 @@ const tradersAhead = 4
 func prefetchTraders[T any](items []T, traderOf func(T) *Trader) {
 	if len(items) > 2*tradersAhead {
 		prefetch.Of(traderOf(items[2*tradersAhead]))
-		positions := traderOf(items[tradersAhead]).own.positions
-		prefetch.Slice(positions[:min(len(positions), maxPackedPositions)])
+		if t := traderOf(items[tradersAhead]); t != nil {
+			prefetch.Slice(t.own.positions[:min(len(t.own.positions), maxPackedPositions)])
+		}
 	}
 }
+
+// prefetchStandings is prefetchTraders for a caller that reads no position.
+func prefetchStandings(traders []*Trader) { prefetch.Of(traders[min(2*tradersAhead, len(traders)-1)]) }
 
 func itself(t *Trader) *Trader { return t }
 

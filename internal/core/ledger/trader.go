@@ -38,7 +38,7 @@ type Trader struct {
 
 	beganNearlyEmpty bool
 	isParty          bool // see Draft.parties
-	isListed         bool // one of its pools is on the block's list of those that are due
+	keepsWait        bool // see listDue
 	isRescored       bool // it had changed when the counterparties were ranked
 	wasOffered       bool // one of its positions has had its turn at the book in this block
 	isClosed         bool // see accountEdits

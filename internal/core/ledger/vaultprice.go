@@ -63,7 +63,7 @@ func (t *Trader) isFrozen() bool {
 		return false
 	}
 	isAboutToClose := func(p margin.Position) bool { return p.Size != 0 && d.markets[p.Market].spec.IsSettled() }
-	return d.time < d.pausedUntil || t.isListed || t.cross.Due() || slices.ContainsFunc(t.account().positions, isAboutToClose)
+	return d.time < d.pausedUntil || t.isListed() || t.cross.Due() || slices.ContainsFunc(t.account().positions, isAboutToClose)
 }
 
 func (t *Trader) isCalmFor(isDeposit bool) bool {

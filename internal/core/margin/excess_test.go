@@ -26,13 +26,31 @@ func TestExcessIsEquityLessMaintenanceMargin(t *testing.T) {
 		if health, excess := p.Health(&mark), p.Excess(&mark); excess != health.Equity.Sub(health.Maintenance) {
 			t.Fatalf("%+v at %+v has an excess of %v, and the health %+v", p, mark, excess, health)
 		}
-		if x := mark.PlainExcess(); x.Covers(p.Lots()) {
-			if plain++; x.Of(p.Size, p.Lots()) != mark.ExcessOf(p.Size) {
-				t.Fatalf("%+v at %+v has a plain excess of %v", p, mark, x.Of(p.Size, p.Lots()))
-			}
+		if mark.plain(p.Lots()) {
+			plain++
 		}
+		requireDueJustBelow(t, &p, &mark)
+		requireRangeCovers(t, random, &p, &mark)
 	}
 	if plain < 1000 || plain > 99_000 {
 		t.Errorf("%d positions were plain", plain)
+	}
+}
+
+func requireDueJustBelow(t *testing.T, p *Position, mark *Mark) {
+	one, enough := []Range{NewRange(mark, mark)}, p.Excess(mark).Neg()
+	if MayBeDue(one, enough, []Position{*p}) || !MayBeDue(one, enough.Sub(wide.Of[int64](1)), []Position{*p}) {
+		t.Fatalf("%+v at %+v is not due just below a balance of %v", p, mark, enough)
+	}
+}
+
+// A pool that is due at some mark by one micro may be due in any range around that.
+func requireRangeCovers(t *testing.T, random *rand.Rand, p *Position, mark *Mark) {
+	index := unit.Ticks(mark.Value / mark.market.StepValue())
+	reach := func() unit.Ticks { return unit.Ticks(random.Int64N(int64(index))) >> random.IntN(20) }
+	low, high := NewMark(mark.market, index-reach(), mark.Funding), NewMark(mark.market, index+reach(), mark.Funding)
+	around := NewRange(&low, &high)
+	if !around.Holds(mark) || !MayBeDue([]Range{around}, p.Excess(mark).Neg().Sub(wide.Of[int64](1)), []Position{*p}) {
+		t.Fatalf("%+v is due at %+v, and not from %+v to %+v", p, mark, low, high)
 	}
 }

@@ -101,36 +101,7 @@ func (h *Health) Exclude(p *Position, m *Mark) {
 }
 
 // Excess is Health's equity less its maintenance margin, at a fraction of the cost.
-func (p *Position) Excess(m *Mark) wide.Int { return p.Fixed().Add(m.ExcessOf(p.Size)) }
-
-// Fixed is the part of Excess that no mark changes.
-func (p *Position) Fixed() wide.Int { return p.Funding.Mul(int64(p.Size)).Sub(p.Cost).Add(p.Margin) }
-
-// ExcessOf is the other part, for a position of that size.
-func (m *Mark) ExcessOf(size unit.Lots) wide.Int {
-	return wide.Of(m.Value).Sub(m.Funding).Mul(int64(size)).Sub(m.MaintenanceOf(max(size, -size)))
-}
-
-// A PlainExcess gives ExcessOf in one multiplication, for the sizes that nearly all positions have. It fills one cache line.
-type PlainExcess struct {
-	perLot   [2]wide.Int // long, and short
-	from, to unit.Lots
-	_        [16]byte
-}
-
-// PlainExcess is that of m.
-func (m *Mark) PlainExcess() PlainExcess {
-	value, maintenance := wide.Of(m.Value).Sub(m.Funding), wide.Of(m.Maintenance)
-	return PlainExcess{perLot: [2]wide.Int{value.Sub(maintenance), value.Neg().Sub(maintenance)}, from: m.plainFrom, to: m.plainTo}
-}
-
-// Covers reports whether Of is right for a position of so many lots.
-func (x *PlainExcess) Covers(lots unit.Lots) bool { return x.from <= lots && lots <= x.to }
-
-// Of is ExcessOf for that size, which is so many lots.
-func (x *PlainExcess) Of(size, lots unit.Lots) wide.Int {
-	return x.perLot[uint64(size)>>63].Mul(int64(lots))
-}
+func (p *Position) Excess(m *Mark) wide.Int { return p.Equity(m).Sub(m.MaintenanceOf(p.Lots())) }
 
 // Trade changes the size at so much a lot. It returns the profit realised and the funding
 // that it has settled, for the caller to add to the pool's balance and to take from it.

@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/sha256x16"
 )
 
@@ -22,6 +23,8 @@ func (q *hashQueue) addBranch(round int, b branch) {
 	if round == len(q.rounds) {
 		q.rounds = append(q.rounds, nil)
 	}
+	prefetch.Line(b.left)
+	prefetch.Line(b.right)
 	q.rounds[round] = append(q.rounds[round], b)
 }
 

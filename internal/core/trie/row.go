@@ -11,17 +11,29 @@ import (
 // A crit-bit tree of n items has n-1 branches, and in order of keys one lies between each two items. So place i has item i,
 // and the branch between that and item i-1. The top of any range of items that forms a subtree is its shallowest branch.
 type row struct {
-	depths []depth // of the branches; rows that have the same keys share them
-	hashes []placeHashes
+	depths []depth    // of the branches; rows that have the same keys share them
+	hashes [][32]byte // by spot, but for those in the patch
+	patch
 }
 
-type placeHashes struct{ item, branch [32]byte }
+// A spot is the number of one of a row's hashes.
+type spot = int
 
-func (r row) len() int { return len(r.depths) }
+func itemAt(place int) spot   { return 2 * place }
+func branchAt(place int) spot { return 2*place + 1 }
+
+func (r *row) hash(s spot) *[32]byte {
+	if r.patched.has(s) {
+		return &r.changed[r.patched.rank(s)]
+	}
+	return &r.hashes[s]
+}
+
+func (r *row) len() int { return len(r.depths) }
 
 // top is the place of the branch above the items from low to high-1, of which there are two or more.
 // No branch of theirs is shallower than atLeast. The top is mostly at that very depth, which is quick to find.
-func (r row) top(low, high int, atLeast depth) int {
+func (r *row) top(low, high int, atLeast depth) int {
 	if i := bytes.IndexByte(r.depths[low+1:high], atLeast); i >= 0 {
 		return low + 1 + i
 	}
@@ -33,21 +45,21 @@ func (r row) top(low, high int, atLeast depth) int {
 }
 
 // root is the hash of all the items, of which there must be one at least.
-func (r row) root() *[32]byte {
+func (r *row) root() *[32]byte {
 	if r.len() == 1 {
-		return &r.hashes[0].item
+		return r.hash(itemAt(0))
 	}
-	return &r.hashes[r.top(0, r.len(), 0)].branch
+	return r.hash(branchAt(r.top(0, r.len(), 0)))
 }
 
 // rehash queues the branches above the changed places, among those from low to high-1. It returns
 // where the hash of that subtree will be, and after how many rounds of hashing.
-func (r row) rehash(low, high int, atLeast depth, changed []int, q *hashQueue) (hash *[32]byte, rounds int) {
+func (r *row) rehash(low, high int, atLeast depth, changed []int, q *hashQueue) (hash *[32]byte, rounds int) {
 	if high-low == 1 {
-		return &r.hashes[low].item, 0
+		return r.hash(itemAt(low)), 0
 	}
 	top := r.top(low, high, atLeast)
-	hash = &r.hashes[top].branch
+	hash = r.hash(branchAt(top))
 	if len(changed) == 0 {
 		return hash, 0
 	}
@@ -60,7 +72,7 @@ func (r row) rehash(low, high int, atLeast depth, changed []int, q *hashQueue) (
 }
 
 // hasKeysOf reports whether r was made from other, or both from a third, with no item added or dropped.
-func (r row) hasKeysOf(other row) bool { return &r.depths[0] == &other.depths[0] }
+func (r *row) hasKeysOf(other *row) bool { return &r.depths[0] == &other.depths[0] }
 
 // A splice makes new rows from an old one, which it goes through from left to right. It can be used again.
 type splice struct {
@@ -73,14 +85,14 @@ type splice struct {
 }
 
 func (s *splice) begin(old row) {
-	s.old, s.next, s.made = old, 0, row{s.made.depths[:0], s.made.hashes[:0]}
+	s.old, s.next, s.made = old, 0, row{depths: s.made.depths[:0], hashes: s.made.hashes[:0]}
 	s.changed, s.seams = s.changed[:0], s.seams[:0]
 }
 
 // keepUntil keeps the old items before that place.
 func (s *splice) keepUntil(place int) {
 	s.made.depths = append(s.made.depths, s.old.depths[s.next:place]...)
-	s.made.hashes = append(s.made.hashes, s.old.hashes[s.next:place]...)
+	s.made.hashes = s.old.appendHashes(s.made.hashes, s.next, place)
 	s.next = place
 }
 
@@ -88,14 +100,14 @@ func (s *splice) keepUntil(place int) {
 func (s *splice) replace(hash *[32]byte) {
 	place := s.made.len()
 	s.keepUntil(s.next + 1)
-	s.made.hashes[place].item = *hash
+	s.made.hashes[itemAt(place)] = *hash
 	s.changed = append(s.changed, place)
 }
 
 // insert adds an item before the next old one.
 func (s *splice) insert(hash *[32]byte) {
 	place := s.made.len()
-	s.made.depths, s.made.hashes = append(s.made.depths, 0), append(s.made.hashes, placeHashes{item: *hash})
+	s.made.depths, s.made.hashes = append(s.made.depths, 0), append(s.made.hashes, *hash, [32]byte{})
 	s.changed, s.seams = append(s.changed, place), append(s.seams, place, place+1)
 }
 
@@ -123,7 +135,7 @@ func (s *splice) finish(keyAt func(place int) Key) {
 
 // cut returns the new items from low to high-1, which must form a subtree, and queues their branches.
 func (s *splice) cut(low, high int, q *hashQueue) row {
-	r := row{s.old.depths, slices.Clone(s.made.hashes[low:high])}
+	r := row{depths: s.old.depths, hashes: slices.Clone(s.made.hashes[itemAt(low):itemAt(high)])}
 	if !s.keepsKeys() {
 		r.depths = slices.Clone(s.made.depths[low:high])
 	}

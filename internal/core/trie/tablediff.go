@@ -82,16 +82,25 @@ func untilSameStart[C any](a, b []Chunk[C]) (ofA, ofB int) {
 func (s stretch[C]) isPair() bool { return len(s.was) == 1 && len(s.now) == 1 }
 
 func (s stretch[C]) prefetch() {
-	if s.isPair() {
-		prefetch.Slice(s.was[0].row.hashes)
-		prefetch.Slice(s.now[0].row.hashes)
+	if !s.isPair() {
+		return
+	}
+	was, now := s.was[0].row, s.now[0].row
+	prefetch.Slice(was.changed)
+	prefetch.Slice(now.changed)
+	if !now.sharesHashesWith(was) {
+		prefetch.Slice(was.hashes)
+		prefetch.Slice(now.hashes)
 	}
 }
 
 // appendDifferences goes by the entries' hashes. It reads their keys only where those differ.
 func (s stretch[C]) appendDifferences(found []Difference[C], keyAt func(*C, int) Key) []Difference[C] {
+	if s.isPair() && s.now[0].row.sharesHashesWith(s.was[0].row) {
+		return s.appendPatchedDifferences(found)
+	}
 	a, b := entryCursor[C]{chunks: s.was}, entryCursor[C]{chunks: s.now}
-	haveSameKeys := s.isPair() && s.now[0].row.hasKeysOf(*s.was[0].row)
+	haveSameKeys := s.isPair() && s.now[0].row.hasKeysOf(s.was[0].row)
 	for !a.isDone() || !b.isDone() {
 		order := 0
 		switch {
@@ -119,6 +128,17 @@ func (s stretch[C]) appendDifferences(found []Difference[C], keyAt func(*C, int)
 	return found
 }
 
+// appendPatchedDifferences is for a pair that differs only in its patches.
+func (s stretch[C]) appendPatchedDifferences(found []Difference[C]) []Difference[C] {
+	was, now := s.was[0].row, s.now[0].row
+	for _, at := range (spots{was.patched[0] | now.patched[0], was.patched[1] | now.patched[1]}).all {
+		if slot := at / 2; at == itemAt(slot) && *was.hash(at) != *now.hash(at) {
+			found = append(found, Difference[C]{s.now[0].Content, slot, false})
+		}
+	}
+	return found
+}
+
 // An entryCursor is at a slot of the first of some chunks.
 type entryCursor[C any] struct {
 	chunks []Chunk[C]
@@ -126,7 +146,7 @@ type entryCursor[C any] struct {
 }
 
 func (c *entryCursor[C]) isDone() bool    { return len(c.chunks) == 0 }
-func (c *entryCursor[C]) hash() *[32]byte { return &c.chunks[0].row.hashes[c.slot].item }
+func (c *entryCursor[C]) hash() *[32]byte { return c.chunks[0].row.hash(itemAt(c.slot)) }
 
 func (c *entryCursor[C]) advance() {
 	if c.slot++; c.slot == c.chunks[0].row.len() {

@@ -5,13 +5,12 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 )
 
 // A Layout says how a Table's caller keeps a chunk's entries in a C, and what an edit E does. It must be safe for concurrent use.
 type Layout[C, E any] interface {
-	// MaxChunk bounds the entries of a chunk. An edit copies all its chunk's hashes, and a scan pays for each chunk.
+	// MaxChunk bounds the entries of a chunk. An edit may copy all of its chunk, and a scan pays for each chunk.
 	MaxChunk() int
 	// Key is that of the entry which an edit sets or deletes.
 	Key(*E) Key
@@ -101,6 +100,7 @@ type scratch struct {
 	queue  hashQueue
 	splice splice
 	leaves [][32]byte // of the task's edits
+	slots  []int      // of one chunk's
 }
 
 var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
@@ -133,11 +133,14 @@ func (e *tableEditor[C, E]) editSections(sections *[Sections]*section[C], edits 
 	})
 	for i := range e.changes {
 		if later := &e.changes[min(i+2, len(e.changes)-1)]; later.old != nil {
-			prefetch.Slice(later.old.row.depths)
-			prefetch.Slice(later.old.row.hashes)
+			later.old.row.prefetchFor(later.endEdit - later.firstEdit)
 			e.layout.Prefetch(later.old.Content, &edits[later.firstEdit])
 		}
-		e.editChunk(&e.changes[i], edits)
+		c := &e.changes[i]
+		if c.firstMade = len(e.made); !e.replaceInChunk(c, edits) {
+			e.spliceChunk(c, edits)
+		}
+		c.endMade = len(e.made)
 	}
 	e.queue.hashBranches()
 	for changes := e.changes; len(changes) > 0; {
@@ -185,8 +188,34 @@ func (e *tableEditor[C, E]) route(sections *[Sections]*section[C], edits []E, fi
 	return c
 }
 
-// editChunk makes the chunks that take the place of a change's old one, and queues their branches.
-func (e *tableEditor[C, E]) editChunk(c *chunkChange[C], edits []E) {
+// replaceInChunk is spliceChunk for a change that only replaces entries. It reports false, and does nothing, for any other.
+func (e *tableEditor[C, E]) replaceInChunk(c *chunkChange[C], edits []E) bool {
+	if c.old == nil {
+		return false
+	}
+	e.slots = e.slots[:0]
+	for i := c.firstEdit; i < c.endEdit; i++ {
+		slot, found := e.layout.Search(c.old.Content, &edits[i])
+		if !found || e.layout.Deletes(&edits[i]) {
+			return false
+		}
+		e.slots = append(e.slots, slot)
+	}
+	e.sources = slices.Grow(e.sources[:0], c.old.row.len())[:c.old.row.len()]
+	for slot := range e.sources {
+		e.sources[slot] = Source[E]{Slot: slot}
+	}
+	for i, slot := range e.slots {
+		e.sources[slot].Edit = &edits[c.firstEdit+i]
+	}
+	made := newChunk[C](c.old.row.replacing(e.slots, e.leaves[c.firstEdit:c.endEdit], &e.queue))
+	e.layout.Build(made.Content, c.old.Content, e.sources, true)
+	e.made = append(e.made, made)
+	return true
+}
+
+// spliceChunk makes the chunks that take the place of a change's old one, and queues their branches.
+func (e *tableEditor[C, E]) spliceChunk(c *chunkChange[C], edits []E) {
 	var old *C
 	var oldRow row
 	if c.old != nil {
@@ -222,9 +251,7 @@ func (e *tableEditor[C, E]) editChunk(c *chunkChange[C], edits []E) {
 	keepUntil(oldRow.len())
 	s.finish(func(place int) Key { return e.keyOf(old, place) })
 	e.added += s.made.len() - oldRow.len()
-	c.firstMade = len(e.made)
 	e.cutChunks(old, 0, s.made.len())
-	c.endMade = len(e.made)
 }
 
 // keyOf is that of one of the sources.
@@ -275,7 +302,7 @@ func (e *tableEditor[C, E]) editSection(old *section[C], changes []chunkChange[C
 		if c.old != nil && len(made) == 0 {
 			s.drop()
 		} else if c.old != nil {
-			if made[0].row.hasKeysOf(*c.old.row) {
+			if made[0].row.hasKeysOf(c.old.row) {
 				made[0].first = c.old.first
 			}
 			s.replace(made[0].row.root())
