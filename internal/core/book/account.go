@@ -27,7 +27,9 @@ type Account struct {
 
 	totals marketTotals
 
-	ids                      idList
+	listed list // the open orders, by ID
+	used   usedIDs
+
 	names                    *names  // nil until it has any
 	markKinds, deadlineKinds kindSet // which spare most searches among the book's notes
 	latest                   unit.ID // or zero: a mark in the scope Latest that is yet to be stored. See setMark.
@@ -55,17 +57,14 @@ func (a *Account) OpenCount() int { return int(a.open) }
 func (a *Account) Weight() int { return int(a.open + a.bulk) }
 
 // Find returns the account's open order with that ID, or zero.
-func (a *Account) Find(id unit.ID) Handle {
-	e, _ := a.ids.get(id)
-	return a.openIn(e)
-}
+func (a *Account) Find(id unit.ID) Handle { return a.ifOpen(ref(a.listed.get(uint64(id)))) }
 
-// openIn is the open order of one of the account's entries, or zero.
-func (a *Account) openIn(e entry) Handle {
-	if a.unlisted > 0 && e.order != 0 && !a.orders.at(e.order).isOpen {
+// ifOpen is an order that the account lists, or zero if it has ended.
+func (a *Account) ifOpen(r ref) Handle {
+	if a.unlisted > 0 && r != 0 && !a.orders.at(r).isOpen {
 		return 0
 	}
-	return Handle(e.order)
+	return Handle(r)
 }
 
 // AnyOpen reports whether the account has an open order with an ID from first to last.
@@ -74,9 +73,9 @@ func (b *Book) AnyOpen(address unit.Address, first, last unit.ID) bool {
 	if a == nil || a.open == 0 {
 		return false
 	}
-	for e := range a.ids.from(a.ids.start(first)) {
-		if e.id > last || a.openIn(e) != 0 {
-			return e.id <= last
+	for e := range a.listed.from(uint64(first)) {
+		if isBeyond := e.key > uint64(last); isBeyond || a.ifOpen(e.order()) != 0 {
+			return !isBeyond
 		}
 	}
 	return false
@@ -86,11 +85,9 @@ func (b *Book) AnyOpen(address unit.Address, first, last unit.ID) bool {
 // with their markets. The caller may remove orders meanwhile, and nothing else.
 func (a *Account) Before(limit unit.ID) iter.Seq2[Handle, Listing] {
 	return func(yield func(Handle, Listing) bool) {
-		for i := 0; i < len(a.ids.runs); i++ {
-			for _, e := range a.ids.runs[i].entries {
-				if e.id >= limit || (a.openIn(e) != 0 && !yield(Handle(e.order), Listing{e.id, e.market})) {
-					return
-				}
+		for e := range a.listed.from(0) {
+			if e.key >= uint64(limit) || (a.ifOpen(e.order()) != 0 && !yield(Handle(e.order()), e.listing())) {
+				return
 			}
 		}
 	}
@@ -107,7 +104,7 @@ func (b *Book) attach(a *Account, r ref) {
 	rec := b.orders.at(r)
 	rec.isOpen = true
 	b.orders.noteExpiry(r, rec.Expiry)
-	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
+	a.list(r, rec)
 	a.tally(rec, rec.Left)
 	a.open++
 	a.bulk += int32(rec.Bulk)
@@ -140,11 +137,11 @@ func (b *Book) detach(a *Account, r ref) {
 	}
 }
 
-// unlist makes the entry of an order that has ended that of a used ID. To find it takes several cache misses, which
+// unlist empties the entry of an order that has ended. To find it takes several cache misses, which
 // would hold up the takers. So outside ByShard it is left for closeEntries.
 func (b *Book) unlist(a *Account, r ref) {
 	if b.sharded {
-		a.ids.set(entry{id: b.orders.at(r).ID})
+		*a.listed.edit(uint64(b.orders.at(r).ID)) = 0
 		return
 	}
 	s := b.sectionOf(a.index)
@@ -163,8 +160,8 @@ func (b *Book) closeEntries(s *section) {
 			a := hint.Account
 			a.unlisted--
 			hint.Use()
-			if e, _ := a.ids.get(hint.ID); e.order == some[i] { // or else the order has been added again
-				a.ids.set(entry{id: hint.ID})
+			if ref(a.listed.get(uint64(hint.ID))) == some[i] { // or else the order has been added again
+				*a.listed.edit(uint64(hint.ID)) = 0
 			}
 		}
 	}
@@ -195,45 +192,6 @@ func (b *Book) safeHorizon(account unit.Address) unit.ID {
 		horizon = min(horizon, h.horizonOf(account))
 	}
 	return horizon
-}
-
-// Used reports whether the account has used id, or may have.
-func (b *Book) Used(a *Account, id unit.ID) bool {
-	return b.isForgotten(a.address, id) || a.ids.seek(id)
-}
-
-// UsedAtLeast reports whether the account has used n IDs at or above the horizon.
-func (b *Book) UsedAtLeast(a *Account, n int) bool {
-	return n <= a.ids.len && n <= a.ids.countFrom(b.horizon)
-}
-
-// UsedAtMost is a number of IDs, from its horizon on, that the account has not gone beyond.
-// It is exact unless it is below limit.
-func (b *Book) UsedAtMost(a *Account, limit int) int {
-	if a.ids.len < limit {
-		return a.ids.len
-	}
-	return a.ids.countFrom(b.HorizonOf(a.address))
-}
-
-// MayHaveUsed is false if the book remembers fewer than n IDs of the account. It only spares a count.
-func (a *Account) MayHaveUsed(n int) bool { return n <= a.ids.len }
-
-// UsedBetween counts the IDs from first to last that the account has used.
-// The first must be at or above its horizon.
-func (b *Book) UsedBetween(a *Account, first, last unit.ID) int {
-	return a.ids.countFrom(first) - a.ids.countFrom(last+1)
-}
-
-// Use records an ID that is not yet Used.
-func (b *Book) Use(a *Account, id unit.ID) {
-	if a.ids.len >= a.ids.compactAt {
-		a.ids.compact(b.safeHorizon(a.address))
-	}
-	a.ids.set(entry{id: id})
-	b.remember(a, mixIn(a.hash, uint64(id)))
-	s := b.sectionOf(a.index)
-	s.uses = grow.Append(s.uses, use{id, a.index})
 }
 
 // remember adds a fact about an account to the digest.
@@ -290,7 +248,7 @@ func (b *Book) Account(address unit.Address) *Account {
 }
 
 // tidyPerCommit is how many accounts each commit looks at in a shard, beyond two
-// for each that it made. A busy account needs no such visit: Use compacts it.
+// for each that it made. A busy account needs no such visit: its lists are cut down as they grow.
 const tidyPerCommit = 256 / shard.Count
 
 // tidy gives back the memory of accounts that have gone quiet. Nothing that a
@@ -318,15 +276,16 @@ func (b *Book) tidy(s *section) {
 // lastHeard is an ID above which the account has used none, and has marked no client ID.
 func (a *Account) lastHeard() unit.ID {
 	if a.names == nil {
-		return a.ids.last
+		return a.used.last()
 	}
-	return max(a.ids.last, a.names.lastMark)
+	return max(a.used.last(), a.names.lastMark)
 }
 
 // shrinkToFit lets go of what is below a horizon, if that is most of what the account has.
 func (a *Account) shrinkToFit(horizon unit.ID) {
-	if a.ids.len > 2*int(a.open) {
-		a.ids.compact(horizon)
+	a.used.forget(horizon)
+	if a.isLoose(0) {
+		a.listed.pack()
 	}
 	if a.names != nil && a.names.len > 2*int(a.open) {
 		a.names.rebuild(horizon)

@@ -303,7 +303,7 @@ func TestMemoryIsReused(t *testing.T) {
 		}
 		accounts += b.sections[i].slots
 		for _, a := range b.sections[i].byAddress {
-			ids += b.owner(a).ids.len
+			ids += int(b.owner(a).used.count + b.owner(a).listed.len)
 		}
 	}
 	levels, slots := 0, 0

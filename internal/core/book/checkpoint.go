@@ -35,10 +35,10 @@ type Checkpoint struct {
 }
 
 type capturedAccount struct {
-	address unit.Address
-	prefix  prefix
-	ids     []idRun
-	names   nameSlots
+	address      unit.Address
+	prefix       prefix
+	listed, used list
+	names        nameSlots
 }
 
 // Checkpoint captures the committed book, after undoing any outstanding changes.
@@ -70,8 +70,8 @@ func (t *accounts) capture(lends bool) []capturedAccount {
 		if !a.isInUse {
 			continue
 		}
-		c := capturedAccount{address: a.address, prefix: a.prefix, ids: a.ids.runs}
-		a.ids.isLent = a.ids.isLent || lends
+		c := capturedAccount{address: a.address, prefix: a.prefix, listed: a.listed, used: a.used.list}
+		a.listed.isLent, a.used.isLent = a.listed.isLent || lends, a.used.isLent || lends
 		if a.names != nil {
 			c.names, a.names.isLent = a.names.slots, a.names.isLent || lends
 		}
@@ -227,50 +227,42 @@ func (c *Checkpoint) writeNotes(out *frameWriter) {
 	out.end(out.begin(endFrame))
 }
 
+// writeAccount merges an account's open orders with its used IDs. It leaves out those that another validator may have forgotten already.
 func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals uint64) {
 	previous, named := unit.ID(0), false
-	horizon := c.head.horizonOf(a.address)
-	for e := range c.readingAhead(a.ids, baseArrivals) {
-		if e.order == 0 && e.id < horizon {
-			continue // another validator may have forgotten it already
-		}
+	begin := func(kind byte, id unit.ID) []byte {
 		if !named {
 			out.end(append(out.begin(accountFrame), a.address[:]...))
 			named = true
 		}
-		switch {
-		case e.order == 0:
-			out.end(wire.AppendUint(out.begin(usedFrame), e.id-previous))
-		case baseArrivals > 0 && c.orders.place(e.order).arrival <= baseArrivals:
-			out.end(c.appendKept(wire.AppendUint(out.begin(keptFrame), e.id-previous), e.order))
-		default:
-			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), &out.evidence, a, e.order))
-		}
-		previous = e.id
+		distance := id - previous
+		previous = id
+		return wire.AppendUint(out.begin(kind), distance)
 	}
-}
-
-// readingAhead yields a list's entries. It first fetches the orders of each run, so that their cache misses overlap.
-func (c *Checkpoint) readingAhead(runs []idRun, baseArrivals uint64) iter.Seq[entry] {
-	return func(yield func(entry) bool) {
-		for _, run := range runs {
-			c.prefetch(run.entries, baseArrivals)
-			for _, e := range run.entries {
-				if !yield(e) {
-					return
-				}
+	out.used = slices.AppendSeq(out.used[:0], idsFrom(&a.used, c.head.horizonOf(a.address)))
+	used := out.used
+	writeUsedUpTo := func(open unit.ID) {
+		for ; len(used) > 0 && used[0] <= open; used = used[1:] {
+			if used[0] < open {
+				out.end(begin(usedFrame, used[0]))
 			}
 		}
 	}
-}
-
-func (c *Checkpoint) prefetch(run []entry, baseArrivals uint64) {
-	c.orders.prefetchOpen(run)
-	for _, e := range run {
-		if e.order != 0 && c.orders.place(e.order).arrival > baseArrivals {
-			c.orders.at(e.order).evidence().prefetch(&c.evidence)
+	isKept := func(r ref) bool { return baseArrivals > 0 && c.orders.place(r).arrival <= baseArrivals }
+	prefetchEvidence := func(r ref) {
+		if !isKept(r) {
+			c.orders.at(r).evidence().prefetch(&c.evidence)
 		}
 	}
+	for e := range c.orders.readingAhead(&a.listed, prefetchEvidence) {
+		id, r := unit.ID(e.key), e.order()
+		if writeUsedUpTo(id); isKept(r) {
+			out.end(c.appendKept(begin(keptFrame, id), r))
+		} else {
+			out.end(c.appendOrder(begin(orderFrame, id), &out.evidence, a, r))
+		}
+	}
+	writeUsedUpTo(unit.MaxID + 1)
 }
 
 func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {
@@ -298,6 +290,7 @@ type frameWriter struct {
 	w        *bufio.Writer // keeps its first error
 	frame    []byte
 	evidence splicer
+	used     []unit.ID // of the account at hand
 	written  int64
 	err      error
 }

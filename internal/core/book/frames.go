@@ -30,7 +30,7 @@ type frame struct {
 	order   OpenOrder // of a used ID, only the ID
 	arrival uint64
 	ends    Ends // once the order has been checked
-	note    note // of an account or an order, only the address
+	note    note // of an account or an order, only the address; of the head, only its horizon
 }
 
 type frameGroup struct {
@@ -138,6 +138,7 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 	switch f.kind {
 	case headFrame:
 		d.readHead(r)
+		f.note.id = d.head.horizon
 	case accountFrame:
 		f.note.account = d.readAccount(r)
 	case usedFrame:

@@ -9,43 +9,87 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func TestIDListAgreesWithAMap(t *testing.T) {
-	var list, lent idList
+// backdated draws an ID that is now, a little before, or long before.
+func backdated(random *rand.Rand, now unit.ID, scale int) unit.ID {
+	return now - unit.ID(random.IntN(scale*[]int{1, 50, 5000}[random.IntN(3)]))
+}
+
+func TestAListAgreesWithAMap(t *testing.T) {
+	var l, lent list
 	var lentEntries []entry
-	want, random := map[unit.ID]entry{}, rand.New(rand.NewPCG(1, 2))
+	want, random := map[uint64]uint64{}, rand.New(rand.NewPCG(1, 2))
 	for step := range 40_000 {
-		now := unit.ID(5000 + step)
-		id := now - unit.ID(random.IntN([]int{1, 50, 5000}[step%3]))
-		e, ok := want[id]
-		if got, found := list.get(id); got != e || found != ok {
-			t.Fatalf("step %d: get(%d) = %v, %v", step, id, got, found)
+		key := uint64(backdated(random, unit.ID(5000+step), 1))
+		if got := l.get(key); got != want[key] {
+			t.Fatalf("step %d: get(%d) = %d, not %d", step, key, got, want[key])
 		}
-		if ok && random.IntN(4) == 0 {
-			list.delete(id)
-			delete(want, id)
-		} else {
-			want[id] = entry{id: id, order: ref(random.IntN(20) / 19)}
-			list.set(want[id])
-		}
+		want[key] = uint64(random.IntN(2) * step)
+		*l.edit(key) = want[key]
 		if step%1000 != 999 {
 			continue
 		}
-		horizon := now - unit.ID(random.IntN(4000))
-		list.compact(horizon)
-		maps.DeleteFunc(want, func(id unit.ID, e entry) bool { return e.order == 0 && id < horizon })
+		maps.DeleteFunc(want, func(_, value uint64) bool { return value == 0 })
+		if step%3 == 0 {
+			if l.pack(); int(l.len) != len(want) {
+				t.Fatalf("step %d: %d entries are packed into %d", step, len(want), l.len)
+			}
+		}
 		var entries []entry
-		for _, id := range slices.Sorted(maps.Keys(want)) {
-			entries = append(entries, want[id])
+		for _, key := range slices.Sorted(maps.Keys(want)) {
+			entries = append(entries, entry{key, want[key]})
 		}
-		same(t, "entries", slices.Collect(list.from(spot{})), entries)
-		same(t, "lent entries", slices.Collect(lent.from(spot{})), lentEntries)
-		if from := len(entries) / 3; list.len != len(entries) || list.countFrom(entries[from].id) != len(entries)-from {
-			t.Fatalf("step %d: the counts are wrong", step)
-		}
-		lent, lentEntries, list.isLent = list, entries, true
+		same(t, "entries", slices.Collect(l.from(0)), entries)
+		same(t, "later entries", slices.Collect(l.from(entries[len(entries)/3].key)), entries[len(entries)/3:])
+		same(t, "lent entries", slices.Collect(lent.from(0)), lentEntries)
+		lent, lentEntries, l.isLent = l, entries, true
 	}
-	if len(list.runs) < 5 {
-		t.Errorf("only %d runs were tested", len(list.runs))
+	if len(l.runs) < 5 {
+		t.Errorf("only %d runs were tested", len(l.runs))
+	}
+}
+
+func TestUsedIDsAgreeWithASet(t *testing.T) {
+	for _, scale := range []int{1, 20, 200} { // from many IDs in each word to one
+		var a Account
+		var lent list
+		var lentIDs []unit.ID
+		var horizon, lentHorizon unit.ID
+		u, want, random := &a.used, map[unit.ID]bool{}, rand.New(rand.NewPCG(1, 2))
+		for step := range 40_000 {
+			now := unit.ID(scale * (5000 + step))
+			id := max(backdated(random, now, scale), horizon)
+			if step%7 == 0 {
+				a.ExpectIDs(now, now+100)
+			}
+			if u.has(id) != want[id] {
+				t.Fatalf("step %d: has(%d) is not %v", step, id, want[id])
+			}
+			want[id] = random.IntN(4) > 0
+			u.set(id, want[id])
+			if step%1000 != 999 {
+				continue
+			}
+			horizon = max(horizon, now-unit.ID(scale*random.IntN(4000)))
+			u.forget(horizon)
+			maps.DeleteFunc(want, func(id unit.ID, isUsed bool) bool { return !isUsed || id < horizon })
+			ids := slices.Sorted(maps.Keys(want))
+			same(t, "IDs", slices.Collect(idsFrom(&u.list, horizon)), ids)
+			same(t, "lent IDs", slices.Collect(idsFrom(&lent, lentHorizon)), lentIDs)
+			for i, id := range ids {
+				if u.countFrom(id) != len(ids)-i || u.countFrom(id+1) != len(ids)-i-1 || id > u.last() {
+					t.Fatalf("step %d: the counts are wrong at %d", step, id)
+				}
+			}
+			if stale := int(u.count) - len(ids); stale < 0 || stale > runLength<<wordBits {
+				t.Fatalf("step %d: it counts %d IDs for %d", step, u.count, len(ids))
+			}
+			if step%3 == 0 {
+				lent, lentIDs, lentHorizon, u.isLent = u.list, ids, horizon, true
+			}
+		}
+		if u.forget(unit.MaxID); u.count != 0 || u.len != 0 {
+			t.Errorf("%d IDs in %d entries outlast the horizon", u.count, u.len)
+		}
 	}
 }
 
@@ -54,12 +98,11 @@ func TestAnyOpenAgreesWithAList(t *testing.T) {
 	a := b.Account(unit.Address{1})
 	var open []unit.ID
 	for _, i := range random.Perm(2000) {
-		e := entry{id: unit.ID(10 + 2*i)}
-		if random.IntN(200) == 0 {
-			e.order, open = 1, append(open, e.id)
+		id := unit.ID(10 + 2*i)
+		if value := a.listed.edit(uint64(id)); random.IntN(200) == 0 {
+			*value, open = 1, append(open, id)
 			a.open++
 		}
-		a.ids.set(e)
 	}
 	for first := range unit.ID(4100) {
 		last := first + unit.ID(random.IntN(800))

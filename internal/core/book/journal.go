@@ -228,12 +228,9 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 			open = append(open, Committed{o, Handle(r)})
 		}
 	}
-	for _, run := range a.ids.runs {
-		b.orders.prefetchOpen(run.entries)
-		for _, e := range run.entries {
-			if _, since := changed[e.order]; e.order != 0 && !since {
-				list(e.order, b.orders.at(e.order).sizes())
-			}
+	for e := range b.orders.readingAhead(&a.listed, func(ref) {}) {
+		if _, since := changed[e.order()]; !since {
+			list(e.order(), b.orders.at(e.order()).sizes())
 		}
 	}
 	for r, was := range changed {

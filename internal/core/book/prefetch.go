@@ -1,6 +1,7 @@
 package book
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -34,32 +35,29 @@ type Hint struct {
 
 // PrefetchEntry asks for the order's entry in its account's list.
 func (h *Hint) PrefetchEntry() {
-	if ids := &h.Account.ids; ids.mayHave(h.ID) {
-		h.spot = ids.guess(h.ID)
-		run, at := ids.runs[h.spot.run].entries, int(h.spot.at)
-		prefetch.Slice(run[max(at-nearby-1, 0):min(at+nearby+1, len(run))])
+	if l := &h.Account.listed; !l.endsBelow(uint64(h.ID)) {
+		h.spot.run = int32(l.runOf(uint64(h.ID)))
+		l.prefetchRun(int(h.spot.run))
 	}
 }
 
 // PrefetchOrder asks for all else that removing the order reads of its shard. It returns the order's market.
 func (h *Hint) PrefetchOrder() (_ unit.Market, isOpen bool) {
 	a := h.Account
-	if !a.ids.mayHave(h.ID) {
+	if a.listed.endsBelow(uint64(h.ID)) {
 		return 0, false
 	}
-	if h.spot, isOpen = a.ids.locate(h.ID, h.spot); !isOpen {
+	var e *entry
+	if h.spot, e = a.listed.locate(uint64(h.ID), h.spot); e == nil || e.value == 0 {
 		return 0, false
 	}
-	e := &a.ids.runs[h.spot.run].entries[h.spot.at]
-	if e.order != 0 {
-		prefetch.Line(a.orders.at(e.order))
-		a.PrefetchTotal(e.market)
-	}
-	return e.market, e.order != 0
+	prefetch.Line(a.orders.at(e.order()))
+	a.PrefetchTotal(e.listing().Market)
+	return e.listing().Market, true
 }
 
 // Use spares the account's next search, if that is for the hint's order.
-func (h *Hint) Use() { h.Account.ids.finger = h.spot }
+func (h *Hint) Use() { h.Account.listed.finger = h.spot }
 
 // PrefetchCancels is PrefetchEntry and PrefetchOrder for a batch of hints, whose accounts may be cold too.
 func PrefetchCancels(hints []Hint) {
@@ -74,7 +72,9 @@ func prefetchEntries(hints []Hint) {
 		prefetch.Of(hints[i].Account)
 	}
 	for i := range hints {
-		prefetch.Slice(lastOf(hints[i].Account.ids.runs, 4))
+		if a := hints[i].Account; i == 0 || a != hints[i-1].Account {
+			a.listed.prefetchEnd(1)
+		}
 	}
 	for i := range hints {
 		hints[i].PrefetchEntry()
@@ -127,15 +127,16 @@ func (b *Book) PrefetchClientID(h *Hint) {
 // HasNames is false for an account that has never used a client ID.
 func (a *Account) HasNames() bool { return a.names != nil }
 
-// PrefetchRuns prepares for about so many searches among the account's IDs.
-func (a *Account) PrefetchRuns(searches int) { prefetch.Slice(lastOf(a.ids.runs, 2+4*searches)) }
+// PrefetchIDs prepares for using new IDs, and for about so many searches among the account's orders.
+func (a *Account) PrefetchIDs(searches int) {
+	a.listed.prefetchEnd(searches)
+	a.used.prefetchEnd(0)
+}
 
-// PrefetchLastIDs follows PrefetchRuns, and prepares for using new IDs.
-func (a *Account) PrefetchLastIDs() {
-	if n := len(a.ids.runs); n > 0 {
-		last := a.ids.runs[n-1].entries
-		prefetch.Slice(lastOf(last[:min(len(last)+nearby/2, cap(last))], nearby))
-	}
+// prefetchEnd prepares for adding keys to a list, and for about so many searches. Most are for recent keys.
+func (l *list) prefetchEnd(searches int) {
+	prefetch.Slice(l.tail[:min(len(l.tail)+1+searches, cap(l.tail))])
+	prefetch.Slice(lastOf(l.runs, 1+8*searches))
 }
 
 // PrefetchOrders prepares for going through the orders of accounts that have few.
@@ -144,17 +145,19 @@ func PrefetchOrders(accounts []*Account) {
 		prefetch.Of(a)
 	}
 	for _, a := range accounts {
-		a.PrefetchRuns(0)
-	}
-	for _, a := range accounts {
-		a.PrefetchLastIDs()
+		a.listed.prefetchEnd(0)
 	}
 }
 
 // lastOf is the last n items, or all if there are fewer.
 func lastOf[T any](items []T, n int) []T { return items[max(len(items)-n, 0):] }
 
-func (l *idList) prefetchRun(i int) { prefetch.Slice(l.runs[i].entries) }
+// prefetchRun passes over the tail, and any number beyond it.
+func (l *list) prefetchRun(i int) {
+	if i < len(l.runs) {
+		prefetch.Of(l.runs[i].entries)
+	}
+}
 
 func (b *Book) prefetchRecord(r ref) { prefetch.Line(b.orders.at(r)) }
 
@@ -169,13 +172,28 @@ func (b *Book) PrefetchFirst(market unit.Market, kind Ladder) {
 	}
 }
 
-// prefetchOpen prepares for reading the open orders among some entries.
-func (s *store) prefetchOpen(entries []entry) {
-	for _, e := range entries {
-		if e.order != 0 {
-			prefetch.Line(s.at(e.order))
-			prefetch.Line(s.place(e.order))
+// readingAhead yields the entries of a list of orders. It first fetches a few dozen of the orders, and then has more fetched
+// for each of them, so that their cache misses overlap.
+func (s *store) readingAhead(orders *list, fetchMore func(ref)) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		var room [ordersAhead]entry
+		some := room[:0]
+		yieldSome := func() bool {
+			for _, e := range some {
+				fetchMore(e.order())
+			}
+			isStopped := slices.ContainsFunc(some, func(e entry) bool { return !yield(e) })
+			some = some[:0]
+			return !isStopped
 		}
+		for e := range orders.from(0) {
+			prefetch.Line(s.at(e.order()))
+			prefetch.Line(s.place(e.order()))
+			if some = append(some, e); len(some) == len(room) && !yieldSome() {
+				return
+			}
+		}
+		yieldSome()
 	}
 }
 

@@ -101,15 +101,18 @@ func RestoreDelta(base, r io.Reader, check OrderCheck, list func(unit.Address, *
 type restorer struct {
 	book    *Book
 	account *Account // being read
+	horizon unit.ID
 	ofRack  [rackCount][]ref
 }
 
 func (s *restorer) apply(f *frame) {
 	switch f.kind {
+	case headFrame:
+		s.horizon = f.note.id
 	case accountFrame:
 		s.account = s.book.Account(f.note.account)
 	case usedFrame:
-		s.account.ids.set(entry{id: f.order.ID})
+		s.account.used.set(f.order.ID, true)
 	case orderFrame:
 		s.storeOrder(f)
 	case markFrame:
@@ -139,6 +142,9 @@ func (b *Book) restoreMark(n note) {
 
 func (s *restorer) storeOrder(f *frame) {
 	b, o := s.book, &f.order
+	if o.ID+lag >= s.horizon { // No hold reaches further back.
+		s.account.used.set(o.ID, true)
+	}
 	kept := b.KeepInBracket(s.account, o.ClientID, o.Bracket, o.Evidence, f.ends)
 	var staged Staged
 	b.store(&staged, s.account, &o.Order, kept)

@@ -53,7 +53,7 @@ func (b *Book) undoSection(s *section, to sectionLengths) {
 		switch c.kind {
 		case added:
 			b.detach(a, c.order)
-			a.ids.set(entry{id: rec.ID})
+			*a.listed.edit(uint64(rec.ID)) = 0
 			unmade = grow.Append(unmade, garbage{c.order, rec.evidence()})
 		case removed:
 			b.attach(a, c.order)
@@ -62,7 +62,7 @@ func (b *Book) undoSection(s *section, to sectionLengths) {
 		}
 	}
 	for _, u := range slices.Backward(s.uses[to.uses:]) {
-		b.owner(u.account).ids.delete(u.id)
+		b.owner(u.account).used.set(u.id, false)
 	}
 	for _, m := range slices.Backward(s.markedNames[to.markedNames:]) {
 		b.swapNameMark(b.owner(m.account), m.name, m.before)

@@ -45,6 +45,7 @@ func (r *canceller) cancelFor(d *desk, first int, letters []letter) {
 			areAllWhole = false
 		} else {
 			d.reading = keyed(wholeLetter, e.position)
+			r.ids.expect(t, e.Envelope, i)
 			r.noting(t, e, r.cancelFrom)
 		}
 	}

@@ -107,6 +107,13 @@ func (r *idKeeper) countSpareIDs(t *trader) {
 	t.spareIDs = allowed - r.book.UsedAtMost(t.Account, allowed/2)
 }
 
+// expect makes room for the IDs of a trader's n-th envelope of this block, if those are likely to be granted.
+func (r *idKeeper) expect(t *trader, e *envelope.Envelope, n int) {
+	if last := e.ID(len(e.Actions) - 1); n < t.spareIDs && last <= r.newest {
+		t.ExpectIDs(e.Nonce, last)
+	}
+}
+
 // idsInWindow is how many IDs that is.
 func (r *idKeeper) idsInWindow(t *trader) int {
 	rate := ledger.MinMessageRate

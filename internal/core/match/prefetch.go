@@ -74,7 +74,7 @@ func (r *frame) advanceStages(d *desk, first int) {
 		l := &d.inbox[i]
 		if prefetch.Slice(l.Actions); d.isFirstOfOwner(i) {
 			rest := d.inbox[i:min(i+2*lettersAhead, len(d.inbox))]
-			l.owner.PrefetchRuns(leadingRun(rest, func(next *letter) bool { return next.owner == l.owner }))
+			l.owner.PrefetchIDs(leadingRun(rest, func(next *letter) bool { return next.owner == l.owner }))
 			l.owner.PrefetchNames()
 			l.owner.funds.PrefetchAccount()
 		}
@@ -87,9 +87,6 @@ func (r *frame) advanceStages(d *desk, first int) {
 		}
 	}
 	for i, end := stage(4); i < end; i++ {
-		if d.isFirstOfOwner(i) {
-			d.inbox[i].owner.PrefetchLastIDs()
-		}
 		d.listHints(&d.inbox[i])
 	}
 	for i, end := stage(5); i < end; i++ {
