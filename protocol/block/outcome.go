@@ -68,18 +68,20 @@ const (
 
 // Append encodes o.
 func (o *Outcome) Append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, o.ID), o.Status), o.Reason)
-	b = append(wire.AppendInt(b, o.Filled), 0)
-	flags := len(b) - 1
+	b, at := wire.Room(b, 7) // The last three are for the flags and the fields that follow them.
+	at = wire.PutUint(b, wire.PutUint(b, wire.PutUint(b, at, uint64(o.ID)), uint64(o.Status)), uint64(o.Reason))
+	at = wire.PutUint(b, at, wire.Zigzag(int64(o.Filled)))
+	flags := &b[at]
+	*flags, at = 0, at+1
 	if o.ClientID != (unit.ClientID{}) {
-		b[flags] |= hasClientID
-		b = append(b, o.ClientID[:]...)
+		*flags |= hasClientID
+		*(*unit.ClientID)(b[at:]), at = o.ClientID, at+len(o.ClientID)
 	}
 	if !o.Envelope.IsZero() {
-		b[flags] |= hasEnvelope
-		b = append(b, o.Envelope[:]...)
+		*flags |= hasEnvelope
+		*(*unit.Fingerprint)(b[at:]), at = o.Envelope, at+len(o.Envelope)
 	}
-	return b
+	return b[:at]
 }
 
 // Read decodes o.
@@ -134,7 +136,9 @@ type Level struct {
 
 // Append encodes l.
 func (l *Level) Append(b []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, l.Market), l.Side), l.Price), l.Size)
+	b, at := wire.Room(b, 4)
+	at = wire.PutUint(b, wire.PutUint(b, at, uint64(l.Market)), uint64(l.Side))
+	return b[:wire.PutUint(b, wire.PutUint(b, at, wire.Zigzag(int64(l.Price))), wire.Zigzag(int64(l.Size)))]
 }
 
 // Read decodes l.

@@ -72,12 +72,21 @@ func (s *Seal) Tag() uint64 {
 }
 
 func (s *Seal) append(b []byte) []byte {
-	if s.Account == s.Signer {
+	if s.Account.Is(&s.Signer) {
 		b = append(append(b, ed25519Own), s.Key[:]...)
 	} else {
 		b = append(append(append(b, ed25519Delegated), s.Key[:]...), s.Account[:]...)
 	}
 	return append(wire.AppendUint(wire.AppendUint(b, s.Nonce), s.Count), s.Signature[:]...)
+}
+
+// Len is the length of the encoding of a seal that has no Request. Its envelope begins with that, and so does each of its excerpts.
+func (s *Seal) Len() int {
+	length := 1 + len(s.Key) + wire.UintLen(uint64(s.Nonce)) + wire.UintLen(uint64(s.Count)) + len(s.Signature)
+	if !s.Account.Is(&s.Signer) {
+		length += len(s.Account)
+	}
+	return length
 }
 
 func (s *Seal) read(r *wire.Reader) {
@@ -248,6 +257,14 @@ func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 // Excerpt proves action i.
 func (e *Envelope) Excerpt(i int) Excerpt {
 	return Excerpt{Seal: e.Seal, Index: uint8(i), Action: e.Actions[i], Path: e.Tree.AppendPath(nil, i)}
+}
+
+// AppendExcerpt appends the encoding of Excerpt(i), without making that.
+func (e *Envelope) AppendExcerpt(b []byte, i int) []byte {
+	if e.Request != nil {
+		return wire.AppendUint(append(b, e.Request.raw...), uint8(i))
+	}
+	return e.Tree.AppendPathBytes(e.Actions[i].Append(wire.AppendUint(e.Seal.append(b), uint8(i))), i)
 }
 
 // Excerpt is one action with the proof that it was signed.

@@ -4,6 +4,8 @@ package merkle
 
 import (
 	"crypto/sha256"
+	"iter"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -106,12 +108,29 @@ func (t Tree) Root() unit.Hash {
 
 // AppendPath appends the siblings on the way from a leaf up to the root.
 func (t Tree) AppendPath(path []unit.Hash, index int) []unit.Hash {
-	for start, width := 0, t.leaves; width > 1; start, width, index = start+width, (width+1)/2, index/2 {
-		if sibling := index ^ 1; sibling < width {
-			path = append(path, t.nodes[start+sibling])
-		}
+	for sibling := range t.siblings(index) {
+		path = append(path, *sibling)
 	}
 	return path
+}
+
+// AppendPathBytes is AppendPath for an encoding.
+func (t Tree) AppendPathBytes(b []byte, index int) []byte {
+	for sibling := range t.siblings(index) {
+		b = slices.Grow(b, len(sibling))[:len(b)+len(sibling)]
+		*(*unit.Hash)(b[len(b)-len(sibling):]) = *sibling
+	}
+	return b
+}
+
+func (t Tree) siblings(index int) iter.Seq[*unit.Hash] {
+	return func(yield func(*unit.Hash) bool) {
+		for start, width := 0, t.leaves; width > 1; start, width, index = start+width, (width+1)>>1, index>>1 {
+			if sibling := index ^ 1; sibling < width && !yield(&t.nodes[start+sibling]) {
+				return
+			}
+		}
+	}
 }
 
 // PathLen is the length of the path of leaf index among count.

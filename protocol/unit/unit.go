@@ -121,6 +121,11 @@ func (k *Key) UnmarshalText(text []byte) error { return unhex(k[:], string(text)
 // Address names an account, or the signer of an envelope.
 type Address [20]byte
 
+// Is reports whether two addresses are equal. For twenty bytes, == would make a call.
+func (a *Address) Is(b *Address) bool {
+	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
+}
+
 // ParseAddress reads 40 hex digits, with or without 0x.
 func ParseAddress(s string) (a Address, err error) {
 	err = unhex(a[:], s, "address")

@@ -26,6 +26,9 @@ func PutUint(room []byte, at int, n uint64) int {
 	return at + 1
 }
 
+// UintLen is how many bytes an unsigned varint takes.
+func UintLen(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
 // Zigzag is the number that stands for n in AppendInt.
 func Zigzag(n int64) uint64 { return uint64(n<<1 ^ n>>63) }
 

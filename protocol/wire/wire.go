@@ -29,9 +29,14 @@ func AppendUint[N unsigned](b []byte, n N) []byte {
 	return appendLong(b, uint64(n))
 }
 
-// appendLong has a shortcut for the varints of eight bytes, which every time and every ID is.
+// appendLong has shortcuts for the varints of two and three bytes, which most prices and sizes are, and for those of eight, which every time and every ID is.
 func appendLong(b []byte, n uint64) []byte {
-	if n>>49 == 0 || n>>56 != 0 {
+	switch {
+	case n < 1<<14:
+		return append(b, byte(n)|0x80, byte(n>>7))
+	case n < 1<<21:
+		return append(b, byte(n)|0x80, byte(n>>7)|0x80, byte(n>>14))
+	case n>>49 == 0 || n>>56 != 0:
 		return binary.AppendUvarint(b, n)
 	}
 	return binary.LittleEndian.AppendUint64(b, spread(n)|moreBits)

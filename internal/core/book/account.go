@@ -1,6 +1,7 @@
 package book
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -49,6 +50,9 @@ func (i accountIndex) shard() int { return int(i % shard.Count) }
 
 // Address names the account.
 func (a *Account) Address() unit.Address { return a.address }
+
+// Shard is the account's.
+func (a *Account) Shard() int { return a.index.shard() }
 
 // OpenCount is the number of the account's orders in the book.
 func (a *Account) OpenCount() int { return int(a.open) }
@@ -202,12 +206,20 @@ const accountsPerPage = 32
 
 // accounts is the table of a shard's accounts that have orders or recent IDs.
 type accounts struct {
-	byAddress map[unit.Address]accountIndex
+	byAddress table[addressKey, accountIndex]
 	pages     [][]Account
 	slots     int // how many of the pages' have ever been used
 	vacant    []accountIndex
 	cursor    int // where tidy goes on
 	made      int // since the last tidy
+}
+
+// An addressKey is never zero.
+type addressKey = [3]uint64
+
+func addressKeyOf(address *unit.Address) addressKey {
+	le := binary.LittleEndian
+	return addressKey{le.Uint64(address[:]), le.Uint64(address[8:]), 1<<32 | uint64(le.Uint32(address[16:]))}
 }
 
 func (t *accounts) at(slot int) *Account {
@@ -218,8 +230,8 @@ func (b *Book) owner(i accountIndex) *Account { return b.sectionOf(i).at(int(i /
 
 // Known returns the account with that address, or nil if the book holds nothing for it.
 func (b *Book) Known(address unit.Address) *Account {
-	if i, found := b.sections[shard.Of(address)].byAddress[address]; found {
-		return b.owner(i)
+	if i := b.sections[shard.Of(address)].byAddress.find(addressKeyOf(&address)); i != nil {
+		return b.owner(*i)
 	}
 	return nil
 }
@@ -242,7 +254,7 @@ func (b *Book) Account(address unit.Address) *Account {
 		a.markKinds |= h.marks.kindsOf(address)
 		a.deadlineKinds |= h.deadlines.kindsOf(address)
 	}
-	t.byAddress[address] = i
+	*t.byAddress.insert(addressKeyOf(&address)) = i
 	t.made++
 	return a
 }
@@ -263,7 +275,7 @@ func (b *Book) tidy(s *section) {
 		switch horizon := b.safeHorizon(a.address); {
 		case a.lastHeard() >= horizon:
 		case a.open == 0:
-			delete(s.byAddress, a.address)
+			s.byAddress.delete(addressKeyOf(&a.address))
 			s.vacant = append(s.vacant, a.index)
 			*a = Account{}
 		default:

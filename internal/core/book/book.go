@@ -106,9 +106,6 @@ func New() *Book {
 	b := new(Book)
 	b.protocol = genesis.Protocol2
 	b.ExpectLoads([shard.Count]int{})
-	for i := range b.sections {
-		b.sections[i].byAddress = map[unit.Address]accountIndex{}
-	}
 	b.marks, b.deadlines = newTimetable(), newTimetable()
 	b.memos = newTimetable()
 	b.deferred, b.sweeps = newWorklist(), newWorklist()

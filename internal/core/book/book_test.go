@@ -302,8 +302,8 @@ func TestMemoryIsReused(t *testing.T) {
 			grains -= class * len(rooms.refs) // taken ahead, and a fine class is its count of grains
 		}
 		accounts += b.sections[i].slots
-		for _, a := range b.sections[i].byAddress {
-			ids += int(b.owner(a).used.count + b.owner(a).listed.len)
+		for slot := range b.sections[i].slots {
+			ids += int(b.sections[i].at(slot).used.count + b.sections[i].at(slot).listed.len)
 		}
 	}
 	levels, slots := 0, 0

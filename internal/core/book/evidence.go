@@ -19,6 +19,12 @@ const bracketBytes = 8
 // sees and orders leave it out.
 type prefix [1 + len(unit.Key{})]byte
 
+// begins reports whether some evidence, which is at least as long, starts with p. Short comparisons take no call.
+func (p *prefix) begins(evidence []byte) bool {
+	type half = [len(unit.Key{}) / 2]byte
+	return p[0] == evidence[0] && half(p[1:]) == half(evidence[1:]) && half(p[1+len(half{}):]) == half(evidence[1+len(half{}):])
+}
+
 // Ends says how many bytes at each end of an order's evidence are likely to be
 // the same in the orders added just before or after it. Those that are the same
 // are kept once. It affects nothing but memory, and the zero value shares nothing.
@@ -128,7 +134,7 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 		if !a.hasPrefix {
 			a.prefix, a.hasPrefix = prefix(evidence), true
 		}
-		if bytes.HasPrefix(evidence, a.prefix[:]) {
+		if a.prefix.begins(evidence) {
 			s.labels |= hasPrefix
 			evidence, ends.Front = evidence[len(prefix{}):], max(ends.Front-len(prefix{}), 0)
 		}
@@ -146,7 +152,9 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 	s.ownLength = uint16(s.labels.len() + len(evidence))
 	s.own = b.newRoom(home, s.ownLength)
 	room := s.ownIn(&home.view)
-	copy(room, name[:s.labels.nameLen()])
+	if s.labels.named() {
+		*(*unit.ClientID)(room) = name
+	}
 	if bracket != 0 {
 		binary.BigEndian.PutUint64(room[s.labels.nameLen():], uint64(bracket))
 	}

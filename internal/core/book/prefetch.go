@@ -96,6 +96,9 @@ func (b *Book) hintsOf(orders []ref, hints []Hint) []Hint {
 
 // PrefetchAccounts prepares for finding accounts.
 func (b *Book) PrefetchAccounts(addresses []unit.Address) {
+	for i := range addresses {
+		prefetch.Line(b.sections[shard.Of(addresses[i])].byAddress.first(addressKeyOf(&addresses[i])))
+	}
 	for _, address := range addresses {
 		prefetch.Of(b.Known(address))
 	}
@@ -161,15 +164,11 @@ func (l *list) prefetchRun(i int) {
 
 func (b *Book) prefetchRecord(r ref) { prefetch.Line(b.orders.at(r)) }
 
-// PrefetchOrder prepares for reading an order.
-func (b *Book) PrefetchOrder(h Handle) { b.prefetchRecord(ref(h)) }
-
-// PrefetchFirst prepares for calling First.
-func (b *Book) PrefetchFirst(market unit.Market, kind Ladder) {
-	if d := b.findLadder(market, kind); d != nil {
-		d.levels.prefetch(d.lowest.key())
-		b.prefetchRecord(d.firstPostponed)
-	}
+// PrefetchCrossing prepares for reading a staged bid or ask, and for calling First on the other side.
+func (b *Book) PrefetchCrossing(s *Staged) {
+	b.prefetchRecord(ref(s.Handle))
+	d := b.findLadder(s.Market, LadderOf(unit.Side(s.Ladder).Opposite()))
+	prefetch.Line(d.levels.first(d.lowest.key()))
 }
 
 // readingAhead yields the entries of a list of orders. It first fetches a few dozen of the orders, and then has more fetched
@@ -303,7 +302,7 @@ func (l *locker) prefetchUsers(e Evidence) {
 // PlanAccount adds to a plan what a change to an order in that market reads of its account.
 func (b *Book) PlanAccount(plan *prefetch.Plan, a *Account, market unit.Market) {
 	prefetch.Add(plan, &b.sectionOf(a.index).pages[a.index/shard.Count/accountsPerPage])
-	prefetch.AddBetween(plan, a, &a.totals.used[market/64%unit.Market(len(a.totals.used))])
+	prefetch.AddBetween(plan, a, &a.listed)
 	prefetch.Add(plan, a.totalIn(market))
 }
 

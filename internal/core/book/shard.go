@@ -69,6 +69,9 @@ func (b *Book) ExpectLoads(loads [shard.Count]int) {
 	slices.SortStableFunc(b.busiestFirst[:], func(x, y int) int { return loads[y] - loads[x] })
 }
 
+// Busiest is the shard that ExpectLoads has put in that place.
+func (b *Book) Busiest(place int) int { return b.busiestFirst[place] }
+
 // ByShard calls work for each shard, side by side. The book ends up as if they
 // had been called in turn.
 //

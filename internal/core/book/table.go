@@ -17,11 +17,22 @@ type table[K key, V any] struct {
 	len   int
 }
 
-// A key is one number, or two.
-type key interface{ [1]uint64 | [2]uint64 }
+// A key is a few numbers.
+type key interface {
+	[1]uint64 | [2]uint64 | [3]uint64
+}
+
+// isSame is ==, which would make a call for the longest.
+func isSame[K key](x, y *K) bool {
+	var differing uint64
+	for i := range len(*x) {
+		differing |= (*x)[i] ^ (*y)[i]
+	}
+	return differing == 0
+}
 
 // isVacant reports whether a slot has the zero key.
-func (s *slot[K, V]) isVacant() bool { return s.key == *new(K) }
+func (s *slot[K, V]) isVacant() bool { return isSame(&s.key, new(K)) }
 
 type slot[K key, V any] struct {
 	key   K
@@ -55,7 +66,7 @@ func (t *table[K, V]) after(i int) int {
 // search returns the slot that has a key, or else the vacant one where it belongs. The table must have slots.
 func (t *table[K, V]) search(key K) int {
 	i := t.home(key)
-	for t.slots[i].key != key && !t.slots[i].isVacant() {
+	for !isSame(&t.slots[i].key, &key) && !t.slots[i].isVacant() {
 		i = t.after(i)
 	}
 	return i
@@ -64,7 +75,7 @@ func (t *table[K, V]) search(key K) int {
 // find returns nil if the key has no value.
 func (t *table[K, V]) find(key K) *V {
 	if t.len > 0 {
-		if s := &t.slots[t.search(key)]; s.key == key {
+		if s := &t.slots[t.search(key)]; !s.isVacant() {
 			return &s.value
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
-	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -257,10 +256,9 @@ func (r *accountActor) findUnusedWallets() []int {
 	var found [shard.Count][]int
 	r.crew.Each(shard.Count, func(i int) {
 		isUnused := map[unit.Address]bool{}
-		for j, k := range r.desks[i].dealt {
-			prefetch.Line(&r.parties[r.desks[i].dealt[min(j+accountsAhead, len(r.desks[i].dealt)-1)].index()])
-			p := &r.parties[k.index()]
-			if p.signer == p.account {
+		for j := range r.dealtAt(i) {
+			p := &r.dealt[j]
+			if p.signer.Is(&p.account) {
 				continue
 			}
 			verdict, isKnown := isUnused[p.signer]
@@ -269,7 +267,7 @@ func (r *accountActor) findUnusedWallets() []int {
 				isUnused[p.signer] = verdict
 			}
 			if verdict {
-				found[i] = append(found[i], k.index())
+				found[i] = append(found[i], int(p.position))
 			}
 		}
 	})

@@ -67,7 +67,7 @@ func checkRestored(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 	case x.Account != account || !describes(x, o):
 		return book.Ends{}, errors.New("it is not the order that was signed")
 	}
-	return commonEnds(x, o.Evidence), nil
+	return commonEnds(&x.Seal, int(x.Index), &x.Action.Order), nil
 }
 
 func describes(x *envelope.Excerpt, open book.OpenOrder) bool {

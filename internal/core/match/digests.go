@@ -4,6 +4,7 @@ package match
 
 import (
 	"bytes"
+	"crypto/sha256"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -91,35 +92,64 @@ func (e *encodings) encode(statements []block.Statement, terms []Terms, leaves [
 	e.endings, e.endingCount = appendEndings(e.endings[:0], statements, terms)
 }
 
-// join gives what wire.AppendList would for so many items, from one stretch of each desk. More bytes may follow.
-func (r *run) join(count int, stretchOf func(*encodings) []byte, more []byte) []byte {
+// partsOf lists the parts of what wire.AppendList would give for so many items, from one stretch of each desk.
+func (r *run) partsOf(count int, stretchOf func(*encodings) []byte) [][]byte {
 	parts := [][]byte{wire.AppendUint(nil, uint64(count))}
 	for i := range r.encodings {
 		parts = append(parts, stretchOf(&r.encodings[i]))
 	}
-	return bytes.Join(append(parts, more), nil)
+	return parts
 }
 
 // encodeDepth encodes a block's changes of depth.
 func encodeDepth(depth []block.Level) []byte {
-	const levelBytes = 8 // about; only to spare regrowing
+	const levelBytes = 10 // about; only to spare regrowing
 	return wire.AppendList(make([]byte, 0, levelBytes*len(depth)), depth)
+}
+
+// sumUp lists the block's outcomes and its changes of depth, with their encodings, and returns the hashes of those.
+func (r *run) sumUp(result *Result) (statements block.List, digests block.BookDigests) {
+	var hashes []unit.Hash
+	var depth []byte
+	r.crew.Do(
+		func() { hashes = r.statements(result) },
+		func() {
+			result.Depth = r.depthChanges()
+			depth = encodeDepth(result.Depth)
+		},
+	)
+	accounts := len(result.Statements)
+	r.crew.Do(
+		func() { digests = r.digestsOf(result, depth) },
+		func() {
+			result.EncodedStatements = bytes.Join(r.partsOf(accounts, func(e *encodings) []byte { return e.statements }), nil)
+		},
+		func() {
+			statements = block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
+		},
+	)
+	return statements, digests
 }
 
 // digestsOf sets a result's EncodedTerms, and returns the hashes of those and of its endings.
 func (r *run) digestsOf(result *Result, encodedDepth []byte) (digests block.BookDigests) {
+	terms, endings := append(r.partsOf(len(result.Terms), func(e *encodings) []byte { return e.terms }), encodedDepth), 0
+	for i := range r.encodings {
+		endings += r.encodings[i].endingCount
+	}
 	r.crew.Do(
-		func() {
-			result.EncodedTerms = r.join(len(result.Terms), func(e *encodings) []byte { return e.terms }, encodedDepth)
-			digests.Terms = unit.Sum(result.EncodedTerms)
-		},
-		func() {
-			endings := 0
-			for i := range r.encodings {
-				endings += r.encodings[i].endingCount
-			}
-			digests.Endings = unit.Sum(r.join(endings, func(e *encodings) []byte { return e.endings }, nil))
-		},
+		func() { digests.Terms = sumOf(terms) },
+		func() { result.EncodedTerms = bytes.Join(terms, nil) },
+		func() { digests.Endings = sumOf(r.partsOf(endings, func(e *encodings) []byte { return e.endings })) },
 	)
 	return digests
+}
+
+// sumOf is the hash of some parts, one after another.
+func sumOf(parts [][]byte) unit.Hash {
+	hash := sha256.New()
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	return unit.Hash(hash.Sum(nil))
 }

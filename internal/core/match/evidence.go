@@ -20,20 +20,16 @@ const (
 	leastToShare = 8 // actions
 )
 
-// commonEnds is what x's evidence has in common with its neighbours'.
-func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
-	if x.Request != nil && x.Count > 1 {
-		return book.Ends{Front: len(x.Request.Encoding())} // all that comes before the index
+// commonEnds is what the evidence of an envelope's order has in common with its neighbours'.
+func commonEnds(seal *envelope.Seal, index int, o *envelope.Order) book.Ends {
+	if seal.Request != nil && seal.Count > 1 {
+		return book.Ends{Front: len(seal.Request.Encoding())} // all that comes before the index
 	}
-	if x.Count < leastToShare || hasTrailer(tagOf(&x.Action.Order)) {
+	if seal.Count < leastToShare || hasTrailer(tagOf(o)) {
 		return book.Ends{}
 	}
-	place := int(x.Index) % neighbours
-	below := merkle.PathLen(place, min(neighbours, int(x.Count-x.Index)+place))
-	return book.Ends{
-		Front: bytes.Index(encoding, x.Signature[:]) + len(x.Signature), // which ends the seal
-		Back:  (len(x.Path) - below) * len(unit.Hash{}),
-	}
+	above := merkle.PathLen(index/neighbours, (int(seal.Count)+neighbours-1)/neighbours)
+	return book.Ends{Front: seal.Len(), Back: above * len(unit.Hash{})}
 }
 
 // An order keeps the whole of its EIP-712 request in the book, even if it is that request's last. So beyond
@@ -66,9 +62,15 @@ const trailerBytes = 24
 // hasTrailer reports whether an order with that tag has one: it has a trigger, or is reduce-only.
 func hasTrailer(tag uint16) bool { return tag&(3<<tagTrigger|tagReduceOnly) != 0 }
 
-// appendEvidence appends what the book keeps with an order.
-func appendEvidence(b []byte, x *envelope.Excerpt) []byte {
-	return appendTrailer(x.Append(b), &x.Action.Order)
+// evidence is what the book keeps with an order. It lasts until the next use of s.
+func (p *placement) evidence(s *scratch) ([]byte, book.Ends) {
+	if x := p.fired; x != nil {
+		s.evidence = appendTrailer(x.Append(s.evidence[:0]), &x.Action.Order)
+		return s.evidence, commonEnds(&x.Seal, int(x.Index), &x.Action.Order)
+	}
+	signed := &p.Actions[p.index].Order
+	s.evidence = appendTrailer(p.AppendExcerpt(s.evidence[:0], p.index), signed)
+	return s.evidence, commonEnds(&p.Seal, p.index, signed)
 }
 
 func appendTrailer(b []byte, o *envelope.Order) []byte {
@@ -89,7 +91,7 @@ func trailerOf(evidence []byte) trailer {
 	}
 }
 
-// readEvidence is the inverse of appendEvidence, for all of r.
+// readEvidence is the inverse of placement.evidence, for all of r.
 func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
 	var stack [trailerBytes]byte
 	if x.Read(r); r.Err() == nil && !bytes.Equal(r.Rest(), appendTrailer(stack[:0], &x.Action.Order)) {
@@ -157,8 +159,6 @@ func (r *frame) stage(staged *book.Staged, p *placement, ladder book.Ladder, pri
 	resting.ID, resting.Price, resting.Size, resting.Left, resting.Expiry = p.id, price, o.Size, left, o.Expiry
 	resting.Market, resting.Tag, resting.Ladder = o.Market, tagOf(o), ladder
 	resting.TiedTo, resting.Bulk, resting.Visibility = positionOf(o, ladder), bulkOf(p.request()), p.visibility
-	x := p.excerpt(s)
-	s.evidence = appendEvidence(s.evidence[:0], x)
-	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(x, s.evidence))
-	r.book.Stage(staged, t.Account, &resting, evidence)
+	evidence, ends := p.evidence(s)
+	r.book.Stage(staged, t.Account, &resting, r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, evidence, ends))
 }

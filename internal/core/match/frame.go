@@ -33,6 +33,7 @@ type frame struct {
 	crew      shard.Crew
 	crewFor   func(envelopes int) shard.Crew
 	envelopes []*envelope.Envelope // the block's
+	stretches []stretch            // of those
 	*buffers
 }
 
@@ -46,9 +47,9 @@ type subject struct {
 type buffers struct {
 	visit      uint32 // counts the blocks that have been begun: see takenUp
 	desks      [shard.Count]desk
-	routes     []uint8   // the shard of each envelope
-	parties    []parties // and who is behind it
-	queue      []turn    // in the block's order
+	dealt      []dealtEnvelope // by stretch, and then by desk
+	postOnly   []turn          // those that the first pass takes, in the block's order
+	queue      []turn          // the others, likewise
 	steps      []step
 	takerPlans []takerPlan // of each turn in the takers' queue
 	forecasts  []forecast  // by demandIndex
@@ -64,7 +65,7 @@ type buffers struct {
 // of its orders depend on no other account, so the desks do them side by side; see byShard.
 type desk struct {
 	shard                  int
-	dealt                  []keyedIndex         // the positions of its envelopes, under their leads
+	bySender               []keyedIndex         // the places of its envelopes in dealt, under their leads
 	inbox                  []letter             // see fillInbox
 	letters                []letter             // those of the account whose cancels are being carried out
 	cancelHints, nextHints []book.Hint          // see readAhead
@@ -78,13 +79,13 @@ type desk struct {
 	expired, expiring      []book.Handle        // see listExpiries
 	placements             []placement
 	turns                  []turn
-	turnsInOrder           []keyedIndex          // their indexes, under the positions of their envelopes
+	postOnly, queue        []keyedIndex          // their indexes, under the positions of their envelopes: see buffers
 	queued                 []uint32              // the places of its turns in the takers' queue
 	unchecked              []span                // the placements of each account that must wait for its sweep
 	hasFarTarget           bool                  // see recordFarTargets
 	clearance              clearance             // the last that isClear has worked out
 	passedOver             marketSets            // where the present pass has left an order of each trader
-	rested                 []restedOrder         // the approved placements that have come to rest, in the order in which they did
+	rested                 []restedOrder         // the approved placements that have had their turns, in that order
 	demands                []sidedDemand         // of its takers
 	takers                 []*trader             // those with a placement that is likely to trade, by address
 	lateMakers             map[book.Handle]maker // see fetchLateMakers
@@ -173,7 +174,7 @@ func (d *desk) empty() {
 		shard: d.shard, inbox: grow.Reuse(d.inbox), roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
-		dealt: grow.Reuse(d.dealt), cancelHints: grow.Reuse(d.cancelHints), turnsInOrder: grow.Reuse(d.turnsInOrder), queued: grow.Reuse(d.queued),
+		bySender: grow.Reuse(d.bySender), cancelHints: grow.Reuse(d.cancelHints), postOnly: grow.Reuse(d.postOnly), queue: grow.Reuse(d.queue), queued: grow.Reuse(d.queued),
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
 		passedOver: d.passedOver, rested: grow.Reuse(d.rested), nonces: grow.Reuse(d.nonces),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),

@@ -65,70 +65,71 @@ func (r *placer) place() {
 
 // queueTurns merges the desks' turns into the block's order. Each task does those of one stretch of envelopes.
 func (r *placer) queueTurns() {
-	const envelopesPerTask = 2048
-	turns := 0
+	postOnly, others := 0, 0
 	for i := range r.desks {
-		turns += len(r.desks[i].turns)
+		postOnly, others = postOnly+len(r.desks[i].postOnly), others+len(r.desks[i].queue)
 	}
-	r.queue = grow.Resize(r.queue, turns)
-	r.crew.Each((len(r.routes)+envelopesPerTask-1)/envelopesPerTask, func(task int) {
-		r.queueStretch(task*envelopesPerTask, min((task+1)*envelopesPerTask, len(r.routes)))
+	r.postOnly, r.queue = grow.Resize(r.postOnly, postOnly), grow.Resize(r.queue, others)
+	r.crew.Each(len(r.stretches), func(stretch int) {
+		r.queueStretch(r.postOnly, stretch, func(d *desk) []keyedIndex { return d.postOnly })
+		r.queueStretch(r.queue, stretch, func(d *desk) []keyedIndex { return d.queue })
 	})
 }
 
-func (r *placer) queueStretch(first, end int) {
-	var waiting [shard.Count][]keyedIndex
-	next := 0 // in the queue
+// queueStretch fills a stretch's part of a queue, of which each desk has some turns in order. It sorts them by counting.
+func (r *placer) queueStretch(queue []turn, stretch int, turnsAt func(*desk) []keyedIndex) {
+	first := uint32(stretch * envelopesPerStretch)
+	var ofDesk [shard.Count][]keyedIndex
+	var places [envelopesPerStretch]int32 // of the next turn of each envelope
+	next := 0
 	for i := range r.desks {
-		earlier, _ := slices.BinarySearch(r.desks[i].turnsInOrder, keyed(uint32(first), 0))
-		waiting[i] = r.desks[i].turnsInOrder[earlier:]
-		next += earlier
-	}
-	for position := first; position < end; position++ {
-		i := r.routes[position]
-		turns, its := r.desks[i].turns, waiting[i]
-		for ; len(its) > 0 && its[0].key() == uint32(position); its = its[1:] {
-			prefetch.Of(&turns[its[min(turnsAhead, len(its)-1)].index()])
-			r.queue[next] = turns[its[0].index()]
-			r.queue[next].mayBeSlow = r.needsItsPlacement(&r.queue[next])
-			next++
+		turns := turnsAt(&r.desks[i])
+		earlier, _ := slices.BinarySearch(turns, keyed(first, 0))
+		end, _ := slices.BinarySearch(turns, keyed(first+envelopesPerStretch, 0))
+		ofDesk[i], next = turns[earlier:end], next+earlier
+		for _, k := range ofDesk[i] {
+			prefetch.Of(&r.desks[i].turns[k.index()])
+			places[k.key()-first]++
 		}
-		waiting[i] = its
+	}
+	for i, count := range places {
+		places[i], next = int32(next), next+int(count)
+	}
+	for i, turns := range ofDesk {
+		for _, k := range turns {
+			queue[places[k.key()-first]] = r.desks[i].turns[k.index()]
+			places[k.key()-first]++
+		}
 	}
 }
 
 // placePostOnly makes the first pass.
 func (r *placer) placePostOnly() {
-	r.placeMakers(postOnlyPass, func(t *turn) bool { return t.skipsFirstPass })
+	for turns := range slices.Chunk(r.postOnly, passAhead) {
+		r.prefetchPass(turns)
+		for i := range turns {
+			r.takeMakersTurn(&turns[i])
+		}
+	}
 }
 
-// placeLimits makes the second.
+// placeLimits makes the second, and leaves in the queue what it passes over.
 func (r *placer) placeLimits() {
 	for i := range r.desks {
 		d := &r.desks[i]
 		d.passedOver.reset(len(d.roster), len(r.genesis.Markets))
 	}
-	r.placeMakers(limitPass, func(t *turn) bool {
-		d := &r.desks[t.desk]
-		isLeft := d.holdsBack(limitPass, t) || r.isMarketableLimit(d, t)
-		if isLeft {
-			d.passedOver.add(t.trader, t.market)
-		}
-		return isLeft
-	})
-}
-
-// placeMakers makes one of the passes that come before the takers, and leaves in the queue what it passes over.
-func (r *placer) placeMakers(now pass, passesOver func(*turn) bool) {
 	left := r.queue[:0]
-	for i := range r.queue {
-		if i%passAhead == 0 {
-			r.prefetchPass(now, r.queue[i:])
-		}
-		if t := &r.queue[i]; passesOver(t) {
-			left = append(left, *t)
-		} else {
-			r.takeTurn(t)
+	for turns := range slices.Chunk(r.queue, passAhead) {
+		r.prefetchPass(turns)
+		for i := range turns {
+			t := &turns[i]
+			if d := &r.desks[t.desk]; d.holdsBack(limitPass, t) || r.isMarketableLimit(d, t) {
+				d.passedOver.add(t.trader, t.market)
+				left = append(left, *t)
+			} else {
+				r.takeMakersTurn(t)
+			}
 		}
 	}
 	r.queue = left

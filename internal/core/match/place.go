@@ -77,6 +77,24 @@ func (p *placement) excerpt(s *scratch) *envelope.Excerpt {
 	return x
 }
 
+// takeMakersTurn is takeTurn before the block's first trade. An approved order would pass its checks again,
+// so a post-only one that meets a live order is dropped without them.
+func (r *placer) takeMakersTurn(t *turn) {
+	wouldCross := t.approved() && t.firstPass == postOnlyPass && r.needsItsPlacement(t)
+	if !wouldCross || r.protector.hasPulled || r.walker.isOver(r.frontFor(&t.staged)) {
+		r.takeTurn(t)
+		return
+	}
+	r.book.Unstage(&t.staged)
+	d := &r.desks[t.desk]
+	d.rested = append(d.rested, restedOrder{t.placement, t.trader, true})
+}
+
+// frontFor is the first order that a staged one crosses.
+func (r *frame) frontFor(o *book.Staged) book.Handle {
+	return r.book.First(o.Market, book.LadderOf(unit.Side(o.Ladder).Opposite()))
+}
+
 // takeTurn lets one placement meet the book.
 func (r *placer) takeTurn(t *turn) {
 	d, staged := &r.desks[t.desk], &t.staged
@@ -84,7 +102,7 @@ func (r *placer) takeTurn(t *turn) {
 	wasPulled := r.protector.wasPulled(p)
 	if t.approved() && !wasPulled && !r.crosses(staged.Market, unit.Side(staged.Ladder), staged.Price) {
 		r.book.Arrive(staged)
-		d.rested = append(d.rested, restedOrder{t.placement, t.trader})
+		d.rested = append(d.rested, restedOrder{t.placement, t.trader, false})
 		return
 	}
 	if t.approved() { // it was approved only to rest, so it starts again like any other

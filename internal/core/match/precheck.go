@@ -31,9 +31,6 @@ type turn struct {
 	market    unit.Market
 	firstPass pass
 	desk      uint8
-
-	skipsFirstPass bool // which no other account's order can change, so the desk works it out
-	mayBeSlow      bool // it needed its placement when the queue was made
 }
 
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
@@ -100,7 +97,7 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 		return
 	}
 	d := t.desk
-	d.turnsInOrder = append(d.turnsInOrder, keyed(uint32(p.position), len(d.turns)))
+	inOrder := keyed(uint32(p.position), len(d.turns))
 	next := grow.Extend(&d.turns)
 	next.placement, next.trader = index, t.number
 	next.market, next.firstPass, next.desk = p.order.Market, firstPassFor(&p.order), uint8(d.shard)
@@ -111,8 +108,11 @@ func (r *prechecker) precheck(p *placement, index uint32) {
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
 	}
-	if next.skipsFirstPass = d.holdsBack(postOnlyPass, next); next.skipsFirstPass {
+	if d.holdsBack(postOnlyPass, next) || r.isProtocol1() { // No other account's order can change that.
 		d.passedOver.add(next.trader, next.market)
+		d.queue = append(d.queue, inOrder)
+	} else {
+		d.postOnly = append(d.postOnly, inOrder)
 	}
 }
 

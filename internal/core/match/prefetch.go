@@ -15,19 +15,28 @@ const (
 	accountsAhead   = 32
 	placementsAhead = 48
 	dropsAhead      = 64
-	passAhead       = 512
+	passAhead       = 1024
 	linkAhead       = 2
-	turnsAhead      = 3
 
 	// warmPlacements is how many of one account's are still in the cache after its cancels.
 	warmPlacements = 512
 )
 
-// prefetchRouting is called before the first of some envelopes is routed, and prepares for later ones.
-func prefetchRouting(envelopes []*envelope.Envelope) {
-	if len(envelopes) > envelopesAhead {
-		prefetch.Of(envelopes[envelopesAhead])
-		prefetch.Slice(envelopes[envelopesAhead/2].Actions)
+// prefetchRouting is called before the i-th of some envelopes is routed, and prepares for later ones.
+func prefetchRouting(envelopes []*envelope.Envelope, i int) {
+	if i%envelopesAhead != 0 {
+		return
+	}
+	batch := func(n int) []*envelope.Envelope {
+		return envelopes[min(i+n*envelopesAhead, len(envelopes)):min(i+(n+1)*envelopesAhead, len(envelopes))]
+	}
+	for _, e := range batch(2) {
+		prefetch.Line(e)
+		prefetch.Line(&e.Nonce)
+		prefetch.Line(&e.Actions)
+	}
+	for _, e := range batch(1) {
+		prefetch.Slice(e.Actions)
 	}
 }
 
@@ -283,19 +292,41 @@ func prefetchKeys(traders []*trader) {
 	}
 }
 
-// prefetchPass looks over the first of some turns that a makers' pass is about to take. Few do more than arrive,
-// but those start again from their placements, and would take most of the pass.
-func (r *frame) prefetchPass(now pass, queue []turn) {
-	placements := make([]*placement, 0, placementsAhead)
-	for i := range min(len(queue), passAhead) {
-		if t := &queue[i]; t.mayBeSlow && t.firstPass == now && (now == postOnlyPass || !t.approved()) {
-			placements = append(placements, r.placementOf(t))
+// prefetchPass looks over some turns that a makers' pass is about to take. Few do more than arrive, but those would take most of the pass.
+func (r *frame) prefetchPass(turns []turn) {
+	unapproved, crossing := make([]*placement, 0, placementsAhead), make([]*book.Staged, 0, placementsAhead)
+	for i := range turns {
+		switch t := &turns[i]; {
+		case !t.approved() && t.firstPass != takersPass:
+			unapproved = append(unapproved, r.placementOf(t))
 			prefetch.Of(r.placementOf(t))
-			if t.approved() {
-				r.book.PrefetchOrder(t.staged.Handle)
-			}
+		case t.firstPass == postOnlyPass && r.needsItsPlacement(t):
+			crossing = append(crossing, &t.staged)
+			r.book.PrefetchCrossing(&t.staged)
 		}
 	}
+	r.prefetchCrossing(crossing)
+	r.prefetchUnapproved(unapproved)
+}
+
+// prefetchCrossing looks over post-only orders that are about to be dropped, and those that they cross.
+func (r *frame) prefetchCrossing(crossing []*book.Staged) {
+	orders := make([]book.Handle, 0, 2*placementsAhead)
+	for _, o := range crossing {
+		orders = append(orders, o.Handle, r.frontFor(o))
+	}
+	r.book.PrefetchOwners(orders)
+	for i, h := range orders {
+		if o, owner := r.book.Order(h); i%2 == 0 {
+			owner.PrefetchTotal(o.Market)
+		} else {
+			prefetch.Line(r.likelyTrader(owner))
+		}
+	}
+}
+
+// prefetchUnapproved looks over orders that are about to be checked, and most of them to rest.
+func (r *frame) prefetchUnapproved(placements []*placement) {
 	for _, p := range placements {
 		prefetch.Of(p.trader)
 		prefetch.Of(p.Envelope)
@@ -304,14 +335,12 @@ func (r *frame) prefetchPass(now pass, queue []turn) {
 		prefetch.Of(p.trader.funds)
 		prefetch.Of(p.trader.Account)
 		prefetch.Of(&p.Actions[p.index])
+		prefetch.Slice(p.Tree.Nodes()[:min(len(p.Tree.Nodes()), 16)])
 	}
 	for _, p := range placements {
-		p.trader.funds.PrefetchAccount()
 		p.trader.PrefetchTotal(p.order.Market)
-		r.book.PrefetchFirst(p.order.Market, book.LadderOf(p.order.Side.Opposite()))
-	}
-	for _, p := range placements {
-		p.trader.funds.PrefetchPosition(p.order.Market)
+		p.trader.PrefetchIDs(0)
+		p.trader.prefetchPosition(p.order.Market)
 	}
 }
 

@@ -4,7 +4,8 @@ package match
 // envelopes by account, and goes through one account's from first to last while that account is in the cache.
 
 import (
-	"github.com/halyard-exchange/halyard/internal/core/book"
+	"iter"
+
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -36,64 +37,106 @@ func (l *letter) sender() *trader {
 	return l.owner
 }
 
-// parties are an envelope's account and its signer.
-type parties struct{ account, signer unit.Address }
+// A dealtEnvelope is an envelope on its way to a desk, with what it takes to sort it there.
+type dealtEnvelope struct {
+	*envelope.Envelope
+	account, signer unit.Address
+	position        uint32
+}
+
+// envelopesPerStretch is how many neighbouring envelopes one task routes.
+const envelopesPerStretch = 1024
+
+// A stretch is what such a task has found.
+type stretch struct {
+	ends                   [shard.Count]int // of each desk's envelopes, in the stretch's part of buffers.dealt
+	special, late, setters []*envelope.Envelope
+	placements             int
+	hasDelegates           bool
+}
 
 // route deals the envelopes to their accounts' desks. It returns those that have an account
-// action, in order. The envelopes are scattered in memory, so the
-// crew shares the reading.
+// action, in order. The envelopes are scattered in memory, so the crew shares the reading.
 func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelope) {
-	const envelopesPerTask = 1024
-	type stretch struct {
-		special, late []*envelope.Envelope
-		placements    int
-		hasDelegates  bool
-		switchSetters []*envelope.Envelope
-	}
-	stretches := make([]stretch, (len(envelopes)+envelopesPerTask-1)/envelopesPerTask)
 	r.envelopes = envelopes
-	r.routes, r.parties = grow.Resize(r.routes, len(envelopes)), grow.Resize(r.parties, len(envelopes))
-	r.crew.Each(len(stretches), func(task int) {
-		var found stretch
-		first := task * envelopesPerTask
-		for i, e := range envelopes[first:min(first+envelopesPerTask, len(envelopes))] {
-			prefetchRouting(envelopes[first+i:])
-			r.routes[first+i], r.parties[first+i] = uint8(shard.Of(e.Account)), parties{e.Account, e.Signer}
-			found.hasDelegates = found.hasDelegates || e.Signer != e.Account
-			placements, accountActions, switches := countActions(e)
-			if switches > 0 {
-				found.switchSetters = append(found.switchSetters, e)
-			}
-			found.placements += placements
-			if e.Request != nil && e.Nonce < r.book.Horizon() {
-				found.late = append(found.late, e)
-			}
-			if accountActions > 0 {
-				found.special = append(found.special, e)
-			}
-		}
-		stretches[task] = found
-	})
+	r.stretches = make([]stretch, (len(envelopes)+envelopesPerStretch-1)/envelopesPerStretch)
+	r.dealt = grow.Resize(r.dealt, len(envelopes))
+	r.crew.Each(len(r.stretches), func(i int) { r.stretches[i] = r.routeStretch(i * envelopesPerStretch) })
 
 	placements := 0
-	for _, s := range stretches {
+	var loads [shard.Count]int
+	for i := range r.stretches {
+		s := &r.stretches[i]
 		special = append(special, s.special...)
 		placements += s.placements
 		r.accounts.hasDelegates = r.accounts.hasDelegates || s.hasDelegates
 		r.ids.late = append(r.ids.late, s.late...)
-		r.switches.setters = append(r.switches.setters, s.switchSetters...)
+		r.switches.setters = append(r.switches.setters, s.setters...)
+		for desk := range loads {
+			first, end := r.dealtTo(desk, i)
+			loads[desk] += end - first
+		}
 	}
 	r.book.Reserve(placements)
 	r.draft.ExpectTraders(len(envelopes) / 2)
-	for position, i := range r.routes {
-		r.desks[i].dealt = append(r.desks[i].dealt, keyed(0, position))
-	}
-	var loads [shard.Count]int
-	for i := range loads {
-		loads[i] = len(r.desks[i].dealt)
-	}
 	r.book.ExpectLoads(loads)
 	return special
+}
+
+// routeStretch sorts the envelopes from one position on by desk.
+func (r *frame) routeStretch(first int) (found stretch) {
+	envelopes := r.envelopes[first:min(first+envelopesPerStretch, len(r.envelopes))]
+	for i, e := range envelopes {
+		prefetchRouting(envelopes, i)
+		found.ends[shard.Of(e.Account)]++
+		found.hasDelegates = found.hasDelegates || !e.Signer.Is(&e.Account)
+		placements, accountActions, switches := countActions(e)
+		found.placements += placements
+		if switches > 0 {
+			found.setters = append(found.setters, e)
+		}
+		if e.Request != nil && e.Nonce < r.book.Horizon() {
+			found.late = append(found.late, e)
+		}
+		if accountActions > 0 {
+			found.special = append(found.special, e)
+		}
+	}
+	next := first
+	for desk, count := range found.ends {
+		found.ends[desk], next = next, next+count
+	}
+	for i, e := range envelopes {
+		end := &found.ends[shard.Of(e.Account)]
+		to := &r.dealt[*end]
+		to.Envelope, to.account, to.signer, to.position = e, e.Account, e.Signer, uint32(first+i)
+		*end++
+	}
+	return found
+}
+
+// dealtTo says where in dealt a desk's envelopes of one stretch are.
+func (r *frame) dealtTo(desk, stretch int) (first, end int) {
+	ends := &r.stretches[stretch].ends
+	if desk == 0 {
+		return stretch * envelopesPerStretch, ends[0]
+	}
+	return ends[desk-1], ends[desk]
+}
+
+// dealtAt yields the places in dealt of a desk's envelopes, in the block's order.
+func (r *frame) dealtAt(desk int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for stretch := range r.stretches {
+			first, end := r.dealtTo(desk, min(stretch+1, len(r.stretches)-1))
+			prefetch.Slice(r.dealt[first:end])
+			for i, end := r.dealtTo(desk, stretch); i < end; i++ {
+				if !yield(i) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func countActions(e *envelope.Envelope) (placements, accountActions, switches int) {
@@ -112,15 +155,12 @@ func countActions(e *envelope.Envelope) (placements, accountActions, switches in
 
 // fillInbox lists the envelopes that were dealt to a desk by account, and each account's in the block's order.
 func (r *frame) fillInbox(d *desk) {
-	senderOf := func(k keyedIndex) *unit.Address { return &r.parties[k.index()].account }
-	for i, k := range d.dealt {
-		prefetch.Line(senderOf(d.dealt[min(i+accountsAhead, len(d.dealt)-1)]))
-		prefetch.Line(&r.envelopes[k.index()])
-		d.dealt[i] = keyed(leadOf(senderOf(k)), k.index())
+	for i := range r.dealtAt(d.shard) {
+		d.bySender = append(d.bySender, keyed(leadOf(&r.dealt[i].account), i))
 	}
-	d.sorter.sortByAddress(d.dealt, senderOf)
-	d.inbox = grow.Resize(d.inbox, len(d.dealt))
-	for first := 0; first < len(d.dealt); {
+	d.sorter.sortByAddress(d.bySender, func(k keyedIndex) *unit.Address { return &r.dealt[k.index()].account })
+	d.inbox = grow.Resize(d.inbox, len(d.bySender))
+	for first := 0; first < len(d.bySender); {
 		first = r.fillSome(d, first)
 	}
 }
@@ -129,27 +169,23 @@ func (r *frame) fillInbox(d *desk) {
 func (r *frame) fillSome(d *desk, first int) (end int) {
 	var ends [accountsAhead]int
 	d.addresses = d.addresses[:0]
-	for end = first; end < len(d.dealt) && len(d.addresses) < accountsAhead; {
-		account := r.parties[d.dealt[end].index()].account
-		for end < len(d.dealt) && r.parties[d.dealt[end].index()].account == account {
+	for end = first; end < len(d.bySender) && len(d.addresses) < accountsAhead; {
+		account := &r.dealt[d.bySender[end].index()].account
+		for end < len(d.bySender) && r.dealt[d.bySender[end].index()].account.Is(account) {
 			end++
 		}
-		ends[len(d.addresses)], d.addresses = end, append(d.addresses, account)
+		ends[len(d.addresses)], d.addresses = end, append(d.addresses, *account)
 	}
-	var known [accountsAhead]*book.Account
-	for i, account := range d.addresses {
-		known[i] = r.book.Known(account)
-		prefetch.Of(known[i])
-	}
+	r.book.PrefetchAccounts(d.addresses)
 	r.draft.PrefetchAccounts(d.addresses)
 	for i, account := range d.addresses {
-		owner := r.fundedTrader(account, known[i])
+		owner := r.fundedTrader(account, r.book.Known(account))
 		if owner != nil {
 			owner.hasHeadroom = owner.funds.Headroom() > 0
 		}
 		for ; first < ends[i]; first++ {
-			position := d.dealt[first].index()
-			d.inbox[first] = letter{posting: posting{Envelope: r.envelopes[position], position: position}, owner: owner}
+			dealt, l := &r.dealt[d.bySender[first].index()], &d.inbox[first]
+			l.Envelope, l.position, l.extendedBy, l.owner = dealt.Envelope, int(dealt.position), nil, owner
 		}
 	}
 	return end

@@ -164,22 +164,21 @@ func (r *run) closeBlock() {
 func (r *run) finish() *Result {
 	r.book.LinkPostponed()
 	r.forecaster.forget()
+	clear(r.dealt)
 	var result Result
 	for i := range r.desks {
 		result.Unheeded = r.desks[i].appendUnheeded(result.Unheeded)
 	}
 	var statements block.List
-	listDepth := sync.OnceValue(func() []byte {
-		result.Depth = r.depthChanges()
-		return encodeDepth(result.Depth)
+	// Whichever needs the digests first works them out, so a crew of one does not wait for ever.
+	digests := sync.OnceValue(func() (digests block.BookDigests) {
+		statements, digests = r.sumUp(&result)
+		return digests
 	})
-	listOutcomes := sync.OnceFunc(func() { statements = r.statements(&result) })
-	// This does itself whatever the crew has not begun, so a crew of one does not wait for ever.
-	digests := func() block.BookDigests {
-		listOutcomes()
-		return r.digestsOf(&result, listDepth())
+	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, func() { digests() })
+	if r.isProtocol1() {
+		result.EncodedTerms = nil
 	}
-	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, listOutcomes, func() { listDepth() })
 	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
 	return &result
 }
@@ -211,7 +210,8 @@ func (r *run) prepareAt(d *desk) {
 	r.sweeper.sweepChosen(d)
 	r.prechecks.precheckTheRest(d)
 	r.cancels.cutShrunk(d)
-	d.sorter.sort(d.turnsInOrder)
+	d.sorter.sort(d.postOnly)
+	d.sorter.sort(d.queue)
 }
 
 // resumeDeferredWork lists the sweeps that earlier blocks had no room for, and takes over the reviews.

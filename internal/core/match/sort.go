@@ -65,7 +65,7 @@ func (s *sorter) sortByAddress(list []keyedIndex, addressOf func(keyedIndex) *un
 	for first, end := 0, 0; first < len(list); first = end {
 		isMixed := false
 		for end = first + 1; end < len(list) && list[end].key() == list[first].key(); end++ {
-			isMixed = isMixed || *addressOf(list[end]) != *addressOf(list[first])
+			isMixed = isMixed || !addressOf(list[end]).Is(addressOf(list[first]))
 		}
 		if isMixed {
 			slices.SortStableFunc(list[first:end], func(x, y keyedIndex) int { return bytes.Compare(addressOf(x)[:], addressOf(y)[:]) })

@@ -1,36 +1,36 @@
 package match
 
 import (
-	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// statements groups a result's outcomes by account, lists their terms in the same order, and empties the desks.
-// The shards are ranges of addresses, so each desk writes, encodes and hashes its own stretch of the lists.
-func (r *run) statements(result *Result) block.List {
+// statements groups a result's outcomes by account, lists their terms in the same order, and empties the desks. It returns room
+// for the statements' tree, with its leaves. The shards are ranges of addresses, so each desk writes, encodes and hashes its own stretch of the lists.
+func (r *run) statements(result *Result) (hashes []unit.Hash) {
 	var accountsBefore, outcomesBefore [shard.Count + 1]int
 	for i := range r.desks {
 		d := &r.desks[i]
 		accountsBefore[i+1], outcomesBefore[i+1] = accountsBefore[i]+d.reported, outcomesBefore[i]+d.outcomes
 	}
 	accounts := accountsBefore[shard.Count]
-	statements, hashes := slices.Grow([]block.Statement(nil), accounts)[:accounts], make([]unit.Hash, merkle.Size(accounts))
-	terms := make([]Terms, outcomesBefore[shard.Count])
-	r.crew.Each(shard.Count, func(i int) {
+	statements, terms := slices.Grow([]block.Statement(nil), accounts)[:accounts], make([]Terms, outcomesBefore[shard.Count])
+	hashes = make([]unit.Hash, merkle.Size(accounts))
+	r.crew.Each(shard.Count, func(task int) {
+		i := r.book.Busiest(task)
 		d, its := &r.desks[i], statements[accountsBefore[i]:accountsBefore[i+1]]
 		d.state(its, terms[outcomesBefore[i]:outcomesBefore[i+1]], uint32(outcomesBefore[i]))
 		r.encodings[i].encode(its, terms, hashes[accountsBefore[i]:])
 		d.empty()
 	})
 	result.Statements, result.Terms = statements, terms
-	result.EncodedStatements = r.join(accounts, func(e *encodings) []byte { return e.statements }, nil)
-	return block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
+	return hashes
 }
 
 // state writes a desk's statements, and the terms of their outcomes. The first of those has that sequence.
@@ -48,14 +48,18 @@ func (d *desk) state(statements []block.Statement, terms []Terms, first uint32) 
 		next[trader]++
 		return next[trader] - 1
 	}
-	// An approved order that came to rest made no report, to spare the goroutine that took the turns.
+	// An approved order that only came to rest, or would have crossed, made no report, to spare the goroutine that took the turns.
 	// Their places are worked out first, so that the placements can be read in the order in which they lie.
-	const didNotRest = math.MaxUint32
-	places := slices.Repeat([]uint32{didNotRest}, len(d.placements))
+	type fate struct {
+		at                  uint32
+		isKnown, wouldCross bool
+	}
+	fates := make([]fate, len(d.placements))
 	placed := uint32(0)
 	placeRested := func(end uint32) {
 		for ; placed < end; placed++ {
-			places[d.rested[placed].placement] = place(d.rested[placed].trader)
+			o := &d.rested[placed]
+			fates[o.placement] = fate{place(o.trader), true, o.wouldCross}
 		}
 	}
 	for i := range d.reports {
@@ -65,17 +69,23 @@ func (d *desk) state(statements []block.Statement, terms []Terms, first uint32) 
 		outcomes[at], terms[at] = p.Outcome, p.terms
 	}
 	placeRested(uint32(len(d.rested)))
-	for i, at := range places {
-		if at != didNotRest {
-			p := &d.placements[i]
-			outcomes[at] = block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
-			terms[at] = TermsOf(&p.order)
+	for i, f := range fates {
+		if !f.isKnown {
+			continue
+		}
+		p, out := &d.placements[i], &outcomes[f.at]
+		out.ID, out.ClientID, out.Envelope, out.Status = p.id, p.order.ClientID, p.source, block.Resting
+		if terms[f.at].set(&p.order); f.wouldCross {
+			out.Status, out.Reason = block.Dropped, refusal.WouldCross
 		}
 	}
 }
 
-// A restedOrder is an approved order that has come to rest: its index among its desk's placements, and its trader's number.
-type restedOrder struct{ placement, trader uint32 }
+// A restedOrder is an approved order that has had its turn: its index among its desk's placements, and its trader's number.
+type restedOrder struct {
+	placement, trader uint32
+	wouldCross        bool // so it has been dropped after all
+}
 
 // listings returns the numbers of the desk's traders that have outcomes, by address.
 func (d *desk) listings() []keyedIndex {

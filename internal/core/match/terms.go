@@ -28,12 +28,16 @@ type Terms struct {
 }
 
 // TermsOf is the terms of a signed order.
-func TermsOf(o *envelope.Order) Terms {
-	return Terms{
-		Price: o.Price, Size: o.Size, TriggerPrice: o.TriggerPrice, Market: o.Market,
-		Side: o.Side, TimeInForce: o.TimeInForce, Trigger: o.Trigger, Link: o.Link, ReduceOnly: o.ReduceOnly,
-		Known: true,
-	}
+func TermsOf(o *envelope.Order) (t Terms) {
+	t.set(o)
+	return t
+}
+
+// set is TermsOf in place, which spares copying many small fields just after they were written.
+func (t *Terms) set(o *envelope.Order) {
+	t.Price, t.Size, t.TriggerPrice, t.Market = o.Price, o.Size, o.TriggerPrice, o.Market
+	t.Side, t.TimeInForce, t.Trigger, t.Link, t.ReduceOnly = o.Side, o.TimeInForce, o.Trigger, o.Link, o.ReduceOnly
+	t.IsVoidReplacement, t.Known = false, true
 }
 
 // ClosesWholePosition reports whether the order is an exit that has yet to take its size from the position.
@@ -126,12 +130,13 @@ func (t *Terms) Append(b []byte) []byte {
 	if !t.Known {
 		return append(b, 0)
 	}
-	b = wire.AppendUint(b, t.tag())
-	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, t.Market), t.Price), t.Size)
+	b, at := wire.Room(b, 5)
+	at = wire.PutUint(b, wire.PutUint(b, at, uint64(t.tag())), uint64(t.Market))
+	at = wire.PutUint(b, wire.PutUint(b, at, wire.Zigzag(int64(t.Price))), wire.Zigzag(int64(t.Size)))
 	if t.Trigger != envelope.NoTrigger {
-		b = wire.AppendInt(b, t.TriggerPrice)
+		at = wire.PutUint(b, at, wire.Zigzag(int64(t.TriggerPrice)))
 	}
-	return b
+	return b[:at]
 }
 
 // Read decodes t.

@@ -75,11 +75,19 @@ func (r *frame) traderOf(a *book.Account) *trader {
 
 // takenUp returns the trader of an account, which may be nil, if the block has taken it up.
 func (r *frame) takenUp(a *book.Account) *trader {
+	// The count of visits may have gone round, so only the trader is sure.
+	if t := r.likelyTrader(a); t != nil && t.Account == a {
+		return t
+	}
+	return nil
+}
+
+// likelyTrader is takenUp, but does not read the trader to make sure.
+func (r *frame) likelyTrader(a *book.Account) *trader {
 	if a == nil || a.Visit.Block != r.visit {
 		return nil
 	}
-	// The count of visits may have gone round, so only the roster is sure.
-	if roster := r.desk(a.Address()).roster; int(a.Visit.Number) < len(roster) && roster[a.Visit.Number].Account == a {
+	if roster := r.desks[a.Shard()].roster; int(a.Visit.Number) < len(roster) {
 		return roster[a.Visit.Number]
 	}
 	return nil
