@@ -114,7 +114,7 @@ type excerptReader struct {
 	requests map[string]*envelope.Excerpt // an order of each request that it remembers, by encoding
 }
 
-// excerptOf returns a resting order with its proof, in memory that lasts until the block's end.
+// excerptOf returns a resting order with its proof, in memory that lasts until the block is sealed.
 func (r *frame) excerptOf(h book.Handle) *envelope.Excerpt {
 	d := &r.desks[r.book.ShardOf(h)]
 	d.excerpts.evidence = r.book.AppendEvidence(d.excerpts.evidence[:0], h)

@@ -162,11 +162,7 @@ func (r *forecaster) planTurn(i int, p *placement) {
 
 // fetch makes the proof and the ticket of an order whose envelope is at hand.
 func (p *placement) fetch() {
-	d := p.trader.desk
-	x := d.excerptRoom.New()
-	*x = *p.excerpt(&d.scratch)
-	x.Path = append(d.pathRoom.Take(len(x.Path))[:0], x.Path...)
-	p.fetched = ledger.Order{Excerpt: x, Ticket: p.trader.funds.ExpectFill(p.id, p.order.Market)}
+	p.fetched = ledger.Order{Excerpt: p.excerpt(), Ticket: p.trader.funds.ExpectFill(p.id, p.order.Market)}
 }
 
 // planTrade adds to a plan what a trade reads of one of its orders, apart from the book.

@@ -134,7 +134,6 @@ type desk struct {
 // scratch is room for one goroutine, whose contents mean nothing between uses.
 type scratch struct {
 	evidence  []byte
-	excerpt   envelope.Excerpt
 	hints     []book.Hint
 	expected  []ledger.Expected
 	addresses []unit.Address
@@ -159,7 +158,13 @@ func (b *buffers) fit(markets int) {
 	}
 }
 
-// empty readies a desk for the next block.
+// reuseExcerpts lets go of the last block's. Its ledger may have read them until it was sealed.
+func (d *desk) reuseExcerpts() {
+	d.excerptRoom.Reuse()
+	d.pathRoom.Reuse()
+}
+
+// empty readies a desk for the next block, but for its excerpts.
 func (d *desk) empty() {
 	clear(d.inbox)
 	clear(d.roster)
@@ -168,8 +173,6 @@ func (d *desk) empty() {
 	clear(d.cancelHints)
 	clear(d.lateMakers)
 	d.traderRoom.Reuse()
-	d.excerptRoom.Reuse()
-	d.pathRoom.Reuse()
 	*d = desk{
 		shard: d.shard, inbox: grow.Reuse(d.inbox), roster: grow.Reuse(d.roster),
 		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, excessNames: map[naming]unit.ID{},

@@ -5,6 +5,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -63,17 +64,20 @@ func (e posting) putPlacement(p *placement, t *trader, i int) {
 	}
 }
 
-// excerpt is the order with its proof, which lasts until the next use of s.
-func (p *placement) excerpt(s *scratch) *envelope.Excerpt {
+// excerpt is the order with its proof, in memory that lasts until the block is sealed.
+func (p *placement) excerpt() *envelope.Excerpt {
 	if p.fired != nil {
 		return p.fired
 	}
 	if p.fetched.Excerpt != nil {
 		return p.fetched.Excerpt
 	}
-	x := &s.excerpt
+	d := p.trader.desk
+	x := d.excerptRoom.New()
 	x.Seal, x.Index, x.Action = p.Seal, uint8(p.index), p.Actions[p.index]
-	x.Path = p.Tree.AppendPath(x.Path[:0], p.index)
+	if p.Request == nil && p.Count > 1 {
+		x.Path = p.Tree.AppendPath(d.pathRoom.Take(merkle.PathLen(p.index, int(p.Count)))[:0], p.index)
+	}
 	return x
 }
 

@@ -47,6 +47,7 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 		armSwitches(m.book, state)
 	}
 	m.book.Forget(max(unit.ID(max(in.Time-rules.NonceBehind, 0)), state.Floor()+1))
+	m.book.Crew.Each(shard.Count, func(i int) { m.spare.desks[i].reuseExcerpts() })
 	m.spare.visit++
 	m.spare.fit(len(draft.Terms().Markets))
 	return newRun(&frame{

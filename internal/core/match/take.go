@@ -294,7 +294,7 @@ func (r *walker) take(p *placement) (filled unit.Lots, reason refusal.Code) {
 	}
 	k := &r.taker
 	*k = arrival{
-		walker: r, trader: t, excerpt: p.excerpt(&r.scratch), ticket: p.fetched.Ticket,
+		walker: r, trader: t, excerpt: p.excerpt(), ticket: p.fetched.Ticket,
 		share: p.share, limit: cmp.Or(p.heldTo, o.Price), left: o.Size - p.filled,
 	}
 	k.firstRoom = k.room(0)
