@@ -9,6 +9,7 @@ import { REASONS, decodeFill, decodeStatement, micros } from "./wire.mjs";
 const PUSH_AGE_MS = 4400,
   SNAPSHOT_ITEMS = 100,
   OPEN = ["resting", "armed", "waiting"];
+const USUAL_FAILURES = "catching_up not_kept unknown_account unknown_vault timeout ECONNRESET EPIPE overloaded".split(" ");
 const bare = (address) => address.slice(2).toLowerCase(),
   same = (a, b) => a.length === b.length && a.every((x, i) => x === b[i]);
 const differ = (got, want) =>
@@ -165,6 +166,8 @@ export function answers(j) {
       j.figure(`question refused with ${code}`);
       if (recovering && code === "catching_up") check(62, true);
       if (code === "unknown_account") check(65, !stateAt(query.account, oldest), "unknown_account", who);
+      const hasVault = (h) => j.vaults.states.get(h)?.has(bare(query.vault));
+      if (code === "unknown_vault") check(290, !hasVault(oldest) || !hasVault(newest), "unknown_vault", who);
       if (method === "GetWithdrawal" && q.final)
         check(
           36,
@@ -172,9 +175,7 @@ export function answers(j) {
           "a receipt is not served at the end",
           () => `${who()}: ${q.error}`,
         );
-      const isUsual = ["catching_up", "not_kept", "unknown_account", "timeout", "ECONNRESET", "EPIPE", "overloaded"].includes(
-          code,
-        ),
+      const isUsual = USUAL_FAILURES.includes(code),
         admitsFailure = code === "internal" || code?.startsWith("the validator failed");
       if (!isUsual && !(admitsFailure && j.hadBadDisk(q.node, q.sentAt, q.doneAt) && j.excuse("badDisk")))
         j.fail(45, `a question failed with ${code}`, `${who()}: ${q.error ?? answer.response}`);

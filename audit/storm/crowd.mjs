@@ -62,6 +62,8 @@ export function makeCrowd() {
     lenders: some(1, 1e6, keyFromSeed),
     desks: some(2, 5e6, keyFromSeed),
     adopters: some(1, 1e6, keyFromSeed),
+    leaders: some(2, 5e6, keyFromSeed),
+    holders: some(5, 1e6, keyFromSeed),
     payers: some(3, 1e5, keyFromSeed),
     wallets: some(3, 5e6, walletFromSeed),
     walletPayers: some(2, 1e5, walletFromSeed),

@@ -11,6 +11,7 @@ import { Faults, NotReady } from "./faults/faults.mjs";
 import { confessions, refusedHeights } from "./faults/liars.mjs";
 import { enterMountNamespace } from "./faults/volume.mjs";
 import { readFlags } from "./flags.mjs";
+import { Investors } from "./investors.mjs";
 import { sleep } from "./network.mjs";
 import { noteCrashes, watchLies, watchStatus } from "./operator.mjs";
 import { SCHEDULES, bouts, needs, seeded } from "./schedules.mjs";
@@ -113,6 +114,7 @@ async function tradeThroughFaults(flags, faults, crowd, watchers, custodian, ran
     );
   await crowd.start();
   new Desks(crowd).start();
+  if (!flags.funding) new Investors(crowd).start(); // The replay knows no funding, and so could not price a share.
   watchers.start();
   custodian.sample(crowd);
   faults.record.loadFrom = Date.now();

@@ -18,9 +18,11 @@ import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
 import { lackedQuorum, progress } from "./checks/progress.mjs";
 import { quotes } from "./checks/quotes.mjs";
 import { fetched, forged, receipts, verified } from "./checks/receipts.mjs";
+import { REWARDS, Rewards, servedRewards } from "./checks/rewards.mjs";
 import { rollout } from "./checks/rollout.mjs";
 import { spells } from "./checks/spells.mjs";
 import { accountFeed, indexFeed } from "./checks/streams.mjs";
+import { VAULTS, Vaults, servedVaults } from "./checks/vaults.mjs";
 import { misledClients, misledObservers } from "./checks/victims.mjs";
 import {
   DEADLINE,
@@ -86,7 +88,7 @@ export function verdict(record) {
   for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
   for (const step of [contents, effects, cancels, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
   for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, fetched, verified, forged]) step(j);
-  for (const step of [misledClients, misledObservers, rollout, claims]) step(j);
+  for (const step of [servedVaults, servedRewards, misledClients, misledObservers, rollout, claims]) step(j);
   return { flags: record.flags, cases, broken, figures, excuses };
 }
 
@@ -173,6 +175,20 @@ function chain(j) {
     !keepBlocks || block.seenAt > record.outcomesReadAt.get(block.height) - record.outcomesKeptMs + 1000 || !j.excuse("pruned");
 }
 
+// carriedOut lists those of some requests' actions that a block has carried out, in its order. Its body has their signatures.
+function carriedOut(j, requests, { height, seenAt, outcomes }, body) {
+  const isDone = (r) => outcomes.some((o) => o.id === r.id && o.account === r.account && o.status === "done");
+  const places = requests.filter((r) => r.at <= seenAt).map((r) => [r, body ? body.indexOf(r.mark) : isDone(r) ? r.n : -1]);
+  return places
+    .filter(([, place]) => place >= 0)
+    .sort((a, b) => a[1] - b[1])
+    .map(([{ actions }]) => {
+      const [a] = actions;
+      j.check(34, a.done.push(height) === 1, "twice", () => `block ${height}: ${a.kind} ${a.id}`);
+      return a;
+    });
+}
+
 // replay goes through the blocks, and leaves on each action what became of it, and on each account its states.
 function replay(j) {
   const { record, check } = j,
@@ -209,6 +225,22 @@ function replay(j) {
     accountOf(a.address.slice(2)).balance = micros(a.collateral);
     save(accountOf(a.address.slice(2)), 0);
   }
+  // pay moves money in the block at hand. An end that is missing lies outside the accounts.
+  let current;
+  const pay = (action, from) => {
+    for (const [address, change] of [
+      [from, -action.amount],
+      [action.to, action.amount],
+    ]) {
+      if (!address) continue;
+      accountOf(address).balance += change;
+      accountOf(address).payments.push({ height: current.height, time: current.time, action });
+      current.touched.add(accountOf(address));
+    }
+  };
+  const vaults = (j.vaults = new Vaults(j, { accountOf, pay })),
+    rewards = (j.rewards = new Rewards(j, { pay })),
+    dealings = record.requests.filter((r) => [...VAULTS, ...REWARDS].includes(r.actions[0].kind));
   const cancelsOf = new Map(),
     payments = record.requests.filter((r) => MONEY.includes(r.actions[0].kind) || r.actions[0].kind === "revoke"),
     credited = new Map();
@@ -246,6 +278,8 @@ function replay(j) {
     const lost = header.statements.count > 0 && !record.statements.has(height),
       outcomes = (record.statements.get(height) ?? []).flat();
     block.outcomes = outcomes;
+    current = { height, time, touched };
+    vaults.begin(block, index);
     if (header.reset) {
       j.figure("resets");
       for (const o of open) {
@@ -325,15 +359,7 @@ function replay(j) {
       else if (!said) j.figure("payments made whose outcomes no node has");
       if (a.number) credited.set(a.number, height);
       custody += a.kind === "deposit" ? a.amount : a.kind === "withdrawal" ? -a.amount : 0n;
-      for (const [address, change] of [
-        [a.kind !== "deposit" && a.account, -a.amount],
-        [a.to, a.amount],
-      ]) {
-        if (!address) continue;
-        accountOf(address).balance += change;
-        accountOf(address).payments.push({ height, time, action: a });
-        touched.add(accountOf(address));
-      }
+      pay(a, a.kind !== "deposit" && a.account);
       if (a.kind === "withdrawal") {
         const fee = withdrawalFeeAt(record, height);
         accountOf(a.account).balance -= fee;
@@ -349,6 +375,10 @@ function replay(j) {
       }
     }
     block.custody = custody;
+    for (const a of carriedOut(j, dealings, block, body)) {
+      if (VAULTS.includes(a.kind)) vaults.act(a);
+      else rewards.act(a, height);
+    }
     for (const w of record.withdrawals.get(height) ?? [])
       check(
         35,
@@ -377,7 +407,7 @@ function replay(j) {
     noteAmendments(j, height, outcomes);
 
     const before = [...open];
-    fills.forEach((fill, sequence) => {
+    const applyFill = (fill, sequence) => {
       const spec = marketsAt(record, height)[fill.market],
         value = lotValue(spec, fill.price),
         where = () => `fill ${height}/${sequence}`;
@@ -410,10 +440,18 @@ function replay(j) {
             "negative equity",
             where,
           );
+        const rates = ratesOf(j, party.account, spec, height);
+        party.builderFee = rewards.builderFee(party.account, fill.size * value, index?.stale[fill.market]);
+        if (party === fill.taker && vaults.open.has(party.account) && !party.order) {
+          check(290, party.fee === floor(fill.size * value * rates.taker, 1_000_000n), "a withdrawal's fee", where);
+          continue;
+        }
         if (!check(6, o?.kind === "place" && o.market === fill.market && o.side === side, "not signed", where)) continue;
         o.fills.push(fill);
-        const rates = ratesOf(j, party.account, spec, height);
-        check(rates.tier ? 250 : 12, party.fee === share(fill.size * value, rates[role]), "fee", where);
+        const rate = fill.taker.order || rates[role] > 0n ? rates[role] : 0n; // A withdrawal's maker gets no rebate.
+        const isRight = party.fee === share(fill.size * value, rate) + party.builderFee;
+        if (party.builderFee) check(291, isRight, "a builder's fee", where);
+        else check(rates.tier ? 250 : 12, isRight, "fee", where);
         check(7, totalOf(o) <= o.size && (side ? fill.price >= o.price : fill.price <= o.price), "beyond size or limit", where);
         check(9, (o.expiry >= DEADLINE ? time : height) <= o.expiry, "after expiry", where);
         check(
@@ -450,7 +488,18 @@ function replay(j) {
           );
         }
       }
-    });
+      rewards.shareFees(fill);
+    };
+    let next = 0;
+    const applyNext = () => (applyFill(fills[next], next), fills[next++]);
+    while (fills[next]?.taker.order) applyNext();
+    if (!header.reset && !header.cancelOnly) vaults.serveQueue((vault) => fills[next]?.taker.account === vault && applyNext());
+    while (fills[next]) {
+      const { sequence } = applyNext();
+      j.fail(6, "a fill with no order, and for no withdrawal", `fill ${height}/${sequence}`);
+    }
+    vaults.end();
+    rewards.end(height);
     for (const account of touched) save(account, height);
 
     for (const o of outcomes) {

@@ -231,6 +231,12 @@ export const subaccount = (owner, n) =>
     .subarray(0, 20)
     .toString("hex");
 
+export function vaultAddress(leader, id) {
+  const number = Buffer.alloc(8);
+  number.writeBigUInt64BE(BigInt(id));
+  return H(Buffer.from("halyard/vault"), hex(leader), number).subarray(0, 20).toString("hex");
+}
+
 // Commits.
 
 // fields splits a protobuf message into lists of values, by field number.
@@ -423,12 +429,16 @@ export function decodeWithdrawal(item) {
   return r.end({ number: r.uint(), account: r.hex(20), id: r.uint(), amount: r.int(), destination: r.take(r.uint()).toString() });
 }
 
-// provenIndex gives each market's index in ticks, if the header's ledger root covers it.
+// provenIndex gives each market's index in ticks, if the header's ledger root covers it. The list's `stale` is by market too.
 export function provenIndex(text, header) {
   const raw = base64(text),
     r = new Reader(raw);
   need(H(Buffer.from("halyard/index"), raw).toString("hex") === header.ledger, "the header does not cover the index");
-  return Array.from({ length: r.uint() }, () => [r.int(), r.uint()][0]);
+  const markets = Array.from({ length: r.uint() }, () => ({ price: r.int(), isStale: r.uint() === 1 }));
+  return Object.assign(
+    markets.map((m) => m.price),
+    { stale: markets.map((m) => m.isStale) },
+  );
 }
 
 // provenCharters gives each charter's first height and decree, if the header's ledger root covers them.

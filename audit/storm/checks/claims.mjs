@@ -69,6 +69,7 @@ export function claims(j) {
     ...BY_THE_END,
     ...bouts.flatMap((name) => BY_SCHEDULE[name] ?? []),
   ]);
+  if (!j.record.flags.funding) claimed.add(290).add(291); // Their first actions come before any fault.
   if (nodes.some((node) => node.observer)) {
     claimed.add(79).add(121);
     if (bouts.includes("races")) claimed.add(AT_AN_OBSERVER);

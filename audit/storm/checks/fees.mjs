@@ -10,8 +10,8 @@ export const withdrawalFeeAt = (record, height) => micros(decreed(record, height
 // volumes leaves `ownerOf`, and `volumeAt`, which is what an account's owner has traded up to and in a block.
 export function volumes(j) {
   const { record } = j;
-  const openings = record.requests.flatMap((r) => r.actions).filter((a) => a.kind === "open_subaccount");
-  const owners = new Map(openings.map((a) => [a.to, a.account]));
+  const openings = record.requests.flatMap((r) => r.actions).filter((a) => a.kind.startsWith("open_"));
+  const owners = new Map(openings.map((a) => [a.to ?? a.vault, a.account]));
   const sums = new Map();
   j.ownerOf = (address) => owners.get(address) ?? address;
   j.volumeAt = (address, height) => sums.get(j.ownerOf(address))?.findLast((s) => s.height <= height)?.volume ?? 0n;
@@ -19,7 +19,7 @@ export function volumes(j) {
     for (const { market, maker, taker, price, size } of fills) {
       const spec = marketsAt(record, height)[market];
       const parties = [maker, taker].map((party) => j.ownerOf(party.account));
-      if (parties[0] === parties[1] || micros(spec.maker_fee) + micros(spec.taker_fee) === 0n) continue;
+      if (!taker.order || parties[0] === parties[1] || micros(spec.maker_fee) + micros(spec.taker_fee) === 0n) continue;
       for (const owner of parties) {
         if (!sums.has(owner)) sums.set(owner, []);
         sums.get(owner).push({ height, volume: j.volumeAt(owner, height) + size * lotValue(spec, price) });

@@ -2,7 +2,7 @@
 import crypto from "node:crypto";
 import { sleep } from "../network.mjs";
 import { request, walletFromSeed } from "../wallet.mjs";
-import { FOK, H, IOC, POST_ONLY, envelope, hex } from "../wire.mjs";
+import { FOK, IOC, POST_ONLY, envelope, vaultAddress } from "../wire.mjs";
 import { BUY, CHAIN, SELL, now, order, random, trader } from "./harness.mjs";
 
 export const MARKETS = 3;
@@ -10,12 +10,6 @@ const PREMIUM = 0.001; // of the quotes over the index, so that funding is paid
 const several = (count, make) => Array.from({ length: count }, make);
 const usd = (dollars) => Math.round(dollars * 1e6);
 const wallet = (dollars) => ({ ...walletFromSeed(crypto.randomBytes(32)), dollars });
-
-export function vaultAddress(leader, id) {
-  const number = Buffer.alloc(8);
-  number.writeBigUInt64BE(BigInt(id));
-  return H(Buffer.from("halyard/vault"), hex(leader.address), number).subarray(0, 20).toString("hex");
-}
 
 export class Crowd {
   makers = several(2, () => trader(2e6));
@@ -79,7 +73,7 @@ export class Crowd {
 
   openVault(leader, dollars, terms) {
     const id = this.send(leader, [{ kind: "open_vault", name: "A vault", amount: usd(dollars), lock: 0, ...terms }]);
-    const vault = { ...leader, address: vaultAddress(leader, id), nextID: 0, leader };
+    const vault = { ...leader, address: vaultAddress(leader.address, id), nextID: 0, leader };
     this.vaults.push(vault);
     return vault;
   }

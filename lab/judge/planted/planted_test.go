@@ -20,6 +20,9 @@ var chosen = flag.String("bugs", "^(fee-paid-twice|none-variety)$", "a `pattern`
 var brokenPromise = regexp.MustCompile(`(?m)^  (\w+) .* BROKEN (\d+) times$`)
 
 func TestTheCheckerCatches(t *testing.T) {
+	if *withStorm {
+		t.Skip("the storm is the judge")
+	}
 	bugs := readBugs(t)
 	// Each workload is also run with no bug, or a failure might be the workload's own.
 	for _, path := range must(filepath.Glob("testdata/*.toml")) {
