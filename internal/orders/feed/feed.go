@@ -130,7 +130,7 @@ type Config struct {
 const reloadEvery = 10
 
 // Run reads the sources until ctx ends. Each interval it calls report with a new slice of
-// every market's price, which is 0 where it has none. A source that fails is tried again
+// every market's price, which is 0 where it has none. It does so sooner if a stream has moved a price: see pace.go. A source that fails is tried again
 // for ever; only invalid settings are an error.
 //
 // Reports begin with the first price, since zeros would replace a report from before a restart
@@ -147,10 +147,11 @@ func Run(ctx context.Context, c Config, report func([]unit.Ticks)) error {
 	started := time.Now()
 	begun := false
 	warning := rate.Sometimes{Interval: time.Minute}
-	for watch.Sleep(ctx, c.Interval) == nil {
+	var prices []unit.Ticks
+	for p := newPace(c); p.await(ctx, f, prices) == nil; {
 		terms := f.followTerms(ctx)
 		survey := f.survey(terms)
-		prices := survey.ticks(terms)
+		prices = survey.ticks(terms)
 		warmedUp := len(survey.Sources) > 0 && time.Since(started) > MaxAge
 		begun = begun || warmedUp || slices.Max(prices) > 0
 		if begun {
