@@ -54,6 +54,7 @@ func rigCommand() *cobra.Command {
 	flags.IntVar(&cores, "cores", 0, "confine the validator to so many cores, and the rig to the rest; needs Linux and taskset (default: both share all)")
 	flags.Float64Var(&config.Preload, "preload", 300_000, "orders a second with which the book is filled")
 	flags.DurationVar(&config.Lead, "lead", 0, "sign for so long before the preload begins, to leave the cores to the validator later")
+	flags.BoolVar(&config.Builders, "builders", false, "have every account pay a builder and a referrer, and every other one lead a vault")
 	flags.Float64Var(&overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd

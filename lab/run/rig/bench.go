@@ -29,6 +29,7 @@ type bench struct {
 	node  *exec.Cmd
 	home  string
 	admin string       // the URL of its admin port
+	api   string       // and of its public one
 	peers []*mesh.Mesh // of validators 1 and up
 	ports ports.Pool
 }
@@ -83,7 +84,7 @@ func (b *bench) settings(indexURL string) (config.Config, error) {
 	}
 	own := c.Peers[0]
 	c.Listen = config.Listen{API: take(), Admin: take(), Consensus: own.Consensus, Control: own.Control, Orders: own.Orders}
-	b.admin = "http://" + c.Listen.Admin
+	b.admin, b.api = "http://"+c.Listen.Admin, "http://"+c.Listen.API
 	return c, failures
 }
 

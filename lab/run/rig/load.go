@@ -34,6 +34,7 @@ type load struct {
 	index       *network.Index
 	peers       []*mesh.Mesh
 	preloadRate float64
+	agreements  []agreement // that are yet to be sent
 
 	begin, zero time.Time   // of the preload, and of the workload
 	height      unit.Height // at begin
@@ -107,6 +108,7 @@ func (l *load) compose(yield func(*round) bool) {
 				return false
 			}
 			current = l.newRound(current.due.Add(tick))
+			l.addAgreements(current, nonces)
 		}
 		q := request{account: int32(r.Account), nonce: max(nonces[r.Account], unit.ID(unit.TimeOf(at))), count: uint8(len(r.Messages))}
 		nonces[r.Account] = q.nonce + unit.ID(q.count)
@@ -133,6 +135,17 @@ func (l *load) compose(yield func(*round) bool) {
 		}
 	}
 	yield(current)
+}
+
+// addAgreements begins a round with the next of them.
+func (l *load) addAgreements(r *round, nonces []unit.ID) {
+	count := min(agreementsPerTick, len(l.agreements))
+	for _, a := range l.agreements[:count] {
+		q := request{account: int32(a.account), nonce: max(nonces[a.account], unit.ID(unit.TimeOf(r.due.Add(-tick)))), count: 1}
+		nonces[a.account] = q.nonce + 1
+		r.requests, r.actions = append(r.requests, q), append(r.actions, a.action)
+	}
+	l.agreements = l.agreements[count:]
 }
 
 var timesInForce = [...]envelope.TimeInForce{

@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -75,6 +76,7 @@ func (o *origin) report() *block.Report {
 }
 
 func (o *origin) push(contents *lane.Contents, hints []signature.Hint) {
+	contents.Charter = charter.OfUpgrade // the first that allows the actions of protocol 4
 	o.header.Number++
 	o.header.Stamp = max(o.header.Stamp+1, unit.TimeOf(time.Now()))
 	batch := lane.Seal(o.load.genesis.ChainID, o.key, o.header, contents)

@@ -36,6 +36,7 @@ type Config struct {
 	Dir      string        // for its home, its log and the profiles
 	Preload  float64       // orders a second
 	Lead     time.Duration // for which it signs ahead before it sends anything
+	Builders bool          // see builders.go
 	Out      io.Writer
 }
 
@@ -64,6 +65,11 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	g.Validators[0].Power = 49_000 // All powers may add up to 50,000.
+	var agreements []agreement
+	if c.Builders {
+		fundAgreements(g)
+		agreements = agreementsOf(w)
+	}
 	index, err := network.ServeIndex(w, g)
 	if err != nil {
 		return err
@@ -81,6 +87,7 @@ func Run(ctx context.Context, c Config) error {
 
 	preloadTime := time.Duration(float64(w.Book.RestingOrders) / c.Preload * float64(time.Second))
 	load := &load{workload: w, genesis: g, index: index, peers: b.peers, preloadRate: c.Preload, begin: time.Now().Add(c.Lead)}
+	load.agreements = agreements
 	load.height = height + unit.Height(c.Lead/g.Rules.BlockInterval.Duration())
 	load.zero = load.begin.Add(preloadTime + time.Second)
 
@@ -89,7 +96,11 @@ func Run(ctx context.Context, c Config) error {
 	var sending sync.WaitGroup
 	sending.Go(func() { load.send(ctx) })
 	go index.Play(ctx, load.zero) // It fails only when ctx ends.
-	err = measure(ctx, c, b, load)
+	if err = measure(ctx, c, b, load); err == nil && c.Builders {
+		var found string
+		found, err = b.checkAgreements(ctx, w)
+		fmt.Fprintln(c.Out, found)
+	}
 	stop()
 	sending.Wait()
 	return err
