@@ -17,7 +17,7 @@ import (
 
 func (c *Config) historyOptions() history.Options {
 	return history.Options{
-		Keep: c.Settings.History.Keep.Duration, KeepUnfilled: c.Settings.History.KeepUnfilled.Duration,
+		Keep: c.Settings.HistoryKeep(c.Genesis), KeepUnfilled: c.Settings.History.KeepUnfilled.Duration,
 		Store: c.coldStore, Local: c.localSpan(), Logger: c.Logger,
 	}
 }

@@ -229,7 +229,7 @@ alone("a withdrawal's fee is called one, and an export's name has its days", asy
   await page.keyboard.press("Escape");
   await showTable(page, "Transfers");
   await expect(rows(page, "transfers").first()).toContainText("Withdrawal fee−$1.00Treasury");
-  await expect(page.getByText("30 days by default")).toBeVisible();
+  await expect(page.getByText("As far back as this node keeps them")).toBeVisible();
   await page.getByLabel("First day").fill("2020-01-01");
   const [file] = await Promise.all([page.waitForEvent("download"), open(page, "Export CSV")]);
   expect(file.suggestedFilename()).toMatch(/-2020-01-01-to-20\d\d-\d\d-\d\d\.csv$/);

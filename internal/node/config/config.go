@@ -146,8 +146,23 @@ func (c *Config) AddressOf(number int, seat genesis.Validator) Peer {
 
 // History says how long traders can look back.
 type History struct {
-	Keep         Duration `toml:"keep" comment:"How long fills, trades, funding, transfers, minute candles and the orders that filled can be listed.\nHourly and daily candles are kept for ever."`
+	Keep         Duration `toml:"keep" comment:"How long fills, trades, funding, transfers, minute candles and the orders that filled can be listed.\n0s means as long as blocks are kept, and at least 30 days. Hourly and daily candles are kept for ever."`
 	KeepUnfilled Duration `toml:"keep_unfilled" comment:"And the orders that ended with nothing filled, which are nearly all."`
+}
+
+// usualHistory is the least that a node keeps unless it is told.
+const usualHistory = 30 * 24 * time.Hour
+
+// HistoryKeep is how long traders can look back. Unless the operator has said, that is as far as the node's blocks go.
+func (c *Config) HistoryKeep(g *genesis.Genesis) time.Duration {
+	const forEver = 100 * 366 * 24 * time.Hour
+	switch {
+	case c.History.Keep.Duration != 0:
+		return c.History.Keep.Duration
+	case c.KeepBlocks == 0:
+		return forEver
+	}
+	return max(usualHistory, time.Duration(c.KeepBlocks)*g.Rules.BlockInterval.Duration())
 }
 
 // Gossip tunes this validator's lane and what it keeps of the others.
@@ -161,7 +176,7 @@ type Gossip struct {
 
 // Prices says where index prices come from.
 type Prices struct {
-	Interval Duration `toml:"interval" comment:"How often to poll the sources and report to the network. Only this one needs a restart."`
+	Interval Duration `toml:"interval" comment:"How often to poll the sources and report to the network. A move of 0.05% in a stream is reported at once.\nOnly this one needs a restart."`
 	feed.Settings
 }
 
@@ -197,7 +212,7 @@ func Default() Config {
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
-		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
+		History:        History{KeepUnfilled: Duration{time.Hour}},
 		Store:          Store{LocalBlocks: 100_000},
 		Gossip:         Gossip{DirectKiB: 48 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 320},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}, Settings: feed.DefaultSettings()},
@@ -237,8 +252,8 @@ func (c *Config) checkKeepBlocks(g *genesis.Genesis) error {
 		return nil
 	}
 	setting, span := "keep_outcomes", c.KeepOutcomes.Duration
-	if !c.IsObserver() && c.History.Keep.Duration > span {
-		setting, span = "history.keep", c.History.Keep.Duration
+	if keep := cmp.Or(c.History.Keep.Duration, usualHistory); !c.IsObserver() && keep > span {
+		setting, span = "history.keep", keep
 	}
 	// Liars need not keep their empty blocks to the pace, and have up to a third of the turns.
 	needed := uint64(span/g.Rules.BlockInterval.Duration()) * 3 / 2
@@ -257,7 +272,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		c.validateStore(g),
 		within("state_sync_after", c.StateSyncAfter, 0, math.MaxInt32),
 		within("memory_mib", c.MemoryMiB, 0, 1<<24),
-		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
+		within("history.keep", cmp.Or(c.History.Keep.Duration, usualHistory), 24*time.Hour, 10*366*24*time.Hour),
 		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),
 		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, 0, time.Second),
 		within("gossip.retain_for", c.Gossip.RetainFor.Duration, time.Second, 24*time.Hour),

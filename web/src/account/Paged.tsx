@@ -92,7 +92,7 @@ export function Paged<T>({ history, address, tools, children }: Props<T>) {
           {day("from", "First day")}–{day("to", "Last day")}
         </div>
         {tools}
-        <small>Kept for 30 days by default</small>
+        <small>As far back as this node keeps them</small>
         <div className="row">
           <button disabled={cursors.length === 0} onClick={() => setCursors(cursors.slice(0, -1))}>
             Newer
