@@ -19,9 +19,9 @@ type affiliate struct {
 	builders []BuilderApproval
 	referrer unit.Address // or zero
 
-	code                           string // in capitals; empty unless it is a referrer
-	referred                       uint64 // how many have named that code
-	asBuilder, asReferrer, claimed wide.Int
+	code                           string   // in capitals; empty unless it is a referrer
+	referred                       uint64   // how many have named that code
+	asBuilder, asReferrer, claimed wide.Int // without what is on the tab: see earnedBy
 }
 
 // A BuilderApproval is the most that a builder may charge an owner, as a share of each fill's value.
@@ -154,7 +154,7 @@ func (d *Draft) setReferrer(t *Trader, code string) refusal.Code {
 
 func (d *Draft) claimRewards(t *Trader, id unit.ID) refusal.Code {
 	a := affiliateAt(d.registry, t.address)
-	amount := a.unclaimed()
+	amount := earnedBy(d.registry, t.address).unclaimed()
 	if !amount.Positive() {
 		return refusal.InsufficientFunds
 	}
@@ -168,6 +168,9 @@ func (d *Draft) claimRewards(t *Trader, id unit.ID) refusal.Code {
 
 // forgetAffiliate is for an account that closes. Its rewards are less than dust, and go to the treasury.
 func (d *Draft) forgetAffiliate(account unit.Address) {
+	if tabIn(d.registry).has(account) {
+		d.postTab()
+	}
 	key := affiliateSection.key(account[:])
 	if a := lookUp[affiliate](d.registry, key); a != nil {
 		d.hold(a.unclaimed().Neg())

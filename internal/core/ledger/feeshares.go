@@ -93,18 +93,13 @@ func (d *Draft) undoBuilderFees() (sum unit.Micros) {
 	return sum
 }
 
-// earnings are one account's in a block.
-type earnings struct {
-	account               unit.Address
-	asBuilder, asReferrer wide.Int
-}
-
 // feeSharer deals out the fees of one block.
 type feeSharer struct {
 	*Draft
 	referrers, validators unit.Decimal
-	earned                map[unit.Address]*earnings
-	earners               []*earnings // the same, in order
+	tab                   tab
+	earned                []earnings
+	places                map[unit.Address]int // in earned
 	pay                   wide.Int
 }
 
@@ -114,7 +109,8 @@ func (d *Draft) shareFees() {
 	if d.registry.Len() == 0 && shares.Validators == 0 {
 		return
 	}
-	s := feeSharer{Draft: d, referrers: shares.Referrers, validators: shares.Validators, earned: map[unit.Address]*earnings{}}
+	s := feeSharer{Draft: d, referrers: shares.Referrers, validators: shares.Validators, tab: tabIn(d.registry)}
+	s.earned, s.places = make([]earnings, 0, s.tab.rows()), make(map[unit.Address]int, s.tab.rows())
 	toBuilders := d.builderFees
 	for i := range d.fills {
 		f := &d.fills[i]
@@ -132,32 +128,27 @@ func (d *Draft) shareFees() {
 		s.share(f, maker, taker)
 	}
 	for _, fee := range d.builderFees {
-		e := s.earningsOf(fee.builder)
-		e.asBuilder = e.asBuilder.Add(wide.Of(fee.amount))
+		s.earningsOf(fee.builder).asBuilder += fee.amount
 	}
 	var held wide.Int
-	for _, e := range s.earners {
-		if sum := e.asBuilder.Add(e.asReferrer); sum.Positive() {
-			a := affiliateAt(d.registry, e.account)
-			a.asBuilder, a.asReferrer = a.asBuilder.Add(e.asBuilder), a.asReferrer.Add(e.asReferrer)
-			d.saveAffiliate(e.account, a)
-			held = held.Add(sum)
-			d.treasury = d.treasury.Sub(e.asReferrer)
-		}
+	for _, e := range s.earned {
+		held, d.treasury = held.Add(wide.Of(e.asBuilder+e.asReferrer)), d.treasury.Sub(wide.Of(e.asReferrer))
 	}
 	d.hold(held)
+	d.addToTab(s.earned)
 	if shares.Validators > 0 {
 		d.creditValidators(s.pay)
 	}
 }
 
+// earningsOf lasts until its next call.
 func (s *feeSharer) earningsOf(account unit.Address) *earnings {
-	e := s.earned[account]
-	if e == nil {
-		e = &earnings{account: account}
-		s.earned[account], s.earners = e, append(s.earners, e)
+	i, found := s.places[account]
+	if !found {
+		i = len(s.earned)
+		s.places[account], s.earned = i, append(s.earned, earnings{account: account})
 	}
-	return e
+	return &s.earned[i]
 }
 
 // share takes the venue's fees on one trade.
@@ -172,9 +163,11 @@ func (s *feeSharer) share(f *block.Fill, maker, taker unit.Micros) {
 	}
 	refer := func(account unit.Address, paid unit.Micros) {
 		referrer := s.Trader(account).agreements().referrer
-		if paid > 0 && referrer != (unit.Address{}) && s.Trader(referrer) != nil {
-			e := s.earningsOf(referrer)
-			e.asReferrer = e.asReferrer.Add(wide.Of(take(min(paid, net), s.referrers)))
+		if paid <= 0 || referrer == (unit.Address{}) {
+			return
+		}
+		if exists := s.tab.has(referrer) || s.Trader(referrer) != nil; exists { // The tab is much the quicker to ask.
+			s.earningsOf(referrer).asReferrer += take(min(paid, net), s.referrers)
 		}
 	}
 	if left <= 0 {

@@ -69,7 +69,7 @@ func (t *Trader) hasMoneyElsewhere() bool {
 		return false
 	}
 	held, _ := countVaults(d.registry, t.address)
-	return t.vault != nil || held > 0 || !affiliateAt(d.registry, t.address).unclaimed().Less(wide.Of(d.rules.DustBelow()))
+	return t.vault != nil || held > 0 || !earnedBy(d.registry, t.address).unclaimed().Less(wide.Of(d.rules.DustBelow()))
 }
 
 // heldIn is the money that is in no account and no fund: deposits that wait for a vault's price, unclaimed rewards, and pay that is owed.
@@ -107,6 +107,13 @@ func (s *State) auditRegistry() error {
 			return fmt.Errorf("%v has approvals or rewards, and no account", unit.Address(key))
 		}
 		held = held.Add(decodeEntry[affiliate](e).unclaimed())
+	}
+	for t, i := tabIn(&s.registry), 0; i < t.rows(); i++ {
+		e := t.row(i)
+		if _, exists := s.Account(e.account); !exists {
+			return fmt.Errorf("%v is on the tab, and has no account", e.account)
+		}
+		held = held.Add(wide.Of(e.asBuilder + e.asReferrer))
 	}
 	for _, w := range wagesIn(&s.registry) {
 		held = held.Add(w.owed)

@@ -27,6 +27,7 @@ const (
 	codeSection                     // referral code
 	payrollSection                  // nothing
 	heldSection                     // nothing
+	tabSection                      // nothing
 )
 
 // registryKeyLength is that of the longest key. The others are padded with zeros.

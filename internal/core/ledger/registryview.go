@@ -154,7 +154,7 @@ type RewardsView struct {
 
 // Rewards describes an account's. They are blank if it has none.
 func (s *State) Rewards(address unit.Address) RewardsView {
-	own := affiliateAt(&s.registry, address)
+	own := earnedBy(&s.registry, address)
 	agreed := own
 	if a, exists := s.Account(address); exists && a.isSubaccount() && !isVault(&s.registry, address) {
 		agreed = affiliateAt(&s.registry, a.owner)
