@@ -14,10 +14,12 @@ package lane
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -66,8 +68,16 @@ func (d draw) slot(stamp unit.Time) uint64 {
 // An entrant is what one lot is drawn for: a lane, or an account that is in several.
 type entrant struct {
 	lot       unit.Hash
-	envelopes []*envelope.Envelope
-	origins   []unit.Validator
+	envelopes int // how many it has
+	next      int // where in the span the next of them goes
+}
+
+// compare orders entrants by their lots. The first eight bytes nearly always decide.
+func (e *entrant) compare(other *entrant) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(e.lot[:]), binary.BigEndian.Uint64(other.lot[:])); order != 0 {
+		return order
+	}
+	return bytes.Compare(e.lot[:], other.lot[:])
 }
 
 // enter draws the lot for a lane's number or an account's address.
@@ -83,61 +93,108 @@ func (d draw) fill(span *Span, batches []Checked) {
 		for end < len(batches) && d.slot(batches[end].Stamp) == slot {
 			end++
 		}
-		for _, e := range d.entrants(batches[:end]) {
-			span.Envelopes = append(span.Envelopes, e.envelopes...)
-			span.Origins = append(span.Origins, e.origins...)
-		}
+		d.fillSlot(span, batches[:end])
 		batches = batches[end:]
 	}
 }
 
-// entrants divides one slot's envelopes, and returns the parts in the order of their lots.
-func (d draw) entrants(batches []Checked) (all []*entrant) {
-	accounts := map[unit.Address]*entrant{}
-	for _, account := range inSeveralLanes(batches) {
-		if accounts[account] == nil {
-			accounts[account] = d.enter(account[:])
-			all = append(all, accounts[account])
+// fillSlot adds one slot's envelopes, by the lots of their entrants.
+func (d draw) fillSlot(span *Span, batches []Checked) {
+	entrantOf, all := d.entrants(batches)
+	slices.SortFunc(all, (*entrant).compare)
+	end := len(span.Envelopes)
+	for _, e := range all {
+		e.next, end = end, end+e.envelopes
+	}
+	span.Envelopes, span.Origins = span.Envelopes[:end], span.Origins[:end]
+	for i := range batches {
+		for _, e := range batches[i].Contents.Envelopes {
+			to := entrantOf[0]
+			span.Envelopes[to.next], span.Origins[to.next] = e, batches[i].Origin
+			to.next, entrantOf = to.next+1, entrantOf[1:]
 		}
 	}
-	lanes := map[unit.Validator]*entrant{}
-	for _, c := range batches {
+}
+
+// entrants returns the entrant of each envelope of one slot's batches, and a list of them all.
+func (d draw) entrants(batches []Checked) (entrantOf, all []*entrant) {
+	senders := sendersOf(batches)
+	entrantOf = make([]*entrant, len(senders))
+	var accounts [shard.Count][]*entrant
+	crewFor(len(senders)).Each(shard.Count, func(i int) { accounts[i] = d.enterAccounts(senders, i, entrantOf) })
+	all = slices.Concat(accounts[:]...)
+
+	lanes, rest := map[unit.Validator]*entrant{}, entrantOf
+	for i := range batches {
+		c := &batches[i]
 		if lanes[c.Origin] == nil {
 			lanes[c.Origin] = d.enter(wire.AppendUint(nil, c.Origin))
 			all = append(all, lanes[c.Origin])
 		}
 		own := lanes[c.Origin]
-		own.envelopes = slices.Grow(own.envelopes, len(c.Contents.Envelopes))
-		own.origins = slices.Grow(own.origins, len(c.Contents.Envelopes))
-		for _, e := range c.Contents.Envelopes {
-			to := cmp.Or(accounts[e.Account], own)
-			to.envelopes = append(to.envelopes, e)
-			to.origins = append(to.origins, c.Origin)
+		for j := range c.Contents.Envelopes {
+			rest[j] = cmp.Or(rest[j], own)
+			rest[j].envelopes++
 		}
+		rest = rest[len(c.Contents.Envelopes):]
 	}
-	slices.SortFunc(all, func(a, b *entrant) int { return bytes.Compare(a.lot[:], b.lot[:]) })
-	return all
+	return entrantOf, all
 }
 
-// inSeveralLanes lists the accounts whose envelopes are in the batches of more than one origin. It may repeat them.
-func inSeveralLanes(batches []Checked) (accounts []unit.Address) {
-	count := 0
-	for _, c := range batches {
-		count += len(c.Contents.Envelopes)
+// A sender is an envelope's account, and the lane that has carried it.
+type sender struct {
+	account unit.Address
+	origin  unit.Validator
+}
+
+// sendersOf lists those of some batches. A match waits for this, and the envelopes have left the cache since they came.
+func sendersOf(batches []Checked) []sender {
+	firsts := make([]int, len(batches)+1)
+	for i := range batches {
+		firsts[i+1] = firsts[i] + len(batches[i].Contents.Envelopes)
 	}
-	firstLane := make(map[unit.Address]unit.Validator, count/3) // Busy accounts send most of them.
-	for _, c := range batches {
-		for _, e := range c.Contents.Envelopes {
-			prefetch.Of(e)
+	senders := make([]sender, firsts[len(batches)])
+	crewFor(len(senders)).Each(len(batches), func(i int) {
+		for _, e := range batches[i].Contents.Envelopes {
+			prefetch.Line(&e.Account)
+			prefetch.Line(&e.Nonce)
 		}
-		for _, e := range c.Contents.Envelopes {
-			origin, seen := firstLane[e.Account]
-			if !seen {
-				firstLane[e.Account] = c.Origin
-			} else if origin != c.Origin {
-				accounts = append(accounts, e.Account)
-			}
+		for j, e := range batches[i].Contents.Envelopes {
+			senders[firsts[i]+j] = sender{e.Account, batches[i].Origin}
+		}
+	})
+	return senders
+}
+
+// enterAccounts draws the lots of one shard's accounts that are in several lanes, and sets the entrants of their envelopes.
+func (d draw) enterAccounts(senders []sender, ofShard int, entrantOf []*entrant) (entered []*entrant) {
+	expected := len(senders) / shard.Count / 3 // Busy accounts send most of them.
+	firstLane, inSeveral := make(map[unit.Address]unit.Validator, expected), map[unit.Address]*entrant{}
+	own := make([]int32, 0, 4*expected)
+	for i := range senders {
+		if shard.Of(senders[i].account) == ofShard {
+			own = append(own, int32(i))
 		}
 	}
-	return accounts
+	for _, i := range own {
+		s := &senders[i]
+		if origin, isSeen := firstLane[s.account]; !isSeen {
+			firstLane[s.account] = s.origin
+		} else if origin != s.origin && inSeveral[s.account] == nil {
+			entered = append(entered, d.enter(s.account[:]))
+			inSeveral[s.account] = entered[len(entered)-1]
+		}
+	}
+	for _, i := range own {
+		if e := inSeveral[senders[i].account]; e != nil {
+			entrantOf[i] = e
+		}
+	}
+	return entered
+}
+
+// crewFor is the crew that orders so many envelopes.
+func crewFor(envelopes int) shard.Crew {
+	const envelopesPerHelper, most = 2048, 8
+	return shard.Crew(min(1+envelopes/envelopesPerHelper, cores.Count(), most))
 }
