@@ -127,6 +127,9 @@ func (r *Reader) Close() error {
 // Fill reads exactly len(dst) bytes.
 func (r *Reader) Fill(dst []byte) { copy(dst, r.take(len(dst))) }
 
+// Skip passes over n bytes.
+func (r *Reader) Skip(n int) { r.take(n) }
+
 // Bytes reads a byte string of at most limit bytes, without copying it.
 func (r *Reader) Bytes(limit int) []byte { return r.take(r.Count(limit)) }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -121,4 +122,23 @@ func BenchmarkFanOut(b *testing.B) {
 		unread.Wait()
 	}
 	b.ReportMetric(float64((cputime.Used()-before).Milliseconds())/float64(b.N), "cpu-ms/block")
+}
+
+// BenchmarkOldOutcomes proves one account's outcomes in a peak block that must be read from the disk.
+func BenchmarkOldOutcomes(b *testing.B) {
+	h := newHistory(start(b, nil))
+	h.add(peakOutcomes-peakAccounts, peakAccounts)
+	statements := must(h.Archive.Book(must(h.Archive.Block(1)))).Statements
+	const old = 2 * archive.RereadRecords
+	for range old + 4*recentHeights {
+		h.invent(nil, statements, nil)
+	}
+	if err := h.Archive.SyncBooks(); err != nil {
+		b.Fatal(err)
+	}
+	s := must(newExchange(h, h.Archive).subscribe(b.Context(), names(2), nil, pb.Format_FORMAT_PROVED))
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		must(firstPage(s.outcomePages, cursor{height: unit.Height(1 + i%old)}))
+	}
 }

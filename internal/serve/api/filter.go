@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sort"
@@ -101,22 +100,22 @@ func (f filter) fills(r *archive.Record, first uint32) (sequences []uint32) {
 }
 
 // statements lists the indexes of those that match and reach the sequence first.
-func (f filter) statements(all []block.Statement, first uint32) (indexes []int) {
+func (f filter) statements(all *block.Listing, first uint32) (indexes []int) {
 	add := func(i int) {
-		if i >= 0 && i < len(all) && all[i].First+uint32(len(all[i].Outcomes)) > first {
+		if i >= 0 && i < all.Len() && all.Reach(i) > first {
 			indexes = append(indexes, i)
 		}
 	}
-	if len(f.accounts) == 0 || (!f.complete && !f.narrow(len(all))) {
-		for i := range all {
-			if f.wantsAccount(all[i].Account) {
+	if len(f.accounts) == 0 || (!f.complete && !f.narrow(all.Len())) {
+		for i := range all.Len() {
+			if f.wantsAccount(all.Account(i)) {
 				add(i)
 			}
 		}
 		return indexes
 	}
 	for account := range f.accounts {
-		i, found := sort.Find(len(all), func(i int) int { return bytes.Compare(account[:], all[i].Account[:]) })
+		i, found := all.Find(account)
 		if found || f.complete {
 			add(i)
 		}

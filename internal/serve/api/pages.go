@@ -105,12 +105,12 @@ func (s subscription) outcomePages(at cursor) (iter.Seq[*pb.OutcomesPage], error
 	if err != nil {
 		return nil, err
 	}
-	outcomes, err := s.archive.Outcomes(record)
+	outcomes, err := s.archive.Listing(record)
 	if err != nil {
 		return nil, err
 	}
 	return func(yield func(*pb.OutcomesPage) bool) {
-		header, rest := s.render.block(record), s.filter.statements(outcomes.Statements, at.sequence)
+		header, rest := s.render.block(record), s.filter.statements(outcomes.Listing, at.sequence)
 		for next := at; next.height == at.height; header = nil {
 			page := &pb.OutcomesPage{Height: uint64(at.height), Block: header}
 			rest, next = s.addOutcomes(page, outcomes, rest, next)
@@ -123,10 +123,9 @@ func (s subscription) outcomePages(at cursor) (iter.Seq[*pb.OutcomesPage], error
 
 // addOutcomes fills a page from the statements at the given indexes. It returns
 // those not finished, and the cursor after the page.
-func (s subscription) addOutcomes(page *pb.OutcomesPage, outcomes *archive.Outcomes, indexes []int, at cursor) ([]int, cursor) {
+func (s subscription) addOutcomes(page *pb.OutcomesPage, outcomes archive.Listing, indexes []int, at cursor) ([]int, cursor) {
 	for size := 0; len(indexes) > 0; indexes = indexes[1:] {
-		statement := &outcomes.Statements[indexes[0]]
-		if at.sequence = max(at.sequence, statement.First); size >= outcomePageBytes {
+		if at.sequence = max(at.sequence, outcomes.First(indexes[0])); size >= outcomePageBytes {
 			return indexes, at
 		}
 		if s.render.leaves {
@@ -134,15 +133,15 @@ func (s subscription) addOutcomes(page *pb.OutcomesPage, outcomes *archive.Outco
 			page.Leaves = append(page.Leaves, leaf)
 			size += len(leaf.Item) + len(leaf.Path)
 		}
-		if !s.render.decoded || !s.filter.wantsAccount(statement.Account) {
+		if !s.render.decoded || !s.filter.wantsAccount(outcomes.Account(indexes[0])) {
 			continue
 		}
-		account := statement.Account.String()
-		for i := int(at.sequence - statement.First); i < len(statement.Outcomes); i++ {
+		account := outcomes.Account(indexes[0]).String()
+		for o := range outcomes.Outcomes(indexes[0], at.sequence) {
 			if size >= outcomePageBytes && !s.render.leaves { // a leaf's outcomes stay with it
 				return indexes, at
 			}
-			page.Outcomes = append(page.Outcomes, outcome(at.height, at.sequence, account, &statement.Outcomes[i]))
+			page.Outcomes = append(page.Outcomes, outcome(at.height, at.sequence, account, o))
 			size += decodedOutcomeBytes
 			at.sequence++
 		}

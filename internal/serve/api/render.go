@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/hex"
 	"strings"
 
@@ -130,10 +131,8 @@ func (r renderer) withdrawals(record *archive.Record, from, to int) (withdrawals
 	return withdrawals, leaves
 }
 
-func (r renderer) statement(outcomes *archive.Outcomes, index int) *pb.Leaf {
-	const accountBytes, usualOutcomeBytes = 32, 16
-	s := &outcomes.Statements[index]
-	return r.leaf(index, s.Append(make([]byte, 0, accountBytes+usualOutcomeBytes*len(s.Outcomes))), outcomes.StatementTree)
+func (r renderer) statement(all archive.Listing, index int) *pb.Leaf {
+	return r.leaf(index, bytes.Clone(all.Item(index)), all.Tree) // A page that waits must not hold the whole block.
 }
 
 func outcome(height unit.Height, sequence uint32, account string, o *block.Outcome) *pb.Outcome {

@@ -213,7 +213,7 @@ func (s *session) addStatements(update *pb.SessionUpdate, end unit.Height) (more
 		if err != nil {
 			return false, err
 		}
-		outcomes, err := s.archive.Outcomes(record)
+		outcomes, err := s.archive.Listing(record)
 		if errors.Is(err, archive.ErrNotYet) {
 			return false, s.waitForOutcomes()
 		}
@@ -222,7 +222,7 @@ func (s *session) addStatements(update *pb.SessionUpdate, end unit.Height) (more
 		}
 		s.waitingSince = time.Time{}
 		statement := new(pb.SessionStatement)
-		for _, index := range s.filter.statements(outcomes.Statements, 0) {
+		for _, index := range s.filter.statements(outcomes.Listing, 0) {
 			statement.Leaves = append(statement.Leaves, s.render.statement(outcomes, index))
 		}
 		update.Statements = append(update.Statements, statement)

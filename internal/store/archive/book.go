@@ -134,9 +134,12 @@ func (a *Archive) readBook(h unit.Height) (*Book, error) {
 	}
 	book := new(Book)
 	if err := book.readRest(rest); err != nil {
-		return nil, fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
+		return nil, damagedOutcomes(h, err)
 	}
-	return book, a.readStatements(&book.Outcomes, bookSpace, h, a.books.notKept)
+	if err := a.readStatements(&book.Outcomes, bookSpace, h, a.books.notKept); err != nil {
+		return nil, err
+	}
+	return book, book.decode()
 }
 
 // appendRest encodes all of b but its statements.

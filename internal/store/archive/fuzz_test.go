@@ -42,7 +42,7 @@ func FuzzRecords(f *testing.F) {
 		if r, err := DecodeRecord(record.Height, value); err == nil && r.Matches(make([]byte, 32)) {
 			t.Errorf("%x passes for a block that it is not", value)
 		}
-		if o, err := a.readFetched(record.Height); err == nil && o.StatementTree().Len() != len(o.Statements) {
+		if o, err := a.readFetched(record.Height); err == nil && o.decode() == nil && o.StatementTree().Len() != len(o.Statements) {
 			t.Errorf("cannot prove the fetched statements of %x", value)
 		}
 		if b, err := a.readBook(record.Height); err == nil && b.StatementTree().Len() != len(b.Statements) {

@@ -19,11 +19,55 @@ type Outcomes struct {
 
 	tree    lazy[merkle.Tree]
 	encoded lazy[[]byte]
+	listing lazy[*block.Listing]
+
+	// Those that have been read back from disk have only their encoding and their listing, until decode is called.
+	isEncoded bool
+	decoded   lazy[error]
+}
+
+// Listing is the statements for a reader that wants only some, or wants them encoded.
+type Listing struct {
+	*block.Listing
+	Tree func() merkle.Tree // proves them
+}
+
+func (o *Outcomes) listed() *block.Listing {
+	return o.listing.get(func() *block.Listing {
+		listing, _ := readListing(o.bytes()) // It has just been encoded, or has been decoded whole.
+		return listing
+	})
+}
+
+func readListing(encoded []byte) (*block.Listing, error) {
+	listing, r := new(block.Listing), wire.NewReader(encoded)
+	wire.Uint[unit.Height](r)
+	listing.Read(r)
+	return listing, r.Close()
+}
+
+// decode sets Statements, if they are still encoded.
+func (o *Outcomes) decode() error {
+	if !o.isEncoded {
+		return nil
+	}
+	return o.decoded.get(func() error {
+		var whole Outcomes
+		if err := whole.read(o.bytes(), math.MaxInt32); err != nil {
+			return damagedOutcomes(o.Height, err)
+		}
+		o.Statements = whole.Statements
+		return nil
+	})
+}
+
+func damagedOutcomes(h unit.Height, err error) error {
+	return fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
 }
 
 // StatementTree proves Statements.
 func (o *Outcomes) StatementTree() merkle.Tree {
-	return o.tree.get(func() merkle.Tree { return merkle.Of(o.Statements) })
+	return o.tree.get(func() merkle.Tree { return o.listed().Tree() })
 }
 
 // append gives the one encoding of the disk and the wire. It begins with the height.
@@ -54,6 +98,23 @@ func (o *Outcomes) usualBytes() (n int) {
 // Outcomes returns the statements of the block of record r, from this validator's
 // book or from a peer's, or else ErrNotYet or a *NotKeptError.
 func (a *Archive) Outcomes(r *Record) (*Outcomes, error) {
+	o, err := a.findOutcomes(r)
+	if err != nil {
+		return nil, err
+	}
+	return o, o.decode()
+}
+
+// Listing is Outcomes, but it decodes nothing.
+func (a *Archive) Listing(r *Record) (Listing, error) {
+	o, err := a.findOutcomes(r)
+	if err != nil {
+		return Listing{}, err
+	}
+	return Listing{o.listed(), o.StatementTree}, nil
+}
+
+func (a *Archive) findOutcomes(r *Record) (*Outcomes, error) {
 	if r.Header.Statements.Count == 0 {
 		return &Outcomes{Height: r.Height}, nil
 	}
@@ -161,10 +222,10 @@ func (a *Archive) PublishFetched(r *Record, encoded []byte) error {
 	if err := o.read(encoded, int(r.Header.Statements.Count)); err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseOutcomes, err)
 	}
+	o.encoded.get(func() []byte { return encoded })
 	if o.Height != r.Height || block.ListOf(o.StatementTree()) != r.Header.Statements {
 		return ErrFalseOutcomes
 	}
-	o.encoded.get(func() []byte { return encoded })
 	a.fetched.put(o.Height, o)
 	a.writeLater(unwritten{fetched: o})
 	return nil
@@ -182,8 +243,12 @@ func (a *Archive) readStatements(o *Outcomes, space byte, h unit.Height, notKept
 	} else if value == nil {
 		return notKept(h, a.bookStore, space)
 	}
-	if err := o.read(value, math.MaxInt32); err != nil {
-		return fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
+	listing, err := readListing(value)
+	if err != nil {
+		return damagedOutcomes(h, err)
 	}
+	o.Height, o.isEncoded = h, true
+	o.encoded.get(func() []byte { return value })
+	o.listing.get(func() *block.Listing { return listing })
 	return nil
 }
