@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -60,10 +61,23 @@ func (a *accountOrders) count() int32 {
 	return a.open
 }
 
-type listedOrder struct {
-	id     unit.ID
-	market unit.Market
+// A listedOrder is an order's ID, with its market in the bits above. There are millions.
+type listedOrder uint64
+
+const (
+	idBits = 53
+	// These fail to compile unless both parts fit.
+	_ = listedOrder(1<<idBits-1) - listedOrder(unit.MaxID)
+	_ = listedOrder(genesis.MaxMarkets << idBits)
+)
+
+func listOrder(id unit.ID, market unit.Market) listedOrder {
+	return listedOrder(id) | listedOrder(market)<<idBits
 }
+
+func (l listedOrder) id() unit.ID { return unit.ID(l & (1<<idBits - 1)) }
+
+func (l listedOrder) market() unit.Market { return unit.Market(l >> idBits) }
 
 // filed returns all the orders, by market. A nil a has none.
 func (a *accountOrders) filed() []marketOrders {
@@ -71,12 +85,12 @@ func (a *accountOrders) filed() []marketOrders {
 		return nil
 	}
 	for _, listed := range a.unfiled {
-		i := slices.IndexFunc(a.markets, func(m marketOrders) bool { return m.market == listed.market })
+		i := slices.IndexFunc(a.markets, func(m marketOrders) bool { return m.market == listed.market() })
 		if i < 0 {
 			i = len(a.markets)
-			a.markets = append(a.markets, marketOrders{market: listed.market})
+			a.markets = append(a.markets, marketOrders{market: listed.market()})
 		}
-		a.markets[i].ids.add(listed.id)
+		a.markets[i].ids.add(listed.id())
 	}
 	a.unfiled = nil
 	return a.markets
@@ -151,10 +165,10 @@ func (o *openOrders) stillOpen(account key, orders []listedOrder) []listedOrder 
 	open := orders[:0]
 	for part := range slices.Chunk(orders, fetchedAtOnce) {
 		for _, listed := range part {
-			o.keys.fetch(orderKey(account, listed.id))
+			o.keys.fetch(orderKey(account, listed.id()))
 		}
 		for _, listed := range part {
-			if o.isInBook(account, listed.id) {
+			if o.isInBook(account, listed.id()) {
 				open = append(open, listed)
 			}
 		}

@@ -386,7 +386,7 @@ func (o *openOrders) open(a *accountOrders, order key, id unit.ID, name unit.Cli
 		return
 	}
 	if terms != nil {
-		a.unfiled = append(a.unfiled, listedOrder{id, terms.Market})
+		a.unfiled = append(a.unfiled, listOrder(id, terms.Market))
 	}
 }
 
