@@ -30,7 +30,9 @@ func (q *Queue) Outstanding() (cancels []Outstanding) {
 		add(d.waiting)
 	}
 	add(q.ordinary.items...)
-	add(q.retries.held...)
+	for _, account := range q.retries.accounts {
+		add(q.retries.held[account]...)
+	}
 	for i, c := range q.early.cancels {
 		beginsEnvelope := i == 0 || c.in != q.early.cancels[i-1].in
 		if beginsEnvelope && c.in.Envelope != nil {

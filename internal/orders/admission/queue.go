@@ -137,6 +137,7 @@ func New(haltGap, nonceBehind unit.Time) *Queue {
 		copies:     newCopies(),
 		urgent:     newTurns(),
 		standby:    standby{lags: map[unit.Validator]unit.Time{}},
+		retries:    retries{held: map[unit.Address][]waiting{}},
 	}
 }
 
@@ -155,11 +156,15 @@ func (q *Queue) Check(e *envelope.Envelope, now unit.Time) error {
 
 // Offer takes a verified envelope, or refuses it. With ErrPlacementsShed or ErrCancelsShelved it has taken the cancels.
 func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
+	if !e.HasCancel() {
+		q.releaseRetries(e.Account, now)
+	}
 	w := waiting{Envelope: e, since: now}
 	way, verdict := q.route(w, now)
 	if way.entersTheLane() && q.Appraise(e) != EndsNothing {
 		q.trouble.noteUsefulCancel(e, now)
 	}
+	q.noteStuckCancels(now, e)
 	q.enter(w, way, now)
 	return verdict
 }

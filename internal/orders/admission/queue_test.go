@@ -760,7 +760,7 @@ func TestOrdersThatWereHeldForSilentValidatorsDoNotOutlastAHalt(t *testing.T) {
 	}
 }
 
-// The taker is first out of the sockets. Makers' cancels follow it, until a cut from after that time has committed, or else for longestHold.
+// The taker is first out of the sockets. Makers' cancels follow it, until a cut from after that time has committed, or else for usualHold.
 func TestAValidatorThatWasFrozenCarriesNoOrderAheadOfTheCancelsInItsSockets(t *testing.T) {
 	for name, c := range map[string]struct {
 		frozen, reading unit.Time

@@ -4,6 +4,7 @@ package admission
 // copy, the load would double just when there is least room, and the copy would only queue behind the first.
 // So while this lane's own receipts are late, a retry that another lane already has waits here until blocks have
 // read past the first copy's time. If this lane does better than that one, or blocks are prompt, it is carried at once.
+// So it is when its account sends an envelope without a cancel, which must not pass it.
 
 import (
 	"slices"
@@ -22,7 +23,8 @@ const (
 // retries are those with a cancel that wait for another lane.
 type retries struct {
 	shelf
-	held       []waiting
+	held       map[unit.Address][]waiting
+	accounts   []unit.Address // the keys of held, oldest first
 	reviewedAt unit.Time // the readUntil of the last review
 }
 
@@ -41,7 +43,11 @@ func (q *Queue) isEarlyRetry(w waiting, known marks, now unit.Time) bool {
 func (q *Queue) holdRetry(w waiting) {
 	q.retries.add(w)
 	q.copies.advance(w.Envelope, retried)
-	q.retries.held = append(q.retries.held, w)
+	held, isListed := q.retries.held[w.Account]
+	if !isListed {
+		q.retries.accounts = append(q.retries.accounts, w.Account)
+	}
+	q.retries.held[w.Account] = append(held, w)
 }
 
 // reviewRetries drops the retries that have committed, and takes over those that blocks have passed by, or that could now get a receipt.
@@ -51,16 +57,35 @@ func (q *Queue) reviewRetries(now unit.Time) {
 		return
 	}
 	r.reviewedAt = readUntil
-	r.held = slices.DeleteFunc(r.held, func(w waiting) bool {
-		hasCommitted := !q.IsUncommitted(w.Envelope)
-		if !hasCommitted && isLate && w.SignedAt() >= readUntil {
-			return false
+	r.accounts = slices.DeleteFunc(r.accounts, func(account unit.Address) bool {
+		r.held[account] = slices.DeleteFunc(r.held[account], func(w waiting) bool {
+			mustWait := isLate && w.SignedAt() >= readUntil && q.IsUncommitted(w.Envelope)
+			if !mustWait {
+				q.endRetry(w, now)
+			}
+			return !mustWait
+		})
+		isDone := len(r.held[account]) == 0
+		if isDone {
+			delete(r.held, account)
 		}
-		r.remove(w)
-		q.copies.unmark(w.Envelope, retried|retried.of(w.Envelope))
-		if !hasCommitted {
-			q.takeOver(w, now)
-		}
-		return true
+		return isDone
 	})
+}
+
+// releaseRetries ends the wait of all of an account's.
+func (q *Queue) releaseRetries(account unit.Address, now unit.Time) {
+	for _, w := range q.retries.held[account] {
+		q.endRetry(w, now)
+		q.retries.held[account] = nil
+	}
+}
+
+// endRetry takes over a retry that was held, unless it has committed.
+func (q *Queue) endRetry(w waiting, now unit.Time) {
+	q.retries.remove(w)
+	q.copies.unmark(w.Envelope, retried|retried.of(w.Envelope))
+	if q.IsUncommitted(w.Envelope) {
+		q.takeOver(w, now)
+	}
 }

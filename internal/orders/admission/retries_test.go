@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -52,5 +53,22 @@ func TestAHeldRetryIsCarriedOnceTheOtherLaneIsSeenToFail(t *testing.T) {
 		if r.wait(tick); !r.hasCarried(e) {
 			t.Errorf("%s, and the retry is not carried", name)
 		}
+	}
+}
+
+func TestAHeldRetryStaysAheadOfItsAccountsLaterOrders(t *testing.T) {
+	r, retry := retryLater(t, true)
+	if err := r.offer(r.envelope(2, place)); err != nil || r.hasCarried(retry) {
+		t.Fatalf("another account's order got %v; the retry was carried: %v", err, r.hasCarried(retry))
+	}
+	later := r.envelope(1, place)
+	if err := r.offer(later); err != nil {
+		t.Fatal(err)
+	}
+	if r.wait(tick); !slices.Equal(r.carried[1:], []*envelope.Envelope{retry, later}) {
+		t.Errorf("%d were carried, and the retry among them: %v", len(r.carried), r.hasCarried(retry))
+	}
+	if len(r.Outstanding()) > 0 || r.retries.shelf != (shelf{}) {
+		t.Error("the retry is still held")
 	}
 }

@@ -31,13 +31,15 @@ func (q *Queue) rewind(now unit.Time) {
 
 	t := &q.trouble
 	limit(&t.until, &t.cancelOnlyUntil, &t.haltedUntil, &t.quorumHeard, &t.silentUntil, &t.lastHaltCancel)
-	limit(&t.firstTick, &t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel)
+	limit(&t.firstTick, &t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel, &t.lastStuckCancel)
 	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.forgivenAt)
 
 	limit(&q.patience.lastClear, &q.patience.lastFull)
 
 	limitAll(q.ordinary.items)
-	limitAll(q.retries.held)
+	for _, held := range q.retries.held {
+		limitAll(held)
+	}
 	for _, l := range q.urgent.byAccount {
 		limit(&l.wantsTurnSince)
 		limitAll(l.items)

@@ -222,7 +222,7 @@ func (q *Queue) closed(now unit.Time) error {
 
 // holdsOrders reports whether ordinary envelopes must wait, because they could take quotes whose cancels are stuck.
 func (q *Queue) holdsOrders(now unit.Time) bool {
-	return q.awaitsSilentValidators() && now < q.trouble.silentUntil+longestHold && q.closed(now) == nil
+	return q.awaitsSilentValidators() && q.trouble.socketsMayHoldCancels(now) && q.closed(now) == nil
 }
 
 func mayTakeQuotes(e *envelope.Envelope) bool {

@@ -80,6 +80,7 @@ func (q *Queue) Heard(origin unit.Validator, stamp unit.Time, envelopes []*envel
 	q.standby.lags[origin] = max(now-max(stamp, 0), 0)
 	q.standby.lastHeard = now
 	q.orders.hearFrom(origin, stamp, envelopes, now)
+	q.noteStuckCancels(now, envelopes...)
 	q.copies.fetch(envelopes)
 	for _, e := range envelopes {
 		q.copies.advance(e, heard)

@@ -28,9 +28,9 @@ const (
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond
 
-	// Orders are held for at most longestHold after a silence, however long the backlog takes to commit.
-	// Cuts read the lanes level, so the cancels that entered them meanwhile still go first.
-	longestHold = 2 * drainedAfter
+	// While the backlog of a silence commits, orders are held for usualHold, and then only while cancels from the silence
+	// still enter some lane. Cuts read the lanes level, so the cancels that entered them meanwhile go first.
+	usualHold = 2 * drainedAfter
 
 	// A validator is unsettled for settleTime after it has started, or has been out of touch with a quorum. That is for
 	// the others to come back, and for all to read their sockets. It stays so, up to longestSettling, until
@@ -65,7 +65,9 @@ type trouble struct {
 	quorumHeard unit.Time
 	// silentUntil is the last moment at which the chain was halted for want of a quorum, or 0.
 	silentUntil unit.Time
-	// lastHaltCancel is when a useful cancel last came that had been signed by then.
+	// lastStuckCancel is when a cancel last came, here or in another lane, that had been signed by then.
+	lastStuckCancel unit.Time
+	// lastHaltCancel is when a useful cancel last came that had been signed by haltedUntil.
 	lastHaltCancel unit.Time
 	// outOfTouchUntil is the last moment at which a quorum was silent, or had yet to be heard from for the first time.
 	outOfTouchUntil unit.Time
@@ -129,6 +131,19 @@ func (q *Queue) gapIsAHalt(now unit.Time) bool { return q.isLongAgo(q.terms.CutT
 // It protects makers in a halt that is too short to make blocks cancel-only.
 func (q *Queue) awaitsSilentValidators() bool {
 	return q.trouble.silentUntil != 0 && q.terms.CutTime < q.trouble.silentUntil+drainedAfter
+}
+
+// noteStuckCancels follows the coming of envelopes, in any lane.
+func (q *Queue) noteStuckCancels(now unit.Time, envelopes ...*envelope.Envelope) {
+	wasStuck := func(e *envelope.Envelope) bool { return e.SignedAt() <= q.trouble.silentUntil && e.EndsOrders() }
+	if q.awaitsSilentValidators() && slices.ContainsFunc(envelopes, wasStuck) {
+		q.trouble.lastStuckCancel = now
+	}
+}
+
+// socketsMayHoldCancels reports whether the validators that were silent may still be reading what they were sent.
+func (t *trouble) socketsMayHoldCancels(now unit.Time) bool {
+	return now < t.silentUntil+usualHold || now < t.lastStuckCancel+drainedAfter
 }
 
 // mayAwaitReset reports whether the validator has no book, and cannot see that others are trading. They may have none either.
