@@ -52,6 +52,7 @@ func rigCommand() *cobra.Command {
 	flags.StringVar(&config.Dir, "out", "", "folder for the validator's log and profiles, and for its home while it runs")
 	flags.StringVar(&config.Halyard, "halyard", "", "the validator's binary (default: halyard, beside this program)")
 	flags.IntVar(&cores, "cores", 0, "confine the validator to so many cores, and the rig to the rest; needs Linux and taskset (default: both share all)")
+	flags.IntVar(&config.MemoryMiB, "memory-mib", 0, "the memory that the validator is told it may use (default: the machine's)")
 	flags.Float64Var(&config.Preload, "preload", 300_000, "orders a second with which the book is filled")
 	flags.DurationVar(&config.Lead, "lead", 0, "sign for so long before the preload begins, to leave the cores to the validator later")
 	flags.BoolVar(&config.Builders, "builders", false, "have every account pay a builder and a referrer, and every other one lead a vault")

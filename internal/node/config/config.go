@@ -168,7 +168,7 @@ func (c *Config) HistoryKeep(g *genesis.Genesis) time.Duration {
 // Gossip tunes this validator's lane and what it keeps of the others.
 type Gossip struct {
 	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch. 0s suits it to the network: 40ms for 60 validators, 100ms for 150."`
-	Capacity     int      `toml:"capacity" comment:"The work that this validator can do in a second, of which 120,000 messages are about 170,000. 0 means 200,000 for each core, up to 8. State less if the cores are slow or shared."`
+	Capacity     int      `toml:"capacity" comment:"The work that this validator can do in a second, of which 120,000 messages are about 170,000. 0 means 200,000 for each of the first 4 cores, and 350,000 for each of the next 4. State less if the cores are slow or shared."`
 	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays, except cancels within the lane's quota."`
 	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
 	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take. Twice as much is allowed while this book, or a third of all books, trail."`

@@ -46,7 +46,7 @@ func setUp(ctx context.Context, c Config, g *genesis.Genesis, indexURL string) (
 	if g.Upgrade, err = founding.Verify(g); err != nil {
 		return nil, err
 	}
-	settings, err := b.settings(indexURL)
+	settings, err := b.settings(indexURL, c.MemoryMiB)
 	if err != nil {
 		return nil, err
 	}
@@ -65,11 +65,8 @@ func setUp(ctx context.Context, c Config, g *genesis.Genesis, indexURL string) (
 	return b, b.await(ctx, "commit a block", func(m metrics) bool { return m["halyard_height"] >= 2 })
 }
 
-// statedCapacity is more than any validator has, so that the cores are the limit and the budget is not.
-const statedCapacity = 8_000_000
-
-// settings are the default ones, but for the capacity, with a loopback port for everything. Only the peers' orders ports will answer.
-func (b *bench) settings(indexURL string) (config.Config, error) {
+// settings are the default ones, with a loopback port for everything. Only the peers' orders ports will answer.
+func (b *bench) settings(indexURL string, memoryMiB int) (config.Config, error) {
 	var failures error
 	take := func() string {
 		port, err := b.ports.Take()
@@ -78,7 +75,7 @@ func (b *bench) settings(indexURL string) (config.Config, error) {
 	}
 	c := config.Default()
 	c.Prices.Settings = feed.Trusting(indexURL)
-	c.Gossip.Capacity = statedCapacity
+	c.MemoryMiB = memoryMiB
 	for range Validators {
 		c.Peers = append(c.Peers, config.Peer{Consensus: take(), Control: take(), Orders: take()})
 	}

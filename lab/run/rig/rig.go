@@ -37,7 +37,9 @@ type Config struct {
 	Preload  float64       // orders a second
 	Lead     time.Duration // for which it signs ahead before it sends anything
 	Builders bool          // see builders.go
-	Out      io.Writer
+	// MemoryMiB is the validator's memory_mib.
+	MemoryMiB int
+	Out       io.Writer
 }
 
 // Check says why the rig cannot play a workload, if it cannot.
