@@ -25,7 +25,7 @@ type retries struct {
 	shelf
 	held       map[unit.Address][]waiting
 	accounts   []unit.Address // the keys of held, oldest first
-	reviewedAt unit.Time // the readUntil of the last review
+	reviewedAt unit.Time      // the readUntil of the last review
 }
 
 // readUntil is the time before which blocks have taken all that was signed, if it was sent to a lane that works.
