@@ -26,8 +26,11 @@ var ErrOutlived = errors.New("outlived")
 var errLongTrace = errors.New("it needs more time")
 
 // IsOutlived reports whether so many of a height's validators have retired since, that their
-// keys could sign another block for it. Its commit is then not believed without a Trace.
-func (v *Verifier) IsOutlived(height unit.Height) bool { return v.history.IsOutlived(height) }
+// keys could sign another block for it, or the chain has been restarted so often since that headers no longer tell
+// whether it was given up. Its commit is then not believed without a Trace.
+func (v *Verifier) IsOutlived(height unit.Height) bool {
+	return v.history.IsOutlived(height) || !v.Place().Timelines.Reaches(height)
+}
 
 // checkAncestry refuses a block, unless it is the one that was traced.
 func (v *Verifier) checkAncestry(header *cmt.Header, hash []byte) error {
@@ -171,6 +174,9 @@ func (v *Verifier) anchor(ctx context.Context, node halyardv1connect.ExchangeCli
 	}
 	if newest <= height || v.IsOutlived(newest) {
 		return fmt.Errorf("%w: block %d: %v: this node has no block of the present validators", ErrOutlived, height, handover.ErrUntraced)
+	}
+	if err := v.timelines.note(&header, header.Hash()); err != nil {
+		return err
 	}
 	v.noteServed(newest)
 	v.learning.Lock()

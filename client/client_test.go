@@ -297,8 +297,9 @@ func TestSendBatchesAndChoosesExpiries(t *testing.T) {
 }
 
 func TestHeadIsNotFooledByAnOldBlock(t *testing.T) {
-	stuck, live := newChain("test", "validator", 1, 1, 1, 1), ordinaryChain()
+	stuck, live := newChain("test", "validator", 1, 1, 1, 1), newChain("test", "validator", 1, 1, 1, 1)
 	stuck.commit(contents{ahead: -3 * patient})
+	live.blocks = append(live.blocks, stuck.blocks...)
 	live.commit(contents{})
 	if head, err := connectTo(t, patient, &validator{chain: stuck}, &validator{chain: live}).Head(deadline(t)); err != nil || head.Height != 2 {
 		t.Errorf("got height %d, %v", head.Height, err)

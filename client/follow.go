@@ -156,6 +156,9 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 		if f.sub.From == before {
 			f.noteStall(ctx, r.conn(), time.Since(began))
 		}
+		if rollback := f.client.config.Verifier.RolledBack(); err != nil && rollback != nil {
+			return rollback // The next block may not come for as long as the given-up ones took.
+		}
 		if err == nil || errors.Is(err, ErrFork) || errors.Is(err, errCaughtUp) || errors.Is(err, errPassedOver) {
 			return err
 		}

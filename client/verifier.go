@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -44,6 +45,8 @@ type Verifier struct {
 	recent  [rememberedHeights]checkedCommit // by height, modulo their number
 	lineage atomic.Pointer[handover.Lineage] // nil until an outlived block is traced
 
+	timelines timelineWatch
+
 	learning sync.Mutex // keeps the calls of save in order, and is held to replace the lineage
 	save     func([]handover.Handover)
 	saved    atomic.Int64 // how many handovers
@@ -53,6 +56,16 @@ type checkedCommit struct {
 	sync.Mutex
 	height unit.Height
 	hash   []byte
+}
+
+// hashAt returns nil unless c is of that height.
+func (c *checkedCommit) hashAt(height unit.Height) []byte {
+	c.Lock()
+	defer c.Unlock()
+	if c.height != height {
+		return nil
+	}
+	return c.hash
 }
 
 // NewVerifier trusts g, which must be valid.
@@ -82,7 +95,10 @@ func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
 // the hash of the one before, so the commit of a block is that of its ancestors too.
 // It returns blocks with no other error than ErrFork, of which they are the evidence.
 func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
-	blocks := make([]Block, len(proofs))
+	if err := v.RolledBack(); err != nil {
+		return nil, err
+	}
+	blocks, headers := make([]Block, len(proofs)), make([]cmt.Header, len(proofs))
 	hashes := make([][]byte, len(proofs))
 	var header cmt.Header // in the end, the newest
 	var signers *handover.Set
@@ -96,7 +112,7 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		hashes[i] = header.Hash()
+		headers[i], hashes[i] = header, header.Hash()
 		if signers, err = v.signersOf(&header); err != nil {
 			return nil, err
 		}
@@ -112,11 +128,11 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 		}
 		return blocks, nil
 	}
-	err = v.admit(blocks[newest].Height, hashes[newest], func() error {
+	err = v.admit(&header, hashes[newest], func() error {
 		return signers.CheckCommit(v.chainID, proofs[newest].GetSignedHeader(), hashes[newest])
 	})
 	for i := 0; i < newest && err == nil; i++ {
-		err = v.admit(blocks[i].Height, hashes[i], func() error { return nil })
+		err = v.admit(&headers[i], hashes[i], func() error { return nil })
 	}
 	if err != nil && !errors.Is(err, ErrFork) {
 		return nil, err
@@ -147,7 +163,9 @@ func blockOf(signed *cmt.Header, proof *halyardv1.BlockProof) (Block, error) {
 // admit remembers that the header with that hash was committed, if prove finds it so.
 // A header that is already known needs no proof, and a second one for a height is a fork,
 // unless retired keys could have made it: those must not be able to stop a Client.
-func (v *Verifier) admit(height unit.Height, hash []byte, prove func() error) error {
+func (v *Verifier) admit(header *cmt.Header, hash []byte, prove func() error) error {
+	height := unit.Height(header.Height)
+	parent := v.recent[(height-1)%rememberedHeights].hashAt(height - 1)
 	known := &v.recent[height%rememberedHeights]
 	known.Lock()
 	defer known.Unlock()
@@ -156,6 +174,13 @@ func (v *Verifier) admit(height unit.Height, hash []byte, prove func() error) er
 	}
 	if err := prove(); err != nil {
 		return badProof("block %d: %v", height, err)
+	}
+	// An opening block stands at a height that has been used before. The next header says what it gave up.
+	if err := v.timelines.note(header, hash); err != nil || timeline.MayOpen(header) {
+		return err
+	}
+	if named := header.LastBlockID.Hash; parent != nil && len(named) > 0 && !bytes.Equal(parent, named) && !v.IsOutlived(height-1) {
+		return fmt.Errorf("%w: both %X and %X were committed at height %d", ErrFork, parent, named, height-1)
 	}
 	if known.height == height && !v.IsOutlived(height) {
 		return fmt.Errorf("%w: both %X and %X were committed at height %d", ErrFork, known.hash, hash, height)

@@ -29,6 +29,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/trust"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
 
 // pollsPerTurn is how often each loop runs in one custodian's turn.
@@ -72,6 +73,7 @@ type program struct {
 	suspects      map[uint64]suspect
 	scan          scan
 	hasOwnNumbers bool
+	accepted      timeline.List
 	finalQueue    contract.Bookmark
 	unfinalQueue  contract.Bookmark
 	audit         audit
@@ -79,11 +81,24 @@ type program struct {
 
 // Run runs the program until ctx ends. It fails only for wrong settings, and waits out everything else.
 func Run(ctx context.Context, c Custodian) error {
+	for {
+		err := runUntilRollback(ctx, c)
+		if !errors.Is(err, client.ErrRolledBack) {
+			return err
+		}
+		c.Log.Error("starting afresh, since what has been proved may no longer hold", "error", err)
+	}
+}
+
+func runUntilRollback(ctx context.Context, c Custodian) error {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	p := &program{Custodian: c, metrics: newMetrics()}
 	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, IsRoutine: contract.IsRoutine}
 	if c.Folder != "" {
 		p.sender.Memo = filepath.Join(c.Folder, "last-sent.json")
 	}
+	p.loadAccepted()
 	p.inForce.Store(c.Genesis)
 	p.backing.Store(new(shortage))
 	verifier, err := trust.Resume(c.Genesis, c.Folder, func(err error) { c.Log.Warn(err.Error()) })
@@ -138,8 +153,11 @@ func Run(ctx context.Context, c Custodian) error {
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
 	}
+	for verifier.RolledBack() == nil && sleep(ctx, p.Turn.Duration/pollsPerTurn) {
+	}
+	end()
 	loops.Wait()
-	return nil
+	return verifier.RolledBack()
 }
 
 func (p *program) awaitContract(ctx context.Context) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -30,7 +31,10 @@ type Settings struct {
 	// BatchEvery is the least time between batches that are not full, each of which costs gas.
 	BatchEvery config.Duration `toml:"batch_every"`
 	// Unbacked is how much of the ledger's money is known to have no tokens behind it. Any more locks the contract.
-	Unbacked unit.Micros       `toml:"unbacked"`
+	Unbacked unit.Micros `toml:"unbacked"`
+	// Timeline, if set, is one on which the custodian has the program pay, though the restart that began it may have given up
+	// withdrawals that the contract has taken.
+	Timeline timeline.ID       `toml:"timeline,omitzero"`
 	EVM      contract.Contract `toml:"evm"`
 }
 

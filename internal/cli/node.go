@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -69,6 +71,11 @@ func nodeCommand() *cobra.Command {
 }
 
 func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error {
+	if folder := home.Settings().SecondMark; folder != "" {
+		if err := signrecord.CheckSecondDevice(folder, home.Dir); err != nil {
+			return fmt.Errorf("%w: second_mark: %w", config.ErrInvalid, err)
+		}
+	}
 	slog.SetDefault(logger) // so that no library writes in another format
 	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
 	err := node.Run(ctx, node.Config{

@@ -32,7 +32,7 @@ var errNotReady = errors.New("not_ready")
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), addressesCommand(), pricesCommand(),
-		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(), reclaimCommand(), importBlocksCommand(), adoptStoreCommand(),
+		nodeCommand(), signerCommand(), recoverCommand(), reindexCommand(), reclaimCommand(), importBlocksCommand(), adoptStoreCommand(),
 		backupCommand(), restoreCommand(), upgradeCommand(),
 	}
 }

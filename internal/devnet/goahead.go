@@ -16,9 +16,10 @@ const goAheadEvery = 500 * time.Millisecond
 func (d *devnet) giveGoAheads(ctx context.Context) {
 	for watch.Sleep(ctx, goAheadEvery) == nil {
 		for i, at := range d.sites.listens {
-			if goAhead, isWanted := node.WantedGoAhead(ctx, at.Admin); isWanted {
-				home := config.Home{Dir: config.HomeOf(d.Dir, i)}
-				_ = goAhead.Give(ctx, home.DataDir()) // If it is still needed, it is given again.
+			home := config.Home{Dir: config.HomeOf(d.Dir, i)}
+			validator := node.Config{Settings: config.Config{Listen: at}, Dir: home.DataDir()}.Operator()
+			if goAhead, isWanted := validator.Wanted(ctx); isWanted {
+				_ = validator.Give(ctx, goAhead) // If it is still needed, it is given again.
 			}
 		}
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/base/mailbox"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -119,7 +120,7 @@ func (d dataFolder) isLeftOut(name string) bool {
 			return true
 		}
 	}
-	isNoData := base == "LOCK" || base == "lost+found" || base == room.ReserveFile || strings.HasPrefix(base, goAheadPrefix)
+	isNoData := base == "LOCK" || base == "lost+found" || base == room.ReserveFile || strings.HasPrefix(base, mailbox.Prefix)
 	return isNoData || isRecord(base) || strings.HasPrefix(base, durable.AsidePrefix) || strings.Contains(base, durable.DraftMark)
 }
 

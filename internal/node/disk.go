@@ -32,10 +32,10 @@ const (
 // failing, or the fault is not the disk's, and an operator must look.
 const maxSetAside = 3
 
-// damaged reports whether err shows that stored bytes are wrong. A full disk, a
+// damaged reports whether err shows that stored bytes are wrong, or have been given up. A full disk, a
 // wrong genesis, a permission or a root that differs from the chain's does not.
 func damaged(err error) bool {
-	return errors.Is(err, archive.ErrDamaged) || errors.Is(err, engine.ErrDamaged)
+	return errors.Is(err, archive.ErrDamaged) || errors.Is(err, engine.ErrDamaged) || errors.Is(err, engine.ErrGivenUp)
 }
 
 // A dataFolder is all that a validator stores, handled while nothing in it is open.

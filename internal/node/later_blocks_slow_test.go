@@ -4,13 +4,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
@@ -29,7 +29,7 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 			r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin) // It may not listen yet.
 			return says(r.Ledger)
 		}))
-		return GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(t.Context(), cfg.Dir)
+		return cfg.Operator().Give(t.Context(), restart.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root})
 	}
 
 	cfg.Dir = t.TempDir()
@@ -37,13 +37,13 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 	_, stop = launch(t, cfg)
 	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store may hold")
 	require.NoError(t, os.Rename(store+"-away", store))
-	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.Shown > 0 }), "holds block")
+	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "holds block")
 
 	// Bug 1431. The store's highest block is given up, and so says nothing of the true blocks below it.
 	r, err := health.Fetch(t.Context(), cfg.Settings.Listen.Admin)
 	require.NoError(t, err)
 	givenUp := r.Ledger.Shown
-	require.NoError(t, GoAhead{Root: r.Ledger.Root, GivenUpTo: givenUp}.Give(t.Context(), cfg.Dir))
+	require.NoError(t, cfg.Operator().Give(t.Context(), restart.GoAhead{Root: r.Ledger.Root, GivenUpTo: givenUp}))
 	require.True(t, comebackWithin(time.Minute, func() bool {
 		r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin)
 		return r.Ledger.Height > 2
@@ -53,7 +53,7 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 	_, stop = launch(t, cfg)
 	err = goAheadOnce(func(l health.Ledger) bool { r.Ledger = l; return l.AllInDoubt })
 	if r.Ledger.Height < givenUp { // or else the stop took some thirty blocks
-		require.ErrorContains(t, err, "the cold store may hold")
+		require.ErrorContains(t, err, "the cold store holds block")
 	}
 
 	// Bug 1430.
@@ -68,7 +68,7 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	launch(t, cfg)
-	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store may hold")
+	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "the cold store")
 }
 
 func TestAnEmptyMountPointStopsAGoAhead(t *testing.T) {
@@ -98,14 +98,10 @@ func goAheadBesideAMountPoint(t *testing.T, lose func(*Config)) error {
 	lose(&cfg)
 	cfg.Settings.Store.Location = t.TempDir()
 	launch(t, cfg)
-	var wanted GoAhead
+	var wanted restart.GoAhead
 	require.True(t, comebackWithin(time.Minute, func() (isWanted bool) {
-		wanted, isWanted = WantedGoAhead(t.Context(), cfg.Settings.Listen.Admin)
+		wanted, isWanted = cfg.Operator().Wanted(t.Context())
 		return isWanted
 	}))
-	for {
-		if err := wanted.Give(t.Context(), cfg.Dir); err == nil || !strings.Contains(err.Error(), errStoreUnsearched.Error()) {
-			return err
-		}
-	}
+	return cfg.Operator().Give(t.Context(), wanted)
 }

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
+	"github.com/halyard-exchange/halyard/internal/base/mailbox"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
@@ -140,13 +141,6 @@ type node struct {
 	readIndex *readindex.Poller
 
 	isBackingUp atomic.Bool
-
-	// See later_blocks.go.
-	// heededCopies has the copies that a validator in doubt opened at its start, each with what it could not check, if anything.
-	heededCopies map[dataFolder]string
-	// searchFailure is why the last search for later blocks did not pass.
-	searchFailure atomic.Pointer[error]
-	searches      *searchQueue
 
 	// See seats.go and peers.go.
 	seats     *seating.Record
@@ -297,11 +291,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer consensus.Stop()
-	if err := dropGoAheads(n.Dir); err != nil {
+	if err := mailbox.Empty(n.Dir); err != nil {
 		return err
 	}
-	n.heedCopies(consensus.Engine())
-	n.searches = newSearchQueue()
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	running := &served{shared: shared{n}, consensus: consensus}
@@ -316,9 +308,8 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.runHistory(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
-	group.Go(func() error { return n.runSearches(ctx, consensus) })
 	group.Go(func() error { return n.watchStore(ctx, func() bool { return hasGoneBack(consensus.Engine()) }) })
-	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
+	group.Go(func() error { return mailbox.Serve(ctx, n.Dir, n.answerOperator) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })
 	group.Go(func() error { return n.surveyStore(ctx) })

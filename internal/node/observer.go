@@ -148,6 +148,7 @@ func (o *observer) assemble() error {
 	o.follower = follow.NewFollower(follow.FollowerConfig{
 		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Seats: o.seats, Head: o.voter.Head, Replica: o.replica,
 		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.JumpAfter(o.Genesis), Previews: o.previews, Logger: o.Logger,
+		Newest: o.newestCommit,
 	})
 
 	nobody := unit.Validator(o.upstreams.Count()) // a number that no upstream has
@@ -239,6 +240,14 @@ func (o *observer) run(ctx context.Context) error {
 	o.servePublic(ctx, group, o.withScreen(public))
 	o.serveObservers(ctx, group, tapped[follow.Source](o.Taps.Follow, observerSource{o, public}), o.previews)
 	return group.Wait()
+}
+
+// newestCommit returns nil at the genesis, and just after a jump.
+func (o *observer) newestCommit() []byte {
+	if newest, err := o.archive.Block(o.archive.Height()); err == nil {
+		return newest.Commit
+	}
+	return nil
 }
 
 // apply is the follower's Apply.

@@ -4,14 +4,10 @@ package node
 // the place of this validator's, which they move to a folder of its own.
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
-	"github.com/halyard-exchange/halyard/internal/store/archive"
 )
 
 const (
@@ -36,23 +32,6 @@ func (d dataFolder) replaced() (folders []dataFolder) {
 func (d dataFolder) replacedNothing() bool {
 	entries, err := os.ReadDir(d.path(archiveDir))
 	return strings.HasPrefix(filepath.Base(string(d)), replacedPrefix) && err == nil && len(entries) == 0 && !d.has(engineDir)
-}
-
-// setAsideNoBlock reports whether a restore has set d aside, and each part of it is sound and has no block.
-func (d dataFolder) setAsideNoBlock() bool {
-	name := filepath.Base(string(d))
-	if !strings.HasPrefix(name, replacedPrefix) && !strings.HasPrefix(name, earlierPrefix) {
-		return false
-	}
-	for part, hasNoBlock := range map[string]func(dir string) bool{engineDir: storage.HasNoBlock, archiveDir: archive.HasNoBlock} {
-		if _, err := os.Lstat(d.path(part)); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if entries, err := os.ReadDir(d.path(part)); err != nil || len(entries) > 0 && !hasNoBlock(d.path(part)) {
-			return false
-		}
-	}
-	return true
 }
 
 // noticeRestore tells the archive if it has replaced another since the last start.

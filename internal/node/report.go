@@ -38,13 +38,14 @@ func (n *node) readiness() health.Report {
 	}
 	r.Ledger.Retired = n.isRetiredAfter(status.Height)
 	r.Ledger.AwaitsSeat = seats[n.self].Power == 0 && !r.Ledger.Retired
-	r.Ledger.Root = n.newestBlock().Root
+	r.Ledger.Root = n.voter.Head.Load().State.Root().String()
 	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
 	r.Ledger.AwaitsPast = progress.AwaitsPast
 	r.Ledger.AwaitsGoAheads = progress.AwaitsGoAheads
 	r.Ledger.AllInDoubt, r.Ledger.Shown = progress.AllInDoubt, unit.Height(progress.Shown)
-	if failure := n.searchFailure.Load(); failure != nil && (progress.AllInDoubt || progress.Shown > 0 || len(progress.Unheard) > 0) {
-		r.Ledger.SearchFails = (*failure).Error()
+	r.Ledger.InDoubt, r.Ledger.Backing, r.Ledger.Timelines = progress.IsInDoubt, progress.Backing, progress.Timelines
+	for _, v := range progress.GoneAhead {
+		r.Ledger.GoneAhead = append(r.Ledger.GoneAhead, n.sitting()[v].Name)
 	}
 	r.Ledger.SignerRefuses = progress.SignerRefuses
 	for _, peer := range progress.Unheard {

@@ -127,7 +127,7 @@ func (n *node) describeVolumes() health.Storage {
 	all := blocks.Plus(index)
 	return health.Storage{
 		HasStore: n.coldStore != nil, LocalBytes: all.Local, StoredBytes: all.Stored, ArchiveWritten: blocks.Written, HistoryWritten: index.Written,
-		LostFiles: all.Lost, Unchecked: n.survey.Load() == storeWasDown,
+		LostFiles: all.Lost, Unchecked: n.survey.Load() == storeWasDown, Surveyed: n.survey.Load() == surveyed,
 	}
 }
 

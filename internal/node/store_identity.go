@@ -154,21 +154,3 @@ func AdoptStore(ctx context.Context, cfg Config) (isNew bool, err error) {
 func hasGoneBack(consensus *engine.Engine) bool {
 	return consensus.IsInDoubt() || consensus.Progress().SignedAt > 0
 }
-
-// checkStoreIsKnown tells the store from a bare mount point before a go-ahead. Only a validator that remembers no
-// store takes files of blocks in place of the mark, which the first releases did not write.
-func (n *node) checkStoreIsKnown(ctx context.Context, store coldstore.Lister) error {
-	data := dataFolder(n.Dir)
-	hasMark, hasBlocks, err := archive.GlanceAtStore(ctx, store)
-	switch {
-	case err != nil:
-		return err
-	case !hasMark && (data.has(storeIDFile) || data.has(markedStoreFile)):
-		return errors.New("it lacks the mark that this validator put there, as when it is not mounted or is half copied")
-	case !hasMark && !hasBlocks:
-		return errors.New("it is empty and has no mark, as when it is not mounted, or no validator has used it yet")
-	case data.has(storeIDFile):
-		return n.coldStore.Identify(ctx)
-	}
-	return nil
-}

@@ -3,13 +3,13 @@ package node
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
@@ -32,16 +32,12 @@ func verdictInDoubt(t *testing.T, cfg Config) error {
 	require.NoError(t, os.Remove(cfg.RecordPath()))
 	_, stop := launch(t, cfg)
 	defer stop()
-	var wanted GoAhead
+	var wanted restart.GoAhead
 	require.True(t, comebackWithin(time.Minute, func() (isWanted bool) {
-		wanted, isWanted = WantedGoAhead(t.Context(), cfg.Settings.Listen.Admin)
+		wanted, isWanted = cfg.Operator().Wanted(t.Context())
 		return isWanted
 	}))
-	for {
-		if err := wanted.Give(t.Context(), cfg.Dir); err == nil || !strings.Contains(err.Error(), errStoreUnsearched.Error()) {
-			return err
-		}
-	}
+	return cfg.Operator().Give(t.Context(), wanted)
 }
 
 func TestAYoungNetworksEmptyStoreStopsNoGoAhead(t *testing.T) {
@@ -69,20 +65,13 @@ func TestAValidatorThatHasLostItsBlocksMarksNothing(t *testing.T) {
 		return r.Ledger.SignedAt > 0 && r.Ledger.Age > 2*time.Second
 	}))
 	stop()
-	require.ErrorContains(t, verdictInDoubt(t, cfg), "has no mark")
+	require.ErrorContains(t, verdictInDoubt(t, cfg), "lacks the mark")
 }
 
-func TestAStoreWithFilesNeedsTheMarkOnlyIfTheDiskRemembersIt(t *testing.T) {
-	for _, isOfAnEarlierRelease := range []bool{false, true} {
-		cfg := runUntilMarked(t, 64, 2)
-		require.NoError(t, os.Remove(filepath.Join(cfg.Settings.Store.Location, "blocks", "mark")))
-		if isOfAnEarlierRelease {
-			require.NoError(t, os.Remove(filepath.Join(cfg.Dir, storeIDFile)))
-			require.NoError(t, verdictInDoubt(t, cfg))
-		} else {
-			require.ErrorContains(t, verdictInDoubt(t, cfg), "half copied")
-		}
-	}
+func TestAStoreWithFilesNeedsTheMark(t *testing.T) {
+	cfg := runUntilMarked(t, 64, 2)
+	require.NoError(t, os.Remove(filepath.Join(cfg.Settings.Store.Location, "blocks", "mark")))
+	require.ErrorContains(t, verdictInDoubt(t, cfg), "half copied")
 }
 
 // The copy has the mark and nothing else yet, just as the store had when the validator was young.

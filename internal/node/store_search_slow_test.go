@@ -1,16 +1,18 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
+	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 )
 
@@ -24,7 +26,8 @@ func awaitLedger(t *testing.T, cfg Config, what string, says func(health.Ledger)
 	require.True(t, isSaid, "%s: %+v", what, r.Ledger)
 }
 
-func TestAFailedSearchIsToldToTheOperatorAndThePeers(t *testing.T) {
+// Bugs 1501, 1630 and 1631.
+func TestAValidatorWhoseOperatorWasRefusedSignsNothing(t *testing.T) {
 	cfgs := localNetwork(t, 2)
 	store := t.TempDir()
 	cfgs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 100_000}
@@ -40,15 +43,20 @@ func TestAFailedSearchIsToldToTheOperatorAndThePeers(t *testing.T) {
 		require.NoError(t, os.Remove(cfg.RecordPath()))
 		launch(t, cfg)
 	}
-	awaitLedger(t, cfgs[1], "its own status", func(l health.Ledger) bool {
-		return l.AllInDoubt && strings.Contains(l.SearchFails, "lacks the mark")
+	goAhead := func(cfg Config) error {
+		awaitLedger(t, cfg, "it to ask", func(l health.Ledger) bool { return l.AllInDoubt })
+		wanted, _ := cfg.Operator().Wanted(t.Context())
+		return cfg.Operator().Give(t.Context(), wanted)
+	}
+	require.NoError(t, goAhead(cfgs[0]))
+	require.ErrorContains(t, goAhead(cfgs[1]), "lacks the mark")
+	awaitLedger(t, cfgs[1], "it to go on waiting", func(l health.Ledger) bool {
+		return l.AllInDoubt && l.Age > 2*signguard.StallWait && len(l.GoneAhead) == 1 && l.Timelines.Count == 0
 	})
-	awaitLedger(t, cfgs[0], "its peer names it", func(l health.Ledger) bool { return len(l.Unheard) == 1 && !l.AllInDoubt })
 
 	require.NoError(t, os.Rename(blocks+"-away", blocks))
-	for _, cfg := range cfgs {
-		awaitLedger(t, cfg, "the store is back", func(l health.Ledger) bool { return l.AllInDoubt && l.SearchFails == "" })
-	}
+	require.NoError(t, goAhead(cfgs[1]))
+	awaitLedger(t, cfgs[0], "a timeline", func(l health.Ledger) bool { return l.Voting && l.Timelines.Count == 1 })
 }
 
 func TestAStoreThatIsLeftOutOfTheSettingsStopsAGoAhead(t *testing.T) {
@@ -95,16 +103,10 @@ func TestWhatARestoreSetsAsideStopsAGoAheadOnlyIfItMayHoldABlock(t *testing.T) {
 	setAside(cfg.Dir, "earlier-a", archiveDir, engineDir)
 	require.NoError(t, verdictInDoubt(t, cfg))
 
-	require.False(t, setAside(t.TempDir(), "copy", archiveDir, engineDir).setAsideNoBlock(), "it may be a copy that was begun")
-	for _, lost := range []string{"archive/ledger", "archive/outcomes", filepath.Join(engineDir, storage.DatabaseDir)} {
-		folder := setAside(t.TempDir(), "earlier-a", archiveDir, engineDir)
+	for i, lost := range []string{"archive/ledger", "archive/outcomes", filepath.Join(engineDir, storage.DatabaseDir)} {
+		folder := setAside(cfg.Dir, fmt.Sprint("earlier-", i), archiveDir, engineDir)
 		require.NoError(t, os.RemoveAll(folder.path(lost)))
 		require.NoError(t, os.WriteFile(folder.path(lost), []byte("no database"), 0o600))
-		require.False(t, folder.setAsideNoBlock(), lost)
-	}
-	for _, part := range []string{archiveDir, engineDir} {
-		folder := dataFolder(filepath.Join(t.TempDir(), "earlier-a"))
-		require.NoError(t, os.CopyFS(folder.path(part), os.DirFS(filepath.Join(cfg.Dir, part))))
-		require.False(t, folder.setAsideNoBlock(), "its %s has blocks", part)
+		require.Len(t, restart.Search(t.Context(), restart.Sources{Copies: []string{string(folder)}}, new(health.Report)), 1, lost)
 	}
 }

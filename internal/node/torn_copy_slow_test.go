@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -45,11 +46,11 @@ func TestATornCopysNewestBlocksAreNotGivenUpUnasked(t *testing.T) {
 
 	var r health.Report
 	isTold := comebackWithin(30*time.Second, func() bool {
-		r, _ = health.Fetch(t.Context(), cfg.Settings.Listen.Admin) // It may not listen yet.
+		r, _, _ = cfg.Operator().Survey(t.Context()) // It may not listen yet.
 		return r.Ledger.Shown >= 100
 	})
 	require.True(t, isTold, "it says only: %s", r.WhyNotVoting())
-	require.ErrorContains(t, GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}.Give(t.Context(), cfg.Dir), "--give-up")
+	require.ErrorContains(t, cfg.Operator().Give(t.Context(), restart.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root}), "--give-up")
 }
 
 // The folders of the only disk that is left were copied at different times, under a release that kept twins of the cut log.

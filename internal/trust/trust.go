@@ -22,9 +22,7 @@ import (
 // It calls warn if it cannot save them, and goes on.
 func Resume(g *genesis.Genesis, folder string, warn func(error)) (*client.Verifier, error) {
 	verifier := client.NewVerifier(g)
-	// The chain id, the founders and their time tell networks apart as well as the genesis's hash, which can take a second.
-	name := unit.Sum(fmt.Appendf(nil, "%s %x %d", g.ChainID, verifier.Validators(1).Hash, g.Time.UnixMicro())).String() + ".json"
-	path := filepath.Join(folder, "handovers", name)
+	path := filepath.Join(folder, "handovers", fileName(g, verifier))
 	saved, err := loadHandovers(path)
 	if err == nil {
 		err = verifier.Resume(saved, func(all []handover.Handover) {
@@ -37,6 +35,11 @@ func Resume(g *genesis.Genesis, folder string, warn func(error)) (*client.Verifi
 		return nil, fmt.Errorf("%s: %v. Delete it, and start again on a node that you trust", path, err)
 	}
 	return verifier, nil
+}
+
+// fileName goes by the chain id, the founders and their time. Those tell networks apart as well as the genesis's hash, which can take a second.
+func fileName(g *genesis.Genesis, verifier *client.Verifier) string {
+	return unit.Sum(fmt.Appendf(nil, "%s %x %d", g.ChainID, verifier.Validators(1).Hash, g.Time.UnixMicro())).String() + ".json"
 }
 
 func loadHandovers(path string) (saved []handover.Handover, err error) {

@@ -86,6 +86,11 @@ function troubleOf(head: Answer<Block>, secondsHalted: number | undefined): { ti
   const { data, problem } = head;
   if (problem?.code === "fork")
     return { title: "Stop trading.", text: `The validators have signed two different blocks. ${problem.text}` };
+  if (problem?.code === "rolled_back")
+    return {
+      title: "The exchange has been rolled back.",
+      text: "Your latest fills may be undone, and cancelled orders may be back. Reload this page, and check your account.",
+    };
   if (problem && isDisconnected(head))
     return {
       title: "Disconnected.",

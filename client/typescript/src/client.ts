@@ -25,6 +25,7 @@ import { type OpenSocket, openWebSocket } from "./socket.js";
 import { type Fills, Filter, type Outcomes, type Prices, readBlocks, readFills, readPrices } from "./stream.js";
 import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 import { type Address, type ID, parseAddress, wholeNumber } from "./unit.js";
+import type { Place } from "./timeline.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 import { signWithWallet, type Wallet, type WalletAction } from "./wallet.js";
 import { sleep } from "./wait.js";
@@ -76,6 +77,8 @@ export interface Config {
    * founders until it hears of their retirement, so without this a quorum of retired keys could fool it at its start.
    */
   handovers?: HandoverStore;
+  /** The `place` of an earlier client. This one then ends with `rolled_back` if a restart has given that block up meanwhile. */
+  place?: Place;
 }
 
 export interface Abortable {
@@ -101,7 +104,7 @@ export interface Subscription extends Abortable {
  * Acts for one account, through whichever validator serves it well. It connects when first used.
  *
  * Its streams give every height once, in order, whatever becomes of any validator. They end when their signal does or
- * the loop is left, and throw only `closed`, `fork`, or `not_kept` if the validators have pruned the next block.
+ * the loop is left, and throw only `closed`, `fork`, `rolled_back`, or `not_kept` if the validators have pruned the next block.
  */
 export class Client {
   readonly genesis: Genesis;
@@ -132,6 +135,7 @@ export class Client {
     } = config;
     if (endpoints.length === 0) throw new HalyardError("bad_request", "a client needs at least one endpoint");
     const verifier = new Verifier(genesis.founding ?? genesis, config.handovers);
+    verifier.timelines.place = config.place;
     this.#verifier = verifier;
     const conns = endpoints.map((endpoint) => new Conn(endpoint, transport(endpoint), verifier));
     this.genesis = genesis.founding ?? genesis;
@@ -155,6 +159,11 @@ export class Client {
   /** Ends the client's calls, streams and tickets. Its orders stay on the book. */
   close(): void {
     this.#pool.end(new HalyardError("closed", "the client was closed"));
+  }
+
+  /** The highest block that has been proved of the latest timeline. Save it with anything that you keep of the chain. */
+  get place(): Place | undefined {
+    return this.#verifier.timelines.place;
   }
 
   /** Whether so many of a height's validators have retired since, that their keys could sign another block for it. */

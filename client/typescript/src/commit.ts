@@ -22,6 +22,7 @@ const HEADER = {
   validatorsHash: 8,
   nextValidatorsHash: 9,
   appHash: 11,
+  evidenceHash: 13,
   last: 14,
 };
 const COMMIT = { height: 1, round: 2, blockId: 3, votes: 4 };
@@ -31,6 +32,9 @@ const [ABSENT, FOR_THE_BLOCK, FOR_NIL] = [1n, 2n, 3n]; // a vote's flags
 const [YEAR_1, YEAR_10000] = [-62_135_596_800n, 253_402_300_800n]; // in seconds: an absent vote's time, and the end of all
 const PRECOMMIT = 2; // a vote's type
 const NOTHING = new Uint8Array();
+const HASH_OF_NOTHING = sha256(NOTHING);
+
+const hasEvidence = (hash: Uint8Array) => hash.length > 0 && !equalBytes(hash, HASH_OF_NOTHING);
 
 /** A protobuf message that has only integers and byte strings, as all of these do. */
 class Fields {
@@ -107,6 +111,8 @@ export interface SignedHeader {
   nextValidators: string;
   /** The ledger's root, and from protocol 2 the links to earlier blocks. */
   appHash: Uint8Array;
+  /** Whether it is empty and has evidence, as from protocol 4 only the opening block of a timeline is. */
+  mayOpen: boolean;
   commit: Fields;
 }
 
@@ -126,6 +132,7 @@ export function parseHeader(chainId: string, encoded: Uint8Array): SignedHeader 
     validators: bytesToHex(header.bytes(HEADER.validatorsHash)),
     nextValidators: bytesToHex(header.bytes(HEADER.nextValidatorsHash)),
     appHash: header.bytes(HEADER.appHash),
+    mayOpen: equalBytes(header.bytes(HEADER.dataHash), HASH_OF_NOTHING) && hasEvidence(header.bytes(HEADER.evidenceHash)),
     commit,
   };
 }

@@ -76,6 +76,7 @@ const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "
  *
  * - `bad_proof`: a validator served what the others did not sign. It is lying, broken, or of another network.
  * - `fork`: two blocks at one height each have a good commit, so a third or more have lied. Stop trading.
+ * - `rolled_back`: operators have restarted the chain, and have given up a block that was proved. See `RolledBack`.
  * - `outlived`: retired keys could have signed a block, and no node has tied it to a later one. It may yet be true.
  * - `unreachable`: no validator gave a usable answer.
  * - `no_outcome`: a ticket's fate cannot be proved. The action may have taken effect.
@@ -127,7 +128,8 @@ export class Behind extends Refusal {
 
 export const badProof = (detail: string) => new HalyardError("bad_proof", detail);
 export const malformed = (detail: string) => new HalyardError("malformed", detail);
-export const isFork = (error: unknown) => error instanceof HalyardError && error.code === "fork" && !(error instanceof Refusal);
+export const isFork = (error: unknown) =>
+  error instanceof HalyardError && (error.code === "fork" || error.code === "rolled_back") && !(error instanceof Refusal);
 export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
 
 /** Whether error is a refusal that any validator should repeat. */

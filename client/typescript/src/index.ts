@@ -50,6 +50,7 @@ export { type Twap, twapOrder } from "./twap.js";
 export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";
 export { formatMicros, parseAddress, parseMicros, subaccount, timeOf } from "./unit.js";
 export { type VaultAction, vaultAddress, type VaultTerms } from "./vaults.js";
+export { type Place, RolledBack, type TimelineStart } from "./timeline.js";
 export type { BlockProof, Leaf, WithdrawalReceipt } from "./verifier.js";
 export { provedFill, provedStatement, provedWithdrawal, Verifier } from "./verifier.js";
 export type { Wallet, WalletAction } from "./wallet.js";

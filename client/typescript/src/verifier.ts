@@ -22,6 +22,7 @@ import type { Genesis } from "./genesis.js";
 import { type Handover, HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
 import { Lineage, Outlived } from "./lineage.js";
 import { climb, merkleRoot } from "./merkle.js";
+import { placeOf, TimelineWatch } from "./timeline.js";
 import { vouchedHash } from "./vouched.js";
 import { Reader } from "./wire.js";
 
@@ -57,10 +58,11 @@ export interface WithdrawalReceipt {
 
 /**
  * Checks proofs against a genesis, and the handovers that follow from it. It asks no node, and throws only
- * `bad_proof`, `fork` or `outlived`. Share one, and each commit is checked once.
+ * `bad_proof`, `fork`, `rolled_back` or `outlived`. Share one, and each commit is checked once.
  */
 export class Verifier {
   readonly handovers: HandoverHistory;
+  readonly timelines = new TimelineWatch();
   readonly #genesis: Pick<Genesis, "chainId" | "validators">;
   readonly #chainId: string;
   readonly #founded: number;
@@ -88,6 +90,7 @@ export class Verifier {
   async run(proofs: (BlockProof | undefined)[]): Promise<Block[]> {
     try {
       await this.handovers.resumed();
+      this.timelines.check();
       const headers: SignedHeader[] = [];
       const blocks: Block[] = [];
       for (const proof of proofs) {
@@ -102,7 +105,7 @@ export class Verifier {
       }
       const newest = headers.pop()!;
       const signers = this.handovers.signersOf(newest);
-      if (!signers || this.handovers.isOutlived(newest.height)) {
+      if (!signers || this.handovers.isOutlived(newest.height) || !this.timelines.reaches(newest.height)) {
         this.#checkAncestry(newest, !signers);
         return blocks;
       }
@@ -149,6 +152,7 @@ export class Verifier {
     await signers.checkVotes(newest);
     if (newest.height <= height || this.handovers.isOutlived(newest.height))
       throw new Outlived(height, "this node has no block of the present validators");
+    this.timelines.note(placeOf(newest), newest.mayOpen);
     this.#lineage = this.lineageOver(height) ?? new Lineage(this.#chainId, newest); // Another call may be using one.
     this.handovers.noteServed(newest.height);
   }
@@ -175,13 +179,19 @@ export class Verifier {
    * second one for a height is a fork, unless retired keys could have made it.
    * Checks take turns, since several streams bring the same commit at the same moment.
    */
-  async #admit({ height, hash }: SignedHeader, prove: () => Promise<void>): Promise<void> {
+  async #admit(header: SignedHeader, prove: () => Promise<void>): Promise<void> {
+    const { height, hash, parent } = header;
     const slot = height % REMEMBERED_HEIGHTS;
     if (this.#recent[slot]?.hash === hash) return;
     const check = this.#turn.then(async () => {
       const known = this.#recent[slot];
       if (known?.hash === hash) return;
       await prove();
+      this.timelines.note(placeOf(header), header.mayOpen);
+      if (header.mayOpen) return; // It stands at a height that has been used before. The next header says what it gave up.
+      const below = this.#recent[(height - 1) % REMEMBERED_HEIGHTS];
+      if (below?.height === height - 1 && parent && below.hash !== parent && !this.handovers.isOutlived(height - 1))
+        throw new HalyardError("fork", `both ${below.hash} and ${parent} were committed at height ${height - 1}`);
       if (known?.height === height && !this.handovers.isOutlived(height))
         throw new HalyardError("fork", `both ${known.hash} and ${hash} were committed at height ${height}`);
       this.#recent[slot] = { height, hash };

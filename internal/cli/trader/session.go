@@ -48,6 +48,7 @@ type session struct {
 	out          io.Writer
 	directory    config.Directory // with Endpoints narrowed by --via
 	genesis      *genesis.Genesis
+	savePlace    func() error    // of the verifier
 	charters     charter.History // nil until learnTerms
 	chartersAsOf unit.Height
 	genesisDir   string
@@ -114,7 +115,12 @@ func (s *session) online(ctx context.Context, signs bool, run func(context.Conte
 	defer s.client.Close()
 	ctx, cancel := s.withTimeout(ctx)
 	defer cancel()
-	return s.advise(run(ctx))
+	err := run(ctx)
+	_ = s.savePlace() // A folder that cannot be written must not fail a command that has acted.
+	if rollback := s.verifier.RolledBack(); rollback != nil && !errors.Is(err, client.ErrRolledBack) {
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning:", rollback)
+	}
+	return s.advise(err)
 }
 
 func (s *session) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -169,12 +175,13 @@ func (s *session) connect(signs bool) (err error) {
 	return err
 }
 
-// resumeVerifier knows every change of validators that a command has seen on this network.
+// resumeVerifier knows every change of validators and of timeline that a command has seen on this network.
 func (s *session) resumeVerifier() (*client.Verifier, error) {
 	verifier, err := trust.Resume(s.genesis, Home(), func(err error) { fmt.Fprintln(s.cmd.ErrOrStderr(), "warning:", err) })
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoNetwork, err)
 	}
+	s.savePlace = trust.RecallPlace(verifier, s.genesis, Home())
 	return verifier, nil
 }
 
@@ -223,6 +230,8 @@ func (s *session) advise(err error) error {
 	switch {
 	case errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrBadProof) && !errors.Is(err, client.ErrOutlived):
 		return fmt.Errorf("%w\nIs the network running? A local one starts with `halyard devnet`", err)
+	case errors.Is(err, client.ErrRolledBack):
+		return fmt.Errorf("%w\nFills may be undone, and cancelled orders may be back: look at `halyard account` and `halyard orders`. This is said only once", err)
 	case code == refusal.UnknownAccount && s.directory.Faucet != "":
 		return fmt.Errorf("%w\nOn this network, `halyard faucet` opens an account", err)
 	}

@@ -44,8 +44,12 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	defer cancel()
 	defer a.engine.log.ExcuseWait()()
 	able := !a.engine.isOver.Load() && a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.poll.awaitTurn(ctx, at)
-	if !able || a.engine.locks.lacksLockedBlock(at) || a.engine.leavesTurn(at) {
+	opens := len(req.Misbehavior) > 0 && intake.IsOpening(req.Misbehavior[0])
+	if !able || a.engine.locks.lacksLockedBlock(at) || !opens && (a.engine.leavesTurn(at) || a.engine.poll.owesTimeline()) {
 		a.engine.signer.declined.Store(&at)
+		return &abci.ResponsePrepareProposal{}, nil
+	}
+	if opens {
 		return &abci.ResponsePrepareProposal{}, nil
 	}
 	ctx, stop := a.engine.untilLost(ctx, at)
@@ -56,7 +60,8 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 		cfg.Logger.Error("proposing an empty block in place of an oversized one", "height", req.Height, "bytes", size(txs))
 		txs = nil
 	}
-	if len(txs) == 0 && (isLost || !a.engine.mayOfferEmpty(at)) {
+	wouldSeemToOpen := len(req.Misbehavior) > 0 && cfg.Timelines(req.Height)
+	if len(txs) == 0 && (isLost || wouldSeemToOpen || !a.engine.mayOfferEmpty(at)) {
 		a.engine.signer.declined.Store(&at)
 	}
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
@@ -88,6 +93,9 @@ func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessPro
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	a.engine.locks.keepCandidate()
+	if len(req.Misbehavior) > 0 && intake.IsOpening(req.Misbehavior[0]) {
+		a.engine.poll.noteOpening(req.Height, req.Hash)
+	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
@@ -129,6 +137,9 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 		e.echo(votingStep{position{req.Height, d.Round}, cmtproto.PrecommitType})
 		e.isOver.Store(e.commits.seating.from(req.Height+1) != e.from)
 		e.schedule.reach(position{height: req.Height + 1})
+		if e.opens(&meta.Header) {
+			e.noteOpened(req.Height)
+		}
 		e.poll.reach(req.Height + 1)
 	}
 	e.keepCommit(commit)
@@ -140,6 +151,7 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (appHash []byte, err err
 	if err != nil || e.replaying() {
 		return appHash, err
 	}
+	e.followTimeline(req.Height, appHash)
 	if next != nil {
 		e.schedule.follow(req.Height+1, next)
 	}

@@ -5,7 +5,7 @@ package engine
 // What CometBFT calls the app's hash may be of any length. Here it is the app's root. If the next height has a rota, and
 // is not the first that does, its links (see package handover) and its whole rota follow. So each header carries the rota
 // by which it was proposed, under a quorum's signatures. A validator that restarts, jumps or is restored needs no other
-// record of either, and one that worked out others would refuse the next block at once.
+// record of either, and one that worked out others would refuse the next block at once. The list of timelines, if there is any, comes last.
 
 import (
 	"crypto/sha256"
@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -43,6 +44,7 @@ func (e *Engine) decodeRota(height int64, appHash []byte) (*rota.Rota, error) {
 	if height == c.From {
 		return rota.First(c.Network, unit.Height(height)), nil
 	}
+	appHash, _ = timeline.Split(appHash)
 	_, rest := splitAppHash(appHash)
 	encoded := rest[min(len(rest), handover.LinksBytes):]
 	network := c.Network
@@ -76,7 +78,11 @@ func (e *Engine) appHashAfter(header *types.Header, txs int, root [32]byte) ([]b
 		Height: unit.Height(header.Height), Maker: e.commits.at(header.Height).roster.index(header.ProposerAddress),
 		Time: unit.TimeOf(header.Time), IsEmpty: txs == 0, Ledger: c.Ledger(),
 	})
-	return next.Append(handover.AppendLinksAfter(root[:], header)), next, nil
+	timelines := timeline.Of(header)
+	if e.opens(header) {
+		timelines = timelines.After(header)
+	}
+	return timelines.Append(next.Append(handover.AppendLinksAfter(root[:], header))), next, nil
 }
 
 // storedAppHash returns the app's hash after a block that the app applied before this start. It is made of the app's

@@ -64,6 +64,7 @@ func (e *Engine) onIdle() {
 	e.unfair.review(round)
 	e.unbacked.review(round)
 	e.unsaved.review(round)
+	e.unwanted.review(round)
 }
 
 // beginHeight readies the way out of a height's first round. CometBFT does not call for beginRound if the round's
@@ -154,7 +155,7 @@ func (r *votingReactor) AddPeer(peer p2p.Peer) {
 func (r *votingReactor) Receive(m p2p.Envelope) {
 	e := r.engine
 	from, votes := e.indexes[m.Src.ID()]
-	if !votes {
+	if !votes || e.isGivenUp(m) {
 		return
 	}
 	e.seen.note(from, m, e.schedule.proposer)

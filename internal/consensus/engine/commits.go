@@ -13,6 +13,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
 
 // Commits checks that the validators decided a block. It needs no running engine, so an observer uses it too.
@@ -61,6 +62,8 @@ type Proven struct {
 	VotedIsInherited bool
 	// RootBefore is the app's root after the block before.
 	RootBefore []byte
+	// Header is CometBFT's.
+	Header *types.Header
 }
 
 // Prove checks the Commit and the Txs of a Decided that a peer supplied.
@@ -78,7 +81,7 @@ func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
 	}
 	d, err := c.decidedBy(signed, txs)
 	root, _ := splitAppHash(signed.AppHash)
-	return Proven{Decided: d, Hash: signed.Commit.BlockID.Hash, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: root}, err
+	return Proven{Decided: d, Hash: signed.Commit.BlockID.Hash, Voted: voted, VotedIsInherited: isInherited(voted, signed.Time), RootBefore: root, Header: signed.Header}, err
 }
 
 // isInherited reports whether the median time of a block's votes comes from the block, and not from the voters' clocks.
@@ -89,7 +92,7 @@ func isInherited(voted, blockTime time.Time) bool {
 }
 
 func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err error) {
-	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(c.seating.count()) {
+	if int64(len(commit)) > types.MaxHeaderBytes+int64(timeline.MaxBytes)+types.MaxCommitBytes(c.seating.count()) {
 		return signed, errors.New("an oversized signed header") // Decoding it could take forty times its size.
 	}
 	var encoded cmtproto.SignedHeader

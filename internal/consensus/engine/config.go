@@ -81,6 +81,8 @@ type Config struct {
 
 	// Record is the file that holds what the validator has signed (package signrecord). By default it is in Dir.
 	Record string
+	// SecondMark, if set, is a folder on another device, whose mark lets the record be trusted after a reboot.
+	SecondMark string
 
 	// Turns lists every validator once, in the order in which those of equal power propose
 	// at heights that have no rota.
@@ -116,8 +118,9 @@ type Config struct {
 	// LacksPast, if set, reports that the validator is still fetching the past that it is to keep. It then votes only
 	// if the chain has stalled without it. It must not block.
 	LacksPast func() bool
-	// Searches says that the caller looks for later blocks whenever Engine.AwaitsSearch, and calls Engine.Searched.
-	Searches bool
+	// Timelines, if set, reports whether a restart at a height begins a timeline. It is asked of no height beyond the one
+	// after the app's last block, must give the same answer on every validator, and must not block.
+	Timelines func(height int64) bool
 
 	// ProveLast, if set, returns the Commit of the app's last block and the number of its txs, having checked that the
 	// block gives the app's root. It is called only if the engine's stores lack that block; see restore.go.
@@ -197,6 +200,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.CheckForm == nil {
 		c.CheckForm = func([][]byte) error { return nil }
+	}
+	if c.Timelines == nil {
+		c.Timelines = func(int64) bool { return false }
 	}
 	if c.Shunned == nil {
 		c.Shunned = func(int) bool { return false }

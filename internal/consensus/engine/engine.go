@@ -86,6 +86,8 @@ type Engine struct {
 	unfair     *hold
 	unbacked   *hold
 	unsaved    *hold
+	unwanted   *hold
+	timeline   atomic.Pointer[presentTimeline]
 	offered    atomic.Pointer[position] // of the last proposal whose block has come
 	excused    excusedRounds
 	skipped    position   // the last round that skipIfVoid left; only for the consensus goroutine
@@ -198,16 +200,18 @@ func (e *Engine) assemble(state sm.State, conns proxy.AppConns) error {
 	}
 	comet.SetFirstProposer(state.Validators, e.opener(state.LastBlockHeight+1))
 	states := comet.WithFirstProposers(e.stores.State, e.opener)
+	e.followTimeline(state.LastBlockHeight, state.AppHash)
 	e.seen = newSeenVotes(e.addresses, e.cfg.peerPowers(e.self))
 	e.poll = newStatusPoll(e.cfg, e.self, state.LastBlockHeight, e.signer.recorded(), e.pollNeeds())
 	e.fetcher = newFetcher(e.cfg, e.fetcherNeeds())
 
-	pool := intake.NewEvidence(e.rules(), state, e.reportDoubleVote)
+	pool := proposedEvidence{intake.NewEvidence(e.rules(), state, e.reportDoubleVote), e}
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
 	e.executor = sm.NewBlockExecutor(states, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.Blocks)
 	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, notedBlocks{blocksAndCommit{e.stores.Blocks, e}}, &mempool.NopMempool{}, pool)
 	e.locks, e.proof = e.newLocks(), openLockProof(e.cfg.Record)
 	e.unsaved = e.newHold(&saved{e.cfg, e.rules()}, func(p *types.Proposal, _ [][]byte) { comet.QueueProposal(e.state, p) })
+	e.unwanted = e.newHold(wantedOpening{e}, e.unsaved.then)
 	e.unbacked = e.newHold(&backed{e.cfg, e.rules()}, e.unsaved.offer)
 	e.unfair = e.newHold(&fair{e.cfg, e.rules(), e.schedule, e.cfg.Waiver(uint64(state.LastBlockHeight + 1))}, e.unbacked.offer)
 	e.blocks = e.newBlockIntake()
@@ -337,13 +341,6 @@ func (e *Engine) InTouch() bool { return e.poll.inTouch() }
 func (e *Engine) Voting() bool {
 	_, voting := e.poll.standing()
 	return voting && e.sits() && e.signer.ready()
-}
-
-// GoAhead lets a validator that may have forgotten what it signed go on without hearing from every peer. It is an
-// operator's word that the block at that height, which this validator has, is the newest that was ever decided.
-// Or else the later ones end at givenUpTo, and are given up.
-func (e *Engine) GoAhead(height, givenUpTo uint64) error {
-	return e.poll.goAhead(int64(height), int64(givenUpTo))
 }
 
 // ErrNoBlock is returned by Block for a height that is still to come, was jumped

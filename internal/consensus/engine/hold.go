@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
@@ -12,7 +13,7 @@ import (
 )
 
 // A condition is something that must be true of a block before this validator prevotes for it.
-// See fairness.go, backing.go and saved.go.
+// See fairness.go, backing.go, saved.go and timelines.go.
 type condition interface {
 	// await reports whether this validator knows it to be true, or comes to before ctx ends.
 	await(ctx context.Context, held *heldProposal) bool
@@ -34,7 +35,8 @@ type hold struct {
 
 type heldProposal struct {
 	*types.Proposal
-	txs [][]byte
+	txs  [][]byte
+	made time.Time // of an opening block
 	// end stops the wait. With the cause errEndorsed the proposal is passed on, and with any other it is dropped.
 	end context.CancelCauseFunc
 }
@@ -53,9 +55,14 @@ var errEndorsed = errors.New("enough of the power has prevoted for it")
 
 // offer passes a proposal on at once if it can, and otherwise waits in the background.
 func (h *hold) offer(proposal *types.Proposal, txs [][]byte) {
+	h.hold(&heldProposal{Proposal: proposal, txs: txs})
+}
+
+func (h *hold) hold(held *heldProposal) {
+	proposal, txs := held.Proposal, held.txs
 	ended, cancel := context.WithCancel(h.ctx)
 	cancel()
-	if h.until.await(ended, &heldProposal{Proposal: proposal, txs: txs}) {
+	if h.until.await(ended, held) {
 		h.then(proposal, txs)
 		return
 	}
@@ -63,7 +70,7 @@ func (h *hold) offer(proposal *types.Proposal, txs [][]byte) {
 		return // CometBFT would ignore it.
 	}
 	ctx, end := context.WithCancelCause(h.ctx)
-	held := &heldProposal{proposal, txs, end}
+	held.end = end
 	if earlier := h.held.Swap(held); earlier != nil {
 		earlier.end(nil)
 	}

@@ -34,10 +34,10 @@ func (e *Engine) rulesOf(b *bench) intake.Rules {
 
 func (e *Engine) newBlockIntake() *intake.Blocks {
 	return intake.NewBlocks(e.rules(), intake.Outlets{
-		Proposal: func(proposal *types.Proposal, txs [][]byte) {
+		Proposal: func(proposal *types.Proposal, txs [][]byte, evidence types.EvidenceList) {
 			milestone.Arrived.Passed(proposal.Height, proposal.Round)
 			e.offered.Store(&position{proposal.Height, proposal.Round})
-			e.unfair.offer(proposal, txs)
+			e.offer(proposal, txs, evidence)
 		},
 		Part: func(height int64, part *types.Part) {
 			comet.QueuePart(e.state, height, part)

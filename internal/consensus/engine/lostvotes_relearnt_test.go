@@ -56,7 +56,6 @@ func (r *relearner) restart() {
 // hear has a peer answer from height 10.
 func (r *relearner) hear(peer int, a answer) {
 	a.Open = 10
-	r.poll.peers[peer].owed = 1
 	r.poll.hear(peer, &a)
 	r.poll.review()
 }
@@ -125,6 +124,7 @@ func TestALockThatWasLearntFromAPeerIsKept(t *testing.T) {
 			r := newRelearner(t)
 			story(r)
 			r.hear(2, answer{})
+			r.hear(3, answer{})
 			if hash, _ := r.prevote(1, 'b'); !bytes.Equal(hash, blockNamed('a').Hash) {
 				t.Errorf("it prevoted for %q, and not for the locked block", hash)
 			}
@@ -138,6 +138,7 @@ func TestAVoteThatWasHandedBackOutlivesAGoAheadAndARestart(t *testing.T) {
 	r.goAhead()
 	r.restart()
 	r.hear(2, answer{})
+	r.hear(3, answer{})
 	if _, signed := r.prevote(0, 'b'); signed {
 		t.Error("it signed a second prevote in round 0")
 	}
@@ -153,6 +154,7 @@ func TestARestartNeedsNoSecondGoAhead(t *testing.T) {
 	r.goAhead()
 	r.restart()
 	r.hear(1, ofTheBlockBefore)
+	r.hear(2, ofTheBlockBefore)
 	if _, signed := r.prevote(0, 'a'); !signed {
 		t.Errorf("it signs nothing, and waits for %v", r.poll.guard.Unheard())
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -32,14 +33,24 @@ type question struct {
 	Asked     int64 // the asker's clock, to be echoed
 	Proven    int64 // the highest block that the asker knows to be decided
 	SignsFrom int64 // the asker sits out the heights below this, if it can
+	// Timeline is the asker's. It is nil from release a55afadd, which would refuse an answer with anything in its last two fields.
+	Timeline *timeline.ID
 }
 
 func (q *question) Append(b []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, q.Asked), q.Proven), q.SignsFrom)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, q.Asked), q.Proven), q.SignsFrom)
+	if q.Timeline != nil {
+		b = append(b, q.Timeline[:]...)
+	}
+	return b
 }
 
 func (q *question) Read(r *wire.Reader) {
 	q.Asked, q.Proven, q.SignsFrom = wire.Int[int64](r), wire.Int[int64](r), wire.Int[int64](r)
+	if len(r.Rest()) >= len(timeline.ID{}) {
+		q.Timeline = new(timeline.ID)
+		r.Fill(q.Timeline[:])
+	}
 }
 
 // An answer says where its sender is, and what it has seen the asker sign.
@@ -56,6 +67,9 @@ type answer struct {
 	// Lock is the block that the sender has last precommitted at the height Open, if any. It has the form of a commit,
 	// but its signatures are the prevotes behind the lock. There are none if the sender has lost its log.
 	Lock *cmtproto.Commit
+
+	GoAheads []goAhead // some of those for the sender's newest block
+	Newest   []byte    // the sender's newest SignedHeader, if the asker is on another timeline
 }
 
 func (a *answer) Append(b []byte) []byte {
@@ -66,7 +80,7 @@ func (a *answer) Append(b []byte) []byte {
 	for _, vote := range a.Votes {
 		b = appendProto(b, vote)
 	}
-	return appendProto(b, a.Lock)
+	return wire.AppendBytes(wire.AppendList(appendProto(b, a.Lock), a.GoAheads), a.Newest)
 }
 
 func (a *answer) Read(r *wire.Reader) {
@@ -82,6 +96,10 @@ func (a *answer) Read(r *wire.Reader) {
 		}
 	}
 	a.Lock = readCommit(r)
+	if len(r.Rest()) > 0 {
+		a.GoAheads = wire.List[goAhead](r, maxPassedOn)
+		a.Newest = r.Bytes(len(r.Rest()))
+	}
 }
 
 // getBlock asks for a decided block, or else for a candidate of the open height.

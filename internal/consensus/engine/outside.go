@@ -22,7 +22,7 @@ func (e *Engine) Show(commit []byte, signers *Commits) error {
 	return comet.Catch(func() error {
 		// A block is dated after all its ancestors. So one that is not was given up, and the chain has gone on without it.
 		own := e.stores.Blocks.LoadBlockMeta(e.stores.Blocks.Height())
-		if own == nil || signed.Time.After(own.Header.Time) {
+		if (own == nil || signed.Time.After(own.Header.Time)) && e.checkPresent(signed.Commit.ToProto()) == nil {
 			e.poll.show(signed.Commit, e.self)
 		}
 		return nil
@@ -40,36 +40,6 @@ func (e *Engine) IsInDoubt() bool {
 	e.poll.mu.Lock()
 	defer e.poll.mu.Unlock()
 	return e.poll.guard.MayHaveForgotten()
-}
-
-// AwaitsSearch reports whether the validator is in doubt, and needs a call of Searched to follow its peers' go-aheads.
-func (e *Engine) AwaitsSearch() bool {
-	e.poll.mu.Lock()
-	defer e.poll.mu.Unlock()
-	return e.poll.guard.AwaitsSearch()
-}
-
-// OwesSearch reports whether the validator is in doubt, and has so few witnesses that it may come to await a search.
-func (e *Engine) OwesSearch() bool {
-	e.poll.mu.Lock()
-	defer e.poll.mu.Unlock()
-	return e.poll.guard.OwesSearch()
-}
-
-// SetSearchFails says whether the validator's copies or its cold store may hold later blocks that could not be shown.
-// If it owes a search, its peers in doubt then wait for it.
-func (e *Engine) SetSearchFails(fails bool) {
-	e.poll.mu.Lock()
-	defer e.poll.mu.Unlock()
-	e.poll.guard.SetSearchFails(fails)
-}
-
-// Searched says that the validator's copies and its cold store have just been read, and that any block there above a height was shown.
-func (e *Engine) Searched(height uint64) {
-	e.poll.mu.Lock()
-	defer e.poll.mu.Unlock()
-	e.poll.guard.Searched(int64(height))
-	e.poll.poke()
 }
 
 func (p *statusPoll) show(commit *types.Commit, self int) {

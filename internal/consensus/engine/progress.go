@@ -1,5 +1,7 @@
 package engine
 
+import "github.com/halyard-exchange/halyard/protocol/timeline"
+
 // Progress is why a validator does or does not vote, for its operator.
 type Progress struct {
 	Current bool   // the opposite of Syncing
@@ -13,8 +15,15 @@ type Progress struct {
 	Unheard []int
 	// AllInDoubt says that it has heard every peer, and so many may have gone back that with liars they were a quorum. A go-ahead ends the wait.
 	AllInDoubt bool
-	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
+	// AwaitsGoAheads says the same of a validator that has forgotten nothing, or has a go-ahead. Only its peers can end the wait.
 	AwaitsGoAheads bool
+	// IsInDoubt is that of Engine.
+	IsInDoubt bool
+	// GoneAhead lists the validators that have a go-ahead for its newest block. Backing is their power and that of the intact, during a doubt or a restart.
+	GoneAhead []int
+	Backing   int64
+	// Timelines are those that its chain has begun.
+	Timelines timeline.List
 	// Shown is the height of a later block that an observer holds, if it waits because of that. It is otherwise 0.
 	Shown uint64
 	// SignedAt is the height of its last signature, if it lacks blocks below that. It is otherwise 0.
@@ -29,6 +38,7 @@ type Progress struct {
 // Progress never waits for consensus.
 func (e *Engine) Progress() Progress {
 	progress := e.poll.progress()
+	progress.Timelines = e.timeline.Load().List
 	progress.HasKey = e.signer.connected()
 	progress.SignerRefuses = e.signer.refused.Load()
 	return progress

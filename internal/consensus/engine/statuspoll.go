@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -48,12 +49,14 @@ type statusPoll struct {
 
 	lastDecided func() (unit.Height, []byte) // that of Config
 
-	onRecord signrecord.Record // what was last given to learn; only review uses it
+	recording sync.Mutex        // taken before mu, so that the record gets what the guard has learnt in order
+	onRecord  signrecord.Record // what was last given to learn
 
-	mu     sync.Mutex
-	guard  *signguard.Guard
-	status *signguard.SyncStatus
-	peers  []polledPeer // by validator
+	mu       sync.Mutex
+	guard    *signguard.Guard
+	status   *signguard.SyncStatus
+	peers    []polledPeer // by validator
+	goAheads goAheads
 	// awaitsSigner says that the remote signer has yet to show its record. That may hold a lock which no peer has kept,
 	// so no vote of a height in doubt is chosen until then.
 	awaitsSigner bool
@@ -79,6 +82,10 @@ type pollNeeds struct {
 	cast, signAndCast func(cmtproto.Vote)
 	// learn writes into the record what the guard has learnt.
 	learn func(signrecord.Record) error
+	// timeline returns the one that the open height is on. newestHeader and sift are those of timelines.go.
+	timeline     func() timeline.ID
+	newestHeader func(askers timeline.ID) []byte
+	sift         func(*answer) bool
 	// reviewed is called whenever there may be news of blocks to fetch.
 	reviewed func()
 }
@@ -103,7 +110,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		LacksPast: cfg.LacksPast != nil,
 
 		SeatsMayChange: cfg.Charters != nil,
-		Searches:       cfg.Searches,
+		Timelines:      cfg.Timelines,
 	}
 	p := &statusPoll{
 		pollNeeds: needs,
@@ -121,15 +128,16 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		peers:     make([]polledPeer, powers.Validators()),
 	}
 	p.lastDecided = cfg.LastDecided
+	p.goAheads = goAheads{cfg.ChainID, unit.Validator(self), cfg.Key, cfg.Validators, map[unit.Validator]goAhead{}}
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
-	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted}
+	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted, UndecidedFrom: record.UndecidedFrom}
 	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
 	return p
 }
 
 func (p *statusPoll) GetChannels() []*p2p.ChannelDescriptor {
-	answerBytes := 2*int(types.MaxCommitBytes(len(p.peers))) + (maxHandedBack+2)*maxSignedBytes
+	answerBytes := 3*int(types.MaxCommitBytes(len(p.peers))) + (maxHandedBack+2)*maxSignedBytes + maxPassedOn*maxGoAheadBytes
 	return []*p2p.ChannelDescriptor{
 		channel(questionChannel, 6, 2, maxSignedBytes),
 		channel(answerChannel, 6, 2, answerBytes),
@@ -154,7 +162,7 @@ func (p *statusPoll) Receive(e p2p.Envelope) {
 			e.Src.TrySend(pack(answerChannel, p.answer(from, q)))
 		}
 	case answerChannel:
-		if a := unpack[answer](e); a != nil {
+		if a := unpack[answer](e); a != nil && p.isOwedBy(from) && p.sift(a) {
 			p.hear(from, a)
 		}
 	}
@@ -179,7 +187,13 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	if a.Disk == signguard.Doubted && p.awaitsSigner {
 		a.Disk = signguard.Outdated // Its signer may yet show a lock or a later height, so it must not count as heard.
 	}
+	if q.Timeline != nil {
+		a.GoAheads = p.passOnGoAheads()
+	}
 	p.mu.Unlock()
+	if q.Timeline != nil {
+		a.Newest = p.newestHeader(*q.Timeline)
+	}
 	a.Base, a.Height = p.blocks.Base(), p.blocks.Height()
 	if a.Height > max(q.Proven, 0) {
 		a.Commit = p.blocks.LoadSeenCommit(a.Height).ToProto()
@@ -236,20 +250,27 @@ func (p *statusPoll) ask(peer p2p.Peer) {
 		return
 	}
 	p.mu.Lock()
-	q := question{Asked: int64(time.Since(p.began)), Proven: p.status.Proven(), SignsFrom: p.guard.SignsFrom()}
+	q := question{Asked: int64(time.Since(p.began)), Proven: p.status.Proven(), SignsFrom: p.guard.SignsFrom(), Timeline: new(p.timeline())}
 	asked := &p.peers[seat]
 	asked.owed = min(asked.owed+1, maxOwed)
 	p.mu.Unlock()
 	peer.TrySend(pack(questionChannel, &q))
 }
 
+// isOwedBy counts an answer, and reports false if the peer owed none.
+func (p *statusPoll) isOwedBy(peer int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.peers[peer].owed == 0 {
+		return false
+	}
+	p.peers[peer].owed--
+	return true
+}
+
 func (p *statusPoll) hear(from int, a *answer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.peers[from].owed == 0 {
-		return
-	}
-	p.peers[from].owed--
 	p.peers[from].answered = true
 	if a.Commit.GetHeight() > p.status.Proven() {
 		if commit, err := p.checkCommit(a.Commit); err == nil {
@@ -262,6 +283,7 @@ func (p *statusPoll) hear(from int, a *answer) {
 	asked := p.began.Add(min(time.Duration(a.Asked), time.Since(p.began)))
 	p.status.Hear(from, signguard.PeerStatus{Asked: asked, Base: a.Base, Height: a.Height, Disk: a.Disk})
 	p.guard.Hear(from, a.forGuard())
+	p.hearGoAheads(a.GoAheads)
 	showsLock := a.Lock != nil && a.Lock.Height == a.Open && a.Open == p.guard.Open()
 	if showsLock && p.guard.NeedsProofOfLock(from) && p.isPolka(a.Lock) {
 		p.guard.ProveLock(from)
@@ -339,16 +361,6 @@ func (p *statusPoll) recalled() []*cmtproto.Vote {
 	return p.guard.Recalled()
 }
 
-// goAhead passes on an operator's go-ahead, which gives up any later blocks up to last.
-func (p *statusPoll) goAhead(height, last int64) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	err := p.guard.GiveUp(height, last)
-	p.status.SetDisk(p.guard.Disk())
-	p.poke()
-	return err
-}
-
 // applied notes that the app has a block, and when the votes for it were cast.
 func (p *statusPoll) applied(height int64, voted time.Time) {
 	p.mu.Lock()
@@ -379,6 +391,8 @@ func (p *statusPoll) run(ctx context.Context) {
 // review draws conclusions from the answers so far, and casts the votes that have become due.
 func (p *statusPoll) review() {
 	lacksPast := p.lacksPast()
+	p.recording.Lock()
+	defer p.recording.Unlock()
 	p.mu.Lock()
 	now := time.Now()
 	p.reviewSeats()
@@ -393,6 +407,7 @@ func (p *statusPoll) review() {
 	if !p.awaitsFirstAnswers(now) {
 		justCleared = p.guard.Review(now)
 		p.guard.ReviewHold(lacksPast, now)
+		p.status.SetDisk(p.guard.Disk())
 	}
 	if justCleared {
 		handedBack = p.guard.HandedBack()
@@ -406,11 +421,8 @@ func (p *statusPoll) review() {
 	learnt := p.guard.Learnt()
 	p.mu.Unlock()
 
-	if learnt != p.onRecord {
-		if err := p.learn(learnt); err != nil {
-			return // The engine has failed.
-		}
-		p.onRecord = learnt
+	if p.record(learnt) != nil {
+		return // The engine has failed.
 	}
 	for _, vote := range handedBack { // perhaps only some peers got it the first time
 		p.cast(vote)
@@ -418,6 +430,18 @@ func (p *statusPoll) review() {
 	for _, vote := range due {
 		p.signAndCast(vote)
 	}
+}
+
+// record needs p.recording.
+func (p *statusPoll) record(learnt signrecord.Record) error {
+	if learnt == p.onRecord {
+		return nil
+	}
+	err := p.learn(learnt)
+	if err == nil {
+		p.onRecord = learnt
+	}
+	return err
 }
 
 // awaitsFirstAnswers reports whether it is too soon after the start to conclude anything without some peer's answer.
@@ -546,6 +570,10 @@ func (p *statusPoll) progress() Progress {
 	progress := Progress{Current: p.status.Current(time.Now()), Proven: uint64(p.status.Proven())}
 	progress.AwaitsPast = p.guard.HoldsBack()
 	progress.AwaitsGoAheads = !progress.Current && p.guard.AwaitsGoAheads()
+	progress.IsInDoubt = p.guard.MayHaveForgotten()
+	if progress.GoneAhead = p.guard.GoneAhead(time.Now()); progress.IsInDoubt || len(progress.GoneAhead) > 0 {
+		progress.Backing = p.guard.Backing(time.Now())
+	}
 	voting := progress.Current && !p.guard.SittingOut()
 	if voting || !p.guard.InDoubt(p.guard.Open()) {
 		return progress

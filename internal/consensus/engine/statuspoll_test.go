@@ -96,7 +96,6 @@ func TestARestartWaitsAMomentForThePeerThatKeptItsDisk(t *testing.T) {
 	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 2, signrecord.Record{}, needs)
 	poll.began = time.Now().Add(time.Hour) // so that the moment does not pass, however slow the machine
 	for _, wiped := range []int{1, 2} {
-		poll.peers[wiped].owed = 1
 		poll.hear(wiped, &answer{})
 	}
 	poll.review()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
 
 // signerNeeds may be called before the other parts exist, as its functions look them up when they run.
@@ -43,13 +44,16 @@ func (e *Engine) pollNeeds() pollNeeds {
 			_ = e.keepProof(shown) // The engine has failed otherwise.
 			e.locks.forwardShownPolka(shown)
 		},
-		lock:        func() *cmtproto.Vote { return e.signer.recorded().Lock },
-		replayed:    e.running.Load,
-		reachable:   e.reachable,
-		cast:        e.cast,
-		signAndCast: e.signer.signAndCast,
-		learn:       e.signer.learn,
-		reviewed:    func() { e.fetcher.poke() },
+		lock:         func() *cmtproto.Vote { return e.signer.recorded().Lock },
+		replayed:     e.running.Load,
+		reachable:    e.reachable,
+		cast:         e.cast,
+		signAndCast:  e.signer.signAndCast,
+		learn:        e.signer.learn,
+		timeline:     func() timeline.ID { return e.timeline.Load().Newest() },
+		newestHeader: e.newestHeader,
+		sift:         e.sift,
+		reviewed:     func() { e.fetcher.poke() },
 	}
 }
 
@@ -58,7 +62,12 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 		open:   func() int64 { return e.schedule.position().height },
 		survey: e.poll.survey,
 		load:   e.load,
-		prove:  e.prove,
+		prove: func(sent *sentBlock) (*proved, error) {
+			if err := e.checkPresent(sent.Commit); err != nil {
+				return nil, err
+			}
+			return e.prove(sent)
+		},
 		ingest: e.ingest,
 		fail:   e.fail,
 

@@ -95,7 +95,7 @@
 // answers of every peer, it also takes witnesses: so many intact peers that every quorum has an honest one of them.
 // That is 39 of 60, and 2f+1 of 3f+1.
 //
-// Failing that, the validator waits until it learns of later seats, or until go-aheads have made so many intact. Nobody
+// Failing that, the validator waits until it learns of later seats, or for a restart by rule 10. Nobody
 // counts as current meanwhile, not even one that is intact. journal/decisions/consensus/who-sits.md shows why nothing less will do.
 //
 // # Rule 9: a stranger's commit stops only a validator in doubt
@@ -104,13 +104,15 @@
 // nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it. An intact
 // validator takes no notice, unless the commit has a signature of its own that its record lacks.
 //
-// # Rule 10: a peer's go-ahead is worth no more than its own
+// # Rule 10: operators restart the chain by a certificate, which begins a timeline
 //
-// A node takes a go-ahead only after a search of its copies and its cold store for later blocks. Its peers' go-aheads
-// say nothing of those places. So a peer that may be intact only by a go-ahead says that it is [Vouched], until it has
-// precommitted a block three or more heights above its doubt. A validator in doubt that has too few witnesses without such peers
-// owes the same search. Until that passes it signs nothing new, and nothing bounds its doubt, so the debt outlasts a restart.
-// While the search fails, it tells its peers that it is [Outdated]. Those in doubt then wait for it, and name it.
+// A go-ahead is an operator's word that its validator's newest block is the one to go on from. It makes nobody intact.
+// While it stands, the validator signs it for its peers. A certificate is a quorum, each of which has signed a go-ahead for
+// that block or is intact at it. With a certificate, and only with its own go-ahead, a validator in doubt signs by rule 3.
+//
+// Blocks that it has forgotten may then be given up, and clients must see that. So it prevotes only for an opening block
+// (package timeline), or for a block that has had a quorum's prevotes. Its doubt ends when an opening block commits. If it has the witnesses
+// of rule 8, or the protocol has no timelines, the doubt ends with the certificate. lab/restartmodel shows that each clause is needed.
 //
 // # An example
 //

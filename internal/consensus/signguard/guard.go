@@ -40,9 +40,8 @@ type Config struct {
 	// SeatsMayChange says that these validators may have handed over to others, unknown to this one. It turns rule 8 on,
 	// and is set in every node. Only tests of an engine without a ledger leave it out.
 	SeatsMayChange bool
-	// Searches says that the validator has places of its own that may hold later blocks. It turns rule 10 on, and is
-	// set in every node.
-	Searches bool
+	// Timelines reports whether a restart at a height begins a timeline (rule 10), as it does from protocol 4. It may be nil.
+	Timelines func(height int64) bool
 }
 
 // An Answer is what one peer replied to the status poll. Nothing in it needs to have been verified.
@@ -68,7 +67,6 @@ type Guard struct {
 	peerSignsFrom []int64 // by validator: the SignsFrom of its last answer
 	peerOpen      []int64 // by validator: the Open of its last answer
 	peerDisks     []Disk  // by validator: the Disk of its last answer
-	peerVouched   []bool  // by validator: that Disk was Vouched, which peerDisks has as Intact
 
 	decidedHeight   int64  // the highest block that is known to be decided
 	decidedHash     []byte // that block's hash, if a commit proved it before this validator applied it
@@ -83,9 +81,11 @@ type Guard struct {
 	lastSigned signrecord.Step  // the last that it is known to have signed
 	remembered []*cmtproto.Vote // its recorded votes of heights that have yet to open
 	learntLock *cmtproto.Vote   // the record's LearntLock
-	hasGoAhead bool
-	rebooted   bool // its record is in doubt only because the machine has restarted
-	exposed    bool // since this start, a peer has handed back a vote that the record should have shown
+	rebooted   bool             // its record is in doubt only because the machine has restarted
+	exposed    bool             // since this start, a peer has handed back a vote that the record should have shown
+
+	undecidedFrom int64 // the record's
+	hasGoneAhead  bool  // since this start, it has had a certificate for its go-ahead
 
 	open openHeight
 	hold holdBack
@@ -93,7 +93,6 @@ type Guard struct {
 	lastHeight int64 // of these validators; see rule 7
 
 	outside
-	search
 }
 
 // openHeight is what a Guard knows about the open height. It is forgotten when the next one opens.
@@ -107,7 +106,8 @@ type openHeight struct {
 
 	peerLocks map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
 	unlocked  map[int]Disk           // by validator: the Disk of its last answer from this height that had no Lock
-	wentAhead map[int]bool           // by validator: it has taken a go-ahead that rule 8 called for
+
+	restart
 }
 
 // New returns the guard of a validator that has just started, and whose open height is the one given.
@@ -120,7 +120,7 @@ func New(cfg Config, height int64, now time.Time) *Guard {
 		answered:      make([]bool, cfg.Powers.Validators()),
 		peerSignsFrom: make([]int64, cfg.Powers.Validators()),
 		peerDisks:     make([]Disk, cfg.Powers.Validators()),
-		peerVouched:   make([]bool, cfg.Powers.Validators()),
+		undecidedFrom: cfg.Record.UndecidedFrom,
 		lastInDoubt:   unknown,
 		forgotTo:      unknown,
 		lastHeight:    unknown,
@@ -138,7 +138,7 @@ func (g *Guard) Enter(height int64, now time.Time) {
 	g.open = openHeight{height: height, since: now, handedBack: make([]bool, len(g.answered))}
 	g.open.peerLocks = map[int]*cmtproto.Vote{}
 	g.open.unlocked = map[int]Disk{}
-	g.open.wentAhead = map[int]bool{}
+	g.open.expiries = map[int]time.Time{}
 	g.Prove(height-1, nil)
 	g.recallRemembered()
 }
@@ -153,9 +153,7 @@ func (g *Guard) Prove(height int64, hash []byte) {
 
 // Hear takes in a peer's answer. Call Review afterwards.
 func (g *Guard) Hear(peer int, answer Answer) {
-	g.peerVouched[peer] = answer.Disk == Vouched
 	answer.Disk = answer.Disk.worth()
-	g.noticeGoAhead(peer, answer)
 	g.answered[peer] = true
 	g.peerSignsFrom[peer] = answer.SignsFrom
 	g.peerDisks[peer] = answer.Disk
@@ -221,6 +219,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	if g.neverLeftOpenHeight() {
 		g.forgotTo = g.open.height
 	}
+	g.reviewGoAhead(now)
 	justCleared = g.mayClear(now)
 	if justCleared {
 		g.open.cleared = true
@@ -241,7 +240,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	return justCleared
 }
 
-// mayClear reports whether the open height is to be cleared now, by rules 3, 5, 6 and 8.
+// mayClear reports whether the open height is to be cleared now, by rules 3, 5, 6, 8 and 10.
 func (g *Guard) mayClear(now time.Time) bool {
 	if g.open.cleared || !g.InDoubt(g.open.height) || g.behind() {
 		return false
@@ -251,7 +250,7 @@ func (g *Guard) mayClear(now time.Time) bool {
 	}
 	handedBack := func(peer int) bool { return g.open.handedBack[peer] }
 	waited := now.Sub(g.open.since)
-	if g.Disk() == Doubted {
+	if g.Disk() == Doubted && !g.open.isCertified {
 		if waited >= StallWait && g.rebootIsCoveredBy(g.heardAtOpenHeight) {
 			return true
 		}
@@ -327,7 +326,7 @@ func (g *Guard) Release(polka Polka) (votes []cmtproto.Vote) {
 		if vote.Type == cmtproto.PrevoteType && signed.lockedIn(vote.Round, polka) {
 			vote.BlockID = signed.lock.BlockID
 		}
-		if g.contradictsDecision(&vote) || signed.undercutsLock(&vote) {
+		if g.contradictsDecision(&vote) || signed.undercutsLock(&vote) || g.hidesRestart(&vote, polka) {
 			vote.BlockID = cmtproto.BlockID{}
 		}
 		g.Signing(&vote)

@@ -3,9 +3,6 @@ package signguard
 // This file has rules 5 and 6: what a validator that may have forgotten something is allowed to do.
 
 import (
-	"errors"
-	"fmt"
-
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
@@ -20,14 +17,14 @@ const (
 	// Doubted is one that may have signed, at its open height or above, something that it has forgotten.
 	Doubted
 	// Outdated is one that has signed above its open height. So it knows that it has lost blocks.
-	// A Doubted validator also says this of itself until its remote signer has shown whether it is so, and by rules 9 and 10.
+	// A Doubted validator also says this of itself until its remote signer has shown whether it is so, and by rule 9.
 	Outdated
-	// Vouched is what an Intact validator tells its peers if it may owe that to a go-ahead. Only rule 10 tells the two apart.
-	Vouched
+	// vouched is what release a55afadd says in place of Intact, for some blocks after any doubt.
+	vouched
 )
 
 func (d Disk) worth() Disk {
-	if d == Vouched {
+	if d == vouched {
 		return Intact
 	}
 	return d
@@ -44,6 +41,15 @@ func (g *Guard) Disk() Disk {
 	return Intact
 }
 
+// DiskForPeers returns what the validator says of its disk in an answer. If it has been shown later blocks it may be
+// alone in knowing of them, and peers in doubt must wait for those too.
+func (g *Guard) DiskForPeers() Disk {
+	if g.Shown() > 0 {
+		return Outdated
+	}
+	return g.Disk()
+}
+
 // ForgotTo returns what the validator's record should now say of the heights that it may have forgotten.
 func (g *Guard) ForgotTo() int64 {
 	return g.forgotTo
@@ -56,8 +62,8 @@ func (g *Guard) ForgotTo() int64 {
 // every peer is asked again.
 func (g *Guard) Learnt() signrecord.Record {
 	signed := g.open.signed
-	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), Rebooted: g.rebooted, LearntLock: signed.lock}
-	if g.hasGoAhead {
+	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), Rebooted: g.rebooted, LearntLock: signed.lock, UndecidedFrom: g.undecidedFrom}
+	if g.hasGoneAhead || g.undecidedFrom > 0 {
 		learnt.Proposal = signed.proposal
 		learnt.Prevote = signed.prevote
 		learnt.Precommit = signed.precommit
@@ -86,7 +92,6 @@ func (g *Guard) Remember(record signrecord.Record) {
 		g.learntLock = record.LearntLock
 		g.highestSigned = max(g.highestSigned, g.learntLock.Height) // This puts its height in doubt.
 	}
-	g.lockedAt = max(g.lockedAt, record.Lock.GetHeight())
 	g.remembered = append(g.remembered, record.Votes()...)
 	g.recallRemembered()
 }
@@ -107,15 +112,12 @@ func (g *Guard) recallRemembered() {
 // Signing notes a vote that is about to be signed, so that it is no surprise when a peer hands it back.
 func (g *Guard) Signing(vote *cmtproto.Vote) {
 	g.lastSigned = g.lastSigned.Max(signrecord.VoteStep(vote))
-	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
-		g.lockedAt = max(g.lockedAt, vote.Height)
-	}
 }
 
 // hearVote records a vote that was handed back. One that the record should have shown, and does not, proves that the
 // record is old.
 func (g *Guard) hearVote(vote *cmtproto.Vote) {
-	if !g.hasGoAhead && g.isUnrecorded(vote) {
+	if !g.hasGoneAhead && g.isUnrecorded(vote) {
 		g.expose()
 	}
 	g.Recall(vote)
@@ -129,7 +131,7 @@ func (g *Guard) isUnrecorded(vote *cmtproto.Vote) bool {
 func (g *Guard) expose() {
 	g.forgotTo = unknown
 	g.exposed = true
-	g.searched = false
+	g.undecidedFrom = 0
 	g.rebooted = false
 	g.open.cleared = false
 }
@@ -145,13 +147,13 @@ func (g *Guard) noticeRollback(vote *cmtproto.Vote) {
 // rebootIsCoveredBy reports whether the intact peers in a set are enough for rule 6.
 func (g *Guard) rebootIsCoveredBy(in func(peer int) bool) bool {
 	witness := func(peer int) bool { return in(peer) && g.peerDisks[peer] == Intact }
-	return g.rebooted && g.cfg.Powers.ToleratesSelfAsLiar() && g.cfg.Powers.WitnessEveryQuorum(witness) && !g.mustSearchBeside(witness)
+	return g.rebooted && g.cfg.Powers.ToleratesSelfAsLiar() && g.cfg.Powers.WitnessEveryQuorum(witness)
 }
 
 // boundForgotten finds the last height at which a validator with a lost record may have signed, if the answers allow.
 func (g *Guard) boundForgotten() {
 	bound := max(g.decidedHeight+heightsInDoubt, g.highestSigned)
-	if g.forgotTo != unknown || bound > g.lastHeight || g.OwesSearch() {
+	if g.forgotTo != unknown || bound > g.lastHeight {
 		return
 	}
 	heardAll := g.cfg.Powers.All(g.heard) && g.EveryPeerSuffices()
@@ -173,14 +175,8 @@ func (g *Guard) neverLeftOpenHeight() bool {
 		disk, answered := g.open.unlocked[peer]
 		return answered && disk != Outdated && g.heard(peer)
 	}
-	// A peer that went ahead has its operator's word that the height was undecided, whatever it is locked on.
-	witness := func(peer int) bool {
-		return g.open.wentAhead[peer] || unlocked(peer) && g.open.unlocked[peer] == Intact
-	}
-	if !g.hasWitnesses(witness) || g.OwesSearch() {
-		return false
-	}
-	return len(g.open.wentAhead) > 0 || g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
+	witness := func(peer int) bool { return unlocked(peer) && g.open.unlocked[peer] == Intact }
+	return g.hasWitnesses(witness) && g.cfg.Powers.All(unlocked) && g.cfg.Powers.OverAThirdWithoutSelf(witness)
 }
 
 // heard reports whether a peer has said all that it will have to say of the past. One that knows of blocks which it
@@ -198,7 +194,7 @@ func (g *Guard) heardAtOpenHeight(peer int) bool {
 // NeedsProofOfLock reports whether the validator waits for the polka behind a peer's lock. It may have precommitted
 // that block too, and so decided it, though no peer has kept that vote. But a liar must not choose what it votes for.
 func (g *Guard) NeedsProofOfLock(peer int) bool {
-	mayHaveForgotten := g.Disk() == Doubted || g.hasGoAhead
+	mayHaveForgotten := g.Disk() == Doubted || g.hasGoneAhead
 	return mayHaveForgotten && roundOf(g.open.peerLocks[peer]) > roundOf(g.open.signed.lock)
 }
 
@@ -219,7 +215,7 @@ func (g *Guard) adoptLock(lock *cmtproto.Vote) {
 // forgotten nothing, or has blocks to fetch first, or the chain can go on without it.
 func (g *Guard) Unheard() (peers []int) {
 	canSitOut := g.forgotTo != unknown && !g.Needed()
-	if g.Disk() != Doubted || g.behind() || canSitOut || g.rebootIsCoveredBy(g.heardAtOpenHeight) {
+	if g.Disk() != Doubted || g.HasGoAhead() || g.behind() || canSitOut || g.rebootIsCoveredBy(g.heardAtOpenHeight) {
 		return nil
 	}
 	for peer := range g.answered {
@@ -228,27 +224,4 @@ func (g *Guard) Unheard() (peers []int) {
 		}
 	}
 	return peers
-}
-
-// GoAhead takes an operator's word that no block after the one at that height has been decided, and that the peers
-// who cannot be heard hold nothing that this validator has forgotten. It refuses a word that it knows to be wrong.
-func (g *Guard) GoAhead(height int64) error { return g.GiveUp(height, height) }
-
-// GiveUp is GoAhead for an operator who knows of later blocks up to last, and gives them up.
-func (g *Guard) GiveUp(height, last int64) error {
-	switch {
-	case height != g.open.height-1:
-		return fmt.Errorf("this validator's newest block is %d, not %d", g.open.height-1, height)
-	case g.decidedHeight > height:
-		return fmt.Errorf("block %d is proven to be decided", g.decidedHeight)
-	case g.Disk() == Outdated:
-		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", g.lastSigned.Height, g.lastSigned.Height-1)
-	case g.Shown() > max(height, last):
-		return fmt.Errorf("a copy in data/, the cold store or an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
-	case g.Disk() == Intact:
-		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
-	}
-	g.forgotTo = height
-	g.hasGoAhead = true
-	return nil
 }

@@ -76,7 +76,7 @@ func TestARecordThatOutlivesTheBlocksKeepsTheLock(t *testing.T) {
 	for peer := 1; peer < 4; peer++ {
 		g.Hear(peer, Answer{Open: 3, SignsFrom: unknown})
 	}
-	if g.Review(muchLater) || g.Disk() != Outdated || g.MayVote(3) || g.MayVote(9) || g.GoAhead(2) == nil {
+	if g.Review(muchLater) || g.Disk() != Outdated || g.MayVote(3) || g.MayVote(9) || g.GoAhead(2, 0) == nil {
 		t.Fatal("it would help to decide again a height below its own signature")
 	}
 	g.Enter(10, epoch)
@@ -110,16 +110,16 @@ func TestOnlyAVoteThatTheRecordLacksShowsItToBeOld(t *testing.T) {
 func TestAGoAheadMustNameTheNewestBlock(t *testing.T) {
 	g := guardWith(4, 10, lostRecord)
 	hearFrom(g, 2, 0, Intact)
-	if !slices.Equal(g.Unheard(), []int{3}) || g.GoAhead(8) == nil || g.GoAhead(10) == nil || signsAnything(g) {
+	if !slices.Equal(g.Unheard(), []int{3}) || g.GoAhead(8, 0) == nil || g.GoAhead(10, 0) == nil || signsAnything(g) {
 		t.Fatalf("it waits for %v, or has taken a go-ahead for another block", g.Unheard())
 	}
-	if err := g.GoAhead(9); err != nil || !g.Review(muchLater) || !signsAnything(g) {
+	if err := g.GoAhead(9, 0); err != nil || !g.Review(muchLater) || !signsAnything(g) {
 		t.Errorf("it signs nothing after the go-ahead: %v", err)
 	}
 
 	g = guardWith(4, 10, lostRecord)
 	g.Prove(10, nil)
-	if g.GoAhead(9) == nil {
+	if g.GoAhead(9, 0) == nil {
 		t.Error("it took a go-ahead against a commit")
 	}
 }

@@ -51,11 +51,11 @@ func (g *Guard) MayHaveForgotten() bool { return g.forgotTo >= g.open.height }
 func (g *Guard) KeepShown(last *Guard) { g.Show(last.shownHeight, last.shownHash) }
 
 // Shown returns the height of a shown commit against which the validator might sign, or 0 if there is none.
-// A lock on that very block keeps it from doing so.
+// A lock on that very block keeps it from doing so, and a go-ahead may have given the block up.
 func (g *Guard) Shown() int64 {
 	lock := g.open.signed.lock
 	isLockedOnIt := g.shownHeight == g.open.height && lock != nil && bytes.Equal(lock.BlockID.Hash, g.shownHash)
-	if g.Disk() != Doubted || g.shownHeight <= g.decidedHeight || isLockedOnIt {
+	if g.Disk() != Doubted || g.shownHeight <= max(g.decidedHeight, g.undecidedFrom-1) || isLockedOnIt {
 		return 0
 	}
 	return g.shownHeight
@@ -63,7 +63,7 @@ func (g *Guard) Shown() int64 {
 
 // EveryPeerSuffices reports whether the answers of all the validators that this one knows would show where the chain is.
 func (g *Guard) EveryPeerSuffices() bool {
-	return g.Shown() == 0 && g.hasWitnesses(g.isIntact) && !g.mustSearchBeside(g.isIntact)
+	return g.Shown() == 0 && g.hasWitnesses(g.isIntact)
 }
 
 // hasWitnesses is rule 8. It reports whether every quorum has an honest one of those peers, or this validator if it is intact.
@@ -79,21 +79,13 @@ func (g *Guard) hasWitnesses(isWitness func(peer int) bool) bool {
 
 func (g *Guard) isIntact(peer int) bool { return g.answered[peer] && g.peerDisks[peer] == Intact }
 
-// noticeGoAhead must come before an answer is taken in. Only a go-ahead ends a peer's doubt while its height stays open.
-func (g *Guard) noticeGoAhead(peer int, answer Answer) {
-	endsDoubt := g.peerDisks[peer] == Doubted && answer.Disk == Intact && answer.Open == g.open.height
-	if endsDoubt && g.cfg.Powers.All(g.heardAtOpenHeight) && !g.hasWitnesses(g.isIntact) {
-		g.open.wentAhead[peer] = true
-	}
-}
-
 // AllInDoubt reports whether the validator has heard every peer, and still waits by rule 8.
 func (g *Guard) AllInDoubt() bool {
 	isLevel := g.Disk() == Doubted && g.decidedHeight < g.open.height && g.cfg.Powers.All(g.heardAtOpenHeight)
-	return isLevel && g.hasListened && g.Shown() == 0 && !g.EveryPeerSuffices()
+	return isLevel && g.hasListened && g.Shown() == 0 && !g.HasGoAhead() && !g.EveryPeerSuffices()
 }
 
-// AwaitsGoAheads reports whether the validator is intact, and its peers wait by rule 8.
+// AwaitsGoAheads reports whether the validator is intact or has a go-ahead, and its peers wait by rule 8.
 func (g *Guard) AwaitsGoAheads() bool {
-	return g.Disk() == Intact && g.hasListened && g.cfg.Powers.All(g.heard) && !g.EveryPeerSuffices()
+	return g.HasGoAhead() || g.Disk() == Intact && g.hasListened && g.cfg.Powers.All(g.heard) && !g.EveryPeerSuffices()
 }

@@ -50,7 +50,10 @@ func TestEveryPeerIsNotEnoughWithoutWitnesses(t *testing.T) {
 		if c.signs {
 			continue
 		}
-		if err := g.GoAhead(9); err != nil || !g.Review(muchLater.Add(NewsWait)) || !signsAnything(g) {
+		for peer := c.intact + 1; peer < c.validators; peer++ {
+			g.HearGoAhead(peer, muchLater.Add(time.Minute))
+		}
+		if err := g.GoAhead(9, 0); err != nil || !g.Review(muchLater.Add(NewsWait)) || !signsAnything(g) {
 			t.Errorf("%s: it does not sign after a go-ahead: %v", name, err)
 		}
 	}

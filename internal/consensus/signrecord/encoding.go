@@ -25,6 +25,8 @@ type stored struct {
 	Rebooted bool  `json:"rebooted,omitempty"`
 	origin
 
+	UndecidedFrom int64 `json:"undecided_from,string,omitempty"`
+
 	Proposal []byte   `json:"proposal"`
 	Votes    [][]byte `json:"votes"`
 
@@ -44,6 +46,8 @@ type origin struct {
 	Marked bool `json:"marked,omitempty"`
 	// Write counts the records that were written to the file before this one.
 	Write int64 `json:"write,omitempty"`
+	// Follows is the digest of the version before, if the writer kept a second mark (secondmark.go).
+	Follows string `json:"follows,omitempty"`
 }
 
 func (s stored) checksum() string {
@@ -64,6 +68,7 @@ func Unmarshal(text []byte) (Record, error) {
 func encode(r Record, from origin) ([]byte, error) {
 	last := r.Last()
 	s := stored{Height: last.Height, Round: last.Round, Step: last.phase, ForgotTo: r.ForgotTo, Rebooted: r.Rebooted, origin: from}
+	s.UndecidedFrom = r.UndecidedFrom
 	if r.Proposal != nil {
 		encoded, err := r.Proposal.Marshal()
 		if err != nil {
@@ -100,7 +105,7 @@ func decode(text []byte) (Record, origin, error) {
 	if s.Checksum != s.checksum() {
 		return Record{}, origin{}, errors.New("its checksum is wrong")
 	}
-	r := Record{ForgotTo: s.ForgotTo, Rebooted: s.Rebooted}
+	r := Record{ForgotTo: s.ForgotTo, Rebooted: s.Rebooted, UndecidedFrom: s.UndecidedFrom}
 	if s.Proposal != nil {
 		r.Proposal = new(cmtproto.Proposal)
 		if err := r.Proposal.Unmarshal(s.Proposal); err != nil {

@@ -37,6 +37,11 @@ type File struct {
 	found   string // the digest of the version that was read
 	keyMark mark   // empty until UseWith
 
+	// secondMark is the path of that mark, or empty. asRead is the record before any Loss, and follows its origin's Follows.
+	secondMark string
+	asRead     Record
+	follows    string
+
 	isVouched bool // marked rests on an operator's word
 
 	// opened is the identity of the file that was read, if there was one.
@@ -135,7 +140,8 @@ func Read(path, chainID string) (*File, error) {
 		return nil, err
 	default:
 		f.record, f.Loss = believe(text, identity, chainID)
-		f.madeFor = keyNamedIn(text)
+		_, from, _ := decode(text) // A damaged file names nothing.
+		f.madeFor, f.follows, f.asRead = from.Key, from.Follows, f.record
 		f.found, f.opened = digest(text), identity
 	}
 	if errors.Is(f.Loss, ErrOtherVersion) {
@@ -166,12 +172,6 @@ func believe(text []byte, identity, chainID string) (Record, error) {
 		return record, errors.New("it is a copy, and so may be old")
 	}
 	return record, nil
-}
-
-// keyNamedIn returns the key that a file was made for. A damaged file names none.
-func keyNamedIn(text []byte) string {
-	_, origin, _ := decode(text)
-	return origin.Key
 }
 
 // SaveAs writes a node's record to another path, as the same record and not as a copy. It is for test rigs that copy a
@@ -258,6 +258,7 @@ func (f *File) Learn(learnt Record) error {
 	next := f.record.with(learnt)
 	next.ForgotTo = learnt.ForgotTo
 	next.Rebooted = learnt.Rebooted
+	next.UndecidedFrom = learnt.UndecidedFrom
 	return f.update(next)
 }
 
@@ -311,7 +312,11 @@ func (f *File) write(record Record) error {
 }
 
 func (f *File) encode(record Record, identity string, write int64) ([]byte, error) {
-	return encode(record, origin{ChainID: f.chainID, File: identity, Key: f.madeFor, Marked: true, Write: write})
+	from := origin{ChainID: f.chainID, File: identity, Key: f.madeFor, Marked: true, Write: write}
+	if f.secondMark != "" {
+		from.Follows = f.marked
+	}
+	return encode(record, from)
 }
 
 // replace is durable.WriteFile for contents that depend on the file which holds them.
@@ -347,7 +352,7 @@ func (f *File) install(version string, put func() error) error {
 		return err
 	}
 	f.marked = version
-	return f.setMarks(version)
+	return errors.Join(f.setMarks(version), f.setSecondMark(version))
 }
 
 // fill writes a record to both pages of a draft, and syncs it. It returns the draft's identity and the record's digest.

@@ -8,7 +8,7 @@
 // have been signed, and each version names the very file that it was written to. A copy is another file. A record
 // that is missing, damaged or a copy says that the key may have signed anything, until its owner has learnt better
 // (package signguard). A snapshot of a volume preserves the file itself, so the machine's memory must name the version
-// too (mark.go). A record is therefore in doubt after a reboot as well: docs/operating/reboots.md has the argument.
+// too (mark.go). A record is therefore in doubt after a reboot as well, unless a second device names it (secondmark.go).
 package signrecord
 
 import (
@@ -36,13 +36,16 @@ type Record struct {
 	ForgotTo int64
 	// Rebooted says that the only ground for ForgotTo is a reboot: nothing has shown the record to be old.
 	Rebooted bool
+	// UndecidedFrom is 0 unless the operator has given a go-ahead in this doubt. By its word no block was decided from this
+	// height on, and any that the validator lacks below it is given up.
+	UndecidedFrom int64
 }
 
 // doubted returns what is left of a record after that loss.
 func (r Record) doubted(loss error) Record {
 	wasWhole := r.ForgotTo == 0 || r.ForgotTo < r.Last().Height
 	r.Rebooted = isLikeReboot(loss) && (wasWhole || r.Rebooted)
-	r.ForgotTo = Unknown
+	r.ForgotTo, r.UndecidedFrom = Unknown, 0
 	return r
 }
 

@@ -49,18 +49,22 @@ type Config struct {
 	// KeepBlocks turns pruning on. Without it, blocks and fills take about 60 GiB a day at the peak; with it, a week
 	// of them fits in 1 TB. It is off because what every validator has pruned is gone for good. Turn it on if the disk
 	// cannot hold the whole chain. See journal/bugs/fixed/storage/bug-47-disk-fills.md and journal/bugs/fixed/storage/bug-111-history-outlasts-blocks.md.
-	KeepBlocks     uint64  `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
-	StateSyncAfter uint64  `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves. 0 means those of about a minute."`
-	MemoryMiB      int     `toml:"memory_mib" comment:"The memory that this node may use. 0 means what its cgroup allows, or else all of the machine's.\nThe design peak needs 4096."`
-	Listen         Listen  `toml:"listen" comment:"Where this validator listens, each as host:port."`
-	API            API     `toml:"api"`
-	Signer         Signer  `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
-	Follow         Follow  `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
-	History        History `toml:"history"`
-	Store          Store   `toml:"store" comment:"A cold store takes old blocks and history off this disk. They are served from there."`
-	Gossip         Gossip  `toml:"gossip"`
-	Prices         Prices  `toml:"prices"`
-	Peers          []Peer  `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
+	KeepBlocks     uint64 `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
+	StateSyncAfter uint64 `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves. 0 means those of about a minute."`
+	MemoryMiB      int    `toml:"memory_mib" comment:"The memory that this node may use. 0 means what its cgroup allows, or else all of the machine's.\nThe design peak needs 4096."`
+	// SecondMark lets a network resume by itself after a power cut of all, where it otherwise waits for go-aheads. It costs
+	// one more sync for each signature. It is off because a restore of both devices then goes unnoticed. Turn it on if
+	// the machine has a device that no snapshot or image includes. See journal/decisions/recovery/second-mark.md.
+	SecondMark string  `toml:"second_mark,omitempty" comment:"A folder on a second device, with which this validator trusts its record of signatures after a reboot.\nNEVER restore that device together with this folder's: the validator may then sign twice, and if all do so, fills are reverted in silence."`
+	Listen     Listen  `toml:"listen" comment:"Where this validator listens, each as host:port."`
+	API        API     `toml:"api"`
+	Signer     Signer  `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
+	Follow     Follow  `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
+	History    History `toml:"history"`
+	Store      Store   `toml:"store" comment:"A cold store takes old blocks and history off this disk. They are served from there."`
+	Gossip     Gossip  `toml:"gossip"`
+	Prices     Prices  `toml:"prices"`
+	Peers      []Peer  `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
 
 	Newcomer  bool            `toml:"newcomer,omitempty" comment:"This validator is not in genesis.json: a decree seats it."`
 	Addresses map[string]Peer `toml:"addresses,omitempty" comment:"Where to reach validators, by name. These take the place of any in peers, or in a decree."`

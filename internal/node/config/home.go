@@ -96,7 +96,7 @@ func ReadConfig(dir string) (Config, error) {
 // Settings is Config with its paths made to work from outside the home folder.
 func (h *Home) Settings() Config {
 	c := h.Config
-	paths := []*string{&c.API.TLSCertificate, &c.API.TLSKey, &c.Store.Credentials}
+	paths := []*string{&c.API.TLSCertificate, &c.API.TLSKey, &c.Store.Credentials, &c.SecondMark}
 	if !c.Store.IsBucket() {
 		paths = append(paths, &c.Store.Location)
 	}

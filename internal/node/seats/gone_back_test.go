@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/internal/testkit/localmarks"
@@ -40,10 +41,14 @@ func (m *member) awaitReport(what string, says func(health.Ledger) bool) (ledger
 
 func isAllInDoubt(l health.Ledger) bool { return l.AllInDoubt }
 
+func (m *member) operator() restart.Validator {
+	return node.Config{Settings: m.settings, Dir: m.data()}.Operator()
+}
+
 func (m *member) goAhead(from health.Ledger, givenUpTo unit.Height) error {
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
-	return node.GoAhead{Height: from.Height, Root: from.Root, GivenUpTo: givenUpTo}.Give(ctx, m.data())
+	return m.operator().Give(ctx, restart.GoAhead{Height: from.Height, Root: from.Root, GivenUpTo: givenUpTo})
 }
 
 func TestAFounderThatLosesItsDiskBeginsNoSecondChain(t *testing.T) {

@@ -57,9 +57,8 @@ func TestACopyOfAnArchiveStopsAGoAhead(t *testing.T) {
 	only.start()
 	empty := only.awaitReport("it to ask for a go-ahead", isAllInDoubt)
 	require.NoError(t, os.Rename(elsewhere, filepath.Join(only.data(), "copy")))
-	require.ErrorContains(t, only.goAhead(empty, 0), "may hold later blocks")
-	only.kill()
-	only.requireShown(1)
+	require.ErrorContains(t, only.goAhead(empty, 0), "holds block")
+	only.awaitReport("it to heed the copy's commit", func(l health.Ledger) bool { return l.Shown > 0 })
 }
 
 // image returns what puts a stopped validator back to a snapshot of its volume, and of the marks in its memory.
@@ -117,7 +116,9 @@ func TestABackupWithAChangeThatWasGivenUpStillRestores(t *testing.T) {
 	}
 	restored.start()
 	other.start()
-	require.NoError(t, other.goAhead(other.awaitReport("it to ask for a go-ahead", isAllInDoubt), 0))
+	for _, m := range []*member{restored, other} {
+		require.NoError(t, m.goAhead(m.awaitReport("it to ask for a go-ahead", isAllInDoubt), 0))
+	}
 	other.reach(first + 5)
 
 	restored.kill()

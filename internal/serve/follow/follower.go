@@ -3,6 +3,7 @@ package follow
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	cmt "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -77,6 +79,8 @@ type FollowerConfig struct {
 	// Apply applies and saves the next block. Matched is what the block does, if the book has worked that out
 	// already, and otherwise nil. An error stops the Follower.
 	Apply func(d engine.Decided, matched *ledger.Result) error
+	// Newest, if set, returns the commit of the observer's newest block, or nil if it has none.
+	Newest func() []byte
 	// JumpAfter is how many blocks behind the observer must be to fetch a recent ledger instead of the blocks.
 	JumpAfter uint64
 	// Previews is given each preview that fits the ledger, for this observer's own downstreams.
@@ -91,6 +95,8 @@ type Follower struct {
 	jumps   *rate.Limiter
 	// slowLedgers counts the ledgers that were given up for their time. It belongs to Run.
 	slowLedgers int
+	// newest is the header of the last block that it has applied, or nil. It belongs to Run too.
+	newest *cmt.Header
 
 	mu           sync.Mutex
 	matched      *ledger.Result // of the last guess
@@ -183,6 +189,9 @@ func (f *Follower) Run(ctx context.Context) (statesync.Snapshot, error) {
 		if _, ours := errors.AsType[fatal](err); ours {
 			return statesync.Snapshot{}, err
 		}
+		if f.cfg.Head.Load().Height == before && f.isGivenUp(ctx, u) {
+			return statesync.Snapshot{}, engine.ErrGivenUp
+		}
 		if f.cfg.Head.Load().Height > before {
 			failures = 0
 			clear(dropped)
@@ -200,7 +209,7 @@ func (f *Follower) Run(ctx context.Context) (statesync.Snapshot, error) {
 				worthwhile += unit.Height(f.cfg.JumpAfter / 2)
 			}
 			var snapshot statesync.Snapshot
-			if snapshot, err = f.fetchLedger(ctx, u, worthwhile); err == nil || errors.Is(err, genesis.ErrUpgradeNeeded) {
+			if snapshot, err = f.fetchLedger(ctx, u, worthwhile); err == nil || errors.Is(err, genesis.ErrUpgradeNeeded) || errors.Is(err, engine.ErrGivenUp) {
 				return snapshot, err
 			}
 			f.cfg.Logger.Warn("could not fetch the ledger", "upstream", u.String(), "err", err)
@@ -302,6 +311,9 @@ func (f *Follower) onBlock(ctx context.Context, message []byte) (voted time.Time
 	if err := f.awaitAncestry(ctx, b); err != nil {
 		return voted, err
 	}
+	if err := f.checkTimeline(b); err != nil {
+		return voted, err
+	}
 	if root := head.State.Root(); !bytes.Equal(b.RootBefore, root[:]) {
 		err := fmt.Errorf("block %d follows the ledger %x, but this one is %v", b.Height, b.RootBefore, root)
 		return voted, fatal{err}
@@ -312,6 +324,7 @@ func (f *Follower) onBlock(ctx context.Context, message []byte) (voted time.Time
 	if err := f.cfg.Apply(b.Decided, f.matchOf(b.Txs)); err != nil {
 		return voted, fatal{err}
 	}
+	f.newest = b.Header
 	decided := f.dateOf(b)
 	f.applied(decided)
 	if f.seemsFarBehind(decided) {
@@ -491,7 +504,7 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	if snapshot.Height <= above {
 		return snapshot, errors.New("its ledger is not far enough ahead")
 	}
-	if err := f.checkAncestry(b); err != nil {
+	if err := cmp.Or(f.checkAncestry(b), f.checkTimeline(b)); err != nil {
 		return snapshot, err
 	}
 	var root unit.Hash

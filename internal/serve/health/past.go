@@ -85,11 +85,3 @@ func (r *Report) WhyNotWhole() string {
 func (l Ledger) hasLostBlocks() bool {
 	return !l.Voting && (l.Proven > l.Height+1 || l.Shown > 0 || l.SignedAt > 0)
 }
-
-// searchNote ends a sentence that speaks of a go-ahead.
-func (l Ledger) searchNote() string {
-	if l.SearchFails == "" {
-		return ""
-	}
-	return ". Its search for later blocks has not passed: " + l.SearchFails
-}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -66,12 +67,18 @@ type Ledger struct {
 	AwaitsDecree bool `json:"awaits_decree,omitempty"`
 	// AllInDoubt says that it has heard every peer, and so many may have gone back that with liars they were a quorum. A go-ahead ends the wait.
 	AllInDoubt bool `json:"all_in_doubt,omitempty"`
-	// AwaitsGoAheads says the same of a validator that has itself forgotten nothing. Only its peers can end the wait.
+	// AwaitsGoAheads says the same of a validator that has forgotten nothing, or has a go-ahead. Only its peers can end the wait.
 	AwaitsGoAheads bool `json:"awaits_go_aheads,omitempty"`
 	// Shown is the height of a later block that an observer holds, if it waits because of that.
 	Shown unit.Height `json:"shown_height,omitempty"`
-	// SearchFails says why a validator that waits for a go-ahead would refuse one that gives nothing up.
-	SearchFails string `json:"search_fails,omitempty"`
+	// InDoubt says that it may have forgotten what it signed.
+	InDoubt bool `json:"in_doubt,omitempty"`
+	// GoneAhead names the validators that have a go-ahead for its newest block. Backing is their power and that of the
+	// validators with trusted records. A quorum of it restarts the chain.
+	GoneAhead []string `json:"gone_ahead,omitempty"`
+	Backing   int64    `json:"backing,omitempty"`
+	// Timelines are the restarts that its chain has had.
+	Timelines timeline.List `json:"timelines,omitzero"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
 	SignedAt      unit.Height `json:"signed_at,omitempty"`
 	SignerRefuses bool        `json:"signer_refuses"`
@@ -228,16 +235,16 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case l.Shown > 0:
 		return fmt.Sprintf("a copy in data/, the cold store or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
-			"see docs/operating/halted-chain.md. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root) + l.searchNote()
+			"run `halyard recover`. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)
 	case l.AllInDoubt:
 		return fmt.Sprintf("too many of the validators that it knows may have gone back, and forgotten later blocks. "+
-			"If there are none, it needs a go-ahead: see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root) + l.searchNote()
+			"If there are none, it needs a go-ahead: run `halyard recover`. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case l.AwaitsGoAheads:
-		return fmt.Sprintf("too many of the validators may have gone back, and it waits for their operators: "+
-			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", l.Height, l.Root)
+		return fmt.Sprintf("it waits for other operators' go-aheads: "+
+			"run `halyard recover`. Its newest block is %d, with the root %s", l.Height, l.Root)
 	case len(l.Unheard) > 0:
 		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
-			"see docs/operating/halted-chain.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root) + l.searchNote()
+			"run `halyard recover`. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)
 	case l.AwaitsStatusPoll, !l.Current:
 		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
 	case l.SitsOutTo > l.Height:

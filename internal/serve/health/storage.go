@@ -12,6 +12,8 @@ type Storage struct {
 	DaysLeft float64 `json:"days_left,omitempty"`
 	// Unchecked says that the cold store gave nothing when the node last looked for its files there.
 	Unchecked bool `json:"unchecked,omitempty"`
+	// Surveyed says that it has looked, and the store has answered.
+	Surveyed bool `json:"surveyed,omitempty"`
 	// These are the bytes of volumes on the node's own disk, and of those that have moved to a cold store.
 	LocalBytes  uint64 `json:"local_bytes"`
 	StoredBytes uint64 `json:"stored_bytes"`

@@ -7,7 +7,6 @@ import (
 	"context"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
-	"github.com/halyard-exchange/halyard/internal/store/volume"
 )
 
 const (
@@ -21,14 +20,11 @@ func MarkStore(ctx context.Context, store *coldstore.Store) error {
 	return store.PutLabel(ctx, blocksClass+"/"+markFile, markText)
 }
 
-// GlanceAtStore reports whether a store lists the mark, and any file of blocks.
-func GlanceAtStore(ctx context.Context, store coldstore.Lister) (hasMark, hasBlocks bool, err error) {
+// ListsMark reports whether a store lists the mark.
+func ListsMark(ctx context.Context, store coldstore.Lister) (bool, error) {
 	files, err := store.List(ctx, blocksClass)
-	for file := range files {
-		hasMark = hasMark || file == markFile
-		hasBlocks = hasBlocks || volume.IsStoredName(file)
-	}
-	return hasMark, hasBlocks, err
+	_, hasMark := files[markFile]
+	return hasMark, err
 }
 
 // GivesMark reports whether a store gives the mark. It needs no right to list.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/node/config"
 )
 
 // callOperators has go-aheads given from now on, if those who have lost their records of signatures would be a quorum with f liars.
@@ -52,6 +53,7 @@ func (w *world) giveGoAheads(areNeeded func() bool) {
 func (m *machine) takesGoAhead() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	goAhead, isWanted := node.WantedGoAhead(ctx, m.address(adminPort))
-	return isWanted && goAhead.Height == m.judge.Height() && goAhead.Give(ctx, m.disk) == nil
+	validator := node.Config{Settings: config.Config{Listen: config.Listen{Admin: m.address(adminPort)}}, Dir: m.disk}.Operator()
+	goAhead, isWanted := validator.Wanted(ctx)
+	return isWanted && goAhead.Height == m.judge.Height() && validator.Give(ctx, goAhead) == nil
 }

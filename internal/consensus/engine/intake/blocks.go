@@ -20,8 +20,8 @@ const keptRounds = 3
 
 // Outlets are where Blocks sends its results. Only Run calls them, and they may block.
 type Outlets struct {
-	// Proposal takes a proposal whose block has passed the rules, and that block's txs.
-	Proposal func(proposal *types.Proposal, txs [][]byte)
+	// Proposal takes a proposal whose block has passed the rules, and that block's txs and evidence.
+	Proposal func(proposal *types.Proposal, txs [][]byte, evidence types.EvidenceList)
 	// Part takes a part of a block that has passed the rules.
 	Part func(height int64, part *types.Part)
 	// Refused takes a signed proposal, the bytes that it names, and what is wrong with them.
@@ -75,10 +75,11 @@ type assembly struct {
 	whole  atomic.Bool
 
 	// The verdict of the rules belongs to the goroutine of Run.
-	checked bool
-	hash    []byte
-	txs     [][]byte
-	err     error
+	checked  bool
+	hash     []byte
+	txs      [][]byte
+	evidence types.EvidenceList
+	err      error
 }
 
 // NewBlocks returns a Blocks that passes nothing on until Run is called.
@@ -308,7 +309,7 @@ func (b *Blocks) settle(o *offer) {
 		err = CheckProposal(o.proposal, o.block.hash)
 	}
 	if err == nil {
-		b.out.Proposal(o.proposal, o.block.txs)
+		b.out.Proposal(o.proposal, o.block.txs, o.block.evidence)
 		return
 	}
 	b.mu.Lock()
@@ -336,7 +337,7 @@ func (b *Blocks) check(height int64, block *assembly) error {
 		block.hash = decoded.Hash()
 		block.err = err
 		if err == nil {
-			block.txs = decoded.Txs.ToSliceOfBytes()
+			block.txs, block.evidence = decoded.Txs.ToSliceOfBytes(), decoded.Evidence.Evidence
 		}
 	}
 	return block.err

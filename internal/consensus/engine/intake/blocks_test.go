@@ -19,7 +19,7 @@ type rig struct {
 func newRig(c *chain) *rig {
 	r := &rig{chain: c}
 	r.Blocks = NewBlocks(c.Rules, Outlets{
-		Proposal: func(*types.Proposal, [][]byte) { r.proposals++ },
+		Proposal: func(*types.Proposal, [][]byte, types.EvidenceList) { r.proposals++ },
 		Part:     func(int64, *types.Part) { r.parts++ },
 		Refused:  func(*types.Proposal, []byte, error) { r.refusals++ },
 		Failed: func(p *types.Proposal, _ [][]byte, _ *types.PartSet) {

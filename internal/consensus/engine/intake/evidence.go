@@ -9,6 +9,8 @@ import (
 	"github.com/cometbft/cometbft/evidence"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
 
 // maxEvidenceAge is how many blocks after a double vote its proof can be committed.
@@ -19,6 +21,13 @@ const maxEvidenceAge = 100
 // also look up the block of its height, and so a validator that lacks old blocks
 // would reject what the others commit.
 func (r Rules) checkEvidence(block *types.Block) error {
+	if _, isOpening := OpeningDate(block.Evidence.Evidence); isOpening && len(block.Txs) == 0 {
+		return nil
+	}
+	var restarted time.Time
+	if timelines := timeline.Of(&block.Header); timelines.Count > 0 {
+		restarted = timelines.Last().Began.Clock()
+	}
 	accused := map[string]bool{}
 	for _, item := range block.Evidence.Evidence {
 		proof, ok := item.(*types.DuplicateVoteEvidence)
@@ -31,6 +40,8 @@ func (r Rules) checkEvidence(block *types.Block) error {
 			return errors.New("it accuses one validator twice")
 		case !isRecent(proof, block.Height) || proof.Height() < r.From:
 			return fmt.Errorf("a double vote at height %d is not recent", proof.Height())
+		case SpansRestart(proof, restarted):
+			return errors.New("one of its votes is from before the last restart")
 		case proof.Timestamp.After(block.Time):
 			return errors.New("it is dated after the block")
 		}
@@ -113,6 +124,10 @@ func (e *Evidence) Update(state sm.State, committed types.EvidenceList) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.blockTime = state.LastBlockTime
+	if _, isOpening := OpeningDate(committed); isOpening {
+		committed = nil
+		clear(e.pending) // They may be of an honest validator's votes before and after the restart.
+	}
 	for _, item := range committed {
 		proof := item.(*types.DuplicateVoteEvidence) // The rules allow no other kind.
 		// No signature covers the index in a vote, so the proposer may have changed it.

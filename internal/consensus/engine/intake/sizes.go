@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 func (r Rules) checkSizes(encoded []byte) error {
 	seats := r.Validators.Size() + r.RetiredSeats
 	room := map[protowire.Number]int64{
-		headerField:     types.MaxHeaderBytes + int64(handover.LinksBytes+rota.MaxBytes(seats)), // The app's hash carries both.
+		headerField:     types.MaxHeaderBytes + int64(handover.LinksBytes+rota.MaxBytes(seats)+timeline.MaxBytes), // The app's hash carries those.
 		dataField:       r.MaxBlockBytes,
 		evidenceField:   MaxEvidenceBytes,
 		lastCommitField: types.MaxCommitBytes(seats),

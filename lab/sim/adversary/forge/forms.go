@@ -148,13 +148,24 @@ type (
 		Encoded rest
 	}
 
-	question struct{ Asked, Proven, SignsFrom int64 }
-	answer   struct {
+	question struct {
+		Asked, Proven, SignsFrom int64
+		Timeline                 [8]byte
+	}
+	goAhead struct {
+		Validator unit.Validator
+		Height    int64
+		Date      unit.Time
+		Signature signature.Signature
+	}
+	answer struct {
 		Asked, Base, Height, Open, SignsFrom, Disk int64
 		Commit                                     *cmtproto.Commit
 		Proposal                                   *cmtproto.Proposal
 		Votes                                      []*cmtproto.Vote
 		Lock                                       *cmtproto.Commit
+		GoAheads                                   []goAhead
+		Newest                                     []byte
 	}
 	getBlock struct {
 		Height    int64

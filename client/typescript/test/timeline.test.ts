@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { type HalyardError, RolledBack, Verifier } from "../src/index.js";
+import { inRepository } from "./support.js";
+
+const { chain_id, validator, cases } = JSON.parse(readFileSync(inRepository("protocol/timeline/testdata/verdicts.json"), "utf8"));
+const NOTHING = new Uint8Array();
+
+const newVerifier = () =>
+  new Verifier({ chainId: chain_id, validators: [{ name: "only", key: validator.key, power: BigInt(validator.power) }] as any });
+
+const verdictOf = (verifier: Verifier, step: any) =>
+  verifier
+    .block({ signedHeader: new Uint8Array(Buffer.from(step.signed_header, "base64")), header: NOTHING, certificateHash: NOTHING })
+    .then(
+      () => "ok",
+      (error: HalyardError) => (error instanceof RolledBack ? `rolled_back ${error.kept}` : error.code),
+    );
+
+for (const [name, steps] of Object.entries<any[]>(cases)) {
+  test(`timelines: ${name}`, async () => {
+    const verifier = newVerifier();
+    for (const step of steps) assert.equal(await verdictOf(verifier, step), step.verdict);
+  });
+}
+
+test("a place that was saved as JSON shows a rollback to the next run", async () => {
+  const [before, after] = cases["a rollback that is seen much later"];
+  const [first, next] = [newVerifier(), newVerifier()];
+  await verdictOf(first, before);
+  next.timelines.place = JSON.parse(JSON.stringify(first.timelines.place));
+  assert.equal(await verdictOf(next, after), after.verdict);
+});

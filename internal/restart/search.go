@@ -1,0 +1,170 @@
+// Package restart is the operator's side of restarting a halted chain: `halyard recover`. It looks for later blocks than
+// a validator has, says what a go-ahead would give up, and refuses one that does not name all of that.
+//
+// The node itself searches nothing. It only heeds the commits that it is shown, and rule 10 of package signguard has the rest.
+package restart
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const theStore = "the cold store"
+
+// Sources are the places on a validator's side that may hold later blocks than it has.
+type Sources struct {
+	Copies []string // folders that are laid out as data/ is
+	// Store is nil if the settings name none. MovedFiles are those of its files that are known to have no later block.
+	Store      coldstore.Lister
+	MovedFiles []string
+	// Scratch is a folder with room for one of the store's files.
+	Scratch string
+}
+
+// A Finding is what one source holds.
+type Finding struct {
+	Source string
+	// Height is that of its highest block, or 0. Commit is the highest that can be read, and Seats any proof of its signers.
+	Height        unit.Height
+	Commit, Seats []byte
+	// Unread says why it may hold higher blocks still.
+	Unread error
+}
+
+// Search reads every source, and returns those that have, or may have, blocks above the newest in a validator's report.
+func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding) {
+	note := func(f Finding) {
+		if f.Height <= r.Ledger.Height {
+			f.Height, f.Commit = 0, nil
+		}
+		if f.Height > 0 || f.Unread != nil {
+			found = append(found, f)
+		}
+	}
+	for _, folder := range in.Copies {
+		note(searchCopy(folder, r))
+	}
+	if in.Store != nil {
+		note(searchStore(ctx, in, r.Storage))
+	} else if r.Storage.StoredBytes > 0 {
+		note(Finding{Source: theStore, Unread: errors.New("this validator has moved files to one, but its settings have no store.location")})
+	}
+	return found
+}
+
+// searchCopy reads both the engine and the archive, since either may be ahead in a torn copy.
+func searchCopy(folder string, r *health.Report) Finding {
+	f, hasOpened := Finding{Source: folder}, false
+	f.Seats, _ = os.ReadFile(filepath.Join(folder, "archive", seating.FileName)) // There is none until the seats change.
+	for _, part := range []struct {
+		name       string
+		newest     func(dir string) ([]byte, error)
+		hasNoBlock func(dir string) bool
+	}{{"engine", newestDecided, storage.HasNoBlock}, {"archive", newestArchived, archive.HasNoBlock}} {
+		dir := filepath.Join(folder, part.name)
+		if entries, err := os.ReadDir(dir); len(entries) == 0 && (err == nil || errors.Is(err, os.ErrNotExist)) {
+			continue
+		}
+		hasOpened = true
+		commit, err := part.newest(dir)
+		if err == nil {
+			err = f.take(commit, r)
+		}
+		if err != nil && !part.hasNoBlock(dir) {
+			f.Unread = fmt.Errorf("%s cannot be checked: %w", dir, err)
+		}
+	}
+	if !hasOpened {
+		f.Unread = errors.New("it is empty, as one that is still being unpacked")
+	}
+	return f
+}
+
+// take keeps a commit if it is the highest so far, unless an earlier restart has given its block up.
+func (f *Finding) take(commit []byte, r *health.Report) error {
+	header, err := handover.ParseHeader(r.ChainID, commit)
+	if err != nil {
+		return err
+	}
+	place := timeline.PlaceOf(&header, header.Hash())
+	isGivenUp := place.Timelines.Last().Began < r.Ledger.Timelines.Last().Began && r.Ledger.Timelines.RulesOut(place)
+	if place.Height > f.Height && !isGivenUp {
+		f.Height, f.Commit = place.Height, commit
+	}
+	return nil
+}
+
+func newestDecided(dir string) ([]byte, error) {
+	blocks, err := storage.OpenCopy(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer blocks.Close()
+	return blocks.NewestCommit()
+}
+
+func newestArchived(dir string) ([]byte, error) {
+	blocks, err := archive.OpenCopy(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer blocks.Close()
+	newest, err := blocks.Block(blocks.Height())
+	if err != nil {
+		return nil, err
+	}
+	return newest.Commit, nil
+}
+
+// searchStore counts a block that was given up before, too. Its files are mixed with later ones, which it may hide.
+func searchStore(ctx context.Context, in Sources, known health.Storage) Finding {
+	f := Finding{Source: theStore}
+	// This comes first, so that a store which is mounted meanwhile is not taken for an empty one.
+	switch hasMark, err := archive.ListsMark(ctx, in.Store); {
+	case err != nil:
+		f.Unread = err
+	case !hasMark:
+		f.Unread = errors.New("it lacks the mark that a validator leaves there, as when it is not mounted, is half copied or has never been used")
+	case known.WrongStore != "":
+		f.Unread = errors.New(known.WrongStore)
+	case known.LacksFiles() || !known.Surveyed:
+		f.Unread = errors.New("the validator has not found all there that it moved there")
+	}
+	scratch, err := os.MkdirTemp(in.Scratch, "search-")
+	if err == nil {
+		var newest *archive.Record
+		if newest, f.Height, err = archive.NewestStored(ctx, scratch, in.Store, in.MovedFiles...); newest != nil {
+			f.Commit = newest.Commit
+		}
+	}
+	f.Unread = cmp.Or(err, f.Unread)
+	return f
+}
+
+// covers returns nil if each source has been read or is given up by name, and each block found there is given up.
+func (g GoAhead) covers(found []Finding) error {
+	for _, f := range found {
+		switch {
+		case f.Unread != nil && f.Source != theStore:
+			return fmt.Errorf("%s may hold later blocks: %w. To go on without them, move it out of data/", f.Source, f.Unread)
+		case f.Height > max(g.Height, g.GivenUpTo):
+			return fmt.Errorf("%s holds block %d: restore its blocks, or revert blocks %d to %[2]d with --give-up %[2]d", f.Source, f.Height, g.Height+1)
+		case f.Unread != nil && !g.GivesUpStore:
+			return fmt.Errorf("%s may hold later blocks: %w. Put that right and try again, or revert all that it may hold with --give-up-store", f.Source, f.Unread)
+		}
+	}
+	return nil
+}
