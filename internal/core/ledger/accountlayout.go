@@ -144,3 +144,40 @@ func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAcc
 		}
 	}
 }
+
+// A pageOverlay shows a block the parties to a settlement in place of its parent's accounts, until it is sealed. Their pages keep
+// their traits and kinds, since a party only loses positions.
+type pageOverlay struct {
+	pages   pageList // those of one section, from the one that is being overlaid
+	changed slots
+	poor    slots
+	changes [maxPageAccounts]*Account // by slot
+}
+
+// put takes the accounts in order of address.
+func (o *pageOverlay) put(at locatedAccount, a *Account, beganNearlyEmpty bool) {
+	for ; o.pages[0].Content != at.page; o.pages = o.pages[1:] {
+		o.finishPage()
+	}
+	o.changed.set(at.slot, true)
+	o.poor.set(at.slot, beganNearlyEmpty)
+	o.changes[at.slot] = a
+}
+
+func (o *pageOverlay) finishPage() {
+	if o.changed == 0 {
+		return
+	}
+	old := o.pages[0].Content
+	p := new(*old)
+	p.isLoose, p.wasHandedOver, p.beganNearlyEmpty = old.isLoose|o.changed, o.changed, o.poor
+	p.loose = make([]*Account, 0, p.isLoose.count())
+	for i := range p.isLoose.all {
+		if o.changed.has(i) {
+			p.loose = append(p.loose, o.changes[i])
+		} else {
+			p.loose = append(p.loose, old.looseAccount(i))
+		}
+	}
+	o.pages[0].Content, o.changed, o.poor = p, 0, 0
+}

@@ -36,6 +36,8 @@ type accountPage struct {
 	entries   []pageEntry           // by slot; of a loose account only the address counts
 	positions []margin.Position     // of the entries, in the same order
 	tags      [maxPageAccounts]byte // the last byte of each address, so that a search reads no other entry
+
+	wasHandedOver, beganNearlyEmpty slots // only in a pageOverlay
 }
 
 // kinds are the slots of a page's accounts of each kind.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
@@ -44,6 +45,49 @@ func dealToShards[T any](items []T, addressOf func(*T) *unit.Address) (ofShard [
 		ofShard[own] = append(ofShard[own], items[i])
 	}
 	return ofShard
+}
+
+// dealOut deals the items of some parts into piles, side by side. A pile has them in the order of the parts, and is never nil.
+// It calls items twice for each part, which must give the same.
+func dealOut[T any](parts, piles int, items func(part int, deal func(pile int, item T))) [][]T {
+	crew := min(scanCrew, shard.Crew(parts))
+	places := make([]int32, int(crew)*piles) // by goroutine and pile: at first how many it has, and then where the next goes
+	inTurn := func(deal func(own []int32) func(int, T)) {
+		crew.Each(int(crew), func(i int) {
+			own := deal(places[i*piles:][:piles])
+			for part := parts * i / int(crew); part < parts*(i+1)/int(crew); part++ {
+				items(part, own)
+			}
+		})
+	}
+	inTurn(func(own []int32) func(int, T) { return func(pile int, _ T) { own[pile]++ } })
+	var total int32
+	ends := make([]int32, piles+1)
+	for pile := range piles {
+		for i := pile; i < len(places); i += piles {
+			places[i], total = total, total+places[i]
+		}
+		ends[pile+1] = total
+	}
+	all, dealt := make([]T, total), make([][]T, piles)
+	inTurn(func(own []int32) func(int, T) {
+		return func(pile int, item T) {
+			all[own[pile]] = item
+			own[pile]++
+		}
+	})
+	for pile := range dealt {
+		dealt[pile] = slices.Clip(all[ends[pile]:ends[pile+1]])
+	}
+	return dealt
+}
+
+// withinShard is the part of a list, which is in order of address, that is in one shard.
+func withinShard[T any](items []T, addressOf func(*T) *unit.Address, own int) []T {
+	first := func(own int) int {
+		return sort.Search(len(items), func(i int) bool { return shard.Of(*addressOf(&items[i])) >= own })
+	}
+	return items[first(own):first(own+1)]
 }
 
 // sortByAddress is slices.SortFunc for a comparison that begins with an address. It sorts numbers in place

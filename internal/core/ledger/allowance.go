@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -33,7 +34,9 @@ func (a allowance) take(spent, now unit.Time) (unit.Time, bool) {
 }
 
 // nearlyEmpty reports whether t has too little for an allowance of its own.
-func (t *Trader) nearlyEmpty() bool { return t.Equity() <= t.draft.rules.MinDeposit/2 }
+func (t *Trader) nearlyEmpty() bool { return t.draft.isNearlyEmpty(t.equity()) }
+
+func (d *Draft) isNearlyEmpty(equity wide.Int) bool { return equity.Micros() <= d.rules.MinDeposit/2 }
 
 // actionsPerDeposit is the least that an account's allowance holds after a deposit of at least
 // MinDeposit. So new money can be used at once, even while someone keeps the shared allowance spent.
@@ -77,8 +80,8 @@ func (t *Trader) passAllowanceTo(payee *Trader) {
 // resetAllowances empties the allowance of each account that began the block nearly
 // empty and had a fill, which can bring money in as well as a payment can.
 func (d *Draft) resetAllowances(parties []*Trader) {
-	for _, t := range parties {
-		if t.beganNearlyEmpty {
+	for i, t := range parties {
+		if prefetchStandings(parties[i:]); t.beganNearlyEmpty {
 			t.editFields().spent = d.time
 		}
 	}

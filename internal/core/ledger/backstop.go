@@ -91,24 +91,26 @@ func (b backstop) takeOver(p pool, position *margin.Position, lots unit.Lots) {
 // takeOverInsured makes the backstop the maker of the planned fills that haircut nobody, if it has room for them.
 // Their planned makers keep their lots, on which nothing else in the plan depends.
 func (g *handing) takeOverInsured() {
-	b, isActive := g.backstop()
-	if !isActive || g.settling() || slices.Contains(g.accounts, b.address) {
+	terms := g.genesis.Backstop
+	isParty := func(h *handover) bool { return h.taker == terms.Account || h.maker == terms.Account }
+	if terms == nil || g.settling() || slices.ContainsFunc(g.list, isParty) {
 		return
 	}
-	for i, h := range g.list {
+	b, isActive := g.backstop()
+	for i := 0; isActive && i < len(g.list); i++ {
+		h := g.list[i]
 		if h.haircut != wide.Zero {
 			continue
 		}
-		held := g.parties[g.numbers[i][asTaker]].account().position(h.market)
-		maker, side := b.stake(h.market), held.ClosingSide()
+		maker, side := b.stake(h.market), g.markets[h.market].losersClose()
 		if g.isTakenOver[i] = b.roomFor(&maker, side, h.lots) == h.lots; g.isTakenOver[i] {
 			maker.trade(-side.Signed(h.lots), maker.market.index)
 			maker.store()
 			g.fills[i].Maker.Account, g.moves[i].maker = b.address, g.takeMove(&b.address)
 		}
 	}
-	if slices.Contains(g.isTakenOver, true) {
-		g.handedOver = append(g.handedOver, b.Trader)
+	if isActive {
+		b.account() // which later only reads
 	}
 }
 

@@ -1,45 +1,101 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This file finds bankrupt pools, and has them closed: settlement.go plans the fills, and handovers.go makes them.
+// This file has bankrupt pools closed: settlement.go plans the fills, and handovers.go makes them.
 
 // OpeningFills are those with which Open closed bankrupt pools.
 func (d *Draft) OpeningFills() []block.Fill { return d.fills[:d.openingFills] }
 
-// OpeningParties lists the parties to those fills. Few are listed twice.
-func (d *Draft) OpeningParties() []unit.Address {
-	parties := make([]unit.Address, 0, len(d.handedOver))
-	for _, t := range d.handedOver {
-		parties = append(parties, t.address)
+// ForcedParties yields one shard's accounts that have so far had a fill with no order of theirs. Few come twice.
+// With each it says whether those fills may have left it no equity. That shard may call it.
+func (d *Draft) ForcedParties(own int) iter.Seq2[unit.Address, bool] {
+	return func(yield func(unit.Address, bool) bool) {
+		emptied := withinShard(d.handedOver.emptied, itsOwnAddress, own)
+		for _, a := range withinShard(d.handedOver.accounts, (*addressedAccount).key, own) {
+			isEmptied := len(emptied) > 0 && sameAddress(&emptied[0], &a.address)
+			if isEmptied {
+				emptied = emptied[1:]
+			}
+			if !yield(a.address, isEmptied) {
+				return
+			}
+		}
+		forced := cmp.Or(d.leader, d).rosters[own].forced
+		for i, t := range forced {
+			if prefetchStandings(forced[i:]); !yield(t.address, t.equity() == wide.Zero) {
+				return
+			}
+		}
 	}
-	for _, f := range d.fills[d.handoverFills:d.openingFills] {
-		parties = append(parties, f.Maker.Account, f.Taker.Account)
-	}
-	return parties
 }
 
-// closeBankrupt goes on with a settlement, or begins one if a pool is bankrupt. It makes
-// no fill until the plan is complete, and then as many as the block has room for.
+// A closing is one block's share of a settlement. It follows from the parent and the block's head, and the matcher has no say in it.
+// So it is made once, on a Draft of its own, from which the block's Draft and its shadow both take it.
+type closing struct {
+	headBefore []byte
+	after      *Draft // never changes
+
+	waiting  trie.Trie[*handover]
+	advances trie.Trie[advance]
+}
+
+// closeBankrupt must come before any Trader is made.
 func (d *Draft) closeBankrupt() {
-	var due handovers
+	if !d.unsettled && !d.parentsSurvey().anyBankrupt {
+		return
+	}
+	before := d.head.append(nil)
+	if c := d.closing; c != nil && bytes.Equal(c.headBefore, before) {
+		d.fills, d.moves = cloneWithRoom(c.after.fills), cloneWithRoom(c.after.moves)
+	} else {
+		s := new(*d)
+		s.markets, s.waiting, s.advances = slices.Clone(d.markets), d.parent.waiting.Edit(), d.parent.advances.Edit()
+		s.goOnSettling()
+		d.closing = &closing{before, s, s.waiting.Freeze(), s.advances.Freeze()}
+		d.fills, d.moves, d.closed = s.fills, s.moves, s.closed
+	}
+	d.takeOver(d.closing)
+}
+
+func cloneWithRoom[T any](s []T) []T { return append(make([]T, 0, cap(s)), s...) }
+
+// takeOver takes all of a closing but its lists of fills.
+func (d *Draft) takeOver(c *closing) {
+	s := c.after
+	d.head = s.head
+	d.markets = slices.Clone(s.markets)
+	d.waiting, d.advances, d.nextPlace = c.waiting.Edit(), c.advances.Edit(), s.nextPlace
+	d.accounts, d.handedOver, d.body.Matches = s.accounts, s.handedOver, slices.Clip(s.body.Matches)
+	d.openingFills = len(d.fills)
+	for _, backstop := range s.edited {
+		t := d.Trader(backstop.address)
+		t.become(backstop)
+		t.noteForced()
+	}
+}
+
+// goOnSettling goes on with a settlement, or begins one. It makes no fill until the plan is complete, and then as many as the block has room for.
+func (d *Draft) goOnSettling() {
+	var due []*handover
 	switch {
 	case d.planningBlocks > 0:
-		// The block's own survey must come after markDrifted, whether or not the plan was kept.
-		due = d.advancePlan(func() []locatedAccount { return d.takeSurvey(d.parent.directory, d.parent.watchlist).suspects })
+		due = d.advancePlan()
 	case d.unsettled:
-		due = numberParties(d.takeWaitingHandovers())
+		due = d.takeWaitingHandovers()
 	default:
-		suspects := d.findBankrupt()
-		if len(suspects) == 0 {
-			return
-		}
-		d.plan = d.ownPlan
-		due = d.advancePlan(func() []locatedAccount { return suspects })
+		d.plan = new(sharedPlan)
+		due = d.advancePlan()
 	}
 	if d.planningBlocks > 0 {
 		d.unsettled = true
@@ -48,19 +104,10 @@ func (d *Draft) closeBankrupt() {
 	d.unsettled = d.waiting.Len() > 0
 	deficit := d.handOver(due)
 	d.noteParties()
-	d.handoverFills, d.openingFills = len(d.fills), len(d.fills)
 	// Small deficits do not count, or anyone could keep withdrawals shut for a few dollars.
 	if !deficit.Less(wide.Of(d.rules.PauseDeficit)) {
 		d.pauseWithdrawals()
 	}
-}
-
-// findBankrupt lists some accounts, among which are all with a bankrupt pool. It lists none if there is no such pool.
-func (d *Draft) findBankrupt() []locatedAccount {
-	if s := d.survey(); s.anyBankrupt {
-		return s.suspects
-	}
-	return nil
 }
 
 func (h *head) anyBankrupt(a *Account) bool {

@@ -145,7 +145,8 @@ func (d *Draft) replayMatches(orders []envelope.Excerpt, matches []block.Match) 
 		}
 		for m := d.nextMatch(matches, block.Liquidation); err == nil && isOfThisPosition(m); m = d.nextMatch(matches, block.Liquidation) {
 			at := len(d.body.Matches)
-			if size, code := l.Fill(&orders[m.Maker], m.Size); code != refusal.None {
+			d.prefetchOrders(orders)
+			if size, code := l.FillOrder(d.replayedOrder(orders, m.Maker), m.Size); code != refusal.None {
 				err = refusal.Errorf(code, "the maker of match %d", at)
 			} else if size == 0 || size != m.Size {
 				err = fmt.Errorf("match %d liquidates %d lots where the rules allow %d", at, m.Size, size)

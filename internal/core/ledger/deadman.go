@@ -33,8 +33,8 @@ func (d *Draft) SwitchRoom() int { return block.SwitchRoom(len(d.body.Wallets)) 
 
 // disarmEmptied takes the switch from each of those accounts that has no equity left, as the book does.
 func (d *Draft) disarmEmptied(traders []*Trader) {
-	for _, t := range traders {
-		if t.equity() == wide.Zero {
+	for i := 0; i < len(traders) && d.switches.Len() > 0; i++ {
+		if t := traders[i]; t.equity() == wide.Zero {
 			d.switches.Delete(t.address[:])
 		}
 	}

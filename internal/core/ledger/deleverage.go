@@ -3,7 +3,9 @@ package ledger
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -14,7 +16,7 @@ import (
 // It stops when the block has end matches.
 func (d *Draft) deleverage(end int) {
 	due := d.poolsThatCannotWait()
-	if len(due) == 0 {
+	if len(due) == 0 || d.followShadow() {
 		return
 	}
 	d.takeUpListed(due)
@@ -70,33 +72,71 @@ func (d *Draft) closeEach(due []listedPool, end int, close func(pool, *margin.Po
 	}
 }
 
-// rankCounterparties ranks the positions that those pools could be closed against. No position may grow while they are in use.
-func (d *Draft) rankCounterparties(due []listedPool) queues {
-	qs := newQueues(len(d.markets))
+// counterparties are those of one queue. No position may grow while they are in use.
+type counterparties struct {
+	front []*Trader // those who are likely to be reached, in order
+	rest  queue
+}
+
+// rankCounterparties ranks, by queueID, the positions that those pools could be closed against.
+func (d *Draft) rankCounterparties(due []listedPool) []counterparties {
+	lots := make([]unit.Lots, 2*len(d.markets))
 	for i, p := range due {
 		prefetchTraders(due[i:], listedPool.owner)
 		d.eachClosable(p.poolID, p.trader.account(), func(position *margin.Position) {
-			qs[queueFor(position.Market, position.ClosingSide())].wanted += (position.Lots() + 1) / 2 // Few close in full.
+			lots[queueFor(position.Market, position.ClosingSide())] += (position.Lots() + 1) / 2 // Few close in full.
 		})
 	}
-	d.rankHolders(qs)
-	d.takeUpFronts(qs)
-	return qs
+	wanted := sidesWith(lots)
+	rescored, early := d.scoreChanged(wanted), d.holders.including(wanted, d)
+	all, likely := make([]counterparties, len(lots)), make([][]unit.Address, len(lots))
+	crewFor(len(due)).Each(len(all), func(id int) {
+		if wanted[id] {
+			all[id].rest.ranks = slices.Concat(early[id], rescored[id])
+			likely[id] = d.takeFirst(&all[id].rest, lots[id])
+		}
+	})
+	traders := d.takeUp(slices.Concat(likely...))
+	for id := range all {
+		count := len(likely[id])
+		all[id].front, traders = traders[:count:count], traders[count:]
+	}
+	return all
 }
 
-// nextCounterparty is the first in rank who still has a position, and how many of the wanted lots it can take.
-func (d *Draft) nextCounterparty(q *queue, m unit.Market, wanted unit.Lots) (*Trader, unit.Lots) {
-	for {
-		t := q.first(d).trader
-		if size := t.Position(m); size != 0 {
-			return t, min(wanted, max(size, -size))
+// takeFirst removes the first holders from a queue, until they have so many lots. It leaves out those whose scores are out of date.
+func (d *Draft) takeFirst(q *queue, lots unit.Lots) (accounts []unit.Address) {
+	for ; lots > 0 && q.next < len(q.ranks); q.next++ {
+		h := q.first()
+		prefetch.Line(q.later(holdersAhead))
+		if t := d.knownTrader(&h.address); h.isRescored || t == nil || !t.isRescored {
+			accounts, lots = grow.Append(accounts, h.address), lots-h.lots
 		}
-		q.dropFirst()
+	}
+	return accounts
+}
+
+// holdersAhead is by how many a queue is read ahead.
+const holdersAhead = 6
+
+// nextCounterparty is the first in rank who still has a position, and how many of the wanted lots it can take.
+func (d *Draft) nextCounterparty(c *counterparties, m unit.Market, wanted unit.Lots) (*Trader, unit.Lots) {
+	for ; ; c.front = c.front[1:] {
+		if len(c.front) == 0 {
+			c.front = d.takeUp(d.takeFirst(&c.rest, wanted))
+		}
+		if size := c.front[0].Position(m); size != 0 {
+			return c.front[0], min(wanted, max(size, -size))
+		}
+		if len(c.front) > 3 {
+			prefetch.Of(c.front[3])
+			c.front[2].PrefetchPosition(m)
+		}
 	}
 }
 
-// closeAgainst closes lots of a position against the first in a queue.
-func (d *Draft) closeAgainst(q *queue, p pool, position *margin.Position, left unit.Lots, end int) {
+// closeAgainst closes lots of a position against the first of some counterparties.
+func (d *Draft) closeAgainst(q *counterparties, p pool, position *margin.Position, left unit.Lots, end int) {
 	m, side := &d.markets[position.Market], position.ClosingSide()
 	feePerLot := d.liquidationFee(m)
 	for left > 0 && len(d.body.Matches) < end {

@@ -23,6 +23,16 @@ type addressedAccount struct {
 	*Account
 }
 
+func (a *addressedAccount) key() *unit.Address { return &a.address }
+
+func addressesOf(accounts []addressedAccount) []unit.Address {
+	addresses := make([]unit.Address, len(accounts))
+	for i := range accounts {
+		addresses[i] = accounts[i].address
+	}
+	return addresses
+}
+
 func (a addressedAccount) compare(b addressedAccount) int {
 	return compareAddresses(a.address, b.address)
 }
@@ -33,7 +43,7 @@ type locatedAccount struct {
 	slot slot
 }
 
-func (at locatedAccount) address() *unit.Address { return &at.page.entries[at.slot].address }
+func (at *locatedAccount) address() *unit.Address { return &at.page.entries[at.slot].address }
 
 // readLocated yields some accounts, each after its index. Each is valid only until the next.
 func readLocated(list []locatedAccount) iter.Seq2[int, *Account] {
@@ -150,7 +160,11 @@ func (d directory) prefetch(addresses []unit.Address, lastStep func(*accountPage
 // with returns the directory after some edits, which it sorts. A nil account is closed.
 // Of two edits with one address, the later counts. What the accounts refer to must never change again.
 func (d directory) with(edits []addressedAccount) directory {
-	edits = lastOfEach(edits, addressedAccount.compare)
+	return d.withSorted(lastOfEach(edits, addressedAccount.compare))
+}
+
+// withSorted takes edits that are in order, one for each address.
+func (d directory) withSorted(edits []addressedAccount) directory {
 	return directory{trie.With(d.table, accountLayout{}, edits, crewForEdits(len(edits)))}
 }
 

@@ -48,20 +48,17 @@ type Draft struct {
 	advances *trie.Editor[advance]
 	registry *trie.Editor[entry]
 
-	rosters        [shard.Count]roster
-	edited         []*Trader     // Seal puts their accounts in the directory
-	survey         func() survey // takeSurvey, run once
-	rating         func() rating // rateSuspects, likewise
-	parentsHolders *parentsHolders
-	ownPlan        *sharedPlan       // of the settlement that this block begins, if it does
-	unopened       func() *trialBase // the block as it began, for Trial to copy
-	due            []listedPool      // nil until endTrading
-	emptied        []*Trader         // by a payment, or see listEmptied; Seal closes those that stay so
-	lostKeys       []unit.Address    // see TakeLostKeys
-	records        []filledOrder     // of body.Orders; see storeRecords
-	spans          []Span            // see review
-	closed         []ClosedPosition
-	undo           []tradeUndo // one for each Trade since the first Mark
+	accounts directory // the parent's, as the block's closing has left them
+	rosters  [shard.Count]roster
+	edited   []*Trader         // Seal puts their accounts in the directory
+	unopened func() *trialBase // the block as it began, for Trial to copy
+	due      []listedPool      // nil until endTrading
+	emptied  []*Trader         // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys []unit.Address    // see TakeLostKeys
+	records  []filledOrder     // of body.Orders; see storeRecords
+	spans    []Span            // see review
+	closed   []ClosedPosition
+	undo     []tradeUndo // one for each Trade since the first Mark
 
 	requests     requests
 	orderBytes   int // the sum of block.OrderBytes over body.Orders
@@ -73,9 +70,8 @@ type Draft struct {
 	liquidated   bool
 	openingFills int // those that closed bankrupt pools and the positions of settled markets
 
-	handedOver    []*Trader // the parties to the block's fills of a plan
-	handoverFills int
-	nextPlace     uint64 // in the plan, of the first handover that is left to later blocks
+	handedOver handedOver // the parties to the block's fills of a plan
+	nextPlace  uint64     // in the plan, of the first handover that is left to later blocks
 
 	body       block.Body
 	fills      []block.Fill
@@ -90,7 +86,10 @@ type Draft struct {
 	attestations int // in the body's deposits
 	attested     attestedDeposits
 
-	shadow *shadow // nil unless BeginShadow was called
+	groundwork
+	shadow                   *shadow // nil unless BeginShadow was called
+	leader                   *Draft  // nil, or the shadow's: see followShadow
+	closedBeforeDeleveraging int     // how many of closed
 
 	// These change nothing but speed: see prefetch.go and ExpectTraders.
 	tradersPerShard, ticketsPerShard int
@@ -101,6 +100,15 @@ type Draft struct {
 
 	holdsBookHash bool // see bookhash.go
 	votesBits     int  // how many of the Closed bits end with the votes, if there are any; see snapshots.go
+}
+
+// groundwork follows from the parent and the block's prices. A Draft shares it with its shadow. Each function runs once.
+type groundwork struct {
+	parentsSurvey func() survey
+	closing       *closing      // nil unless the block is one of a settlement
+	survey        func() survey // of the accounts as that has left them
+	rating        func() rating
+	holders       *earlyHolders
 }
 
 // Result is a block's effect. Its Header lacks only Statements and Book.
@@ -129,7 +137,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		filled:  s.filled, acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(), registry: s.registry.Edit(),
-		parentsHolders: new(parentsHolders), ownPlan: new(sharedPlan),
+		accounts: s.directory,
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)
@@ -139,8 +147,8 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.body.Cut = d.cut
 	d.noteStaleness()
 	d.unopened = sync.OnceValue(func() *trialBase { return newTrialBase(d.parent.Begin(d.height, d.time, nil)) })
-	d.survey = sync.OnceValue(func() survey { return d.takeSurvey(d.parent.directory, d.parent.watchlist) })
-	d.rating = sync.OnceValue(d.rateSuspects)
+	d.parentsSurvey = sync.OnceValue(func() survey { return d.takeSurvey(s.directory, s.watchlist) })
+	d.survey, d.rating, d.holders = sync.OnceValue(d.surveyAfterClosing), sync.OnceValue(d.rateSuspects), new(earlyHolders)
 	return d
 }
 
@@ -158,7 +166,8 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	}
 	d.renewInsurance()
 	d.renewWithdrawalLimit()
-	crewFor(d.filled.count/reviewLap).Do(d.closeBankrupt, d.review) // Neither reads what the other writes.
+	crewFor(d.filled.count/reviewLap).Do(func() { d.parentsSurvey() }, d.review)
+	d.closeBankrupt()
 	if d.parent.unsettled && !d.settlementStopsTrading() {
 		d.markDrifted()
 	}
@@ -254,7 +263,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	})
 	hashing.Go(func() { next.registry = d.registry.Freeze() })
 	hashing.Go(func() { next.watchlist = d.survey().with(watched) })
-	next.directory = d.parent.directory.with(edits) // They are sorted, so it only reads them.
+	next.directory = d.parent.directory.withSorted(edits)
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()
 	hashing.Wait()
@@ -267,26 +276,31 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 func (d *Draft) Fills() []block.Fill { return d.fills }
 
 // parties lists, once each, the accounts that have had a fill. It may be called only once.
+// Of the parties to a settlement it leaves out those to which sealing would do nothing.
 func (d *Draft) parties() []*Trader {
-	parties := make([]*Trader, 0, len(d.edited))
-	add := func(t *Trader) {
-		if !t.isParty {
-			t.isParty = true
-			parties = append(parties, t)
+	handedOver := d.handedOver.notable
+	if d.rollOf(d.parent) != nil {
+		handedOver = addressesOf(d.handedOver.accounts)
+	}
+	parties := make([]*Trader, 0, len(d.edited)+len(handedOver))
+	addAll := func(traders []*Trader, onlyHandedOver bool) {
+		for i, t := range traders {
+			if prefetchStandings(traders[i:]); !t.isParty && (t.wasHandedOver || !onlyHandedOver) {
+				t.isParty, parties = true, append(parties, t)
+			}
 		}
 	}
 	for i := range d.records {
-		add(d.records[i].trader)
-	}
-	for i, t := range d.handedOver {
-		prefetchTraders(d.handedOver[i:], itself)
-		add(t)
-	}
-	for i := d.handoverFills; i < len(d.fills); i++ {
-		if f := &d.fills[i]; !f.HasBothOrders() { // a party to it may have no order
-			add(d.Trader(f.Maker.Account))
-			add(d.Trader(f.Taker.Account))
+		if t := d.records[i].trader; !t.isParty {
+			t.isParty, parties = true, append(parties, t)
 		}
+	}
+	for i := range d.rosters {
+		addAll(d.rosters[i].forced, false)
+	}
+	if len(d.handedOver.accounts) > 0 {
+		addAll(d.edited, true)
+		addAll(d.fetch(handedOver, func(*Trader) {}), true)
 	}
 	return parties
 }
@@ -319,15 +333,11 @@ func (d *Draft) accountEdits() ([]addressedAccount, []unit.Address) {
 			t.isClosed = true
 		}
 	}
-	ofShard := dealToShards(d.edited, func(t **Trader) *unit.Address { return &(*t).address })
-	var firsts [shard.Count + 1]int
-	for i := range ofShard {
-		firsts[i+1] = firsts[i] + len(ofShard[i])
-	}
-	edits, watchlist := make([]addressedAccount, len(d.edited)), d.survey().watchlist
+	ofShard, watchlist := dealToShards(d.edited, func(t **Trader) *unit.Address { return &(*t).address }), d.survey().watchlist
+	var edits [shard.Count][]addressedAccount
 	var watched [shard.Count][]unit.Address
-	crewForEdits(len(edits)).Each(shard.Count, func(i int) {
-		own := edits[firsts[i]:firsts[i+1]]
+	crewForEdits(len(d.edited)+len(d.handedOver.accounts)).Each(shard.Count, func(i int) {
+		own := make([]addressedAccount, len(ofShard[i]))
 		for j, t := range ofShard[i] {
 			prefetchTraders(ofShard[i][j:], itself)
 			if own[j].address = t.address; t.isClosed {
@@ -338,9 +348,13 @@ func (d *Draft) accountEdits() ([]addressedAccount, []unit.Address) {
 			}
 		}
 		sortByAddress(watched[i], itsOwnAddress, compareAddresses)
-		sortByAddress(own, func(a *addressedAccount) *unit.Address { return &a.address }, addressedAccount.compare)
+		sortByAddress(own, (*addressedAccount).key, addressedAccount.compare)
+		if parties := withinShard(d.handedOver.accounts, (*addressedAccount).key, i); len(parties) > 0 {
+			own = appendMerged(make([]addressedAccount, 0, len(parties)+len(own)), parties, own, (*addressedAccount).key)
+		}
+		edits[i] = own
 	})
-	return edits, slices.Concat(watched[:]...)
+	return slices.Concat(edits[:]...), slices.Concat(watched[:]...)
 }
 
 // hashBody and hashLists fill in the part of the header that does not depend on the state.

@@ -96,26 +96,15 @@ func (d *Draft) rateChanged() [][]duePool {
 
 // worstDue lists the worst of the due pools, and reports whether there are more.
 func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
-	lists := slices.Concat(d.rateChanged(), d.rating().due)
-	sources := ranking[[]duePool]{
-		compare: func(a, b *[]duePool) int { return worstFirst(&(*a)[0].ratedPool, &(*b)[0].ratedPool) },
-		items:   slices.DeleteFunc(lists, func(pools []duePool) bool { return len(pools) == 0 }),
-	}
-	sources.order()
 	most, _ := d.liquidationShare()
-	for worst = make([]duePool, 0, min(len(d.survey().suspects), most)); len(sources.items) > 0; {
-		first := sources.first()
-		if p := &(*first)[0]; p.suspect == hasChanged || d.editedTrader(p.address) == nil {
+	worst = make([]duePool, 0, min(len(d.survey().suspects), most))
+	lists := slices.Concat(d.rateChanged(), d.rating().due)
+	for p := range inOrder(lists, func(a, b *duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) }) {
+		if p.suspect == hasChanged || d.editedTrader(p.address) == nil {
 			if len(worst) == most {
 				return worst, true
 			}
 			worst = append(worst, *p)
-		}
-		if *first = (*first)[1:]; len(*first) > 0 {
-			d.prefetchPlace(&(*first)[0].address)
-			sources.sink(0)
-		} else {
-			sources.dropFirst()
 		}
 	}
 	return worst, false

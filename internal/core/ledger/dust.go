@@ -42,15 +42,18 @@ func (t *Trader) dust() bool { return t.Equity() < t.draft.rules.DustBelow() }
 // stripDust takes from the accounts that this block's fills have left as dust
 // their keys, their names for subaccounts, and their settings in markets where they hold nothing.
 func (d *Draft) stripDust(parties []*Trader) {
-	for _, t := range parties {
-		if t.dust() {
-			if !t.walletsServeSubaccounts() {
-				d.setWallets(t, nil)
-			}
+	isClosed := func(p margin.Position) bool { return p.Size == 0 }
+	for i, t := range parties {
+		if prefetchTraders(parties[i:], itself); !t.dust() {
+			continue
+		}
+		if t.HasKeys() && !t.walletsServeSubaccounts() {
+			d.setWallets(t, nil)
+		}
+		if t.own.subaccounts != nil || slices.ContainsFunc(t.account().positions, isClosed) {
 			a := t.edit()
 			a.subaccounts = nil
-			held := slices.DeleteFunc(a.positions, func(p margin.Position) bool { return p.Size == 0 })
-			a.setPositions(append([]margin.Position(nil), held...)) // to give the room back
+			a.setPositions(append([]margin.Position(nil), slices.DeleteFunc(a.positions, isClosed)...)) // to give the room back
 		}
 	}
 }

@@ -13,7 +13,7 @@ func TestTheForestAgreesWithWalkingEachPath(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	pools, parents, weights := make([]*plannedPool, nodes), make([]int, nodes), make([]int64, nodes)
 	for i := range nodes {
-		pools[i], parents[i] = newPlannedPool(), none
+		pools[i], parents[i] = new(plannedPool), none
 	}
 	walk := func(from int) (root, lastLeast int) {
 		for root, lastLeast = from, from; parents[root] != none; root = parents[root] {
@@ -25,14 +25,14 @@ func TestTheForestAgreesWithWalkingEachPath(t *testing.T) {
 	}
 	for step := range 100_000 {
 		i, other := random.IntN(nodes), random.IntN(nodes)
-		n := &pools[i].node
+		n := pools[i].node()
 		root, lastLeast := walk(i)
 		otherRoot, _ := walk(other)
 		switch action := random.IntN(20); {
 		case root == i:
 			if otherRoot != i {
 				parents[i], weights[i] = other, random.Int64N(50)
-				n.link(&pools[other].node, wide.Of(weights[i]))
+				n.link(pools[other].node(), wide.Of(weights[i]))
 			}
 		case action == 0:
 			parents[i] = none

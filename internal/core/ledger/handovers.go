@@ -3,13 +3,16 @@ package ledger
 // This file makes the fills that settlement.go has planned.
 //
 // The plan has fixed every amount, so what a fill does to one party depends on no other account. So the parties close their
-// lots side by side. Each does all of its own at once, while it is in the cache, and writes its half of each fill.
+// lots side by side, in order of address. Each does all of its own at once, and gets no Trader: most have no order in the block.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -30,163 +33,185 @@ type handover struct {
 // difference, which it repays from the haircuts that its own fills collect.
 type advance struct{ amount wide.Int }
 
-// The two roles in a handover.
-const (
-	asMaker = iota
-	asTaker
-)
-
-// handovers are some fills of a plan, in order.
-type handovers struct {
-	list     []*handover
-	accounts []unit.Address // their parties, once each, in order of first mention
-	numbers  [][2]int32     // by handover and role: its party's place among those
+// handedOver is what some handovers have done to their parties. Each list is in order of address.
+type handedOver struct {
+	accounts []addressedAccount // all of them, as they were left
+	notable  []unit.Address     // those that are poor or may be vaults: see Draft.parties
+	emptied  []unit.Address     // those that have no equity
+	watched  []unit.Address     // those that belong on the watchlist
+	advances []poolAdvance      // those that may have changed
 }
-
-// numberParties is for a list that no planner has numbered.
-func numberParties(list []*handover) handovers {
-	hs, places := handovers{list: list, numbers: make([][2]int32, len(list))}, map[unit.Address]int32{}
-	for i, h := range list {
-		for role, address := range [...]unit.Address{asMaker: h.maker, asTaker: h.taker} {
-			place, isKnown := places[address]
-			if !isKnown {
-				place = int32(len(hs.accounts))
-				places[address], hs.accounts = place, append(hs.accounts, address)
-			}
-			hs.numbers[i][role] = place
-		}
-	}
-	return hs
-}
-
-// first is so many of hs.
-func (hs handovers) first(count int) handovers {
-	if count >= len(hs.list) {
-		return hs
-	}
-	return numberParties(hs.list[:count])
-}
-
-// A handing is a block's work on some handovers.
-type handing struct {
-	*Draft
-	handovers
-	parties []party
-	sides   []side // of all the parties, one's after another's
-
-	isTakenOver []bool    // by handover: the backstop is its maker instead
-	isClosed    [][2]bool // by handover and role: it has left no position
-}
-
-// A party is an account's part in a handing.
-type party struct {
-	*Trader
-	first, count int32 // its sides
-
-	crossAdvance     wide.Int
-	isolatedAdvances []poolAdvance
-}
-
-// A side is one party's part in one handover.
-type side struct{ handover, role int32 }
 
 type poolAdvance struct {
 	poolID
 	amount wide.Int
 }
 
+// A handing is a block's work on some handovers.
+type handing struct {
+	*Draft
+	list        []*handover
+	isTakenOver []bool // by handover: the backstop is its maker instead
+	watchlist   watchlist
+}
+
+// A side is one party's part in one handover.
+type side struct {
+	address  unit.Address
+	handover int32
+	isTaker  bool
+}
+
+func (s *side) party() *unit.Address { return &s.address }
+
+func (s side) compare(other side) int {
+	return cmp.Or(compareAddresses(s.address, other.address), int(s.handover-other.handover))
+}
+
 // handOver makes a block's first fills, and returns what they pay toward deficits.
-func (d *Draft) handOver(due handovers) (deficit wide.Int) {
-	count := len(due.list)
+func (d *Draft) handOver(due []*handover) (deficit wide.Int) {
+	count := len(due)
 	room := count + min(count, block.MaxMatches) // so that the block's other fills do not have them all moved
 	d.fills, d.moves = make([]block.Fill, count, room), make([]fillMoves, count, room)
-	g := &handing{Draft: d, handovers: due, parties: make([]party, len(due.accounts)), isTakenOver: make([]bool, count), isClosed: make([][2]bool, count)}
-	for i, t := range d.takeUp(due.accounts) {
-		g.parties[i].Trader = t
-	}
+	g := &handing{d, due, make([]bool, count), d.parentsSurvey().watchlist}
 	g.takeOverInsured()
-	g.listSides()
-	g.loadAdvances()
-	tasks := slices.Collect(slices.Chunk(g.parties, itemsPerHelper))
-	crewFor(count).Each(len(tasks), func(i int) {
-		for j := range tasks[i] {
-			prefetchTraders(tasks[i][j:], func(p party) *Trader { return p.Trader })
-			g.closeAll(&tasks[i][j])
-		}
-	})
-	g.storeAdvances()
+	sides, done := g.listSides(), make([]handedOver, trie.Sections)
+	d.accounts.table = d.accounts.table.Showing(crewFor(count), func(i int, pages pageList) { done[i] = g.closeSection(pages, sides[i]) })
+	crewFor(count).Do(g.describeFills, func() { deficit = g.sumUp() }, func() { g.join(done) })
 	if d.protocol < genesis.Protocol4 || count <= block.MaxMatchedBankruptcyFills {
 		for i := range d.fills {
 			d.body.Matches = grow.Append(d.body.Matches, deleveragingOf(&d.fills[i]))
 		}
 	}
-	return g.sumUp()
+	return deficit
 }
 
-// listSides sorts the sides by party, and marks the accounts that will change.
-func (g *handing) listSides() {
-	sides := func(yield func(*party, side) bool) {
-		for i, numbers := range g.numbers {
+// handoversPerPart is how many one goroutine takes at a time.
+const handoversPerPart = 4096
+
+func (g *handing) parts() int { return (len(g.list) + handoversPerPart - 1) / handoversPerPart }
+
+// part yields the handovers of one, with their places.
+func (g *handing) part(n int) func(yield func(int, *handover) bool) {
+	return func(yield func(int, *handover) bool) {
+		for i := n * handoversPerPart; i < min((n+1)*handoversPerPart, len(g.list)) && yield(i, g.list[i]); {
+			i++
+		}
+	}
+}
+
+// listSides lists them by the sections of their parties' addresses.
+func (g *handing) listSides() [][]side {
+	return dealOut(g.parts(), trie.Sections, func(part int, deal func(int, side)) {
+		for i, h := range g.part(part) {
 			if !g.isTakenOver[i] {
-				yield(&g.parties[numbers[asMaker]], side{int32(i), asMaker})
+				deal(int(h.maker[0]), side{h.maker, int32(i), false})
 			}
-			yield(&g.parties[numbers[asTaker]], side{int32(i), asTaker})
+			deal(int(h.taker[0]), side{h.taker, int32(i), true})
+		}
+	})
+}
+
+// closeSection carries out the sides of one section's parties, and replaces their pages in its list.
+func (g *handing) closeSection(pages pageList, sides []side) (done handedOver) {
+	sortByAddress(sides, (*side).party, side.compare)
+	addresses := make([]unit.Address, 0, len(sides))
+	for i := range sides {
+		if i == 0 || !sameAddress(&sides[i].address, &sides[i-1].address) {
+			addresses = append(addresses, sides[i].address)
 		}
 	}
-	for p := range sides {
-		p.count++
-	}
-	var all int32
-	for i := range g.parties {
-		prefetchTraders(g.parties[i:], func(p party) *Trader { return p.Trader })
-		if p := &g.parties[i]; p.count > 0 {
-			p.edit()
-			g.handedOver = grow.Append(g.handedOver, p.Trader)
-			p.first, p.count, all = all, 0, all+p.count
+	done.accounts = make([]addressedAccount, 0, len(addresses))
+	accounts, overlay := make([]Account, len(addresses)), pageOverlay{pages: pages}
+	var positions grow.Pile[margin.Position]
+	for at, before := range g.parent.directory.lookUp(addresses) {
+		a := &accounts[len(done.accounts)]
+		*a = *before
+		a.copyPositions(&positions)
+		p := g.newParty(*at.address(), a)
+		beganNearlyEmpty := g.isNearlyEmpty(p.equity)
+		for ; len(sides) > 0 && sameAddress(&sides[0].address, &p.address); sides = sides[1:] {
+			g.prefetchSide(&sides[min(sidesAhead, len(sides)-1)])
+			g.closeSide(&p, &sides[0])
 		}
+		overlay.put(at, a, beganNearlyEmpty)
+		done.add(g, &p, beganNearlyEmpty)
 	}
-	g.sides = make([]side, all)
-	for p, s := range sides {
-		g.sides[p.first+p.count] = s
-		p.count++
+	overlay.finishPage()
+	return done
+}
+
+const sidesAhead = 8
+
+func (g *handing) prefetchSide(s *side) {
+	prefetch.Of(g.list[s.handover])
+	prefetch.Of(&g.fills[s.handover])
+	prefetch.Line(&g.moves[s.handover])
+}
+
+// closeSide also writes what the side has done to its fill.
+func (g *handing) closeSide(p *party, s *side) {
+	h, fill, moves := g.list[s.handover], &g.fills[s.handover], &g.moves[s.handover]
+	if mark := &g.markets[h.market].mark; s.isTaker {
+		moves.taker, fill.Taker.Fee = p.closeAndCharge(h.market, mark, h.lots, h.insured.Add(h.haircut).Neg())
+	} else {
+		moves.maker, fill.Maker.Fee = p.closeAndCharge(h.market, mark, h.lots, h.haircut)
 	}
 }
 
-// closeAll closes a party's lots at the index, which changes no pool's equity. So it values the account only when it has done.
-func (g *handing) closeAll(p *party) {
-	own := g.sides[p.first:][:p.count]
-	for _, s := range own {
-		prefetch.Of(g.list[s.handover])
-		prefetch.Of(&g.fills[s.handover])
-		prefetch.Line(&g.moves[s.handover])
+// add lists a party that has closed all its lots.
+func (done *handedOver) add(g *handing, p *party, beganNearlyEmpty bool) {
+	done.accounts = append(done.accounts, addressedAccount{p.address, p.Account})
+	if beganNearlyEmpty || g.isNearlyEmpty(p.equity) || p.isSubaccount() {
+		done.notable = grow.Append(done.notable, p.address)
 	}
-	for _, s := range own {
-		h, fill, moves := g.list[s.handover], &g.fills[s.handover], &g.moves[s.handover]
-		if s.role == asMaker {
-			fill.Maker.Account = h.maker
-			moves.maker, fill.Maker.Fee = p.closeAndCharge(h.market, h.lots, h.haircut)
-			g.isClosed[s.handover][asMaker] = max(moves.maker.start, -moves.maker.start) == h.lots
-			continue
-		}
-		fill.Kind, fill.Market, fill.Price, fill.Size, fill.Taker.Account = block.Deleverage, h.market, g.markets[h.market].index, h.lots, h.taker
-		moves.taker, fill.Taker.Fee = p.closeAndCharge(h.market, h.lots, h.insured.Add(h.haircut).Neg())
-		g.isClosed[s.handover][asTaker] = max(moves.taker.start, -moves.taker.start) == h.lots
-		if moves.taker.start > 0 {
-			fill.TakerSide = unit.Sell
+	if p.equity == wide.Zero {
+		done.emptied = grow.Append(done.emptied, p.address)
+	}
+	if g.watchlist.wants(p.Account) {
+		done.watched = grow.Append(done.watched, p.address)
+	}
+	noteAdvance := func(lent poolAdvance) {
+		if lent.amount != wide.Zero || g.parent.advances.Len() > 0 {
+			done.advances = append(done.advances, lent)
 		}
 	}
-	if len(own) > 0 {
-		p.standing = g.standing(p.account())
+	noteAdvance(poolAdvance{poolID{address: p.address}, p.crossAdvance})
+	for _, lent := range p.isolatedAdvances {
+		noteAdvance(lent)
 	}
 }
 
-// closeAndCharge closes lots at the index, and takes a charge from their pool. A negative charge first repays the pool's
-// advance. What the pool cannot pay adds to its advance. Of the party's standing it keeps only the cross pool's equity.
-func (p *party) closeAndCharge(market unit.Market, lots unit.Lots, charge wide.Int) (_ move, fee unit.Micros) {
-	a, mark := p.account(), &p.draft.markets[market].mark
-	i, _ := a.find(market)
-	position := &a.positions[i]
-	balance, equity := &a.balance, p.cross.Equity
+// A party is an account that is closing its lots.
+type party struct {
+	address unit.Address
+	*Account
+	equity, crossEquity wide.Int
+
+	crossAdvance     wide.Int
+	isolatedAdvances []poolAdvance
+}
+
+// newParty takes an account that it may change. It finds what earlier blocks have lent to its pools.
+func (g *handing) newParty(address unit.Address, a *Account) party {
+	standing := g.standing(a)
+	p := party{address: address, Account: a, equity: standing.equity(), crossEquity: standing.cross.Equity}
+	if g.parent.advances.Len() > 0 {
+		for id := range g.poolsOf(address, a) {
+			if lent, ok := g.parent.advances.Get(id.key()); ok {
+				*p.advanceTo(id) = lent.amount
+			}
+		}
+	}
+	return p
+}
+
+// closeAndCharge closes lots at the index, which changes no pool's equity, and takes a charge from their pool.
+// A negative charge first repays the pool's advance. What the pool cannot pay adds to its advance.
+func (p *party) closeAndCharge(market unit.Market, mark *margin.Mark, lots unit.Lots, charge wide.Int) (_ move, fee unit.Micros) {
+	i, _ := p.find(market)
+	position := &p.positions[i]
+	balance, equity := &p.balance, p.crossEquity
 	if position.Isolated {
 		balance, equity = &position.Margin, position.Equity(mark)
 	}
@@ -198,14 +223,14 @@ func (p *party) closeAndCharge(market unit.Market, lots unit.Lots, charge wide.I
 	// A cross pool with an advance can have money: the margin of an isolated position that has just closed.
 	// That must not repay the advance, or this fill would take more than its own haircut.
 	paid := wide.Min(wide.Min(due, wide.Max(charge, wide.Zero)), equity)
-	*lent, *balance = due.Sub(paid), balance.Add(closed).Sub(funding).Sub(paid)
+	*lent, *balance, p.equity = due.Sub(paid), balance.Add(closed).Sub(funding).Sub(paid), p.equity.Sub(paid)
 	if !position.Isolated {
-		p.cross.Equity = equity.Sub(paid)
+		p.crossEquity = equity.Sub(paid)
 	}
 	if position.Size == 0 {
-		a.balance, p.cross.Equity = a.balance.Add(position.Margin), p.cross.Equity.Add(position.Margin)
+		p.balance, p.crossEquity = p.balance.Add(position.Margin), p.crossEquity.Add(position.Margin)
 		position.Margin = wide.Zero
-		a.setPosition(*position)
+		p.setPosition(*position)
 	}
 	return move{start, closed.Micros()}, paid.Micros()
 }
@@ -222,43 +247,55 @@ func (p *party) advanceTo(id poolID) *wide.Int {
 	return &p.isolatedAdvances[i].amount
 }
 
-// loadAdvances takes out of the table those that earlier blocks have lent to the parties.
-func (g *handing) loadAdvances() {
-	for i := 0; i < len(g.parties) && g.advances.Len() > 0; i++ {
-		p := &g.parties[i]
-		for id := range g.poolsOf(p.address, p.account()) {
-			if lent, ok := g.advances.Get(id.key()); ok {
-				*p.advanceTo(id), g.advanced = lent.amount, g.advanced.Sub(lent.amount)
-				g.advances.Delete(id.key())
-			}
+// join gives the Draft what all the sections have done.
+func (g *handing) join(sections []handedOver) {
+	all, count := &g.handedOver, 0
+	for i := range sections {
+		count += len(sections[i].accounts)
+	}
+	all.accounts = make([]addressedAccount, 0, count)
+	for _, done := range sections {
+		all.accounts, all.notable = append(all.accounts, done.accounts...), append(all.notable, done.notable...)
+		all.emptied, all.watched = append(all.emptied, done.emptied...), append(all.watched, done.watched...)
+		for _, lent := range done.advances {
+			g.setAdvance(lent)
 		}
 	}
 }
 
-// storeAdvances puts those that are unpaid in the table.
-func (g *handing) storeAdvances() {
-	store := func(id poolID, amount wide.Int) {
-		g.advances.Set(id.key(), advance{amount})
-		g.advanced = g.advanced.Add(amount)
+// setAdvance keeps in the table those that are unpaid.
+func (d *Draft) setAdvance(lent poolAdvance) {
+	key := lent.key()
+	before, _ := d.advances.Get(key)
+	if d.advanced = d.advanced.Add(lent.amount).Sub(before.amount); lent.amount == wide.Zero {
+		d.advances.Delete(key)
+	} else {
+		d.advances.Set(key, advance{lent.amount})
 	}
-	for i := range g.parties {
-		p := &g.parties[i]
-		if p.crossAdvance != wide.Zero {
-			store(poolID{address: p.address}, p.crossAdvance)
-		}
-		for _, lent := range p.isolatedAdvances {
-			if lent.amount != wide.Zero {
-				store(lent.poolID, lent.amount)
+}
+
+// closingSide is the side on which a fill of a settlement has traded.
+func (m move) closingSide() unit.Side { return (&margin.Position{Size: m.start}).ClosingSide() }
+
+// describeFills writes all of each that its sides have not.
+func (g *handing) describeFills() {
+	scanCrew.Each(g.parts(), func(part int) {
+		for i, h := range g.part(part) {
+			f := &g.fills[i]
+			f.Kind, f.Market, f.Size, f.Price = block.Deleverage, h.market, h.lots, g.markets[h.market].index
+			if f.Taker.Account, f.TakerSide = h.taker, g.moves[i].taker.closingSide(); !g.isTakenOver[i] {
+				f.Maker.Account = h.maker
 			}
 		}
-	}
+	})
 }
 
 // sumUp does what the fills do beyond their parties, and returns what they pay toward deficits.
 func (g *handing) sumUp() (deficit wide.Int) {
 	g.closed = slices.Grow(g.closed, cap(g.fills))
 	for i, h := range g.list {
-		m, side := &g.markets[h.market], g.fills[i].TakerSide
+		m, moves := &g.markets[h.market], &g.moves[i]
+		side := moves.taker.closingSide()
 		if !g.isTakenOver[i] || side == unit.Sell { // The backstop has counted its own longs.
 			m.openInterest -= h.lots
 		}
@@ -268,10 +305,10 @@ func (g *handing) sumUp() (deficit wide.Int) {
 			g.insurance = g.insurance.Sub(h.insured)
 		}
 		deficit = deficit.Add(h.insured).Add(h.haircut)
-		if g.isClosed[i][asTaker] {
+		if moves.taker.start == -side.Signed(h.lots) {
 			g.closed = append(g.closed, ClosedPosition{h.taker, h.market, side})
 		}
-		if g.isClosed[i][asMaker] {
+		if moves.maker.start == side.Signed(h.lots) && !g.isTakenOver[i] {
 			g.closed = append(g.closed, ClosedPosition{h.maker, h.market, side.Opposite()})
 		}
 	}

@@ -8,6 +8,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/marketset"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -103,11 +104,28 @@ func (t *Trader) readyToChange(m unit.Market) *margin.Position {
 func (t *Trader) copyAccount() {
 	switch a := &t.own; {
 	case t.isCopy:
-	case a.isLarge() || t.pending.markets != nil:
+	case t.pending.markets != nil:
 		t.mergePending()
-	default: // A page keeps no such list: see loosened.
-		positions := t.draft.rosterOf(&t.address).positions.Take(len(a.positions))
-		a.positions, a.keys, t.isCopy = append(positions[:0], a.positions...), slices.Clone(a.keys), true
+	default:
+		a.copyPositions(&t.draft.rosterOf(&t.address).positions)
+		a.keys, t.isCopy = slices.Clone(a.keys), true
+	}
+}
+
+// copyPositions gives a its own list. A short one comes from a pile, since a page keeps no such list: see loosened.
+func (a *Account) copyPositions(pile *grow.Pile[margin.Position]) {
+	if a.isLarge() {
+		a.positions = slices.Clone(a.positions)
+	} else {
+		a.positions = append(pile.Take(len(a.positions))[:0], a.positions...)
+	}
+}
+
+// become gives t the account that another Draft has made of the same one. That must have no pending position, and change no more.
+func (t *Trader) become(other *Trader) {
+	t.own, t.standing, t.pending, t.isCopy, t.ownsVolume = other.own, other.standing, pending{}, false, false
+	if t.editFields(); t.vault != nil {
+		t.vault.limits = other.vault.limits
 	}
 }
 

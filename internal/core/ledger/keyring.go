@@ -21,7 +21,7 @@ func (d *Draft) ReadKeys(address unit.Address, k *Keyring) *Keyring {
 	if t := d.knownTrader(&address); t != nil {
 		k.account = &t.own
 	} else {
-		k.account = d.parent.directory.peek(address, &k.room)
+		k.account = d.accounts.peek(address, &k.room)
 	}
 	return k
 }

@@ -73,6 +73,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	d.serveVaults(offer, end)
 	d.workOff(offer, end)
 	d.offerTheRest()
+	d.closedBeforeDeleveraging = len(d.closed)
 	d.deleverage(lastEnd)
 }
 

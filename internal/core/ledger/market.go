@@ -68,6 +68,14 @@ func (m *market) slippage(side unit.Side, price unit.Ticks) unit.Ticks {
 	return price - m.index
 }
 
+// losersClose is the side on which the positions that lost in the last move are closed.
+func (m *market) losersClose() unit.Side {
+	if m.move > 0 {
+		return unit.Buy
+	}
+	return unit.Sell
+}
+
 // hasRoomFor reports whether the open interest may change by so many lots. It may
 // always fall, also when a rise of the index has taken its value over the cap.
 func (m *market) hasRoomFor(added unit.Lots) bool {

@@ -15,7 +15,7 @@ import (
 
 // A plan is all the fills of a settlement, in order.
 type plan struct {
-	handovers
+	list          []*handover
 	bankruptPools int
 }
 
@@ -45,20 +45,19 @@ func (d *Draft) writtenBy(p *plan, blocks uint32) int {
 }
 
 // advancePlan does one block's work on the plan, and returns the handovers that are due.
-// If the plan has yet to be made, suspects must include every bankrupt account.
-func (d *Draft) advancePlan(suspects func() []locatedAccount) (due handovers) {
-	d.plan.once.Do(func() { d.plan.plan = d.planSettlement(suspects()) })
+func (d *Draft) advancePlan() (due []*handover) {
+	d.plan.once.Do(func() { d.plan.plan = d.planSettlement(d.parent.directory, d.parentsSurvey().suspects) })
 	all := d.plan.list
 	d.planningBlocks++
 	written := d.writtenBy(d.plan.plan, d.planningBlocks)
 	next := d.waiting.Len()
 	if written == len(all) {
-		due = d.plan.first(d.settlementShare())
+		due = all[:min(d.settlementShare(), len(all))]
 		d.planningBlocks, d.plan = 0, nil
-		for place := range min(next, len(due.list)) {
+		for place := range min(next, len(due)) {
 			d.waiting.Delete(numberKey(uint64(place)))
 		}
-		next = max(next, len(due.list))
+		next = max(next, len(due))
 	}
 	for place := next; place < written; place++ {
 		d.waiting.Set(numberKey(uint64(place)), all[place])

@@ -19,12 +19,12 @@ const ahead = 32
 
 // PrefetchAccounts prepares for the first call of Trader with each address. Any goroutine may call it.
 func (d *Draft) PrefetchAccounts(addresses []unit.Address) {
-	d.parent.directory.prefetch(addresses, (*accountPage).prefetchLoosePositions)
+	d.accounts.prefetch(addresses, (*accountPage).prefetchLoosePositions)
 }
 
 // PrefetchKeys prepares for ReadKeys with each address. Any goroutine may call it.
 func (d *Draft) PrefetchKeys(addresses []unit.Address) {
-	d.parent.directory.prefetch(addresses, func(p *accountPage, i slot) {
+	d.accounts.prefetch(addresses, func(p *accountPage, i slot) {
 		if i >= 0 && p.isLoose.has(i) {
 			prefetch.Slice(p.looseAccount(i).keys)
 		}

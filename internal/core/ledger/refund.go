@@ -28,37 +28,37 @@ func refundSurpluses(turns []*plannedPool) {
 
 // refundSome makes the pool's path longer, or lowers a ring at its end, or else lowers the path itself.
 func (p *plannedPool) refundSome() {
-	end := p.node.root().pool
+	end := p.node().root().pool
 	if !end.hasCollected() {
-		refund := wide.Min(p.equity, p.node.leastOnPath())
+		refund := wide.Min(p.equity, p.node().leastOnPath())
 		p.equity = p.equity.Sub(refund)
 		end.equity = end.equity.Add(refund)
 		p.lowerPath(refund)
 		return
 	}
 	latest := end.latest
-	closesRing := latest.payer.node.root().pool == end
+	closesRing := latest.payer.node().root().pool == end
 	if !closesRing {
-		end.node.link(&latest.payer.node, *latest.amount)
+		end.node().link(latest.payer.node(), *latest.amount)
 		end.isLinked = true
 		return
 	}
-	smallest := wide.Min(*latest.amount, latest.payer.node.leastOnPath())
+	smallest := wide.Min(*latest.amount, latest.payer.node().leastOnPath())
 	*latest.amount = latest.amount.Sub(smallest)
 	latest.payer.lowerPath(smallest)
 }
 
 // lowerPath lowers every payment on the pool's path, and takes those that this ends out of the forest.
 func (p *plannedPool) lowerPath(by wide.Int) {
-	p.node.lowerPath(by)
-	for !p.node.leastOnPath().Positive() {
-		p.node.lastLeastOnPath().pool.unlink()
+	p.node().lowerPath(by)
+	for !p.node().leastOnPath().Positive() {
+		p.node().lastLeastOnPath().pool.unlink()
 	}
 }
 
 // unlink takes the pool's latest payment out of the forest, and writes what is left of it to its handover.
 func (p *plannedPool) unlink() {
-	*p.latest.amount = p.node.cut()
+	*p.latest.amount = p.node().cut()
 	p.isLinked = false
 }
 
@@ -68,4 +68,11 @@ func (p *plannedPool) hasCollected() bool {
 		p.latest = p.latest.earlier
 	}
 	return p.latest != nil
+}
+
+func (p *plannedPool) node() *treeNode {
+	if p.inTree == nil {
+		p.inTree = new(newRoot(p))
+	}
+	return p.inTree
 }

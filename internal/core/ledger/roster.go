@@ -24,6 +24,7 @@ type roster struct {
 	marketSets   grow.Pile[marketset.Set]
 	moves        []storedMove // those from movesTaken on wait for takeMove
 	movesTaken   int
+	forced       []*Trader      // those that have had a fill with no order of theirs
 	untold       []expectedFill // see TellShadow
 	_            shard.Padding
 }
@@ -97,17 +98,25 @@ func (s *hashedSet[T]) prefetch(hash uint64) {
 // add returns a new item, which is zero and never moves. If the set must grow, it does so for as many as are expected.
 func (s *hashedSet[T]) add(hash uint64, expected int) *T {
 	if s.count++; 2*s.count > len(s.places) {
-		old := s.places
-		s.places = make([]hashed[T], 2<<bits.Len(uint(max(s.count, expected))))
-		for _, h := range old {
-			if h.item != nil {
-				s.put(h)
-			}
-		}
+		s.reserve(max(s.count, expected))
 	}
 	item := s.room.New()
 	s.put(hashed[T]{hash, item})
 	return item
+}
+
+// reserve makes room for so many items in all.
+func (s *hashedSet[T]) reserve(items int) {
+	old := s.places
+	if 2*items <= len(old) {
+		return
+	}
+	s.places = make([]hashed[T], 2<<bits.Len(uint(items)))
+	for _, h := range old {
+		if h.item != nil {
+			s.put(h)
+		}
+	}
 }
 
 func (s *hashedSet[T]) put(h hashed[T]) {

@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -30,50 +33,53 @@ import (
 
 // A planner works out one settlement.
 type planner struct {
-	draft   *Draft
-	winners queues
+	*head
+	accounts directory
+	winners  []winners // by queueID
 
+	pools [shard.Count]plannedPools
 	turns []*plannedPool // the bankrupt pools, worst first, and then those that haircuts have ruined
-	handovers
+	list  []*handover
 
 	// What the fund may still pay, in all and in each market.
 	fund      wide.Int
 	insurable []wide.Int
 	insurer   *plannedPool // stands for the fund as a payer
 
-	payers []*plannedPool // by queueID: that of the first winner in rank, or nil
+	handoverRoom grow.Pile[handover]
+	paymentRoom  grow.Pile[payment]
+}
 
-	poolRoom     grow.Slab[plannedPool]
-	handoverRoom grow.Slab[handover]
-	paymentRoom  grow.Slab[payment]
+// winners are the holders of one queue, as the handovers so far would leave them.
+type winners struct {
+	queue
+	payer *plannedPool // that of the first, or nil
+	lots  unit.Lots    // that it still has
+}
+
+// plannedPools are those of one shard's accounts.
+type plannedPools struct {
+	hashedSet[plannedPool]
+	losingRoom grow.Pile[losingLots]
+	positions  []margin.Position // room for addLosses
+	_          shard.Padding
 }
 
 // A plannedPool is a pool as the handovers so far would leave it.
 type plannedPool struct {
-	pool
+	poolID
+	hadTurn  bool
+	isLinked bool // its latest payment is its node's edge, and the amount in the handover is out of date
+
 	equity  wide.Int
 	netLoss wide.Int     // what the move cost the lots that it still holds. Until addLosses it counts only those that have gone
 	losing  []losingLots // those still held, largest maintenance margin first; see addLosses
-	hadTurn bool
 
-	sibling *plannedPool // the next of its account's, or nil
-	number  int32        // its account's among the plan's parties, plus one; 0 until it is known
-
-	latest   *payment // the last that it has collected, or nil
-	node     treeNode // see refund.go
-	isLinked bool     // its latest payment is its node's edge, and the amount in the handover is out of date
+	latest *payment  // the last that it has collected, or nil
+	inTree *treeNode // nil until a refund reaches it: see refund.go
 }
 
-func newPlannedPool() *plannedPool { return new(plannedPool).of(pool{}, wide.Zero) }
-
-// of sets p up for a pool that no handover has touched.
-func (p *plannedPool) of(real pool, equity wide.Int) *plannedPool {
-	p.pool, p.equity, p.node = real, equity, newRoot(p)
-	if t := real.trader; t != nil {
-		p.sibling, t.planned = t.planned, p
-	}
-	return p
-}
+func (id *poolID) hash() uint64 { return hashOf(&id.address, unit.ID(id.slot())) }
 
 // losingLots is a position that lost money in the move.
 type losingLots struct {
@@ -90,89 +96,104 @@ type payment struct {
 }
 
 // planSettlement makes the plan that leaves no pool below zero. The suspects must include every bankrupt account.
-func (d *Draft) planSettlement(suspects []locatedAccount) *plan {
-	p := &planner{draft: d, winners: newQueues(len(d.markets)), fund: d.insurance, insurer: newPlannedPool()}
-	p.payers = make([]*plannedPool, len(p.winners))
-	for i := range d.markets {
-		p.insurable = append(p.insurable, d.markets[i].insurable())
+func (h *head) planSettlement(accounts directory, suspects []locatedAccount) *plan {
+	p := &planner{head: h, accounts: accounts, winners: make([]winners, 2*len(h.markets)), fund: h.insurance, insurer: new(plannedPool)}
+	for i := range h.markets {
+		p.insurable = append(p.insurable, h.markets[i].insurable())
 	}
-	bankrupt := d.bankruptPools(suspects)
-	expected := 0 // Nearly every handover closes one of its two positions.
-	for _, debtor := range bankrupt {
-		expected += len(debtor.losing)
-		for _, lost := range debtor.losing {
-			p.winners[lost.queue].wanted += lost.lots
-		}
+	bankrupt, lots := p.findBankrupt(suspects)
+	expected := 0
+	crewFor(len(suspects)).Do(func() { expected = p.rankWinners(lots) }, func() { p.lineUp(bankrupt) })
+	first := len(p.turns)
+	p.list = make([]*handover, 0, expected+first) // Nearly every handover closes one of its two positions.
+	for i := range p.pools {
+		p.pools[i].reserve((expected + first) / shard.Count)
 	}
-	scanCrew.Do(func() {
-		d.rankHolders(p.winners)
-		d.takeUpFronts(p.winners)
-	}, func() { p.lineUp(bankrupt) })
-	for i := range p.winners {
-		expected += len(p.winners[i].front)
-	}
-	p.list, p.numbers = make([]*handover, 0, expected), make([][2]int32, 0, expected)
 	for turn := 0; turn < len(p.turns); turn++ { // A turn may add others.
 		p.prefetchTurns(turn)
-		if turn >= len(bankrupt) && !p.turns[turn].hadTurn {
-			p.turns[turn].addLosses()
+		debtor := p.turns[turn]
+		if turn >= first && !debtor.hadTurn {
+			var room Account
+			p.addLosses(debtor, accounts.peek(debtor.address, &room))
 		}
-		p.takeTurn(p.turns[turn])
+		p.takeTurn(debtor)
 	}
 	refundSurpluses(p.turns)
-	return &plan{handovers: p.handovers, bankruptPools: len(bankrupt)}
+	return &plan{list: p.list, bankruptPools: first}
 }
 
 // A bankruptPool has what decides its turn.
 type bankruptPool struct {
-	*plannedPool
-	rated ratedPool
+	ratedPool
+	planned *plannedPool
 }
 
-// bankruptPools finds those of some accounts, side by side.
-func (d *Draft) bankruptPools(suspects []locatedAccount) []bankruptPool {
-	parts := slices.Collect(slices.Chunk(suspects, itemsPerHelper))
-	addresses := make([][]unit.Address, len(parts))
-	scanCrew.Each(len(parts), func(i int) {
-		for j, a := range readLocated(parts[i]) {
-			if d.anyBankrupt(a) {
-				addresses[i] = append(addresses[i], *parts[i][j].address())
+// findBankrupt lists each shard's bankrupt pools, worst first. It also sums up their losing lots, by queueID.
+func (p *planner) findBankrupt(suspects []locatedAccount) (found [][]bankruptPool, lots []unit.Lots) {
+	found, lots = make([][]bankruptPool, shard.Count), make([]unit.Lots, len(p.winners))
+	var summing sync.Mutex
+	crewFor(len(suspects)).Each(shard.Count, func(i int) {
+		own := withinShard(suspects, (*locatedAccount).address, i)
+		var pools []bankruptPool
+		ownLots := make([]unit.Lots, len(lots))
+		for j, a := range readLocated(own) {
+			for id, health := range p.poolsOf(*own[j].address(), a) {
+				if health.Equity.Negative() {
+					debtor := p.addPool(id, health.Equity, len(own))
+					p.addLosses(debtor, a)
+					pools = grow.Append(pools, bankruptPool{rate(id, health), debtor})
+					debtor.countLosingLots(ownLots)
+				}
 			}
 		}
-	})
-	traders := slices.Collect(slices.Chunk(d.takeUp(slices.Concat(addresses...)), itemsPerHelper))
-	found := make([][]bankruptPool, len(traders))
-	scanCrew.Each(len(traders), func(i int) {
-		room := make([]plannedPool, 0, len(traders[i]))
-		for _, t := range traders[i] {
-			for id, health := range d.poolsOf(t.address, t.account()) {
-				if !health.Equity.Negative() {
-					continue
-				}
-				if len(room) == cap(room) {
-					room = make([]plannedPool, 0, len(room))
-				}
-				room = room[:len(room)+1]
-				debtor := room[len(room)-1].of(pool{id, t}, health.Equity)
-				debtor.addLosses()
-				found[i] = append(found[i], bankruptPool{debtor, rate(id, health)})
-			}
+		slices.SortFunc(pools, func(a, b bankruptPool) int { return worstFirst(&a.ratedPool, &b.ratedPool) })
+		summing.Lock()
+		defer summing.Unlock()
+		for id := range lots {
+			lots[id] += ownLots[id]
 		}
+		found[i] = pools
 	})
-	return slices.Concat(found...)
+	return found, lots
+}
+
+func (p *plannedPool) countLosingLots(byQueue []unit.Lots) {
+	for _, lost := range p.losing {
+		byQueue[lost.queue] += lost.lots
+	}
+}
+
+// addPool adds one that no handover has touched. Its shard may call it, and says how many it expects.
+func (p *planner) addPool(id poolID, equity wide.Int, expected int) *plannedPool {
+	added := p.pools[shard.Of(id.address)].add(id.hash(), expected)
+	added.poolID, added.equity = id, equity
+	return added
 }
 
 // lineUp gives the bankrupt pools their turns.
-func (p *planner) lineUp(bankrupt []bankruptPool) {
-	order := make([]*bankruptPool, len(bankrupt))
-	for i := range bankrupt {
-		order[i] = &bankrupt[i]
+func (p *planner) lineUp(bankrupt [][]bankruptPool) {
+	for debtor := range inOrder(bankrupt, func(a, b *bankruptPool) int { return worstFirst(&a.ratedPool, &b.ratedPool) }) {
+		p.turns = grow.Append(p.turns, debtor.planned)
 	}
-	slices.SortFunc(order, func(a, b *bankruptPool) int { return worstFirst(&a.rated, &b.rated) })
-	p.turns = make([]*plannedPool, len(order))
-	for i, debtor := range order {
-		p.turns[i] = debtor.plannedPool
-	}
+}
+
+// rankWinners fills the queues against which some lots are to be closed, and orders each that far. It returns how many holders those are.
+func (p *planner) rankWinners(lots []unit.Lots) int {
+	var reached atomic.Int64
+	scored := p.scoreAll(p.accounts, sidesWith(lots))
+	scanCrew.Each(len(lots), func(id int) {
+		if lots[id] == 0 {
+			return
+		}
+		q, place := &p.winners[id].queue, 0
+		q.ranks = scored[id]
+		for left := lots[id]; left > 0; place++ {
+			left -= q.at(place).lots
+			prefetch.Line(q.later(place + holdersAhead))
+		}
+		reached.Add(int64(place))
+	})
+	return int(reached.Load())
 }
 
 // prefetchTurns brings later turns nearer to the cache.
@@ -180,24 +201,23 @@ func (p *planner) prefetchTurns(turn int) {
 	if turn+2*tradersAhead < len(p.turns) {
 		prefetch.Of(p.turns[turn+2*tradersAhead])
 		prefetch.Slice(p.turns[turn+tradersAhead].losing)
-		prefetch.Line(&p.turns[turn+tradersAhead].trader.planned)
 	}
 }
 
-// addLosses counts in the pool's positions, which only one that is to have a turn needs.
-func (p *plannedPool) addLosses() {
-	d := p.trader.draft
-	positions := d.closable(nil, p.poolID, p.trader.account()) // Stale markets did not move.
-	p.losing = make([]losingLots, 0, len(positions))
-	for i := range positions {
-		position := &positions[i]
-		lossPerLot := d.markets[position.Market].move
+// addLosses counts in the positions of a pool of that account, which only one that is to have a turn needs. Its shard may call it.
+func (p *planner) addLosses(debtor *plannedPool, a *Account) {
+	own := &p.pools[shard.Of(debtor.address)]
+	own.positions = p.closable(own.positions, debtor.poolID, a) // Stale markets did not move.
+	debtor.losing = own.losingRoom.Take(len(own.positions))[:0]
+	for i := range own.positions {
+		position := &own.positions[i]
+		lossPerLot := p.markets[position.Market].move
 		if position.Size > 0 {
 			lossPerLot = -lossPerLot
 		}
-		p.netLoss = p.netLoss.Add(wide.Product(position.Lots(), lossPerLot))
+		debtor.netLoss = debtor.netLoss.Add(wide.Product(position.Lots(), lossPerLot))
 		if lossPerLot > 0 {
-			p.losing = append(p.losing, losingLots{queueFor(position.Market, position.ClosingSide()), position.Lots(), lossPerLot})
+			debtor.losing = append(debtor.losing, losingLots{queueFor(position.Market, position.ClosingSide()), position.Lots(), lossPerLot})
 		}
 	}
 }
@@ -236,58 +256,54 @@ func (p *planner) takeTurn(debtor *plannedPool) {
 // takeWinningLots takes up to the wanted lots from the first winner in a queue.
 func (p *planner) takeWinningLots(id queueID, wanted unit.Lots) (*plannedPool, unit.Lots) {
 	q := &p.winners[id]
-	if q.rest.items == nil {
+	if q.ranks == nil {
 		p.rankOtherWinners()
 	}
-	first := q.first(p.draft)
-	if p.payers[id] == nil {
-		p.payers[id] = p.planned(pool{poolHolding(first.address, &margin.Position{Market: id.market(), Isolated: first.isolated}), first.trader})
+	if q.lots == 0 {
+		first := q.first()
+		q.payer, q.lots = p.planned(first), first.lots
+		q.next++
+		prefetch.Line(q.later(holdersAhead))
+		if soon := q.later(holdersAhead / 2); soon != nil {
+			p.pools[shard.Of(soon.address)].prefetch(new(soon.pool()).hash())
+		}
 	}
-	payer, lots := p.payers[id], min(wanted, first.lots)
-	if first.lots -= lots; first.lots == 0 {
-		q.dropFirst()
-		p.payers[id] = nil
-	}
-	return payer, lots
+	lots := min(wanted, q.lots)
+	q.lots -= lots
+	return q.payer, lots
 }
 
 // rankOtherWinners is for when a haircut has ruined a pool that lost where no bankrupt pool did.
 // It ranks all such markets, so that a chain of pools cannot have the accounts read once for each.
 func (p *planner) rankOtherWinners() {
-	for i := range p.draft.markets {
-		losersClose := unit.Sell
-		if p.draft.markets[i].move > 0 {
-			losersClose = unit.Buy
-		}
-		if q := &p.winners[queueFor(unit.Market(i), losersClose)]; q.rest.items == nil && p.draft.markets[i].move != 0 {
-			q.wanted = 1
+	wanted := make(wantedSides, len(p.winners))
+	for i := range p.markets {
+		id := queueFor(unit.Market(i), p.markets[i].losersClose())
+		wanted[id] = p.winners[id].ranks == nil && p.markets[i].move != 0
+	}
+	for id, ranks := range p.scoreAll(p.accounts, wanted) {
+		if wanted[id] {
+			p.winners[id].ranks = ranks
 		}
 	}
-	p.draft.rankHolders(p.winners)
 }
 
-// planned finds a pool in the plan, or adds it as it stands.
-func (p *planner) planned(real pool) *plannedPool {
-	for known := real.trader.planned; known != nil; known = known.sibling {
-		if known.poolID == real.poolID {
+// planned finds a holder's pool in the plan, or adds it as it stands.
+func (p *planner) planned(h *holder) *plannedPool {
+	id := h.pool()
+	for known := range p.pools[shard.Of(id.address)].withHash(id.hash()) {
+		if known.poolID == id {
 			return known
 		}
 	}
-	return p.poolRoom.New().of(real, real.health().Equity)
+	return p.addPool(id, h.equity, 0)
 }
 
-// numberOf is that of a pool's account among the plan's parties.
-func (p *planner) numberOf(party *plannedPool) int32 {
-	if party.number == 0 {
-		for other := party.trader.planned; other != nil; other = other.sibling {
-			party.number = max(party.number, other.number)
-		}
+func (h *holder) pool() poolID {
+	if h.isolated {
+		return poolID{h.address, true, h.queue.market()}
 	}
-	if party.number == 0 {
-		p.accounts = grow.Append(p.accounts, party.address)
-		party.number = int32(len(p.accounts))
-	}
-	return party.number - 1
+	return poolID{address: h.address}
 }
 
 // takeLosingLots removes the pool's losing lots until their loss reaches target, appends them to taken, and returns that loss too.
@@ -315,8 +331,7 @@ func (p *planner) addHandover(debtor, payer *plannedPool, market unit.Market, lo
 	h := p.handoverRoom.New()
 	h.taker, h.maker, h.market, h.lots = debtor.address, payer.address, market, lots
 	h.insured, h.haircut = insured, share.Sub(insured)
-	p.list = append(p.list, h)
-	p.numbers = append(p.numbers, [2]int32{asMaker: p.numberOf(payer), asTaker: p.numberOf(debtor)})
+	p.list = grow.Append(p.list, h)
 	p.notePayment(debtor, p.insurer, &h.insured)
 	p.notePayment(debtor, payer, &h.haircut)
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -46,9 +47,7 @@ func (d *Draft) BeginShadow(known *signature.Memory) {
 	s := &shadow{opening: appendOpening(nil, &d.body), draft: d.parent.Begin(d.height, d.time, d.cut), busy: true}
 	s.signatures = &earlySignatures{known: known}
 	d.shadow = s
-	// These follow from the parent, the time, the marks and which are stale, and sealShadow compares the last two.
-	s.draft.survey, s.draft.rating = d.survey, d.rating
-	s.draft.parentsHolders, s.draft.ownPlan = d.parentsHolders, d.ownPlan
+	s.draft.groundwork = d.groundwork // awaitAgreement compares what it follows from.
 	s.idle.Go(func() {
 		var body *block.Body
 		if body, s.err = wire.Decode[block.Body](s.opening); s.err == nil {
@@ -112,7 +111,7 @@ func (d *Draft) offerAllTrades() {
 	}
 }
 
-// offerTheRest gives the shadow the liquidations too. It deleverages by itself, while d does.
+// offerTheRest gives the shadow the liquidations too. It then deleverages by itself.
 func (d *Draft) offerTheRest() {
 	if s := d.shadow; s != nil {
 		orders, matches := d.body.Orders, d.body.Matches
@@ -167,22 +166,72 @@ func (s *shadow) takePending() (steps func() error) {
 	return steps
 }
 
-// sealShadow returns the shadow's block, or nil unless it has taken the same steps as d with the same fills.
-// Only a bug makes them differ. Then d is sealed itself, and its block meets the whole check.
-func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
+// awaitAgreement returns the shadow's Draft, or nil unless that has taken all of d's steps with the same fills. It may have deleveraged since.
+// Only a bug makes them differ. Then d goes on and is sealed itself, and its block meets the whole check.
+func (d *Draft) awaitAgreement() *Draft {
 	s := d.shadow
 	if s == nil {
 		return nil
 	}
 	s.idle.Wait()
 	voter := s.draft
-	if s.err != nil || !bytes.Equal(s.opening, appendOpening(nil, &d.body)) || !bytes.Equal(s.opening, appendOpening(nil, &voter.body)) {
+	hasSameOpening := bytes.Equal(s.opening, appendOpening(nil, &d.body)) && bytes.Equal(s.opening, appendOpening(nil, &voter.body))
+	hasSamePrices := slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark && a.stale == b.stale })
+	if s.err != nil || !hasSameOpening || !hasSamePrices || voter.closing != d.closing || len(voter.body.Orders) != len(d.body.Orders) {
 		return nil
 	}
-	if len(voter.body.Orders) != len(d.body.Orders) || !slices.Equal(voter.body.Matches, d.body.Matches) || !slices.Equal(voter.fills, d.fills) {
+	shared := 0
+	if d.closing != nil {
+		shared = len(d.closing.after.fills)
+	}
+	if !beginsWith(voter.body.Matches, d.body.Matches) || !beginsWith(voter.fills[shared:], d.fills[shared:]) {
 		return nil
 	}
-	if !slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark && a.stale == b.stale }) {
+	return voter
+}
+
+func beginsWith[T comparable](s, prefix []T) bool {
+	return len(s) >= len(prefix) && (len(prefix) == 0 || &s[0] == &prefix[0] || slices.Equal(s[:len(prefix)], prefix))
+}
+
+// followShadow takes from the shadow what deleveraging has done, and reports whether it could. The matcher has no say in that
+// step, so to take it twice would check nothing. Afterwards d serves only to be read, and to have its shadow sealed.
+func (d *Draft) followShadow() bool {
+	voter := d.awaitAgreement()
+	if voter == nil {
+		return false
+	}
+	forced := len(voter.fills) - len(d.fills)
+	d.leader, d.funds, d.body.Matches, d.fills, d.moves = voter, voter.funds, voter.body.Matches, voter.fills, voter.moves
+	d.closed = append(d.closed, voter.closed[voter.closedBeforeDeleveraging:]...)
+	for i := range d.markets {
+		d.markets[i].openInterest = voter.markets[i].openInterest
+	}
+	crewFor(forced).Each(shard.Count, func(i int) {
+		theirs := voter.rosters[i].forced
+		for j, other := range theirs {
+			prefetchStandings(theirs[j:])
+			if t := d.knownTrader(&other.address); t != nil {
+				t.follow(other)
+			}
+		}
+	})
+	return true
+}
+
+// follow takes the shadow's Trader of the same account, or nil. The account's shard may call it.
+func (t *Trader) follow(other *Trader) {
+	if other != nil && other.wasForced {
+		other.account()
+		t.owned = true // It is never sealed, so its Draft need not list it.
+		t.become(other)
+	}
+}
+
+// sealShadow returns the shadow's block, or nil unless that is the one which d has made.
+func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
+	s, voter := d.shadow, d.awaitAgreement()
+	if voter == nil || len(voter.fills) != len(d.fills) || len(voter.body.Matches) != len(d.body.Matches) {
 		return nil
 	}
 	voter.Charge(d.body.Usage)

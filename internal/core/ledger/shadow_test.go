@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
@@ -8,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -184,5 +187,50 @@ func TestShadowChecksSignaturesEarlyAndPassesNoForgery(t *testing.T) {
 			}
 			x.Signature[40]--
 		}
+	}
+}
+
+// A fall bankrupts some longs, and leaves others due with no grace. The shadow alone closes those, and the matcher reads the outcome.
+func TestADraftSeesWhatItsShadowHasClosedByForce(t *testing.T) {
+	const pairs = 3000
+	g := testkit.Genesis(4, 1)
+	g.Rules.LiquidationGrace = 0
+	addressOf := func(n int) unit.Address { return unit.Address{byte(n * 37), byte(n >> 8), byte(n), 19: 1} }
+	for n := range 2 * pairs {
+		a := genesis.Account{Address: addressOf(n), Collateral: 100 * unit.USD, Positions: []genesis.Position{{Size: -10}}}
+		if n%2 == 0 {
+			a.Collateral, a.Positions[0].Size = unit.Micros(8+n/2%5)*unit.USD, 10
+		}
+		g.Accounts = append(g.Accounts, a)
+	}
+	parent := New(g)
+	now := parent.Time() + unit.Second
+	match := func(shadowed bool) (r *Result, seen []string) {
+		d := parent.Begin(1, now, parent.Cut())
+		d.Open(testkit.Reports(g, now, g.Markets[0].StartPrice()*9/10), nil)
+		if shadowed {
+			d.BeginShadow(nil)
+		}
+		var early []*Trader
+		for n := range pairs {
+			early = append(early, d.Trader(addressOf(n)))
+		}
+		d.Liquidate(func(*Liquidation) {})
+		if opening := len(d.OpeningFills()); opening < pairs/5 || len(d.fills)-opening < pairs/5 || shadowed != (d.leader != nil) {
+			t.Fatalf("%d of %d fills open the block, and its leader is %p", opening, len(d.fills), d.leader)
+		}
+		for n := pairs; n < 2*pairs; n++ {
+			early = append(early, d.Trader(addressOf(n)))
+		}
+		for _, trader := range early {
+			seen = append(seen, fmt.Sprint(trader.standing, trader.Position(0), trader.Changed()))
+		}
+		seen = append(seen, fmt.Sprint(d.ClosedPositions(), d.markets[0].openInterest))
+		return d.Seal(), seen
+	}
+	want, wantSeen := match(false)
+	got, gotSeen := match(true)
+	if got.Header != want.Header || got.replayed == nil || !slices.Equal(gotSeen, wantSeen) {
+		t.Errorf("header %+v, want %+v; sealed by the shadow: %v; the same accounts: %v", got.Header, want.Header, got.replayed != nil, slices.Equal(gotSeen, wantSeen))
 	}
 }

@@ -82,8 +82,15 @@ func (d *Draft) BeginSurvey() {
 	if _, hasBackstop := d.backstop(); d.liquidationsWait() || hasBackstop {
 		go d.rating()
 	} else {
-		go d.rankAhead()
+		go d.scoreAhead()
 	}
+}
+
+func (d *Draft) surveyAfterClosing() survey {
+	if len(d.handedOver.accounts) == 0 {
+		return d.parentsSurvey()
+	}
+	return d.takeSurvey(d.accounts, d.parentsSurvey().with(d.handedOver.watched))
 }
 
 // takeSurvey reads of h only the marks, which do not change after Open. So any goroutine may run it.

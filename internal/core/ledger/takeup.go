@@ -57,6 +57,14 @@ func (d *Draft) takeUp(addresses []unit.Address) []*Trader {
 // fetch returns the Trader of each of some accounts, which must exist. Each one's shard calls ready with it.
 func (d *Draft) fetch(addresses []unit.Address, ready func(*Trader)) []*Trader {
 	traders := make([]*Trader, len(addresses))
+	if len(addresses) < ahead {
+		d.PrefetchAccounts(addresses)
+		for i, address := range addresses {
+			traders[i] = d.Trader(address)
+			ready(traders[i])
+		}
+		return traders
+	}
 	d.tradersPerShard = max(d.tradersPerShard, len(addresses)/shard.Count)
 	d.inBatchesByShard(len(addresses), func(i int) *unit.Address { return &addresses[i] }, func(some []int) {
 		for _, i := range some {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -27,16 +28,16 @@ type Trader struct {
 	owned   bool         // this Draft may have changed account
 	isCopy  bool         // the account's positions and keys are this Draft's own copies, changed or not
 	twin    *Trader      // the same account in the shadow, or nil; see ExpectFill
-	page    *accountPage // where the parent has it, or nil if the block has opened it
+	page    *accountPage // where the Draft's accounts have it, or nil if the block has opened it
 	slot    slot
 	standing
 
 	vault  *vault     // nil unless it is one
 	agreed *affiliate // see agreements
 
-	planned *plannedPool // the first of its pools that a settlement's planner has come upon, or nil
-
 	beganNearlyEmpty bool
+	wasHandedOver    bool // it is a party to the block's fills of a settlement, which it already shows
+	wasForced        bool // see roster.forced
 	isParty          bool // see Draft.parties
 	keepsWait        bool // see listDue
 	isRescored       bool // it had changed when the counterparties were ranked
@@ -56,14 +57,18 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 	if t := d.knownTrader(&address); t != nil {
 		return t
 	}
-	page, i := d.parent.directory.locate(&address)
+	page, i := d.accounts.locate(&address)
 	if i < 0 {
 		return nil
 	}
-	return d.traderAt(page, i, nil)
+	t := d.traderAt(page, i, nil)
+	if d.leader != nil {
+		t.follow(d.leader.knownTrader(&address))
+	}
+	return t
 }
 
-// traderAt makes the Trader of one of the parent's accounts. Its standing may be given, to spare valuing it again.
+// traderAt makes the Trader of one of d's accounts. Its standing may be given, to spare valuing it again.
 func (d *Draft) traderAt(page *accountPage, i slot, known *standing) *Trader {
 	t := d.addTrader(&page.entries[i].address)
 	t.page, t.slot = page, i
@@ -71,6 +76,9 @@ func (d *Draft) traderAt(page *accountPage, i slot, known *standing) *Trader {
 		t.own = *a
 	}
 	t.begin(known)
+	if t.wasHandedOver = page.wasHandedOver.has(i); t.wasHandedOver {
+		t.beganNearlyEmpty = page.beganNearlyEmpty.has(i)
+	}
 	return t
 }
 
@@ -170,7 +178,7 @@ func (d *Draft) TakeLostKeys() []unit.Address {
 
 // Changed reports whether the account may differ from the parent's. Until it
 // does, CheckOrder gives an order the same answer at any point after Open.
-func (t *Trader) Changed() bool { return t.owned }
+func (t *Trader) Changed() bool { return t.owned || t.wasHandedOver }
 
 // Equity is that of all the account's pools.
 func (t *Trader) Equity() unit.Micros { return t.equity().Micros() }
@@ -384,6 +392,17 @@ func (s *stake) store() {
 	if s.hasTraded {
 		r := s.trader.draft.rosterOf(&s.trader.address)
 		r.moves, s.hasTraded = append(r.moves, storedMove{s.trader, s.moved}), false
+		if s.ticket == nil {
+			s.trader.noteForced()
+		}
+	}
+}
+
+// noteForced is for a fill with no order of t's. None of those is ever rolled back.
+func (t *Trader) noteForced() {
+	if !t.wasForced {
+		r := t.draft.rosterOf(&t.address)
+		r.forced, t.wasForced = grow.Append(r.forced, t), true
 	}
 }
 

@@ -76,16 +76,24 @@ func (r *exitKeeper) mayHaveExits(closed []ledger.ClosedPosition) []ledger.Close
 	var tied atomic.Int64
 	var hasStrangers atomic.Bool
 	r.crew.Each(len(tasks), func(i int) {
-		var t *trader
-		for _, position := range tasks[i] {
-			if t == nil || t.Address() != position.Account {
-				t = r.takenUp(r.book.Known(position.Account))
+		accounts := make([]unit.Address, 0, dropsAhead)
+		for some := range slices.Chunk(tasks[i], dropsAhead) {
+			accounts = accounts[:0]
+			for _, position := range some {
+				accounts = append(accounts, position.Account)
 			}
-			if t == nil {
-				hasStrangers.Store(true)
-			} else if orders := len(t.TiedToPosition(position.Market, book.PositionClosedBy(position.ClosingSide))); orders > 0 {
-				tied.Add(int64(orders))
-				kept[i] = append(kept[i], position)
+			r.book.PrefetchAccounts(accounts)
+			for _, position := range some {
+				a := r.book.Known(position.Account)
+				if a == nil || a.OpenCount() == 0 {
+					continue
+				}
+				if r.takenUp(a) == nil {
+					hasStrangers.Store(true)
+				} else if orders := len(a.TiedToPosition(position.Market, book.PositionClosedBy(position.ClosingSide))); orders > 0 {
+					tied.Add(int64(orders))
+					kept[i] = append(kept[i], position)
+				}
 			}
 		}
 	})

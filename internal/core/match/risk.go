@@ -70,33 +70,58 @@ func (r *liquidator) liquidate() {
 		r.trader(l.Account).mayBePoorer = true
 	})
 	r.notePaidVaults()
-	var parties []unit.Address
-	for _, f := range r.draft.Fills()[trades:] {
-		if f.Kind == block.Deleverage {
-			parties = grow.Append(grow.Append(parties, f.Maker.Account), f.Taker.Account)
-		}
+	if forced := len(r.draft.OpeningFills()) + len(r.draft.Fills()) - trades; forced > 0 {
+		r.enlargeCrew(forced)
+		r.byShard(r.listDeleveraged)
 	}
-	r.takeUpParties(parties)
 }
 
-// takeUpParties has the desks list the parties to fills that no order was behind. A block can have hundreds of thousands.
-func (r *liquidator) takeUpParties(accounts []unit.Address) {
-	if len(accounts) == 0 {
-		return
+// takeUpOpeningParties takes up the parties to the block's opening fills that have orders.
+func (r *liquidator) takeUpOpeningParties() {
+	if fills := len(r.draft.OpeningFills()); fills > 0 {
+		r.enlargeCrew(fills)
+		r.byShard(func(d *desk) {
+			r.takeUpParties(d, func(a *book.Account, _ bool) bool { return a != nil && a.OpenCount() > 0 })
+		})
 	}
-	var parties [shard.Count][]unit.Address
-	for _, account := range accounts {
-		parties[shard.Of(account)] = grow.Append(parties[shard.Of(account)], account)
-	}
-	r.enlargeCrew(len(accounts))
-	r.byShard(func(d *desk) {
-		for some := range slices.Chunk(parties[d.shard], dropsAhead) {
-			r.book.PrefetchAccounts(some)
-			for _, account := range some {
-				d.deleveraged = grow.Append(d.deleveraged, r.trader(account))
+}
+
+// listDeleveraged lists a desk's parties to the fills that no order was behind. The close of a block does
+// nothing to one that has no order and some equity, and most are such.
+func (r *liquidator) listDeleveraged(d *desk) {
+	d.deleveraged = r.takeUpParties(d, func(a *book.Account, mayBeEmptied bool) bool {
+		return mayBeEmptied || a != nil && a.OpenCount() > 0
+	})
+}
+
+// takeUpParties takes up, with their funds, some of a desk's parties to such fills. A block can have hundreds of thousands.
+// It gives isWanted what book.Known and ledger.ForcedParties do.
+func (r *liquidator) takeUpParties(d *desk, isWanted func(*book.Account, bool) bool) (traders []*trader) {
+	accounts, mayBeEmptied := make([]unit.Address, 0, dropsAhead), make([]bool, 0, dropsAhead)
+	takeUpSome := func() {
+		r.book.PrefetchAccounts(accounts)
+		first, unfunded := len(traders), accounts[:0]
+		for i, account := range accounts {
+			if isWanted(r.book.Known(account), mayBeEmptied[i]) {
+				t := r.trader(account)
+				if traders = grow.Append(traders, t); t.funds == nil {
+					unfunded = append(unfunded, account)
+				}
 			}
 		}
-	})
+		r.draft.PrefetchAccounts(unfunded)
+		for _, t := range traders[first:] {
+			r.funds(t)
+		}
+		accounts, mayBeEmptied = accounts[:0], mayBeEmptied[:0]
+	}
+	for account, isEmptied := range r.draft.ForcedParties(d.shard) {
+		if accounts, mayBeEmptied = append(accounts, account), append(mayBeEmptied, isEmptied); len(accounts) == dropsAhead {
+			takeUpSome()
+		}
+	}
+	takeUpSome()
+	return traders
 }
 
 // A liquidation is a taker whose every decision is the ledger's.

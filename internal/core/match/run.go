@@ -99,7 +99,7 @@ func (r *run) openBlock(in Input) {
 	r.setTariff(&r.atBandEdges, r.draft.BandEdge)
 	r.draft.CountVotes(in.Votes)
 	r.draft.Fold(r.closedSpans())
-	r.liquidator.takeUpParties(r.draft.OpeningParties())
+	r.liquidator.takeUpOpeningParties()
 	r.exits.settleExits() // opening a block can close bankrupt positions
 }
 

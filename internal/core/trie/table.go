@@ -2,8 +2,10 @@ package trie
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 )
 
 // A Table is an immutable, ordered map with the root that a Trie of its entries would have. It is for millions of entries, and
@@ -88,6 +90,22 @@ func (s *section[C]) list() []Chunk[C] {
 		return nil
 	}
 	return s.chunks
+}
+
+// Showing returns t with other contents in some chunks, which must have the same keys. It calls replace with a copy of
+// each section's list. Nothing is hashed, so the result serves only to be searched and read.
+func (t Table[C]) Showing(crew shard.Crew, replace func(section int, chunks []Chunk[C])) Table[C] {
+	if t.top == nil {
+		return t
+	}
+	shown := &top[C]{entries: t.top.entries}
+	crew.Each(Sections, func(i int) {
+		if s := t.top.sections[i]; s != nil {
+			shown.sections[i] = &section[C]{chunks: slices.Clone(s.chunks)}
+			replace(i, shown.sections[i].chunks)
+		}
+	})
+	return Table[C]{shown}
 }
 
 // Near lists the chunks of key's section, but for those that surely have only lower keys. If key is in the table, it is in the first.
