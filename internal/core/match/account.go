@@ -199,7 +199,7 @@ func (r *accountActor) act(e *envelope.Envelope, i int) {
 		return
 	}
 	x := e.Excerpt(i)
-	c := r.ids.claim(t, e, x.ID())
+	c := r.ids.claimForAccountAction(t, e, x.ID())
 	switch {
 	case x.IsRevocation():
 		r.revoke(t, e, &x, c)

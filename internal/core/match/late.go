@@ -58,10 +58,23 @@ type walletNonce struct {
 	id     unit.ID
 }
 
+// mayMeetWallets reports whether a wallet's hold could come back over the IDs of an envelope, unless those are noted as active.
+func (r *idKeeper) mayMeetWallets(t *trader, e *envelope.Envelope) bool {
+	return (e.Request != nil || t.funds != nil && (!t.funds.IsOwnedBy(e.Signer) || t.funds.HasKeys())) && r.hasProtocol4()
+}
+
+// claimForAccountAction is claim before the block has read its envelopes. It may then no longer heed this one, or
+// never have: a key with no account can free itself. So the ID is noted here.
+func (r *idKeeper) claimForAccountAction(t *trader, e *envelope.Envelope, id unit.ID) claim {
+	if r.mayMeetWallets(t, e) {
+		t.active = max(t.active, min(id, unit.ID(r.time+r.genesis.Rules.TargetAhead())))
+	}
+	return r.claim(t, e, id)
+}
+
 // noteRead is for each envelope whose signer the block heeds. It returns e with what its placements need to know.
 func (r *idKeeper) noteRead(t *trader, e posting) posting {
-	canHaveWallets := e.Request != nil || !t.funds.IsOwnedBy(e.Signer) || t.funds.HasKeys()
-	if !canHaveWallets || !r.hasProtocol4() {
+	if !r.mayMeetWallets(t, e.Envelope) {
 		return e
 	}
 	furthest := unit.ID(r.time + r.genesis.Rules.TargetAhead())
