@@ -33,7 +33,7 @@ type Account struct {
 
 	names                    *names  // nil until it has any
 	markKinds, deadlineKinds kindSet // which spare most searches among the book's notes
-	latest                   unit.ID // or zero: a mark in the scope Latest that is yet to be stored. See setMark.
+	latest, active           unit.ID // its marks in those scopes: see ownmarks.go
 	orders                   *store
 	prefix                   prefix
 	hasPrefix                bool
@@ -274,7 +274,7 @@ func (b *Book) tidy(s *section) {
 		}
 		switch horizon := b.safeHorizon(a.address); {
 		case a.lastHeard() >= horizon:
-		case a.open == 0:
+		case a.open == 0 && a.active < b.committed.horizon:
 			s.byAddress.delete(addressKeyOf(&a.address))
 			s.vacant = append(s.vacant, a.index)
 			*a = Account{}
@@ -285,12 +285,12 @@ func (b *Book) tidy(s *section) {
 	s.made = 0
 }
 
-// lastHeard is an ID above which the account has used none, and has marked no client ID.
+// lastHeard is an ID above which the account has used none, and has no mark of its own but that of being active.
 func (a *Account) lastHeard() unit.ID {
 	if a.names == nil {
-		return a.used.last()
+		return max(a.used.last(), a.latest)
 	}
-	return max(a.used.last(), a.names.lastMark)
+	return max(a.used.last(), a.latest, a.names.lastMark)
 }
 
 // shrinkToFit lets go of what is below a horizon, if that is most of what the account has.

@@ -14,7 +14,7 @@
 //     Its proof of signature is in an arena (evidence.go). No index lists it by expiry (expiry.go).
 //   - A ladder has a hash table of levels by price, and a tree of bitmaps that puts them in order (ladder.go, ranks.go).
 //     It learns of changes as edits, which whole racks of ladders make side by side (rack.go).
-//   - An account has its open orders and its used IDs in two sorted lists (ids.go, list.go), its client IDs in a hash table (names.go), and its totals by market.
+//   - An account has its open orders and its used IDs in two sorted lists (ids.go, list.go), its client IDs in a hash table (names.go), its totals by market, and its busiest marks (ownmarks.go).
 //   - What few accounts have is in B-trees: marks, deadlines and deferred work (notes.go), and ties between orders.
 //
 // A Book is not safe for concurrent use, except that those three may run beside

@@ -35,10 +35,11 @@ type Checkpoint struct {
 }
 
 type capturedAccount struct {
-	address      unit.Address
-	prefix       prefix
-	listed, used list
-	names        nameSlots
+	address        unit.Address
+	prefix         prefix
+	listed, used   list
+	names          nameSlots
+	latest, active unit.ID
 }
 
 // Checkpoint captures the committed book, after undoing any outstanding changes.
@@ -70,7 +71,7 @@ func (t *accounts) capture(lends bool) []capturedAccount {
 		if !a.isInUse {
 			continue
 		}
-		c := capturedAccount{address: a.address, prefix: a.prefix, listed: a.listed, used: a.used.list}
+		c := capturedAccount{address: a.address, prefix: a.prefix, listed: a.listed, used: a.used.list, latest: a.latest, active: a.active}
 		a.listed.isLent, a.used.isLent = a.listed.isLent || lends, a.used.isLent || lends
 		if a.names != nil {
 			c.names, a.names.isLent = a.names.slots, a.names.isLent || lends
@@ -173,34 +174,32 @@ func (c *Checkpoint) writeAccounts(out *frameWriter, accounts []capturedAccount,
 	}
 }
 
-// marksOf yields a shard's marks in order: those of its timetable, and among them those of its accounts' names.
+// marksOf yields a shard's marks in order: those of its timetable, and among them its accounts' own.
 // The accounts must have been sorted.
 func (c *Checkpoint) marksOf(shard int) iter.Seq[note] {
 	return func(yield func(note) bool) {
 		accounts := c.accounts[shard]
-		var named []note
-		yieldNamed := func(isDue func(note) bool) bool {
+		var own []note
+		yieldOwn := func(isDue func(note) bool) bool {
 			for {
-				for ; len(named) == 0 && len(accounts) > 0; accounts = accounts[1:] {
-					if a := &accounts[0]; a.names != nil {
-						named = a.names.marks(a.address, c.head.horizonOf(a.address))
-					}
+				for ; len(own) == 0 && len(accounts) > 0; accounts = accounts[1:] {
+					own = accounts[0].ownMarks(&c.head)
 				}
-				if len(named) == 0 || !isDue(named[0]) {
+				if len(own) == 0 || !isDue(own[0]) {
 					return true
 				}
-				if !yield(named[0]) {
+				if !yield(own[0]) {
 					return false
 				}
-				named = named[1:]
+				own = own[1:]
 			}
 		}
 		for n := range c.head.marks[shard].bySubject.Scan {
-			if !yieldNamed(func(m note) bool { return m.subjectLess(n) }) || !yield(n) {
+			if !yieldOwn(func(m note) bool { return m.subjectLess(n) }) || !yield(n) {
 				return
 			}
 		}
-		yieldNamed(func(note) bool { return true })
+		yieldOwn(func(note) bool { return true })
 	}
 }
 

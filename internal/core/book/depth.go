@@ -69,21 +69,27 @@ var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
 // movesOf returns one move for each level that the changes have touched, best first.
 func (s *sorter) movesOf(changes []ladderChange) []move {
-	s.from = slices.Grow(s.from[:0], len(changes))[:len(changes)]
+	s.from = s.from[:0]
 	for i := range changes {
 		c := &changes[i]
-		s.from[i] = move{rank: c.rank, before: c.sizeAfter - c.sizeAdded(), after: c.sizeAfter, ordersAdded: c.ordersAdded()}
+		s.from = addMove(s.from, move{rank: c.rank, before: c.sizeAfter - c.sizeAdded(), after: c.sizeAfter, ordersAdded: c.ordersAdded()})
 	}
 	all := s.byRank()
 	moves := all[:0]
 	for _, m := range all {
-		if n := len(moves); n > 0 && moves[n-1].rank == m.rank {
-			moves[n-1].after = m.after
-			moves[n-1].ordersAdded += m.ordersAdded
-		} else {
-			moves = append(moves, m)
-		}
+		moves = addMove(moves, m)
 	}
+	return moves
+}
+
+// addMove appends a move, or merges it with the last if that is of the same level.
+func addMove(moves []move, m move) []move {
+	n := len(moves)
+	if n == 0 || moves[n-1].rank != m.rank {
+		return append(moves, m)
+	}
+	moves[n-1].after = m.after
+	moves[n-1].ordersAdded += m.ordersAdded
 	return moves
 }
 

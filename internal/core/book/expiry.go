@@ -2,7 +2,7 @@ package book
 
 // No index lists the orders by expiry: nearly all end before then, and each would cost two insertions' worth of cache
 // misses for nothing. Instead each group of neighbouring records has a bound, before which none of its orders expires,
-// and so has each page. An order that opens lowers them if it must, and one that ends leaves them alone.
+// and so has each row of groups, and each page. An order that opens lowers them if it must, and one that ends leaves them alone.
 // A search reads the groups whose bounds it has reached, and makes those bounds exact again.
 
 import (
@@ -24,12 +24,33 @@ const groupSize = 16
 // inverted, so that zero means never. They are atomic because a group can have orders of several shards.
 type bounds [2]atomic.Uint64
 
+// rowSize is how many groups make a row.
+const rowSize = 16
+
 type expiryPage struct {
 	all    bounds
+	rows   [pageSize / groupSize / rowSize]bounds
 	groups [pageSize / groupSize]bounds
 }
 
 func (s *store) boundsOf(r ref) *bounds { return &s.expiries[r/pageSize].groups[r%pageSize/groupSize] }
+
+// cover makes the bounds the soonest of some others.
+func (b *bounds) cover(others []bounds) {
+	var soonest [len(bounds{})]uint64
+	for i := range others {
+		soonest[0], soonest[1] = max(soonest[0], others[i][0].Load()), max(soonest[1], others[i][1].Load())
+	}
+	b.set(soonest)
+}
+
+func (b *bounds) set(soonest [len(bounds{})]uint64) {
+	for kind := range soonest {
+		if b[kind].Load() != soonest[kind] {
+			b[kind].Store(soonest[kind])
+		}
+	}
+}
 
 func kindOfExpiry(expiry unit.Height) int {
 	if expiry >= envelope.FirstDeadline {
@@ -51,8 +72,8 @@ func (b *bounds) lower(expiry unit.Height) bool {
 
 // noteExpiry is for an order that opens.
 func (s *store) noteExpiry(r ref, expiry unit.Height) {
-	if s.boundsOf(r).lower(expiry) {
-		s.expiries[r/pageSize].all.lower(expiry)
+	if p := s.expiries[r/pageSize]; s.boundsOf(r).lower(expiry) && p.rows[r%pageSize/groupSize/rowSize].lower(expiry) {
+		p.all.lower(expiry)
 	}
 }
 
@@ -83,28 +104,36 @@ func (x *expiringOrder) compare(y *expiringOrder) int {
 // searchPage returns a page's orders that expire in a range.
 func (s *store) searchPage(page int, within expiryRange) (found []expiringOrder) {
 	p := s.expiries[page]
-	var room [len(p.groups)]ref
-	reached := room[:0] // the first ref of each group
-	for i := range p.groups {
-		if within.reaches(&p.groups[i]) {
-			reached = append(reached, ref(page*pageSize+i*groupSize))
+	rows := make([]int, 0, len(p.rows))
+	for i := range p.rows {
+		if within.reaches(&p.rows[i]) {
+			rows = append(rows, i)
+			prefetch.Slice(p.groups[i*rowSize:][:rowSize])
 		}
 	}
-	for i, first := range reached {
-		if i+1 < len(reached) {
-			prefetch.Slice(s.records[page][reached[i+1]%pageSize:][:groupSize])
+	groups := make([]int, 0, 2*rowSize)
+	for _, row := range rows {
+		for i := row * rowSize; i < (row+1)*rowSize; i++ {
+			if within.reaches(&p.groups[i]) {
+				groups = append(groups, i)
+			}
 		}
-		found = s.searchGroup(found, first, within)
 	}
+	const groupsAhead = 4
+	for i := range len(groups) + groupsAhead {
+		if i < len(groups) {
+			prefetch.Slice(s.records[page][groups[i]*groupSize:][:groupSize])
+		}
+		if i >= groupsAhead {
+			found = s.searchGroup(found, ref(page*pageSize+groups[i-groupsAhead]*groupSize), within)
+		}
+	}
+	for _, row := range rows {
+		p.rows[row].cover(p.groups[row*rowSize:][:rowSize])
+	}
+	p.all.cover(p.rows[:])
 	for i := range found {
 		found[i].arrival = s.place(ref(found[i].order)).arrival
-	}
-	for kind := range p.all {
-		var soonest uint64
-		for i := range p.groups {
-			soonest = max(soonest, p.groups[i][kind].Load())
-		}
-		p.all[kind].Store(soonest)
 	}
 	return found
 }
@@ -123,9 +152,7 @@ func (s *store) searchGroup(found []expiringOrder, first ref, within expiryRange
 			found = append(found, expiringOrder{expiry: rec.Expiry, order: Handle(r), shard: uint8(rec.account.shard())})
 		}
 	}
-	for kind, exact := range soonest {
-		s.boundsOf(first)[kind].Store(exact)
-	}
+	s.boundsOf(first).set(soonest)
 	return found
 }
 

@@ -19,6 +19,9 @@ const (
 	lag = unit.ID(genesis.CounterLag)
 )
 
+// activity is the scope of NoteActive.
+var activity = Scope{kind: activeKind}
+
 func holdOf(signer unit.Address) Scope {
 	return Scope{kind: holdKind, name: unit.ClientID(signer[:len(unit.ClientID{})])}
 }
@@ -36,22 +39,25 @@ func (b *Book) HoldOf(a *Account, signer unit.Address) unit.ID {
 
 // NoteActive records that the account has used or cancelled IDs up to id. That outlasts their own records by CounterLag.
 func (b *Book) NoteActive(a *Account, id unit.ID) {
-	b.MarkLasting(a, Scope{kind: activeKind}, id, genesis.CounterLag)
+	if id+lag >= b.horizon {
+		b.MarkLasting(a, activity, id, genesis.CounterLag)
+	}
 }
 
 // Active is the highest ID that NoteActive has had, or zero. The book has forgotten nothing of the account above it.
-func (b *Book) Active(a *Account) unit.ID { return b.head.activeOf(a.address) }
+func (b *Book) Active(a *Account) unit.ID { return b.MarkedLasting(a, activity, genesis.CounterLag) }
 
 // HorizonOf is the lowest ID of which the book knows whether that account has used it. It is at most Horizon.
 func (b *Book) HorizonOf(account unit.Address) unit.ID { return b.head.horizonOf(account) }
 
 // HasForgotten reports whether, by the committed book, no later block can bring the account's horizon back to id.
 func (b *Book) HasForgotten(account unit.Address, id unit.ID) bool {
-	return id < b.committed.horizonOf(account) && id <= b.committed.activeOf(account)
-}
-
-func (h *head) activeOf(account unit.Address) unit.ID {
-	return max(h.marks.get(account, Scope{kind: activeKind}), lag) - lag
+	a := b.Known(account)
+	if a == nil || id >= b.committed.horizonOf(account) {
+		return false
+	}
+	active := b.committedActivity(a)
+	return active >= b.committed.horizon && id+lag <= active
 }
 
 func (h *head) horizonOf(account unit.Address) unit.ID {

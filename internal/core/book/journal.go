@@ -16,7 +16,7 @@ type journal struct {
 	changes     []change
 	uses        []use
 	ended       []garbage // the orders that the changes have removed
-	markedNames []markedName
+	formerMarks []formerMark
 	inBrackets  []ref // the changes' orders that are in brackets
 
 	held []garbage // of committed changes, and yet to be freed
@@ -92,7 +92,7 @@ type boundary struct {
 	sections [shard.Count]sectionLengths
 }
 
-type sectionLengths struct{ changes, uses, ended, markedNames, inBrackets int }
+type sectionLengths struct{ changes, uses, ended, formerMarks, inBrackets int }
 
 // boundary is the place after all changes so far.
 func (b *Book) boundary() *boundary {
@@ -106,7 +106,7 @@ func (b *Book) boundary() *boundary {
 func (b *Book) sectionLengths() (lengths [shard.Count]sectionLengths) {
 	for i := range b.sections {
 		s := &b.sections[i]
-		lengths[i] = sectionLengths{len(s.changes), len(s.uses), len(s.ended), len(s.markedNames), len(s.inBrackets)}
+		lengths[i] = sectionLengths{len(s.changes), len(s.uses), len(s.ended), len(s.formerMarks), len(s.inBrackets)}
 	}
 	return lengths
 }
@@ -167,7 +167,7 @@ func (b *Book) commitSection(s *section, end sectionLengths) {
 	s.changes = dropFront(s.changes, end.changes)
 	s.uses = dropFront(s.uses, end.uses)
 	s.ended = dropFront(s.ended, end.ended)
-	s.markedNames = dropFront(s.markedNames, end.markedNames)
+	s.formerMarks = dropFront(s.formerMarks, end.formerMarks)
 	s.inBrackets = dropFront(s.inBrackets, end.inBrackets)
 	s.base += uint64(end.changes)
 	b.tidy(s)

@@ -71,8 +71,15 @@ func (l *list) runOf(key uint64) int {
 	if len(runs) == 0 || key >= l.tail[0].key {
 		return len(runs)
 	}
-	low := 0
-	for n := len(runs); n > 1; n -= n >> 1 {
+	low, n := 0, len(runs)
+	for recent := 8; recent < len(runs); recent *= 8 { // Most keys are recent, and those runs are in the cache.
+		if key >= runs[len(runs)-recent].first {
+			low, n = len(runs)-recent, recent
+			break
+		}
+		n = len(runs) - recent
+	}
+	for ; n > 1; n -= n >> 1 {
 		low += n >> 1 &^ allIfBelow(key, runs[low+n>>1].first)
 	}
 	return low

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"sort"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -104,32 +103,15 @@ func (b *Book) LowerMark(a *Account, scope Scope, id unit.ID) {
 	}
 }
 
-// setMark stores a mark. Every cancel by client ID raises Latest, so within ByShard only its last value is stored.
 func (b *Book) setMark(a *Account, scope Scope, id unit.ID) {
 	n := note{a.address, scope, id}
 	b.remember(a, n.mix())
-	switch {
-	case scope.isInNames():
-		b.markName(a, scope.name, id)
-		return
-	case scope.kind == Latest.kind && b.sharded:
-		if s := b.sectionOf(a.index); a.latest == 0 {
-			s.marking = append(s.marking, a)
-		}
-		a.latest = id
-	default:
+	if scope.isOwn() {
+		b.setOwnMark(a, scope, id)
+	} else {
 		b.marks.set(n)
+		a.markKinds.add(scope)
 	}
-	a.markKinds.add(scope)
-}
-
-// storeLatest ends a shard's part of ByShard.
-func (b *Book) storeLatest(s *section) {
-	for _, a := range s.marking {
-		b.marks.set(note{a.address, Latest, a.latest})
-		a.latest = 0
-	}
-	s.marking = grow.Reuse(s.marking)
 }
 
 // MarkLasting is Mark for a mark that lasts until the horizon is span beyond id. It does not count towards Latest.
@@ -152,12 +134,10 @@ func (b *Book) MarkedLasting(a *Account, scope Scope, span unit.Time) unit.ID {
 // Marked returns an account's mark in a scope, or zero.
 func (b *Book) Marked(a *Account, scope Scope) unit.ID {
 	switch {
-	case scope.isInNames():
-		return b.nameMark(a, scope.name)
+	case scope.isOwn():
+		return b.ownMark(a, scope)
 	case !a.markKinds.mayHave(scope):
 		return 0
-	case scope.kind == Latest.kind && a.latest != 0:
-		return a.latest
 	}
 	return b.marks.get(a.address, scope)
 }

@@ -2,9 +2,7 @@ package book
 
 // Many bots give every order a client ID, and cancel it by that. Each such cancel leaves a mark, for the orders that it may
 // have overtaken. So an account has one table by client ID, which finds both the open order and the mark in one cache miss.
-//
-// Those marks are not removed when the horizon passes them, as the others are. They only stop counting, and go when the
-// table is next built anew.
+// The marks that no longer count (see ownmarks.go) go when the table is next built anew.
 
 import (
 	"bytes"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -150,32 +147,6 @@ func (n *names) firstNamesake(name unit.ClientID) (id unit.ID) {
 		})
 	}
 	return id
-}
-
-// isInNames reports whether an account's names have its mark in that scope.
-func (s Scope) isInNames() bool {
-	return s.kind == namedKind && s.market == 0 && s.name != unit.ClientID{}
-}
-
-// nameMark is Marked for such a scope.
-func (b *Book) nameMark(a *Account, name unit.ClientID) unit.ID {
-	if mark := a.names.get(name).mark; mark != 0 && !b.isForgotten(a.address, mark) {
-		return mark
-	}
-	return 0
-}
-
-// A markedName is what an undo must put back.
-type markedName struct {
-	name    unit.ClientID
-	before  unit.ID
-	account accountIndex
-}
-
-// markName sets a mark, with a note for the undo.
-func (b *Book) markName(a *Account, name unit.ClientID, id unit.ID) {
-	s := b.sectionOf(a.index)
-	s.markedNames = grow.Append(s.markedNames, markedName{name, b.swapNameMark(a, name, id), a.index})
 }
 
 // swapNameMark sets a mark, or removes it if id is zero. It returns the one before.

@@ -22,6 +22,7 @@ const (
 	runsAhead       = 2  // and one over runs of IDs
 	levelsUnfetched = 3  // how many levels a walk passes before it reads ahead
 	maxLevelsAhead  = 32
+	mostRunsAhead   = 128 // of a list, whose first keys are fetched together
 )
 
 // A Hint is an order that the caller expects to remove soon. Any is safe.
@@ -139,7 +140,7 @@ func (a *Account) PrefetchIDs(searches int) {
 // prefetchEnd prepares for adding keys to a list, and for about so many searches. Most are for recent keys.
 func (l *list) prefetchEnd(searches int) {
 	prefetch.Slice(l.tail[:min(len(l.tail)+1+searches, cap(l.tail))])
-	prefetch.Slice(lastOf(l.runs, 1+8*searches))
+	prefetch.Slice(lastOf(l.runs, min(1+8*searches, mostRunsAhead)))
 }
 
 // PrefetchOrders prepares for going through the orders of accounts that have few.
@@ -219,6 +220,9 @@ func (b *Book) prefetchEdits(first, second []edit) {
 func (b *Book) prefetchShift(s *shift) {
 	d := b.ladders[s.ladder]
 	d.levels.prefetch(s.rank.key())
+	if s.kind != added && s.kind != removed {
+		return
+	}
 	prefetch.Line(d.ranks.words.first(wordKey(0, uint64(s.rank))))
 	prefetch.Line(b.orders.place(s.order))
 }

@@ -130,8 +130,8 @@ func (s *restorer) apply(f *frame) {
 }
 
 func (b *Book) restoreMark(n note) {
-	if n.scope.isInNames() {
-		b.swapNameMark(b.Account(n.account), n.scope.name, n.id)
+	if n.scope.isOwn() {
+		b.swapOwnMark(b.Account(n.account), n.scope, n.id)
 		return
 	}
 	b.marks.set(n)

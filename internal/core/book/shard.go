@@ -24,7 +24,6 @@ type section struct {
 	sums      sums
 	edits     [rackCount][]edit
 	editCount int
-	marking   []*Account // those whose latest is yet to be stored
 
 	_ shard.Padding
 }
@@ -88,7 +87,6 @@ func (b *Book) byShard(crew shard.Crew, work func(shard int)) {
 		i := b.busiestFirst[task]
 		b.closeEntries(&b.sections[i])
 		work(i)
-		b.storeLatest(&b.sections[i])
 	})
 	b.sharded = false
 	edits := 0

@@ -64,10 +64,10 @@ func (b *Book) undoSection(s *section, to sectionLengths) {
 	for _, u := range slices.Backward(s.uses[to.uses:]) {
 		b.owner(u.account).used.set(u.id, false)
 	}
-	for _, m := range slices.Backward(s.markedNames[to.markedNames:]) {
-		b.swapNameMark(b.owner(m.account), m.name, m.before)
+	for _, m := range slices.Backward(s.formerMarks[to.formerMarks:]) {
+		b.swapOwnMark(b.owner(m.account), m.scope, m.mark)
 	}
-	s.markedNames = s.markedNames[:to.markedNames]
+	s.formerMarks = s.formerMarks[:to.formerMarks]
 	s.changes = s.changes[:to.changes]
 	s.uses = s.uses[:to.uses]
 	s.inBrackets = s.inBrackets[:to.inBrackets]

@@ -13,35 +13,37 @@ import (
 //
 // It also asks for the room of later items. A block appends to more lists in turn than the processor follows by itself.
 func Append[T any](s []T, item T) []T {
-	if len(s) == cap(s) {
-		s = slices.Grow(s, len(s))
+	if needsRoom(s) {
+		s = makeRoom(s)
 	}
-	prefetchRoom(s)
 	return append(s, item)
 }
 
 // Extend is Append for an item that the caller writes in place, which is quicker for one of many small fields. It may hold anything until then.
 func Extend[T any](s *[]T) *T {
 	n := len(*s)
-	if n == cap(*s) {
-		*s = slices.Grow(*s, n+1)
+	if needsRoom(*s) {
+		*s = makeRoom(*s)
 	}
-	prefetchRoom(*s)
 	*s = (*s)[:n+1]
 	return &(*s)[n]
 }
 
-const (
-	bytesAhead = 256 // about how far on that room is
-	lineBytes  = 64
-)
+// bytesAhead is about how much room is asked for at a time, and how far on it is.
+const bytesAhead = 256
 
-// prefetchRoom asks for it, unless the last item has asked for the same line.
-func prefetchRoom[T any](s []T) {
-	size := max(int(unsafe.Sizeof(s[0])), 1)
-	if later := len(s) + 1 + bytesAhead/size; uint(len(s)*size)%lineBytes < uint(size) && later < cap(s) {
-		prefetch.Of(&s[:cap(s)][later])
+func needsRoom[T any](s []T) bool {
+	return len(s) == cap(s) || uintptr(len(s))*unsafe.Sizeof(s[0])%bytesAhead < unsafe.Sizeof(s[0])
+}
+
+// makeRoom doubles s if it is full, and asks for the room of later items.
+func makeRoom[T any](s []T) []T {
+	if len(s) == cap(s) {
+		s = slices.Grow(s, len(s)+1)
 	}
+	items := 1 + bytesAhead/max(int(unsafe.Sizeof(s[0])), 1)
+	prefetch.Slice(s[min(len(s)+items, cap(s)):min(len(s)+2*items, cap(s))])
+	return s
 }
 
 // maxReused is the most items for which Reuse keeps room that is not in use.

@@ -193,9 +193,13 @@ func (r *frame) byShard(work func(*desk)) {
 	r.book.ByShard(func(i int) { work(&r.desks[i]) })
 }
 
+const (
+	ordersPerEnvelope  = 4 // which take about as long to end as that to read
+	ordersForAFullCrew = maxCrew * envelopesPerHelper * ordersPerEnvelope
+)
+
 // enlargeCrew makes the crew large enough to end so many orders, which a block with no envelopes may have to.
 func (r *frame) enlargeCrew(orders int) {
-	const ordersPerEnvelope = 4 // which take about as long
 	r.crew = max(r.crew, r.crewFor(orders/ordersPerEnvelope))
 	r.book.Crew = r.crew
 }

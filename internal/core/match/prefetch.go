@@ -185,6 +185,11 @@ func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
 func (r *frame) fetchLapsed(d *desk, deadlines []book.Deadline) []*book.Account {
 	d.accounts, d.addresses = d.accounts[:0], d.addresses[:0]
 	for _, lapsed := range deadlines {
+		d.addresses = append(d.addresses, lapsed.Account)
+	}
+	r.book.PrefetchAccounts(d.addresses)
+	d.addresses = d.addresses[:0]
+	for _, lapsed := range deadlines {
 		d.accounts = append(d.accounts, r.book.Account(lapsed.Account))
 		if isOfKey(lapsed.Scope) {
 			d.addresses = append(d.addresses, lapsed.Account)

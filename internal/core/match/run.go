@@ -186,7 +186,7 @@ func (r *run) finish() *Result {
 
 // prepare is the part of expireAndCancel that the desks do side by side. It ends with the pre-trade checks.
 func (r *run) prepare(in Input) {
-	r.enlargeCrew(r.book.CountDue(r.time, r.room.sweeps))
+	r.enlargeCrew(r.book.CountDue(r.time, ordersForAFullCrew))
 	r.byShard(func(d *desk) {
 		r.sweeper.expireAt(d)
 		r.fillInbox(d)
