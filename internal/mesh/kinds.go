@@ -35,9 +35,9 @@ const (
 	_           // not used
 
 	// The packages under catchup fetch a book, a ledger, and the records of past blocks.
-	KindWant         // control: a request for checkpoints of the book
+	KindWant         // control: a request for a snapshot of the book
 	KindOffer        // control: the answer to a want
-	KindGet          // control: a request for one chunk of a checkpoint
+	KindGet          // control: a request for one chunk of a snapshot
 	KindChunk        // orders: the answer to a get
 	KindBookless     // control: the sender's signed consent to reset the book
 	KindLedgerWant   // control: as KindWant, for the ledger
@@ -87,6 +87,10 @@ const (
 	KindWord     // control: the header of a block that the sender has witnessed
 	KindAskBody  // control: a request for that block's body
 	KindBody     // control: the answer to that
+
+	// Package booksync also fetches what a book needs of the blocks since a snapshot.
+	KindGetSteps // control: a request for the headers, cuts and usage of some blocks
+	KindSteps    // orders: the answer to that
 
 	kindsEnd
 )
@@ -139,6 +143,8 @@ var kindNames = [kindsEnd]string{
 	KindWord:            "word",
 	KindAskBody:         "ask-body",
 	KindBody:            "body",
+	KindGetSteps:        "get-steps",
+	KindSteps:           "steps",
 }
 
 // Kinds lists every kind that validators send.

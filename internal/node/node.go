@@ -120,6 +120,7 @@ type node struct {
 	replica   *replica.Replica
 	witness   *witness.Service
 	hosted    bool // it has no engine to keep its blocks; see Host
+	snapshots *booksync.Folder
 	recovery  *booksync.Service
 	ledgers   *statesync.Service
 	backfill  *backfill.Backfill

@@ -57,7 +57,6 @@ type observer struct {
 	lanes     *follow.Lanes
 	forwarder *follow.Forwarder // until assemble, that of the observer's last life, if any
 	previews  *watch.Value[*follow.Preview]
-	seeker    *booksync.ObserverSeeker
 }
 
 // runObserver is Run for an observer. Its upstreams can replace all that its disk holds.
@@ -143,7 +142,7 @@ func (o *observer) assemble() error {
 		Seats: o.sitting, Control: o.peers, Blocks: o.archive, Pace: o.Genesis.Rules.Pace(),
 		Judge: func(unit.Validator) (lied, passedOver bool) { return false, false }, // it sees none of their messages
 	})
-	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Disk: disk, Dir: o.Dir, Logger: o.Logger}
+	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Disk: disk, Logger: o.Logger}
 	o.replica = replica.New(book, height, state)
 	o.follower = follow.NewFollower(follow.FollowerConfig{
 		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Seats: o.seats, Head: o.voter.Head, Replica: o.replica,
@@ -156,7 +155,9 @@ func (o *observer) assemble() error {
 		Genesis: o.Genesis, Seats: o.seats, Self: nobody, Control: o.peers, Orders: o.peers,
 		Head: o.voter.Head, Replica: o.replica, Dir: o.Dir, Logger: o.Logger,
 	}
-	o.seeker = booksync.NewObserverSeeker(booksync.Config{Node: recovering}, o.upstreams.Count())
+	o.recovery = booksync.New(booksync.Config{
+		Node: recovering, Snapshots: o.snapshots, Past: o.archive, Txs: o.Txs, KeepBlocks: o.Settings.KeepBlocks, Upstreams: o.upstreams.Count(),
+	})
 	o.backfill = backfill.New(recovering, o.archive, o.Txs, o.upstreams.Count())
 	o.offerLenders()
 	o.backfill.IsVacant = func(place unit.Validator) bool { return o.upstreams.IsVacant(int(place)) }
@@ -221,7 +222,7 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.replica.Follow(ctx) })
 	group.Go(func() error { return o.forwarder.Run(ctx) })
 	group.Go(func() error { return o.readIndex.Run(ctx) })
-	group.Go(func() error { return o.seeker.Run(ctx, o.CatchingUp) })
+	group.Go(func() error { return o.recovery.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.outcomes.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.fillPast(ctx, o.commits.Verify) })
 	group.Go(func() error { return o.upstreams.Lend(ctx, o.lend) })
@@ -347,7 +348,7 @@ func (o *observer) readiness() health.Report {
 		Age: time.Since(o.started) - time.Duration(o.lastApplied.Load()),
 	}
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
-	r.Book.Fetched.Done, r.Book.Fetched.Total = o.seeker.Fetched()
+	r.Book.Fetched.Done, r.Book.Fetched.Total = o.recovery.Fetched()
 	r.Backfill = o.describeBackfill()
 	r.Network.Validators = o.sitting().Sitting()
 	r.Traffic.ReceivedBytes = status.ReceivedBytes
@@ -365,8 +366,11 @@ func (s observerSource) Batches(height unit.Height) ([]lane.Checked, error) {
 	return s.lanes.Batches(height)
 }
 
-// AnswerBook passes the request on, since only validators can sign a checkpoint or a hash.
+// AnswerBook passes on what this observer cannot answer itself.
 func (s observerSource) AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte {
+	if answer := s.recovery.Answer(kind, request); answer != nil {
+		return answer
+	}
 	return s.upstreams.Relay(ctx, kind, request)
 }
 

@@ -29,7 +29,7 @@ func TestSnapshotsAreRecordedOnceADecreeHasBegunProtocol4(t *testing.T) {
 		awaitRecordedAnchor := func(v int) {
 			require.True(t, comebackWithin(3*time.Minute, func() bool {
 				certificate, _ := os.ReadFile(filepath.Join(n.configs[v].Dir, bookDir, anchorDir, "certificate"))
-				var anchor transfer.Checkpoint
+				var anchor transfer.Name
 				anchor.Read(wire.NewReader(certificate))
 				return parts.Load().Head.Load().State.HasSnapshot(anchor.Height, anchor.Chunks)
 			}), "the ledger does not record the anchor of validator %d", v)

@@ -51,7 +51,7 @@ func (n *node) serveObservers(
 	admission := watch.New(n.Settings.Follow.Admission())
 	server := follow.NewServer(follow.ServerConfig{
 		Genesis: n.Genesis, Key: n.Key, Admission: admission.Load, Source: source, Previews: previews,
-		Archive: n.archive, Seats: n.seats, Head: n.voter.Head, Heed: n.heed, WouldHeed: n.wouldHeed, Logger: n.Logger,
+		Archive: n.archive, Seats: n.seats, Cuts: n.saved.Cuts, Head: n.voter.Head, Heed: n.heed, WouldHeed: n.wouldHeed, Logger: n.Logger,
 		BookHeight: func() unit.Height { return n.replica.Position.Load().Height },
 		SoughtTo:   func() unit.Height { return n.backfill.Status().LookedTo },
 	})
@@ -95,14 +95,12 @@ func (s validatorSource) Batches(height unit.Height) ([]lane.Checked, error) {
 
 func (s validatorSource) AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte {
 	switch kind {
-	case mesh.KindWant:
-		return s.recovery.AnswerWant(request)
 	case mesh.KindAskVouch:
 		return s.vouching.Relay(ctx, request)
 	case mesh.KindGetHashes:
 		return s.backfill.AnswerGetHashes(ctx, request)
 	}
-	return s.recovery.AnswerGet(request)
+	return s.recovery.Answer(kind, request)
 }
 
 func (s validatorSource) Admit(ctx context.Context, envelopes []gate.Arrival) []error {

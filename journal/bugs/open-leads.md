@@ -11,7 +11,6 @@ The project's own testers left these. None has a number yet.
 | The measure of costs | Among 60 validators on one disk, [the fill's p99 was 1.8 s and more](../runs/measurements/cost-of-the-fixes.md), where 0.2.0 gave 0.7 to 1.1 s. The syncs of bugs 1470 and 1602 may make a busy host hurt more. Time both under the same load on the disk | Two runs of six, those with the busiest host. The other four gave 0.8 to 0.9 s |
 | | A receipt's median p99 at the peak [rose from 0.6 s to over 0.8 s](../runs/measurements/cost-of-the-fixes.md) after 944255f9. Which fix did it is not known | In two series, one on a quiet host |
 | [The last check of the promises](fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md) | A wiped validator with a seat from after the genesis got no block for 9 s, while two others got theirs from the survivor. It chose a ledger of height 32, probably theirs, and waited `landingPatience` for that block before it tried the newest. The logs do not say why no block came | Once, not traced |
-| | Three validators took about 9 s each to rebuild the book from a copy of two chunks and 105 blocks, where 83 blocks had taken 0.4 s. `matchAgain` waits for a durable write after each block, and the disk was busy | Once; the cause by reading |
 | | The storm's `mayDoubt` excuses a leaver's `catching_up`, but not the `unknown_outcome` that its observer must make of it. With that excused too, the record of seed 503693 passes P51. The storm is unchanged, so `seats` with an observer can fail so again. It also holds P40 to 15 s where the promise allows 30 | Once, traced |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. | By reading |
@@ -27,7 +26,6 @@ The project's own testers left these. None has a number yet.
 | The fix of [bug 1611](fixed/bridge/bug-1611-batch-before-a-reading.md) | A program that starts after a thief's batch, and can never read the ledger's total, neither claims nor locks. Only the batch's signers guard that payment, for as long as one of them runs | By reading. It is now [a stated bound](../impossible.md) |
 | The third test of the bridge's fixes | After damage to the index, 8 of 24 Hyperliquid lists were still refused 16 s after a cold store had returned | Once, not traced |
 | [The failing runs](../runs/measurements/failing-runs.md#runs-that-failed-during-this-work) | After all lose their checkpoints, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
-| | The adversary's `loseBook` takes only the checkpoint, so its validators may rebuild from their own anchors and fetch nothing. On 7 validators `lies/checkpoints` may find no chance for `drip_chunks` | By reading; once |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
 | The test of the last fixes | After restarts while its folder store was not mounted, a node refused blocks whose files were back and sound. Its `location` was the mount point itself | Seen, not traced |

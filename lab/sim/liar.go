@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -177,15 +178,13 @@ func (l *liar) emptyBook() []byte {
 	return book.Bytes()
 }
 
-// falseOffer either names the empty book, or is true so that the liar is asked for chunks.
+// falseOffer either names the empty book as that of its head, or is true so that the liar is asked for chunks.
 func (l *liar) falseOffer(offer []byte) []byte {
-	r := wire.NewReader(offer)
-	if !r.Bool() || r.Count(len(offer)) == 0 || dice.Chance(0.5) {
+	if dice.Chance(0.5) {
 		return offer
 	}
-	root := merkle.Build(1, func(int) unit.Hash { return merkle.Leaf(l.emptyBook()) }).Root()
-	offer = wire.AppendUint(wire.AppendUint(wire.AppendBool(nil, true), uint64(1)), wire.Uint[unit.Height](r))
-	return wire.AppendUint(append(offer, root[:]...), uint32(1))
+	name := transfer.NewFile(l.process.Voter.Head.Load().Height, nil, []unit.Hash{merkle.Leaf(l.emptyBook())}).Name
+	return (&transfer.Offer{HasBook: true, Listings: []transfer.Listing{{Name: name}}}).Append(nil)
 }
 
 // despair says that the liar has no book, or signs for a reset.

@@ -20,7 +20,7 @@ var (
 	thirdTree  = flag.String("third", "out/a55afadd", "the same for the third release, which has protocol 3")
 	newBinary  = flag.String("new", "bin/halyard", "this release's binary")
 	outDir     = flag.String("out", "out/upgrade", "the folder for each trial's nodes, which is kept if the trial fails")
-	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second,rolling-third", "those to run; there are also timed and fixtures")
+	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second,rolling-third,books-third", "those to run; there are also timed and fixtures")
 	lateBlocks = flag.Uint64("late", 300, "how many blocks the late validator misses; an hour has 14400")
 	interval   = flag.Duration("interval", 250*time.Millisecond, "the least time between blocks")
 	resting    = flag.Int("resting", 3_000_000, "how many orders rest in the timed trial")
@@ -32,6 +32,7 @@ var trials = map[string]func(*network){
 	"founded":        tradeOnNewNetwork,
 	"rolling":        withRelease(secondTree, func(n *network) { rollUnderLoad(n, leastValidators, genesis.Protocol3) }),
 	"rolling-third":  withRelease(thirdTree, func(n *network) { rollUnderLoad(n, leastValidators+1, genesis.Protocol4) }),
+	"books-third":    withRelease(thirdTree, loseBooksBeside),
 	"founded-second": withRelease(secondTree, tradeOnNewNetwork),
 	"timed":          timeLargeUpgrade,
 	"fixtures":       makeFixtures,

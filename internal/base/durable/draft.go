@@ -81,6 +81,9 @@ func NewUrgentDraftOn(disk vfs.FS, path string) (*Draft, error) {
 
 func (d *Draft) Write(p []byte) (int, error) { return d.file.Write(p) }
 
+// WriteAt is for contents that come in any order.
+func (d *Draft) WriteAt(p []byte, offset int64) (int, error) { return d.file.WriteAt(p, offset) }
+
 // ReadAt reads back what has been written.
 func (d *Draft) ReadAt(p []byte, offset int64) (int, error) { return d.file.ReadAt(p, offset) }
 

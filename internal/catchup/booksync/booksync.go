@@ -1,20 +1,23 @@
-// Package booksync gets a book from peers for a node that has lost its own, and gives one to others.
+// Package booksync gets a book for a node that has lost its own, and gives one to others.
 //
-// A validator with no book, or one far behind, keeps asking its peers. They write a
-// checkpoint at the next of the heights that all of them agree to use, and
-// vote for its Merkle root. A root that the ledger records is an honest one (recorded.go), and each chunk
-// is checked against it on arrival, so liars cost only time. While nobody
-// asks, nobody writes a checkpoint, and whoever asks often waits longer (transfer.Ration).
+// A book is a snapshot and the blocks since. Every few minutes all nodes write a snapshot at the same height, and each
+// keeps the newest that is proven, with the batches that follow it (writer.go, folder.go). A header's digest of the book
+// can be forged, so the proof is the word of f+1 validators: they vote in their lanes, and the ledger records what they
+// agree on. An empty book, at genesis or after a reset, needs nobody's word, since its ledger shows that it is empty.
 //
-// If too few books are left for that, trading stops, and one of them gives a copy
-// that proves itself (anchor.go). If none can, the validator signs that
-// it has none and can get none. A quorum of those lets a proposer reset the
-// book. A validator with a book signs only if trading has stopped, and
-// nobody can take that book from it; see despair.go.
+// So whoever has a book can prove it alone, whether or not trading goes on, and a donor writes nothing for an asker.
+// The asker takes the snapshot from any peers or from its own disk, and the cuts from its own chain (seeker.go, steps.go).
+// It then pulls the batches as any book that trails does, and each match must give its block's header.
+//
+// If no book can be had, validators consent to a reset, which drops every resting order (despair.go).
+//
+// The files named protocol3_* are only for a network in which protocol 4 has not begun.
 package booksync
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,87 +27,143 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // Config connects a Service.
 type Config struct {
 	peering.Node
+	Snapshots *Folder
+	Past      Past
+	// Txs gives the transactions of a block of this node's own chain.
+	Txs        func(unit.Height) ([][]byte, error)
+	KeepBlocks uint64 // how many blocks this node keeps, or 0 for all
 
-	// Only a Service needs these.
-	Anchors *AnchorFolder
-	Blocks  Blocks
-	Vote    func(block.Snapshot) // puts a vote in this validator's lane
-	Abstain func(bool)           // stops this validator witnessing, or lets it go on
-
-	SavedSteps SavedSteps // may be nil
-
-	// KeepAfter, if set, is archive.Archive.KeepAfter.
-	KeepAfter  func(unit.Height)
-	KeepBlocks uint64 // how many blocks this validator keeps, or 0 for all
+	// Upstreams is how many peers an observer has. It is 0 for a validator, which needs the rest.
+	Upstreams int
+	Vote      func(block.Snapshot) // puts a vote in this validator's lane
+	Abstain   func(bool)           // stops this validator witnessing, or lets it go on
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
 type Service struct {
-	*reset.Consents
-	ballot   *ballot
-	donor    *donor
-	seeker   *seeker
-	agent    *agent
-	anchorer *anchorer
-	copies   *copyDonor
+	*reset.Consents // nil in an observer
+
+	cfg        Config
+	shelf      *transfer.Shelf
+	seeker     *seeker
+	steps      *stepSource
+	signatures *signatures
+	copies     *copyDonor
+
+	mu    sync.Mutex
+	asked map[unit.Validator]time.Time // when each last wanted a book
 }
 
-// New registers recovery's messages with the meshes, which must not have started.
+// New registers its messages with the meshes, which must not have started.
 func New(cfg Config) *Service {
-	resets := reset.New(cfg.Node)
-	votes := &ballot{Config: cfg}
-	cfg.Vote = votes.cast // for all other parts
-	s := &Service{Consents: resets, ballot: votes, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
-	s.agent = newAgent(s.donor)
-	s.seeker.agent = s.agent
-	s.anchorer = newAnchorer(cfg)
-	s.copies = newCopyDonor(cfg)
-	s.seeker.copies = newCopySeeker(cfg)
-	s.copies.rebuilding = s.seeker.copies.tryingOwn.Load
-	cfg.Control.Handle(mesh.KindAnchor, mesh.Decoded(s.anchorer.signer.onAnchor))
-	cfg.Control.Handle(mesh.KindCopyOffer, mesh.Decoded(s.seeker.copies.onCopyOffer))
-	cfg.Control.Handle(mesh.KindCopyGet, mesh.Decoded(s.copies.OnGet))
-	cfg.Orders.Handle(mesh.KindCopyChunk, mesh.Decoded(s.seeker.copies.onChunk))
-	cfg.Control.Handle(mesh.KindObserverWant, mesh.Decoded(s.donor.onObserverWant))
-	cfg.Control.Handle(mesh.KindAttestation, mesh.Decoded(s.agent.onAttestations))
+	s := &Service{
+		cfg: cfg, shelf: transfer.NewShelf(cfg.Node, mesh.KindChunk), steps: newStepSource(cfg), signatures: newSignatures(cfg),
+		asked: map[unit.Validator]time.Time{},
+	}
+	cfg.Snapshots.serveOn(s.shelf)
+	s.seeker = newSeeker(cfg, s.steps, s.signatures)
+	cfg.Orders.Handle(mesh.KindChunk, mesh.Decoded(s.seeker.fetcher.OnChunk))
+	cfg.Orders.Handle(mesh.KindSteps, mesh.Decoded(s.steps.onSteps))
+	if cfg.isObserver() {
+		cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.onUpstreamsOffer))
+		return s
+	}
+	s.Consents = reset.New(cfg.Node)
 	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.onWant))
-	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.OnOffer))
-	cfg.Control.Handle(mesh.KindCertified, s.seeker.lone.onCertified)
-	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.OnGet))
-	cfg.Orders.Handle(mesh.KindChunk, mesh.Decoded(s.seeker.OnChunk))
-	cfg.Control.Handle(mesh.KindBookless, mesh.Decoded(resets.OnBookless))
+	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.fetcher.OnOffer))
+	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.shelf.OnGet))
+	cfg.Control.Handle(mesh.KindGetSteps, mesh.Decoded(s.steps.onGetSteps))
+	cfg.Control.Handle(mesh.KindBookless, mesh.Decoded(s.OnBookless))
+	s.signatures.listen()
+	s.seeker.copies.listen()
+	s.copies = newCopyDonor(cfg, s.steps)
 	return s
 }
 
-func (s *Service) onWant(from unit.Validator, w *transfer.Want) {
-	s.copies.onWant(from) // first, so that the asker never takes this validator's book for one that it cannot have
-	s.donor.onWant(from, w)
-}
+func (c Config) isObserver() bool { return c.Upstreams > 0 }
 
 // Run works until ctx ends. syncing reports whether the ledger may be well behind the chain.
 func (s *Service) Run(ctx context.Context, syncing func() bool) error {
+	defer s.shelf.Stock()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.donor.run(ctx, syncing) })
+	w := &writer{Config: s.cfg, signatures: s.signatures, areManyAsking: s.areManyAsking}
+	group.Go(func() error { return w.run(ctx, syncing) })
+	group.Go(func() error { return w.keepEmptyBooks(ctx) })
 	group.Go(func() error { return s.seeker.run(ctx, syncing) })
-	holding := &holder{seeker: s.seeker, agent: s.agent, copies: s.copies}
-	group.Go(func() error { return holding.run(ctx, syncing) })
-	group.Go(func() error { return s.anchorer.run(ctx) })
-	group.Go(func() error { return s.anchorer.adoptRecorded(ctx) })
-	group.Go(func() error { return s.anchorer.signer.gather(ctx) })
-	group.Go(func() error { return s.ballot.run(ctx) })
-	group.Go(func() error { return s.anchorer.anchorEmptyBooks(ctx) })
+	if !s.cfg.isObserver() {
+		group.Go(func() error { return (&consenter{seeker: s.seeker, resets: s.Consents}).run(ctx, syncing) })
+		group.Go(func() error { return w.abstainWhileStale(ctx) })
+		group.Go(func() error { return s.copies.run(ctx) })
+	}
 	return group.Wait()
 }
 
 // Fetched is how many chunks of a book have come, of how many. Both are 0 unless one is coming.
-func (s *Service) Fetched() (done, total uint32) {
-	if done, total := s.seeker.copies.fetched(); total > 0 {
-		return done, total
+func (s *Service) Fetched() (done, total uint32) { return s.seeker.fetcher.Fetched() }
+
+// offer lists this node's snapshot even if it has no book, since another may have the batches that it lacks.
+func (c Config) offer() *transfer.Offer {
+	at := c.Replica.Position.Load()
+	o := &transfer.Offer{HasBook: at.HasBook || at.Restoring}
+	if own := c.ownSnapshot(); own != nil {
+		o.Listings = []transfer.Listing{own.listing()}
 	}
-	return s.seeker.Fetched()
+	return o
+}
+
+func (s *Service) onWant(from unit.Validator, w *transfer.Want) {
+	s.mu.Lock()
+	s.asked[from] = time.Now()
+	s.mu.Unlock()
+	// These go first, so that the asker never takes this validator's book for one that it cannot have.
+	s.copies.onWant(from, w)
+	s.signatures.onWant(from, w)
+	s.cfg.Control.Send(int(from), mesh.KindOffer, s.cfg.offer().Append(nil))
+}
+
+// areManyAsking reports whether f+1 validators want a book.
+func (s *Service) areManyAsking() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var power int64
+	for v, at := range s.asked {
+		if time.Since(at) < 2*transfer.OfferLife {
+			power += s.cfg.Sitting().PowerOf(v)
+		}
+	}
+	return power >= s.cfg.Sitting().OneHonest()
+}
+
+// Answer answers an observer's message of mesh.KindWant, mesh.KindGet or mesh.KindGetSteps.
+// It returns nil if this node cannot. An observer should then ask its own upstream.
+func (s *Service) Answer(kind mesh.Kind, request []byte) []byte {
+	switch kind {
+	case mesh.KindWant:
+		w, err := wire.DecodeMessage[transfer.Want](request)
+		offer := s.cfg.offer()
+		isRecorded := len(offer.Listings) > 0 && !s.cfg.needsSigners(s.cfg.Head.Load().Height) // An observer gathers no signatures.
+		if err == nil && (isRecorded || !s.cfg.isObserver()) {
+			return (&upstreamsOffer{s.signatures.forObserver(w), *offer}).Append(nil)
+		}
+	case mesh.KindGet:
+		if g, err := wire.DecodeMessage[transfer.Get](request); err == nil {
+			return s.shelf.Chunk(g)
+		}
+	case mesh.KindGetSteps:
+		if g, err := wire.DecodeMessage[getSteps](request); err == nil {
+			return s.steps.answer(g).Append(nil)
+		}
+	}
+	return nil
+}
+
+func (s *Service) onUpstreamsOffer(from unit.Validator, o *upstreamsOffer) {
+	s.signatures.onCertificates(from, &o.certificates)
+	s.seeker.fetcher.OnOffer(from, &o.Offer)
 }

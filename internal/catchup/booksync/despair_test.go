@@ -1,23 +1,28 @@
 package booksync
 
 import (
-	"io"
-	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
-	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
-	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/orders/replica"
-	"github.com/halyard-exchange/halyard/internal/orders/voter"
-	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// surveyOf is sixty validators, of which so many say that they have a book, and so many that they have none.
+func surveyOf(with, without int) transfer.Survey {
+	s := transfer.Survey{Validators: slices.Repeat(genesis.Validators{{Power: 1}}, validators), Offers: map[unit.Validator]*transfer.Offer{}}
+	for v := range with + without {
+		s.Offers[unit.Validator(v)] = &transfer.Offer{HasBook: v < with}
+	}
+	return s
+}
 
 func TestWhenAValidatorDespairsOfABook(t *testing.T) {
 	const never = time.Duration(-1)
@@ -32,62 +37,153 @@ func TestWhenAValidatorDespairsOfABook(t *testing.T) {
 		"only liars need be without a book":   {41, 19, never},
 		"too few are in touch for any action": {0, 40, never},
 	} {
-		s := surveyOf(group{test.with, holding()}, group{test.without, transfer.Offer{}})
 		var d despair
-		began := time.Now()
+		s, began := surveyOf(test.with, test.without), time.Now()
 		for waited := time.Duration(0); waited < time.Hour; waited += time.Second {
 			want := test.after != never && waited >= test.after
-			if got := d.enough(s, began.Add(waited)); got != want {
-				t.Fatalf("%s: after %v it consents: %v", name, waited, got)
-			}
+			require.Equal(t, want, d.enough(s, began.Add(waited)), "%s: after %v", name, waited)
 		}
 	}
 }
 
 func TestAMomentWithFewBooksIsNoGroundForAReset(t *testing.T) {
-	enough, few := surveyOf(group{20, holding()}, group{22, transfer.Offer{}}), surveyOf(group{19, holding()}, group{22, transfer.Offer{}})
 	var d despair
 	began := time.Now()
 	for waited := time.Duration(0); waited < unprovenWait; waited += time.Second {
-		s := few
+		s := surveyOf(19, 22)
 		if waited%fewBooksWait == 0 {
-			s = enough
+			s = surveyOf(20, 22)
 		}
-		if d.enough(s, began.Add(waited)) {
-			t.Fatalf("it consents after %v", waited)
-		}
+		require.False(t, d.enough(s, began.Add(waited)), "after %v", waited)
 	}
 }
 
-// Two of four ask for a book, and can use none from before height 100. A liar signs one of the holder's checkpoints.
-// The holder gives no copy for as long as it has signatures to pass on, so they must be of use.
-func TestAHolderIsNotSatisfiedWithSignaturesThatTheAskersCannotUse(t *testing.T) {
-	const liar, self, adoptsFrom = 2, 3, 100
-	for signedHeight, isOfUse := range map[unit.Height]bool{adoptsFrom - 4: false, adoptsFrom: true} {
-		g, quiet := signingGenesis(4, 1), slog.New(slog.DiscardHandler)
-		cfg := Config{
-			Node: peering.Node{Genesis: g, Self: self, Key: testkit.ValidatorKey(self), Control: silence{}, Head: watch.New(voter.Head{}), Dir: t.TempDir(), Replica: replica.New(replica.Config{Lanes: noLanes{}, Logger: quiet}, 0, ledger.New(g))},
-		}
-		h := &holder{seeker: newSeeker(cfg, nil), agent: newAgent(newDonor(cfg))}
-		defer h.agent.Close()
-		item, err := h.agent.Write(signedHeight, func(w io.Writer) error { return statesync.WriteLedger(w, ledger.New(g)) })
-		if err != nil {
-			t.Fatal(err)
-		}
-		h.agent.Restock(item)
-		c := h.agent.Checkpoints()[0]
-		h.agent.heard[liar] = attestations{{c, signature.Sign(testkit.ValidatorKey(liar), checkpointMessage(g.ChainID, c))}}
-		stillAsking := time.Now().Add(time.Hour)
-		h.agent.ration.Ask(0, transfer.Want{From: adoptsFrom}, 0, stillAsking)
-		h.agent.ration.Ask(1, transfer.Want{From: adoptsFrom}, 0, stillAsking)
+// longestFor is how long a snapshot of so many chunks can put off a reset, with its ledger and until that is next looked at.
+func longestFor(chunks int) time.Duration {
+	return noBooksWait + slack + time.Duration(chunks+1)*chunkTime + 4*peering.AskEvery
+}
 
-		if got := h.hasProvenCheckpoint(); got != isOfUse {
-			t.Errorf("with signatures for height %d, the holder is satisfied: %v", signedHeight, got)
-		}
+func TestAResetComesAtOnceIfNothingIsOnOffer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		require.InDelta(t, noBooksWait+peering.AskEvery, s.run(), float64(peering.AskEvery))
+		s.requireReset()
+	})
+}
+
+// Bug 130. The liars have the true snapshot, so nothing in what they send gives them away. They send all but its last chunk.
+func TestLiarsPutOffAResetForNoLongerThanOneDownload(t *testing.T) {
+	const chunks = 24
+	for name, c := range map[string]struct {
+		count       int
+		pace, apart time.Duration
+	}{
+		"one":                {1, chunkTime * 9 / 10, 0},
+		"many":               {liars, chunkTime * 9 / 10, 0},
+		"many that drip":     {liars, 4 * time.Minute, 12 * time.Second},
+		"many that go later": {liars, chunkTime, slack - time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				book := junk(chunks)
+				s := newSiege(t, plan{recorded: book})
+				for i := range c.count {
+					d := s.offer(time.Duration(i)*c.apart, book)
+					d.withheld, d.pace = 1, c.pace
+				}
+				took := s.run()
+				require.Greater(t, took, slack)
+				require.Less(t, took, longestFor(chunks))
+				s.requireReset()
+			})
+		})
 	}
 }
 
-// silence is a mesh that carries nothing.
-type silence struct{ mesh.Network }
+func TestLiarsThatKeepBatchesBackPutOffAResetForNoLongerThanAReplay(t *testing.T) {
+	for _, each := range []time.Duration{time.Hour, slack - time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSiege(t, plan{})
+			s.offer(0, s.trueBook)
+			s.batchesTake = func(unit.Height) time.Duration { return each }
+			require.Less(t, s.run(), longestFor(1)+3*blockTime)
+			s.requireReset()
+			require.False(t, s.cfg.offer().HasBook)
+		})
+	}
+}
 
-func (silence) Broadcast(mesh.Kind, []byte) {}
+// An empty book needs nobody's word, and its ledger can be checked only once all of it has come.
+func TestJunkDoesNotPutOffAResetForLongerThanATrueLedgerWould(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		s.offerWith(0, snapshotHeight, junk(100), nil)
+		took := s.run()
+		require.Greater(t, took, slack)
+		require.Less(t, took, longestFor(1))
+	})
+}
+
+// Bug 130. One liar names a height whose blocks this validator lacks.
+func TestLiarsGainOnlyTheTimeForBlocksThatMayCome(t *testing.T) {
+	for keep, most := range map[uint64]time.Duration{0: blocksWait + longestFor(0), archive.KeptSteps: longestFor(0)} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSiege(t, plan{idle: archive.KeptSteps})
+			s.cfg.KeepBlocks = keep
+			s.restart()
+			for i := range time.Duration(liars) {
+				s.offerWith(i*time.Minute, 0, append(s.genesisLedger(), byte(i)), nil)
+			}
+			took := s.run()
+			require.Less(t, took, most)
+			require.Equal(t, keep == 0, took > blocksWait)
+		})
+	}
+}
+
+// Bug 130. The honest holder offers last, and is as slow as it may be.
+func TestASlowHonestDonorIsWaitedForAmongLiars(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		for i := range liars / 2 {
+			s.offer(0, s.trueBook).withheld = 1
+			s.offerWith(0, snapshotHeight, append(junk(2), byte(i)), s.trueBook).pace = 2 * time.Second
+		}
+		s.offer(2*time.Second, s.trueBook).pace = 4500 * time.Millisecond
+		s.batchesTake = func(unit.Height) time.Duration { return blockTime }
+		s.run()
+		s.requireTrueBook()
+	})
+}
+
+func TestAResetWaitsForALargeBookThatComesAt1MBASecond(t *testing.T) {
+	const chunks = 100
+	bubble.Test(t, func(t *testing.T) {
+		book := junk(chunks)
+		s := newSiege(t, plan{recorded: book})
+		s.offer(0, book).pace = chunkTime
+		require.Greater(t, s.run(), chunks*chunkTime)
+	})
+}
+
+func TestADownloadOutlastsARestartOfItsDonor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		s.offer(0, s.trueBook).downUntil = 8 * time.Second
+		s.run()
+		s.requireTrueBook()
+	})
+}
+
+// A reset needs the consent of a quorum at one time, so liars would otherwise keep one validator after another busy.
+func TestAnOfferTakesBackNoConsent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		book := junk(8)
+		s := newSiege(t, plan{recorded: book})
+		s.offer(2*noBooksWait, book).withheld = 1
+		defer s.start()()
+		for time.Sleep(2 * noBooksWait); time.Since(s.began) < 2*slack; time.Sleep(peering.AskEvery) {
+			require.True(t, s.isConsenting(), "after %v", time.Since(s.began))
+		}
+	})
+}

@@ -1,198 +1,388 @@
 package booksync
 
+// This file finds a book whenever the node has none, or one that is far behind. A try of a snapshot gathers the steps
+// since, the ledger and the book, and has the replica adopt them. Several may run at once, but only one book is in memory.
+
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
+	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
-	"github.com/halyard-exchange/halyard/internal/catchup/reset"
+	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	// leapAfter is the lag beyond which a checkpoint replaces a book that is not
-	// catching up. The old book is kept until the new one is whole.
-	leapAfter = 20 * time.Second
-	// A book that is over longestReplay blocks of the usual interval behind is replaced however fast it gains.
-	// At the design peak, replaying that many takes about as long as fetching a checkpoint.
-	longestReplay = 256
-	// Every peer writes a checkpoint for whoever asks. So that a machine which cannot
-	// keep up does not drag the others behind too, a book must last for firstRest
-	// before it is replaced, and twice as long each time that it has to be.
-	firstRest, longestRest = 30 * time.Second, 16 * time.Minute
-)
+// A book that is leapAfter behind is replaced by a snapshot that is half a period ahead of it, since to replay that much
+// takes longer. Once it has been so far behind for as long again, any snapshot ahead of it will do.
+const leapAfter = 20 * time.Second
 
-// seeker finds a book whenever the replica has none, or one that is far behind.
 type seeker struct {
 	Config
-	*transfer.Finder
-	lone   *loneOffers
-	copies *copySeeker // nil for an observer, as agent and resets are
-	agent  *agent
-	resets *reset.Consents
-	rest   rest
-	trend  trend
+	fetcher    *transfer.Fetcher
+	steps      *stepSource
+	signatures *signatures
+	copies     *copySeeker
+	progress   *progress
+
+	// Each of these is full while a try has the thing in memory.
+	checkingLedger, makingBook chan struct{}
+
+	mu      sync.Mutex
+	making  *making
+	refuted map[transfer.Listing]bool
+	offered time.Time // when something of use last was
 }
 
-func newSeeker(cfg Config, resets *reset.Consents) *seeker {
-	return &seeker{Config: cfg, Finder: transfer.NewFinder(cfg.Node, mesh.KindGet), lone: newLoneOffers(cfg), resets: resets}
+// A making is the try whose book is being made.
+type making struct {
+	try    *transfer.Try
+	cancel context.CancelFunc
+	began  time.Time
+	height unit.Height // that the book has reached
 }
 
-// A rest is the time after a checkpoint in which its book is not given up for lagging.
-type rest struct {
-	until time.Time
-	span  time.Duration
-}
-
-func (r *rest) begin(now time.Time) {
-	if r.span = min(2*r.span, longestRest); now.Sub(r.until) > r.span {
-		r.span = firstRest // the last book lasted well
+func newSeeker(cfg Config, steps *stepSource, signatures *signatures) *seeker {
+	s := &seeker{
+		Config: cfg, fetcher: transfer.NewFetcher(cfg.Node, mesh.KindGet), steps: steps, signatures: signatures, progress: new(progress),
+		checkingLedger: make(chan struct{}, 1), makingBook: make(chan struct{}, 1), refuted: map[transfer.Listing]bool{},
 	}
-	r.until = now.Add(r.span)
+	s.fetcher.Unweighed = cfg.isObserver()
+	s.copies = newCopySeeker(s)
+	return s
 }
 
 func (s *seeker) run(ctx context.Context, syncing func() bool) error {
-	for ctx.Err() == nil {
-		if !s.needed() {
-			awhile, cancel := context.WithTimeout(ctx, peering.AskEvery)
-			_, _ = s.Replica.Position.Await(awhile, func(p replica.Position) bool { return !p.HasBook && !p.Restoring })
-			cancel()
+	defer s.rest()
+	var trailing, seeking time.Time // since when, or zero
+	for watch.Sleep(ctx, peering.AskEvery/2) == nil {
+		at := s.Replica.Position.Load()
+		if !at.HasBook || s.Replica.Backlog() <= leapAfter {
+			trailing = time.Time{}
+		} else if trailing.IsZero() {
+			trailing = time.Now()
+		}
+		if at.Restoring || at.HasBook && trailing.IsZero() {
+			if !seeking.IsZero() {
+				s.rest()
+			}
+			seeking = time.Time{}
 			continue
 		}
-		if s.Replica.Position.Load().HasBook {
-			s.Logger.Info("the book is far behind: asking peers for a checkpoint")
-		} else {
-			s.Logger.Info("no book: asking peers for a checkpoint")
+		least := s.leastOfUse(at, trailing)
+		if syncing() || at.HasBook && least > s.Head.Load().Height {
+			continue // The ledger goes first, since votes need it.
 		}
-		if err := s.seek(ctx, syncing); err != nil {
-			return err
+		if seeking.IsZero() {
+			seeking = time.Now()
+			s.Logger.Info("asking peers for a snapshot of the book", "has_book", at.HasBook)
 		}
+		if !s.fetcher.IsBusy() {
+			s.ask()
+		}
+		// Until all have had time to answer, the first offers may be of a lone liar, or this node's own old one.
+		s.look(ctx, least, time.Since(seeking) >= peering.AskEvery)
 	}
 	return ctx.Err()
 }
 
-// needed reports whether to seek a checkpoint. The seeker calls it about twice a second, and so watches the lag.
-func (s *seeker) needed() bool {
-	if at := s.Replica.Position.Load(); !at.HasBook {
-		s.trend = trend{}
-		return !at.Restoring
+// leastOfUse is the oldest height of which a snapshot is worth a try. It ends the tries that the book has passed.
+func (s *seeker) leastOfUse(at replica.Position, trailing time.Time) unit.Height {
+	var kept *transfer.Try
+	s.mu.Lock()
+	if m := s.making; m != nil {
+		at, trailing, kept = replica.Position{HasBook: true, Height: m.height}, m.began, m.try
 	}
-	lag, now := s.Replica.Backlog(), time.Now()
-	s.trend.observe(lag, now)
-	replayWillDo := s.trend.catchingUp && s.Replica.BlocksBehind() <= s.Genesis.Rules.Blocks(longestReplay)
-	return lag > leapAfter && !replayWillDo && now.After(s.rest.until)
+	s.mu.Unlock()
+	if !at.HasBook {
+		return 0
+	}
+	s.fetcher.Cancel(func(try *transfer.Try) bool { return try != kept && try.Height <= at.Height })
+	if time.Since(trailing) >= leapAfter {
+		return at.Height + 1
+	}
+	return at.Height + periodOf(at.Book.Orders, s.Genesis.Rules.Pace())/2
 }
 
-// stillNeeded is needed for a seeker that has asked. Its peers are writing a checkpoint by then, so it takes that even
-// if its own book has begun to gain. A replay often gains at first and then stalls, and all would have to write another.
-func (s *seeker) stillNeeded() bool {
-	return s.needed() || s.Replica.Position.Load().HasBook && s.Replica.Backlog() > leapAfter && time.Now().After(s.rest.until)
+// rest ends a search.
+func (s *seeker) rest() {
+	s.fetcher.Stop()
+	s.copies.stop()
+	s.steps.forget()
+	s.signatures.forget()
+	s.Past.KeepAfter(math.MaxUint64)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.refuted)
 }
 
-// seek returns once there is a recent book, however that came about. The
-// ledger goes first: votes need it, and a checkpoint would only age meanwhile.
-func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
-	defer s.copies.stop()
-	defer s.copies.keepBlocksFor(nil)
-	for waiting := (despair{}); s.stillNeeded(); {
-		if !syncing() {
-			s.ask()
-		}
-		if err := watch.Sleep(ctx, peering.AskEvery); err != nil {
-			return err
-		}
-		offers := s.Survey()
-		if s.tryCheckpoint(ctx, offers) {
-			waiting = despair{}
-			continue
-		}
-		if at := s.Replica.Position.Load(); !at.HasBook && !at.Restoring && hasTooFewBooks(offers) {
-			s.copies.tryOwn(ctx, s.keepAsking)
-		}
-		state := s.Head.Load().State
-		overdue := waiting.enough(offers, time.Now()) && !s.lone.hasPutOff()
-		mayGetCopy := s.copies.seek(ctx, overdue, s.keepAsking)
-		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
-			s.resets.Sign(state)
-		} else if s.copies.isFetching() {
-			s.repeatConsent()
-		}
-	}
-	return nil
-}
-
-// tryCheckpoint fetches a checkpoint that is proven, and prefers one that f+1 offer.
-// It reports whether there was one to try.
-func (s *seeker) tryCheckpoint(ctx context.Context, offers transfer.Survey) bool {
-	heard := s.agent.signatures()
-	if best, donors := s.provenIn(offers, heard).Best(s.Replica.CanAdopt); donors != nil {
-		signed, _ := heard.certificate(best, s.TermsAt(best.Height).Validators)
-		s.adopt(ctx, &signed, donors)
-		return true
-	}
-	best, donors := s.lone.newest(offers, s.Replica.CanAdopt)
-	if donors == nil {
-		return false
-	}
-	adopted := s.adopt(ctx, &best, donors)
-	if !adopted {
-		s.lone.failed()
-	}
-	return true
-}
-
-// keepAsking is called while a book is being rebuilt from a copy, which may yet prove false. Otherwise liars could
-// keep every seeker busy, and no honest holder would see the need for a copy.
-func (s *seeker) keepAsking() {
-	s.ask()
-	s.repeatConsent()
-}
-
-// repeatConsent is called while a copy is being tried. A mere offer of one takes back no consent to a reset, or liars
-// could keep one validator after another busy, and no quorum would consent at one time.
-func (s *seeker) repeatConsent() {
-	if !s.Replica.Position.Load().HasBook {
-		s.resets.Repeat(s.Head.Load().State)
-	}
-}
-
-// ask leaves out the peers whose chunks could not arrive, so that they write none.
+// ask leaves out the peers whose chunks could not arrive.
 func (s *seeker) ask() {
-	s.agent.expectAnswers()
-	w := transfer.Want{From: s.Replica.AdoptsFrom()}
-	for v := range s.Sitting() {
+	w, peers := transfer.Want{From: s.Replica.OldestLedger(), Replays: true}, s.Upstreams
+	if !s.isObserver() {
+		peers = len(s.Sitting())
+	}
+	for v := range peers {
 		if time.Since(s.Orders.LastHeard(v)) < transfer.OfferLife {
 			s.Control.Send(v, mesh.KindWant, w.Append(nil))
 		}
 	}
 }
 
-func (s *seeker) adopt(ctx context.Context, c *certified, donors []unit.Validator) (adopted bool) {
-	began := time.Now()
-	if err := s.Fetch(ctx, c.Checkpoint, donors, func(r io.Reader) error { return s.adoptAsAnchor(c, r) }); err != nil {
-		s.Logger.Warn("could not fetch a checkpoint", "height", c.Height, "err", err)
-		return false
+// look begins the tries that are due.
+func (s *seeker) look(ctx context.Context, least unit.Height, mayRace bool) {
+	head := s.Head.Load()
+	s.fetcher.OnOffer(s.Self, s.offer())
+	usable := s.fetcher.Survey().Only(func(_ unit.Validator, l transfer.Listing) bool {
+		hasLedger := l.Ledger.Count > 0 && l.Ledger.Count <= statesync.MaxLedgerChunks || s.Replica.LedgerAt(l.Height) != nil
+		isProven := l.Chunks == block.List{} || l.Chunks.Count > 0 && s.needsSigners(l.Height) || head.State.HasSnapshot(l.Height, l.Chunks)
+		return least <= l.Height && l.Height <= head.Height && hasLedger && isProven && !s.isRefuted(l)
+	})
+	usable = s.signatures.onlySigned(usable)
+	donors := usable.Donors()
+	oldest := s.copies.look(ctx, least, mayRace)
+	if len(donors) > 0 || oldest != math.MaxUint64 {
+		s.mu.Lock()
+		s.offered = time.Now()
+		s.mu.Unlock()
 	}
-	s.rest.begin(time.Now())
-	s.Logger.Info("recovered the book", "height", c.Height, "chunks", c.Chunks.Count, "took", time.Since(began))
-	return true
-}
-
-// provenIn leaves out the checkpoints that the ledger has not recorded, or that need a signature which their offerer has not given.
-func (s *seeker) provenIn(all transfer.Survey, heard signatures) transfer.Survey {
-	offers := map[unit.Validator]*transfer.Offer{}
-	for v, o := range all.Offers {
-		offers[v] = &transfer.Offer{HasBook: o.HasBook}
-		for _, c := range o.Checkpoints {
-			if _, signed := heard.of(v, c); signed && s.needsSigners(c.Height) || s.isRecorded(c) {
-				offers[v].Checkpoints = append(offers[v].Checkpoints, c)
-			}
+	for l := range donors {
+		if l.Height+s.Genesis.Rules.Blocks(archive.KeptSteps) >= head.Height { // A liar's older one must not hide the others.
+			oldest = min(oldest, l.Height)
 		}
 	}
-	return transfer.Survey{Validators: all.Validators, Offers: offers}
+	for _, try := range s.fetcher.Tries() {
+		oldest = min(oldest, try.Height)
+	}
+	s.Past.KeepAfter(oldest) // It may be set to keep fewer blocks than that.
+	s.fetcher.Begin(ctx, usable, mayRace, s.try)
+}
+
+func (s *seeker) isRefuted(l transfer.Listing) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.refuted[l]
+}
+
+// mayGetBook reports whether a snapshot is being tried, or has lately been on offer. Its donor may be restarting.
+func (s *seeker) mayGetBook() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.offered) < slack || len(s.fetcher.Tries()) > 0
+}
+
+// try fetches what this node's own disk lacks of a snapshot, and makes the book of it.
+func (s *seeker) try(ctx context.Context, try *transfer.Try) error {
+	return s.tryWith(ctx, try, s.signatures.of(try.Name), func(part transfer.Part, to *durable.Draft) error {
+		if own := s.ownSnapshot(); own != nil && own.listing() == try.Listing && own.copyTo(part, to) == nil {
+			return nil
+		}
+		return try.Download(ctx, part, to)
+	})
+}
+
+// copyTo fails if the file is not what its hashes say.
+func (s *snapshot) copyTo(part transfer.Part, to *durable.Draft) error {
+	file := s.book
+	if part.OfLedger {
+		file = s.ledger
+	}
+	for index := range part.To {
+		chunk, err := file.Checked(index)
+		if err == nil {
+			_, err = to.WriteAt(chunk, int64(index)*transfer.ChunkBytes)
+		}
+		if err != nil {
+			return err
+		}
+		part.Came(index)
+	}
+	return nil
+}
+
+// tryWith has fetch write each file, and vouch that the book is the one that is proven.
+func (s *seeker) tryWith(ctx context.Context, try *transfer.Try, p proof, fetch func(transfer.Part, *durable.Draft) error) (err error) {
+	defer func() {
+		if errors.Is(err, errRefuted) || errors.Is(err, replica.ErrDrift) {
+			s.signatures.refute(p, try, s.progress)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.refuted[try.Listing] = true
+		}
+	}()
+	defer s.Snapshots.reserve(p.Height)()
+	state := s.Replica.LedgerAt(p.Height)
+	steps, root, err := s.awaitSteps(ctx, try, p.Height)
+	if err == nil {
+		err = s.checkSigners(p, steps)
+	}
+	if err == nil && state == nil {
+		state, err = s.fetchLedger(ctx, try, p.Height, root, fetch)
+	}
+	if err != nil {
+		return err
+	}
+	fetched := replica.Snapshot{Height: p.Height, State: state}
+	var book *durable.Draft
+	if p.Chunks.Count > 0 {
+		if book, err = s.Snapshots.draft(p.Height, bookSuffix); err != nil {
+			return err
+		}
+		defer book.Close()
+		came := func(chunks uint32) {
+			s.progress.reach(fetchingBook, chunkTime*time.Duration(min(chunks, p.Chunks.Count)))
+		}
+		if err := fetch(transfer.Part{To: p.Chunks.Count, Came: came}, book); err != nil {
+			return err
+		}
+		fetched.Book = transfer.ReaderOf(book)
+	} else if !replica.StartsEmpty(state) {
+		return fmt.Errorf("%w: the book was not empty there", errRefuted)
+	}
+	fetched.Keep = func() (string, error) { return s.Snapshots.keepFetched(p.certificate, state, book) }
+	if fetched.Since, _, err = s.awaitSteps(ctx, try, p.Height); err != nil {
+		return err
+	}
+	return s.makeBook(ctx, try, fetched)
+}
+
+// awaitSteps asks the try's donor for those that this node lacks, and a few others that have a book.
+func (s *seeker) awaitSteps(ctx context.Context, try *transfer.Try, height unit.Height) ([]archive.Step, unit.Hash, error) {
+	const others = 3
+	return s.steps.await(ctx, height, func(g *getSteps) {
+		if waited := time.Since(try.Began); waited < blocksWait {
+			s.progress.reach(awaitingBlocks, waited)
+		}
+		offers := s.fetcher.Survey().Offers
+		for v, o := range offers {
+			if g != nil && v != s.Self && (v == try.Donor || o.HasBook && rand.IntN(len(offers)) < others) {
+				s.Control.Send(int(v), mesh.KindGetSteps, g.Append(nil))
+			}
+		}
+	})
+}
+
+// fetchLedger keeps a ledger on disk until all of it has come, since only then can it be checked.
+func (s *seeker) fetchLedger(
+	ctx context.Context, try *transfer.Try, height unit.Height, root unit.Hash, fetch func(transfer.Part, *durable.Draft) error,
+) (*ledger.State, error) {
+	draft, err := s.Snapshots.draft(height, ledgerSuffix)
+	if err != nil {
+		return nil, err
+	}
+	defer draft.Close()
+	most := s.mostLedgerChunks()
+	came := func(chunks uint32) { s.progress.reach(fetchingLedger, chunkTime*time.Duration(min(chunks, most))) }
+	if err := fetch(transfer.Part{OfLedger: true, To: try.Ledger.Count, Came: came}, draft); err != nil {
+		return nil, err
+	}
+	if err := take(ctx, s.checkingLedger); err != nil {
+		return nil, err
+	}
+	defer func() { <-s.checkingLedger }()
+	state, err := statesync.ReadLedgerWithRoot(transfer.ReaderOf(draft), s.Genesis, height, root)
+	if errors.Is(err, statesync.ErrFalseLedger) {
+		return nil, fmt.Errorf("%w: %w", errRefuted, err)
+	}
+	return state, err
+}
+
+// mostLedgerChunks is about four times what the present ledger takes. A snapshot's that is larger must come faster.
+func (c Config) mostLedgerChunks() uint32 {
+	const bytesPerRecord = 1024
+	return uint32(c.Head.Load().State.Records()*bytesPerRecord/transfer.ChunkBytes) + 1
+}
+
+func take(ctx context.Context, turn chan<- struct{}) error {
+	select {
+	case turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// makeBook has the replica adopt a snapshot. That ends the making of any book which has not got as far.
+func (s *seeker) makeBook(ctx context.Context, try *transfer.Try, fetched replica.Snapshot) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m := &making{try, cancel, time.Now(), fetched.Height}
+	s.mu.Lock()
+	other := s.making
+	isAhead := other == nil || other.height < m.height
+	if isAhead {
+		s.making = m
+	}
+	s.mu.Unlock()
+	if !isAhead {
+		return nil
+	} else if other != nil {
+		other.cancel()
+	}
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.making == m {
+			s.making = nil
+		}
+	}()
+	if err := take(ctx, s.makingBook); err != nil {
+		return nil
+	}
+	defer func() { <-s.makingBook }()
+
+	if fetched.Book != nil {
+		fetched.Book = io.TeeReader(transfer.UntilDone(ctx, fetched.Book), &readMeter{progress: s.progress})
+	}
+	var earned time.Duration
+	fetched.Replayed = func(height unit.Height, work unit.Work) {
+		earned += blockTime + workTime*time.Duration(work)
+		s.progress.reach(replaying, earned)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		m.height = height
+	}
+	err := s.Replica.Adopt(ctx, fetched)
+	if err == nil {
+		s.Logger.Info("recovered the book", "snapshot", fetched.Height, "height", s.Replica.Position.Load().Height,
+			"fetching", m.began.Sub(try.Began), "making", time.Since(m.began))
+	} else if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// keepFetched makes a snapshot that has given the book the folder's only one. It returns the path of its book, if it has one.
+func (f *Folder) keepFetched(c certificate, state *ledger.State, book *durable.Draft) (path string, err error) {
+	if book != nil {
+		path, err = f.path(c.Height, bookSuffix), f.commit(book, c.Height, bookSuffix)
+	}
+	if err := errors.Join(err, f.writeLedger(c.Height, state)); err != nil {
+		return "", err
+	}
+	s, err := f.open(c.Height, book != nil)
+	if err != nil {
+		return "", err
+	}
+	s.certificate = c
+	return path, f.keep(func(kept []*snapshot) []*snapshot {
+		if len(kept) > 0 && kept[0].book == nil && kept[0].Height > c.Height { // A reset has come meanwhile.
+			s.close()
+			return kept
+		}
+		return []*snapshot{s} // A later one did not give this book, and may be of blocks that were given up.
+	})
 }

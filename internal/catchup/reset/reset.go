@@ -54,16 +54,6 @@ func (r *Consents) Sign(state *ledger.State) {
 	r.node.Control.Broadcast(mesh.KindBookless, m.Append(nil))
 }
 
-// Repeat gives this validator's word again, if it has given it for that ledger.
-func (r *Consents) Repeat(state *ledger.State) {
-	r.mu.Lock()
-	given := r.latest[r.node.Self].Ledger == state.Root()
-	r.mu.Unlock()
-	if given {
-		r.Sign(state)
-	}
-}
-
 // OnBookless notes a validator's word, if its signature is good.
 func (r *Consents) OnBookless(from unit.Validator, m *bookless) {
 	g := r.node.Genesis

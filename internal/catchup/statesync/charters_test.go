@@ -68,9 +68,9 @@ func TestStateSyncStopsAValidatorThatLacksTheNextProtocol(t *testing.T) {
 			all := newLedgerNetwork(t, g)
 			for _, donor := range all[1:][:test.donors] {
 				go func() {
-					defer donor.shelf.Close()
+					defer donor.shelf.Stock()
 					for watch.Sleep(ctx, peering.AskEvery/2) == nil {
-						donor.shelf.Restock(donor.prepare(Snapshot{test.height, state}, true))
+						donor.restock(donor.prepare(Snapshot{test.height, state}, true))
 					}
 				}()
 			}

@@ -30,15 +30,15 @@ func (c prunedChain) BlockAhead(ctx context.Context, height uint64) ([][]byte, [
 
 // offerAtOnce has a liar offer those bytes as the ledger of a height, with no time taken to write them.
 func offerAtOnce(t *testing.T, liar *Service, height unit.Height, contents []byte) {
-	item, err := liar.shelf.Write(height, func(w io.Writer) error {
+	item, err := transfer.WriteFile(liar.Dir, height, func(w io.Writer) error {
 		_, err := w.Write(contents)
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	liar.shelf.Restock(item)
-	t.Cleanup(liar.shelf.Close)
+	liar.restock(item)
+	t.Cleanup(func() { liar.shelf.Stock() })
 }
 
 // drip has a liar send one chunk in each interval, from when the seeker asks for the first.
@@ -73,7 +73,7 @@ func TestLiarsDoNotHoldUpALoneSurvivorsLedgerInTurn(t *testing.T) {
 		},
 		"they drip junk": func(t *testing.T, liar *Service, _ []byte) {
 			offerAtOnce(t, liar, haltedAt, junkOf(liar))
-			drip(t, liar, transfer.GiveUpAfter-time.Second)
+			drip(t, liar, 19*time.Second)
 		},
 		"they offer heights whose blocks are gone": func(t *testing.T, liar *Service, _ []byte) {
 			offerAtOnce(t, liar, haltedAt-unit.Height(liar.Self), junkOf(liar))

@@ -32,7 +32,7 @@ func (c haltedChain) BlockAhead(context.Context, uint64) ([][]byte, []byte, erro
 func dripJunk(t *testing.T, liar *Service) {
 	const chunks = 64
 	offerAtOnce(t, liar, haltedAt, make([]byte, chunks*transfer.ChunkBytes))
-	drip(t, liar, lonePace+transfer.GiveUpAfter/(2*chunks))
+	drip(t, liar, 3*time.Second)
 }
 
 // Bug 123. Honest peers need a second to write out their ledger, and discard it when nobody has asked for a minute.
@@ -77,12 +77,12 @@ func TestALiarThatOffersItsLedgerFirstDoesNotHoldUpAJump(t *testing.T) {
 
 // serveSlowly is Serve on a halted chain, with a ledger that takes a second to write.
 func serveSlowly(t *testing.T, donor *Service, head Snapshot) {
-	defer donor.shelf.Close()
+	defer donor.shelf.Stock()
 	for watch.Sleep(t.Context(), peering.AskEvery/2) == nil {
 		item := donor.prepare(head, true)
 		if item != nil {
 			time.Sleep(time.Second)
 		}
-		donor.shelf.Restock(item)
+		donor.restock(item)
 	}
 }

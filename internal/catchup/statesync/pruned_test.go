@@ -87,10 +87,10 @@ func newPruningNetwork(t *testing.T) (seeker *Service, donors []*Service, chain 
 	all := newLedgerNetwork(t, g)
 	for _, donor := range all[1:] {
 		go func() {
-			defer donor.shelf.Close()
+			defer donor.shelf.Stock()
 			for watch.Sleep(t.Context(), peering.AskEvery/2) == nil {
 				height := unit.Height(chain.top() / ledgerPeriod * ledgerPeriod)
-				donor.shelf.Restock(donor.prepare(Snapshot{height, state}, false))
+				donor.restock(donor.prepare(Snapshot{height, state}, false))
 			}
 		}()
 	}
@@ -102,13 +102,13 @@ func newPruningNetwork(t *testing.T) (seeker *Service, donors []*Service, chain 
 func TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump(t *testing.T) {
 	for name, test := range map[string]struct {
 		leftOver time.Duration // how long ago a ledger was written for an earlier asker
-		debt     uint64
+		isDebtor bool
 		within   time.Duration
 	}{
 		"control: none is left over":              {within: 2 * time.Second},
 		"its block is about to be pruned":         {leftOver: 4 * time.Second, within: 2 * time.Second},
 		"its block has been pruned":               {leftOver: 10 * time.Second, within: 2 * time.Second},
-		"and a debtor must wait for the next one": {leftOver: 10 * time.Second, debt: transfer.MaxDebt, within: 20 * time.Second},
+		"and a debtor must wait for the next one": {leftOver: 10 * time.Second, isDebtor: true, within: 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -119,9 +119,9 @@ func TestALedgerThatWasWrittenLongAgoDoesNotHoldUpAJump(t *testing.T) {
 					time.Sleep(test.leftOver)
 				}
 				for _, donor := range donors {
-					donor.mu.Lock()
-					donor.ration.Charge([]unit.Validator{0}, test.debt, time.Now())
-					donor.mu.Unlock()
+					if test.isDebtor {
+						donor.charge(0, chunksPerHour)
+					}
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 				defer cancel()
@@ -159,9 +159,9 @@ func TestAHaltedChainIsNotKeptWaitingForABlockThatNobodyHas(t *testing.T) {
 				all, state := newLedgerNetwork(t, g), ledger.New(g)
 				seeker, survivor := all[0], all[1]
 				seeker.Replica.Position.Store(replica.Position{Restoring: test.hasOrders})
-				defer survivor.shelf.Close()
+				defer survivor.shelf.Stock()
 				survivor.onWant(seeker.Self, &transfer.Want{})
-				survivor.shelf.Restock(survivor.prepare(Snapshot{haltedAt, state}, true))
+				survivor.restock(survivor.prepare(Snapshot{haltedAt, state}, true))
 
 				ctx, cancel := context.WithTimeout(t.Context(), haltedAfter+2*time.Second)
 				defer cancel()
@@ -180,9 +180,9 @@ func TestAnEmptyDiskDoesNotKeepAHaltedChainWaiting(t *testing.T) {
 		g := testkit.Genesis(4, 1, "ana")
 		all, state := newLedgerNetwork(t, g), ledger.New(g)
 		seeker, survivor := all[0], all[1]
-		defer survivor.shelf.Close()
+		defer survivor.shelf.Stock()
 		survivor.onWant(seeker.Self, &transfer.Want{})
-		survivor.shelf.Restock(survivor.prepare(Snapshot{haltedAt, state}, true))
+		survivor.restock(survivor.prepare(Snapshot{haltedAt, state}, true))
 
 		ctx, cancel := context.WithTimeout(t.Context(), haltedAfter)
 		defer cancel()

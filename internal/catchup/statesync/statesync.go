@@ -5,24 +5,20 @@ package statesync
 import (
 	"context"
 	"errors"
-	"io"
-	"sync"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 const (
-	// ledgerPeriod is the distance between the heights at which the ledger is offered.
-	ledgerPeriod = replica.LedgerPeriod
 	// haltedAfter is how long a head must stand for the chain to count as halted.
 	// The head itself is then offered: those who restarted have no earlier ledger.
 	haltedAfter = 3 * time.Second
@@ -32,8 +28,7 @@ const (
 	// Until then they offer only what they wrote for earlier askers, whose blocks they may have pruned since.
 	freshOffersAfter = 3 * peering.AskEvery / 2
 	// landingWait bounds the wait for the block that goes with a ledger.
-	// The wait ends after landingPatience if there is a newer ledger to try.
-	landingWait, landingPatience = 30 * time.Second, 5 * time.Second
+	landingWait = 30 * time.Second
 	// strandedWithBook is how much longer a validator that is only a little behind waits for its next block
 	// if its book has orders. It is time enough to ask every peer, and for a slow link to clear.
 	strandedWithBook = time.Minute
@@ -55,181 +50,124 @@ type Snapshot struct {
 	State  *ledger.State
 }
 
-// Service is both sides of state sync. It works as the recovery of a book does,
-// but a ledger is an immutable value, so its donors write out one that they
-// already hold and nobody waits for a height to come.
+// Service is both sides of state sync.
 type Service struct {
-	peering.Node
+	*donor
 	// PeerBook, if set before Seek, is the height of the book that a peer says that it has.
 	PeerBook func(unit.Validator) unit.Height
+	// FarBehindWithBook, if set before Seek, takes the place of its farBehind while this validator has a book.
+	FarBehindWithBook uint64
 
-	shelf  *transfer.Shelf
-	finder *transfer.Finder
-	lone   *loneSeeker
-
-	mu     sync.Mutex
-	ration *transfer.Ration // apart from the book's, since a validator that jumps needs both
+	fetcher  *transfer.Fetcher
+	checking chan struct{} // It is full while a ledger is in memory, so that only one is.
 }
 
 // New registers its messages with the meshes, which must not have started.
 func New(node peering.Node) *Service {
-	l := &Service{
-		Node:   node,
-		shelf:  transfer.NewShelf(node, mesh.KindLedgerChunk),
-		finder: transfer.NewFinder(node, mesh.KindLedgerGet),
-		lone:   newLoneSeeker(node),
-		ration: transfer.NewRation(node.Room(), node.Genesis.Rules.Pace()),
-	}
+	l := &Service{donor: newDonor(node), fetcher: transfer.NewFetcher(node, mesh.KindLedgerGet), checking: make(chan struct{}, 1)}
 	node.Control.Handle(mesh.KindLedgerWant, mesh.Decoded(l.onWant))
-	node.Control.Handle(mesh.KindLedgerOffer, mesh.Decoded(l.finder.OnOffer))
-	node.Control.Handle(mesh.KindLedgerGet, mesh.Decoded(l.shelf.OnGet))
-	node.Orders.Handle(mesh.KindLedgerChunk, mesh.Decoded(l.onChunk))
+	node.Control.Handle(mesh.KindLedgerOffer, mesh.Decoded(l.fetcher.OnOffer))
+	node.Control.Handle(mesh.KindLedgerGet, mesh.Decoded(l.onGet))
+	node.Orders.Handle(mesh.KindLedgerChunk, mesh.Decoded(l.fetcher.OnChunk))
 	return l
 }
 
-func (l *Service) onWant(from unit.Validator, w *transfer.Want) {
-	l.mu.Lock()
-	l.ration.Ask(from, *w, l.Head.Load().Height, time.Now())
-	l.mu.Unlock()
-	l.Control.Send(int(from), mesh.KindLedgerOffer, (&transfer.Offer{Checkpoints: l.shelf.Checkpoints()}).Append(nil))
-}
-
-func (l *Service) onChunk(from unit.Validator, c *transfer.Chunk) {
-	l.finder.OnChunk(from, c)
-	l.lone.onChunk(from, c)
-}
-
 // Fetched is how many chunks of a ledger have come, of how many. Both are 0 unless one is coming.
-func (l *Service) Fetched() (done, total uint32) {
-	if done, total = l.finder.Fetched(); total > 0 {
-		return done, total
-	}
-	return l.lone.fetched()
-}
-
-// Serve writes out the ledger for the peers that are due one, until ctx ends.
-func (l *Service) Serve(ctx context.Context) error {
-	defer l.shelf.Close()
-	head, since := l.Head.Load(), time.Now()
-	for watch.Sleep(ctx, peering.AskEvery/2) == nil {
-		if now := l.Head.Load(); now.Height != head.Height {
-			head, since = now, time.Now()
-		}
-		s := Snapshot{head.Height, head.State}
-		halted := time.Since(since) >= haltedAfter
-		if !halted {
-			s.Height -= s.Height % ledgerPeriod
-			s.State = l.Replica.LedgerAt(s.Height)
-		}
-		l.shelf.Restock(l.prepare(s, halted))
-	}
-	return ctx.Err()
-}
-
-// prepare writes out a ledger if anybody is due it, and charges them.
-func (l *Service) prepare(s Snapshot, halted bool) *transfer.Shelved {
-	l.mu.Lock()
-	due := l.ration.DueLedger(s.Height, halted, time.Now())
-	l.mu.Unlock()
-	if s.State == nil || len(due) == 0 || l.shelf.Has(s.Height) {
-		return nil
-	}
-	item, err := l.shelf.Write(s.Height, func(w io.Writer) error { return WriteLedger(w, s.State) })
-	if err != nil {
-		l.Logger.Warn("could not write out the ledger", "height", s.Height, "err", err)
-		return nil
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ration.Charge(due, item.Bytes/transfer.LedgerBytesPerOrder, time.Now())
-	return item
-}
+func (l *Service) Fetched() (done, total uint32) { return l.fetcher.Fetched() }
 
 // Seek waits until the chain is more than farBehind blocks ahead, or the next
 // block cannot be had. It then returns a ledger to jump to, for which chain has
 // been prepared. Blocks go on being applied meanwhile, and may win the race.
 func (l *Service) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snapshot, error) {
-	defer l.lone.stop()
-	need := jumpNeed{farBehind: farBehind}
-	var wants wantRun
-	for watch.Sleep(ctx, peering.AskEvery/2) == nil {
-		f := l.lone.found()
-		if f == nil {
-			f = l.search(ctx, chain, &need, &wants)
+	defer l.fetcher.Stop()
+	need, ended := jumpNeed{}, make(chan fetched)
+	var firstWant, lastWant time.Time // of a series with no pause so long that peers would stop writing out ledgers
+	for {
+		if need.farBehind = farBehind; l.mayHaveOrders() {
+			need.farBehind = max(farBehind, l.FarBehindWithBook)
 		}
-		if err := l.lone.outdated.Load(); err != nil {
-			return Snapshot{}, *err
+		select {
+		case <-ctx.Done():
+			return Snapshot{}, ctx.Err()
+		case f := <-ended:
+			if f.err != nil || l.lands(ctx, chain, &need, f.Snapshot) {
+				return f.Snapshot, f.err
+			}
+		case <-time.After(peering.AskEvery / 2):
 		}
-		if f == nil {
+		targets, needed := l.targets(chain, &need)
+		if !needed || l.fetcher.IsBusy() {
 			continue
 		}
-		if err := prepareJump(ctx, chain, f.Height); err != nil {
-			l.Logger.Warn("could not fetch the ledger", "height", f.Height, "err", err)
-			continue
+		l.Control.Broadcast(mesh.KindLedgerWant, (&transfer.Want{From: targets.from}).Append(nil))
+		if time.Since(lastWant) >= askLife {
+			firstWant = time.Now()
 		}
-		// A jump costs the book in memory, so it is made only if the blocks have not come meanwhile.
-		behind, stranded := l.behind(chain, &need)
-		if !stranded && behind <= farBehind/2 {
-			l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", f.Height)
-			continue
+		if lastWant = time.Now(); lastWant.Sub(firstWant) >= freshOffersAfter {
+			offers := l.fetcher.Survey()
+			vouched, _, _ := offers.Vouched()
+			offers = offers.Only(func(_ unit.Validator, o transfer.Listing) bool {
+				return o.Height >= targets.from && (o == vouched || o.Height <= targets.to && o.Chunks.Count <= MaxLedgerChunks)
+			})
+			l.fetcher.Begin(ctx, offers, targets.urgent, func(ctx context.Context, try *transfer.Try) error { return l.fetch(ctx, chain, try, ended) })
 		}
-		l.Logger.Info("fetched the ledger", "height", f.Height, "chunks", f.Chunks.Count, "took", time.Since(f.began))
-		return Snapshot{f.Height, f.state}, nil
 	}
-	return Snapshot{}, ctx.Err()
 }
 
-// A fetchedLedger has the root that its committed block gives.
-type fetchedLedger struct {
-	transfer.Checkpoint
-	state *ledger.State
-	began time.Time // its download
+// A fetched is a ledger that has the root which its committed block gives, or else its proof that this binary is outdated.
+type fetched struct {
+	Snapshot
+	err error
 }
 
-// search asks for ledgers if one is needed, and fetches one that a third of the power offers. Failing that, it may begin
-// tries of the others, and does not wait for them: peers discard a ledger for which nobody asks.
-func (l *Service) search(ctx context.Context, chain Chain, need *jumpNeed, wants *wantRun) *fetchedLedger {
-	targets, needed := l.targets(chain, need)
-	if !needed {
-		return nil
-	}
-	l.ask(targets.from)
-	if wants.extend(time.Now()) < freshOffersAfter {
-		return nil
-	}
-	offers := l.finder.Survey()
-	best, donors := offers.Best(func(h unit.Height) bool { return h >= targets.from })
-	if donors == nil {
-		if targets.urgent {
-			rootAt := func(ctx context.Context, h unit.Height) (unit.Hash, error) { return l.awaitRoot(ctx, chain, h) }
-			l.lone.beginTries(ctx, offers, targets.allowLone, rootAt)
-		}
-		return nil
-	}
-	l.lone.stop()
-	began := time.Now()
-	state, err := l.fetch(ctx, chain, best, donors)
+// fetch keeps a ledger on disk until all of it has come, and then checks it.
+func (l *Service) fetch(ctx context.Context, chain Chain, try *transfer.Try, ended chan<- fetched) error {
+	root, err := rootAfter(ctx, chain, try.Height)
 	if err != nil {
-		l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
-		return nil
+		return err
 	}
-	return &fetchedLedger{best, state, began}
+	kept, err := durable.Scratch(l.Dir)
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	if err := try.Download(ctx, transfer.Part{To: try.Chunks.Count}, kept); err != nil {
+		return err
+	}
+	select {
+	case l.checking <- struct{}{}:
+		defer func() { <-l.checking }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	state, err := ReadLedgerWithRoot(transfer.ReaderOf(kept), l.Genesis, try.Height, root)
+	if err != nil && !errors.Is(err, genesis.ErrUpgradeNeeded) {
+		return err
+	}
+	l.Logger.Info("fetched the ledger", "height", try.Height, "chunks", try.Chunks.Count, "took", time.Since(try.Began))
+	select {
+	case ended <- fetched{Snapshot{try.Height, state}, err}:
+	case <-ctx.Done():
+	}
+	return nil
 }
 
-func (l *Service) ask(from unit.Height) {
-	l.Control.Broadcast(mesh.KindLedgerWant, (&transfer.Want{From: from}).Append(nil))
-}
-
-// A wantRun is a series of wants with no pause so long that peers would stop writing out ledgers.
-type wantRun struct{ first, last time.Time }
-
-// extend notes a want, and returns how long the run has lasted.
-func (r *wantRun) extend(now time.Time) time.Duration {
-	if now.Sub(r.last) >= transfer.AskLife {
-		r.first = now
+// lands prepares the chain for a jump to a ledger, and reports whether that is still to be made.
+func (l *Service) lands(ctx context.Context, chain Chain, need *jumpNeed, to Snapshot) bool {
+	l.fetcher.Stop()
+	ctx, cancel := context.WithTimeout(ctx, landingWait)
+	defer cancel()
+	if err := chain.PrepareJump(ctx, uint64(to.Height)); err != nil {
+		l.Logger.Warn("could not fetch the ledger", "height", to.Height, "err", err)
+		return false
 	}
-	r.last = now
-	return now.Sub(r.first)
+	// A jump costs the book in memory, so it is made only if the blocks have not come meanwhile.
+	behind, stranded := l.behind(chain, need)
+	if !stranded && behind <= need.farBehind/2 {
+		l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", to.Height)
+		return false
+	}
+	return true
 }
 
 // behind is chain.Behind, which waits some seconds for the next block in case it is on its way. A validator with no orders
@@ -287,11 +225,6 @@ type targets struct {
 	urgent   bool        // the next block cannot be had, or the chain may be waiting for this validator
 }
 
-// allowLone reports whether a ledger is worth a try though only its donors vouch for it.
-func (t targets) allowLone(c transfer.Checkpoint) bool {
-	return t.from <= c.Height && c.Height <= t.to && c.Chunks.Count <= MaxLedgerChunks
-}
-
 func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders bool, now time.Time) (t targets, needed bool) {
 	if !stranded || n.following.IsZero() {
 		n.following = now
@@ -310,48 +243,9 @@ func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders 
 	return t, behind > n.farBehind
 }
 
-// fetch trusts no donor: the ledger must have the root that its committed block gives.
-func (l *Service) fetch(ctx context.Context, chain Chain, c transfer.Checkpoint, donors []unit.Validator) (state *ledger.State, err error) {
-	root, err := l.awaitRoot(ctx, chain, c.Height)
-	if err != nil {
-		return nil, err
-	}
-	err = l.finder.Fetch(ctx, c, donors, func(r io.Reader) (err error) {
-		state, err = l.lone.read(r, c.Height, root)
-		return err
-	})
-	return state, err
-}
-
-func prepareJump(ctx context.Context, chain Chain, height unit.Height) error {
-	ctx, cancel := context.WithTimeout(ctx, landingWait)
-	defer cancel()
-	return chain.PrepareJump(ctx, uint64(height))
-}
-
-// awaitRoot waits for the block that gives a ledger's root. Every peer may have pruned that block,
-// and nothing proves so. If it does not come soon, peers are therefore asked for a newer ledger.
-func (l *Service) awaitRoot(ctx context.Context, chain Chain, height unit.Height) (unit.Hash, error) {
-	for began := time.Now(); ; {
-		root, err := rootAfter(ctx, chain, height)
-		waited := time.Since(began)
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || waited > landingWait {
-			return root, err
-		}
-		if waited < landingPatience {
-			continue
-		}
-		l.ask(height + 1)
-		_, donors := l.finder.Survey().Best(func(h unit.Height) bool { return h > height })
-		if donors != nil {
-			return root, errors.New("its block has not come, and a newer ledger is on offer")
-		}
-	}
-}
-
-// rootAfter is the ledger's root after the committed block of a height that is ahead. It waits only briefly for that block.
+// rootAfter is the ledger's root after the committed block of a height that is ahead. Every peer may have pruned that block.
 func rootAfter(ctx context.Context, chain Chain, height unit.Height) (root unit.Hash, err error) {
-	ctx, cancel := context.WithTimeout(ctx, peering.AskEvery)
+	ctx, cancel := context.WithTimeout(ctx, landingWait)
 	defer cancel()
 	txs, rootBefore, err := chain.BlockAhead(ctx, uint64(height))
 	if err != nil {

@@ -23,6 +23,14 @@ type deaf struct{ meshtest.Outlet }
 
 func (deaf) Handle(mesh.Kind, func(int, []byte)) {}
 
+// charge spends up to so much of the credit of a peer that has asked.
+func (d *donor) charge(v unit.Validator, chunks int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	credit := d.askers[v].credit
+	credit.AllowN(time.Now(), min(chunks, int(credit.Tokens())))
+}
+
 func TestADonorChargesForTheLedgerAndMakesADebtorWait(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const debtor, honest = 1, 2
@@ -44,15 +52,14 @@ func TestADonorChargesForTheLedgerAndMakesADebtorWait(t *testing.T) {
 			t.Error("wrote a ledger that nobody wanted")
 		}
 		l.onWant(debtor, &transfer.Want{})
-		l.ration.Charge([]unit.Validator{debtor}, transfer.Credit-1, time.Now())
+		l.charge(debtor, chunksPerHour-1)
 		if !writes(ledgerPeriod, false) || writes(3*ledgerPeriod, false) {
 			t.Error("the first ledger was refused, or was free")
 		}
-		l.ration.Charge([]unit.Validator{debtor}, transfer.MaxDebt, time.Now())
 		if writes(3*ledgerPeriod, false) {
 			t.Error("a debtor did not have to wait")
 		}
-		if !writes(ledgerPeriod<<transfer.LongestWait, false) || !writes(3*ledgerPeriod+1, true) {
+		if !writes(debtorsPeriod, false) || !writes(3*ledgerPeriod+1, true) {
 			t.Error("a debtor was refused for good, or in a halt")
 		}
 		l.onWant(honest, &transfer.Want{})

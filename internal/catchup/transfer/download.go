@@ -1,273 +1,202 @@
 package transfer
 
+// This file downloads one file from all its donors at once. Each is asked for another chunk as it delivers one, so the
+// near and idle do most of the work. At the end, whatever is still owed is asked of all the others too.
+// So a liar holds up no more than its own few chunks, and those only briefly.
+
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
-	"math"
-	"sync"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
-	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// Window is how many chunks may be asked for or held ahead of the reader.
-	Window = 128
-	// loneWindow is the same if every donor may have a download of its own.
-	loneWindow = 2 * peering.MaxOwed
-	// chunkWait is how long a donor has for a chunk before another is asked,
-	// unless all of them are slow.
-	chunkWait = 500 * time.Millisecond
-	// The reader waits for GiveUpAfter in all, and leastPace more for each chunk that
-	// it has had, which is 10 MB/s. So donors that drip gain no more than silent ones.
-	GiveUpAfter, leastPace = 20 * time.Second, 50 * time.Millisecond
-	// It gives up sooner if no chunk at all comes in the time of silentPaces, which is 5 s at first. Its donors may
-	// have crashed or left, and nobody else writes a checkpoint until it asks again.
-	silentPaces = 100
-	// SlowestPace is about 160 kB/s.
-	SlowestPace = leastPace << (2 * maxFailures)
+	// The donors together owe about inFlight chunks, and each from leastOwed to peering.MaxOwed.
+	inFlight, leastOwed = 128, 2
+	// A chunk that has not come after lateAfter may be asked of others. After lostAfter its donor no longer owes it.
+	// Both grow with the time that the quickest donor takes: if even that one is slow, then so is this node's own link.
+	lateAfter, lostAfter = 500 * time.Millisecond, 5 * time.Second
 )
 
-// Download reads a checkpoint from all its donors at once. It yields only chunks
-// that belong to the checkpoint's root, in order.
-type Download struct {
-	ctx        context.Context
-	Checkpoint Checkpoint
-	ask        func(donor unit.Validator, g Get)
-	arrived    chan struct{}
-	pace       time.Duration // see leastPace
-	window     uint32        // see the constant
-	unvouched  bool          // only its donor vouches for the checkpoint
-	earning    int64         // how many more bytes may earn time
-	waited     time.Duration // by the reader, less what the chunks read have earned
-	silent     time.Duration // how long the reader has waited since a chunk last came
-	unread     []byte        // of the chunk before next
-	height     atomic.Uint64 // under which the donors hold the checkpoint
-	grace      atomic.Int64  // a time.Duration that the reader may wait beyond its due
+var errNoDonor = errors.New("nobody sends it or offers it any more")
 
-	mu      sync.Mutex
-	donors  *peering.Ranking // Each chunk goes to the one that should deliver it soonest, so the near and idle do most of the work.
-	next    uint32
-	pending map[uint32]*pendingChunk // within the window, from next
+// A Part is some chunks of one of a listing's files.
+type Part struct {
+	OfLedger bool
+	From, To uint32
+	// Came, if set, is told how many chunks the try has had, after each.
+	Came func(chunks uint32)
 }
 
-type pendingChunk struct {
-	source *peering.Peer // who owes it; nil if nobody does
-	asked  time.Time
-	missed bool // a donor has been late with it
-	data   []byte
+// A download belongs to the goroutine of its try, but for the first four fields, which never change.
+type download struct {
+	Part
+	chunks  block.List
+	arrived chan arrival
+	ended   chan struct{}
+
+	try     *Try
+	next    uint32                                  // the first that nobody has been asked for
+	awaited map[uint32]time.Time                    // those before it that have not come, and when each was first asked for
+	owed    map[unit.Validator]map[uint32]time.Time // by donor, likewise
+	took    map[unit.Validator]time.Duration        // for the last chunk of each that has sent one
 }
 
-func (p *pendingChunk) release() {
-	if p.source != nil {
-		p.source.Release()
-		p.source = nil
+type arrival struct {
+	*Chunk
+	from unit.Validator
+}
+
+// Download writes each chunk of a part at its place. All that it writes belongs to the listing.
+func (t *Try) Download(ctx context.Context, part Part, to io.WriterAt) error {
+	d := &download{
+		Part: part, chunks: t.Chunks, arrived: make(chan arrival, 2*inFlight), ended: make(chan struct{}),
+		try: t, next: part.From, awaited: map[uint32]time.Time{}, owed: map[unit.Validator]map[uint32]time.Time{},
+		took: map[unit.Validator]time.Duration{},
 	}
-}
-
-func newDownload(ctx context.Context, c Checkpoint, donors []unit.Validator, ask func(unit.Validator, Get)) *Download {
-	d := &Download{ctx: ctx, Checkpoint: c, ask: ask, pace: leastPace, window: Window, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
-	d.earning = math.MaxInt64
-	d.Relabel(c.Height)
-	d.donors = peering.NewRanking(peering.Terms{Slack: 3, LeastPatience: chunkWait, MostPatience: GiveUpAfter / 4})
-	for _, donor := range donors {
-		d.Enlist(donor)
+	if part.OfLedger {
+		d.chunks = t.Ledger
 	}
-	return d
+	t.setDownload(d)
+	defer t.setDownload(nil)
+	defer close(d.ended)
+	look := time.NewTicker(lateAfter / 4)
+	defer look.Stop()
+	d.enlist()
+	for lastCame := time.Now(); d.next < d.To || len(d.awaited) > 0; {
+		d.request()
+		select {
+		case c := <-d.arrived:
+			if asked := cmp.Or(d.owed[c.from][c.Index], d.awaited[c.Index]); !asked.IsZero() {
+				d.took[c.from] = time.Since(asked)
+			}
+			delete(d.owed[c.from], c.Index)
+			if d.awaited[c.Index].IsZero() {
+				continue
+			}
+			if _, err := to.WriteAt(c.Data, int64(c.Index)*ChunkBytes); err != nil {
+				return err
+			}
+			delete(d.awaited, c.Index)
+			lastCame = time.Now()
+			d.count()
+		case <-look.C:
+			if isOffered := d.enlist(); !isOffered && time.Since(lastCame) > lostAfter+2*d.usual() {
+				return errNoDonor
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
-// NewLoneDownload is of a checkpoint for which only its donor vouches. Each full chunk may keep the reader waiting for pace.
-func NewLoneDownload(ctx context.Context, node peering.Node, getKind mesh.Kind, c Checkpoint, donor unit.Validator, pace time.Duration) *Download {
-	d := newDownload(ctx, c, []unit.Validator{donor}, getter(node, getKind))
-	d.unvouched, d.window, d.pace = true, loneWindow, pace
-	return d
+func (t *Try) setDownload(d *download) {
+	t.fetcher.mu.Lock()
+	defer t.fetcher.mu.Unlock()
+	t.download = d
 }
 
-func getter(node peering.Node, kind mesh.Kind) func(unit.Validator, Get) {
-	return func(donor unit.Validator, g Get) { node.Control.Send(int(donor), kind, g.Append(nil)) }
-}
-
-// Meter is for a reader that knows better than the donor how large a true answer is. It waits for
-// only slack in all, and the bytes that earn more are those that it has told expect of.
-func (d *Download) Meter(slack time.Duration) (expect func(bytes int64)) {
-	d.earning, d.waited = 0, GiveUpAfter-slack
-	return func(bytes int64) { d.earning += bytes }
-}
-
-// Relabel goes on with the same chunks, which their donor now holds under another height.
-func (d *Download) Relabel(height unit.Height) { d.height.Store(uint64(height)) }
-
-func (d *Download) label() unit.Height { return unit.Height(d.height.Load()) }
-
-// SetGrace lets the reader wait so much longer in all. Any goroutine may call it.
-func (d *Download) SetGrace(grace time.Duration) { d.grace.Store(int64(grace)) }
-
-// Enlist adds a donor, unless it is known.
-func (d *Download) Enlist(donor unit.Validator) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.donors.Of(donor)
-}
-
-// Receive takes a chunk, if it belongs to the checkpoint.
-func (d *Download) Receive(from unit.Validator, c *Chunk) {
-	if c.Height != d.label() || !d.Checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path) {
+// OnChunk passes a chunk on to the downloads that it belongs to.
+func (f *Fetcher) OnChunk(from unit.Validator, c *Chunk) {
+	var downloads []*download
+	f.mu.Lock()
+	for _, try := range f.tries {
+		if d := try.download; d != nil && try.Height == c.Height {
+			downloads = append(downloads, d)
+		}
+	}
+	f.mu.Unlock()
+	if len(downloads) == 0 {
 		return
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	p := d.pending[c.Index]
-	if p != nil && p.source != nil && p.source.Number == from {
-		p.source.Answered(time.Since(p.asked))
-	} else if s := d.donors.Find(from); s != nil {
-		s.Pardon()
-	}
-	if p == nil || p.data != nil {
-		return
-	}
-	p.release()
-	p.data = c.Data
-	d.request()
-	select {
-	case d.arrived <- struct{}{}:
-	default:
-	}
-}
-
-// Progress is how many chunks have been read, of how many.
-func (d *Download) Progress() (done, total uint32) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.next, d.Checkpoint.Chunks.Count
-}
-
-func (d *Download) Read(p []byte) (int, error) {
-	for len(d.unread) == 0 {
-		if done := d.advance(); done {
-			return 0, io.EOF
-		}
-		if len(d.unread) > 0 {
-			d.waited -= d.earned()
-			d.earning -= int64(len(d.unread))
-		} else if err := d.wait(); err != nil {
-			return 0, err
+	leaf := merkle.Leaf(c.Data)
+	for _, d := range downloads {
+		if root, fits := merkle.Climb(leaf, int(c.Index), int(d.chunks.Count), c.Path); fits && root == d.chunks.Root {
+			select {
+			case d.arrived <- arrival{c, from}:
+			case <-d.ended:
+			}
 		}
 	}
-	n := copy(p, d.unread)
-	d.unread = d.unread[n:]
-	return n, nil
 }
 
-// earned is the time that the chunk just taken has earned. A lone donor chooses its own chunks, and could make them tiny.
-// It could also send far more of them than a true answer has.
-func (d *Download) earned() time.Duration {
-	isTiny := d.unvouched && len(d.unread) < ChunkBytes
-	if isTiny || d.earning <= 0 {
-		return 0
+func (d *download) count() {
+	t := d.try
+	t.fetcher.mu.Lock()
+	t.chunks++
+	if t.aloneUntil = t.aloneUntil.Add(t.pace); time.Until(t.aloneUntil) > aloneFor {
+		t.aloneUntil = time.Now().Add(aloneFor)
 	}
-	return d.pace
+	chunks := t.chunks
+	t.fetcher.mu.Unlock()
+	if d.Came != nil {
+		d.Came(chunks)
+	}
 }
 
-// wait returns when a chunk has come, or one may be late.
-func (d *Download) wait() error {
-	if d.waited > GiveUpAfter+time.Duration(d.grace.Load()) || d.silent > silentPaces*d.pace {
-		return errors.New("its donors are too slow, or have stopped answering")
-	}
-	began := time.Now()
-	select {
-	case <-d.arrived:
-		d.silent = 0
-	case <-time.After(chunkWait / 4):
-		d.silent += chunkWait / 4
-	case <-d.ctx.Done():
-	}
-	d.waited += time.Since(began)
-	return d.ctx.Err()
-}
-
-// advance takes the next chunk if it is here, and keeps the donors busy.
-func (d *Download) advance() (done bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.next == d.Checkpoint.Chunks.Count {
-		return true
-	}
-	if p := d.pending[d.next]; p != nil && p.data != nil {
-		d.unread = p.data
-		delete(d.pending, d.next)
-		d.next++
-	}
-	d.request()
-	return false
-}
-
-// request asks for the chunks of the window that nobody owes or that are late,
-// earliest first, for as long as a donor has room.
-func (d *Download) request() {
-	patience := chunkWait
-	if s := d.donors.Quickest(); s != nil { // if even that one is slow, then so is our own link
-		patience = s.Patience()
-	}
-	for i, p := range d.pending {
-		if p.source != nil && time.Since(p.asked) > patience {
-			d.late(i, p, patience)
-		}
-	}
-	for i := d.next; i < min(d.next+d.window, d.Checkpoint.Chunks.Count); i++ {
-		p := d.pending[i]
-		if p == nil {
-			p = new(pendingChunk)
-		} else if p.data != nil || p.source != nil {
+// enlist adds the peers whose last offers had the listing, and reports whether any of those is recent.
+func (d *download) enlist() (isOffered bool) {
+	f := d.try.fetcher
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for v, h := range f.offers {
+		if v == f.node.Self || !slices.Contains(h.Listings, d.try.Listing) {
 			continue
 		}
-		s := d.soonest()
-		if s == nil {
-			return
+		if d.owed[v] == nil {
+			d.owed[v] = map[uint32]time.Time{}
 		}
-		s.Ask()
-		d.pending[i], p.source, p.asked = p, s, time.Now()
-		d.ask(s.Number, Get{d.label(), i})
+		isOffered = isOffered || time.Since(h.at) < OfferLife
 	}
+	return isOffered
 }
 
-// late takes a chunk away from the donor that has not delivered it. Liars could
-// pass the one that the reader awaits from one to the next, so the second time all are
-// asked for it. But not if every donor is slow: that would only clog our own link.
-func (d *Download) late(index uint32, p *pendingChunk, waited time.Duration) {
-	p.source.WasLate(waited)
-	p.release()
-	if index == d.next && p.missed && waited == chunkWait {
-		for _, s := range d.donors.All() {
-			d.ask(s.Number, Get{d.label(), index})
-		}
-	} else if index == d.next {
-		d.askUntried(waited)
+// usual is twice what the quickest donor takes for a chunk, or 0 if none has come.
+func (d *download) usual() time.Duration {
+	if len(d.took) == 0 {
+		return 0
 	}
-	p.missed = true
+	return 2 * slices.Min(slices.Collect(maps.Values(d.took)))
 }
 
-// askUntried asks for the awaited chunk of every donor that has yet to be asked for any. A short download would otherwise
-// go to one liar after another. Each counts as late until its chunk comes, so this happens to it only once.
-func (d *Download) askUntried(waited time.Duration) {
-	for _, s := range d.donors.All() {
-		if !s.IsTried() && s.HasRoom() {
-			s.WasLate(waited)
-			d.ask(s.Number, Get{d.label(), d.next})
+// request asks each donor for as many chunks as it has room to owe.
+func (d *download) request() {
+	f, now, usual := d.try.fetcher, time.Now(), d.usual()
+	for v, owed := range d.owed {
+		maps.DeleteFunc(owed, func(_ uint32, asked time.Time) bool { return now.Sub(asked) >= lostAfter+usual })
+		for len(owed) < min(max(inFlight/len(d.owed), leastOwed), peering.MaxOwed) {
+			index, found := d.pick(owed, now.Add(-lateAfter-usual))
+			if !found {
+				break
+			}
+			owed[index] = now
+			f.node.Control.Send(int(v), f.getKind, (&Get{d.try.Height, index, d.OfLedger}).Append(nil))
 		}
 	}
 }
 
-// soonest is the donor to ask next, or nil if it is better to wait for a busy one.
-func (d *Download) soonest() *peering.Peer {
-	best, quickest := d.donors.Soonest((*peering.Peer).HasRoom), d.donors.Quickest()
-	if best != nil && quickest != nil && best.Expected() > max(chunkWait, 2*quickest.Expected()) {
-		return nil
+func (d *download) pick(owed map[uint32]time.Time, late time.Time) (index uint32, found bool) {
+	if d.next < d.To {
+		d.awaited[d.next] = time.Now()
+		d.next++
+		return d.next - 1, true
 	}
-	return best
+	for index, asked := range d.awaited {
+		if !asked.After(late) && owed[index].IsZero() {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // UntilDone returns a reader that fails once ctx has ended.

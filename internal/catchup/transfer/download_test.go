@@ -2,64 +2,138 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/catchup/peering"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Of the f+1 who offered a checkpoint, f were liars and have left, and the honest one has crashed.
+const (
+	peakChunks = 800
+	never      = time.Hour
+	self       = 59
+)
+
+// donors are the peers of a fetcher among 60 validators. They answer each get after the time that delay gives.
+type donors struct {
+	mesh.Network
+	*Fetcher
+	t     *testing.T
+	file  *File
+	ended chan error
+	chunk func(donor unit.Validator, g *Get) *Chunk
+	delay func(donor unit.Validator, g *Get) time.Duration
+
+	mu   sync.Mutex
+	sent [self]int
+}
+
+// newDonors have a file of so many chunks, each of one byte.
+func newDonors(t *testing.T, chunks int, delay func(unit.Validator, *Get) time.Duration) *donors {
+	d := &donors{t: t, ended: make(chan error, self), delay: delay, file: NewFile(8, nil, slices.Repeat([]unit.Hash{merkle.Leaf([]byte{1})}, chunks))}
+	d.chunk = func(_ unit.Validator, g *Get) *Chunk {
+		return &Chunk{g.Height, g.Index, []byte{1}, d.file.tree.AppendPath(nil, int(g.Index))}
+	}
+	d.Fetcher = NewFetcher(peering.Node{Genesis: testkit.Genesis(self+1, 1), Self: self, Control: d, Logger: slog.New(slog.DiscardHandler)}, mesh.KindGet)
+	t.Cleanup(func() { d.Stop(); time.Sleep(10 * time.Minute) }) // for the answers still to come
+	return d
+}
+
+func (d *donors) Send(to int, _ mesh.Kind, msg []byte) bool {
+	g, _ := wire.Decode[Get](msg)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sent[to]++
+	if v, delay := unit.Validator(to), d.delay(unit.Validator(to), g); delay != never {
+		time.AfterFunc(delay, func() { d.OnChunk(v, d.chunk(v, g)) })
+	}
+	return true
+}
+
+// offer has some validators offer the file as that of a height.
+func (d *donors) offer(height unit.Height, from, to unit.Validator) {
+	for v := from; v < to; v++ {
+		d.OnOffer(v, &Offer{true, []Listing{{Name: Name{height, d.file.Chunks}}}})
+	}
+}
+
+type nowhere struct{}
+
+func (nowhere) WriteAt(p []byte, _ int64) (int, error) { return len(p), nil }
+
+// timeFetch returns once a try has ended.
+func (d *donors) timeFetch(to io.WriterAt) (took time.Duration, err error) {
+	began := time.Now()
+	for {
+		d.Begin(d.t.Context(), d.Survey(), true, func(ctx context.Context, try *Try) error {
+			d.ended <- try.Download(ctx, Part{To: try.Chunks.Count}, to)
+			return nil
+		})
+		select {
+		case err := <-d.ended:
+			d.t.Logf("took %v: %v; gets by donor: %v", time.Since(began), err, d.sent)
+			return time.Since(began), err
+		case <-time.After(peering.AskEvery):
+		}
+	}
+}
+
+func (d *donors) requireFetchWithin(limit time.Duration) {
+	began := time.Now()
+	for _, err := d.timeFetch(nowhere{}); err != nil && time.Since(began) < limit; {
+		_, err = d.timeFetch(nowhere{})
+	}
+	require.Less(d.t, time.Since(began), limit)
+}
+
+// Of the f+1 who offered it, f were liars and have left, and the honest one has crashed.
 func TestADownloadWhoseDonorsAreAllGoneEndsSoon(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var c Checkpoint
-		c.Height, c.Chunks.Count = 1, 1
-		began := time.Now()
-		_, err := newDownload(t.Context(), c, []unit.Validator{0, 1}, func(unit.Validator, Get) {}).Read(make([]byte, 1))
-		if took := time.Since(began); err == nil || took > 6*time.Second {
-			t.Errorf("after %v: %v", took, err)
-		}
+		d := newDonors(t, 1, func(unit.Validator, *Get) time.Duration { return never })
+		d.offer(8, 0, 20)
+		took, err := d.timeFetch(nowhere{})
+		require.Error(t, err)
+		require.Less(t, took, 6*time.Second)
 	})
 }
 
-// Each donor sends 40 MB/s, and the reader takes no time.
+// Each donor sends 40 MB/s.
 func TestDownloadIsSpreadOverTheNearDonors(t *testing.T) {
 	const chunks, near, far, silent = 2000, 8, 14, 19
 	const perChunk = 13 * time.Millisecond
-	tree := merkle.Build(chunks, func(int) unit.Hash { return merkle.Leaf([]byte{1}) })
-	var donors []unit.Validator
-	for v := range near + far + silent {
-		donors = append(donors, unit.Validator(v))
-	}
 	bubble.Test(t, func(t *testing.T) {
-		var d *Download
-		free, sent := make([]time.Time, len(donors)), make([]int, len(donors))
-		d = newDownload(t.Context(), Checkpoint{8, block.ListOf(tree)}, donors, func(v unit.Validator, g Get) {
+		var free [self]time.Time
+		d := newDonors(t, chunks, func(v unit.Validator, _ *Get) time.Duration {
 			roundTrip := 2 * time.Millisecond
-			if sent[v]++; v >= near+far {
-				return
+			if v >= near+far {
+				return never
 			} else if v >= near {
 				roundTrip = 150 * time.Millisecond
 			}
 			free[v] = time.Now().Add(max(time.Until(free[v]), 0) + perChunk)
-			time.AfterFunc(time.Until(free[v])+roundTrip, func() { d.Receive(v, &Chunk{g, []byte{1}, tree.AppendPath(nil, int(g.Index))}) })
+			return time.Until(free[v]) + roundTrip
 		})
-		began := time.Now()
-		if n, err := io.Copy(io.Discard, d); n != chunks || err != nil {
-			t.Fatalf("read %d chunks: %v", n, err)
-		}
-		took := time.Since(began)
-		t.Logf("took %v; chunks by donor: %v", took, sent)
-		if took > 5*time.Second || slices.Max(sent) > chunks/near || slices.Max(sent[near+far:]) > 2 {
-			t.Error("too slow, too much from one donor, or too much faith in the silent")
-		}
-		time.Sleep(time.Second)
+		d.offer(8, 0, near+far+silent)
+		d.requireFetchWithin(5 * time.Second)
+		require.LessOrEqual(t, slices.Max(d.sent[:]), chunks/near, "too much from one donor")
+		require.LessOrEqual(t, slices.Max(d.sent[near+far:]), inFlight/(near+far+silent), "too much faith in the silent")
 	})
 }
 
@@ -67,56 +141,159 @@ func TestDownloadIsSpreadOverTheNearDonors(t *testing.T) {
 func TestDownloadOutlastsBadDonors(t *testing.T) {
 	book := make([]byte, 40*ChunkBytes+123)
 	rand.NewChaCha8([32]byte{}).Read(book)
-	c, tree := shelve(t, book)
 	bubble.Test(t, func(t *testing.T) {
-		var d *Download
-		d = newDownload(t.Context(), c, []unit.Validator{0, 1, 2}, func(donor unit.Validator, g Get) {
-			start := int(g.Index) * ChunkBytes
-			reply := Chunk{g, slices.Clone(book[start:min(start+ChunkBytes, len(book))]), tree.AppendPath(nil, int(g.Index))}
-			switch donor {
-			case 0:
-				return
-			case 1:
-				reply.Data[0]++
-			}
-			time.AfterFunc(rand.N(100*time.Millisecond), func() { d.Receive(donor, &reply) })
+		d := newDonors(t, 1, func(v unit.Validator, _ *Get) time.Duration {
+			return []time.Duration{never, time.Millisecond, rand.N(100 * time.Millisecond)}[v]
 		})
-		began := time.Now()
-		got, err := io.ReadAll(d)
-		if err != nil || !bytes.Equal(got, book) {
-			t.Fatalf("read %d bytes of %d, or the wrong ones: %v", len(got), len(book), err)
+		d.file = fileOf(t, book)
+		d.chunk = func(v unit.Validator, g *Get) *Chunk {
+			c, _ := d.file.chunk(g.Index)
+			if v == 1 && len(c.Data) > 0 {
+				c.Data[0]++
+			}
+			return &c
 		}
-		if took := time.Since(began); took > 5*time.Second {
-			t.Errorf("bad donors cost %v of simulated time", took)
-		}
-		time.Sleep(time.Second)
+		d.offer(8, 0, 3)
+		into, err := os.CreateTemp(t.TempDir(), "")
+		require.NoError(t, err)
+		defer into.Close()
+		took, err := d.timeFetch(into)
+		require.NoError(t, err)
+		require.Less(t, took, 5*time.Second)
+		got, err := io.ReadAll(into)
+		require.True(t, err == nil && bytes.Equal(got, book), "it has the wrong bytes: %v", err)
 	})
 }
 
-func TestDownloadGivesUpOnSilence(t *testing.T) {
-	c, _ := shelve(t, []byte("book"))
+func fileOf(t *testing.T, contents []byte) *File {
+	file, err := WriteFile(t.TempDir(), 8, func(w io.Writer) error { _, err := w.Write(bytes.Clone(contents)); return err })
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+// Only liars have the first any more, and they send a chunk just often enough to be waited for.
+func TestADrippedDownloadDoesNotHoldUpTheNext(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		if _, err := io.ReadAll(newDownload(t.Context(), c, []unit.Validator{0}, func(unit.Validator, Get) {})); err == nil {
-			t.Fatal("a download from nobody succeeded")
-		}
+		d := newDonors(t, peakChunks, func(_ unit.Validator, g *Get) time.Duration {
+			if g.Height == 8 {
+				return min(time.Duration(g.Index+1)*4*time.Second, time.Minute)
+			}
+			return 50 * time.Millisecond
+		})
+		d.offer(8, 0, 20)
+		time.AfterFunc(3*time.Second, func() { d.offer(16, 19, 39) })
+		d.requireFetchWithin(10 * time.Second)
 	})
 }
 
-func shelve(t *testing.T, book []byte) (Checkpoint, merkle.Tree) {
-	file, err := os.CreateTemp(t.TempDir(), "")
-	if err != nil {
-		t.Fatal(err)
+// The link takes 4 MB/s, whoever sends. Donors offer a newer file every 4 s.
+func TestASlowLinkGetsAFileInTheEnd(t *testing.T) {
+	const perChunk = 125 * time.Millisecond
+	for moving, limit := range map[bool]time.Duration{false: peakChunks * perChunk * 3 / 2, true: 6 * peakChunks * perChunk} {
+		bubble.Test(t, func(t *testing.T) {
+			var free time.Time
+			var queued [self][]time.Time
+			d := newDonors(t, peakChunks, func(v unit.Validator, _ *Get) time.Duration {
+				if queued[v] = slices.DeleteFunc(queued[v], time.Now().After); len(queued[v]) > peering.MaxOwed {
+					return never
+				}
+				free = time.Now().Add(max(time.Until(free), 0) + perChunk)
+				queued[v] = append(queued[v], free)
+				return time.Until(free)
+			})
+			for i := range unit.Height(100) {
+				time.AfterFunc(time.Duration(i)*4*time.Second, func() { d.offer(8+map[bool]unit.Height{true: i}[moving], 0, 20) })
+			}
+			d.requireFetchWithin(limit)
+		})
 	}
-	defer file.Close()
-	w := NewChunker(file)
-	for piece := range slices.Chunk(book, 100_003) {
-		if _, err := w.Write(piece); err != nil {
-			t.Fatal(err)
+}
+
+// The liars are near, and quick with most chunks, so that they are trusted with the rest.
+func TestLiarsCannotPassAChunkAmongThemselves(t *testing.T) {
+	for name, c := range map[string]struct {
+		every uint32
+		delay time.Duration
+	}{
+		"one never":          {peakChunks / 2, never},
+		"one late":           {peakChunks / 2, 700 * time.Millisecond},
+		"one a window never": {inFlight, never},
+		"one a window late":  {inFlight, 700 * time.Millisecond},
+		"all just in time":   {1, 490 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				d := newDonors(t, peakChunks, func(donor unit.Validator, g *Get) time.Duration {
+					switch {
+					case donor == 19:
+						return 100 * time.Millisecond
+					case g.Index%c.every == c.every-1:
+						return c.delay
+					}
+					return time.Millisecond
+				})
+				d.offer(8, 0, 20)
+				d.requireFetchWithin(10 * time.Second)
+			})
+		})
+	}
+}
+
+// Bug 141. The liars made sure to be the first to offer it. With fewer chunks than donors, the honest one may be asked last.
+func TestDonorsThatOfferLaterJoinTheDownload(t *testing.T) {
+	for _, chunks := range []int{1, 2, 3, 4, peakChunks} {
+		bubble.Test(t, func(t *testing.T) {
+			d := newDonors(t, chunks, func(donor unit.Validator, _ *Get) time.Duration {
+				if donor < 20 {
+					return never
+				}
+				return 10 * time.Millisecond
+			})
+			d.offer(8, 0, 20)
+			time.AfterFunc(time.Second, func() { d.offer(8, 20, 21) })
+			d.requireFetchWithin(5 * time.Second)
+		})
+	}
+}
+
+func TestOnlyWhatAThirdOffersIsFetchedUnlessAllMayRace(t *testing.T) {
+	for name, c := range map[string]struct {
+		honest  unit.Validator
+		mayRace bool
+		want    int
+	}{
+		"f+1 offer one":            {20, true, 1},
+		"f do":                     {19, false, 0},
+		"f do, and it is pressing": {19, true, 20},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			d := newDonors(t, 1, nil)
+			d.offer(8, 19, 19+c.honest)
+			for round := range unit.Height(2) {
+				for liar := range unit.Validator(19) {
+					d.offer(100*(round+1)+unit.Height(liar), liar, liar+1)
+				}
+				d.Begin(t.Context(), d.Survey(), c.mayRace, func(ctx context.Context, _ *Try) error { <-ctx.Done(); return nil })
+				synctest.Wait()
+				require.Len(t, d.Tries(), c.want, name)
+			}
+			require.Equal(t, c.want > 0, slices.ContainsFunc(d.Tries(), func(try *Try) bool { return try.Height == 8 }), name)
+		})
+	}
+}
+
+func TestAPeerCannotGetChunksForEver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		out := meshtest.Outlet{Sent: map[int]int{}}
+		s := NewShelf(peering.Node{Genesis: testkit.Genesis(4, 1), Orders: out}, mesh.KindChunk)
+		s.Stock(fileOf(t, []byte("book")))
+		s.gets[1].AllowN(time.Now(), chunkBurst-10)
+		for range 20 {
+			s.OnGet(1, &Get{Height: 8})
 		}
-	}
-	if err := w.Finish(); err != nil {
-		t.Fatal(err)
-	}
-	tree := merkle.Build(len(w.leaves), func(i int) unit.Hash { return w.leaves[i] })
-	return Checkpoint{8, block.ListOf(tree)}, tree
+		if s.OnGet(2, &Get{Height: 8}); out.Sent[1] != 10 || out.Sent[2] != 1 {
+			t.Errorf("chunks sent, by peer: %v", out.Sent)
+		}
+	})
 }

@@ -1,183 +1,164 @@
 package transfer
 
+// This file is the donor's side.
+
 import (
+	"bufio"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// Only the newest checkpoints are offered. More are kept, so that a download begun
-	// at the last offer has over two periods, however often others ask meanwhile.
-	OfferedCheckpoints, keptCheckpoints = 3, 8
-	// KeepUnused is how long checkpoints stay on disk after the last want or get.
-	KeepUnused = time.Minute
 	// maxQueued is the backlog to a peer above which its gets are ignored.
 	maxQueued = peering.MaxOwed * ChunkBytes
-	// A peer may get chunkBurst chunks, which is two books at the design peak, and then
-	// chunksPerSecond. So a liar cannot have them read and sent for ever at full speed.
-	chunkBurst, chunksPerSecond = 2048, 1
+	// A peer may get chunkBurst chunks, which is 8 GiB, and then chunksPerSecond.
+	// So a liar cannot have them read and sent for ever at full speed.
+	chunkBurst, chunksPerSecond = 16384, 2
 )
 
-// A Shelf holds checkpoints, of the book or of the ledger, and serves their chunks.
+// Contents is a file's bytes.
+type Contents interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// A File is one whose chunks can be served.
+type File struct {
+	Name
+	Contents
+	IsLedger bool // see Get.OfLedger
+	tree     merkle.Tree
+}
+
+// NewFile takes the hashes of the chunks, as HashChunks gives them.
+func NewFile(height unit.Height, contents Contents, hashes []unit.Hash) *File {
+	tree := merkle.Build(len(hashes), func(i int) unit.Hash { return hashes[i] })
+	return &File{Name: Name{height, block.ListOf(tree)}, Contents: contents, tree: tree}
+}
+
+// HashChunks reads a whole file. It gives way to other work.
+func HashChunks(file io.ReaderAt) (hashes []unit.Hash, err error) {
+	var pacer background.Pacer
+	for chunk := make([]byte, ChunkBytes); err == nil; pacer.Pause() {
+		var n int
+		if n, err = file.ReadAt(chunk, int64(len(hashes))*ChunkBytes); n > 0 {
+			hashes = append(hashes, merkle.Leaf(chunk[:n]))
+		}
+	}
+	if err == io.EOF {
+		return hashes, nil
+	}
+	return nil, err
+}
+
+// WriteFile makes a file in dir that does not outlive the process.
+func WriteFile(dir string, height unit.Height, fill func(io.Writer) error) (*File, error) {
+	scratch, err := durable.Scratch(dir)
+	if err != nil {
+		return nil, err
+	}
+	var hashes []unit.Hash
+	buffered := bufio.NewWriterSize(scratch, ChunkBytes)
+	if err = errors.Join(fill(buffered), buffered.Flush()); err == nil {
+		hashes, err = HashChunks(scratch)
+	}
+	if err != nil {
+		return nil, errors.Join(err, scratch.Close())
+	}
+	return NewFile(height, scratch, hashes), nil
+}
+
+// Checked reads a chunk, and fails unless that is what the file's name says.
+func (f *File) Checked(index uint32) ([]byte, error) {
+	c, err := f.chunk(index)
+	if err == nil && !f.Chunks.Holds(int(index), c.Data, c.Path) {
+		err = errors.New("a chunk does not have its hash")
+	}
+	return c.Data, err
+}
+
+func (f *File) chunk(index uint32) (Chunk, error) {
+	data := make([]byte, ChunkBytes)
+	n, err := f.ReadAt(data, int64(index)*ChunkBytes)
+	if err != nil && err != io.EOF {
+		return Chunk{}, err
+	}
+	return Chunk{f.Height, index, data[:n], f.tree.AppendPath(nil, int(index))}, nil
+}
+
+// ReaderOf reads a file from its start.
+func ReaderOf(file io.ReaderAt) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
+
+// A Shelf holds files, and serves their chunks. It is safe for concurrent use.
 type Shelf struct {
-	node      peering.Node
+	orders    mesh.Network
 	chunkKind mesh.Kind
-	keeps     int             // how many checkpoints
 	gets      []*rate.Limiter // by validator
 
-	mu      sync.Mutex
-	items   []*Shelved // oldest first
-	lastUse time.Time
+	mu    sync.Mutex
+	files []*File // oldest first
 }
 
 // NewShelf sends its chunks as messages of that kind.
 func NewShelf(node peering.Node, chunkKind mesh.Kind) *Shelf {
-	return NewShelfOf(node, chunkKind, keptCheckpoints, chunkBurst)
-}
-
-// NewShelfOf keeps so many checkpoints, and gives each peer a burst of so many chunks at full speed.
-func NewShelfOf(node peering.Node, chunkKind mesh.Kind, keeps, burst int) *Shelf {
-	s := &Shelf{node: node, chunkKind: chunkKind, keeps: keeps}
+	s := &Shelf{orders: node.Orders, chunkKind: chunkKind}
 	for range node.Room() {
-		s.gets = append(s.gets, rate.NewLimiter(chunksPerSecond, burst))
+		s.gets = append(s.gets, rate.NewLimiter(chunksPerSecond, chunkBurst))
 	}
 	return s
 }
 
-// Shelved is a checkpoint on disk.
-type Shelved struct {
-	Checkpoint
-	since unit.Height // the checkpoints on the shelf from that height to this one have had the same bytes
-	file  vfs.File
-	tree  merkle.Tree
-	Bytes uint64
-
-	signing   sync.Once
-	signature signature.Signature // made when an observer first needs it
+// Files lists the files, oldest first.
+func (s *Shelf) Files() []*File {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files
 }
 
-// SignedBy returns what sign gave the first time.
-func (s *Shelved) SignedBy(sign func() signature.Signature) signature.Signature {
-	s.signing.Do(func() { s.signature = sign() })
-	return s.signature
-}
-
-// Close frees the checkpoint's room on the disk.
-func (s *Shelved) Close() { _ = s.file.Close() }
-
-// Offered lists the checkpoints that are on offer.
-func (s *Shelf) Offered() []*Shelved {
-	items := s.use()
-	return items[max(len(items)-OfferedCheckpoints, 0):]
-}
-
-// Checkpoints names those that are on offer.
-func (s *Shelf) Checkpoints() (all []Checkpoint) {
-	for _, item := range s.Offered() {
-		all = append(all, item.Checkpoint)
+// Stock puts those files on the shelf, and closes the others that were there.
+func (s *Shelf) Stock(files ...*File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, old := range s.files {
+		if !slices.Contains(files, old) {
+			_ = old.Close() // It was only being read.
+		}
 	}
-	return all
-}
-
-// Has reports whether the checkpoint of that height is here.
-func (s *Shelf) Has(height unit.Height) bool {
-	return slices.ContainsFunc(s.use(), func(item *Shelved) bool { return item.Height == height })
+	s.files = files
 }
 
 // OnGet answers a peer, within its limits.
 func (s *Shelf) OnGet(from unit.Validator, g *Get) {
-	if s.node.Orders.Queued(int(from)) > maxQueued || !s.gets[from].Allow() {
+	if s.orders.Queued(int(from)) > maxQueued || !s.gets[from].Allow() {
 		return
 	}
 	if encoded := s.Chunk(g); encoded != nil {
-		s.node.Orders.Send(int(from), s.chunkKind, encoded)
+		s.orders.Send(int(from), s.chunkKind, encoded)
 	}
 }
 
 // Chunk is the answer to a get, or nil if that chunk is not here.
-//
-// While trading has stopped, every checkpoint has the same bytes, and the newest stands in for those that have been
-// discarded. Otherwise liars could keep a seeker busy for ever, with true signatures of checkpoints that are gone.
 func (s *Shelf) Chunk(g *Get) []byte {
-	for _, item := range s.use() {
-		if g.Height < item.since || g.Height > item.Height || int(g.Index) >= item.tree.Len() {
+	for _, f := range s.Files() {
+		if f.Height != g.Height || f.IsLedger != g.OfLedger || g.Index >= f.Chunks.Count {
 			continue
 		}
-		data := make([]byte, ChunkBytes)
-		n, err := item.file.ReadAt(data, int64(g.Index)*ChunkBytes)
-		if err == nil || err == io.EOF { // else it was just discarded; the peer will ask another
-			c := Chunk{*g, data[:n], item.tree.AppendPath(nil, int(g.Index))}
+		if c, err := f.chunk(g.Index); err == nil { // or else it has just been closed
 			return c.Append(nil)
 		}
 	}
 	return nil
 }
-
-func (s *Shelf) use() []*Shelved {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.lastUse = time.Now()
-	return s.items
-}
-
-// Restock adds item, if any, and discards what is no longer to be kept.
-func (s *Shelf) Restock(item *Shelved) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if item != nil {
-		if n := len(s.items); n > 0 && s.items[n-1].tree.Root() == item.tree.Root() {
-			item.since = min(item.since, s.items[n-1].since)
-		}
-		s.items, s.lastUse = append(s.items, item), time.Now()
-	}
-	for len(s.items) > s.keeps || (len(s.items) > 0 && time.Since(s.lastUse) > KeepUnused) {
-		s.items[0].Close()
-		s.items = s.items[1:]
-	}
-}
-
-// Close frees every checkpoint.
-func (s *Shelf) Close() {
-	for _, item := range s.use() {
-		item.Close()
-	}
-}
-
-// Write makes a checkpoint that the caller may then put on the shelf.
-func (s *Shelf) Write(height unit.Height, contents func(io.Writer) error) (*Shelved, error) {
-	return WriteChunked(s.node.Dir, height, contents)
-}
-
-// WriteChunked writes a temporary file in dir, and hashes its chunks. The caller closes the file.
-func WriteChunked(dir string, height unit.Height, contents func(io.Writer) error) (*Shelved, error) {
-	file, err := durable.Scratch(dir)
-	if err != nil {
-		return nil, err
-	}
-	w := NewChunker(file)
-	err = errors.Join(contents(w), w.Finish())
-	if err != nil {
-		file.Close()
-		return nil, err
-	}
-	tree := w.Tree()
-	return &Shelved{Checkpoint: Checkpoint{height, block.ListOf(tree)}, since: height, file: file, tree: tree, Bytes: w.bytes}, nil
-}
-
-// Contents reads the checkpoint from its start.
-func (s *Shelved) Contents() io.Reader { return io.NewSectionReader(s.file, 0, int64(s.Bytes)) }

@@ -14,6 +14,9 @@ const (
 	lookahead    = 16
 	decodedAhead = 4
 
+	// MaxReplay bounds how many blocks of the usual interval a book may have before it.
+	MaxReplay = 16384
+
 	// Estimates of the memory that goes with each batch and each trail.
 	entryBytes = 512
 	trailBytes = 256
@@ -53,6 +56,32 @@ func (s *Store) Commit(height unit.Height, cut block.Cut, now unit.Time) {
 		// a liar could so leave a whole abandoned chain behind at each of strayLife blocks.
 		s.makeRoom(l)
 	}
+}
+
+// A Step is what a committed block says of the lanes.
+type Step struct {
+	Height unit.Height
+	Cut    block.Cut
+	Usage  []block.Usage
+}
+
+// Rewind is Follow for a book that may be older than the blocks that are kept. It is given those that lie between.
+func (s *Store) Rewind(height unit.Height, cut block.Cut, since []Step, now unit.Time) {
+	var earlier []*Walk
+	from := cut.Resized(len(s.lanes))
+	for _, step := range since {
+		to := step.Cut.Resized(len(s.lanes))
+		if step.Height > s.floor || slices.Equal(from, to) {
+			continue
+		}
+		w := &Walk{committed: true, height: step.Height, since: now}
+		s.begin(w, from, to)
+		w.vouch(step.Usage)
+		s.bytes += trailBytes * len(w.trails)
+		earlier, from = append(earlier, w), to
+	}
+	s.blocks, s.floor = append(earlier, s.blocks...), min(s.floor, height)
+	s.Follow(height, cut)
 }
 
 func (s *Store) committedCut() block.Cut {
@@ -171,7 +200,29 @@ func (s *Store) Prune(keep Retention, quorumPast unit.Height, now unit.Time) {
 		if !spare && (s.bytes <= 2*keep.Bytes || len(s.blocks) <= lookahead) {
 			return
 		}
+		if s.followed != nil && oldest.height > s.book && len(s.blocks) <= MaxReplay*int(s.pace) {
+			s.emptyLaterBlocks(2 * keep.Bytes)
+			return
+		}
 		s.dropOldest()
+	}
+}
+
+// emptyLaterBlocks frees the batches that the book will need last, which are fetched again when it gets there.
+// It spares the newest blocks, for the sake of peers.
+func (s *Store) emptyLaterBlocks(mostBytes int) {
+	for i := len(s.blocks) - 1 - decodedAhead; i >= lookahead && s.bytes > mostBytes; i-- {
+		w := s.blocks[i]
+		if w.bytes == 0 {
+			continue
+		}
+		s.Close(w)
+		s.removeBatchesOf(w)
+		w.closed, w.open, w.work, w.bytes = false, len(w.trails), 0, 0
+		for _, t := range w.trails {
+			t.next, t.found, t.hasRoom = t.to, nil, true
+			s.advance(t)
+		}
 	}
 }
 
@@ -179,8 +230,12 @@ func (s *Store) dropOldest() {
 	w := s.blocks[0]
 	s.blocks[0], s.blocks, s.floor = nil, s.blocks[1:], w.height
 	s.Close(w)
+	s.bytes -= trailBytes * len(w.trails)
+	s.removeBatchesOf(w)
+}
+
+func (s *Store) removeBatchesOf(w *Walk) {
 	for _, t := range w.trails {
-		s.bytes -= trailBytes
 		for _, e := range t.found {
 			s.bytes -= entryBytes + len(e.Raw)
 			s.lanes[t.origin].remove(e)

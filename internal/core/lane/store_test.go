@@ -394,13 +394,49 @@ func TestRetention(t *testing.T) {
 		{"too old", lane.Retention{For: 35 * unit.Second, Bytes: all}, 40, 5},
 		{"too large", lane.Retention{For: 60 * unit.Second, Bytes: all * 3 / 4}, 40, 11},
 		{"our own book needs the rest", lane.Retention{Bytes: all}, 40, 13},
-		{"twice too large", lane.Retention{Bytes: all / 4}, 0, 21},
 	} {
 		w.store.Prune(step.keep, step.quorumPast, now)
 		oldest, _, _ := w.store.Heights()
 		held := slices.Collect(w.store.Find(lane.Want{To: w.cut[0]}))
 		if oldest != step.oldest || len(held) != int(41-oldest) {
 			t.Errorf("%s: keeps %d batches from block %d, want from %d", step.why, len(held), oldest, step.oldest)
+		}
+	}
+}
+
+// The blocks that it needs next would otherwise be the first to go, and each would then be pulled and verified by itself.
+func TestABookThatIsFarBehindKeepsItsNextBlocksWhenMemoryIsFull(t *testing.T) {
+	w := newWorld(t, 1)
+	w.store.Follow(0, w.cut)
+	var batches []*lane.Batch
+	for range 40 {
+		batches = append(batches, w.origins[0].Next(0))
+		w.add(0, batches[len(batches)-1])
+		w.commit(w.tips(), 0)
+	}
+	all := w.store.RetainedBytes()
+	w.store.Prune(lane.Retention{Bytes: all / 3}, 0, 0)
+	if oldest, _, _ := w.store.Heights(); oldest != 1 || !w.store.Holds(batches[0]) || w.store.RetainedBytes() > all*2/3 {
+		t.Fatalf("it keeps %d bytes of %d, from block %d", w.store.RetainedBytes(), all, oldest)
+	}
+	w.store.Follow(30, block.Cut{batches[29].Tip()})
+	if gaps := w.store.AppendGaps(nil); len(gaps) != 6 || gaps[0].To != batches[30].Tip() {
+		t.Errorf("the batches that were freed are not fetched again: %+v", gaps)
+	}
+}
+
+func TestARewoundStoreTakesOldBatchesOnTheirBlocksWord(t *testing.T) {
+	w := newWorld(t, 1)
+	start, first, second := w.cut, w.origins[0].Next(0), w.origins[0].Next(0)
+	store := lane.NewStore(1)
+	store.Commit(9, w.tips(), 0)
+	store.Rewind(2, start, []lane.Step{{Height: 4, Cut: block.Cut{first.Tip()}, Usage: []block.Usage{{Sound: true}}}, {Height: 7, Cut: w.tips()}}, 0)
+	if gaps := store.AppendGaps(nil); len(gaps) != 2 || gaps[0].Height != 4 || gaps[1].Height != 7 {
+		t.Fatalf("the gaps are %+v", gaps)
+	}
+	for b, isVouched := range map[*lane.Batch]bool{first: true, second: false} {
+		if _, taken := store.AddVouched(b, nil, lane.Relayed, 0); taken != isVouched {
+			t.Errorf("that it takes batch %d unverified is %v", b.Number, taken)
 		}
 	}
 }

@@ -28,6 +28,10 @@ func (s *Store) Vouch(height unit.Height, usage []block.Usage) (lacking []block.
 	if w.height != height || w.jumped {
 		return nil
 	}
+	return w.vouch(usage)
+}
+
+func (w *Walk) vouch(usage []block.Usage) (lacking []block.Tip) {
 	for _, t := range w.trails {
 		t.vouched = int(t.origin) < len(usage) && usage[t.origin].Sound
 		if t.vouched && !t.arrived() {

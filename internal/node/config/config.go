@@ -50,7 +50,7 @@ type Config struct {
 	// of them fits in 1 TB. It is off because what every validator has pruned is gone for good. Turn it on if the disk
 	// cannot hold the whole chain. See journal/bugs/fixed/storage/bug-47-disk-fills.md and journal/bugs/fixed/storage/bug-111-history-outlasts-blocks.md.
 	KeepBlocks     uint64 `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills. 0 keeps all.\nOutside a devnet they must cover keep_outcomes, and on a validator history.keep too."`
-	StateSyncAfter uint64 `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves. 0 means those of about a minute."`
+	StateSyncAfter uint64 `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves. 0 means those of about a minute, or of four while it has a book."`
 	MemoryMiB      int    `toml:"memory_mib" comment:"The memory that this node may use. 0 means what its cgroup allows, or else all of the machine's.\nThe design peak needs 4096."`
 	// SecondMark lets a network resume by itself after a power cut of all, where it otherwise waits for go-aheads. It costs
 	// one more sync for each signature. It is off because a restore of both devices then goes unnoticed. Turn it on if
@@ -78,7 +78,7 @@ type Listen struct {
 	Control   string `toml:"control" comment:"the witness round and repairs,"`
 	Orders    string `toml:"orders" comment:"and order gossip."`
 	// Follow lets observers take traders' connections off this node: one observer served 7,000 clients on under two
-	// cores. It is off because each follower costs upload and checkpoints. Turn it on to run observers, and say in the
+	// cores. It is off because each follower costs upload. Turn it on to run observers, and say in the
 	// [follow] table who may connect. See journal/decisions/api/observers.md.
 	Follow string `toml:"follow" comment:"For the observers that follow this node. Empty lets none."`
 }
@@ -174,7 +174,7 @@ type Gossip struct {
 	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch. 0s suits it to the network: 40ms for 60 validators, 100ms for 150."`
 	Capacity     int      `toml:"capacity" comment:"The work that this validator can do in a second, of which 120,000 messages are about 170,000. 0 means 200,000 for each of the first 4 cores, and 350,000 for each of the next 4. State less if the cores are slow or shared."`
 	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays, except cancels within the lane's quota."`
-	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
+	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept in memory for validators whose books trail,"`
 	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take. Twice as much is allowed while this book, or a third of all books, trail."`
 }
 
@@ -236,6 +236,13 @@ func (c *Config) JumpAfter(g *genesis.Genesis) uint64 {
 	return cmp.Or(c.StateSyncAfter, uint64(g.Rules.Blocks(usualBlocks)))
 }
 
+// JumpWithBookAfter is JumpAfter for a validator that has a book, which a jump would cost. By default it is the
+// distance between snapshots at the design peak: peers keep at least so many blocks' batches, and to replay them is quicker.
+func (c *Config) JumpWithBookAfter(g *genesis.Genesis) uint64 {
+	const usualBlocks = 1024
+	return cmp.Or(c.StateSyncAfter, uint64(g.Rules.Blocks(usualBlocks)))
+}
+
 // minKeepBlocks leaves a peer the blocks that follow any ledger on offer. It is also
 // more than the blocks that a restart may have to replay.
 const minKeepBlocks = 64
@@ -244,7 +251,7 @@ const minKeepBlocks = 64
 //
 // An outcome is served only with its block. A validator that loses its disk makes its history again from its peers'
 // blocks, so history that outlasted them would vanish as disks were replaced. A day of history, which is the least,
-// also covers the blocks since an anchor, against which the last book is checked (see package booksync).
+// also covers the blocks since a snapshot, against which the last book is checked (see package booksync).
 func (c *Config) checkKeepBlocks(g *genesis.Genesis) error {
 	if c.KeepBlocks == 0 {
 		return nil

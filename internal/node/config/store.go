@@ -21,7 +21,7 @@ type Store struct {
 	LocalBlocks uint64 `toml:"local_blocks" comment:"How many of the newest blocks stay on this disk, with their history."`
 }
 
-// minLocalBlocks covers the blocks since a book's anchor, so that no recovery of the book depends on a store.
+// minLocalBlocks covers the blocks since a book's snapshot, so that no recovery of the book depends on a store.
 const minLocalBlocks = 4096
 
 // IsBucket reports whether the location is a URL, and not a folder.

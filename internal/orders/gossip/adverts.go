@@ -51,7 +51,7 @@ func (g *Gossip) ownAdvert() advert {
 	a.tips, a.restarts = g.ownTips()
 	_, a.book, _ = g.store.Heights()
 	a.oldest = g.oldestServed()
-	if g.bookGivenUp {
+	if g.hasNoBook {
 		a.book = 0 // or other books would count it as waiting with them
 	}
 	for i := range a.heads {

@@ -18,6 +18,7 @@ type reloader struct {
 
 	diskWake signal      // the book may need batches that were saved before the last start
 	reloaded unit.Height // the last block whose batches have been read back
+	reloadTo unit.Height // see Rebuilding; the disk may have blocks up to here that this run saved
 }
 
 // Recall tells of a block that was committed before the last start, and that the saved book has to follow again.
@@ -32,7 +33,7 @@ func (g *reloader) Recall(height unit.Height, cut block.Cut, usage []block.Usage
 
 // awaitsReload reports whether this validator's own disk may yet fill a gap of a committed block.
 func (g *reloader) awaitsReload(gap lane.Gap) bool {
-	return g.reloaded < gap.Height && gap.Height <= g.cfg.Cuts.Restored()
+	return g.reloaded < gap.Height && gap.Height <= max(g.cfg.Cuts.Restored(), g.reloadTo)
 }
 
 // isReloading reports whether a committed block lacks batches for which this validator's own disk has yet to be read.
@@ -52,11 +53,11 @@ func (g *reloader) reloadLoop(ctx context.Context) {
 
 // nextToReload is 0 if there is no block to reload just now.
 func (g *reloader) nextToReload() unit.Height {
-	if g.cfg.Cuts.Restored() == 0 {
-		return 0
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.reloaded >= max(g.cfg.Cuts.Restored(), g.reloadTo) {
+		return 0
+	}
 	gaps := g.store.AppendGaps(nil)
 	if i := slices.IndexFunc(gaps, g.awaitsReload); i >= 0 {
 		return gaps[i].Height

@@ -37,8 +37,8 @@ func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 			c.count(&p.advert, validators[i].Power, audible, height)
 		}
 	}
-	g.bookGivenUp = g.doubt.forgotten(height, c, validators, now)
-	return g.bookGivenUp
+	g.hasNoBook = g.doubt.forgotten(height, c, validators, now)
+	return g.hasNoBook
 }
 
 // A census is the voting power behind each thing that adverts say of one block.
@@ -81,7 +81,7 @@ type doubt struct {
 
 func (d *doubt) forgotten(height unit.Height, c census, validators genesis.Validators, now unit.Time) bool {
 	if c.past >= validators.Quorum() {
-		return true // f+1 honest books are past the block, and will give a checkpoint.
+		return true // f+1 honest books are past the block, and will give a snapshot.
 	}
 	heard := c.audible >= validators.Quorum()
 	if heard && c.holding+c.waiting == 0 {

@@ -140,9 +140,8 @@ type Gossip struct {
 	seatedBy seatedBy    // only Committed uses it
 
 	// Guarded by mu.
-	credits     lane.Credits // as of the last block
-	doubt       doubt
-	bookGivenUp bool // since Forgotten said so, and until there is another book
+	credits lane.Credits // as of the last block
+	doubt   doubt
 }
 
 // New registers gossip's handlers, so call it before starting the meshes.
@@ -335,10 +334,24 @@ func (g *Gossip) setShares(b budget.Budget) {
 func (g *Gossip) Followed(height unit.Height, cut block.Cut) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.bookGivenUp = false
+	g.hasNoBook = false
 	g.store.Follow(height, cut)
-	g.shelved.follow(height, cut, g.cfg.Cuts.Has(height, cut), g.now())
 	g.diskWake.raise()
+	g.reviewParked()
+}
+
+// Rebuilding is Followed for a book that is being made from a snapshot, and that this validator does not claim yet.
+// The first call gives the blocks since the snapshot.
+func (g *Gossip) Rebuilding(height unit.Height, cut block.Cut, since []lane.Step) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hasNoBook = true
+	g.store.Rewind(height, cut, since, g.now())
+	if len(since) > 0 {
+		g.reloaded, g.reloadTo = height, since[len(since)-1].Height
+	}
+	g.diskWake.raise()
+	g.pullWake.raise()
 	g.reviewParked()
 }
 

@@ -21,13 +21,13 @@ type holdings struct {
 	claimWake signal // there may be more to claim, or a floor to raise
 
 	// mu also guards the parts' own state, since one batch's arrival changes several of them.
-	mu      sync.Mutex
-	store   *lane.Store
-	shelved shelved
-	tally   *floor.Tally
-	peers   []peer
-	readers []*reader
-	stats   Stats
+	mu        sync.Mutex
+	store     *lane.Store
+	hasNoBook bool // since Forgotten said so or Rebuilding was called, and until Followed is
+	tally     *floor.Tally
+	peers     []peer
+	readers   []*reader
+	stats     Stats
 
 	claimsHurryUntil unit.Time // see claims.go
 }

@@ -43,7 +43,7 @@ func (g *holdings) scarce(height unit.Height) bool {
 }
 
 // firstAwaited is the oldest block of which f+1 that are in touch say that they have yet to follow it. If so many do not
-// await a block, then f+1 honest books have followed it, whatever liars say, and those can give anyone else a checkpoint.
+// await a block, then f+1 honest books have followed it, whatever liars say, and those can give anyone else a snapshot.
 func (g *holdings) firstAwaited() unit.Height {
 	validators := g.seats()
 	// Heights are counted down from never, so that the peers who wait for the most come first.

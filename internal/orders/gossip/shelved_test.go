@@ -10,33 +10,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-func TestOnlyBlocksThatTheBookFollowedOneByOneAreShelved(t *testing.T) {
-	cutOf := func(n uint64) block.Cut { return block.Cut{{Number: n}} }
-	var s shelved
-	require := require.New(t)
-	run := func() [2]unit.Height { return [2]unit.Height{s.after, s.last} }
-
-	s.follow(10, cutOf(1), true, 0)
-	s.follow(11, cutOf(2), true, 1)
-	s.follow(15, cutOf(2), false, 2)
-	s.follow(16, cutOf(3), true, 3)
-	require.Equal([2]unit.Height{10, 16}, run(), "empty blocks do not break the run")
-	s.trim(0, 2, 11)
-	require.Equal([2]unit.Height{10, 16}, run(), "an awaited block is offered however old it is")
-	s.trim(0, 2, 17)
-	require.Equal([2]unit.Height{11, 16}, run())
-	s.trim(16, 0, 17)
-	require.Equal([2]unit.Height{16, 16}, run())
-	s.follow(20, cutOf(9), true, 4)
-	require.Equal([2]unit.Height{20, 20}, run(), "a fetched book has not saved the blocks that it skipped")
-	s.follow(21, cutOf(10), false, 5)
-	require.False(s.has(21))
-}
 
 // Half of the books are far behind, as when f have come back and another trails.
 func TestAWitnessGoesOnWhileItsDiskHasRoomForWhatOtherBooksAwait(t *testing.T) {

@@ -1,18 +1,20 @@
 package replica
 
-// This file makes a fetched checkpoint the book.
+// This file makes a book of a snapshot.
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"weak"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -25,113 +27,194 @@ func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
 	return s.after
 }
 
-// AdoptsFrom is the oldest height of which Adopt could use a checkpoint.
-func (r *Replica) AdoptsFrom() unit.Height {
-	if at := r.Position.Load(); at.HasBook {
-		return max(at.Height+1, r.backlog.oldestState())
-	}
-	return r.backlog.oldestState()
+// OldestLedger is the height from which LedgerAt has every ledger.
+func (r *Replica) OldestLedger() unit.Height { return r.backlog.oldestState() }
+
+// A Snapshot is a whole book, for which the caller of Adopt vouches.
+type Snapshot struct {
+	Height unit.Height
+	State  *ledger.State
+	Book   io.Reader      // nil if it is empty
+	Since  []archive.Step // the blocks that are not empty, up to a recent one
+	// Keep, if set, puts the book's bytes on disk for good, and returns their path. The saved book has that file as its base.
+	Keep func() (path string, err error)
+	// Replayed, if set, is told of each later block that the book has matched, and of how much work that read.
+	Replayed func(unit.Height, unit.Work)
 }
 
-// CanAdopt reports whether Adopt could begin with a checkpoint of that height.
-func (r *Replica) CanAdopt(height unit.Height) bool {
-	return height >= r.AdoptsFrom() && r.LedgerAt(height) != nil
-}
+// errOvertaken ends an adoption that is no longer needed.
+var errOvertaken = errors.New("another book came first")
 
-// A Keeper is a file in which the caller of AdoptInto keeps a fetched checkpoint.
-type Keeper interface {
-	io.Writer
-	io.ReaderAt
-	// Commit syncs the file, which must never change afterwards, and returns its path. The ledger is the checkpoint's.
-	Commit(*ledger.State) (path string, err error)
-}
-
-// scratch is the Keeper of a checkpoint that nobody keeps.
-type scratch struct{ vfs.File }
-
-func (scratch) Commit(*ledger.State) (string, error) { return "", nil }
-
-// Adopt reads a checkpoint, for which the caller vouches, and makes it the
-// book. It leaves alone a book that has got as far. The old book stands still
-// meanwhile: to replay what it missed would cost it and its peers as much again.
-func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
-	return r.AdoptInto(nil, height, checkpoint)
-}
-
-// AdoptInto is Adopt for a caller that keeps the checkpoint. It is then written only once: the saved book has it as its base.
-func (r *Replica) AdoptInto(kept Keeper, height unit.Height, checkpoint io.Reader) error {
-	if at := r.Position.Load(); at.HasBook && at.Height >= height {
+// Adopt replaces a book that has not reached the snapshot's height. There may be only one call at a time.
+//
+// Where there is no book, the new one first matches all the blocks since, and only then counts as this node's. Liars
+// could otherwise hand out a true snapshot and keep its batches back, and the books that waited for those would prevent a reset.
+// The error wraps ErrDrift if the snapshot does not give the committed blocks.
+func (r *Replica) Adopt(ctx context.Context, s Snapshot) error {
+	err := r.adopt(ctx, s)
+	if err == nil || errors.Is(err, errOvertaken) {
 		return nil
 	}
-	s, _ := r.backlog.get(height)
-	if s.after == nil {
-		return fmt.Errorf("the ledger of height %d is not at hand", height)
+	return fmt.Errorf("making the book of height %d: %w", s.Height, err)
+}
+
+func (r *Replica) adopt(ctx context.Context, s Snapshot) error {
+	if _, err := r.backlog.newest.Await(ctx, func(h unit.Height) bool { return h >= s.Height }); err != nil {
+		return err
 	}
-	r.adopting.Store(true)
-	defer r.adopting.Store(false)
-	checksum := savedbook.NewChecksum()
-	checkpoint = io.TeeReader(checkpoint, checksum)
-	if r.Position.Load().HasBook {
-		// Two books would take a third more memory. So the old one goes first, but only once the new one is safely here.
-		if kept == nil {
-			file, err := durable.Scratch(r.cfg.Dir)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			kept = scratch{file}
-		}
-		size, err := io.Copy(kept, checkpoint)
-		if err != nil {
-			return fmt.Errorf("fetching the book of height %d: %w", height, err)
-		}
-		r.makeWayFor(height)
-		checkpoint = io.NewSectionReader(kept, 0, size)
-	} else if kept != nil {
-		checkpoint = io.TeeReader(checkpoint, kept)
+	hadBook, err := r.makeWayFor(s)
+	if err != nil {
+		return err
 	}
-	base := savedbook.BaseFile{}
-	matcher, adopted, err := r.readBook(s.after.Genesis(), nil, checkpoint)
-	if err == nil && kept != nil {
-		base.Path, err = kept.Commit(s.after)
+	runtime.GC() // Two books would take a third more memory. It is outside Go's heap, but only a collection gives it back.
+	b, checksum := &rebuilt{height: s.Height, state: s.State}, savedbook.NewChecksum()
+	if s.Book != nil {
+		s.Book = io.TeeReader(s.Book, checksum)
 	}
-	if base.Checksum = checksum.Sum32(); err == nil {
-		base, err = r.saveFetched(height, s.after, matcher, base)
+	var summarised func(unit.Time)
+	if b.matcher, summarised, err = r.readBook(s.State.Genesis(), nil, s.Book); err != nil {
+		return err
+	}
+	if err := r.unlessOvertaken(func() { summarised(s.State.Time()) }); err != nil {
+		return err
+	}
+	captured := b.matcher.Checkpoint()
+	base := savedbook.BaseFile{Base: savedbook.Base{Arrivals: captured.Arrivals(), Checksum: checksum.Sum32()}}
+	captured.Release()
+	if !hadBook {
+		err = r.rebuild(ctx, b, s)
+	}
+	if err == nil && s.Keep != nil {
+		base.Path, err = s.Keep()
+	}
+	if err == nil {
+		err = r.saveAdopted(b, base)
 	}
 	if err != nil {
-		return fmt.Errorf("restoring the book of height %d: %w", height, err)
+		return err
 	}
+	return r.unlessOvertaken(func() {
+		b.matcher.PassEmpty(b.height) // The last block may be an empty one.
+		r.matcher = b.matcher
+		r.saving.base.Store(&baseOf{base, weak.Make(b.matcher)})
+		r.beginPeriod()
+		r.adoptedAt.Store(uint64(b.height))
+		r.arrive(b.height, b.state)
+	})
+}
+
+// makeWayFor gives up the book, and has the batches after the snapshot fetched.
+func (r *Replica) makeWayFor(s Snapshot) (hadBook bool, err error) {
+	r.mu.Lock()
+	at := r.Position.Load()
+	if hadBook = at.HasBook && at.Height < s.Height; hadBook {
+		r.drop("a newer one has been fetched")
+	}
+	r.mu.Unlock()
+	since := make([]lane.Step, len(s.Since))
+	for i, step := range s.Since {
+		since[i] = lane.Step{Height: step.Header.Height, Cut: step.Cut, Usage: step.Usage}
+	}
+	return hadBook, r.unlessOvertaken(func() { r.cfg.Lanes.Rebuilding(s.Height, s.State.Cut(), since) })
+}
+
+// unlessOvertaken calls do with the lock, unless there is a book, as there is after a reset.
+func (r *Replica) unlessOvertaken(do func()) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.matcher == nil || r.Position.Load().Height < height {
-		matcher.PassEmpty(height) // The checkpoint may be of an empty block.
-		r.Mirrors.Interrupt()
-		r.matcher, r.trials = matcher, nil
-		r.saving.base.Store(&baseOf{base, weak.Make(matcher)})
-		adopted(s.after.Time())
-		r.beginPeriod()
-		r.endReplay() // Any replay has been given up.
-		r.adoptedAt.Store(uint64(height))
-		r.arrive(height, s.after)
+	if at := r.Position.Load(); at.HasBook || at.Restoring {
+		return errOvertaken
+	}
+	do()
+	return nil
+}
+
+// A rebuilt is a book that is not yet the replica's.
+type rebuilt struct {
+	matcher *match.Matcher
+	height  unit.Height
+	state   *ledger.State
+	ahead   readAhead
+}
+
+// rebuild has a book follow the blocks since its snapshot, until it has caught up. It shows readers nothing.
+func (r *Replica) rebuild(ctx context.Context, b *rebuilt, s Snapshot) error {
+	given := map[unit.Height]step{}
+	last := s.Height
+	for i := range s.Since {
+		last = s.Since[i].Header.Height
+		given[last] = stepOf(&s.Since[i])
+	}
+	stepAt := func(height unit.Height) (step, bool) {
+		if known, isKept := r.backlog.get(height); height > last && (isKept || height > r.backlog.first) {
+			return known, isKept
+		}
+		return given[height], true
+	}
+	for b.height < r.backlog.newest.Load() {
+		next, isKept := stepAt(b.height + 1)
+		if !isKept {
+			return errors.New("it trails the ledger too far")
+		}
+		if next.header == nil {
+			b.height++
+			continue
+		}
+		after, _ := stepAt(b.height + 2)
+		work, err := r.replay(ctx, b, next, after)
+		if err != nil {
+			return err
+		}
+		if b.height == next.header.Height && s.Replayed != nil {
+			s.Replayed(b.height, work)
+		}
+	}
+	// The steps may have come with another node's archive, of which only the newest ledger was checked against a commit.
+	if committed := r.LedgerAt(b.height); committed == nil || committed.Root() != b.state.Root() {
+		return fmt.Errorf("%w: its blocks do not lead to this chain's ledger", ErrDrift)
 	}
 	return nil
 }
 
-// AdoptedAt is the height of the last checkpoint that became the book, or 0. The book has skipped blocks only up to there.
-func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load()) }
-
-// readBook makes a matcher from a checkpoint. If that becomes the book, the caller calls adopted, for the sake of admission.
-func (r *Replica) readBook(g *genesis.Genesis, base, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
-	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {
-		matcher, err = match.RestoreListing(g, base, checkpoint, add)
+// replay makes one attempt at a block. It is no error if that comes to nothing for want of batches.
+func (r *Replica) replay(ctx context.Context, b *rebuilt, s, next step) (work unit.Work, _ error) {
+	attempt, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	span, err := b.ahead.read(attempt, r.cfg.Lanes, b.state.Cut(), s, next)
+	if stop := errors.Join(ctx.Err(), r.unlessOvertaken(func() {})); stop != nil || err != nil && attempt.Err() != nil {
+		return 0, stop
+	} else if err != nil {
+		return 0, fmt.Errorf("%w: the cut of block %d: %w", ErrDrift, s.header.Height, err)
+	}
+	awaitSaved := r.saveCut(s, b.state.Cut())
+	t := r.try(b.matcher.Run, b.state, InputOf(s.header.Height, s.header.Time, s.cut, span))
+	switch err := awaitSaved(); {
+	case t.Header != *s.header:
+		return 0, fmt.Errorf("%w: it does not give the header of block %d", ErrDrift, s.header.Height)
+	case errors.Is(err, lane.ErrNotHeld):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	}
+	b.matcher.Commit()
+	b.height, b.state = s.header.Height, cmp.Or(s.after, t.State)
+	return t.work(), r.unlessOvertaken(func() {
+		r.tellLanes(t)
+		r.cfg.Lanes.Rebuilding(b.height, s.cut, nil)
 	})
-	return matcher, adopted, err
 }
 
-// makeWayFor frees a book that has not reached that height.
-func (r *Replica) makeWayFor(height unit.Height) {
-	if at := r.Position.Load(); at.Height < height {
-		r.lose(at.Height+1, "a newer one has been fetched")
-		runtime.GC() // The book's memory is outside Go's heap, but only a collection gives it back.
-	}
+// AdoptedAt is the height at which the last snapshot became the book, or 0. The book has skipped blocks only up to there.
+func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load()) }
+
+// readBook makes a matcher from a checkpoint, or from nil an empty one. The caller calls adopted, for the sake of admission.
+func (r *Replica) readBook(g *genesis.Genesis, base, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
+	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {
+		if checkpoint == nil {
+			matcher = match.New(g)
+		} else {
+			matcher, err = match.RestoreListing(g, base, checkpoint, add)
+		}
+	})
+	return matcher, adopted, err
 }

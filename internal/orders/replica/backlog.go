@@ -17,7 +17,7 @@ const (
 	// A book that trails by more than maxBacklog blocks is lost. Empty ones do not count,
 	// since they are all that is committed while every book waits.
 	maxBacklog = archive.KeptSteps
-	// keptStates is how far back a book can be adopted. States share all that
+	// keptStates is how far back the ledger of a snapshot need not be fetched. States share all that
 	// did not change between them.
 	keptStates = 64
 	// LedgerPeriod is the distance between the heights whose ledgers are offered to peers.
@@ -62,11 +62,16 @@ func (b *backlog) recall(height unit.Height, since []archive.Step) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.floor = height
-	for _, s := range since {
-		committed := s.Header.Time.Clock() // near enough
-		b.steps[s.Header.Height] = step{committed, s.Proposer, &s.Header, s.Cut, b.steps[s.Header.Height].after}
-		b.full = append(b.full, s.Header.Height)
+	for i := range since {
+		s := stepOf(&since[i])
+		s.after = b.steps[s.header.Height].after
+		b.steps[s.header.Height], b.full = s, append(b.full, s.header.Height)
 	}
+}
+
+// stepOf takes the time of a block's cut for that of its commit.
+func stepOf(s *archive.Step) step {
+	return step{committed: s.Header.Time.Clock(), proposer: s.Proposer, header: &s.Header, cut: s.Cut}
 }
 
 func (b *backlog) add(height unit.Height, s step) {

@@ -35,23 +35,29 @@ func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.
 	return err
 }
 
-// WriteBase is WriteCheckpoint for a caller that keeps the bytes in a file. Once that is synced, the caller passes its
-// path to keptAt, and must never change it. The saved book then leaves out what is there.
-func (r *Replica) WriteBase(ctx context.Context, height unit.Height, w io.Writer) (keptAt func(path string), err error) {
+// A Base is a whole book that has been written out.
+type Base struct {
+	State *ledger.State // of the same height
+	// KeptAt says that the bytes are in a file which is synced, and will never change. The saved book then leaves out what is there.
+	KeptAt func(path string)
+}
+
+// WriteBase is WriteCheckpoint for a caller that keeps the bytes.
+func (r *Replica) WriteBase(ctx context.Context, height unit.Height, w io.Writer) (Base, error) {
 	checkpoint := r.capture(ctx, height)
 	if checkpoint == nil {
 		if err := ctx.Err(); err != nil {
-			return nil, err
+			return Base{}, err
 		}
-		return nil, refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
+		return Base{}, refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
 	}
 	defer checkpoint.Release()
 	checksum := savedbook.NewChecksum()
 	if _, err := checkpoint.WriteTo(background.Writer(io.MultiWriter(checksum, w))); err != nil {
-		return nil, err
+		return Base{}, err
 	}
 	base, of := savedbook.Base{Arrivals: checkpoint.Arrivals(), Checksum: checksum.Sum32()}, checkpoint.of
-	return func(path string) { r.saving.base.Store(&baseOf{savedbook.BaseFile{Base: base, Path: path}, of}) }, nil
+	return Base{checkpoint.state, func(path string) { r.saving.base.Store(&baseOf{savedbook.BaseFile{Base: base, Path: path}, of}) }}, nil
 }
 
 // capture waits for the book to reach a height. It returns nil if the book passes over it, or ctx ends first.

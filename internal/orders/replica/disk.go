@@ -246,30 +246,26 @@ func (r *Replica) awaitFailure(ctx context.Context) error {
 	return cmp.Or(failure, err)
 }
 
-// saveFetched saves a book that has just been read from a peer's checkpoint. The file is that checkpoint, if it has a path.
-// It returns the base for later checkpoints.
-func (r *Replica) saveFetched(height unit.Height, state *ledger.State, matcher *match.Matcher, file savedbook.BaseFile) (savedbook.BaseFile, error) {
+// saveAdopted saves a book that has come from a snapshot. The base is that snapshot, if it has a path.
+func (r *Replica) saveAdopted(b *rebuilt, base savedbook.BaseFile) error {
 	if r.cfg.Disk == nil {
-		return savedbook.BaseFile{}, nil
+		return nil
 	}
-	checkpoint := matcher.Checkpoint()
+	checkpoint := b.matcher.Checkpoint()
 	defer checkpoint.Release()
-	if file.Path != "" {
-		file.Arrivals = checkpoint.Arrivals()
-	}
-	draft, err := r.cfg.Disk.Store.Begin(context.Background(), height, state, file)
+	draft, err := r.cfg.Disk.Store.Begin(context.Background(), b.height, b.state, base)
 	if err != nil {
-		return file, err
+		return err
 	}
 	defer draft.Close()
 	if _, err := checkpoint.WriteDelta(draft, draft.Base().Arrivals); err != nil {
-		return file, err
+		return err
 	}
 	// A validator that is current fetches a book only if the one on its disk is behind, or is of another chain.
 	if awaited := r.saving.awaited.Swap(nil); awaited != nil {
 		r.cfg.Disk.Store.Disregard()
 	}
-	return file, r.commitDraft(draft)
+	return r.commitDraft(draft)
 }
 
 func (r *Replica) commitDraft(draft *savedbook.Draft) error {

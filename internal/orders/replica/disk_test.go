@@ -229,11 +229,11 @@ func (v *validator) anchor() {
 	if err != nil {
 		v.t.Fatal(err)
 	}
-	keptAt, err := v.WriteBase(v.t.Context(), v.height(), file)
+	base, err := v.WriteBase(v.t.Context(), v.height(), file)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		v.t.Fatal(err)
 	}
-	keptAt("/anchor")
+	base.KeptAt("/anchor")
 }
 
 func TestTheSavedBookKeepsItsBaseThroughRestarts(t *testing.T) {
@@ -299,14 +299,6 @@ func TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead(t *testing.T
 	})
 }
 
-// keptFile is a Keeper on a validator's disk.
-type keptFile struct{ vfs.File }
-
-// Write spares its caller's bytes, which a file in memory spoils under the race detector.
-func (f keptFile) Write(p []byte) (int, error) { return f.File.Write(bytes.Clone(p)) }
-
-func (f keptFile) Commit(*ledger.State) (string, error) { return "/kept", f.Sync() }
-
 func TestAFetchedBookThatIsKeptIsTheBaseOfTheSavedOne(t *testing.T) {
 	for _, hadBook := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
@@ -324,7 +316,10 @@ func TestAFetchedBookThatIsKeptIsTheBaseOfTheSavedOne(t *testing.T) {
 
 			file, err := v.disk.OpenReadWrite("/kept", vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
-			require.NoError(t, v.AdoptInto(keptFile{file}, 5, &checkpoint))
+			_, err = file.Write(bytes.Clone(checkpoint.Bytes()))
+			require.NoError(t, err)
+			keep := func() (string, error) { return "/kept", file.Sync() }
+			require.NoError(t, v.Adopt(t.Context(), Snapshot{Height: 5, State: h.states[5], Book: &checkpoint, Keep: keep}))
 			require.EqualValues(t, 5, v.store.Label().Base.Arrivals)
 			require.NoError(t, v.disk.Remove("/kept"))
 			v.restart(5)
@@ -345,12 +340,83 @@ func TestAFetchedBookIsOnDiskWhenItIsAnnounced(t *testing.T) {
 		v := newValidator(t, h, 0)
 		v.disk = vfs.NewCrashableMem()
 		v.restart(5)
-		if err := v.Adopt(5, &checkpoint); err != nil {
+		if err := v.Adopt(t.Context(), Snapshot{Height: 5, State: h.states[5], Book: &checkpoint}); err != nil {
 			t.Fatal(err)
 		}
 		v.restart(5)
 		v.requireBook()
 	})
+}
+
+// snapshotOf is the book after a block of a history of orders and empty blocks.
+func snapshotOf(t *testing.T, h *history, height unit.Height) Snapshot {
+	matcher, s := match.New(h.states[0].Genesis()), Snapshot{Height: height, State: h.states[height]}
+	for at, result := range h.results {
+		if at := unit.Height(at); result != nil && at <= height {
+			matcher.Run(h.states[at-1], InputOf(at, result.Header.Time, result.Body.Cut, h.spans[uint64(at)]))
+			matcher.Commit()
+		} else if result != nil {
+			s.Since = append(s.Since, archive.Step{Header: result.Header, Cut: result.Body.Cut})
+		}
+	}
+	var book bytes.Buffer
+	checkpoint := matcher.Checkpoint()
+	defer checkpoint.Release()
+	_, err := checkpoint.WriteTo(&book)
+	require.NoError(t, err)
+	s.Book = &book
+	return s
+}
+
+// wiped has no book, and a ledger that has jumped over 20 blocks.
+func wiped(t *testing.T) *validator {
+	h := newHistory()
+	v := newValidator(t, h, 0)
+	for range 10 {
+		h.addOrder(101_000)
+		h.addEmpty()
+	}
+	v.disk = vfs.NewCrashableMem()
+	v.restart(20)
+	return v
+}
+
+func TestABookThatComesFromAnOldSnapshotCountsOnlyOnceItHasCaughtUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := wiped(t)
+		s, goOn := snapshotOf(t, v.history, 5), make(chan struct{})
+		s.Replayed = func(unit.Height, unit.Work) { <-goOn }
+		var adopting sync.WaitGroup
+		adopting.Go(func() { require.NoError(t, v.Adopt(t.Context(), s)) })
+		v.trade(3)
+		require.False(t, v.Position.Load().HasBook)
+		close(goOn)
+		adopting.Wait()
+		v.requireBook()
+		require.Zero(t, v.published, "it has shown readers old blocks")
+		require.EqualValues(t, 23, v.AdoptedAt())
+		v.restart(23)
+		v.requireBook()
+	})
+}
+
+// Bug 246. The steps may have come in another operator's archive.
+func TestFalseStepsOrAFalseSnapshotGiveNoBook(t *testing.T) {
+	for name, falsify := range map[string]func(*testing.T, *history, *Snapshot){
+		"one has another time": func(_ *testing.T, _ *history, s *Snapshot) { s.Since[1].Header.Time++ },
+		"one is left out":      func(_ *testing.T, _ *history, s *Snapshot) { s.Since = append(s.Since[:1], s.Since[2:]...) },
+		"the last is left out": func(_ *testing.T, _ *history, s *Snapshot) { s.Since = s.Since[:len(s.Since)-1] },
+		"the book is another":  func(t *testing.T, h *history, s *Snapshot) { s.Book = snapshotOf(t, h, 3).Book },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			v := wiped(t)
+			s := snapshotOf(t, v.history, 5)
+			falsify(t, v.history, &s)
+			require.ErrorIs(t, v.Adopt(t.Context(), s), ErrDrift, name)
+			require.False(t, v.Position.Load().HasBook)
+			require.Nil(t, v.store.Label())
+		})
+	}
 }
 
 func TestAnyNumberOfEmptyBlocksCostsNoBook(t *testing.T) {

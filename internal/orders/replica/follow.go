@@ -64,13 +64,6 @@ func (r *Replica) Backlog() time.Duration {
 	return max(r.Lag(), (newest.after.Time() - next.header.Time).Duration())
 }
 
-// BlocksBehind is how many blocks the book has yet to follow, of those that have been committed since the start.
-// The replay of earlier ones needs no peer, and period.go bounds it.
-func (r *Replica) BlocksBehind() unit.Height {
-	at := max(r.Position.Load().Height, r.backlog.first)
-	return max(r.backlog.newest.Load(), at) - at
-}
-
 // MatchingLag is Lag without a block that the book has matched already. Following that takes no work, but
 // must wait for a match of the next block to end. A book that is so busy is as far ahead as any can be.
 func (r *Replica) MatchingLag() time.Duration {
@@ -108,9 +101,6 @@ func (r *Replica) followBlocks(ctx context.Context) error {
 	}
 	for {
 		if err := r.awaitSlowDisk(ctx); err != nil {
-			return err
-		}
-		if _, err := r.adopting.Await(ctx, func(adopting bool) bool { return !adopting }); err != nil {
 			return err
 		}
 		at, err := r.Position.Await(ctx, func(p Position) bool { return p.HasBook || p.Restoring })
@@ -153,13 +143,14 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	}
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	span, err := r.read(attempt, s, from)
+	next, _ := r.backlog.get(height + 1)
+	span, err := r.ahead.read(attempt, r.cfg.Lanes, from, s, next)
 	switch {
 	case err == nil:
 		return r.followWith(s, from, InputOf(height, s.header.Time, s.cut, span))
 	case attempt.Err() == nil:
 		return fmt.Errorf("reading the cut of committed block %d: %w", height, err)
-	case r.cfg.Lanes.Forgotten(height, r.blank()):
+	case r.Position.Load().At(height-1) && r.cfg.Lanes.Forgotten(height, r.blank()):
 		r.lose(height, "its peers no longer keep the gossip that it needs")
 	}
 	return ctx.Err()
@@ -243,10 +234,7 @@ func (r *Replica) commit(s step) {
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
 	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
-	if len(trial.Unheeded) > 0 {
-		r.cfg.Lanes.Unheeded(trial.Unheeded)
-	}
-	r.cfg.Lanes.Took(s.header.Time, trial.envelopes, trial.Statements, trial.Terms)
+	r.tellLanes(trial)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {
 		state = trial.State
@@ -270,10 +258,16 @@ func (r *Replica) lose(height unit.Height, why string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.Position.Load().At(height - 1) {
-		r.cfg.Logger.Warn("giving up the book: "+why, "height", height)
-		r.Mirrors.Interrupt()
-		r.matcher, r.state, r.trials = nil, nil, nil
-		r.endReplay()
-		r.Position.Store(Position{Height: height - 1})
+		r.drop(why)
 	}
+}
+
+// drop needs the lock.
+func (r *Replica) drop(why string) {
+	height := r.Position.Load().Height
+	r.cfg.Logger.Warn("giving up the book: "+why, "height", height+1)
+	r.Mirrors.Interrupt()
+	r.matcher, r.state, r.trials = nil, nil, nil
+	r.endReplay()
+	r.Position.Store(Position{Height: height})
 }

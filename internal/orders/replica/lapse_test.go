@@ -91,7 +91,7 @@ func TestABookThatIsFetchedAtAnEmptyBlockDoesNotShowAnExpiredOrder(t *testing.T)
 		v := newValidator(t, donor.history, 0)
 		v.disk = vfs.NewCrashableMem() // so it has no book of its own
 		v.restart(v.height())
-		if err := v.Adopt(v.height(), &checkpoint); err != nil {
+		if err := v.Adopt(t.Context(), Snapshot{Height: v.height(), State: v.states[v.height()], Book: &checkpoint}); err != nil {
 			t.Fatal(err)
 		}
 		v.requireLapsed()

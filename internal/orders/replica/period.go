@@ -54,12 +54,8 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 	if r.cfg.Disk == nil {
 		return
 	}
-	var work unit.Work
-	for _, used := range t.Witnessed() {
-		work += used.Work
-	}
 	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
-	share := shareOfPeriod(work, took, items, r.saving.genesis.Rules.Blocks(mostPeriodBlocks))
+	share := shareOfPeriod(t.work(), took, items, r.saving.genesis.Rules.Blocks(mostPeriodBlocks))
 	r.saving.progress.Store(r.saving.progress.Load() + share)
 }
 

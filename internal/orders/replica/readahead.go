@@ -11,21 +11,21 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A readAhead is the input of a committed block, while it is being read. Only the follower uses it.
+// A readAhead is the input of a committed block, while it is being read. It belongs to one goroutine.
 type readAhead struct {
 	height unit.Height
 	span   chan *gossip.Span // receives once: nil if some batch was not at hand
 }
 
-// read returns the input of a committed block, which follows that cut. It then begins on the next block's.
-func (r *Replica) read(ctx context.Context, s step, from block.Cut) (span gossip.Span, err error) {
-	if early := r.ahead.take(s.header.Height); early != nil {
+// read returns the input of a committed block, which follows that cut. It then begins on the next block's, if that has any.
+func (a *readAhead) read(ctx context.Context, lanes Lanes, from block.Cut, s, next step) (span gossip.Span, err error) {
+	if early := a.take(s.header.Height); early != nil {
 		span = *early
-	} else if span, err = r.cfg.Lanes.Read(ctx, from, s.cut, s.proposer); err != nil {
+	} else if span, err = lanes.Read(ctx, from, s.cut, s.proposer); err != nil {
 		return span, err
 	}
-	if next, _ := r.backlog.get(s.header.Height + 1); next.header != nil {
-		r.ahead.begin(r.cfg.Lanes, next, s.cut)
+	if next.header != nil {
+		a.begin(lanes, next, s.cut)
 	}
 	return span, nil
 }

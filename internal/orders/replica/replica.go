@@ -10,7 +10,7 @@
 // So after a restart it is a book that trails, at the height of its last checkpoint.
 //
 // A replica may have no book: if its disk has none, or once it trails further than
-// its peers keep gossip. It then waits to Adopt a checkpoint, or for a reset.
+// its peers keep gossip. It then waits to Adopt a snapshot, or for a reset.
 package replica
 
 import (
@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/gossip"
@@ -37,6 +38,7 @@ type Lanes interface {
 	Watcher
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Followed(height unit.Height, cut block.Cut)
+	Rebuilding(height unit.Height, cut block.Cut, since []lane.Step)
 	Forgotten(height unit.Height, blank bool) bool
 }
 
@@ -46,7 +48,6 @@ type Config struct {
 	// Publish receives what each followed block did to the book, in order.
 	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
 	Disk    *Disk             // nil if the book is not to outlive the process
-	Dir     string            // for a checkpoint on its way in
 	Known   *signature.Memory // or nil; see match.Input
 	Logger  *slog.Logger
 }
@@ -78,7 +79,6 @@ type Replica struct {
 
 	cfg       Config
 	backlog   *backlog
-	adopting  *watch.Value[bool]
 	adoptedAt atomic.Uint64 // see AdoptedAt
 	saving    saving
 	ahead     readAhead
@@ -94,7 +94,7 @@ type Replica struct {
 // New starts from the ledger at that height. There is a book at once only if the
 // ledger shows that it is empty. One that is on the disk is read by Follow.
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
-	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
+	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state)}
 	r.Mirrors = mirror.NewSet(r.readCommitted)
 	r.findSavedBook(height, state)
 	if StartsEmpty(state) {

@@ -6,10 +6,10 @@ import (
 	"io"
 	"log/slog"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -23,6 +23,8 @@ import (
 type noLanes struct{ Lanes }
 
 func (noLanes) Followed(unit.Height, block.Cut) {}
+
+func (noLanes) Rebuilding(unit.Height, block.Cut, []lane.Step) {}
 
 func (noLanes) Unheeded([]*envelope.Envelope) {}
 
@@ -113,28 +115,12 @@ func TestACheckpointMovesABookOnlyForwards(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, height := range []unit.Height{4, 2} {
-			if can := r.CanAdopt(height); can != (height == 4) {
-				t.Errorf("CanAdopt(%d) is %v", height, can)
-			}
-			if err := r.Adopt(height, bytes.NewReader(empty.Bytes())); err != nil {
+			if err := r.Adopt(t.Context(), Snapshot{Height: height, State: r.state, Book: bytes.NewReader(empty.Bytes())}); err != nil {
 				t.Fatal(err)
 			}
 			if at := r.Position.Load(); !at.At(4) {
 				t.Errorf("after a checkpoint of height %d the book is at %d, want 4", height, at.Height)
 			}
-		}
-	})
-}
-
-func TestABookOutlastsADownloadThatFails(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		r := stalled(5)
-		errSilence := errors.New("the donors have gone")
-		if err := r.Adopt(4, iotest.ErrReader(errSilence)); !errors.Is(err, errSilence) {
-			t.Errorf("adopting gave %v", err)
-		}
-		if at := r.Position.Load(); !at.At(0) {
-			t.Errorf("the book is at %+v, want the old one", at)
 		}
 	})
 }
@@ -149,10 +135,7 @@ func TestACheckpointOfTheStartingHeightCanBeAdopted(t *testing.T) {
 		}
 		r := New(donor.cfg, 480, donor.state)
 		r.lose(481, "a test")
-		if from := r.AdoptsFrom(); from != 480 || !r.CanAdopt(480) {
-			t.Fatalf("it adopts from %d, and CanAdopt(480) is %v", from, r.CanAdopt(480))
-		}
-		if err := r.Adopt(480, &empty); err != nil || !r.Position.Load().At(480) {
+		if err := r.Adopt(t.Context(), Snapshot{Height: 480, State: r.LedgerAt(480), Book: &empty}); err != nil || !r.Position.Load().At(480) {
 			t.Errorf("the book is at %+v: %v", r.Position.Load(), err)
 		}
 	})

@@ -42,6 +42,21 @@ type trial struct {
 	took      time.Duration
 }
 
+func (t trial) work() (work unit.Work) {
+	for _, used := range t.Witnessed() {
+		work += used.Work
+	}
+	return work
+}
+
+// tellLanes tells the Watcher of a trial that has committed.
+func (r *Replica) tellLanes(t trial) {
+	if len(t.Unheeded) > 0 {
+		r.cfg.Lanes.Unheeded(t.Unheeded)
+	}
+	r.cfg.Lanes.Took(t.Header.Time, t.envelopes, t.Statements, t.Terms)
+}
+
 // try matches a block with the matcher's Run or Stack.
 func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
 	in = in.After(parent) // so that the Watcher is not told of envelopes that were void
@@ -54,7 +69,7 @@ func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.
 func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
-	matcher := match.New(state.Genesis())
+	matcher, adopted, _ := r.readBook(state.Genesis(), nil, nil) // It reads nothing.
 	if !r.saveEmpty(height, state, matcher) {
 		return
 	}
@@ -63,7 +78,6 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	r.Mirrors.Interrupt()
 	r.matcher = matcher
 	r.trials = nil
-	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {})
 	adopted(state.Time())
 	r.beginPeriod()
 	r.endReplay()

@@ -29,7 +29,7 @@ const (
 	fetchWait        = 1500 * time.Millisecond
 	longestFetchWait = 12 * time.Second
 	fetchPause       = 20 * time.Millisecond
-	// maxInputs is how many blocks are remembered. A book that trails by more is lost anyway.
+	// maxInputs is how many blocks are remembered, unless the book has yet to follow them.
 	maxInputs = 2048
 )
 
@@ -78,6 +78,16 @@ type input struct {
 	lost     bool // every upstream says that it no longer keeps them
 }
 
+func newInput(from block.Cut, s lane.Step) *input {
+	in := &input{height: s.Height, from: from, to: s.Cut, committed: time.Now()}
+	for origin := range s.Cut {
+		if origin >= len(s.Usage) || !s.Usage[origin].Sound {
+			in.unsound.Set(origin)
+		}
+	}
+	return in
+}
+
 func (in *input) spans(from, to block.Cut) bool {
 	return slices.Equal(in.to, to) && slices.Equal(in.from, from)
 }
@@ -102,13 +112,11 @@ func (l *Lanes) Committed(height unit.Height, from, to block.Cut, usage []block.
 	if slices.Equal(from, to) {
 		return
 	}
-	in := &input{height: height, from: from, to: to, committed: time.Now()}
-	for origin := range to {
-		if origin >= len(usage) || !usage[origin].Sound {
-			in.unsound.Set(origin)
-		}
-	}
+	in := newInput(from, lane.Step{Height: height, Cut: to, Usage: usage})
 	l.change(func() {
+		if l.at(height) != nil {
+			return // Rebuilding came first.
+		}
 		l.inputs = append(l.inputs, in)
 		if l.upcoming != nil && l.upcoming.spans(from, to) {
 			l.hold(in, l.upcoming.batches)
@@ -134,7 +142,7 @@ const batchOverhead = 256
 
 // prune drops the oldest inputs beyond the retention, but none that the book is about to read. It needs the lock.
 func (l *Lanes) prune() {
-	for len(l.inputs) > maxInputs {
+	for len(l.inputs) > maxInputs && (!l.hasBook || l.inputs[0].height <= l.book || len(l.inputs) > lane.MaxReplay) {
 		l.release(l.inputs[0])
 		l.inputs = slices.Delete(l.inputs, 0, 1)
 	}
@@ -343,6 +351,23 @@ func (l *Lanes) Followed(height unit.Height, _ block.Cut) {
 	l.change(func() {
 		l.book = height
 		l.hasBook = true
+	})
+}
+
+// Rebuilding is Followed for a book that is being made from a snapshot. The first call gives the blocks since that.
+func (l *Lanes) Rebuilding(height unit.Height, cut block.Cut, since []lane.Step) {
+	l.change(func() {
+		var added []*input
+		for _, s := range since {
+			if in := l.at(s.Height); in != nil {
+				in.lost = false
+			} else if !slices.Equal(cut, s.Cut) {
+				added = append(added, newInput(cut, s))
+			}
+			cut = s.Cut
+		}
+		l.inputs, l.book, l.hasBook = append(l.inputs, added...), height, true
+		slices.SortFunc(l.inputs, func(a, b *input) int { return cmp.Compare(a.height, b.height) })
 	})
 }
 

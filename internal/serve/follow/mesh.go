@@ -25,6 +25,7 @@ type exchange struct {
 var exchanges = map[mesh.Kind]exchange{
 	mesh.KindWant:          {answer: mesh.KindOffer, limit: 1 << 20},
 	mesh.KindGet:           {answer: mesh.KindChunk, limit: 1 << 20},
+	mesh.KindGetSteps:      {answer: mesh.KindSteps, limit: 1 << 20},
 	mesh.KindGetPage:       {answer: mesh.KindPage, limit: mesh.MaxMessage},
 	mesh.KindGetHashes:     {answer: mesh.KindHashes, limit: mesh.MaxMessage},
 	mesh.KindAskVouch:      {answer: mesh.KindVouch, limit: mesh.MaxMessage},

@@ -27,6 +27,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -53,7 +54,7 @@ type Source interface {
 	Txs(unit.Height) ([][]byte, error)
 	// Batches is those that a committed block read. It does not wait for them.
 	Batches(unit.Height) ([]lane.Checked, error)
-	// AnswerBook answers a message of mesh.KindWant, mesh.KindGet, mesh.KindGetHashes or mesh.KindAskVouch, or returns nil.
+	// AnswerBook answers a message of mesh.KindWant, mesh.KindGet, mesh.KindGetSteps, mesh.KindGetHashes or mesh.KindAskVouch, or returns nil.
 	AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte
 	// Admit passes envelopes through the node's gate.
 	Admit(context.Context, []gate.Arrival) []error
@@ -72,6 +73,7 @@ type ServerConfig struct {
 	Source    Source
 	Archive   *archive.Archive
 	Seats     *seating.Record // optional
+	Cuts      *cutlog.Log     // optional
 	Head      *watch.Value[voter.Head]
 	// BookHeight is the last block that the node's book has followed.
 	BookHeight func() unit.Height
@@ -359,12 +361,25 @@ func (s *Server) serveBatches(c *call) error {
 			return c.replyLarge(func() ([]byte, error) { return raws.Append(nil), nil })
 		}
 		if followed {
-			return errNotKept
+			return c.replyLarge(func() ([]byte, error) { return s.savedBatches(height) })
 		}
 		if time.Now().After(deadline) || watch.Sleep(c.ctx, ownPoll) != nil {
 			return errNotYet
 		}
 	}
+}
+
+// savedBatches is for an observer whose book began from a snapshot, or has been away.
+func (s *Server) savedBatches(height unit.Height) ([]byte, error) {
+	if s.Cuts == nil {
+		return nil, errNotKept
+	}
+	saved, err := s.Cuts.LoadBlock(height)
+	if err != nil {
+		return nil, errNotKept
+	}
+	raws := batchesOf(vouched(saved))
+	return raws.Append(nil), nil
 }
 
 // serveLedger sends the newest block, and then the ledger after it.
@@ -408,7 +423,7 @@ func (s *Server) answerAsk(c *call) error {
 	}
 	return c.replyLarge(func() (answer []byte, err error) {
 		switch kind {
-		case mesh.KindWant, mesh.KindGet, mesh.KindGetHashes, mesh.KindAskVouch:
+		case mesh.KindWant, mesh.KindGet, mesh.KindGetSteps, mesh.KindGetHashes, mesh.KindAskVouch:
 			answer = s.Source.AnswerBook(c.ctx, kind, c.request)
 		case mesh.KindGetPage:
 			answer = backfill.AnswerGetPage(s.Archive, s.Source.Txs, s.SoughtTo(), c.request)

@@ -94,7 +94,7 @@ type Book struct {
 	Held    bool        `json:"held"`
 	Height  unit.Height `json:"height"`
 	Orders  uint64      `json:"orders"`
-	Fetched Progress    `json:"fetched"` // of a checkpoint
+	Fetched Progress    `json:"fetched"` // of a snapshot
 }
 
 // Progress is how far a download has come, in chunks. It is zero if there is none.

@@ -5,7 +5,7 @@
 // which saves it too. No book can follow the block without the batch. So a witness saves a cut's batches before it
 // signs, and serves them until a quorum's books have followed the block.
 // The validator's own book is rebuilt after a restart from its last checkpoint and the cuts since; see package savedbook.
-// The cuts since the anchor are kept too, so that a peer can check this book; see package booksync.
+// The cuts since the snapshot are kept too, so that a peer can rebuild this book; see package booksync.
 //
 // The log is a series of records in files of a few MiB, its segments. A record lists batches, and carries those that no
 // earlier record has. A segment is written over once no record in it is needed, and no needed record lists its batches.
@@ -72,7 +72,7 @@ type Log struct {
 	places     placeIndex
 	decided    unit.Height
 	checkpoint unit.Height // no decided cut above it is freed
-	anchor     unit.Height // nor is any above this
+	snapshot   unit.Height // nor is any above this
 	awaited    unit.Height // nor this one, nor any later
 }
 
@@ -110,7 +110,7 @@ func newLog(disk vfs.FS, dir string) *Log {
 	return &Log{
 		disk: disk, dir: dir, openLimit: maxOpenBytes, lentLimit: maxLentBytes, segmentSize: segmentBytes,
 		buffer: bufio.NewWriterSize(nil, bufferBytes),
-		places: placeIndex{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64, awaited: math.MaxUint64,
+		places: placeIndex{}, checkpoint: math.MaxUint64, snapshot: math.MaxUint64, awaited: math.MaxUint64,
 	}
 }
 
@@ -128,11 +128,11 @@ func (l *Log) KeepAfter(checkpoint unit.Height) {
 	l.checkpoint = checkpoint
 }
 
-// KeepAfterAnchor says that a copy of the book for other validators needs every decided cut above that height.
-func (l *Log) KeepAfterAnchor(anchor unit.Height) {
+// KeepAfterSnapshot says that a book which begins from a snapshot, here or at a peer, needs every decided cut above that height.
+func (l *Log) KeepAfterSnapshot(snapshot unit.Height) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.anchor = anchor
+	l.snapshot = snapshot
 }
 
 // KeepAwaited says that too many other books have yet to follow the block of that height. It and all later ones are kept.
@@ -142,21 +142,25 @@ func (l *Log) KeepAwaited(first unit.Height) {
 	l.awaited = max(first, 1)
 }
 
-// AwaitedBytes is the size of the decided cuts that KeepAwaited has named.
+// AwaitedBytes is the size of the decided cuts that are kept only because KeepAwaited has named them.
 func (l *Log) AwaitedBytes() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return sizeOf(l.cuts[l.firstAbove(min(l.awaited-1, l.decided)):l.firstAbove(l.decided)])
+	last := min(l.checkpoint, l.snapshot, l.decided)
+	return sizeOf(l.cuts[l.firstAbove(min(l.awaited-1, last)):l.firstAbove(last)])
 }
 
-// KeptAfter is the height above which no decided cut is freed.
+// KeptAfter is the height above which no decided cut has been freed, or will be.
 func (l *Log) KeptAfter() unit.Height {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.keptAfter()
+	if len(l.cuts) == 0 {
+		return math.MaxUint64
+	}
+	return max(l.keptAfter(), l.cuts[0].height-1)
 }
 
-func (l *Log) keptAfter() unit.Height { return min(l.checkpoint, l.anchor, l.awaited-1) }
+func (l *Log) keptAfter() unit.Height { return min(l.checkpoint, l.snapshot, l.awaited-1) }
 
 // Save returns once the batches that a cut reads would survive a loss of power.
 //

@@ -1,7 +1,7 @@
 package savedbook
 
 // This file keeps the base of a checkpoint whose book is a delta. A validator writes a whole book every few minutes
-// anyway, as its anchor. The base is a hard link to that file, so it costs no write, and outlives the anchor if need be.
+// anyway, as its snapshot. The base is a hard link to that file, so it costs no write, and outlives the snapshot if need be.
 
 import (
 	"errors"

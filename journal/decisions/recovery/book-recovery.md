@@ -1,6 +1,6 @@
 # Getting a lost book back
 
-Status: current.
+Status: replaced by [one-snapshot.md](one-snapshot.md).
 
 ## The problem
 
@@ -73,7 +73,7 @@ Nothing tells it from a validator that has really lost its book, so any rule tha
 | One budget of time for all askers | One liar drains it, and then the honest wait. Donors of different speeds would also choose different heights |
 | A debt for each asker, of the whole checkpoint | In [the audit](../../runs/reviews/audit.md) some validators needed three in five minutes, always along with others. They would have waited minutes |
 | Less credit while the debts of all are high | Liars can raise those, and then split the donors over an honest asker's one chance |
-| A debt in orders, shared by those who ask together, that doubles the asker's period | Chosen. [recovery.md](../../../docs/internals/book-recovery.md#a-lost-book) has the rule |
+| A debt in orders, shared by those who ask together, that doubles the asker's period | Chosen. [recovery.md](../../../docs/internals/recovery.md#a-lost-book) has the rule |
 
 The first three were set aside by reasoning. In a model of one donor, with 3 million orders and three blocks a second:
 

@@ -1,6 +1,6 @@
 # The ledger records the book's snapshots
 
-Status: current.
+Status: current, but for its checkpoints on demand and copies, which [one-snapshot.md](one-snapshot.md) has replaced.
 
 **The problem.** A snapshot of the book needs the word of f+1 validators. That word was a set of signatures outside the chain, so it aged with its signers.
 Bugs 734 and [1012](../../bugs/fixed/recovery/bug-1012-last-copy-that-a-leaver-signed.md) came of it, and two further proofs: a hash of the whole book in up to nine blocks around each change of seats, at 0.9 s each, and the names of certificates in offers.

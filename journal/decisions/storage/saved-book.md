@@ -3,7 +3,7 @@
 Status: current.
 
 **Decision.** Each validator keeps one checkpoint of its book, and the batches of every cut since. Its book never moves to a height that it could not
-reach again from those. [recovery.md](../../../docs/internals/book-recovery.md#the-saved-book) says what an operator sees. Blocks still carry only fills.
+reach again from those. [recovery.md](../../../docs/internals/recovery.md#the-book) says what an operator sees. Blocks still carry only fills.
 
 ## The design
 

@@ -67,7 +67,7 @@ These runs had other rules for turns than [the present ones](../../../internal/c
 
 ## Checkpoints
 
-**Asking for checkpoints** is [rationed](../../../docs/internals/book-recovery.md#a-lost-book), but a liar's first requests look like an honest validator's. With 3 million orders
+**Asking for checkpoints** is [rationed](../../../docs/internals/recovery.md#a-lost-book), but a liar's first requests look like an honest validator's. With 3 million orders
 and three blocks a second, the best of four strategies got 19 liars 79 checkpoints in the first hour and 21 in each hour after; one liar used to get 337.
 At 2 s each that is 4% of one core and then 1%, or 16% and 4% at the 7.5 s of the slowest machines. **By the rule, about 45 of the first can still come at
 one in 32 blocks.** An honest validator meanwhile waits at most 32 blocks for the writing to begin. These counts are from a model of one donor

@@ -411,7 +411,7 @@ No check was loosened for any of these, so the same seeds may fail again.
 
 1. **P43: a liar did not come back.** A power cut emptied the file in which the lab's liar keeps its plot. It now syncs that file, and the same seed passed.
 2. **P92, P39 and P40, on a devnet that keeps 64 blocks.** Twice, three validators of four lost everything. The fourth had the book, but had pruned the blocks since its anchor, so it could make no copy and **the book was reset**.
-   No block came for 12 s, and no fill for 18 s. The same seed passed without `--keep-blocks`. Any other network must keep a day of blocks, and a devnet keeps all by default. [It is not fixed](../../../docs/internals/book-recovery.md#too-few-books).
+   No block came for 12 s, and no fill for 18 s. The same seed passed without `--keep-blocks`. Any other network must keep a day of blocks, and a devnet keeps all by default. [It is not fixed](../../../docs/internals/recovery.md#a-lost-book).
 3. **P53: blocks were cancel-only for over 24 s.** All validators lost power five times in 23 s. P52 requires cancel-only blocks after each halt, so both cannot hold through halts in a row. No block had a trade.
 4. **P51: a TWAP's slice took a quote 1.8 s after its cancel was received.** The network was split two and two at that moment, and the validator's gossip still trailed when the block was made, 1.4 s after the links were back.
    P51 assumes that it stays connected, but the judge counts only one side of such a split as faulty. The exposure is real: a split of under 5 s is no halt, so no cancel-only block follows it.

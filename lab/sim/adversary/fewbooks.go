@@ -7,12 +7,12 @@ import (
 )
 
 // runFewBooks has no liars. Up to f validators go down and stay down, and others lose their saved books, so that too
-// few are left to vouch for a checkpoint. docs/internals/book-recovery.md then promises that one book is enough, so there is no reset.
+// few are left to trade. docs/internals/recovery.md then promises that one book is enough, so there is no reset.
 func (w *world) runFewBooks() {
 	const resumeWithin = 15 * time.Second
 	w.count("losses of all but a few books")
 	w.begin()
-	time.Sleep(dice.Between(time.Second, dice.OneOf(10*time.Second, 90*time.Second))) // the longer may pass a signed anchor
+	time.Sleep(dice.Between(time.Second, dice.OneOf(10*time.Second, 90*time.Second))) // the longer may pass a snapshot
 
 	machines := dice.Shuffled(w.machines)
 	holders := 1

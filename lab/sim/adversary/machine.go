@@ -26,6 +26,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/simnet"
+	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -245,9 +246,11 @@ func (m *machine) mayHaveForgotten(height int64) bool {
 	})
 }
 
-// loseBook takes the checkpoint of the saved book from a machine that is down, so that it must ask its peers for one.
+// loseBook takes the checkpoint of the saved book from a machine that is down, so that it must begin from a snapshot.
+// Most often it loses its own too, and must ask its peers.
 func (m *machine) loseBook() {
-	if err := os.RemoveAll(filepath.Join(m.disk, "book", "checkpoint")); err != nil {
+	lost := dice.OneOf("checkpoint", "anchor", "anchor")
+	if err := errors.Join(os.RemoveAll(filepath.Join(m.disk, "book", "checkpoint")), os.RemoveAll(filepath.Join(m.disk, "book", lost))); err != nil {
 		m.fail("removing %v's book: %v", m, err)
 	}
 }

@@ -34,18 +34,15 @@ var plants = map[string][]edit{
 	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitWitnessed(ctx, header.Hash())", "true"}},
 
 	// Recovery.
-	"chunks-are-not-checked": {{"internal/catchup/transfer/download.go", "!d.Checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
-	"one-voucher-suffices": {
-		{"internal/catchup/transfer/survey.go", "power[c] >= s.Validators.OneHonest()", "power[c] > 0"},
-		{"internal/catchup/booksync/seeker.go", "s.provenIn(offers, heard)", "offers"},
-	},
+	"chunks-are-not-checked": {{"internal/catchup/transfer/download.go", "fits && root == d.chunks.Root", "fits || root != d.chunks.Root"}},
+	"one-voucher-suffices":   {{"internal/catchup/booksync/seeker.go", "hasLedger && isProven", "hasLedger && (isProven || true)"}},
 	"f+1-can-reset": {
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
 		{"internal/catchup/reset/reset.go", "validators.Quorum()", "validators.OneHonest()"},
-		{"internal/catchup/booksync/despair.go", "return without >= s.Validators.Quorum()", "return without >= s.Validators.OneHonest()"},
-		{"internal/catchup/booksync/seeker.go", "overdue && !mayGetCopy", "(overdue || isHopeless(offers)) && (true || mayGetCopy)"},
+		{"internal/catchup/booksync/despair.go", "without >= s.Validators.Quorum(), noBooksWait", "without >= s.Validators.OneHonest(), 0"},
+		{"internal/catchup/booksync/despair.go", "c.hasConsented || !c.mayGetBook()", "true || !c.mayGetBook()"},
 	},
-	"nobody-asks-for-a-reset": {{"internal/catchup/booksync/seeker.go", "\t\t\ts.resets.Sign(state)\n", "\t\t\t_ = state\n"}},
+	"nobody-asks-for-a-reset": {{"internal/catchup/booksync/despair.go", "c.resets.Sign(head.State)", "_ = head"}},
 
 	// Gossip.
 	"gaps-are-not-pulled": {

@@ -65,7 +65,6 @@ const (
 // collectionEdits take out the collections for which a validator waits. Other goroutines run meanwhile,
 // for as long as the collection takes in real time.
 var collectionEdits = []edit{
-	{"internal/catchup/booksync/copyseeker.go", "runtime.GC()", "_ = runtime.GC"},
 	{"internal/orders/replica/adopt.go", "runtime.GC()", "_ = runtime.GC"},
 }
 

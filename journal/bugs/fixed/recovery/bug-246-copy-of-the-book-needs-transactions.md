@@ -10,7 +10,7 @@ About 70 s later it logged `could not write a copy of the book`, and consented t
 
 ## Cause
 
-The writer and the reader of [a copy](../../../../docs/internals/book-recovery.md#too-few-books) took each block's header and cut from its transactions. Nobody had those of the blocks between the engine's newest and the archive's.
+The writer and the reader of [a copy](../../../../docs/internals/recovery.md#a-lost-book) took each block's header and cut from its transactions. Nobody had those of the blocks between the engine's newest and the archive's.
 
 ## The first fix
 

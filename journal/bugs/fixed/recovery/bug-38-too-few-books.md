@@ -15,7 +15,7 @@ A checkpoint needed f+1 vouchers, because the header's digest of the book can be
 
 ## Fix
 
-[docs/internals/recovery.md](../../../../docs/internals/book-recovery.md#too-few-books) has the rules.
+[docs/internals/recovery.md](../../../../docs/internals/recovery.md#a-lost-book) has the rules.
 
 - **One book is enough.** All validators sign a checkpoint at agreed heights, the *anchor*, and keep it with the batches since (`recovery/anchor.go`). A validator
   with no book takes those from one peer, and matches the blocks again against its own headers (`recovery/copy.go`).

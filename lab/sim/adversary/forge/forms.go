@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -66,22 +67,38 @@ type (
 	previewed struct{ Body []byte }
 
 	height struct{ Height unit.Height }
-	offer  struct {
+	want   struct {
+		From    unit.Height
+		Replays bool
+	}
+	offer struct {
 		HasBook     bool
 		Checkpoints []checkpoint
+		Ledgers     []block.List // one for each of those, so they have no count
 	}
 	checkpoint struct {
 		Height unit.Height
 		Chunks block.List
 	}
 	get struct {
-		Height unit.Height
-		Index  uint32
+		Height   unit.Height
+		Index    uint32
+		OfLedger bool
+	}
+	getSteps struct{ From, To unit.Height }
+	steps    struct {
+		All []struct {
+			Proposer unit.Validator
+			Header   block.Header
+			Cut      block.Cut
+			Usage    []block.Usage
+		}
 	}
 	chunk struct {
-		Get  get
-		Data []byte
-		Path []unit.Hash
+		Height unit.Height
+		Index  uint32
+		Data   []byte
+		Path   []unit.Hash
 	}
 	bookless struct {
 		Ledger    unit.Hash
@@ -215,6 +232,7 @@ func (p *optionalPlace) Read(r *wire.Reader) {
 
 // A batch is one link of a lane.
 type batch struct {
+	Hints     []byte // They come before it in a message, and are not signed.
 	Header    lane.Header
 	Actions   uint64
 	Charter   uint32
@@ -251,6 +269,9 @@ func (m *batch) appendBody(b []byte) []byte {
 }
 
 func (m *batch) Append(b []byte) []byte {
+	if len(m.Hints) > 0 {
+		b = wire.AppendBytes(wire.AppendUint(b, uint64(genesis.MaxValidators)), m.Hints)
+	}
 	b = m.appendBody(appendFields(b, &m.Header))
 	return append(b, m.Signature[:]...)
 }
@@ -261,6 +282,10 @@ func digestOf(header *lane.Header, body unit.Hash) unit.Hash {
 }
 
 func (m *batch) Read(r *wire.Reader) {
+	if wire.Uint[uint64](wire.NewReader(r.Rest())) == genesis.MaxValidators {
+		wire.Uint[uint64](r)
+		m.Hints = r.Bytes(len(r.Rest()))
+	}
 	readFields(r, &m.Header)
 	m.Actions = wire.Uint[uint64](r)
 	opening := wire.Uint[uint64](r)
@@ -278,4 +303,21 @@ func (m *batch) Read(r *wire.Reader) {
 		m.Envelopes = append(m.Envelopes, carried{CancelsOnly: r.Bool(), Raw: r.Bytes(len(r.Rest()))})
 	}
 	r.Fill(m.Signature[:])
+}
+
+func (o *offer) Append(b []byte) []byte {
+	b = appendFields(wire.AppendBool(b, o.HasBook), &o.Checkpoints)
+	for i := range o.Ledgers {
+		b = appendFields(b, &o.Ledgers[i])
+	}
+	return b
+}
+
+func (o *offer) Read(r *wire.Reader) {
+	o.HasBook = r.Bool()
+	readFields(r, &o.Checkpoints)
+	for o.Ledgers = nil; len(r.Rest()) > 0 && r.Err() == nil; {
+		o.Ledgers = append(o.Ledgers, block.List{})
+		readFields(r, &o.Ledgers[len(o.Ledgers)-1])
+	}
 }

@@ -123,12 +123,14 @@ var LaneKinds = []*Kind{
 
 // RecoveryKinds bring back a validator that has been away.
 var RecoveryKinds = []*Kind{
-	meshKind[height](Control, mesh.KindWant, 1),
+	meshKind[want](Control, mesh.KindWant, 1),
 	meshKind[offer](Control, mesh.KindOffer, 2),
 	meshKind[get](Control, mesh.KindGet, 1),
 	meshKind[chunk](Orders, mesh.KindChunk, 1),
+	meshKind[getSteps](Control, mesh.KindGetSteps, 1),
+	meshKind[steps](Orders, mesh.KindSteps, 1),
 	meshKind[bookless](Control, mesh.KindBookless, 1),
-	meshKind[height](Control, mesh.KindLedgerWant, 1),
+	meshKind[want](Control, mesh.KindLedgerWant, 1),
 	meshKind[offer](Control, mesh.KindLedgerOffer, 1),
 	meshKind[get](Control, mesh.KindLedgerGet, 1),
 	meshKind[chunk](Orders, mesh.KindLedgerChunk, 1),
@@ -136,7 +138,7 @@ var RecoveryKinds = []*Kind{
 	meshKind[page](Orders, mesh.KindPage, 1),
 	meshKind[getPage](Control, mesh.KindGetHashes, 1),
 	meshKind[signedHashes](Orders, mesh.KindHashes, 1),
-	meshKind[height](Control, mesh.KindObserverWant, 1),
+	meshKind[want](Control, mesh.KindObserverWant, 1),
 	meshKind[attestations](Control, mesh.KindAttestation, 1),
 	meshKind[certifieds](Control, mesh.KindCertified, 1),
 	meshKind[attestation](Control, mesh.KindAnchor, 1),
