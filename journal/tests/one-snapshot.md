@@ -14,6 +14,7 @@
 | `TestOnlyFPlusOneCanVouch…`, `TestSilenceIsNoGround…` | `TestOnlyWhatAThirdOffers…`, `TestWhenAValidatorDespairsOfABook` |
 | Those of the book's ration, the donor, the trend, the rest, lone checkpoints, and a holder that writes a copy or is satisfied | Nothing: a donor writes nothing for an asker. `TestATrailingBookIsReplacedOnly…` has the new rule for a leap, and state sync keeps its test of a debtor |
 | `TestADrippedDownloadIsGivenUp`, `TestASlowLinkGetsABookInTheEnd` | `TestADrippedDownloadDoesNotHoldUpTheNext`, `TestASlowLinkGetsAFileInTheEnd`. A silent donor may now be asked for 3 chunks, and was for 2 |
+| `TestALatePeerIsPardonedOnlySoOften` | Nothing: a download ranks no peers |
 | `TestABookOutlastsADownloadThatFails` | Nothing: the replica is given only a whole file |
 | `TestOnlyBlocksThatTheBookFollowedOneByOneAreShelved` | Nothing: the cut log now says what it has |
 | The last row of `TestRetention` | `TestABookThatIsFarBehindKeepsItsNextBlocksWhenMemoryIsFull` |

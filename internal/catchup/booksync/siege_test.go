@@ -299,7 +299,7 @@ func (s *siege) offer(from time.Duration, book []byte) *donor {
 }
 
 func (s *siege) offerWith(from time.Duration, height unit.Height, ledger, book []byte) *donor {
-	d := &donor{from: from, pace: chunkTime * 9 / 10, shelf: transfer.NewShelf(s.cfg.Node, mesh.KindChunk), gets: make(chan transfer.Get, peering.MaxOwed)}
+	d := &donor{from: from, pace: chunkTime * 9 / 10, shelf: transfer.NewShelf(s.cfg.Node, mesh.KindChunk), gets: make(chan transfer.Get, 8)}
 	files := []*transfer.File{fileOf(ledger), fileOf(book)}
 	files[0].IsLedger, files[0].Height, files[1].Height = true, height, height
 	d.listing = transfer.Listing{Name: transfer.Name{Height: height}, Ledger: files[0].Chunks}

@@ -67,7 +67,7 @@ type stepSource struct {
 }
 
 func newStepSource(cfg Config) *stepSource {
-	s := &stepSource{Config: cfg, answered: make(chan stepList, peering.MaxOwed)}
+	s := &stepSource{Config: cfg, answered: make(chan stepList, 8)}
 	for range cfg.Room() {
 		s.allowed = append(s.allowed, rate.NewLimiter(1, stepBurst))
 	}

@@ -11,14 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	// MaxOwed is how many answers one peer may owe. It bounds how long that peer's gossip waits behind them.
-	MaxOwed = 8
-	// maxPardons is how often a peer that was late gets its place back at once, if its answer comes after all.
-	maxPardons = 2
-	// refusalPenalty is added to what a peer is expected to take.
-	refusalPenalty = 200 * time.Millisecond
-)
+// refusalPenalty is added to what a peer is expected to take.
+const refusalPenalty = 200 * time.Millisecond
 
 // Terms suit a Ranking to what is being fetched.
 type Terms struct {
@@ -44,47 +38,26 @@ type Peer struct {
 	expected   time.Duration // from asking to receiving
 	tried      bool          // It has answered, or been late.
 	lied       bool
-	owed       int
-	allowance  int // the most that it may owe, which grows with each answer
-	pardons    int
 	restsUntil time.Time
 }
 
 // NewRanking knows no peer.
 func NewRanking(terms Terms) *Ranking { return &Ranking{terms: terms} }
 
-// Find returns nil for a peer that is not ranked.
-func (r *Ranking) Find(number unit.Validator) *Peer {
+// Of ranks a peer as untried, unless it is ranked already.
+func (r *Ranking) Of(number unit.Validator) *Peer {
 	if i := slices.IndexFunc(r.all, func(p *Peer) bool { return p.Number == number }); i >= 0 {
 		return r.all[i]
 	}
-	return nil
-}
-
-// Of ranks a peer as untried, unless it is ranked already.
-func (r *Ranking) Of(number unit.Validator) *Peer {
-	p := r.Find(number)
-	if p == nil {
-		p = &Peer{Number: number, terms: &r.terms, expected: r.terms.Untried, allowance: 1}
-		r.all = slices.Insert(r.all, rand.IntN(len(r.all)+1), p)
-	}
+	p := &Peer{Number: number, terms: &r.terms, expected: r.terms.Untried}
+	r.all = slices.Insert(r.all, rand.IntN(len(r.all)+1), p)
 	return p
 }
 
-// All lists the peers that are ranked.
-func (r *Ranking) All() []*Peer { return r.all }
-
-// Soonest is the eligible peer that should be the first to answer one more request, or nil. One that has lied is never chosen.
-func (r *Ranking) Soonest(eligible func(*Peer) bool) *Peer {
-	return r.least(eligible, func(p *Peer) time.Duration { return p.expected * time.Duration(p.owed+1) })
-}
-
-// Quickest is the best of those that have been tried, however much it owes, or nil.
-func (r *Ranking) Quickest() *Peer { return r.least((*Peer).IsTried, (*Peer).Expected) }
-
-func (r *Ranking) least(eligible func(*Peer) bool, cost func(*Peer) time.Duration) (best *Peer) {
+// Soonest is the eligible peer that should be the first to answer, or nil. One that has lied is never chosen.
+func (r *Ranking) Soonest(eligible func(*Peer) bool) (best *Peer) {
 	for _, p := range r.all {
-		if !p.lied && eligible(p) && (best == nil || cost(p) < cost(best)) {
+		if !p.lied && eligible(p) && (best == nil || p.expected < best.expected) {
 			best = p
 		}
 	}
@@ -111,10 +84,7 @@ func (p *Peer) TookTurn(began, ended time.Time, others int) {
 	}
 }
 
-// Expected is how long the peer should take for one answer.
-func (p *Peer) Expected() time.Duration { return p.expected }
-
-// IsTried reports whether Expected comes from experience.
+// IsTried reports whether the peer has answered, or been late.
 func (p *Peer) IsTried() bool { return p.tried }
 
 // Patience is the time after which the peer is late.
@@ -122,36 +92,18 @@ func (p *Peer) Patience() time.Duration {
 	return min(max(time.Duration(p.terms.Slack)*p.expected, p.terms.LeastPatience), p.terms.MostPatience)
 }
 
-// HasRoom reports whether the peer may be asked for more than it owes.
-func (p *Peer) HasRoom() bool { return p.owed < p.allowance }
-
-// Ask counts an answer that the peer owes, until Release is called.
-func (p *Peer) Ask() { p.owed++ }
-
-// Release undoes Ask, whether or not the answer has come.
-func (p *Peer) Release() { p.owed-- }
-
 // Answered scores a true answer.
 func (p *Peer) Answered(took time.Duration) {
 	if !p.tried {
 		p.expected, p.tried = took, true
 	}
 	p.expected = (3*p.expected + took) / 4
-	p.allowance = min(p.allowance+1, MaxOwed)
 }
 
 // WasLate scores a wait in vain.
 func (p *Peer) WasLate(waited time.Duration) {
 	p.expected = max(p.expected+waited, 4*waited)
-	p.tried, p.allowance = true, 1
-}
-
-// Pardon scores an answer that came after all.
-func (p *Peer) Pardon() {
-	if p.expected > p.terms.LeastPatience && p.pardons < maxPardons {
-		p.expected = p.terms.LeastPatience / 2
-		p.pardons++
-	}
+	p.tried = true
 }
 
 // Refused scores a peer's word that it has no answer.

@@ -31,17 +31,6 @@ func TestAPeerIsKeptOnlyWhileItIsQuickAndTrue(t *testing.T) {
 	}
 }
 
-func TestALatePeerIsPardonedOnlySoOften(t *testing.T) {
-	p := NewRanking(someTerms).Of(0)
-	for times := 1; times <= maxPardons+1; times++ {
-		p.WasLate(p.Patience())
-		p.Pardon()
-		if isPardoned := p.Expected() < someTerms.LeastPatience; isPardoned != (times <= maxPardons) {
-			t.Errorf("after being late %d times it is expected to take %v", times, p.Expected())
-		}
-	}
-}
-
 func TestASilentPeerDoesNotStayAheadOfOneThatHasOftenRefused(t *testing.T) {
 	r := NewRanking(someTerms)
 	silent, honest := r.Of(0), r.Of(1)
@@ -52,7 +41,7 @@ func TestASilentPeerDoesNotStayAheadOfOneThatHasOftenRefused(t *testing.T) {
 		silent.WasLate(silent.Patience())
 	}
 	if r.Soonest(anyPeer) != honest {
-		t.Errorf("the silent one is expected to take %v, and the other %v", silent.Expected(), honest.Expected())
+		t.Errorf("the silent one is expected to take %v, and the other %v", silent.expected, honest.expected)
 	}
 }
 

@@ -13,15 +13,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/catchup/peering"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// The donors together owe about inFlight chunks, and each from leastOwed to peering.MaxOwed.
-	inFlight, leastOwed = 128, 2
+	// The donors together owe about inFlight chunks, and each from leastOwed to mostOwed.
+	// That bounds how long a donor's gossip waits behind them.
+	inFlight, leastOwed, mostOwed = 128, 2, 8
 	// A chunk that has not come after lateAfter may be asked of others. After lostAfter its donor no longer owes it.
 	// Both grow with the time that the quickest donor takes: if even that one is slow, then so is this node's own link.
 	lateAfter, lostAfter = 500 * time.Millisecond, 5 * time.Second
@@ -174,7 +174,7 @@ func (d *download) request() {
 	f, now, usual := d.try.fetcher, time.Now(), d.usual()
 	for v, owed := range d.owed {
 		maps.DeleteFunc(owed, func(_ uint32, asked time.Time) bool { return now.Sub(asked) >= lostAfter+usual })
-		for len(owed) < min(max(inFlight/len(d.owed), leastOwed), peering.MaxOwed) {
+		for len(owed) < min(max(inFlight/len(d.owed), leastOwed), mostOwed) {
 			index, found := d.pick(owed, now.Add(-lateAfter-usual))
 			if !found {
 				break

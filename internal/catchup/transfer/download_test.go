@@ -195,7 +195,7 @@ func TestASlowLinkGetsAFileInTheEnd(t *testing.T) {
 			var free time.Time
 			var queued [self][]time.Time
 			d := newDonors(t, peakChunks, func(v unit.Validator, _ *Get) time.Duration {
-				if queued[v] = slices.DeleteFunc(queued[v], time.Now().After); len(queued[v]) > peering.MaxOwed {
+				if queued[v] = slices.DeleteFunc(queued[v], time.Now().After); len(queued[v]) > mostOwed {
 					return never
 				}
 				free = time.Now().Add(max(time.Until(free), 0) + perChunk)

@@ -23,7 +23,7 @@ import (
 
 const (
 	// maxQueued is the backlog to a peer above which its gets are ignored.
-	maxQueued = peering.MaxOwed * ChunkBytes
+	maxQueued = mostOwed * ChunkBytes
 	// A peer may get chunkBurst chunks, which is 8 GiB, and then chunksPerSecond.
 	// So a liar cannot have them read and sent for ever at full speed.
 	chunkBurst, chunksPerSecond = 16384, 2
