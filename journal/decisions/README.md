@@ -153,11 +153,12 @@
 ## recovery
 
 - [A backup from a running node](recovery/backup-and-restore.md)
-- [Getting a lost book back](recovery/book-recovery.md)
+- [Getting a lost book back](recovery/book-recovery.md) (replaced)
 - [What a restart needs that CometBFT does not give](recovery/consensus-restarts.md)
 - [Coming back on an old, damaged or empty disk](recovery/lost-disks.md)
 - [Memory and restarts under faults](recovery/memory-under-faults.md)
 - [Old blocks and retired keys](recovery/old-blocks.md)
+- [A book is one snapshot and the blocks since](recovery/one-snapshot.md)
 - [Outcomes from peers](recovery/outcomes-from-peers.md)
 - [One way to rank peers, and one to write files](recovery/ranking-peers.md)
 - [The ledger records the book's snapshots](recovery/recorded-snapshots.md)

@@ -17,6 +17,7 @@
 - [Tests that the flat book changed](flat-book.md)
 - [Tests that changed with the flat ledger](flat-ledger.md)
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
+- [Tests that changed with the one snapshot](one-snapshot.md)
 - [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
