@@ -94,8 +94,7 @@
 //   - A wallet's noop or modification: A block may refuse the first, and the first can void the second.
 //   - A shrink of an order that is protected, or that the node has not seen: A protected order cannot be shrunk.
 //   - The setting of a switch or of a protection: A halt can make it too old, and a block may refuse it.
-//   - One whose nonce is over 5 s after the last block's time, and about a second or more ahead of the chain's clock: A block
-//     may find it too far ahead.
+//   - One whose nonce is over 5 s after the last block's time: A block may find it too far ahead.
 //
 // An envelope with one of these waits whole. If its block leaves any such action undone, the answer is unknown_outcome too.
 //

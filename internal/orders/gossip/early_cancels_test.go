@@ -18,7 +18,7 @@ func cancelsAhead(lead time.Duration) func(unit.ID, int) *envelope.Envelope {
 	}
 }
 
-// A block does nothing for a cancel that is over 5 s ahead of its date, and witnesses take a date that is 3 s old.
+// A block does nothing for a cancel that is over 5 s ahead of its date, which may be as early as the last cut's.
 func TestFloorsGiveNoReceiptForACancelThatItsBlockMayFindTooSoon(t *testing.T) {
 	for name, c := range map[string]struct {
 		lastCutAge   time.Duration // by the origin's clock, when that cut came
@@ -28,7 +28,8 @@ func TestFloorsGiveNoReceiptForACancelThatItsBlockMayFindTooSoon(t *testing.T) {
 		"the trader is ahead, and a liar may backdate its cut":  {stall: 2 * time.Second, lead: 4900 * time.Millisecond},
 		"the trader and the origin are both ahead":              {lastCutAge: 10 * time.Second},
 		"the trader is ahead, but the last cut was late enough": {lead: 4 * time.Second, wantsReceipt: true},
-		"the clocks are right in a long stall":                  {lastCutAge: 500 * time.Millisecond, stall: time.Minute, wantsReceipt: true},
+		"the clocks are right in a short stall":                 {lastCutAge: 500 * time.Millisecond, stall: 4 * time.Second, wantsReceipt: true},
+		"slow clocks may backdate the cut after a long stall":   {lastCutAge: 500 * time.Millisecond, stall: time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inFloorNetwork(t, 4, genesis.Protocol4, func(net *floorNetwork) {

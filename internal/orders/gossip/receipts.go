@@ -81,19 +81,14 @@ func (p *Publisher) reviewAwaited() {
 	}
 }
 
-// maxBackdating is how far a cut's date may lie before the chain's clock: witnesses take one that is 3 s behind
-// their clocks, which differ by up to half a second, and the last cut may have been half a second ahead.
-const maxBackdating = 4 * unit.Second
-
 // notTooSoon lists the envelopes of a batch that no block which reads it will find too far ahead of its date. The others
-// wait for the book's word. It goes by the last cut and the time since, so this validator's clock may be wrong. It needs the lock.
+// wait for the book's word. Whatever any clock says, no block is dated before the last cut. It needs the lock.
 func (p *Publisher) notTooSoon(b awaitedBatch) []*envelope.Envelope {
 	if !p.charters.Load().floorsBind() {
 		return b.Contents.Envelopes
 	}
-	earliestDate := p.terms.CutTime + max(span(b.sealed.Sub(p.cutCame))-maxBackdating, 0)
 	return slices.DeleteFunc(slices.Clone(b.Contents.Envelopes), func(e *envelope.Envelope) bool {
-		return admission.HeededFrom(e, &p.cfg.Genesis.Rules) > earliestDate
+		return admission.HeededFrom(e, &p.cfg.Genesis.Rules) > p.terms.CutTime
 	})
 }
 
