@@ -52,12 +52,16 @@ type Key struct {
 
 // owns reports whether signer has full control of the account at address.
 func (a *Account) owns(address, signer unit.Address) bool {
-	return sameAddress(&signer, &address) || signer == a.owner && signer != unit.Address{}
+	return signer.Is(&address) || signer.Is(&a.owner) && signer != unit.Address{}
 }
 
 func (a *Account) mayTrade(address, signer unit.Address, now unit.Time) bool {
-	return a.owns(address, signer) ||
-		slices.ContainsFunc(a.keys, func(k Key) bool { return k.Address == signer && now < k.Until })
+	for i := range a.keys {
+		if k := &a.keys[i]; k.Address.Is(&signer) && now < k.Until {
+			return true
+		}
+	}
+	return a.owns(address, signer)
 }
 
 // heldBits is how many markets Account.held covers.

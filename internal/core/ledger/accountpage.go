@@ -173,7 +173,7 @@ func (p *accountPage) nextTagged(i slot, address *unit.Address) slot {
 // find returns -1 if the page has no such account.
 func (p *accountPage) find(address *unit.Address) slot {
 	i := p.nextTagged(0, address)
-	for i >= 0 && !sameAddress(&p.entries[i].address, address) {
+	for i >= 0 && !p.entries[i].address.Is(address) {
 		i = p.nextTagged(i+1, address)
 	}
 	return i

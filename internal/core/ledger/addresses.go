@@ -14,11 +14,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// sameAddress is ==, without the call that the compiler makes for twenty bytes.
-func sameAddress(a, b *unit.Address) bool {
-	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
-}
-
 func compareAddresses(a, b unit.Address) int {
 	// The first eight bytes nearly always decide, and are much faster to compare as a number.
 	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {

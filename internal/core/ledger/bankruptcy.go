@@ -23,7 +23,7 @@ func (d *Draft) ForcedParties(own int) iter.Seq2[unit.Address, bool] {
 	return func(yield func(unit.Address, bool) bool) {
 		emptied := withinShard(d.handedOver.emptied, itsOwnAddress, own)
 		for _, a := range withinShard(d.handedOver.accounts, (*addressedAccount).key, own) {
-			isEmptied := len(emptied) > 0 && sameAddress(&emptied[0], &a.address)
+			isEmptied := len(emptied) > 0 && emptied[0].Is(&a.address)
 			if isEmptied {
 				emptied = emptied[1:]
 			}
@@ -59,7 +59,7 @@ func (d *Draft) closeBankrupt() {
 	if c := d.closing; c != nil && bytes.Equal(c.headBefore, before) {
 		d.fills, d.moves = cloneWithRoom(c.after.fills), cloneWithRoom(c.after.moves)
 	} else {
-		s := new(*d)
+		s := d.scratch(1)
 		s.markets, s.waiting, s.advances = slices.Clone(d.markets), d.parent.waiting.Edit(), d.parent.advances.Edit()
 		s.goOnSettling()
 		d.closing = &closing{before, s, s.waiting.Freeze(), s.advances.Freeze()}

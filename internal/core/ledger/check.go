@@ -181,8 +181,7 @@ func (d *Draft) replayTrades(orders []envelope.Excerpt, matches []block.Match) e
 // checkFillOrKill requires all of each fill-or-kill order to have filled. Of a
 // reduce-only one, all is what closes the position, which later fills may hide.
 func (d *Draft) checkFillOrKill() error {
-	for i := range d.body.Orders {
-		x := &d.body.Orders[i]
+	for i, x := range d.orders {
 		if o := &x.Action.Order; o.TimeInForce == envelope.FOK && !o.ReduceOnly {
 			if d.records[i].filled != o.Size {
 				return refusal.Errorf(refusal.NoLiquidity, "fill-or-kill order %d fills in part", i)

@@ -29,7 +29,7 @@ func (h *head) scoreAll(accounts directory, wanted wantedSides) [][]rank {
 	var parts []iter.Seq2[unit.Address, *Account]
 	chooser := wanted.chooser()
 	for _, part := range accounts.parts() {
-		parts = append(parts, byAddress(readChosen(part.pages, chooser)))
+		parts = append(parts, byAddress(readChosen(part, chooser)))
 	}
 	return h.scoreParts(parts, wanted, false)
 }

@@ -30,7 +30,7 @@ const maxPruned = 4 * block.MaxMatches
 // A Draft belongs to one goroutine, except that between two steps, one for each
 // shard may call Trader, CheckOrder and the Traders' methods for its own accounts.
 // It checks no signature of an envelope or of a report, and copies what it keeps
-// of its arguments.
+// of its arguments, but for an Order.
 type Draft struct {
 	head
 	parent *State
@@ -48,22 +48,22 @@ type Draft struct {
 	advances *trie.Editor[advance]
 	registry *trie.Editor[entry]
 
-	accounts directory // the parent's, as the block's closing has left them
-	rosters  [shard.Count]roster
-	edited   []*Trader         // Seal puts their accounts in the directory
-	unopened func() *trialBase // the block as it began, for Trial to copy
-	due      []listedPool      // nil until endTrading
-	emptied  []*Trader         // by a payment, or see listEmptied; Seal closes those that stay so
-	lostKeys []unit.Address    // see TakeLostKeys
-	records  []filledOrder     // of body.Orders; see storeRecords
-	spans    []Span            // see review
+	accounts directory           // the parent's, as the block's closing has left them
+	rosters  []roster            // by shard, but a Trial has only one
+	edited   []*Trader           // Seal puts their accounts in the directory
+	unopened func() *trialBase   // the block as it began, for Trial to copy
+	due      []listedPool        // nil until endTrading
+	emptied  []*Trader           // by a payment, or see listEmptied; Seal closes those that stay so
+	lostKeys []unit.Address      // see TakeLostKeys
+	orders   []*envelope.Excerpt // of the body, which gets them when it is sealed
+	records  []filledOrder       // of those; see storeRecords
+	spans    []Span              // see review
 	closed   []ClosedPosition
 	undo     []tradeUndo // one for each Trade since the first Mark
 
 	requests     requests
-	orderBytes   int // the sum of block.OrderBytes over body.Orders
+	orderBytes   int // the sum of block.OrderBytes over the orders
 	orderScratch [block.MaxOrderBytes]byte
-	pathRoom     grow.Pile[unit.Hash] // see copyPath
 
 	anyStale     bool // some market is
 	marked       bool
@@ -137,7 +137,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		filled:  s.filled, acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(), waiting: s.waiting.Edit(), switches: s.switches.Edit(),
 		advances: s.advances.Edit(), registry: s.registry.Edit(),
-		accounts: s.directory,
+		accounts: s.directory, rosters: make([]roster, shard.Count),
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)
@@ -150,6 +150,13 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.parentsSurvey = sync.OnceValue(func() survey { return d.takeSurvey(s.directory, s.watchlist) })
 	d.survey, d.rating, d.holders = sync.OnceValue(d.surveyAfterClosing), sync.OnceValue(d.rateSuspects), new(earlyHolders)
 	return d
+}
+
+// scratch is a copy of a Draft that has no Trader yet, with so many rosters. It shares d's markets and tables.
+func (d *Draft) scratch(rosters int) *Draft {
+	s := new(*d)
+	s.rosters = make([]roster, rosters)
+	return s
 }
 
 // Open sets the block's prices, pays funding if it is due, closes the pools that
@@ -245,6 +252,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		d.fills = nil // whether or not some were rolled back
 	}
 	edits, watched := d.accountEdits()
+	d.body.Orders = d.bodyOrders()
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts, Payouts: d.payouts, dealings: d.dealings}
 	r.Header.CancelOnly = d.mode.CancelOnly

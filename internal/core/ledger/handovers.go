@@ -117,7 +117,7 @@ func (g *handing) closeSection(pages pageList, sides []side) (done handedOver) {
 	sortByAddress(sides, (*side).party, side.compare)
 	addresses := make([]unit.Address, 0, len(sides))
 	for i := range sides {
-		if i == 0 || !sameAddress(&sides[i].address, &sides[i-1].address) {
+		if i == 0 || !sides[i].address.Is(&sides[i-1].address) {
 			addresses = append(addresses, sides[i].address)
 		}
 	}
@@ -130,7 +130,7 @@ func (g *handing) closeSection(pages pageList, sides []side) (done handedOver) {
 		a.copyPositions(&positions)
 		p := g.newParty(*at.address(), a)
 		beganNearlyEmpty := g.isNearlyEmpty(p.equity)
-		for ; len(sides) > 0 && sameAddress(&sides[0].address, &p.address); sides = sides[1:] {
+		for ; len(sides) > 0 && sides[0].address.Is(&p.address); sides = sides[1:] {
 			g.prefetchSide(&sides[min(sidesAhead, len(sides)-1)])
 			g.closeSide(&p, &sides[0])
 		}

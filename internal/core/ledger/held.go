@@ -21,17 +21,6 @@ type dealings struct {
 
 func (d *Draft) noteTransfer(t Transfer) { d.movements = append(d.movements, t) }
 
-// annotate adds to the notes on the block's fills.
-func (all *dealings) annotate(fills []FillNote) {
-	for _, fee := range all.builderFees {
-		if fee.isTaker {
-			fills[fee.fill].Taker.BuilderFee = fee.amount
-		} else {
-			fills[fee.fill].Maker.BuilderFee = fee.amount
-		}
-	}
-}
-
 // performLater is perform for the kinds of action that need protocol 4.
 func (d *Draft) performLater(t *Trader, x *envelope.Excerpt) refusal.Code {
 	if d.protocol < genesis.Protocol4 {

@@ -195,10 +195,10 @@ func (l *Liquidation) Wants() bool {
 // liquidation goes no further: it is done, or the price is past its limit, or
 // the block has no room for the maker's request.
 func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.Lots, refusal.Code) {
-	return l.FillOrder(Order{Excerpt: maker}, available)
+	return l.FillOrder(Order{Excerpt: new(cloneExcerpt(maker))}, available)
 }
 
-// FillOrder is Fill, and faster for an order that has its Ticket.
+// FillOrder is Fill for an Order, which is faster.
 func (l *Liquidation) FillOrder(maker Order, available unit.Lots) (unit.Lots, refusal.Code) {
 	d, price := l.trader.draft, maker.Action.Order.Price
 	if !l.Wants() || !l.Side.Accepts(l.Limit, price) || !d.requests.fit(wholeBlock, maker.Request) {

@@ -117,7 +117,6 @@ func (r *Result) Notes(parent *State) *Notes {
 
 func (r *Result) notes(parent *State, fills []FillNote) *Notes {
 	parent = parent.knowing(r.State.genesis)
-	r.dealings.annotate(fills)
 	n := &Notes{Fills: fills, Transfers: r.transfers()}
 	if called := r.State.rollOf(parent); called != nil && !r.Header.Reset {
 		n.Funding, n.Holders, n.ContinuesRoll = called.paid, r.holders(parent, called), parent.IsCallingRoll()
@@ -130,9 +129,10 @@ func (r *Result) notes(parent *State, fills []FillNote) *Notes {
 const notesProofBytes = len(unit.Hash{})
 
 // encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
-func (r *Result) encodeNotes(parent *State, fills []FillNote, digests func() block.BookDigests) unit.Hash {
-	const fillBytes = 20 // about; only to spare regrowing
-	r.ProvenNotes = r.notes(parent, fills).Append(make([]byte, notesProofBytes, 256+fillBytes*len(r.Fills)))
+func (r *Result) encodeNotes(parent *State, fillNotes []byte, digests func() block.BookDigests) unit.Hash {
+	const restBytes = 256 // about; only to spare regrowing
+	r.ProvenNotes = wire.AppendUint(make([]byte, notesProofBytes, restBytes+len(fillNotes)), uint64(len(r.Fills)))
+	r.ProvenNotes = r.notes(parent, nil).appendAfterFills(append(r.ProvenNotes, fillNotes...))
 	if ofBook := digests(); ofBook != (block.BookDigests{}) { // It may have to wait, and so comes last.
 		all := Digests{ofBook, StepDigest(r.Body.Cut, r.Body.Usage)}
 		r.ProvenNotes = all.Append(r.ProvenNotes)
@@ -184,8 +184,10 @@ func (r *Result) transfers() (transfers []Transfer) {
 }
 
 // Append encodes n.
-func (n *Notes) Append(b []byte) []byte {
-	b = wire.AppendList(wire.AppendList(wire.AppendList(wire.AppendList(b, n.Fills), n.Transfers), n.Funding), n.Holders)
+func (n *Notes) Append(b []byte) []byte { return n.appendAfterFills(wire.AppendList(b, n.Fills)) }
+
+func (n *Notes) appendAfterFills(b []byte) []byte {
+	b = wire.AppendList(wire.AppendList(wire.AppendList(b, n.Transfers), n.Funding), n.Holders)
 	if n.ContinuesRoll {
 		b = wire.AppendBool(b, true)
 	}

@@ -93,7 +93,7 @@ func (t recordTable) pageOf(k orderKey) (p page, bound unit.ID) {
 	for _, chunk := range t.pages.Near(new(k.tableKey())) { // It is on the first or the second.
 		s := chunk.Content
 		if i := s.firstFrom(&k); i < len(s.keys) {
-			if sameAddress(&s.keys[i].account, &k.account) {
+			if s.keys[i].account.Is(&k.account) {
 				return s.pages[i], s.keys[i].id
 			}
 			break
@@ -171,7 +171,7 @@ func (t recordTable) editPages(edits []recordEdit) (pages []pageEdit, added int)
 		account := edits[0].key.account
 		old, bound := t.pageOf(edits[0].key)
 		n := 1
-		for n < len(edits) && sameAddress(&edits[n].key.account, &account) && edits[n].key.id <= bound {
+		for n < len(edits) && edits[n].key.account.Is(&account) && edits[n].key.id <= bound {
 			n++
 		}
 		edited := old.with(edits[:n])
@@ -186,7 +186,7 @@ func (t recordTable) editPages(edits []recordEdit) (pages []pageEdit, added int)
 func (t recordTable) prefetchFirst(edits []recordEdit) (covered int) {
 	keys := make([]orderKey, 0, ahead)
 	for ; covered < len(edits) && len(keys) < ahead; covered++ {
-		if k := edits[covered].key; covered == 0 || !sameAddress(&k.account, &edits[covered-1].key.account) {
+		if k := edits[covered].key; covered == 0 || !k.account.Is(&edits[covered-1].key.account) {
 			keys = append(keys, k)
 		}
 	}

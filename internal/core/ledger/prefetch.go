@@ -105,7 +105,7 @@ func (t *Trader) PrefetchPositions() { prefetch.Slice(t.own.positions) }
 // prefetchOrders prepares a voter for the orders that its next trades will be the first to use.
 func (d *Draft) prefetchOrders(orders []envelope.Excerpt) {
 	first := len(d.replayTickets)
-	if first > len(d.body.Orders)+1 || first >= len(orders) {
+	if first > len(d.orders)+1 || first >= len(orders) {
 		return
 	}
 	orders = orders[first:min(len(orders), first+ahead)]

@@ -57,7 +57,7 @@ func (k *orderKey) less(other *orderKey) bool {
 	if a, b := binary.BigEndian.Uint64(k.account[:]), binary.BigEndian.Uint64(other.account[:]); a != b {
 		return a < b
 	}
-	if sameAddress(&k.account, &other.account) {
+	if k.account.Is(&other.account) {
 		return k.id < other.id
 	}
 	return compareAddresses(k.account, other.account) < 0

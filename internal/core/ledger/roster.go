@@ -29,12 +29,14 @@ type roster struct {
 	_            shard.Padding
 }
 
-func (d *Draft) rosterOf(address *unit.Address) *roster { return &d.rosters[shard.Of(*address)] }
+func (d *Draft) rosterOf(address *unit.Address) *roster {
+	return &d.rosters[shard.Of(*address)&(len(d.rosters)-1)]
+}
 
 // knownTrader returns nil unless the block has come upon that account.
 func (d *Draft) knownTrader(address *unit.Address) *Trader {
 	for t := range d.rosterOf(address).traders.withHash(hashOf(address, 0)) {
-		if sameAddress(&t.address, address) {
+		if t.address.Is(address) {
 			return t
 		}
 	}
@@ -103,6 +105,16 @@ func (s *hashedSet[T]) add(hash uint64, expected int) *T {
 	item := s.room.New()
 	s.put(hashed[T]{hash, item})
 	return item
+}
+
+// adopt adds items that were made elsewhere, and makes room for as many as are expected.
+func (s *hashedSet[T]) adopt(items []hashed[T], expected int) {
+	s.count += len(items)
+	s.reserve(max(s.count, expected))
+	for i, h := range items {
+		s.prefetch(items[min(i+ahead, len(items)-1)].hash)
+		s.put(h)
+	}
 }
 
 // reserve makes room for so many items in all.

@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
@@ -12,31 +13,27 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// An accountRun is the accounts of a directory whose addresses begin with the bytes from first to end-1.
-type accountRun struct {
-	directory  directory
-	first, end int
-}
-
 // accountsPerPart is about how many one task of a scanCrew reads.
 const accountsPerPart = 4096
 
 // scanCrew is how many goroutines read accounts while the whole block waits.
 const scanCrew shard.Crew = 8
 
-// parts splits the accounts, in order of address, for goroutines to scan side by side.
-func (d directory) parts() []accountRun {
-	parts := make([]accountRun, min((d.len()+accountsPerPart-1)/accountsPerPart, trie.Sections))
-	for i := range parts {
-		parts[i] = accountRun{d, trie.Sections * i / len(parts), trie.Sections * (i + 1) / len(parts)}
+// parts splits the pages, in order of address, for goroutines to scan side by side. Addresses may crowd one section, so it splits those too.
+func (d directory) parts() (parts []iter.Seq[pageList]) {
+	const pagesPerPart = 2 * accountsPerPart / maxPageAccounts
+	var lists []pageList
+	room := pagesPerPart
+	for pages := range d.table.From(trie.Key{}) {
+		for len(pages) > 0 {
+			taken := min(len(pages), room)
+			lists, pages, room = append(lists, pages[:taken]), pages[taken:], room-taken
+			if room == 0 {
+				parts, lists, room = append(parts, slices.Values(lists)), nil, pagesPerPart
+			}
+		}
 	}
-	return parts
-}
-
-func (r accountRun) pages(yield func(pageList) bool) {
-	for i := r.first; i < r.end && yield(r.directory.table.Section(i)); {
-		i++
-	}
+	return append(parts, slices.Values(lists))
 }
 
 // openPositions counts those of all the accounts.
@@ -45,7 +42,7 @@ func (d directory) openPositions() int64 {
 	parts := d.parts()
 	scanCrew.Each(len(parts), func(i int) {
 		var count int64
-		for _, a := range parts[i].scan(holdsAny) {
+		for _, a := range readChosen(parts[i], byTraits(holdsAny)) {
 			for j := range a.positions {
 				if a.positions[j].Size != 0 {
 					count++
@@ -57,20 +54,15 @@ func (d directory) openPositions() int64 {
 	return all.Load()
 }
 
-// scan yields the accounts that have any of some traits. Each is valid only until the next.
-func (r accountRun) scan(wanted traits) iter.Seq2[unit.Address, *Account] {
-	return byAddress(readChosen(r.pages, byTraits(wanted)))
-}
-
 func byAddress(accounts iter.Seq2[locatedAccount, *Account]) iter.Seq2[unit.Address, *Account] {
 	return func(yield func(unit.Address, *Account) bool) {
 		accounts(func(at locatedAccount, a *Account) bool { return yield(*at.address(), a) })
 	}
 }
 
-// scan is that of a run with all the accounts.
+// scan yields the accounts that have any of some traits. Each is valid only until the next.
 func (d directory) scan(wanted traits) iter.Seq2[unit.Address, *Account] {
-	return accountRun{d, 0, trie.Sections}.scan(wanted)
+	return byAddress(readChosen(d.table.From(trie.Key{}), byTraits(wanted)))
 }
 
 // scanFrom is scan of the addresses that are not below first.

@@ -37,8 +37,8 @@ type planner struct {
 	accounts directory
 	winners  []winners // by queueID
 
-	pools [shard.Count]plannedPools
-	turns []*plannedPool // the bankrupt pools, worst first, and then those that haircuts have ruined
+	pools [shard.Count]hashedSet[plannedPool] // see setOf
+	turns []*plannedPool                      // the bankrupt pools, worst first, and then those that haircuts have ruined
 	list  []*handover
 
 	// What the fund may still pay, in all and in each market.
@@ -46,6 +46,7 @@ type planner struct {
 	insurable []wide.Int
 	insurer   *plannedPool // stands for the fund as a payer
 
+	losses       lossCounter
 	handoverRoom grow.Pile[handover]
 	paymentRoom  grow.Pile[payment]
 }
@@ -57,12 +58,11 @@ type winners struct {
 	lots  unit.Lots    // that it still has
 }
 
-// plannedPools are those of one shard's accounts.
-type plannedPools struct {
-	hashedSet[plannedPool]
-	losingRoom grow.Pile[losingLots]
-	positions  []margin.Position // room for addLosses
-	_          shard.Padding
+// A lossCounter is one goroutine's room for addLosses.
+type lossCounter struct {
+	*head
+	losing    grow.Pile[losingLots]
+	positions []margin.Position
 }
 
 // A plannedPool is a pool as the handovers so far would leave it.
@@ -81,6 +81,9 @@ type plannedPool struct {
 
 func (id *poolID) hash() uint64 { return hashOf(&id.address, unit.ID(id.slot())) }
 
+// setOf says which of a planner's sets has the pool with that hash. Addresses could crowd one.
+func setOf(hash uint64) int { return int(hash >> 32 % shard.Count) }
+
 // losingLots is a position that lost money in the move.
 type losingLots struct {
 	queue      queueID // of the winners
@@ -98,6 +101,7 @@ type payment struct {
 // planSettlement makes the plan that leaves no pool below zero. The suspects must include every bankrupt account.
 func (h *head) planSettlement(accounts directory, suspects []locatedAccount) *plan {
 	p := &planner{head: h, accounts: accounts, winners: make([]winners, 2*len(h.markets)), fund: h.insurance, insurer: new(plannedPool)}
+	p.losses.head = h
 	for i := range h.markets {
 		p.insurable = append(p.insurable, h.markets[i].insurable())
 	}
@@ -106,15 +110,13 @@ func (h *head) planSettlement(accounts directory, suspects []locatedAccount) *pl
 	crewFor(len(suspects)).Do(func() { expected = p.rankWinners(lots) }, func() { p.lineUp(bankrupt) })
 	first := len(p.turns)
 	p.list = make([]*handover, 0, expected+first) // Nearly every handover closes one of its two positions.
-	for i := range p.pools {
-		p.pools[i].reserve((expected + first) / shard.Count)
-	}
+	p.indexBankrupt(bankrupt, expected+first)
 	for turn := 0; turn < len(p.turns); turn++ { // A turn may add others.
 		p.prefetchTurns(turn)
 		debtor := p.turns[turn]
 		if turn >= first && !debtor.hadTurn {
 			var room Account
-			p.addLosses(debtor, accounts.peek(debtor.address, &room))
+			p.losses.addLosses(debtor, accounts.peek(debtor.address, &room))
 		}
 		p.takeTurn(debtor)
 	}
@@ -128,21 +130,23 @@ type bankruptPool struct {
 	planned *plannedPool
 }
 
-// findBankrupt lists each shard's bankrupt pools, worst first. It also sums up their losing lots, by queueID.
+// findBankrupt lists the bankrupt pools, in several lists that each have the worst first. It also sums up their losing lots, by queueID.
 func (p *planner) findBankrupt(suspects []locatedAccount) (found [][]bankruptPool, lots []unit.Lots) {
-	found, lots = make([][]bankruptPool, shard.Count), make([]unit.Lots, len(p.winners))
+	const lists = 2 * int(scanCrew)
+	found, lots = make([][]bankruptPool, lists), make([]unit.Lots, len(p.winners))
 	var summing sync.Mutex
-	crewFor(len(suspects)).Each(shard.Count, func(i int) {
-		own := withinShard(suspects, (*locatedAccount).address, i)
-		var pools []bankruptPool
-		ownLots := make([]unit.Lots, len(lots))
+	crewFor(len(suspects)).Each(lists, func(i int) {
+		own := suspects[len(suspects)*i/lists : len(suspects)*(i+1)/lists]
+		pools, ownLots, losses := make([]bankruptPool, 0, len(own)), make([]unit.Lots, len(lots)), lossCounter{head: p.head}
+		var room grow.Pile[plannedPool]
 		for j, a := range readLocated(own) {
 			for id, health := range p.poolsOf(*own[j].address(), a) {
 				if health.Equity.Negative() {
-					debtor := p.addPool(id, health.Equity, len(own))
-					p.addLosses(debtor, a)
-					pools = grow.Append(pools, bankruptPool{rate(id, health), debtor})
+					debtor := room.New()
+					debtor.poolID, debtor.equity = id, health.Equity
+					losses.addLosses(debtor, a)
 					debtor.countLosingLots(ownLots)
+					pools = append(pools, bankruptPool{rate(id, health), debtor})
 				}
 			}
 		}
@@ -163,11 +167,15 @@ func (p *plannedPool) countLosingLots(byQueue []unit.Lots) {
 	}
 }
 
-// addPool adds one that no handover has touched. Its shard may call it, and says how many it expects.
-func (p *planner) addPool(id poolID, equity wide.Int, expected int) *plannedPool {
-	added := p.pools[shard.Of(id.address)].add(id.hash(), expected)
-	added.poolID, added.equity = id, equity
-	return added
+// indexBankrupt puts those pools in the sets, with room for so many in all.
+func (p *planner) indexBankrupt(bankrupt [][]bankruptPool, expected int) {
+	ofSet := dealOut(len(bankrupt), len(p.pools), func(list int, deal func(int, hashed[plannedPool])) {
+		for i := range bankrupt[list] {
+			hash := bankrupt[list][i].hash()
+			deal(setOf(hash), hashed[plannedPool]{hash, bankrupt[list][i].planned})
+		}
+	})
+	crewFor(expected).Each(len(p.pools), func(i int) { p.pools[i].adopt(ofSet[i], expected/len(p.pools)) })
 }
 
 // lineUp gives the bankrupt pools their turns.
@@ -204,14 +212,13 @@ func (p *planner) prefetchTurns(turn int) {
 	}
 }
 
-// addLosses counts in the positions of a pool of that account, which only one that is to have a turn needs. Its shard may call it.
-func (p *planner) addLosses(debtor *plannedPool, a *Account) {
-	own := &p.pools[shard.Of(debtor.address)]
-	own.positions = p.closable(own.positions, debtor.poolID, a) // Stale markets did not move.
-	debtor.losing = own.losingRoom.Take(len(own.positions))[:0]
-	for i := range own.positions {
-		position := &own.positions[i]
-		lossPerLot := p.markets[position.Market].move
+// addLosses counts in the positions of a pool of that account, which only one that is to have a turn needs.
+func (c *lossCounter) addLosses(debtor *plannedPool, a *Account) {
+	c.positions = c.closable(c.positions, debtor.poolID, a) // Stale markets did not move.
+	debtor.losing = c.losing.Take(len(c.positions))[:0]
+	for i := range c.positions {
+		position := &c.positions[i]
+		lossPerLot := c.markets[position.Market].move
 		if position.Size > 0 {
 			lossPerLot = -lossPerLot
 		}
@@ -265,7 +272,8 @@ func (p *planner) takeWinningLots(id queueID, wanted unit.Lots) (*plannedPool, u
 		q.next++
 		prefetch.Line(q.later(holdersAhead))
 		if soon := q.later(holdersAhead / 2); soon != nil {
-			p.pools[shard.Of(soon.address)].prefetch(new(soon.pool()).hash())
+			hash := new(soon.pool()).hash()
+			p.pools[setOf(hash)].prefetch(hash)
 		}
 	}
 	lots := min(wanted, q.lots)
@@ -291,12 +299,16 @@ func (p *planner) rankOtherWinners() {
 // planned finds a holder's pool in the plan, or adds it as it stands.
 func (p *planner) planned(h *holder) *plannedPool {
 	id := h.pool()
-	for known := range p.pools[shard.Of(id.address)].withHash(id.hash()) {
+	hash := id.hash()
+	set := &p.pools[setOf(hash)]
+	for known := range set.withHash(hash) {
 		if known.poolID == id {
 			return known
 		}
 	}
-	return p.addPool(id, h.equity, 0)
+	added := set.add(hash, 0)
+	added.poolID, added.equity = id, h.equity
+	return added
 }
 
 func (h *holder) pool() poolID {

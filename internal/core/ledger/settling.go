@@ -55,6 +55,9 @@ func movesMoney(kind envelope.Kind) bool {
 
 // AwaitsHandover reports whether an account is party to a planned fill that a later block will make. It may not trade until then.
 func (d *Draft) AwaitsHandover(account unit.Address) bool {
+	if d.lastPlaces == nil {
+		return false
+	}
 	place, isParty := d.lastPlaces[account]
 	return isParty && place >= d.nextPlace
 }
@@ -72,7 +75,7 @@ func (d *Draft) noteParties() {
 	if d.lastPlaces != nil {
 		return
 	}
-	d.lastPlaces = make(map[unit.Address]uint64, d.waiting.Len())
+	d.lastPlaces = make(map[unit.Address]uint64, d.waiting.Len()/2)
 	for key, h := range d.waiting.Range(nil) {
 		place := binary.BigEndian.Uint64(key)
 		d.lastPlaces[h.taker], d.lastPlaces[h.maker] = place, place

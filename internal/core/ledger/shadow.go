@@ -19,13 +19,12 @@ import (
 )
 
 // tradesPerOffer is how many trades are worth waking the shadow for.
-const tradesPerOffer = 128
+const tradesPerOffer = 384
 
 // A shadow checks a block while another Draft makes it. It knows the parent and the body, and nothing else.
 type shadow struct {
 	// These belong to the other Draft's goroutine.
 	offeredMatches int
-	signatures     *earlySignatures
 	isWaiting      bool      // for its first trades, so that ExpectFill may use its Draft
 	hints          []*Ticket // for each order that has been offered, its own Ticket, or nil
 
@@ -35,9 +34,11 @@ type shadow struct {
 	idle    sync.WaitGroup
 
 	// These belong to that goroutine, and to the other Draft's once idle is done.
-	draft   *Draft
-	opening []byte // the encoding of the body from which it took the steps before the trades
-	err     error
+	draft      *Draft
+	orders     orderCopies      // of those that it has been offered
+	signatures *earlySignatures // of the first of those
+	opening    []byte           // the encoding of the body from which it took the steps before the trades
+	err        error
 }
 
 // BeginShadow has the block checked while it is made, which spares CheckMatched most of its work.
@@ -79,48 +80,48 @@ func (d *Draft) Confirm() {
 	if s == nil || len(d.body.Matches)-s.offeredMatches < tradesPerOffer {
 		return
 	}
-	orders, matches := d.body.Orders, d.body.Matches // The Draft only appends to these.
-	s.offeredMatches = len(matches)
-	expected := cap(matches)
-	hints := d.hintsForShadow()
-	s.offer(func() error {
-		s.draft.hints = hints
-		s.draft.reserveTrades(expected, cap(orders))
+	s.offeredMatches = len(d.body.Matches)
+	d.offer(false, func(orders []envelope.Excerpt, matches []block.Match) error {
+		s.draft.reserveTrades(cap(matches), cap(orders))
 		err := s.draft.replayTrades(orders, matches)
 		if !s.isBehind() {
 			s.draft.transcribe()
 		}
 		return err
 	})
-	s.signatures.offer(d.parent.charters.TermsAt(d.height), orders)
 }
 
 // offerAllTrades gives the shadow the remaining trades. It lists the due pools by itself, while d does.
 func (d *Draft) offerAllTrades() {
-	if s := d.shadow; s != nil {
-		orders, matches := d.body.Orders, d.body.Matches
-		hints := d.hintsForShadow()
-		s.offer(func() error {
-			s.draft.hints = hints
-			if err := s.draft.replayTrades(orders, matches); err != nil {
-				return err
-			}
-			s.draft.endTrading()
-			return nil
-		})
-	}
+	d.offer(false, func(orders []envelope.Excerpt, matches []block.Match) error {
+		if err := d.shadow.draft.replayTrades(orders, matches); err != nil {
+			return err
+		}
+		d.shadow.draft.endTrading()
+		return nil
+	})
 }
 
 // offerTheRest gives the shadow the liquidations too. It then deleverages by itself.
 func (d *Draft) offerTheRest() {
-	if s := d.shadow; s != nil {
-		orders, matches := d.body.Orders, d.body.Matches
-		hints := d.hintsForShadow()
-		s.offer(func() error {
-			s.draft.hints = hints
-			return s.draft.replayMatches(orders, matches)
-		})
+	d.offer(true, func(orders []envelope.Excerpt, matches []block.Match) error {
+		return d.shadow.draft.replayMatches(orders, matches)
+	})
+}
+
+// offer has the shadow, if there is one, take some steps with the block's orders and matches so far.
+func (d *Draft) offer(areAll bool, steps func([]envelope.Excerpt, []block.Match) error) {
+	s := d.shadow
+	if s == nil {
+		return
 	}
+	orders, matches, hints := d.orders, d.body.Matches, d.hintsForShadow() // The Draft only appends to these.
+	s.offer(func() error {
+		s.draft.hints = hints
+		copies := s.orders.catchUp(orders)
+		s.signatures.offer(s.draft.parent.charters.TermsAt(s.draft.height), copies, areAll)
+		return steps(copies, matches)
+	})
 }
 
 // hintsForShadow spares the shadow the search for the Tickets of the body's orders. It uses none without checking whose it is.
@@ -177,7 +178,7 @@ func (d *Draft) awaitAgreement() *Draft {
 	voter := s.draft
 	hasSameOpening := bytes.Equal(s.opening, appendOpening(nil, &d.body)) && bytes.Equal(s.opening, appendOpening(nil, &voter.body))
 	hasSamePrices := slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark && a.stale == b.stale })
-	if s.err != nil || !hasSameOpening || !hasSamePrices || voter.closing != d.closing || len(voter.body.Orders) != len(d.body.Orders) {
+	if s.err != nil || !hasSameOpening || !hasSamePrices || voter.closing != d.closing || len(voter.orders) != len(d.orders) {
 		return nil
 	}
 	shared := 0
@@ -237,7 +238,7 @@ func (d *Draft) sealShadow(digests func() block.BookDigests) *Result {
 	voter.Charge(d.body.Usage)
 	r := voter.SealWith(digests)
 	r.replayed = &replayed{header: r.Header, opening: s.opening, steps: d.body, signatures: s.signatures}
-	r.replayed.steps.Digests = r.Body.Digests
+	r.replayed.steps.Orders, r.replayed.steps.Digests = s.orders.list, r.Body.Digests
 	return r
 }
 

@@ -100,11 +100,11 @@ func TestShadowLetsNoBadBlockPass(t *testing.T) {
 	for name, bug := range map[string]func(*Draft){
 		"an overfill":    func(d *Draft) { d.body.Matches[last(d)].Size++ },
 		"a false fee":    func(d *Draft) { d.fills[last(d)].Maker.Fee++ },
-		"a forged order": func(d *Draft) { d.body.Orders[len(d.body.Orders)-1].Signature[0]++ },
+		"a forged order": func(d *Draft) { d.orders[len(d.orders)-1].Signature[0]++ },
 		"an order that its bytes do not give back": func(d *Draft) {
-			d.body.Orders[len(d.body.Orders)-1].Key[0]++
+			d.orders[len(d.orders)-1].Key[0]++
 		},
-		"an unused order":           func(d *Draft) { d.body.Orders = append(d.body.Orders, b.sells[4]) },
+		"an unused order":           func(d *Draft) { d.orders = append(d.orders, &b.sells[4]) },
 		"a step after the shadow's": func(d *Draft) { d.body.Switches = append(d.body.Switches, block.Switch{Deadline: 1}) },
 	} {
 		if _, err := b.parent.CheckMatched(b.match(t, true, bug), nil); err == nil {
@@ -174,12 +174,11 @@ func TestShadowUsesOnlyTheHintsThatAreRight(t *testing.T) {
 
 func TestShadowChecksSignaturesEarlyAndPassesNoForgery(t *testing.T) {
 	b := newBusyBlock()
-	early := b.match(t, true, noBug).replayed.signatures.await()
-	if early < signaturesPerBatch {
+	r := b.match(t, true, noBug)
+	if early := r.replayed.signatures.await(); early != len(r.Body.Orders) {
 		t.Fatalf("only %d signatures were checked early", early)
 	}
-	lastEarly := (early/2-1)/4*5 + (early/2-1)%4 // Every fifth trade is rolled back.
-	for _, forged := range []int{0, lastEarly, lastEarly + 2, len(b.buys) - 1} {
+	for _, forged := range []int{0, 320, 640, len(b.buys) - 1} { // Every fifth trade is rolled back, and none of these.
 		for _, x := range []*envelope.Excerpt{&b.sells[forged], &b.buys[forged]} {
 			x.Signature[40]++
 			if _, err := b.parent.CheckMatched(b.match(t, true, noBug), b.known); refusal.CodeOf(err) != refusal.BadSignature {

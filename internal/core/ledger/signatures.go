@@ -67,14 +67,15 @@ type earlySignatures struct {
 	checks errgroup.Group
 }
 
-// offer takes the block's orders so far, which must never change. It returns at once.
-func (e *earlySignatures) offer(g *genesis.Genesis, orders []envelope.Excerpt) {
-	if e.known == nil || len(orders)-e.orders < signaturesPerBatch {
+// offer takes the block's orders so far, which must never change. It leaves a short batch for later, unless no more will come. It returns at once.
+func (e *earlySignatures) offer(g *genesis.Genesis, orders []envelope.Excerpt, areAll bool) {
+	if fresh := len(orders) - e.orders; e.known == nil || fresh == 0 || fresh < signaturesPerBatch && !areAll {
 		return
 	}
-	fresh := block.Body{Orders: orders[e.orders:]}
+	for some := range slices.Chunk(orders[e.orders:], 4*signaturesPerBatch) {
+		e.checks.Go(func() error { return verifyExcerpts(g, (&block.Body{Orders: some}).Signed(), e.known) })
+	}
 	e.orders = len(orders)
-	e.checks.Go(func() error { return verifyExcerpts(g, fresh.Signed(), e.known) })
 }
 
 // await says how many of the first orders need no further check. If one of them is wrongly signed, it gives 0.

@@ -103,7 +103,7 @@ func (h *head) takeSurvey(accounts directory, last watchlist) survey {
 	} else {
 		last.ranges = rangesAround(h.markets)
 		for _, part := range accounts.parts() {
-			parts = append(parts, readChosen(part.pages, atRisk{}))
+			parts = append(parts, readChosen(part, atRisk{}))
 		}
 	}
 	marks := make([]margin.Range, len(h.markets))

@@ -27,6 +27,7 @@ type Ticket struct {
 const notInBlock = math.MaxUint32
 
 // An Order is one side of a trade. Its Ticket may be nil, and must otherwise be that of its account and its ID.
+// The Draft does not copy the Excerpt at once, so that must not change until the block has been sealed.
 type Order struct {
 	*envelope.Excerpt
 	Ticket *Ticket
@@ -84,7 +85,7 @@ func (d *Draft) twinOf(other *Trader) *Trader {
 
 // isOf reports whether k, which may be nil, is the Ticket that d has for an order.
 func (k *Ticket) isOf(d *Draft, x *envelope.Excerpt) bool {
-	return k != nil && k.trader.draft == d && sameAddress(&k.trader.address, &x.Account) && k.id == x.ID()
+	return k != nil && k.trader.draft == d && k.trader.address.Is(&x.Account) && k.id == x.ID()
 }
 
 // ticket finds or makes one. The table gains no record between Fold and Seal, so it is searched only once.

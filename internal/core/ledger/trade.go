@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -41,9 +42,6 @@ func (d *Draft) TradeRoom() int {
 func (d *Draft) ExpectTrades(makers, takers int) {
 	withBook, without := d.expectedForced()
 	orders := min(makers+makers/4+takers, 2*MaxTrades) + withBook
-	if len(d.records) == 0 {
-		d.body.Orders = slices.Grow(d.body.Orders, orders)
-	}
 	d.reserveTrades(min(orders+without, block.MaxMatches), orders) // Nearly every trade ends one of its orders.
 }
 
@@ -54,7 +52,7 @@ func (d *Draft) reserveTrades(trades, orders int) {
 	}
 	d.tradersPerShard = max(d.tradersPerShard, min(orders/4, d.parent.directory.len())/shard.Count)
 	d.ticketsPerShard = max(d.ticketsPerShard, orders/shard.Count)
-	d.records = slices.Grow(d.records, orders)
+	d.records, d.orders = slices.Grow(d.records, orders), slices.Grow(d.orders, orders)
 	d.body.Matches = slices.Grow(d.body.Matches, trades)
 	d.fills, d.moves = slices.Grow(d.fills, trades), slices.Grow(d.moves, trades)
 	d.closed = slices.Grow(d.closed, trades)
@@ -73,10 +71,10 @@ type leg struct {
 // that a voter makes. If it refuses, it changes nothing and blames exactly one
 // side: a maker to be taken off the book, or a taker to go no further.
 func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode, takerCode refusal.Code) {
-	return d.TradeOrders(Order{Excerpt: maker}, Order{Excerpt: taker}, size)
+	return d.TradeOrders(Order{Excerpt: new(cloneExcerpt(maker))}, Order{Excerpt: new(cloneExcerpt(taker))}, size)
 }
 
-// TradeOrders is Trade, and faster for an order that has its Ticket.
+// TradeOrders is Trade for Orders, which is faster.
 func (d *Draft) TradeOrders(maker, taker Order, size unit.Lots) (makerCode, takerCode refusal.Code) {
 	if d.CancelOnly() {
 		return refusal.None, refusal.CancelOnly
@@ -119,7 +117,7 @@ func (d *Draft) TradeOrders(maker, taker Order, size unit.Lots) (makerCode, take
 
 	if d.marked { // nobody can roll back to before the first Mark
 		before := [2]stake{resting.trader.stake(t.Market), arriving.trader.stake(t.Market)}
-		d.undo = grow.Append(d.undo, tradeUndo{before, d.funds, len(d.body.Orders), len(d.closed), d.orderBytes})
+		d.undo = grow.Append(d.undo, tradeUndo{before, d.funds, len(d.orders), len(d.closed), d.orderBytes})
 	}
 	d.noteBuilderFee(&resting, false)
 	d.noteBuilderFee(&arriving, true)
@@ -156,7 +154,7 @@ func (d *Draft) checkMaker(l *leg, x Order, size unit.Lots, taker unit.Address, 
 	switch o := &x.Action.Order; {
 	case o.Market != m || o.Side == takerSide || !o.TimeInForce.Rests():
 		return refusal.Malformed
-	case sameAddress(&x.Account, &taker):
+	case x.Account.Is(&taker):
 		return refusal.SelfTrade
 	}
 	return d.checkLeg(l, x, size, false)
@@ -262,7 +260,7 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	l.store()
 	index := l.ticket.index
 	if index == notInBlock {
-		index = uint32(len(d.body.Orders))
+		index = uint32(len(d.orders))
 		l.ticket.index = index
 		d.addOrder(x)
 		d.records = grow.Append(d.records, filledOrder{Ticket: l.ticket, key: orderKey{x.Account, x.ID()}})
@@ -274,25 +272,46 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	return index
 }
 
-// addOrder adds an order to the body. A voter's come from a body already, and in an honest block in its order, so those are not copied.
+// addOrder lists an order for the body. A voter's come from a body already, and in an honest block in its order, so those are never copied.
 func (d *Draft) addOrder(x *envelope.Excerpt) {
-	next := len(d.body.Orders)
-	if next == d.ordersShared && next < len(d.replayedOrders) && x == &d.replayedOrders[next] {
+	if next := len(d.orders); next == d.ordersShared && next < len(d.replayedOrders) && x == &d.replayedOrders[next] {
 		d.ordersShared++
-		d.body.Orders = slices.Clip(d.replayedOrders[:d.ordersShared])
-		return
 	}
-	added := grow.Extend(&d.body.Orders)
-	*added = *x
-	added.Path = d.copyPath(x.Path)
+	d.orders = grow.Append(d.orders, x)
 }
 
-// copyPath puts many paths in one allocation.
-func (d *Draft) copyPath(path []unit.Hash) []unit.Hash {
-	if len(path) == 0 {
-		return nil
+// bodyOrders are those of a block that will have no more.
+func (d *Draft) bodyOrders() []envelope.Excerpt {
+	if len(d.orders) > 0 && d.ordersShared == len(d.orders) {
+		return slices.Clip(d.replayedOrders[:d.ordersShared])
 	}
-	return append(d.pathRoom.Take(len(path))[:0], path...)
+	var copies orderCopies
+	return copies.catchUp(d.orders)
+}
+
+// orderCopies share no memory with the orders that they were made from.
+type orderCopies struct {
+	list  []envelope.Excerpt
+	paths grow.Pile[unit.Hash]
+}
+
+// catchUp copies those of a growing list that it lacks, and returns all its copies.
+func (c *orderCopies) catchUp(orders []*envelope.Excerpt) []envelope.Excerpt {
+	const pathsAhead = 4
+	if cap(c.list) < len(orders) {
+		c.list = slices.Grow(c.list, cap(orders)-len(c.list))
+	}
+	for i := len(c.list); i < len(orders); i++ {
+		prefetch.Of(orders[min(i+2*pathsAhead, len(orders)-1)])
+		prefetch.Slice(orders[min(i+pathsAhead, len(orders)-1)].Path)
+		added := grow.Extend(&c.list)
+		if *added = *orders[i]; len(added.Path) == 0 {
+			added.Path = nil
+		} else {
+			added.Path = append(c.paths.Take(len(added.Path))[:0], added.Path...)
+		}
+	}
+	return c.list
 }
 
 func cloneExcerpt(x *envelope.Excerpt) envelope.Excerpt {
@@ -322,7 +341,7 @@ type Mark int
 type tradeUndo struct {
 	stakes [2]stake
 	funds  funds
-	orders int // len(body.Orders)
+	orders int // len(orders)
 	closed int // len(closed)
 
 	orderBytes int
@@ -347,12 +366,12 @@ func (d *Draft) Rollback(mark Mark) {
 		d.records[match.Taker].filled -= match.Size
 		for added := u.orders; added < len(d.records); added++ {
 			d.records[added].index = notInBlock
-			d.requests.remove(d.body.Orders[added].Request)
+			d.requests.remove(d.orders[added].Request)
 		}
 		d.records = d.records[:u.orders]
 		d.closed = d.closed[:u.closed]
 		d.orderBytes, d.moves = u.orderBytes, d.moves[:last]
-		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
+		d.funds, d.orders = u.funds, d.orders[:u.orders]
 		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:lastMatch], d.fills[:last]
 	}
 }

@@ -125,7 +125,7 @@ func (t *Trader) IsOwnedBy(signer unit.Address) bool { return t.own.owns(t.addre
 
 // Heeds reports whether the actions under a seal may place and cancel the account's orders.
 func (t *Trader) Heeds(seal *envelope.Seal) bool {
-	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, &t.own, t.draft.wallets))
+	return (seal.Signer.Is(&t.address) || t.MayTrade(seal.Signer)) && (seal.Request == nil || isFor(seal, &t.own, t.draft.wallets))
 }
 
 // Revokes reports whether x would do nothing but remove one of the account's keys.

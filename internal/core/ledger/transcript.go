@@ -11,8 +11,10 @@ import (
 // A transcript is what sealing needs of each fill, and can be worked out as soon as that fill is made. A shadow
 // keeps its own up while it waits for more trades, so that little of it is left for the end of the block.
 type transcript struct {
-	notes  []FillNote
-	leaves []unit.Hash // of the tree of fills
+	notes     []byte      // the FillNotes, encoded
+	noted     int         // how many
+	feesNoted int         // of the builderFees
+	leaves    []unit.Hash // of the tree of fills
 }
 
 // A move is what a fill does to one party's position.
@@ -35,10 +37,10 @@ type storedMove struct {
 func (d *Draft) takeMove(account *unit.Address) move {
 	r := d.rosterOf(account)
 	moves := r.moves[r.movesTaken:]
-	if !sameAddress(&moves[0].trader.address, account) {
+	if !moves[0].trader.address.Is(account) {
 		moves[0], moves[1] = moves[1], moves[0]
 	}
-	if !sameAddress(&moves[0].trader.address, account) {
+	if !moves[0].trader.address.Is(account) {
 		panic("a fill was recorded that no stake has stored")
 	}
 	if r.movesTaken++; r.movesTaken == len(r.moves) {
@@ -76,31 +78,41 @@ func (t *transcript) treeOf(fills []block.Fill) merkle.Tree {
 }
 
 // noteFills adds the notes that are lacking, and returns them all.
-func (d *Draft) noteFills() []FillNote {
-	t, h, body, fills := &d.transcript, &d.head, &d.body, d.fills
-	first := len(t.notes)
-	t.notes = slices.Grow(t.notes, cap(fills)-first)[:len(fills)]
-	for i := first; i < len(fills); i++ {
-		maker, taker := d.moves[i].maker, d.moves[i].taker
-		t.notes[i] = FillNote{
-			Maker: Effect{StartPosition: maker.start, ClosedPnL: maker.closedPnL},
-			Taker: Effect{StartPosition: taker.start, ClosedPnL: taker.closedPnL},
-		}
+func (d *Draft) noteFills() []byte {
+	const noteBytes = 16 // about; only to spare regrowing
+	t, unmatched := &d.transcript, d.body.Unmatched(len(d.fills))
+	if t.notes == nil {
+		t.notes = make([]byte, 0, noteBytes*cap(d.fills))
 	}
-	unmatched := body.Unmatched(len(fills))
-	for i := max(first, unmatched); i < len(fills); i++ {
-		f, match, n := &fills[i], &body.Matches[i-unmatched], &t.notes[i]
-		if f.Kind != block.Deleverage {
-			n.Maker.ClientID = body.Orders[match.Maker].Action.Order.ClientID
+	for ; t.noted < len(d.fills); t.noted++ {
+		maker, taker := d.moves[t.noted].maker, d.moves[t.noted].taker
+		var n FillNote
+		n.Maker.StartPosition, n.Maker.ClosedPnL, n.Taker.StartPosition, n.Taker.ClosedPnL = maker.start, maker.closedPnL, taker.start, taker.closedPnL
+		if t.noted >= unmatched {
+			d.noteMatch(&n, &d.fills[t.noted], &d.body.Matches[t.noted-unmatched])
 		}
-		if f.Kind == block.Liquidation || f.Kind == block.Deleverage && f.Price != h.Price(f.Market) {
-			n.Taker.Index = h.Price(f.Market)
+		for ; t.feesNoted < len(d.builderFees) && d.builderFees[t.feesNoted].fill == t.noted; t.feesNoted++ {
+			if fee := &d.builderFees[t.feesNoted]; fee.isTaker {
+				n.Taker.BuilderFee = fee.amount
+			} else {
+				n.Maker.BuilderFee = fee.amount
+			}
 		}
-		if f.HasBothOrders() {
-			taker := &body.Orders[match.Taker].Action.Order
-			n.Taker.ClientID = taker.ClientID
-			n.Taker.Slice = taker.IsTWAP()
-		}
+		t.notes = n.Append(t.notes)
 	}
 	return t.notes
+}
+
+// noteMatch adds to a fill's note what its orders and its price say.
+func (d *Draft) noteMatch(n *FillNote, f *block.Fill, match *block.Match) {
+	if f.Kind != block.Deleverage {
+		n.Maker.ClientID = d.orders[match.Maker].Action.Order.ClientID
+	}
+	if f.Kind == block.Liquidation || f.Kind == block.Deleverage && f.Price != d.Price(f.Market) {
+		n.Taker.Index = d.Price(f.Market)
+	}
+	if f.HasBothOrders() {
+		taker := &d.orders[match.Taker].Action.Order
+		n.Taker.ClientID, n.Taker.Slice = taker.ClientID, taker.IsTWAP()
+	}
 }

@@ -25,13 +25,15 @@ type trialBase struct {
 	shards [shard.Count]sync.Mutex
 }
 
-func newTrialBase(blank *Draft) *trialBase { return &trialBase{blank: blank, valued: new(*blank)} }
+func newTrialBase(blank *Draft) *trialBase {
+	return &trialBase{blank: blank, valued: blank.scratch(shard.Count)}
+}
 
 // Trial starts one at the last block's prices and accounts. It may be called before Open.
 // A block has one for each side of each market, so none may copy all the markets.
 func (d *Draft) Trial() Trial {
 	base := d.unopened()
-	return Trial{base, new(*base.blank), map[unit.Market]*market{}}
+	return Trial{base, base.blank.scratch(1), map[unit.Market]*market{}}
 }
 
 // trader returns nil if there is no such account.

@@ -158,8 +158,8 @@ func (s *State) HolderOf(address unit.Address) (holder unit.Address, held bool) 
 // useFilledWallets makes the binding of each wallet that has had a fill stand. Honest witnesses have done that
 // already. Without it, a payment would hand the filled order to the wallet's own account, to be filled again.
 func (d *Draft) useFilledWallets() {
-	for i := range d.body.Orders {
-		if x := &d.body.Orders[i]; x.Request != nil && d.IsFirstUse(&x.Seal) {
+	for i := 0; i < len(d.orders) && len(d.requests.orders) > 0; i++ {
+		if x := d.orders[i]; x.Request != nil && d.IsFirstUse(&x.Seal) {
 			w, _ := d.wallets.Get(x.Signer[:])
 			w.used = true
 			d.wallets.Set(x.Signer[:], w)
