@@ -18,6 +18,7 @@ func simulations() (jobs []job) {
 		"adversary -extra=seats -seeds 2",
 		"adversary -extra=decrees -seeds 2",
 		"adversary -extra=forgotten -seeds 2",
+		"adversary -extra=rollback -seeds 2",
 		"adversary -extra=doubles -validators 4 -seeds 1",
 		"adversary -extra=framing -validators 7 -seeds 2",
 		"adversary -row=10 -spoil -seeds 7",

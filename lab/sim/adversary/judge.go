@@ -60,6 +60,12 @@ type judge struct {
 	lostBeyondF bool             // more than f validators may have lost their data
 	mayHalt     bool             // a block on which validators are locked may have been lost, or the batches of one are held up
 
+	// See rollback.go. opened is the height of the last opening block, and kept that of the last backup that was restored.
+	newestHeader    *cmtproto.SignedHeader
+	mayHideRollback *types.Header // the highest block that was given up, until a header has shown that
+	opened, kept    unit.Height
+	hasHadOperators bool
+
 	usualStart *process // a restart from before the first lie
 }
 
@@ -109,6 +115,7 @@ func (j *judge) applied(p *process, d engine.Decided, root unit.Hash) {
 		j.fail("%v applied block %d, but no honest validator has applied block %d", p, height, height-1)
 	}
 	if height > j.Height() {
+		j.checkTimeline(&header)
 		j.extend(d, id)
 	}
 	if first := j.blockIDs[height]; !sameBlock(first, id) {

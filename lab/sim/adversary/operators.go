@@ -55,5 +55,9 @@ func (m *machine) takesGoAhead() bool {
 	defer cancel()
 	validator := node.Config{Settings: config.Config{Listen: config.Listen{Admin: m.address(adminPort)}}, Dir: m.disk}.Operator()
 	goAhead, isWanted := validator.Wanted(ctx)
-	return isWanted && goAhead.Height == m.judge.Height() && validator.Give(ctx, goAhead) == nil
+	if !isWanted || goAhead.Height != m.judge.Height() {
+		return false
+	}
+	m.judge.hasHadOperators = true
+	return validator.Give(ctx, goAhead) == nil
 }

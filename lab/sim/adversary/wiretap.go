@@ -27,6 +27,7 @@ func (w *world) pass(from, to *machine, packet forge.Packet, blocks *forge.Assem
 	if w.siege.stopsProposal(from, m) || w.polka.drops(from, to, m) {
 		return
 	}
+	m = w.relics.pass(from, m)
 	if from.liar {
 		w.plot.sending(from, to, m, blocks)
 		return

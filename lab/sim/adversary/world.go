@@ -44,6 +44,7 @@ type world struct {
 	slowness  slowness    // or nil
 	siege     *siege      // or nil
 	polka     *lonePolka  // or nil
+	relics    *relics     // or nil
 	laggards  []*machine
 	lateVoter *machine        // or nil
 	reportAge time.Duration   // of price reports as they are sent
@@ -157,7 +158,7 @@ var extras = map[string]func(*world){
 	"busy": (*world).runBusyLane, "backlog": (*world).runBacklog, "lostpolka": (*world).runLostPolka, "snapshots": (*world).runFalseSnapshots,
 	"deserted": (*world).runDeserted, "doubles": (*world).runDoubleVotes,
 	"crawl": (*world).runCrawl, "decrees": (*world).runDecrees, "seats": (*world).runSeats, "forgotten": (*world).runForgottenSeats,
-	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "starved": (*world).runStarved,
+	"framing": (*world).runFraming, "halts": (*world).runHalts, "relapse": (*world).runRelapse, "rollback": (*world).runRollback, "starved": (*world).runStarved,
 }
 
 func scenarioOf(seed uint64) scenario {

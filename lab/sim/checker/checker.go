@@ -100,6 +100,24 @@ func (c *Checker) Commit(txs [][]byte, proposer unit.Validator) *Block {
 	return b
 }
 
+// Rewind forgets the blocks after a height, as operators have given them up. What traders signed and lanes sealed stays.
+func (c *Checker) Rewind(height unit.Height) {
+	kept, log := c.chain[1:height+1], c.log
+	c.chain, c.longGaps, c.positions = c.chain[:1:1], nil, startingPositions(c.genesis)
+	for id, o := range c.orders {
+		c.orders[id] = &order{Order: o.Order, account: o.account}
+	}
+	c.log.Note, c.log.Count = func(string, ...any) {}, func(string) {}
+	for _, b := range kept {
+		var txs [][]byte
+		if b.Contents != nil {
+			txs = b.Contents.Txs()
+		}
+		c.Commit(txs, 0)
+	}
+	c.log = log
+}
+
 // execute fills in what the checker's own ledger makes of a block.
 func (c *Checker) execute(height unit.Height, b, parent *Block) {
 	result, err := parent.State.Check(height, b.Contents)
