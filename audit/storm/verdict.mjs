@@ -22,6 +22,7 @@ import { REWARDS, Rewards, servedRewards } from "./checks/rewards.mjs";
 import { rollout } from "./checks/rollout.mjs";
 import { spells } from "./checks/spells.mjs";
 import { accountFeed, indexFeed } from "./checks/streams.mjs";
+import { timelines } from "./checks/timelines.mjs";
 import { VAULTS, Vaults, servedVaults } from "./checks/vaults.mjs";
 import { misledClients, misledObservers } from "./checks/victims.mjs";
 import {
@@ -145,6 +146,7 @@ function chain(j) {
   j.blocks.forEach(
     (b, i) => i && check(4, b.previous === j.blocks[i - 1].hash, "fork", () => `block ${b.height} does not follow block ${i}`),
   );
+  timelines(j);
   for (const s of record.sightings) {
     check(1, true);
     check(

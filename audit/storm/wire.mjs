@@ -345,8 +345,23 @@ export function provenHeader(trusted, signedHeader) {
     hash: hash.toString("hex"),
     previous: fields(head[5]?.[0] ?? NONE)[1]?.[0].toString("hex") ?? "",
     header: null,
+    mayOpen: head[7][0].equals(H()) && !(head[13]?.[0] ?? H()).equals(H()),
+    timelines: timelinesIn(head[11]?.[0] ?? NONE),
   };
   return { block, head };
+}
+
+// timelinesIn gives each timeline that an app hash lists as the height and hash of its last block kept, and its ID.
+function timelinesIn(appHash) {
+  if (appHash.length <= 32 || appHash.at(-1) !== 0xff) return undefined;
+  const end = appHash.length - 5;
+  const count = appHash.readUInt32BE(end);
+  const starts = [];
+  for (let at = end - 40 * Math.min(count, 24); at < end; at += 40)
+    starts.push(
+      `${appHash.readBigUInt64BE(at)} ${appHash.toString("hex", at + 8, at + 24)} ${appHash.toString("hex", at + 24, at + 32)}`,
+    );
+  return { count, starts };
 }
 
 // namedBy gives a header's own height and hash, and by height those of the earlier blocks that it names.

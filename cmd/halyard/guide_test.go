@@ -187,7 +187,7 @@ func TestTheOperatingGuide(t *testing.T) {
 
 func (g *guide) checkEveryStepRan() {
 	for step := range g.steps {
-		if _, ran := g.ran.Load(step); !ran {
+		if _, ran := g.ran.Load(step); !ran && !slices.Contains(disasterSteps, step) {
 			g.t.Errorf("the step %q was not run", step)
 		}
 	}

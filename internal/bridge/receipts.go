@@ -107,6 +107,9 @@ func (p *program) followReceipts(ctx context.Context) error {
 	p.receipts.forget(s)
 	if known := len(p.receipts.runFrom(s.posted(), maxReceipts)); known < maxReceipts {
 		proved, err := p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
+		if len(proved) == 0 && p.ledger.config.Verifier.Place().Timelines.Count == 0 {
+			return err
+		}
 		if err := p.acceptTimeline(ctx, s); err != nil { // after the proofs, which may be the first of a new timeline
 			return err
 		}

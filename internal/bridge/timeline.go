@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
@@ -26,9 +27,16 @@ func (p *program) loadAccepted() {
 
 // acceptTimeline fails unless the ledger's timeline has kept every withdrawal that the contract has taken, or the settings name it.
 func (p *program) acceptTimeline(ctx context.Context, s *chainState) error {
-	present := p.ledger.config.Verifier.Place()
-	if present.Height == 0 || present.Timelines.Newest() == p.accepted.Newest() {
-		return nil
+	verifier := p.ledger.config.Verifier
+	if time.Since(verifier.Place().Time.Clock()) > freshHead {
+		_, _ = p.ledger.LastBlock(ctx) // A liar may so far have shown only given-up blocks. A halt stops no payment.
+	}
+	present := verifier.Place()
+	if err := verifier.RolledBack(); err != nil || present.Timelines.Newest() == p.accepted.Newest() {
+		return err
+	}
+	if present.Timelines.Last().Began < p.accepted.Last().Began {
+		return fmt.Errorf("no validator has shown a block of the timeline in %s", acceptedFile)
 	}
 	id, kept := present.Timelines.Newest(), present.Timelines.SharedWith(p.accepted)
 	if last := s.latest.LastWithdrawal; last > 0 && p.Timeline != id {

@@ -9,7 +9,7 @@ import (
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
-// Each validator's disk is replaced in turn, as docs/operating/restore.md says. The next waits until the last is ready and
+// Each validator's disk is replaced in turn, as docs/operating/runbook.md says. The next waits until the last is ready and
 // has fetched all that it ever will. So there is never more than one fault, and nobody sets keep_blocks.
 func TestReplacingOneDiskAtATimeLosesNothingThatWasCommitted(t *testing.T) {
 	for name, replaced := range map[string][]int{"control: all but one": {0, 1, 2}, "all": {0, 1, 2, 3}} {

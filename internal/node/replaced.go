@@ -1,6 +1,6 @@
 package node
 
-// This file completes "Restoring blocks from a copy" in docs/operating/restore.md. Those steps put another node's archive in
+// This file completes "Restoring blocks from a copy" in docs/operating/runbook.md. Those steps put another node's archive in
 // the place of this validator's, which they move to a folder of its own.
 
 import (

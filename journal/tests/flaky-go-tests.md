@@ -26,7 +26,7 @@ built as CI builds them, on ten cores that were kept full. That is harsher than 
 | `TestTheGuideToChangingValidators` | The 10 s between blocks included the test's own commands, while it held the quorum away | A gap of 7.5 s; commands of up to 34 s | They count for 2 s at most, and the restart among them has 10 s of its own |
 | `TestAClientsCancelsGetThrough` | An offer took over 2 s, so the client rightly reported doubt and not `rate_limited` | Its message | That client waits for every answer |
 | `TestTheExampleDeskOutlastsAJumpAndItsValidator` | The desk and the validator agreed on no open orders. The desk quotes nothing while 12 rounds are unaccounted for | **Inferred.** Five more runs, two with a halt of 3 s, did not repeat it | None is allowed only if the desk's last round had no levels |
-| `TestValidatorsThatLostTheChainDoNotBeginAnother` | The survivor held two precommits for a block that only the wiped disks had, which [rightly halts the chain](../../docs/operating/halted-chain.md#giving-up-blocks-that-nobody-has) | 0 of 100 by chance; 4 of 4, with the same symptoms, when the block was withheld | The survivor hears no precommit before the block |
+| `TestValidatorsThatLostTheChainDoNotBeginAnother` | The survivor held two precommits for a block that only the wiped disks had, which [rightly halts the chain](../../docs/operating/runbook.md#giving-up-blocks) | 0 of 100 by chance; 4 of 4, with the same symptoms, when the block was withheld | The survivor hears no precommit before the block |
 | `TestDoubleVotesInManyRoundsAreReportedOnce` | A lost round gave the turn to the silent liar, with an hour's timeout | Where it stood | The liar is absent after its height |
 | `TestDoubleVotesLeaveNoLastingCost` | It compared the pace of blocks with that of some seconds before | With no lie at all, 3 of 12 runs were 3.4 to 3.8 times as slow | A control network runs meanwhile, and the proofs in a block are counted |
 | `TestProposerThatDoesNotVoteIsNotWaitedFor` | The first proposer declines if its peers take over 3 s to start | A delay put in | It waits for them |

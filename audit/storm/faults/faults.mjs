@@ -266,7 +266,7 @@ export class Faults {
     this.start(this.nodes);
   }
 
-  // halted-chain.md asks for operators only if those in doubt would be a quorum with f liars. Any other wait for one is a failure.
+  // The runbook asks for operators only if those in doubt would be a quorum with f liars. Any other wait for one is a failure.
   mayNeedGoAhead() {
     const count = this.validators.length;
     const mostLiars = Math.floor((count - 1) / 3);
@@ -276,14 +276,15 @@ export class Faults {
   async goAheadIfTooManyAreInDoubt(isFounding = false) {
     if (!this.mayNeedGoAhead()) return;
     for (const v of this.validators) {
-      const { ledger } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
-      // founding.md: no validator has marked its cold store before the first block.
-      const flags = isFounding && ledger?.search_fails ? ["--give-up-store"] : [];
-      if (!ledger?.all_in_doubt && flags.length === 0) continue;
+      const { ledger, protocol } = JSON.parse((await v.command("status", "--json", "--timeout", "2s")).stdout || "{}");
+      if (!ledger?.all_in_doubt) continue;
       const from = Date.now();
-      const { error } = await v.command("go-ahead", "--height", ledger.height, "--root", ledger.root, ...flags);
+      // It gives up nothing, but for a cold store at the founding, which no validator has marked yet.
+      const advised = (await v.command("recover")).stdout.match(/--height \d+ --root \w+( --give-up-store)?$/m);
+      if (!advised || (advised[1] && !isFounding)) continue;
+      const { error } = await v.command("recover", ...advised[0].split(" "));
       if (error) continue;
-      this.record.goAheads.push({ from, to: Date.now() + POLL_MS });
+      this.record.goAheads.push({ from, to: Date.now() + POLL_MS, height: ledger.height, protocol });
       return this.say(`go-ahead from block ${ledger.height}: ${v.index}`);
     }
   }

@@ -1,4 +1,4 @@
-// Schedules that use `halyard backup` and `halyard restore`, as docs/operating/restore.md has them.
+// Schedules that use `halyard backup` and `halyard restore`, as docs/operating/runbook.md has them.
 import path from "node:path";
 import { sleep } from "../network.mjs";
 

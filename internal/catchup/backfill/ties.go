@@ -18,16 +18,19 @@ import (
 	"slices"
 	"time"
 
+	cmt "github.com/cometbft/cometbft/types"
+
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // maxUntied bounds the blocks that the status names.
 const maxUntied = 8
 
-var errGivenUp = errors.New("it was made while this chain stood still, so it has been given up")
+var errGivenUp = errors.New("the network has given it up")
 
 // An untiedError says that no headers lead to a block. It is no evidence against the block or its sender.
 type untiedError struct {
@@ -70,7 +73,7 @@ func (b *Backfill) tracedBy(ctx context.Context, source pageSource, keepsHeaders
 			t.spent += time.Since(began)
 		}
 		switch {
-		case errors.Is(err, errLacksHeaders) && b.Head.Load().State.RulesOut(record.Height, record.Time, record.Empty()):
+		case errors.Is(err, errLacksHeaders) && (b.isRuledOut(record) || b.Head.Load().State.RulesOut(record.Height, record.Time, record.Empty())):
 			return errGivenUp // So the operator is offered the block below, which may be true.
 		case errors.Is(err, errLacksHeaders):
 			b.noteUntied(record)
@@ -109,15 +112,26 @@ func (b *Backfill) lineageFor(record *archive.Record) *handover.Lineage {
 
 // ownLineage returns nil if the node has jumped to its newest block, and lacks that one too.
 func (b *Backfill) ownLineage() *handover.Lineage {
-	record, err := b.archive.Block(b.archive.Height())
-	if err != nil {
-		return nil
-	}
-	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
+	header, err := b.newestHeader()
 	if err != nil {
 		return nil
 	}
 	return handover.NewLineage(header)
+}
+
+func (b *Backfill) newestHeader() (cmt.Header, error) {
+	record, err := b.archive.Block(b.archive.Height())
+	if err != nil {
+		return cmt.Header{}, err
+	}
+	return handover.ParseHeader(b.Genesis.ChainID, record.Commit)
+}
+
+// isRuledOut goes by the timelines in the node's newest header. Protocol 3 has none, and its ledger's pauses stand in for them.
+func (b *Backfill) isRuledOut(record *archive.Record) bool {
+	newest, _ := b.newestHeader() // A node that lacks it knows of no timeline.
+	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
+	return err == nil && newest.Height > header.Height && timeline.Of(&newest).RulesOut(timeline.PlaceOf(&header, header.Hash()))
 }
 
 // affirmOwn trusts what the node holds below a hole: the record's own height, and the block above its gap.
@@ -140,9 +154,9 @@ func (b *Backfill) affirmVouched(ctx context.Context, l *handover.Lineage, recor
 	}
 }
 
-// affirmImported does not let an operator import what the ledger shows to have been given up.
+// affirmImported does not let an operator import what is known to have been given up.
 func (b *Backfill) affirmImported(_ context.Context, l *handover.Lineage, record *archive.Record) {
-	if !record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time, false) {
+	if b.isRuledOut(record) || !record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time, false) {
 		return
 	}
 	for h, hash := range b.imported() {

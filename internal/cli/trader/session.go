@@ -115,12 +115,40 @@ func (s *session) online(ctx context.Context, signs bool, run func(context.Conte
 	defer s.client.Close()
 	ctx, cancel := s.withTimeout(ctx)
 	defer cancel()
+	awaitHead := s.proveHead(ctx)
 	err := run(ctx)
+	awaitHead()
 	_ = s.savePlace() // A folder that cannot be written must not fail a command that has acted.
 	if rollback := s.verifier.RolledBack(); rollback != nil && !errors.Is(err, client.ErrRolledBack) {
 		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning:", rollback)
 	}
 	return s.advise(err)
+}
+
+// proveHead looks for a rollback beside a command, since many prove no block themselves. It is needed only if an earlier
+// command has. What it returns waits a moment more for that, unless a block has been proved.
+func (s *session) proveHead(ctx context.Context) (await func()) {
+	const patience = 300 * time.Millisecond
+	saved := s.verifier.Place()
+	if saved.Height == 0 {
+		return func() {}
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if conn, err := client.NewConn(s.directory.Endpoints[0], s.verifier); err == nil {
+			defer conn.Close()
+			_, _ = conn.Block(ctx, 0) // The verifier keeps what matters.
+		}
+	}()
+	return func() {
+		if s.verifier.Place().Hash == saved.Hash {
+			select {
+			case <-ended:
+			case <-time.After(patience):
+			}
+		}
+	}
 }
 
 func (s *session) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

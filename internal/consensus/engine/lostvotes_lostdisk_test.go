@@ -132,7 +132,7 @@ func TestValidatorsThatLostTheChainDoNotBeginAnother(t *testing.T) {
 }
 
 // Every validator goes back to an old copy of its data, but keeps its record. They halt, until their operators follow
-// "Giving up blocks that nobody has" in docs/operating/halted-chain.md.
+// "Giving up blocks" in docs/operating/runbook.md.
 func TestBlocksThatNobodyHasAreGivenUpOnlyByOperators(t *testing.T) {
 	w := newNetwork(t, 4)
 	stopAll := func() {

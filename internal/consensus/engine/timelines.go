@@ -105,9 +105,9 @@ func (p *statusPoll) noteOpening(height int64, hash []byte) {
 
 // noteOpened takes the opening block that the open height has decided.
 func (e *Engine) noteOpened(height int64) {
-	e.cfg.Logger.Warn("a timeline begins: the chain has been restarted by its operators", "last_block_kept", height-1)
 	made, _ := intake.OpeningDate(e.stores.Blocks.LoadBlock(height).Evidence.Evidence)
 	if made.After(e.poll.began) {
+		e.cfg.Logger.Warn("a timeline begins: the chain has been restarted by its operators", "last_block_kept", height-1)
 		e.poll.mu.Lock()
 		defer e.poll.mu.Unlock()
 		e.poll.guard.Opened()

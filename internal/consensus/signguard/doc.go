@@ -126,5 +126,5 @@
 //
 // [Guard] holds these rules. [SyncStatus] draws on the same poll to tell whether the validator is current enough to
 // answer clients. Neither does I/O or reads a clock, and neither is safe for concurrent use. Package engine runs
-// the poll, and verifies each commit before it reports one. docs/internals/signing.md has the limits, for operators.
+// the poll, and verifies each commit before it reports one. docs/internals/recovery.md has the limits.
 package signguard

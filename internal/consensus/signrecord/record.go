@@ -9,6 +9,10 @@
 // that is missing, damaged or a copy says that the key may have signed anything, until its owner has learnt better
 // (package signguard). A snapshot of a volume preserves the file itself, so the machine's memory must name the version
 // too (mark.go). A record is therefore in doubt after a reboot as well, unless a second device names it (secondmark.go).
+//
+// Two files lie beside the record: the newest commit (.commit), with which peers can decide a block that this validator
+// has lost, and the prevotes behind its lock (.prevotes). On a file system that has neither times of birth nor file
+// handles, a restored copy could pass for its original.
 package signrecord
 
 import (

@@ -1,8 +1,8 @@
 package ledger
 
 // Blocks that a network has given up keep their true commits. If the blocks that replaced them are later lost too, no hash
-// tells the two apart. But they were made while the chain that went on stood still. So from protocol 3 the ledger, which
-// outlasts any loss of blocks, lists its longest pauses.
+// tells the two apart. But they were made while the chain that went on stood still. So in protocol 3 the ledger, which
+// outlasts any loss of blocks, lists its longest pauses. From protocol 4 the headers list the timelines instead.
 
 import (
 	"cmp"
@@ -27,7 +27,7 @@ type pause struct {
 
 // notePause is for the block that follows one of that time.
 func (d *Draft) notePause(since unit.Time) {
-	if d.protocol < genesis.Protocol3 || d.time-since <= shortestPause {
+	if d.protocol != genesis.Protocol3 || d.time-since <= shortestPause {
 		return
 	}
 	all := append(slices.Clone(d.pauses), pause{since, d.time, d.height})

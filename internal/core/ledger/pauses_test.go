@@ -39,7 +39,7 @@ func TestALongPauseOutlastsManyShortOnesAndALoad(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, state.Root(), loaded.Root())
-		require.Equal(t, protocol >= genesis.Protocol3, loaded.RulesOut(2, before+1, false) && loaded.RulesOut(9, after-1, true))
+		require.Equal(t, protocol == genesis.Protocol3, loaded.RulesOut(2, before+1, false) && loaded.RulesOut(9, after-1, true))
 		require.False(t, loaded.RulesOut(1, before, false) || loaded.RulesOut(2, after, false))
 	}
 }

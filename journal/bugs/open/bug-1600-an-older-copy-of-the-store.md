@@ -15,4 +15,7 @@ and the first may have been down for just as long. So a rule that lets the first
 A list of the files, written again after each upload, would tell some of the copies that are under way: those that take the list first. It would not tell one that began before the later files were stored.
 Nodes that share a store would write over each other's lists, and a bucket may forbid writing a name twice. It was not built.
 
+**It is no longer silent.** From protocol 4 every such go-ahead begins [a timeline](../../decisions/recovery/timelines.md), so clients that had proved the reverted blocks stop with `rolled_back`, and the bridge waits for its custodian.
+`TestARollbackIsToldToClientsAndEndsAtEveryNode` has go-aheads that know nothing of the blocks which they revert.
+
 **Test.** `TestACopyOfTheStoreThatHasOnlyItsMarkStopsAGoAhead` is expected to fail.

@@ -93,7 +93,7 @@ Liars can still use every ticket: about 6,000 votes at a height for 19 of them, 
 | **Set it aside, but first save our own votes and the locked block** | Chosen |
 
 The votes go to the sign guard, which keeps the lock. The block is for liveness: validators that are locked on a block that nobody holds
-can vote for nothing else. [recovery.md](../../../docs/internals/signing.md#a-log-that-cannot-be-replayed) has the rules.
+can vote for nothing else. [recovery.md](../../../docs/internals/recovery.md#never-signing-twice-and-timelines) has the rules.
 
 Two things were wrong at first.
 

@@ -3,7 +3,7 @@
 Status: current.
 
 A review of the protocol found two defects with one root: the engine gave weight to the wrong evidence about where the chain is.
-[docs/internals/recovery.md](../../../docs/internals/signing.md) has the rules as they now stand.
+[docs/internals/recovery.md](../../../docs/internals/recovery.md#never-signing-twice-and-timelines) has the rules as they now stand.
 
 ## Relayed parts silenced every proposer
 

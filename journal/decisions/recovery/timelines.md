@@ -21,13 +21,14 @@ If 39 intact witnesses are there after all, nothing was decided unseen, and no t
 
 An opening block is empty. Its one item of evidence is a placeholder with its date and the hash of the proposer's certificate, which makes its hash unique. From protocol 4 no other empty block may have evidence, so a header shows whether it is one.
 
-**4. Every later header lists the timelines,** at the end of `app_hash`: for each, the height and hash of the last block kept, and the hash of the opening block. That is 32 bytes for each of the last 24, and nothing until the first.
-So any one header tells of any block whether it was given up. There is no new call, no new record in the ledger, and no change to Halyard's header.
+**4. Every later header lists the timelines,** at the end of `app_hash`: for each, the height and hash of the last block kept, the hash of the opening block, and the date. That is 40 bytes for each of the last 24, and nothing until the first.
+So any one header tells of any block whether it was given up. There is no new call, no new record in the ledger, and no change to Halyard's header. [The specification](../../../protocol/spec/timelines.md) has the bytes.
 
 | Who | Does |
 |---|---|
 | The Go and TypeScript clients | Remember their highest block. They stop with `rolled_back` if a later timeline rules it out, and refuse a block or a receipt that was given up |
-| The command and the bridge | Keep that block between runs. The bridge then pays nothing until its custodian has looked |
+| The command | Keeps that block between runs |
+| The bridge | Pays on a timeline only if that has kept the last withdrawal which the contract has taken, or its custodian names it. It needs no saved block for that |
 | An observer, or a validator that was away | Sets its data aside, and fetches the chain |
 | The backfill | Never offers or imports a block that the list rules out |
 
@@ -37,6 +38,30 @@ Under protocol 3 there is no opening block, since a55afadd would refuse it. The 
 
 A power cut of all usually finds someone locked, and that block may have been decided. So a restart wipes no lock. The locked block commits first, unmarked, and the opening block follows it.
 That is why a timeline names the *hash* of the last block kept: the lock that survived may be older than the one that was decided. [The model](../../../lab/restartmodel) tries every such history of four validators, with each rule left out in turn.
+
+| Of 612,304 cases, with this changed | What goes wrong | In |
+|---|---|---|
+| Nothing | An older locked block can replace the decided one. Its hash then shows it | 10,944 |
+| A certificate wipes locks | A block is lost on which a running validator is locked | 146,070 |
+| It takes no peer's lock | The same | 27,822 |
+| It votes for any new block | A rollback with no timeline | 19,294 |
+| It votes only for an opening block | No block can be decided | 70,710 |
+| It calls itself intact once it has a certificate | A rollback with no timeline | 4,882 |
+| Validators follow without their own operators' word | One signs whose operator has refused | 145,107 |
+
+The model has one height. It assumes that running validators hear each other, and it leaves out polkas for nil.
+
+## The project's own review
+
+The design was read by someone other than its author, and six things changed or were added.
+
+1. **Two rollbacks can give lists of which neither leads to the other.** So each timeline has a date, and a header replaces another only if both its timeline and its own time are later. A replayed header is always the older. `TestASecondRollbackToBeforeTheFirstWins`.
+2. **Liars could push a true timeline out of the 24.** Below the oldest that is listed, a client now traces the ancestry, and one that was away for so long stops.
+3. **Given-up votes and commits stay validly signed.** Once a timeline has begun, the engine drops every vote, proposal, commit and hand-back that is dated over a second before it. No block may carry such a vote as evidence. Observers check each block's parent.
+   The adversary's `-extra=rollback` replays them all. A given-up handover is still judged by `seating/givenup.go`, which therefore stays: a node with such a file cannot check the commits of the true chain, so no header would reach it.
+4. **A validator whose disk did not go back** sets its blocks aside when a peer shows it a later timeline. Its saved book and its history then find that they are of another chain. `TestARollbackIsToldToClientsAndEndsAtEveryNode` requires trading, and the same history at every node.
+5. **The bridge must be safe with nothing saved,** so it asks the contract. The runbook says what traders and custodians must do.
+6. **The operator's word is spent** three heights after its block: one each for a locked block, the opening block, and a validator that missed that.
 
 ## Options
 
@@ -62,4 +87,7 @@ That is why a timeline names the *hash* of the last block kept: the lock that su
 
 - A go-ahead beside an old copy of the store still reverts blocks (bug 1600). It now begins a timeline.
 - Votes name no timeline. Liars who kept a given-up block's commit can show it before the opening block commits, and that stops whoever takes it.
+- If an older locked block replaces the decided one, and 39 intact validators appear before the opening block, no timeline begins. That takes a go-ahead beside a peer that was not off. A client that has proved the decided block then reports a fork, at the next.
+- `ledger/pauses.go` stays for protocol 3, whose roots include the pauses. Protocol 4 adds none.
+- A node's cold store keeps the files of given-up blocks. While they reach above the chain, each later go-ahead needs `--give-up`.
 - Liars who can stall a height for 30 s can have a timeline begin that gives nothing up. No client stops for that.

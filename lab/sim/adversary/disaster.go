@@ -14,7 +14,7 @@ import (
 )
 
 // runDisaster has no liars. Any number of validators crash at once, and all but one may lose their disks. The one
-// that is left may be out of reach for a long time. docs/internals/signing.md then promises no fork, and that trading resumes
+// that is left may be out of reach for a long time. docs/internals/recovery.md then promises no fork, and that trading resumes
 // once all are back. That takes operators only if over f have lost their records.
 func (w *world) runDisaster() {
 	w.count("disasters")

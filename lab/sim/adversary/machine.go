@@ -238,7 +238,7 @@ func (m *machine) keepLockProof(lost string) {
 	}
 }
 
-// mayHaveForgotten reports whether a height was open when the machine lost its record. By docs/internals/signing.md, it may
+// mayHaveForgotten reports whether a height was open when the machine lost its record. By docs/internals/recovery.md, it may
 // contradict there a message that none of its peers could hand back.
 func (m *machine) mayHaveForgotten(height int64) bool {
 	return slices.ContainsFunc(m.lostRecordAt, func(lostAt unit.Height) bool {

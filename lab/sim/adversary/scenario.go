@@ -116,7 +116,7 @@ func (w *world) endLies() {
 	}
 }
 
-// harass crashes and stalls honest validators until the end. It keeps within what docs/internals/signing.md assumes:
+// harass crashes and stalls honest validators until the end. It keeps within what docs/internals/recovery.md assumes:
 // f+1 honest books remain, and the liars with those who have lost their disks are at most f.
 func (w *world) harass(end time.Time) {
 	every := dice.OneOf(2*time.Second, 6*time.Second, 12*time.Second)

@@ -26,7 +26,7 @@ better, since nothing told an old disk from an intact one, or an empty disk from
   which names a height and a root. Being current rests on the same witnesses. Over a third of intact peers would do against crashes, but f of those could be liars.
 
 A snapshot of the volume or machine that holds the record cannot be told from a power cut, and nor can a return to a home that the key had left.
-[recovery.md](../../../../docs/internals/signing.md#what-cannot-be-told-apart) has the argument, and the guide has the operator remove the record after such a restore.
+[recovery.md](../../../../docs/internals/recovery.md#never-signing-twice-and-timelines) has the argument, and the guide has the operator remove the record after such a restore.
 
 ## Cost
 

@@ -7,7 +7,7 @@
 In a seed of the adversary, four validators of ten lost their disks while one height stayed open, two at a time. All four heard every peer and voted again.
 The only liar then vanished, and the nine honest validators committed that block and no other. One validator was faulty, where f is three, so this breaks P40.
 
-The chain waits until that peer returns, or an operator gives [a go-ahead](../../../../docs/internals/signing.md#when-a-go-ahead-is-needed). Nothing is lost, and no answer is wrong.
+The chain waits until that peer returns, or an operator gives [a go-ahead](../../../../docs/internals/recovery.md#never-signing-twice-and-timelines). Nothing is lost, and no answer is wrong.
 
 ## Cause
 
@@ -41,7 +41,7 @@ The bare idea, that nothing can have been signed if no peer shows a lock, is fal
 those four sign at H+1 and lose their records, and the liars deny it all. The answers are then the same as in the seed, so no rule can tell the two apart.
 
 That takes 7 faults of 10 at once, or 41 of 60, and the second wait gave no protection from it. No honest validator has kept block H or any vote above it, so the liars had only to
-answer at H+1 as well. [The limits](../../../../docs/internals/signing.md#what-cannot-be-told-apart) on a vote and a block that no honest peer has kept are as they were.
+answer at H+1 as well. [The limits](../../../../docs/internals/recovery.md#never-signing-twice-and-timelines) on a vote and a block that no honest peer has kept are as they were.
 
 ### What is still open
 

@@ -20,7 +20,7 @@ That was always so at the first height in doubt. The fix of bug 136 let the same
 
 Until its signer has shown its record, a validator whose own is lost answers as one that has lost blocks. No peer counts such an answer as heard.
 
-A validator that was rolled back to a snapshot believes its record, and still answers as intact before its signer connects. [Remove the record](../../../../docs/internals/signing.md#what-cannot-be-told-apart) after such a restore.
+A validator that was rolled back to a snapshot believes its record, and still answers as intact before its signer connects. [Remove the record](../../../../docs/internals/recovery.md#never-signing-twice-and-timelines) after such a restore.
 
 ## Cost
 

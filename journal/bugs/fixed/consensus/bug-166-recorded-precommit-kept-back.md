@@ -20,7 +20,7 @@ The peers commit the block, and the validator fetches it from them. The tester's
 
 The lost commit may instead have needed a precommit of the validator that is down, which no other peer received. That commit is then lost with its every holder, after more than f faults at once.
 The wiped validator cannot stand in: it no longer knows what it signed at that height, or what was decided there. The chain still halted until the absent one returned or the block was
-[given up](../../../../docs/internals/signing.md#what-cannot-be-told-apart).
+[given up](../../../../docs/internals/recovery.md#never-signing-twice-and-timelines).
 That broke P41, since a quorum is running and one of them has the block. Nothing is lost, and no answer is wrong.
 
 It also takes a validator that has precommitted nil in that round. One that was merely away is shown the polka, and supplies the missing precommit itself.

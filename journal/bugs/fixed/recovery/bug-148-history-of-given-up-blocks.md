@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester of the operator's tools copied a running validator's `data/` folder by folder, so that its history was 30 s newer than its blocks. All disks were then lost, the copy was restored,
-and the newer blocks were [given up](../../../../docs/operating/halted-chain.md#giving-up-blocks-that-nobody-has). For as long as the chain was below the old height, the validator listed 209 trades that were in no block,
+and the newer blocks were [given up](../../../../docs/operating/runbook.md#giving-up-blocks). For as long as the chain was below the old height, the validator listed 209 trades that were in no block,
 left out the new ones, and called the page whole. That breaks P72, P74 and P75.
 
 ## Cause

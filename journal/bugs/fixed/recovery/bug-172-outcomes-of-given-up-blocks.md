@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A tester of the operator's tools restored every validator from a copy whose outcomes were 10 s newer than its blocks, and [gave up](../../../../docs/operating/halted-chain.md#giving-up-blocks-that-nobody-has) the blocks that nobody had.
+A tester of the operator's tools restored every validator from a copy whose outcomes were 10 s newer than its blocks, and [gave up](../../../../docs/operating/runbook.md#giving-up-blocks) the blocks that nobody had.
 Of 569 outcomes that a validator then streamed, 187 were not the chain's. Its history kept them for good, and called orders filled that no block had filled. That breaks P19, P20 and P73.
 
 ## Cause

@@ -18,12 +18,12 @@ it gives the ledger's root (`node/restore.go`). Otherwise the data is damaged as
 
 Rebuilding the archive from the engine's blocks was rejected: it would drop the newest blocks, and is impossible after a jump or with `keep_blocks`.
 
-No start can mend a copy that lacks files which the node deleted meanwhile. So the guide now [stops the node for the copy](../../../../docs/operating/restore.md#copying-data).
+No start can mend a copy that lacks files which the node deleted meanwhile. So the guide now [stops the node for the copy](../../../../docs/operating/runbook.md#backups).
 
 ## Cost
 
 The engine has only the commit of the block on which it lands, so a peer can neither fetch that block from it nor jump to it. If nobody else has the block, the chain stays halted
-until [the other validators are given the archive](../../../../docs/operating/restore.md#restoring-blocks-from-a-copy) too. A quorum of them is enough if their records are intact, and otherwise all need it. A validator's archive has no transactions, so those of the blocks between must come from a peer.
+until [the other validators are given the archive](../../../../docs/operating/runbook.md#only-a-backup-is-left) too. A quorum of them is enough if their records are intact, and otherwise all need it. A validator's archive has no transactions, so those of the blocks between must come from a peer.
 
 ## Tests
 

@@ -13,7 +13,7 @@ That of [bug 174](bug-174-copy-of-running-data.md): an archive without the engin
 
 ## Fix
 
-Bug 174's. The operators [give the observer's archive to the validators](../../../../docs/operating/restore.md#restoring-blocks-from-a-copy), and each checks its ledger against the validators' own commit.
+Bug 174's. The operators [give the observer's archive to the validators](../../../../docs/operating/runbook.md#only-a-backup-is-left), and each checks its ledger against the validators' own commit.
 
 ## Cost
 

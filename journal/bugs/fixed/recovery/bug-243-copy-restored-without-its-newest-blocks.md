@@ -14,7 +14,7 @@ The guide's sentence was true only of a torn copy whose archive is the newer par
 
 ## Fix
 
-- [The guide](../../../../docs/operating/restore.md#restoring-blocks-from-a-copy) has a step that restores a validator's copy whole, before the others start. The archive alone is for an observer's copy, or a torn one.
+- [The guide](../../../../docs/operating/runbook.md#only-a-backup-is-left) has a step that restores a validator's copy whole, before the others start. The archive alone is for an observer's copy, or a torn one.
 - `Saver.Run` in `archive/saver.go` writes what has been applied, 2 to 4 s after the last block. Validators and observers run it.
 
 An observer that is killed sooner than that still lacks its newest blocks, and fetches them again. It serves only blocks that validators have stored.

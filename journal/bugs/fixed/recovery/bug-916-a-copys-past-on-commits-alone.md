@@ -55,3 +55,7 @@ So receipts take at most a fifth of the time while blocks are coming, since thos
 **What is left.** Blocks that an earlier release has already stored are not checked again. A node that has jumped to an empty block of a halted chain may take a given-up empty block with the same ledger, which has no fills either.
 
 **The tests.** `TestGivenUpBlocksAreNotTakenAfterManyLongerHalts` passes. Also `TestACopyFromBeforeWhatIsGoneIsTakenOnceItIsImported`, `TestABlockBelowAHoleTiesThoseBeforeIt` and `TestAnOldCopyIsServedOnlyOnceItsOperatorImportsIt`.
+
+## At its cause
+
+From protocol 4 a restart begins [a timeline](../../../decisions/recovery/timelines.md), and every later header says exactly which blocks it gave up. A node neither offers nor imports one of those, and clients refuse them. The pauses serve only protocol 3.

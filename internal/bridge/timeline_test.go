@@ -1,0 +1,92 @@
+package bridge
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"connectrpc.com/connect"
+	cmt "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A timelineNode has withdrawal n in the block at height 10n. The newest of those is its head.
+type timelineNode struct {
+	halyardv1connect.UnimplementedExchangeHandler
+	receipts []*pb.GetWithdrawalResponse
+}
+
+// restartedAt15 is a timeline that keeps withdrawal 1, and gives up any later one.
+var restartedAt15 = timeline.List{Count: 1, Starts: []timeline.Start{{Kept: 15, ID: timeline.ID{7}, Began: unit.TimeOf(testkit.Start) + 100*unit.Second}}}
+
+func newTimelineNode(withdrawals int, timelines timeline.List) (n timelineNode) {
+	for number := uint64(1); number <= uint64(withdrawals); number++ {
+		height, date, appHash := unit.Height(10*number), unit.TimeOf(testkit.Start), make([]byte, 32+handover.LinksBytes+1)
+		if timelines.Count > 0 && height > timelines.Last().Kept {
+			date, appHash = timelines.Last().Began, timelines.Append(appHash)
+		}
+		list := []block.Withdrawal{{Number: number, Amount: unit.USD}}
+		made := block.Block{Header: block.Header{Height: height, Time: date, Body: unit.Sum(new(block.Body).Append(nil)), Withdrawals: block.ListOf(merkle.Of(list))}}
+		txs := cmt.ToTxs(made.Txs())
+		header := cmt.Header{ChainID: testkit.ChainID, Height: int64(height), Time: date.Clock(), DataHash: txs.Hash(), AppHash: appHash}
+		proof := &pb.BlockProof{SignedHeader: handovertest.Of(0).Sign(header, handovertest.Of(0)), Header: txs[0], CertificateHash: txs[2].Hash()}
+		n.receipts = append(n.receipts, &pb.GetWithdrawalResponse{Block: &pb.Block{Proof: proof}, Leaf: &pb.Leaf{Item: list[0].Append(nil)}})
+	}
+	return n
+}
+
+func (n timelineNode) GetWithdrawal(_ context.Context, r *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
+	if r.Msg.Number > uint64(len(n.receipts)) {
+		return nil, connect.NewError(connect.CodeNotFound, refusal.Errorf(refusal.NotKept, "there is none"))
+	}
+	return connect.NewResponse(n.receipts[r.Msg.Number-1]), nil
+}
+
+func (n timelineNode) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	return connect.NewResponse(&pb.GetBlockResponse{Block: n.receipts[len(n.receipts)-1].Block}), nil
+}
+
+// wouldPay starts a program whose contract has taken so many withdrawals, and reports whether it takes up the next.
+func wouldPay(t *testing.T, c Custodian, taken uint64, nodes ...timelineNode) bool {
+	config := client.Config{Genesis: testkit.Genesis(1, 1)}
+	config.Genesis.Validators[0].Key = handovertest.Of(0).Members()[0].Key
+	for _, n := range nodes {
+		config.Endpoints = append(config.Endpoints, serve(t, n))
+	}
+	ledger, err := NewLedger(config)
+	require.NoError(t, err)
+	defer ledger.Close()
+	c.Log = slog.New(slog.DiscardHandler)
+	p, state := &program{Custodian: c, ledger: ledger}, &chainState{latest: new(contract.View)}
+	state.latest.LastWithdrawal = taken
+	p.chain.Store(state)
+	p.loadAccepted()
+	t.Log(p.followReceipts(t.Context()))
+	return len(p.receipts.runFrom(taken, 1)) == 1
+}
+
+func TestTheBridgePaysOnATimelineOnlyIfItKeptWhatTheContractHasTaken(t *testing.T) {
+	restarted, givenUp := newTimelineNode(4, restartedAt15), newTimelineNode(3, timeline.List{})
+	require.True(t, wouldPay(t, Custodian{}, 2, givenUp), "before any restart")
+	require.False(t, wouldPay(t, Custodian{Folder: t.TempDir()}, 2, restarted), "the contract took a withdrawal 2 that was given up")
+	require.True(t, wouldPay(t, Custodian{Settings: Settings{Timeline: restartedAt15.Newest()}}, 2, restarted), "its custodian has looked")
+
+	c := Custodian{Folder: t.TempDir()}
+	require.True(t, wouldPay(t, c, 1, restarted))
+	require.True(t, wouldPay(t, c, 3, restarted), "it has accepted that timeline")
+	require.False(t, wouldPay(t, c, 1, givenUp), "a liar has led it back")
+	require.False(t, wouldPay(t, Custodian{}, 1, givenUp, restarted), "a liar has given it a given-up receipt before any other answered")
+}
