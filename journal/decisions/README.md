@@ -164,6 +164,7 @@
 - [The ledger records the book's snapshots](recovery/recorded-snapshots.md)
 - [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md)
 - [Restarts at the peak](recovery/restarts-at-the-peak.md)
+- [A second mark, so that a power cut need not take operators](recovery/second-mark.md)
 - [A signed restart, and timelines](recovery/timelines.md)
 - [Clients of a validator whose book trails](recovery/trailing-book.md)
 
