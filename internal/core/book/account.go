@@ -15,14 +15,15 @@ import (
 // Account is one trader's part of the book. It is valid until the next commit.
 type Account struct {
 	// What every change to an order reads comes first.
-	hash       uint64 // with which each mix of its orders and IDs begins
-	lastChange uint64 // see journal.base
-	index      accountIndex
-	open       int32
-	bulk       int32 // the sum of its open orders'
-	unlisted   int32 // how many of its entries still name orders that have ended: see unlist
-	address    unit.Address
-	isInUse    bool
+	hash         uint64 // with which each mix of its orders and IDs begins
+	lastChange   uint64 // see journal.base
+	index        accountIndex
+	open         int32
+	bulk         int32 // the sum of its open orders'
+	unlisted     int32 // how many of its entries still name orders that have ended: see unlist
+	address      unit.Address
+	isInUse      bool
+	mayHaveMemos bool
 	// Visit is the caller's to use. It lets a block find what it keeps about the account, without a search.
 	Visit struct{ Block, Number uint32 }
 
@@ -253,6 +254,7 @@ func (b *Book) Account(address unit.Address) *Account {
 	for h := range b.heads {
 		a.markKinds |= h.marks.kindsOf(address)
 		a.deadlineKinds |= h.deadlines.kindsOf(address)
+		a.mayHaveMemos = a.mayHaveMemos || h.memos.kindsOf(address) != 0
 	}
 	*t.byAddress.insert(addressKeyOf(&address)) = i
 	t.made++

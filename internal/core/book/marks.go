@@ -206,6 +206,11 @@ func (b *Book) Deadlines(shard int, after, upTo unit.Time, together int) iter.Se
 	}
 }
 
+// HasNotes is false for an account that has no deadline, no memo, and no mark but its own. It does not find the account.
+func (b *Book) HasNotes(account unit.Address) bool {
+	return b.deadlines.kindsOf(account)|b.memos.kindsOf(account)|b.marks.kindsOf(account) != 0
+}
+
 // WatchesKeys reports whether an account has a deadline in the scope KeyExpiry. It is quicker than finding the account.
 func (b *Book) WatchesKeys(account unit.Address) bool {
 	return b.deadlines.get(account, KeyExpiry) != 0

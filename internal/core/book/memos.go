@@ -7,7 +7,7 @@ import (
 )
 
 // A memo is a number that the book keeps for an account until the horizon passes it. It is stored as a note, whose
-// scope has the memo's key and then its value. Memos are apart from the marks, so that a block pays nothing while there are none.
+// scope has the memo's key and then its value. Memos are apart from the marks, so that an account with none pays nothing.
 
 // Topic says what a memo is about.
 type Topic uint8
@@ -27,11 +27,10 @@ func memoNote(a *Account, topic Topic, key unit.ID, value int64) note {
 
 // findMemo returns the note of a memo, or the zero note.
 func (b *Book) findMemo(a *Account, topic Topic, key unit.ID) (found note) {
-	notes := b.memos[a.index.shard()].bySubject
-	if notes.Len() == 0 {
+	if !a.mayHaveMemos {
 		return note{}
 	}
-	notes.Ascend(memoNote(a, topic, key, 0), func(n note) bool {
+	b.memos[a.index.shard()].bySubject.Ascend(memoNote(a, topic, key, 0), func(n note) bool {
 		if n.account == a.address && n.scope.kind == uint8(topic) && binary.BigEndian.Uint64(n.scope.name[:]) == uint64(key) {
 			found = n
 		}
@@ -54,6 +53,7 @@ func (b *Book) SetMemo(a *Account, topic Topic, key unit.ID, value int64, until 
 	n := memoNote(a, topic, key, value)
 	n.id = max(until, b.horizon)
 	b.memos.set(n)
+	a.mayHaveMemos = true
 	b.remember(a, n.mix())
 }
 

@@ -68,7 +68,7 @@ func (k kindSet) mayHave(s Scope) bool { return k&(1<<(s.kind%64)) != 0 }
 
 // kindsOf finds an account's kindSet, with one search for each kind that it has.
 func (t *timetable) kindsOf(account unit.Address) (kinds kindSet) {
-	for next, found := 0, true; found && next <= math.MaxUint8; {
+	for next, found := 0, t[shard.Of(account)].bySubject.Len() > 0; found && next <= math.MaxUint8; {
 		found = false
 		t[shard.Of(account)].bySubject.Ascend(note{account: account, scope: Scope{kind: uint8(next)}}, func(n note) bool {
 			if found = n.account == account; found {

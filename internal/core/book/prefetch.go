@@ -95,14 +95,16 @@ func (b *Book) hintsOf(orders []ref, hints []Hint) []Hint {
 	return hints
 }
 
-// PrefetchAccounts prepares for finding accounts.
-func (b *Book) PrefetchAccounts(addresses []unit.Address) {
+// AppendKnown appends what Known gives for each of a few dozen addresses, and prepares for reading those accounts.
+func (b *Book) AppendKnown(known []*Account, addresses []unit.Address) []*Account {
 	for i := range addresses {
-		prefetch.Line(b.sections[shard.Of(addresses[i])].byAddress.first(addressKeyOf(&addresses[i])))
+		b.sections[shard.Of(addresses[i])].byAddress.prefetch(addressKeyOf(&addresses[i]))
 	}
 	for _, address := range addresses {
-		prefetch.Of(b.Known(address))
+		known = append(known, b.Known(address))
+		prefetch.Of(known[len(known)-1])
 	}
+	return known
 }
 
 // PrefetchNames prepares for PrefetchName.
@@ -194,6 +196,14 @@ func (s *store) readingAhead(orders *list, fetchMore func(ref)) iter.Seq[entry] 
 			}
 		}
 		yieldSome()
+	}
+}
+
+// PrefetchPriorities prepares for reading orders and their arrival numbers.
+func (b *Book) PrefetchPriorities(orders []Handle) {
+	for _, h := range orders {
+		b.prefetchRecord(ref(h))
+		prefetch.Line(b.orders.place(ref(h)))
 	}
 }
 

@@ -119,6 +119,9 @@ func (s *restorer) apply(f *frame) {
 		s.book.restoreMark(f.note)
 	case memoFrame:
 		s.book.memos.set(f.note)
+		if a := s.book.Known(f.note.account); a != nil {
+			a.mayHaveMemos = true
+		}
 	case deadlineFrame:
 		s.book.deadlines.set(f.note)
 		if a := s.book.Known(f.note.account); a != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/internal/core/grow"
+	"github.com/halyard-exchange/halyard/internal/core/marketset"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -231,34 +232,42 @@ func (r *reviewer) watchKeys(t *trader) {
 // dropUnbacked goes through the orders on each side that the account may be unable to back,
 // as a taker would meet them, and drops those that could not fill after the ones before.
 func (r *reviewer) dropUnbacked(t *trader) {
-	var doubtful map[ladderName][]book.Handle
+	type doubtfulSide struct {
+		ladderName
+		orders []book.Handle
+	}
+	var doubtful []doubtfulSide // in order
+	var markets marketset.Set
+	headroom := r.funds(t).Headroom()
 	for market, resting := range t.MarketsUsed() {
-		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			if !r.mayBeUnbacked(t, market, side, resting[side].Untied) {
-				continue
+		for side := range unit.Side(len(resting)) {
+			if lots := resting[side].Untied; !r.atBestPrices.covers(headroom, market, side, lots) && r.mayBeUnbacked(t, market, side, lots) {
+				doubtful = append(doubtful, doubtfulSide{ladderName: ladderName{market, book.LadderOf(side)}})
+				markets.Add(market)
 			}
-			if doubtful == nil {
-				doubtful = map[ladderName][]book.Handle{}
-			}
-			doubtful[ladderName{market, book.LadderOf(side)}] = nil
 		}
 	}
-	if doubtful == nil {
+	if len(doubtful) == 0 {
 		return
 	}
-	for h := range t.Before(unit.MaxID + 1) {
-		o, _ := r.book.Order(h)
-		at := ladderName{o.Market, o.Ladder}
-		if orders, inDoubt := doubtful[at]; inDoubt && o.TiedTo == book.NoPosition {
-			doubtful[at] = append(orders, h)
+	var orders []book.Handle
+	for h, o := range t.Before(unit.MaxID + 1) {
+		if _, isInDoubt := markets.Find(o.Market); isInDoubt {
+			orders = append(orders, h)
 		}
 	}
-	for market := range t.MarketsUsed() {
-		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			if orders := doubtful[ladderName{market, book.LadderOf(side)}]; len(orders) > 0 {
-				r.sweepSide(t, market, side, orders)
+	for some := range slices.Chunk(orders, dropsAhead) {
+		r.book.PrefetchPriorities(some)
+		for _, h := range some {
+			o, _ := r.book.Order(h)
+			i, isInDoubt := slices.BinarySearchFunc(doubtful, ladderName{o.Market, o.Ladder}, func(s doubtfulSide, at ladderName) int { return s.compare(at) })
+			if isInDoubt && o.TiedTo == book.NoPosition {
+				doubtful[i].orders = append(doubtful[i].orders, h)
 			}
 		}
+	}
+	for _, s := range doubtful {
+		r.sweepSide(t, s.market, unit.Side(s.ladder), s.orders)
 	}
 }
 
@@ -273,6 +282,10 @@ func (r *reviewer) mayBeUnbacked(t *trader, market unit.Market, side unit.Side, 
 type ladderName struct {
 	market unit.Market
 	ladder book.Ladder
+}
+
+func (x ladderName) compare(y ladderName) int {
+	return cmp.Or(cmp.Compare(x.market, y.market), cmp.Compare(x.ladder, y.ladder))
 }
 
 // sweepSide drops those of a trader's orders that would fail if one taker took them all.
@@ -358,7 +371,9 @@ func (r *reviewer) excessOrders(t *trader) int {
 func (r *reviewer) disarmIfEmptied(t *trader) {
 	if t.mayBePoorer && r.funds(t) != nil && t.funds.Equity() == 0 {
 		r.switches.fireIfLapsed(t)
-		r.book.SetDeadline(t.Account, book.DeadMan, 0)
+		if r.book.Deadline(t.Account, book.DeadMan) != 0 || !r.hasProtocol4() { // The digest counts even the removal of none.
+			r.book.SetDeadline(t.Account, book.DeadMan, 0)
+		}
 		if r.book.Deadline(t.Account, book.QuoteSwitch) != 0 { // A book of protocol 1 has none, and its digest must not change.
 			r.book.SetDeadline(t.Account, book.QuoteSwitch, 0)
 		}

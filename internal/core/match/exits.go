@@ -76,15 +76,15 @@ func (r *exitKeeper) mayHaveExits(closed []ledger.ClosedPosition) []ledger.Close
 	var tied atomic.Int64
 	var hasStrangers atomic.Bool
 	r.crew.Each(len(tasks), func(i int) {
-		accounts := make([]unit.Address, 0, dropsAhead)
+		accounts, known := make([]unit.Address, 0, dropsAhead), make([]*book.Account, 0, dropsAhead)
 		for some := range slices.Chunk(tasks[i], dropsAhead) {
 			accounts = accounts[:0]
 			for _, position := range some {
 				accounts = append(accounts, position.Account)
 			}
-			r.book.PrefetchAccounts(accounts)
-			for _, position := range some {
-				a := r.book.Known(position.Account)
+			known = r.book.AppendKnown(known[:0], accounts)
+			for j, position := range some {
+				a := known[j]
 				if a == nil || a.OpenCount() == 0 {
 					continue
 				}

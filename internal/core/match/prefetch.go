@@ -183,14 +183,15 @@ func (r *frame) prefetchOwners(d *desk, orders []book.Handle) {
 
 // fetchLapsed returns the accounts of some of a desk's deadlines, and looks over their keys and first orders. The list lasts until the next call.
 func (r *frame) fetchLapsed(d *desk, deadlines []book.Deadline) []*book.Account {
-	d.accounts, d.addresses = d.accounts[:0], d.addresses[:0]
+	d.addresses = d.addresses[:0]
 	for _, lapsed := range deadlines {
 		d.addresses = append(d.addresses, lapsed.Account)
 	}
-	r.book.PrefetchAccounts(d.addresses)
-	d.addresses = d.addresses[:0]
-	for _, lapsed := range deadlines {
-		d.accounts = append(d.accounts, r.book.Account(lapsed.Account))
+	d.accounts, d.addresses = r.book.AppendKnown(d.accounts[:0], d.addresses), d.addresses[:0]
+	for i, lapsed := range deadlines {
+		if d.accounts[i] == nil {
+			d.accounts[i] = r.book.Account(lapsed.Account)
+		}
 		if isOfKey(lapsed.Scope) {
 			d.addresses = append(d.addresses, lapsed.Account)
 		}

@@ -81,28 +81,28 @@ func (r *liquidator) takeUpOpeningParties() {
 	if fills := len(r.draft.OpeningFills()); fills > 0 {
 		r.enlargeCrew(fills)
 		r.byShard(func(d *desk) {
-			r.takeUpParties(d, func(a *book.Account, _ bool) bool { return a != nil && a.OpenCount() > 0 })
+			r.takeUpParties(d, func(a *book.Account, _ unit.Address, _ bool) bool { return a != nil && a.OpenCount() > 0 })
 		})
 	}
 }
 
 // listDeleveraged lists a desk's parties to the fills that no order was behind. The close of a block does
-// nothing to one that has no order and some equity, and most are such.
+// nothing to one that has no order, unless it is to be disarmed, and most are such.
 func (r *liquidator) listDeleveraged(d *desk) {
-	d.deleveraged = r.takeUpParties(d, func(a *book.Account, mayBeEmptied bool) bool {
-		return mayBeEmptied || a != nil && a.OpenCount() > 0
+	d.deleveraged = r.takeUpParties(d, func(a *book.Account, address unit.Address, mayBeEmptied bool) bool {
+		return a != nil && a.OpenCount() > 0 || mayBeEmptied && (!r.hasProtocol4() || r.book.HasNotes(address))
 	})
 }
 
 // takeUpParties takes up, with their funds, some of a desk's parties to such fills. A block can have hundreds of thousands.
 // It gives isWanted what book.Known and ledger.ForcedParties do.
-func (r *liquidator) takeUpParties(d *desk, isWanted func(*book.Account, bool) bool) (traders []*trader) {
+func (r *liquidator) takeUpParties(d *desk, isWanted func(*book.Account, unit.Address, bool) bool) (traders []*trader) {
 	accounts, mayBeEmptied := make([]unit.Address, 0, dropsAhead), make([]bool, 0, dropsAhead)
 	takeUpSome := func() {
-		r.book.PrefetchAccounts(accounts)
+		d.accounts = r.book.AppendKnown(d.accounts[:0], accounts)
 		first, unfunded := len(traders), accounts[:0]
 		for i, account := range accounts {
-			if isWanted(r.book.Known(account), mayBeEmptied[i]) {
+			if isWanted(d.accounts[i], account, mayBeEmptied[i]) {
 				t := r.trader(account)
 				if traders = grow.Append(traders, t); t.funds == nil {
 					unfunded = append(unfunded, account)

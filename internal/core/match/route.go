@@ -176,10 +176,10 @@ func (r *frame) fillSome(d *desk, first int) (end int) {
 		}
 		ends[len(d.addresses)], d.addresses = end, append(d.addresses, *account)
 	}
-	r.book.PrefetchAccounts(d.addresses)
+	d.accounts = r.book.AppendKnown(d.accounts[:0], d.addresses)
 	r.draft.PrefetchAccounts(d.addresses)
 	for i, account := range d.addresses {
-		owner := r.fundedTrader(account, r.book.Known(account))
+		owner := r.fundedTrader(account, d.accounts[i])
 		if owner != nil {
 			owner.hasHeadroom = owner.funds.Headroom() > 0
 		}
