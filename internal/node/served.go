@@ -89,6 +89,10 @@ var _ gate.Rememberer = served{}
 
 func (s served) GoodSignatures() *signature.Memory { return s.voter.Known }
 
+var _ gate.Expecter = served{}
+
+func (s served) Expect(e *envelope.Envelope) { s.gossip.Expect(e) }
+
 var _ gate.Keeper = served{}
 
 func (s served) Keep(e *envelope.Envelope, isBacklog bool) (bool, error) {

@@ -3,6 +3,7 @@ package admission
 import (
 	"encoding/binary"
 
+	"github.com/halyard-exchange/halyard/internal/core/offheap"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -55,9 +56,14 @@ func (m marks) any(wanted marks) bool { return m&wanted != 0 }
 // copies remembers the latest envelopes that this validator has seen, by their fingerprints.
 type copies struct {
 	buckets [][copyWays]uint64 // each has its newest entry first
+	memory  offheap.Pool       // of the buckets
 }
 
-func newCopies() *copies { return &copies{buckets: make([][copyWays]uint64, copyBuckets)} }
+func newCopies() *copies {
+	c := new(copies)
+	c.buckets = offheap.MakeTable[[copyWays]uint64](&c.memory, copyBuckets)
+	return c
+}
 
 // locate returns the bucket of an envelope, and what tells its entry from the others there.
 func (c *copies) locate(f unit.Fingerprint) (bucket *[copyWays]uint64, identity uint64) {
@@ -105,6 +111,9 @@ func (c *copies) unmark(e *envelope.Envelope, m marks) {
 		}
 	}
 }
+
+// Expect fetches what a verdict on e will read first. Unlike the Queue's other methods, any goroutine may call it at any time.
+func (q *Queue) Expect(e *envelope.Envelope) { q.copies.fetch([]*envelope.Envelope{e}) }
 
 // fetch has the memory of many envelopes' entries fetched side by side, instead of one after another.
 func (c *copies) fetch(envelopes []*envelope.Envelope) {

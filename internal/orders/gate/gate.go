@@ -67,6 +67,7 @@ type Gate struct {
 	forwarder  Forwarder // nil on a validator
 	keeper     Keeper    // nil on an observer
 	appraiser  Appraiser // nil on an observer
+	expecter   Expecter  // nil on an observer
 	assurer    Assurer
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
@@ -86,6 +87,7 @@ func New(node Node) *Gate {
 	forwarder, _ := node.(Forwarder)
 	keeper, _ := node.(Keeper)
 	appraiser, _ := node.(Appraiser)
+	expecter, _ := node.(Expecter)
 	assurer, _ := node.(Assurer)
 	verifier := newVerifier()
 	if rememberer, remembers := node.(Rememberer); remembers {
@@ -96,6 +98,7 @@ func New(node Node) *Gate {
 		forwarder: forwarder,
 		keeper:    keeper,
 		appraiser: appraiser,
+		expecter:  expecter,
 		assurer:   assurer,
 
 		node: node, verifier: verifier, doubt: rate.NewLimiter(doubtedRate, doubtedBurst),

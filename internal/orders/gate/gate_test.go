@@ -151,10 +151,14 @@ func TestCancelsAreShedLastWhenSignaturesQueue(t *testing.T) {
 
 func TestRecentIsBounded(t *testing.T) {
 	r := newRecent(4)
-	for i := range byte(100) {
-		r.add(fingerprint{i})
-		if !r.has(fingerprint{max(i, 3) - 3}) || len(r.newer)+len(r.older) > 8 {
-			t.Fatalf("after %d: %v and %v", i, r.older, r.newer)
+	name := func(i int) fingerprint { return fingerprintOf(fmt.Append(nil, i)) }
+	for i := range 1000 {
+		r.add(name(i))
+		r.add(name(i))
+		for age := range 12 {
+			if has := r.has(name(i - age)); age < min(4, i+1) && !has || (age >= 8 || age > i) && has {
+				t.Fatalf("after %d, it has the one %d before: %v", i, age, has)
+			}
 		}
 	}
 }

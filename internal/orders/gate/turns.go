@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -63,8 +64,26 @@ func (v view) decode(arrivals []Arrival, first int, verdicts []error) []candidat
 	return candidates
 }
 
+// An Expecter is a Node that can fetch ahead the memory that its verdict on an envelope will read.
+type Expecter interface {
+	Expect(*envelope.Envelope)
+}
+
+// fetchAhead has the candidates' places in large tables fetched side by side, and not one by one under the locks.
+func (g *Gate) fetchAhead(candidates []candidate) {
+	for i := range candidates {
+		c := &candidates[i]
+		g.recent.fetch(c.fingerprint)
+		g.charged.fetch(c.fingerprint)
+		if g.expecter != nil {
+			g.expecter.Expect(c.Envelope)
+		}
+	}
+}
+
 // screen makes the cheap checks, and returns the candidates whose signatures are worth checking.
 func (g *Gate) screen(ctx context.Context, candidates []candidate, v view) []candidate {
+	g.fetchAhead(candidates)
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
 	candidates = g.siftLocked(candidates, g.checkNew)

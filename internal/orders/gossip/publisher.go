@@ -95,6 +95,9 @@ func (p *Publisher) Admits(e *envelope.Envelope) error {
 	return p.queue.Check(e, unit.TimeOf(time.Now()))
 }
 
+// Expect prepares for Admits. It changes nothing, and takes no lock.
+func (p *Publisher) Expect(e *envelope.Envelope) { p.queue.Expect(e) }
+
 // LaneTrails reports whether traders would do better elsewhere: the last block left this lane well behind the others,
 // or cancels wait because it has spent its credit.
 // If all lanes wait alike the network is slow, and a copy in another lane would only make it slower.
