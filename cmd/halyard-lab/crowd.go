@@ -69,6 +69,7 @@ func crowdRunCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.Bots, "bots", defaultBots, "how many bots, each with an account and a WebSocket")
+	flags.IntVar(&o.Listeners, "listeners", 0, "how many more WebSockets only listen")
 	flags.Float64Var(&o.Rate, "rate", 5000, "signed requests a second, of all bots together")
 	flags.Float64Var(&o.HTTPShare, "http", 0.5, "the share of bots that send by POST /exchange, and not on their sockets")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "how long to load before timing")

@@ -41,6 +41,9 @@ var (
 // its peers. Without them a validator stops.
 func connectionLimit() int64 { return min(openFiles()/2, maxConnections) }
 
+// portLimit is for all of the public port's connections, upgrades included. It leaves the node a quarter of its files.
+func portLimit() int64 { return openFiles() * 3 / 4 }
+
 // openFiles is how many file descriptors the process may have.
 func openFiles() int64 {
 	const plenty = 1 << 20
@@ -51,30 +54,36 @@ func openFiles() int64 {
 	return int64(min(files.Cur, plenty))
 }
 
-// connectionCountKey gives a call the *atomic.Int64 that counts its server's open connections.
+// connectionCountKey gives a call its server's *connectionCount.
 type connectionCountKey struct{}
 
-// limitConnections makes a server close new connections beyond a limit.
-func limitConnections(server *http.Server, limit int64) {
-	open := new(atomic.Int64)
+// A connectionCount has a server's open connections, and apart from those the upgrades that have a bound of their own.
+type connectionCount struct{ own, upgrades atomic.Int64 }
+
+func connectionsOf(ctx context.Context) *connectionCount {
+	return ctx.Value(connectionCountKey{}).(*connectionCount)
+}
+
+// limitConnections makes a server close new connections beyond a limit on its own, or one on all.
+func limitConnections(server *http.Server, own, all int64) {
+	open := new(connectionCount)
 	server.BaseContext = func(net.Listener) context.Context {
 		return context.WithValue(context.Background(), connectionCountKey{}, open)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			if open.Add(1) > limit {
+			if count := open.own.Add(1); count > own || count+open.upgrades.Load() > all {
 				_ = conn.Close() // the server notices, and reports StateClosed
 			}
 		case http.StateClosed, http.StateHijacked:
-			open.Add(-1)
+			open.own.Add(-1)
 		}
 	}
 }
 
 // keepCounting counts the connection of a call that is about to take it over, until done is called.
-func keepCounting(ctx context.Context) (done func()) {
-	open := ctx.Value(connectionCountKey{}).(*atomic.Int64)
+func keepCounting(open *atomic.Int64) (done func()) {
 	open.Add(1)
 	return func() { open.Add(-1) }
 }

@@ -64,7 +64,7 @@ func TestAResponseBeyondTheBudgetFailsRatherThanSeemEmpty(t *testing.T) {
 }
 
 func TestConnectionsBeyondTheLimitAreClosed(t *testing.T) {
-	v := start(t, func(_ *exchange, server *http.Server) { limitConnections(server, 1) })
+	v := start(t, func(_ *exchange, server *http.Server) { limitConnections(server, 1, 2) })
 	served := func() bool {
 		conn := must(net.Dial("tcp", strings.TrimPrefix(v.url, "http://")))
 		defer conn.Close()

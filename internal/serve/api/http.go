@@ -43,7 +43,7 @@ func NewServer(handler http.Handler) *http.Server {
 			WriteByteTimeout:              30 * time.Second,
 		},
 	}
-	limitConnections(server, connectionLimit())
+	limitConnections(server, connectionLimit(), portLimit())
 	return server
 }
 

@@ -27,12 +27,19 @@ func (p *Port) ServeHTTP(w http.ResponseWriter, r *http.Request) { p.all.ServeHT
 // Handle serves calls within the port's bounds on calls and on bytes.
 func (p *Port) Handle(pattern string, handler http.Handler) { p.calls.Handle(pattern, handler) }
 
-// HandleUpgrade serves requests that take over their connection. The port then
-// no longer counts it: the handler must hold at most UpgradeLimit, and bound their bytes.
-func (p *Port) HandleUpgrade(pattern string, handler http.Handler) { p.all.Handle(pattern, handler) }
+// HandleUpgrade serves requests that take over their connection. The handler must hold at most UpgradeLimit, and bound their bytes.
+func (p *Port) HandleUpgrade(pattern string, handler http.Handler) {
+	p.all.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if open, isCounted := r.Context().Value(connectionCountKey{}).(*connectionCount); isCounted {
+			defer keepCounting(&open.upgrades)()
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
 
-// UpgradeLimit is how many connections may be taken over, beside the port's own. Together they leave the node a quarter of its files.
-func UpgradeLimit() int64 { return min(openFiles()*3/4-connectionLimit(), maxUpgrades) }
+// UpgradeLimit is how many connections may be taken over. If the process has too few files for both kinds, upgrades
+// may have the places of other connections, but for a quarter of those.
+func UpgradeLimit() int64 { return min(portLimit()-connectionLimit()/4, maxUpgrades) }
 
 // ConfirmCurrent must come before each answer about the present. It returns the
 // height that the answer must take in, or refuses with catching_up.

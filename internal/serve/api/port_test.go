@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"syscall"
@@ -83,6 +84,32 @@ func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
 	}
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)
 	equal(t, "connections", connectionLimit(), 128)
+	equal(t, "with upgrades", portLimit(), 192)
+	equal(t, "upgrades", UpgradeLimit(), 160)
+}
+
+func TestUpgradesTakeThePlacesOfOtherConnectionsWhenFilesAreShort(t *testing.T) {
+	port := &Port{all: http.NewServeMux()}
+	upgraded, release := make(chan struct{}), make(chan struct{})
+	port.HandleUpgrade("/ws", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		upgraded <- struct{}{}
+		<-release
+	}))
+	server := httptest.NewUnstartedServer(port)
+	limitConnections(server.Config, 2, 2)
+	server.Start()
+	defer server.Close()
+	defer close(release)
+	for range 2 {
+		go func() { _, _ = http.Get(server.URL + "/ws") }()
+		<-upgraded
+	}
+	if answer, err := http.Get(server.URL); err == nil {
+		answer.Body.Close()
+		t.Error("a third connection was served")
+	}
 }
 
 // Streams and sessions have no time limit, and what has come of a message is held against the budget of bytes.

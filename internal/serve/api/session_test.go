@@ -222,7 +222,7 @@ func TestASessionSaysWhyItEnds(t *testing.T) {
 }
 
 func TestASessionCountsAsAConnection(t *testing.T) {
-	v := start(t, func(_ *exchange, server *http.Server) { limitConnections(server, 1) })
+	v := start(t, func(_ *exchange, server *http.Server) { limitConnections(server, 1, 2) })
 	s := v.openSession(t, "account=%v", account(5))
 	s.write(nil)
 	s.next()

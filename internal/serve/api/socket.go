@@ -25,7 +25,7 @@ const sessionPath = "/session"
 func (x *exchange) sessionHandler(logger *slog.Logger, interceptors []connect.Interceptor) http.Handler {
 	interceptors = append([]connect.Interceptor{translator{logger}}, interceptors...)
 	return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		defer keepCounting(r.Context())()
+		defer keepCounting(&connectionsOf(r.Context()).own)()
 		socket, err := acceptSocket(r, x.stallTimeout)
 		if err != nil {
 			return // the library has answered

@@ -29,7 +29,9 @@ type Options struct {
 	Prices  string // the address at which to serve prices, as given to Found
 	Genesis *genesis.Genesis
 	Bots    int
-	Rate    float64 // requests a second, of all bots together
+	// Listeners are further sockets, whose accounts do not trade.
+	Listeners int
+	Rate      float64 // requests a second, of all bots together
 	// HTTPShare of the bots send by POST /exchange, and the rest on their sockets.
 	HTTPShare float64
 	// Requests in the Warmup are checked, but only those of the Duration are timed.
@@ -78,15 +80,18 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	defer listeners.Wait()
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
-	bots := make([]*bot, o.Bots)
+	bots := make([]*bot, o.Bots+max(o.Listeners, 0))
 	err = forEach(bots, func(i int) error {
-		bots[i] = newBot(c, i)
+		if bots[i] = newBot(c, i); i >= o.Bots {
+			return bots[i].listenOnly(ctx, &listeners)
+		}
 		return bots[i].join(ctx, &listeners)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("joining: %w", err)
 	}
 
+	bots = bots[:o.Bots]
 	err = c.play(ctx, bots)
 	settled, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -34,7 +34,7 @@ func startValidator(t *testing.T) Options {
 			first, consecutive = port, 0
 		}
 	}
-	o := Options{URL: fmt.Sprint("http://127.0.0.1:", first), Bots: 20, Rate: 100, HTTPShare: 0.5, Duration: 3 * time.Second}
+	o := Options{URL: fmt.Sprint("http://127.0.0.1:", first), Bots: 20, Listeners: 5, Rate: 100, HTTPShare: 0.5, Duration: 3 * time.Second}
 	prices, err := pool.Take()
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +72,8 @@ func TestACrowdTradesAndCatchesAWrongAnswer(t *testing.T) {
 		t.Fatal(err)
 	}
 	report.Print(t.Output())
-	if len(report.Faults) > 0 || len(report.Answered) != report.Sent || report.Answers["resting"] == 0 || report.Answers["filled"] == 0 {
+	if len(report.Faults) > 0 || len(report.Answered) != report.Sent || report.Answers["resting"] == 0 || report.Answers["filled"] == 0 ||
+		len(report.Fills) == 0 || report.Messages["to listeners"] == 0 {
 		t.Error("an honest validator should answer every request rightly, and some with fills")
 	}
 

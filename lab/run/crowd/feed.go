@@ -6,8 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-
-	"github.com/coder/websocket"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -30,24 +29,8 @@ func (b *bot) join(ctx context.Context, listeners *sync.WaitGroup) (err error) {
 	if b.position, err = b.holding(ctx); err != nil {
 		return err
 	}
-	if b.socket, _, err = websocket.Dial(ctx, b.URL+"/ws", nil); err != nil {
+	if err := b.subscribe(ctx); err != nil {
 		return err
-	}
-	context.AfterFunc(ctx, func() { _ = b.socket.CloseNow() })
-	b.socket.SetReadLimit(maxMessageBytes)
-	coin, user := fmt.Sprintf(`"coin":%q`, b.terms.Name), fmt.Sprintf(`"user":"%v"`, b.address)
-	topics := map[string]string{"l2Book": coin, "bbo": coin, "trades": coin, "orderUpdates": user, "userFills": user}
-	for kind, about := range topics {
-		if err := b.socket.Write(ctx, websocket.MessageText, fmt.Appendf(nil, `{"method":"subscribe","subscription":{"type":%q,%s}}`, kind, about)); err != nil {
-			return err
-		}
-	}
-	joining, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for b.heard.acknowledged < len(topics) {
-		if err := b.listen(joining); err != nil {
-			return err
-		}
 	}
 	listeners.Go(func() {
 		for {
@@ -89,6 +72,8 @@ func (b *bot) hear(channel string, data []byte) error {
 	case "subscriptionResponse":
 		b.heard.acknowledged++
 		return nil
+	case "clearinghouseState": // Only listeners ask for it.
+		return nil
 	case "post":
 		return decoded(data, b.hearAnswer)
 	case "l2Book", "bbo":
@@ -126,6 +111,7 @@ type (
 		Coin, Side, Px, Sz string
 		Tid                uint64
 		Oid                unit.ID // of a fill
+		Time               int64   // of its block, in ms
 	}
 	fills struct {
 		IsSnapshot bool
@@ -191,6 +177,7 @@ func (b *bot) hearFills(m fills) error {
 		if badSize != nil || badPrice != nil || f.Tid <= b.heard.fill {
 			return errors.New("a fill that is malformed or out of order")
 		}
+		b.tally.filled(time.UnixMilli(f.Time))
 		side := map[string]unit.Side{"B": unit.Buy, "A": unit.Sell}[f.Side]
 		b.heard.fill, b.position = f.Tid, b.position+side.Signed(size)
 		if o := b.orders[f.Oid]; o != nil {

@@ -24,6 +24,8 @@ type Report struct {
 	// Each is from when a request was due: until it was signed and on its way, until
 	// its answer, and until an order first showed on its bot's feed.
 	Late, Answered, Fed Latencies
+	// Fills are from their block's time until their bot's feed had them.
+	Fills Latencies
 
 	Faults map[string]*Fault // by kind
 }
@@ -48,10 +50,11 @@ func (l Latencies) String() string {
 // Print writes the report for a person.
 func (r *Report) Print(w io.Writer) {
 	seconds := r.Duration.Seconds()
-	fmt.Fprintf(w, "bots:      %d, each with a socket; about %.0f%% send by HTTP\n", r.Bots, 100*r.HTTPShare)
+	fmt.Fprintf(w, "bots:      %d, each with a socket; about %.0f%% send by HTTP; %d more sockets listen\n", r.Bots, 100*r.HTTPShare, r.Listeners)
 	fmt.Fprintf(w, "sent:      %d in %v, %.0f a second; late by %v\n", r.Sent, r.Duration, float64(r.Sent)/seconds, r.Late)
 	fmt.Fprintf(w, "committed: %d, %.0f a second: %s\n", len(r.Answered), float64(len(r.Answered))/seconds, counts(r.Answers))
 	fmt.Fprintf(w, "answered:  %v\non feed:   %v\n", r.Answered, r.Fed)
+	fmt.Fprintf(w, "fills:     %v, from the block's time\n", r.Fills)
 	fmt.Fprintf(w, "messages:  %.1f MB a second: %s\n", float64(r.Bytes)/1e6/seconds, counts(r.Messages))
 	fmt.Fprintf(w, "blocks:    one in %.0f ms; the genesis asks for %v\n", 1000*seconds/float64(r.Blocks), r.Genesis.Rules.BlockInterval.Duration())
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
@@ -104,6 +107,10 @@ func (t *tally) fed(due time.Time) {
 	t.count(due, func(since time.Duration) { t.r.Fed = append(t.r.Fed, since) })
 }
 
+func (t *tally) filled(blockTime time.Time) {
+	t.count(blockTime, func(since time.Duration) { t.r.Fills = append(t.r.Fills, since) })
+}
+
 func (t *tally) answered(kind string, due time.Time, height unit.Height) {
 	t.count(due, func(since time.Duration) {
 		t.r.Answers[kind]++
@@ -143,5 +150,6 @@ func (t *tally) report(o Options) *Report {
 	slices.Sort(t.r.Late)
 	slices.Sort(t.r.Answered)
 	slices.Sort(t.r.Fed)
+	slices.Sort(t.r.Fills)
 	return &t.r
 }
