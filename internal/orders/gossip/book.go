@@ -8,6 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -27,6 +30,10 @@ const (
 	ordersAtOnce = 4096
 	partsAhead   = 64
 )
+
+var messagesTaken = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "halyard_messages_total", Help: "Orders, cancels and other actions, in the blocks that a validator's book followed.",
+})
 
 type listedOrder struct {
 	account unit.Address
@@ -87,11 +94,14 @@ func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stat
 func (p *Publisher) tookEnvelopes(cutTime unit.Time, envelopes []*envelope.Envelope) {
 	rules := &p.cfg.Genesis.Rules
 	var premature []*envelope.Envelope
+	messages := 0
 	for _, e := range envelopes {
+		messages += len(e.Actions)
 		if admission.HeededFrom(e, rules) > cutTime {
 			premature = append(premature, e)
 		}
 	}
+	messagesTaken.Add(float64(messages))
 	p.write(func(unit.Time) {
 		p.queue.Committed(envelopes)
 		for _, e := range premature {

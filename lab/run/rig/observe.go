@@ -85,8 +85,9 @@ func (s span) milliseconds(milestone string) float64 {
 }
 
 func (s span) String() string {
-	return fmt.Sprintf("  %.0f outcomes/s, %.0f fills/s, %.1f blocks/s, %.0f resting\n",
-		s.rate("halyard_outcomes_total"), s.rate("halyard_fills_total"), s.rate("halyard_blocks_total"), s.after["halyard_book_orders"]) +
+	return fmt.Sprintf("  %.0f messages/s, %.0f outcomes/s, %.0f fills/s, %.1f blocks/s, %.0f resting\n",
+		s.rate("halyard_messages_total"), s.rate("halyard_outcomes_total"), s.rate("halyard_fills_total"), s.rate("halyard_blocks_total"),
+		s.after["halyard_book_orders"]) +
 		fmt.Sprintf("  %.2f cores, %.0f MiB, %.0f MB/s allocated\n",
 			s.rate("process_cpu_seconds_total"), s.after["process_resident_memory_bytes"]/(1<<20), s.rate("go_memstats_alloc_bytes_total")/1e6) +
 		fmt.Sprintf("  ms from a batch's stamp: verified %.0f; from the cut: read %.0f, matched %.0f, checked %.0f, committed %.0f\n",

@@ -25,8 +25,8 @@ import (
 // Validators is how many the workload must have: the one that is measured, and a lane for each of the others.
 const Validators = 60
 
-// leastCarried is the share of a phase's messages that must get an outcome within it.
-const leastCarried = 0.95
+// leastCarried is the share of a phase's messages that committed blocks must take within it. The rest allows for the block at its end.
+const leastCarried = 0.97
 
 // Config describes one run.
 type Config struct {
@@ -136,8 +136,8 @@ func measure(ctx context.Context, c Config, b *bench, load *load) error {
 			return err
 		}
 		columns = append(columns, column)
-		if outcomes := span.rate("halyard_outcomes_total"); outcomes < leastCarried*phase.Flow.Rate {
-			misses = append(misses, fmt.Errorf("%s was not carried: %.0f outcomes a second", name, outcomes))
+		if messages := span.rate("halyard_messages_total"); messages < leastCarried*phase.Flow.Rate {
+			misses = append(misses, fmt.Errorf("%s was not carried: %.0f messages a second", name, messages))
 		}
 	}
 	return errors.Join(misses...)
