@@ -40,7 +40,6 @@ The project's own testers left these. None has a number yet.
 | The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
 | [Runs on 60 machines](../runs/measurements/where-the-time-goes.md#again-with-early-words-and-cuts-by-match-time) | The lab sent up to 21 s and 61 s late, in both runs of its newer clients with 19 down. Its machines were robbed, but the older lab did not stall so | Two runs |
 | The same | In a big crash about 15,000 useful cancels were answered `unknown_outcome` and never had an outcome. The lab's clients resend those only when a connection fails | One run |
-| The same | Readers that trail by 30 s cost each validator 0.7 cores, since a block's outcomes are decoded whole for a few accounts | One profile |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
 

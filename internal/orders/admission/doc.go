@@ -32,7 +32,7 @@
 //
 // A validator that is current always takes a cancel of an order that is open or on its way, and passes it on ahead of other
 // envelopes. It does so even while the chain is halted. Only a retry that another validator has passed on already may be held
-// back. A node that is behind or cut off takes the cancel too. The answer is unknown_outcome whenever the node cannot tell that
+// back, until its account's next envelope without a cancel. A node that is behind or cut off takes the cancel too. The answer is unknown_outcome whenever the node cannot tell that
 // the cancel is safe, as when too few validators hold it or too much waits ahead of it.
 //
 // If a busy validator has not seen a cancel's order, it answers unknown_outcome, keeps the cancel, and passes it on when the
@@ -146,8 +146,9 @@
 //     cancel-only, for a bounded time. Test: TestNothingTakesLiquidityAfterAHaltUntilAQuorumHasReported,
 //     TestNobodyCanHoldBlocksCancelOnly.
 //   - Quotes are also protected after a halt that is too short for cancel-only blocks. How: A validator that hears no quorum
-//     for 1.5 s takes no orders until the others have had time to read their sockets. Every stop is held near the index for its
-//     first 5 s. Liquidations do not wait. Test: TestNoOrderIsTakenWhileCancelsMayBeStuckAtSilentValidators,
+//     for 1.5 s holds orders until the others have had time to read their sockets, and while cancels from the silence still
+//     enter any lane. Every stop is held near the index for its first 5 s. Liquidations do not wait.
+//     Test: TestNoTakerIsCarriedWhileCancelsMayBeStuckAtSilentValidators, TestAnOrderFromAPauseWaitsWhileCancelsFromItStillCome,
 //     TestNeitherAGapBetweenCutsNorSilenceAloneClosesTheLane.
 //   - A stop does not end just because a halt has emptied the book. How: For 5 s after cancel-only blocks or a gap of over 1.5
 //     s between cuts, a stop trades only near the index, and otherwise stays armed. Test:

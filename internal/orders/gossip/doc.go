@@ -8,6 +8,7 @@
 // # Pushing and pulling
 //
 // A lane's origin seals a batch at short intervals, and pushes it to every peer. Each peer verifies every signature in it once.
+// From protocol 4 the origin adds a hint for each, which makes that a third cheaper (lane/hints.go).
 // A validator that finds a gap in a lane pulls the missing batches from any peer.
 //
 // Validators also send each other adverts, which name the newest batch that they hold of each lane. They give its hash if a cut

@@ -81,3 +81,18 @@ Those of the second row were retries over 5 s old, or came just as a lane's queu
 If its order is then overtaken by its own cancel, the record cannot show that the order was carried. A build that logged every refusal and drop had none for those.
 
 With over two thirds frozen, the others stop being current after 4 s from the last block, and refuse with `catching_up`. So do the last moments of a freeze of two among four.
+
+## Two promises, restored
+
+That work had weakened two promises, and nothing showed that it had to.
+
+| It had become | Now | The test, which failed before |
+|---|---|---|
+| Held orders left one second after a silence, though cancels from it might still be in sockets. Before, they were refused until a later cut had committed | They wait for that cut for as long as cancels that were signed in the silence still enter any lane, and half a second more | `TestAnOrderFromAPauseWaitsWhileCancelsFromItStillCome` |
+| A held retry could fall behind its account's later orders | The account's next envelope without a cancel releases it first. One with a cancel could always go ahead | `TestAHeldRetryStaysAheadOfItsAccountsLaterOrders` |
+
+The lanes themselves show that sockets are being read, so the first needs no new message. Old nonces can prolong the wait only until that cut, which is what the old rule always did.
+**It is still a little weaker than that rule:** a validator that brings no such cancel for half a second, a second after it woke, is taken to have none left.
+
+The second costs a copy of what a client had unanswered when it really moves. A cancel that is only sent on to a second validator is still held.
+To hold the later orders behind the retry would have saved that copy, and cost them a block or two.
