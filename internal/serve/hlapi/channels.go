@@ -39,7 +39,7 @@ type channel struct {
 
 const halfSecond = unit.Second / 2
 
-var channels = map[string]channel{
+var channels = map[string]*channel{
 	"l2Book": {name: "l2Book", takes: aCoin | aRounding, pace: halfSecond, gist: (*presenter).shownBook, onlyNewest: true, state: func(s *presenter, p present, t topic) (any, error) {
 		return s.l2Book(p, t)
 	}},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,16 +54,20 @@ type feed struct {
 	overflow     chan *audience // those that were left over: see overflow.go
 	snapshots    chan struct{}  // has a token for each snapshot of l4Book that is being written
 
-	mu            sync.Mutex
-	audiences     map[topic]*audience
-	subscriptions int
-	height        unit.Height // the last block taken up, if there are subscriptions
-	rounds        uint64      // of queueAll
+	mu        sync.Mutex
+	audiences map[topic]*audience
+	// Each audience is also in one of these; see listFor.
+	ofAccounts, others audienceList
+	subscriptions      int
+	height             unit.Height // the last block taken up, if there are subscriptions
+	rounds             uint64      // of queueAll
 }
 
 // An audience is the subscribers of one topic.
 type audience struct {
 	topic   topic
+	channel *channel
+	place   int                     // in its audienceList
 	founder api.Share               // of the address that holds its place among the topics
 	members map[*socket]unit.Height // each gets the blocks after its height
 	repeat  bool                    // someone has joined, or has missed a state, since the last block
@@ -224,8 +227,9 @@ func (f *feed) join(k *socket, t topic) error {
 			k.subscriptions.Release(1)
 			return errFeedFull
 		}
-		a = &audience{topic: t, founder: k.newTopics, members: map[*socket]unit.Height{}}
+		a = &audience{topic: t, channel: channels[t.kind], founder: k.newTopics, members: map[*socket]unit.Height{}}
 		f.audiences[t] = a
+		f.listFor(a).add(a)
 	}
 	if f.subscriptions++; f.subscriptions == 1 {
 		// The subscriber may yet read the book as it is now, so it is owed all that the book has still to follow.
@@ -261,6 +265,7 @@ func (f *feed) part(k *socket, t topic) {
 	if len(a.members) == 0 {
 		a.founder.Release(1)
 		delete(f.audiences, t)
+		f.listFor(a).remove(a)
 	}
 }
 
@@ -292,7 +297,13 @@ func (f *feed) followOrEvict(ctx context.Context, height unit.Height) {
 	f.Logger.Error("feeding a block to the sockets", "height", height, "err", err)
 	f.mu.Lock()
 	f.height = max(f.height, height)
-	audiences := slices.Collect(maps.Values(f.audiences))
+	f.mu.Unlock()
+	f.evictAll(height)
+}
+
+func (f *feed) evictAll(height unit.Height) {
+	f.mu.Lock()
+	audiences := slices.Concat(f.ofAccounts.all, f.others.all)
 	f.mu.Unlock()
 	f.evict(height, errFeedBroken, audiences...)
 }
@@ -303,15 +314,18 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 	defer cancel()
 	err := f.Archive.AwaitBook(ctx, height)
 	record, missing := f.Archive.Block(height)
-	ofAccounts, others := f.takeUp(height, err == nil)
+	others, isWanted := f.takeUp(height, err == nil)
+	if !isWanted {
+		return
+	}
 	if err != nil || missing != nil || time.Since(record.Time.Clock()) > f.times.silence {
-		f.evict(height, errFeedBroken, append(ofAccounts, others...)...)
+		f.evictAll(height)
 		return
 	}
 	// Accounts' own events leave first, so that no fill waits for the book to be read or for the crowd's prices.
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
 	failures := map[*audience]error{}
-	f.serve(ofAccounts, record, happened, failures)
+	f.serve(f.concernedBy(record, happened), record, happened, failures)
 	f.serve(others, record, happened, failures)
 	for a, why := range failures {
 		f.evict(height, why, a)
@@ -324,8 +338,12 @@ func (f *feed) serve(audiences []*audience, record *archive.Record, happened fun
 	for i, a := range audiences {
 		var messages []any
 		var broken error
-		c := channels[a.topic.kind]
-		began, isOfAccount := time.Now(), c.events == nil && c.takes&aUser != 0
+		c := a.channel
+		isOfAccount := c.events == nil && c.takes&aUser != 0
+		if isOfAccount && !a.isPutOff.Load() && !a.isDue(record) {
+			continue
+		}
+		began := time.Now()
 		switch {
 		case a.topic.kind == l4Book:
 		case c.tellsOfEnds && record.Empty() && f.Node.OwesOutcome(a.topic.user):
@@ -351,7 +369,7 @@ func (f *feed) serve(audiences []*audience, record *archive.Record, happened fun
 }
 
 func (f *feed) lettersOf(a *audience, messages []any, record *archive.Record) (letters []letter) {
-	c := channels[a.topic.kind]
+	c := a.channel
 	for _, data := range messages {
 		l := f.publish(message(c.name, data), record.Height)
 		if c.state != nil {
@@ -367,50 +385,43 @@ func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any,
 	if err != nil {
 		return nil, errFeedBroken
 	}
-	return channels[a.topic.kind].events(f.presenter, h, a.topic)
+	return a.channel.events(f.presenter, h, a.topic)
 }
 
 // takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
-// Of the audiences of accounts' events, those of orders come first, since a bot drops a fill of an order that it has not heard of.
-func (f *feed) takeUp(height unit.Height, arrived bool) (ofAccounts, others []*audience) {
+// It returns the audiences that are not of accounts' events.
+func (f *feed) takeUp(height unit.Height, arrived bool) (others []*audience, isWanted bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if height <= f.height { // all who wanted it have left
-		return nil, nil
+		return nil, false
 	} else if arrived {
 		f.height = height
 	}
-	var ofOrders []*audience
-	for _, a := range f.audiences {
+	for _, a := range f.others.all {
 		if a.repeat { // not all were last shown the same
 			a.repeat, a.gist = false, nil
 		}
-		switch c := channels[a.topic.kind]; {
-		case c.tellsOfEnds:
-			ofOrders = append(ofOrders, a)
-		case c.events != nil && c.takes&aUser != 0:
-			ofAccounts = append(ofAccounts, a)
-		default:
-			others = append(others, a)
-		}
 	}
-	return append(ofOrders, ofAccounts...), others
+	return slices.Clone(f.others.all), true
 }
 
+// slotOf gives each account's spans a start of their own, or else the states of all would fall due in one block.
 func (a *audience) slotOf(record *archive.Record) unit.Time {
-	return record.Time / max(1, channels[a.topic.kind].pace)
+	pace := max(1, a.channel.pace)
+	return (record.Time + pace*unit.Time(tagOf(a.topic.user))/tags) / pace
 }
 
 // isDue reports whether a block calls for a topic's state, whether or not its gist has changed.
 func (a *audience) isDue(record *archive.Record) bool {
-	c := channels[a.topic.kind]
+	c := a.channel
 	return c.pace > 0 && a.slotOf(record) != a.slot || c.takes&aUser != 0 && len(record.FillsOf(a.topic.user)) > 0
 }
 
 // showNow gives a topic's present state, if it is due or its gist has changed. Each replaces the last, so one may be left out.
 // It fails if later ones would be left out too.
 func (f *feed) showNow(a *audience, record *archive.Record) ([]any, error) {
-	c := channels[a.topic.kind]
+	c := a.channel
 	p, err := f.now()
 	if err != nil || f.wasLeftLongAgo(record.Height) {
 		return nil, nil
