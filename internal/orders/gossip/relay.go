@@ -65,12 +65,7 @@ type departure struct {
 func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
 	p.relayed = slices.DeleteFunc(p.relayed, func(earlier *lane.Batch) bool { return !p.writer.Uncommitted(earlier) })
 	peers := p.seats().Sitting() - 1
-	var hinted []*envelope.Envelope
-	if peersReadHints := p.charters.Load().floorsBind(); peersReadHints && peers > 0 && b.Contents != nil {
-		hinted = b.Contents.Envelopes
-	}
-	upload := (len(b.Raw) + len(hinted)*lane.HintBytes) * peers
-	affordable := p.directUpload.AllowN(time.Now(), upload)
+	affordable := p.directUpload.AllowN(time.Now(), len(b.Raw)*peers)
 	isUrgent := p.writer.WithinQuota() && hasCancel(b)
 	switch {
 	case isUrgent:
@@ -81,7 +76,20 @@ func (p *Publisher) dispatch(b lane.Checked) (departures []departure) {
 	case !affordable:
 		p.relayed = append(p.relayed, b.Batch)
 	}
-	return append(departures, departure{batch: b.Batch, isDirect: isUrgent || affordable, hinted: hinted})
+	d := departure{batch: b.Batch, isDirect: isUrgent || affordable}
+	if peersReadHints := p.charters.Load().floorsBind(); peersReadHints && peers > 0 && b.Contents != nil {
+		if !d.isDirect || p.affordsHints(len(b.Contents.Envelopes)*peers) {
+			d.hinted = b.Contents.Envelopes
+		}
+	}
+	return append(departures, d)
+}
+
+// affordsHints pays for so many if the upload has room to spare, so that they send no batch by way of relays.
+func (p *Publisher) affordsHints(count int) bool {
+	now, upload := time.Now(), count*lane.HintBytes
+	isSpare := int(p.directUpload.TokensAt(now))-upload >= p.directUpload.Burst()/2
+	return isSpare && p.directUpload.AllowN(now, upload)
 }
 
 func hasCancel(b lane.Checked) bool {

@@ -30,6 +30,8 @@ The commits before and after ran in turn on an idle machine without AVX-512. Eac
 ## What hints cost
 
 - **32 bytes more for each envelope on the wire,** which is 23% of gossip at the peak and 27% in a crowd of single orders. They are not hashed, kept, logged or served.
+- The busiest origin pays that 59 times, and can least afford it. So a direct push has hints only while the lane's upload has room to spare, and a batch that goes through relays always has them.
+  On 60 robbed hosts, before that rule, gossip at the peak came 1.57 times over in bytes, where other hosts had had 1.15 without hints. Hints explain 1.38. I blamed the rest on batches sent twice, but those were under 1%, and the cause is not known.
 - The origin takes each root once more, after its gate has. Among 60 that is a sixtieth of what is saved.
 - Only lanes under protocol 4 send them, since earlier releases could not read the message. A batch that is pulled has none.
 - A liar's wrong hint sends 64 signatures the old way. No hint can change a verdict: two values of x solve the curve's equation, and the signature's own bit chooses one.
