@@ -14,6 +14,7 @@
 - [Hyperliquid's API, held against its documents](api/hyperliquid-documents.md)
 - [Observers find their own parents](api/observer-tree.md)
 - [Observers](api/observers.md)
+- [Serving an old block's outcomes without decoding them](api/old-outcomes.md)
 - [A session for each bot](api/sessions.md)
 - [Hyperliquid's subaccounts](api/subaccounts.md)
 - [Checking wallets' signatures in batches](api/wallet-batches.md)
@@ -133,6 +134,7 @@
 - [Carrying each envelope once](ordering/copies.md) (replaced)
 - [Orders take a detour round a bad connection](ordering/detours.md)
 - [Falling behind should make the work lighter](ordering/falling-behind.md)
+- [Signatures: exact floats, hints, and larger pools](ordering/floats-and-hints.md)
 - [Repairing lanes without fetching everything twice](ordering/gossip-repair.md)
 - [No lane blocks a cut, and the level check is never off](ordering/level-check-always-on.md) (replaced)
 - [Choosing a cut that witnesses will find level](ordering/level-cuts.md) (replaced)

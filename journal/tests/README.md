@@ -24,6 +24,7 @@
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)
+- [Tests that changed with cheaper messages](signatures-the-gate-and-the-rig.md)
 - [Tests that changed with the signed restart](signed-restart.md)
 - [Expected failures that gave way to tests of a bound](stated-limits-and-their-tests.md)
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
