@@ -67,9 +67,8 @@ const (
 	KindAskPrecommitted // control: a request for the highest block that the receiver has precommitted
 	KindPrecommitted    // control: the answer to that request
 
-	// Package backfill gathers the validators' word on blocks of protocol 1, for observers.
-	KindGetHashes // control: a request for the hashes of some blocks' terms or endings
-	KindHashes    // orders: the answer to that, which is signed
+	_ // These two gathered the validators' word on blocks of protocol 1.
+	_
 
 	// Package vouch gets what no block proves, on the word of a third of the power.
 	KindAskVouch // control: a request for an answer, or for its hash
@@ -132,10 +131,8 @@ var kindNames = [kindsEnd]string{
 
 	KindAskPrecommitted: "ask_precommitted",
 	KindPrecommitted:    "precommitted",
-	KindGetHashes:       "get-hashes",
 	KindAskVouch:        "ask-vouch",
 	KindVouch:           "vouch",
-	KindHashes:          "hashes",
 	KindDetour:          "detour",
 	KindEcho:            "echo",
 	KindClaims:          "claims",

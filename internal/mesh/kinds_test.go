@@ -18,7 +18,7 @@ func TestKindsKeepTheirNumbers(t *testing.T) {
 		26: KindLedgerChunk, 27: KindGetPage, 28: KindPage, 29: KindObserverWant, 30: KindAttestation,
 		31: KindCertified, 32: KindAnchor, 33: KindCopyOffer, 34: KindCopyGet, 35: KindCopyChunk,
 		37: KindBulletin, 38: KindAskStatements, 39: KindNoStatements, 40: KindStatements,
-		41: KindAskPrecommitted, 42: KindPrecommitted, 43: KindGetHashes, 44: KindHashes,
+		41: KindAskPrecommitted, 42: KindPrecommitted,
 	} {
 		if byte(kind) != number {
 			t.Errorf("%v has become %d, but other releases know it as %d", kind, byte(kind), number)

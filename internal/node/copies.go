@@ -35,7 +35,6 @@ func (d dataFolder) copies() (folders []dataFolder) {
 
 // offerLenders tells the backfill whom to ask for what the peers lack.
 func (n *node) offerLenders() {
-	n.backfill.HasCopies = func() bool { return len(dataFolder(n.Dir).copies()) > 0 }
 	n.backfill.AskValidators = n.askValidators
 	n.backfill.Imported = dataFolder(n.Dir).imported
 	n.backfill.OpenCopies = n.openCopies

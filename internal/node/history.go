@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -27,6 +28,7 @@ func (n *node) openHistory() (err error) {
 	options.OpenOrders = n.replica.UnfinishedOrders
 	options.AwaitLedger = n.awaitLedger
 	options.IsFetching = func() bool { return n.backfill.Status().IsGaining(0) }
+	options.AreOutcomesGone = func(h unit.Height) bool { return n.backfill.Status().AreOutcomesGone(h) }
 	options.AskPeers = n.askValidators
 	if n.observer != nil {
 		options.SaveArchive = n.saver.SaveThrough // It has no engine to replay the rest.
@@ -50,6 +52,9 @@ func (n *node) runHistory(ctx context.Context) error {
 func (n *node) answerOfHistory(ctx context.Context, question []byte) []byte {
 	if n.running.Load() == nil {
 		return nil
+	}
+	if digests := backfill.AnswerDigests(ctx, n.Genesis, n.archive, question); digests != nil {
+		return digests
 	}
 	return n.history.Answer(ctx, question)
 }

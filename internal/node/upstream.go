@@ -97,8 +97,6 @@ func (s validatorSource) AnswerBook(ctx context.Context, kind mesh.Kind, request
 	switch kind {
 	case mesh.KindAskVouch:
 		return s.vouching.Relay(ctx, request)
-	case mesh.KindGetHashes:
-		return s.backfill.AnswerGetHashes(ctx, request)
 	}
 	return s.recovery.Answer(kind, request)
 }

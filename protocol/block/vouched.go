@@ -21,6 +21,7 @@ const (
 	AboutBookmark              // + a height: the ledger's time and root there
 	AboutHash                  // + a height: the hash of that block's CometBFT header
 	AboutEntries               // + a list of history and a page of it: its entries
+	AboutDigests               // + a part, a height and a count: the hashes of the terms or endings of blocks of protocol 1
 )
 
 // HashQuestion asks for the hash of the block at a height.

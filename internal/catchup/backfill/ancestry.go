@@ -122,7 +122,7 @@ func (b *Backfill) expectReceiptPass() {
 		return
 	}
 	b.receiptPass = receiptPass{from: b.loaded.Height, isAwaited: true}
-	if done, _ := b.archive.SoughtTo(archive.Headers); done == 0 { // The pass reports an error.
+	if done, _ := b.archive.SettledTo(archive.Headers); done == 0 { // The pass reports an error.
 		b.archive.HoldBlocks()
 	}
 }
@@ -147,13 +147,13 @@ func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) 
 	case p.next < p.last:
 		*p = receiptPass{top: p.top, isOver: true}
 		b.stopAwaitingReceiptPass()
-		return false, b.archive.SetSoughtTo(archive.Headers, p.top)
+		return false, b.archive.SetUnsettled(archive.Headers, archive.Everything().Without(1, p.top))
 	}
 
 	height, err := b.archive.WithdrawalHeight(p.next)
 	if err != nil || p.inVain > len(b.sources()) {
 		p.next, p.inVain, p.hasSkipped = p.next-1, 0, true
-		p.notBefore = time.Now().Add(b.askAgainAfter)
+		p.notBefore = time.Now().Add(b.longestPause)
 		b.stopAwaitingReceiptPass()
 		return false, nil // The archive reports its own damage.
 	}
@@ -181,7 +181,7 @@ func (b *Backfill) traceReceipts(ctx context.Context) (stepped bool, err error) 
 }
 
 // beginReceiptPass does nothing while the archive has every block, and so every header, and is to keep them on its own disk.
-// Nor does it under protocol 1, when peers may run a release that knows no such question.
+// Nor does it under protocol 1, whose headers have no links.
 func (b *Backfill) beginReceiptPass() error {
 	head := b.Head.Load()
 	if head.State.Withdrawals() == 0 {
@@ -203,7 +203,7 @@ func (b *Backfill) beginReceiptPass() error {
 		return nil
 	}
 	// The last that was done is done again. The way to all earlier ones joins its way, in which a jump may have left a hole.
-	done, err := b.archive.SoughtTo(archive.Headers)
+	done, err := b.archive.SettledTo(archive.Headers)
 	top := head.State.Withdrawals()
 	b.receiptPass = receiptPass{
 		lineage: handover.NewLineage(header), from: head.Height, top: top, next: top, last: max(done, 1), isAwaited: b.receiptPass.isAwaited,

@@ -87,7 +87,7 @@ func TestNoBlockIsPrunedBeforeTheHeadersOfOldReceiptsAreCopied(t *testing.T) {
 	node.Head = watch.New(voter.Head{Height: top, State: node.Head.Load().State})
 	b := New(node, a, p.Txs, 4)
 	awaitsHeaders := func() bool {
-		_, err := b.look(0, 0)
+		_, err := b.look()
 		require.NoError(t, err)
 		return slices.ContainsFunc(b.Status().Fetching, func(l Lack) bool { return l.Part == archive.Headers })
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/peering"
@@ -22,7 +23,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -38,6 +41,7 @@ type past struct {
 	t        *testing.T
 	net      *meshtest.Network
 	peers    map[int]*mesh.Mesh // those that are up
+	mu       sync.Mutex
 	archives []*archive.Archive // of those that serve
 	newcomer *archive.Archive
 }
@@ -107,8 +111,10 @@ func (p *past) open(options archive.Options) *archive.Archive {
 
 func (p *past) config(v int, m *mesh.Mesh) peering.Node {
 	state, height := p.Ledger()
+	g := testkit.Genesis(4, 1)
+	g.Upgrade.Height = p.Genesis.Upgrade.Height
 	return peering.Node{
-		Genesis: testkit.Genesis(4, 1), Self: unit.Validator(v), Control: m, Orders: m,
+		Genesis: g, Self: unit.Validator(v), Control: m, Orders: m,
 		Head: watch.New(voter.Head{Height: height, State: state}), Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -118,10 +124,12 @@ func (p *past) serve(v int, a *archive.Archive, txs archive.TxsSource) {
 	m := p.net.Listen(v)
 	newPager(p.config(v, m), a, txs, 4).serving.Store(true)
 	m.Start()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.peers[v], p.archives = m, append(p.archives, a)
 }
 
-// lie has a validator change one byte of each item, and give the hashes of the items so changed.
+// lie has a validator change one byte of each item.
 func (p *past) lie(v int) {
 	m, asked := p.net.Listen(v), 0
 	m.Handle(mesh.KindGetPage, mesh.Decoded(func(from unit.Validator, g *getPage) {
@@ -130,10 +138,6 @@ func (p *past) lie(v int) {
 		for i := range items {
 			items[i] = slices.Clone(items[i])
 			items[i][len(items[i])-1] ^= byte(1 + asked%2)
-			if g.Hashes {
-				hash := unit.Sum(items[i])
-				items[i] = hash[:]
-			}
 		}
 		m.Send(int(from), mesh.KindPage, (&piece{getPage: *g, Bytes: items.Append(nil)}).Append(nil))
 	}))
@@ -150,18 +154,6 @@ func (p *past) deny(v int) {
 	}))
 	m.Start()
 	p.peers[v] = m
-}
-
-// awaitQuestions returns once the newcomer has asked a peer about a part and turned to another, or has ended its backfill.
-func (p *past) awaitQuestions(peer unit.Validator, part archive.Part, b *Backfill) {
-	wasAsked := false
-	meshtest.Eventually(p.t, "the peer to be asked", func() bool {
-		status := b.Status()
-		isAsked := b.asked.Load() == peer
-		seeksOnlyPart := len(status.Fetching) == 1 && status.Fetching[0].Part == part
-		wasAsked = wasAsked || isAsked && seeksOnlyPart
-		return wasAsked && !isAsked || status.Begun && len(status.Fetching) == 0
-	})
 }
 
 func (p *past) verify() Verify {
@@ -181,33 +173,40 @@ func (p *past) join(m *mesh.Mesh) {
 func (p *past) fill() *Backfill {
 	m := p.net.Listen(3)
 	b := New(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
-	archives := p.archives
-	b.AskValidators = vouchedBy(func() []*archive.Archive { return archives })
 	p.run(b, m)
 	return b
 }
 
-// vouchedBy gives a block's hash as package vouch does: if two of the four validators have it. An archive may be nil.
-func vouchedBy(peers func() []*archive.Archive) func(context.Context, []byte) ([]byte, bool) {
-	return func(_ context.Context, question []byte) ([]byte, bool) {
+// vouchedBy answers as package vouch does: if two of the four validators agree. An archive may be nil.
+func vouchedBy(g *genesis.Genesis, peers func() []*archive.Archive) func(context.Context, []byte) ([]byte, bool) {
+	return func(ctx context.Context, question []byte) ([]byte, bool) {
 		height, given := wire.Uint[unit.Height](wire.NewReader(question[1:])), map[string]bool{}
 		for _, a := range slices.DeleteFunc(slices.Clone(peers()), func(a *archive.Archive) bool { return a == nil }) {
-			var hash []byte
+			answer := AnswerDigests(ctx, g, a, question)
 			item, _ := a.Export(archive.Records, uint64(height), nil) // These archives have no ledger, so HashOf finds no block.
-			if record, err := archive.DecodeBlock(archive.Records, height, item); err == nil {
+			if record, err := archive.DecodeBlock(archive.Records, height, item); err == nil && question[0] == block.AboutHash {
 				header, _ := handover.ParseHeader(testkit.ChainID, record.Commit)
-				hash = header.Hash()
+				answer = header.Hash()
 			}
-			if hash != nil && given[string(hash)] {
-				return hash, true
+			if answer != nil && given[string(answer)] {
+				return answer, true
 			}
-			given[string(hash)] = true
+			given[string(answer)] = true
 		}
 		return nil, true
 	}
 }
 
+func (b *Backfill) searchFor(part archive.Part) *search {
+	return b.searches[slices.IndexFunc(b.searches, func(s *search) bool { return s.part == part })]
+}
+
 func (p *past) run(b *Backfill, m *mesh.Mesh) {
+	b.AskValidators = vouchedBy(p.Genesis, func() []*archive.Archive {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return slices.Clone(p.archives)
+	})
 	p.join(m)
 	var filling sync.WaitGroup
 	filling.Go(func() {
@@ -271,7 +270,7 @@ func TestWhatNoCommitProvesIsNotTakenFromOnePeer(t *testing.T) {
 	p.serve(1, p.Archive, p.Txs)
 	b := p.fill()
 	meshtest.Eventually(t, "all but the terms", func() bool {
-		return slices.Equal(b.Status().Fetching, []Lack{{archive.Terms, pastBlocks + 1}})
+		return slices.Equal(b.Status().Fetching, []Lack{{archive.Terms, pastBlocks + 1}, {archive.Endings, pastBlocks + 1}})
 	})
 	p.mustHave(2, archive.Receipts, archive.Blocks, archive.Statements)
 	if p.has(archive.Terms, pastBlocks) {
@@ -283,7 +282,7 @@ func TestWhatNoCommitProvesIsNotTakenFromOnePeer(t *testing.T) {
 }
 
 // A peer's book trails under load, and while it is replayed after a restart. With the liar's denial, that peer's
-// "I lack it" would leave too few to vouch, and the newcomer would never ask again.
+// "I lack it" would leave too few to vouch, and the newcomer would say that it is whole.
 func TestNothingIsGivenUpBecauseAPeersBookTrails(t *testing.T) {
 	p := newProtocol1Past(t, archive.Options{})
 	p.deny(0)
@@ -291,7 +290,7 @@ func TestNothingIsGivenUpBecauseAPeersBookTrails(t *testing.T) {
 	trailing := p.open(archive.Options{FS: vfs.NewMem()})
 	p.serve(2, trailing, p.Txs)
 	b := p.fill()
-	p.awaitQuestions(2, archive.Terms, b)
+	meshtest.Eventually(t, "all else", func() bool { return p.has(archive.Statements, 2) })
 
 	for height := range unit.Height(pastBlocks + 1) {
 		record, err := p.Archive.Block(height + 1)
@@ -381,7 +380,7 @@ func TestFinishedOrdersThatAllVouchForAndNoneHasAreGivenUp(t *testing.T) {
 	m := p.net.Listen(0)
 	m.Handle(mesh.KindGetPage, mesh.Decoded(func(from unit.Validator, g *getPage) {
 		items := pageOf(p.Archive, p.Txs, g)
-		if g.Part == archive.Endings && !g.Hashes {
+		if g.Part == archive.Endings {
 			clear(items)
 		}
 		m.Send(int(from), mesh.KindPage, (&piece{getPage: *g, Bytes: items.Append(nil)}).Append(nil))
@@ -498,25 +497,30 @@ func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
 }
 
 func TestLiarsThatStallGetNoMoreThanTheirShareOfTheTime(t *testing.T) {
-	const peers, liars, stall = 60, 19, time.Minute
-	b := &Backfill{pager: &pager{Node: peering.Node{Self: peers - 1}}, peers: peers, ranking: peering.NewRanking(pageTerms)}
-	s, began := new(search), time.Now()
-	var stalled time.Duration
-	now := began
-	for now.Sub(began) < 24*time.Hour {
-		peer, found := b.nextPeer(s, now)
-		if !found {
-			t.Fatal("every peer is resting")
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		const peers, liars, stall = 60, 19, time.Minute
+		node := l.config(peers-1, nil)
+		node.Control, node.Orders = allUp{l}, l
+		b := New(node, l.newcomer, l.newcomerTxs, peers)
+		b.round = new(round)
+		b.gatherLenders(b.round)
+		b.round.lenders = b.round.lenders[1:]
+		var stalled time.Duration
+		s, began := b.searchFor(archive.Blocks), time.Now()
+		for time.Since(began) < 2*time.Hour {
+			asked, _, err := b.pickPrompt(s, archive.Everything()[0])
+			require.NoError(t, err)
+			took := pageGap
+			if s.turn = asked.peer; asked.peer < liars {
+				took, stalled = stall, stalled+stall
+			}
+			time.Sleep(took)
+			b.ranking.Of(asked.peer).TookTurn(time.Now().Add(-took), time.Now(), peers-2)
 		}
-		took := pageGap
-		if peer < liars {
-			took = stall
-			stalled += stall
-		}
-		b.restIfSlow(peer, now, now.Add(took))
-		now = now.Add(took)
-	}
-	if share := stalled.Seconds() / now.Sub(began).Seconds(); share > 0.34 {
-		t.Errorf("the liars took %.0f%% of the time", 100*share)
-	}
+		require.Less(t, stalled.Seconds()/time.Since(began).Seconds(), 0.34)
+	})
 }
+
+type allUp struct{ mesh.Network }
+
+func (allUp) Connected(int) bool { return true }

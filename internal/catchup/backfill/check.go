@@ -7,27 +7,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// errFalseHistory is wrapped by the error for an item that fails its check.
-var errFalseHistory = errors.New("false history")
+// errRefused is wrapped by the error for an item that is not stored: it is false, or cannot be shown to be true.
+var errRefused = errors.New("refused")
 
-// falseItem is nil if the item has only yet to be traced. It is then asked for again.
-func falseItem(number uint64, why error) error {
-	if errors.Is(why, handover.ErrUntraced) {
-		return nil
-	}
-	return fmt.Errorf("%w at %d: %w", errFalseHistory, number, why)
+func refused(number uint64, why error) error {
+	return fmt.Errorf("%w at %d: %w", errRefused, number, why)
 }
 
-// store keeps the items of a page, which go down from the number top, as far as the first that is false.
-func (b *Backfill) store(ctx context.Context, s *search, top uint64, items page, source pageSource) error {
-	trace := b.tracedBy(ctx, source, s.part == archive.Receipts)
-	if s.isRefetch {
+// store keeps the items of a page, which go down from the number top, as far as the first that it refuses.
+func (b *Backfill) store(ctx context.Context, s *search, top uint64, items page, from *lender) error {
+	trace := b.tracedBy(ctx, from.fetch, s.part == archive.Receipts)
+	if s.isOfLost {
 		return b.storeAgain(s.part, unit.Height(top), items, trace)
 	}
 	switch s.part {
@@ -36,7 +32,7 @@ func (b *Backfill) store(ctx context.Context, s *search, top uint64, items page,
 	case archive.Blocks, archive.Records:
 		return b.storeBlocks(s.part, unit.Height(top), items, trace)
 	default:
-		return b.storeFromBooks(s, top, items)
+		return b.storeFromBooks(ctx, s.part, top, items, from.isBelieved)
 	}
 }
 
@@ -52,7 +48,7 @@ func (b *Backfill) storeReceipts(wanted uint64, items page, trace ancestryCheck)
 			err = trace(record)
 		}
 		if err != nil {
-			lie = falseItem(wanted, err)
+			lie = refused(wanted, err)
 			break
 		}
 		records = append(records, record)
@@ -90,13 +86,10 @@ func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page, t
 		height := top - unit.Height(i)
 		record, err := b.checkBlock(part, height, item, trace)
 		if err != nil {
-			lie = falseItem(uint64(height), err)
+			lie = refused(uint64(height), err)
 			break
 		}
 		records = append(records, record)
-	}
-	if err := b.reopenFor(records); err != nil {
-		return err
 	}
 	if part == archive.Records {
 		err = b.archive.FillRecords(records)
@@ -136,38 +129,55 @@ func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []by
 	return nil
 }
 
-// storeFromBooks writes a page's terms or endings at once. The archive gathers its writes of statements by itself.
-func (b *Backfill) storeFromBooks(s *search, top uint64, items page) (err error) {
+// storeFromBooks writes a page's items at once.
+func (b *Backfill) storeFromBooks(ctx context.Context, part archive.Part, top uint64, items page, areBelieved bool) (err error) {
+	var first uint64 // the index of the first item of protocol 1
+	for first < uint64(len(items)) && !b.Genesis.IsProtocol1(unit.Height(top-first)) {
+		first++
+	}
+	vouched := sync.OnceValue(func() []unit.Hash {
+		ctx, cancel := context.WithTimeout(ctx, pieceWait)
+		defer cancel()
+		return b.vouchedHashes(ctx, part, top-first, len(items)-int(first))
+	})
 	taken := map[unit.Height][]byte{}
+	var unvouched error
 	for i := 0; i < len(items) && err == nil; i++ {
-		height := unit.Height(top) - unit.Height(i)
-		var isWanted bool
-		if isWanted, err = b.checkFromBook(s, height, items[i]); isWanted && s.part == archive.Statements {
-			err = b.storeStatements(height, items[i])
-		} else if isWanted {
-			taken[height] = items[i]
+		height, item := unit.Height(top)-unit.Height(i), items[i]
+		var need need
+		if need, err = b.needOf(part, height); need != lacksItem || len(item) == 0 {
+			continue
+		}
+		if part == archive.Statements {
+			err = b.storeStatements(height, item)
+			continue
+		}
+		hash, isCommitted, readErr := b.archive.Digest(part, height)
+		if !isCommitted && uint64(i) >= first {
+			if hash = unit.Sum(item); !areBelieved {
+				hash = vouched()[uint64(i)-first]
+			}
+		}
+		switch {
+		case readErr != nil:
+			err = readErr
+		case hash == unit.Hash{}:
+			unvouched = refused(top, errUnvouched)
+		case hash != unit.Sum(item):
+			err = refused(uint64(height), errors.New("it has another hash"))
+		default:
+			taken[height] = item
 		}
 	}
 	switch {
+	case part == archive.Statements:
+		return cmp.Or(b.archive.SyncBooks(), err) // The search for their terms looks on the disk.
 	case len(taken) == 0:
-		return err
-	case s.part == archive.Terms:
-		return cmp.Or(b.storeTerms(taken), err)
+		return cmp.Or(err, unvouched)
+	case part == archive.Terms:
+		return cmp.Or(b.storeTerms(taken), err, unvouched)
 	}
-	return cmp.Or(b.archive.FillEndings(taken), err)
-}
-
-// checkFromBook reports whether an item is lacking, and has the true hash if its part is checked by that.
-func (b *Backfill) checkFromBook(s *search, height unit.Height, item []byte) (isWanted bool, err error) {
-	need, err := b.needOf(s.part, height)
-	if err != nil || len(item) == 0 || need != lacksItem {
-		return false, err
-	}
-	hash, hashIsKnown := b.trueHash(s, uint64(height))
-	if hashIsKnown && unit.Sum(item) != hash {
-		return false, falseItem(uint64(height), errors.New("it has another hash"))
-	}
-	return hashIsKnown || !isCheckedByHash(s.part), nil
+	return cmp.Or(b.archive.FillEndings(taken), err, unvouched)
 }
 
 func (b *Backfill) storeStatements(height unit.Height, item []byte) error {
@@ -176,7 +186,7 @@ func (b *Backfill) storeStatements(height unit.Height, item []byte) error {
 		err = b.archive.PublishFetched(record, item)
 	}
 	if errors.Is(err, archive.ErrFalseOutcomes) {
-		return falseItem(uint64(height), err)
+		return refused(uint64(height), err)
 	}
 	if archive.IsNotHere(err) {
 		return nil // It has grown too old meanwhile.
@@ -194,4 +204,32 @@ func (b *Backfill) storeTerms(items map[unit.Height][]byte) error {
 		}
 	}
 	return b.archive.FillTerms(byRecord)
+}
+
+// storeAgain is store for what the cold store has lost. It passes over a page's other items.
+func (b *Backfill) storeAgain(part archive.Part, top unit.Height, items page, trace ancestryCheck) (lie error) {
+	var records []*archive.Record
+	endings := map[unit.Height][]byte{}
+	for i := 0; i < len(items) && len(items[i]) > 0 && lie == nil; i++ {
+		h, item := top-unit.Height(i), items[i]
+		switch lost, err := b.archive.LostUpTo(part, uint64(h)); {
+		case err != nil:
+			return err
+		case lost.High != uint64(h):
+		case part == archive.Blocks:
+			if record, err := b.checkBlock(part, h, item, trace); err != nil {
+				lie = refused(uint64(h), err)
+			} else {
+				records = append(records, record)
+			}
+		case ownHash(b.archive, part, uint64(h)) != unit.Sum(item):
+			lie = refused(uint64(h), errors.New("it has another hash"))
+		default:
+			endings[h] = item
+		}
+	}
+	if part == archive.Endings {
+		return cmp.Or(b.archive.RefillEndings(endings), lie)
+	}
+	return cmp.Or(b.archive.RefillBlocks(records), lie)
 }

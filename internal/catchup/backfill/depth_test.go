@@ -57,7 +57,7 @@ func TestABlockWithNoOutcomesThatComesLateGetsItsDepth(t *testing.T) {
 	p.serve(2, lacking, p.Txs)
 	m := p.net.Listen(3)
 	b := New(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
-	b.askAgainAfter = pageGap
+	b.longestPause = pageGap
 	p.run(b, m)
 	if gone := p.awaitAllSought(b).Gone; !slices.Contains(gone, Lack{archive.Blocks, quietBlock}) {
 		t.Fatalf("it says that %v are gone", gone)

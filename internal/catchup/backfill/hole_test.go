@@ -123,7 +123,7 @@ func TestABlockThatComesAfterItWasCalledGoneGetsItsOutcomes(t *testing.T) {
 	p.serve(2, other, p.Txs)
 	m := p.net.Listen(3)
 	b := New(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
-	b.askAgainAfter = pageGap
+	b.longestPause = pageGap
 	p.run(b, m)
 	if gone := p.awaitEnd(b).Gone; !slices.Contains(gone, Lack{archive.Blocks, late}) {
 		t.Fatalf("it says that %v are gone", gone)

@@ -8,7 +8,7 @@ import (
 // getPage asks for the items of a part of the past, from the number To downwards.
 type getPage struct {
 	Part     archive.Part
-	Hashes   bool // Only the hash of each item is wanted.
+	Hashes   bool // Only a55afadd sets it, for a block of protocol 1. It gets an empty page, and so asks again.
 	Locate   bool // Only the highest number of a receipt, record or block that is held is wanted, as the page's one item.
 	From, To uint64
 	Offset   uint64 // in the encoded page, of the piece that is wanted

@@ -1,6 +1,6 @@
 package backfill
 
-// This file carries pages of the past between nodes. backfill.go says which to ask for, and checks them.
+// This file carries pages of the past between nodes. round.go says which to ask for, and check.go checks them.
 
 import (
 	"bytes"
@@ -26,8 +26,6 @@ const (
 	MaxAnswerBytes = pieceBytes + 1<<10
 	// maxPageBytes is more than the largest block takes with its fills and notes.
 	maxPageBytes = 128 << 20
-	// hashedBytes bounds what is read from the disk for a page of hashes.
-	hashedBytes = 8 << 20
 	// pieceWait is how long a peer has for a piece before the next peer is asked.
 	pieceWait = 4 * time.Second
 	// pageGap is the least time between one peer's requests, so that filling a
@@ -43,6 +41,7 @@ type pager struct {
 	archive   *archive.Archive
 	txs       archive.TxsSource
 	serving   atomic.Bool // A node that is starting or stopping cannot tell what it lacks, and so says nothing.
+	isUnsure  atomic.Bool // It is reading a copy, and so does not say yet that it lacks anything.
 	pieces    chan sentPiece
 	asked     *watch.Value[unit.Validator] // whose piece is awaited
 	lastTook  time.Duration                // the wait for the last piece that came
@@ -86,7 +85,13 @@ func (p *pager) answer(from unit.Validator, g *getPage) {
 	if !p.serving.Load() || began.Before(p.notBefore[from]) || p.Orders.Queued(int(from)) > pieceBytes {
 		return
 	}
-	answer := p.kept.pieceOf(g, func() page { return pageOf(p.archive, p.txs, g) })
+	answer := p.kept.pieceOf(g, func() page {
+		items := pageOf(p.archive, p.txs, g)
+		if lacking := slices.IndexFunc(items, func(item []byte) bool { return item == nil }); lacking >= 0 && p.isUnsure.Load() {
+			return items[:lacking]
+		}
+		return items
+	})
 	p.notBefore[from] = began.Add(max(pageGap/2, 2*time.Since(began)))
 	if p.serving.Load() {
 		p.Orders.Send(int(from), mesh.KindPage, answer)
@@ -101,7 +106,7 @@ func AnswerGetPage(a *archive.Archive, txs archive.TxsSource, soughtTo unit.Heig
 		return nil
 	}
 	items := pageOf(a, txs, g)
-	// An observer may have no other upstream, and would give up for good an item that this node is about to fetch.
+	// An observer may have no other upstream, and would call gone an item that this node is about to fetch.
 	lacking := slices.IndexFunc(items, func(item []byte) bool { return item == nil })
 	if comesFromTheBook(g.Part) && lacking >= 0 && g.To-uint64(lacking) > uint64(soughtTo) {
 		items = items[:lacking]
@@ -117,8 +122,11 @@ func pieceOf(g *getPage, items page) []byte {
 }
 
 func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) {
+	if g.Hashes {
+		return nil
+	}
 	if g.Locate {
-		return page{wire.AppendUint(nil, locate(a, txs, g))}
+		return page{wire.AppendUint(nil, a.LastGiven(g.Part, g.To))}
 	}
 	if g.Part == archive.Headers {
 		items, _ = a.Ancestry(unit.Height(g.To), unit.Height(g.From)) // What cannot be read is not here.
@@ -126,9 +134,6 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 	}
 	const framingBytes = 8 * pageItems
 	room := pieceBytes - framingBytes
-	if g.Hashes {
-		room = hashedBytes
-	}
 	var last []byte
 	began := time.Now()
 	for number := g.To; number >= max(g.From, 1) && len(items) < pageItems && room > 0; number-- {
@@ -137,20 +142,12 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		if len(items) > 0 && time.Since(began) > pageTime {
 			break
 		}
-		if hash := vouchedHash(a, g, height); hash != nil && a.HasStore() { // Hashes are asked for in a handler, which must not wait.
-			items = append(items, hash)
-			continue
-		}
-		item, err := a.Export(g.Part, number, txs) // Otherwise what cannot be read is not here. The archive reports its own damage.
+		item, err := a.Export(g.Part, number, txs) // What cannot be read is not here. The archive reports its own damage.
 		if coldstore.IsDown(err) {
-			break // It is not lacking, and the asker must not give it up.
-		}
-		if hash := vouchedHash(a, g, height); hash != nil && item == nil {
-			items = append(items, hash)
-			continue
+			break // It is not lacking, and the asker must not call it gone.
 		}
 		if item == nil && mayYetCome {
-			break // To say that it is lacking could make the asker give it up for good.
+			break // To say that it is lacking could make the asker call it gone.
 		}
 		room -= len(item)
 		if room < 0 && len(items) > 0 {
@@ -159,28 +156,12 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 		switch {
 		case item == nil:
 			items = append(items, nil)
-		case g.Hashes:
-			hash := unit.Sum(item)
-			items = append(items, hash[:])
 		case g.Part != archive.Receipts || !bytes.Equal(item, last): // One block's receipts are all the same item.
 			items = append(items, item)
 		}
 		last = item
 	}
 	return items
-}
-
-// locate finds the highest item that is held. It passes over those that the cold store has lost, for as long as the asker waits.
-func locate(a *archive.Archive, txs archive.TxsSource, g *getPage) uint64 {
-	return a.LastGiven(g.Part, g.To, txs, pieceWait/2)
-}
-
-// vouchedHash is the hash that the archive has noted of a block's endings, if that is what is asked for.
-func vouchedHash(a *archive.Archive, g *getPage, height unit.Height) (hash []byte) {
-	if g.Hashes && g.Part == archive.Endings {
-		hash, _ = a.EndingsHash(height) // What cannot be read is not here.
-	}
-	return hash
 }
 
 func (p *pager) onPiece(from unit.Validator, answer *piece) {

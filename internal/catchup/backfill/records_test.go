@@ -112,15 +112,15 @@ func TestTheRecordsOfBlocksThatNoPeerHasWholeAreFetched(t *testing.T) {
 	}
 }
 
-func TestNoRecordIsTakenAloneWhileAPeerMayHaveItsBlock(t *testing.T) {
+func TestARecordThatIsTakenAloneHidesNoBlockOfAPeerThatWasDown(t *testing.T) {
 	const bare = 9
 	p := newPast(t, archive.Options{})
 	p.serveRestored(1, []unit.Height{bare})
 	p.serveRestored(2, []unit.Height{bare})
 	b := p.fill()
-	meshtest.Eventually(t, "the outcomes of an older block", func() bool { return p.has(archive.Endings, 2) })
-	if p.has(archive.Records, bare) {
-		t.Error("it took the record alone, though a peer has not answered")
+	meshtest.Eventually(t, "the record", func() bool { return p.has(archive.Records, bare) })
+	if status := b.Status(); len(status.Gone) > 0 || !status.IsUnfinished(0) {
+		t.Errorf("though a peer has not answered, it says %+v", status)
 	}
 	p.serve(0, p.Archive, p.Txs)
 	if gone := p.awaitAllSought(b).Gone; len(gone) > 0 || !p.has(archive.Blocks, bare) {
@@ -143,7 +143,7 @@ func TestARecordAndThenItsBlockAreFetchedOnceAPeerHasThem(t *testing.T) {
 	})
 	m := p.net.Listen(3)
 	b := New(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
-	b.askAgainAfter = pageGap
+	b.longestPause = pageGap
 	p.run(b, m)
 	p.awaitEnd(b)
 

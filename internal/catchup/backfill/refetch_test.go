@@ -42,9 +42,9 @@ func (l *loss) awaitRefetch() {
 
 func (l *loss) lostHeights(part archive.Part) (heights []unit.Height) {
 	for h := range unit.Height(pastBlocks + 2) {
-		isLost, err := l.newcomer.IsLost(part, h)
+		lost, err := l.newcomer.LostUpTo(part, uint64(h))
 		require.NoError(l.t, err)
-		if isLost {
+		if h > 0 && lost.High == uint64(h) {
 			heights = append(heights, h)
 		}
 	}

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -31,16 +32,17 @@ type loss struct {
 	held    [3]atomic.Pointer[archive.Archive] // by peer; nil while it is down
 	deliver func(from int, msg []byte)
 
-	followers   atomic.Pointer[[]Follower]
-	copies      []Copy
-	imported    atomic.Pointer[map[unit.Height]unit.Hash]
-	scarceUpTo  unit.Height
-	silentAbove uint64            // If it is set, peers do not answer about greater numbers.
-	engineTxs   archive.TxsSource // the newcomer's, if it has an engine
-	isVacant    func(unit.Validator) bool
-	prepare     func(*Backfill)
-	backfill    *Backfill
-	stop        func()
+	followers  atomic.Pointer[[]Follower]
+	copies     []Copy
+	imported   atomic.Pointer[map[unit.Height]unit.Hash]
+	scarceUpTo unit.Height
+	pageItems  int // If it is set, it bounds the pages that spoilOldBlocks changes.
+	onRequest  func(*getPage)
+	engineTxs  archive.TxsSource // the newcomer's, if it has an engine
+	isVacant   func(unit.Validator) bool
+	prepare    func(*Backfill)
+	backfill   *Backfill
+	stop       func()
 
 	spoilOldBlocks func(item []byte) []byte // If it is set, it changes what peers give of blocks up to 8.
 }
@@ -89,13 +91,17 @@ func (l *loss) Connected(peer int) bool { return l.held[peer].Load() != nil }
 
 func (l *loss) Send(peer int, _ mesh.Kind, request []byte) bool {
 	g, _ := wire.DecodeMessage[getPage](request)
+	if l.onRequest != nil {
+		l.onRequest(g)
+	}
 	if l.spoilOldBlocks != nil && g.Part == archive.Blocks && g.To <= 8 && !g.Locate {
 		items := pageOf(l.Archive, l.Txs, g)
+		items = items[:cmp.Or(l.pageItems, len(items))]
 		for i := range items {
 			items[i] = l.spoilOldBlocks(items[i])
 		}
 		l.deliver(peer, pieceOf(g, items))
-	} else if l.Connected(peer) && (l.silentAbove == 0 || g.To <= l.silentAbove) {
+	} else if l.Connected(peer) {
 		l.deliver(peer, AnswerGetPage(l.held[peer].Load(), l.Txs, pastBlocks+1, request))
 	}
 	return l.Connected(peer)
@@ -124,9 +130,8 @@ func (l *loss) start() {
 	if b.IsVacant = l.isVacant; l.engineTxs != nil {
 		b.txs = l.engineTxs
 	}
-	b.HasCopies = func() bool { return l.copies != nil }
 	b.OpenCopies = func() []Copy { return l.copies }
-	b.AskValidators = vouchedBy(func() []*archive.Archive {
+	b.AskValidators = vouchedBy(l.Genesis, func() []*archive.Archive {
 		return []*archive.Archive{l.held[0].Load(), l.held[1].Load(), l.held[2].Load()}
 	})
 	l.imported.CompareAndSwap(nil, new(map[unit.Height]unit.Hash))
@@ -253,7 +258,7 @@ func TestWhatWasGivenUpIsStillSoughtAfterARestart(t *testing.T) {
 		l.awaitWhole()
 		l.stop()
 		for part := archive.Statements; part <= archive.Endings; part++ {
-			require.NoError(t, l.newcomer.SetSoughtTo(part, pastBlocks+1)) // as a longer chain would have it
+			require.NoError(t, l.newcomer.SetUnsettled(part, l.backfill.searchFor(part).unsettled)) // as a longer chain would have it
 		}
 		require.NoError(t, l.newcomer.Close())
 		l.newcomer = l.open(l.options)

@@ -144,7 +144,7 @@ func TestABlockWhoseRecordAndTransactionsAreHereApartIsOfferedToPeers(t *testing
 		l.peersHold(l.blocksFrom(10))
 		l.start()
 		l.awaitWhole()
-		require.EqualValues(t, 6, locate(l.newcomer, l.Txs, &getPage{Part: archive.Blocks, To: 9}))
+		require.EqualValues(t, 6, l.newcomer.LastGiven(archive.Blocks, 9))
 	})
 }
 

@@ -1,6 +1,9 @@
 package backfill
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -13,8 +16,7 @@ type Status struct {
 	Gone     []Lack      // Every peer has said that it lacks these receipts or blocks.
 	Forgone  []Lack      // The same, of outcomes and their terms.
 	Untied   []Untied    // Sources offer these for what is Gone, highest first.
-	Rescuing bool        // Observers and copies may have some of what the peers lack.
-	// Unvouched is the newest block, of those to be kept, whose finished orders were given up because
+	// Unvouched is the newest block, of those to be kept, whose finished orders are gone because
 	// no peer has them, or too few vouch for them. It is 0 if there is none.
 	Unvouched unit.Height
 	// IsStuck says that all who answer have been asked in vain for what is Fetching. A silent peer or a cold store may yet give it.
@@ -40,25 +42,41 @@ func (s Status) IsUnfinished(bookBegan unit.Height) bool {
 func (s Status) IsGaining(bookBegan unit.Height) bool { return s.isSeeking(bookBegan) && !s.IsStuck }
 
 func (s Status) isSeeking(bookBegan unit.Height) bool {
-	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0 || s.Rescuing
+	return !s.Begun || s.LookedTo < bookBegan || len(s.Fetching) > 0
 }
 
-// add takes in how one search stands.
-func (s *Status) add(one *search, keptFrom unit.Height) {
-	switch {
-	case one.part == archive.Records && !one.goneSince.IsZero(): // Their blocks are listed as gone.
-	case one.isSweeping():
-		s.Fetching = append(s.Fetching, Lack{one.part, one.sweep.reached})
-	case !one.goneSince.IsZero():
-		s.Gone = append(s.Gone, Lack{one.part, one.next})
-	case one.next > one.soughtTo && !one.awaitsLeader():
-		s.Fetching = append(s.Fetching, Lack{one.part, one.next})
+// AreOutcomesGone reports whether no peer has the outcomes of a block, or their terms, if this node lacks them.
+func (s Status) AreOutcomesGone(h unit.Height) bool {
+	return slices.ContainsFunc(s.Forgone, func(l Lack) bool { return l.Number >= uint64(h) })
+}
+
+// describe follows a look at the heights up to last. What the cold store has lost shows only in LostInVain, since the
+// node has all that is recent.
+func (b *Backfill) describe(last unit.Height) Status {
+	status := Status{
+		Begun: true, LookedTo: last, Untied: b.stillUntied(), LostInVain: b.lostInVain, AwaitsStore: !b.hasCheckedOld || b.isStoreResting(),
 	}
-	switch {
-	case unit.Height(one.givenUp) < keptFrom:
-	case one.part == archive.Endings:
-		s.Unvouched = unit.Height(one.givenUp)
-	default:
-		s.Forgone = append(s.Forgone, Lack{one.part, one.givenUp})
+	areAllStuck := true
+	for _, s := range b.searches {
+		switch lack, verdict := (Lack{s.part, s.lacking}), s.standing(); {
+		case s.lacking == 0 || s.isOfLost || s.part == archive.Records: // A block that lacks its record is listed.
+		case verdict != gone:
+			status.Fetching, areAllStuck = append(status.Fetching, lack), areAllStuck && verdict == stuck
+			if comesFromTheBook(s.part) || s.part == archive.Blocks && verdict == mayGain {
+				status.LookedTo = b.Status().LookedTo
+			}
+		case s.part == archive.Endings:
+			status.Unvouched = unit.Height(s.lacking)
+		case comesFromTheBook(s.part):
+			status.Forgone = append(status.Forgone, lack)
+		default:
+			status.Gone = append(status.Gone, lack)
+		}
 	}
+	slices.SortFunc(status.Gone, func(a, b Lack) int { return cmp.Compare(a.Part, b.Part) })
+	status.IsStuck = areAllStuck && len(status.Fetching) > 0
+	if p := &b.receiptPass; p.isAwaited {
+		status.Fetching = append(status.Fetching, Lack{archive.Headers, uint64(p.from)})
+	}
+	return status
 }

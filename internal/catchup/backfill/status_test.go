@@ -1,11 +1,12 @@
 package backfill
 
 import (
-	"errors"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestABackfillIsUnfinishedUntilItHasLookedAtWhatTheBookSkipped(t *testing.T) {
@@ -18,25 +19,16 @@ func TestABackfillIsUnfinishedUntilItHasLookedAtWhatTheBookSkipped(t *testing.T)
 	}
 }
 
-// The book is fetched some blocks after a jump, by when a pass down from the jump is in hand.
-func TestTheEndOfAnEarlierPassDoesNotFinishABackfill(t *testing.T) {
-	p := newPast(t, archive.Options{})
-	for v := range 3 {
-		p.serve(v, p.Archive, p.Txs)
-	}
-	m := p.net.Listen(3)
-	b := New(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
-	b.verify = p.verify()
-	p.join(m)
-	const jumpedTo, bookBegan = pastBlocks / 2, pastBlocks
-	for last := unit.Height(jumpedTo); b.Status().IsUnfinished(bookBegan); last = bookBegan {
-		due, err := b.look(0, last)
-		for _, s := range due {
-			err = errors.Join(err, b.ask(t.Context(), s))
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	p.mustHave(2, archive.Statements, archive.Terms, archive.Endings)
+// The book is fetched some blocks after a jump, by when all up to the jump may have been fetched.
+func TestWhatTheBookSkipsLaterIsFetchedBeforeTheBackfillIsFinished(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		l.peersHold(l.Archive)
+		l.prepare = func(b *Backfill) { b.loaded.Height = pastBlocks / 2 }
+		l.newcomer = l.blocksFrom(1)
+		l.start()
+		time.Sleep(askAgainAfter)
+		require.True(t, l.has(archive.Endings, pastBlocks/2) && l.backfill.Status().IsUnfinished(pastBlocks+1))
+		l.newcomer.PublishBook(pastBlocks+2, nil, nil, nil)
+		l.mustHaveAll(l.awaitWhole())
+	})
 }

@@ -1,15 +1,17 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -110,22 +112,22 @@ func TestASilentPeerDoesNotProlongTheWaitToVote(t *testing.T) {
 	})
 }
 
-// No peer answers about the older blocks, as on a long chain none has yet.
+// The older blocks take long, as on a long chain.
 func TestEveryPartOfTheNewestHeightsComesBeforeOlderBlocks(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		const from = 9
 		l.newcomer = l.blocksFrom(from)
 		l.peersHold(l.Archive)
-		node := l.config(3, nil)
-		node.Control, node.Orders = l, l
-		b := New(node, l.newcomer, l.newcomerTxs, 4)
-		for range 4 {
-			due, err := b.look(0, pastBlocks+1)
-			for _, s := range slices.DeleteFunc(due, func(s *search) bool { return s.part == archive.Blocks }) {
-				err = errors.Join(err, b.ask(t.Context(), s))
+		l.onRequest = func(g *getPage) {
+			if g.Part == archive.Blocks && g.To < from {
+				time.Sleep(slowPage / 2)
 			}
-			require.NoError(t, err)
 		}
+		l.spoilOldBlocks = func(item []byte) []byte { return item }
+		l.pageItems = 1
+		l.start()
+		time.Sleep(3 * time.Second)
+		require.False(t, l.has(archive.Blocks, 2), "the older blocks came too quickly for the test")
 		l.mustHave(from, archive.Statements, archive.Terms, archive.Endings)
 	})
 }
@@ -137,7 +139,7 @@ func TestWhatWasGivenUpIsStillReportedAfterARestart(t *testing.T) {
 		before := l.awaitWhole()
 		l.stop()
 		for part := archive.Statements; part <= archive.Endings; part++ {
-			require.NoError(t, l.newcomer.SetSoughtTo(part, pastBlocks+1)) // as a longer chain would have it
+			require.NoError(t, l.newcomer.SetUnsettled(part, l.backfill.searchFor(part).unsettled)) // as a longer chain would have it
 		}
 		l.start()
 		require.NotZero(t, before.Unvouched)
@@ -145,23 +147,37 @@ func TestWhatWasGivenUpIsStillReportedAfterARestart(t *testing.T) {
 	})
 }
 
-// The chain is long, and peers are slow to say anything of its newer blocks.
 func TestOldBlocksThatFewHoldDoNotWaitForThoseThatAllHold(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
-		state, _ := l.Ledger()
-		require.NoError(t, errors.Join(l.newcomer.Jump(state, 1_000_000), l.newcomer.Close()))
+		const top = 1_000_000
+		node := l.config(3, nil)
+		node.Control, node.Orders, node.Head = l, l, watch.New(voter.Head{Height: top, State: node.Head.Load().State})
+		require.NoError(t, errors.Join(l.newcomer.Jump(node.Head.Load().State, top), l.newcomer.Close()))
 		l.newcomer = l.open(l.options)
-		l.peersHold(l.Archive)
-		l.scarceUpTo, l.silentAbove = 6, pastBlocks+1
-		l.start()
-		time.Sleep(2*pieceWait - pageGap)
-		require.True(t, l.has(archive.Blocks, 2))
-		require.False(t, l.has(archive.Blocks, 10), "it came with the others, and not before them")
+		b := New(node, l.newcomer, l.newcomerTxs, 4)
+		b.ScarceUpTo = func() unit.Height { return 6 }
+		b.round = new(round)
+		b.gatherLenders(b.round)
+		b.round.lenders = b.round.lenders[1:]
+		s := b.searchFor(archive.Blocks)
+		s.lacking = top
+		var first *getPage
+		l.onRequest = func(g *getPage) { first = cmp.Or(first, g) }
+		nextAsked := func() uint64 {
+			first = nil
+			_, err := b.askOne(t.Context(), s, b.pickPrompt)
+			require.NoError(t, err)
+			return first.To
+		}
+		require.EqualValues(t, top, nextAsked(), "the newest do not go first")
+		for h := unit.Height(top); h >= top-newestBlocks; h-- {
+			require.NoError(t, l.newcomer.Fill(archive.Gap{From: pastBlocks + 2, To: h}, []*archive.Record{{Height: h}}))
+		}
+		require.EqualValues(t, 6, nextAsked())
 	})
 }
 
-// No call has the time to pass over more than one lost block, as none has for all of a huge hole.
-func TestAHoleTooLargeForOneAnswerIsPassedOverInSeveral(t *testing.T) {
+func TestWhatAStoreHasLostIsPassedOverWithNoRead(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		backend := new(coldtest.Memory)
 		options := archive.Options{FS: vfs.NewMem(), Store: backend.Store()}
@@ -169,11 +185,9 @@ func TestAHoleTooLargeForOneAnswerIsPassedOverInSeveral(t *testing.T) {
 		backend.Lose(backend.Names()[0])
 		a = l.moveToStore(a, options, 1, 4)
 		require.NoError(t, a.SurveyStore(t.Context()))
-		var answers []uint64
-		for range pastBlocks {
-			answers = append(answers, a.LastGiven(archive.Blocks, pastBlocks+1, l.Txs, 0))
-		}
-		require.Greater(t, answers[0], uint64(4))
-		require.EqualValues(t, 4, answers[pastBlocks-1])
+		backend.Set(coldtest.Hung)
+		began := time.Now()
+		require.EqualValues(t, 4, a.LastGiven(archive.Blocks, pastBlocks+1))
+		require.Zero(t, time.Since(began))
 	})
 }

@@ -40,6 +40,21 @@ type untiedError struct {
 
 func (untiedError) Error() string { return "no headers lead to it from a block of this chain" }
 
+// nextToTry is the highest number under an untied item at which its source may have a tied one, or 0.
+func (e untiedError) nextToTry(part archive.Part) uint64 {
+	if part == archive.Receipts && e.below != 0 {
+		return e.record.Withdrawals[0].Number - 1
+	}
+	return uint64(e.below)
+}
+
+// Retirements is what a seating.Record knows of the blocks that retired keys could have signed.
+type Retirements interface {
+	Reached() unit.Height
+	IsOutlived(unit.Height) bool
+	Lineage() *handover.Lineage
+}
+
 // An Untied is a block with a good commit that some source offers, and that only an operator can import.
 type Untied struct {
 	Height unit.Height
@@ -201,7 +216,7 @@ func (b *Backfill) noteUntied(record *archive.Record) {
 	b.untied = b.untied[:min(len(b.untied), maxUntied)]
 }
 
-// stillUntied forgets the blocks that some rounds of the rescue have not been offered again.
+// stillUntied forgets the blocks that some rounds have not been offered again.
 func (b *Backfill) stillUntied() []Untied {
 	b.untied = slices.DeleteFunc(b.untied, func(u Untied) bool { return time.Since(u.offeredAt) > 10*askAgainAfter })
 	return slices.Clone(b.untied)

@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -34,11 +33,9 @@ func TestTheDiskDoesNotCallAHeightWithALostRecordSought(t *testing.T) {
 		putBack := l.withARecordLost()
 		l.stop()
 		for _, part := range []archive.Part{archive.Statements, archive.Terms, archive.Endings} {
-			s := l.backfill.searchFor(part)
-			s.toNote, s.top = s.soughtTo, s.soughtTo+noteEvery // as a longer chain would have it
-			_, err := l.backfill.lookThroughHeights(s, s.soughtTo, false)
-			noted, notedErr := l.newcomer.SoughtTo(part)
-			require.NoError(t, errors.Join(err, notedErr))
+			require.NoError(t, l.newcomer.SetUnsettled(part, l.backfill.searchFor(part).unsettled)) // as a longer chain would have it
+			noted, err := l.newcomer.SettledTo(part)
+			require.NoError(t, err)
 			require.Less(t, noted, uint64(5), "%v", part)
 		}
 		putBack()

@@ -27,7 +27,6 @@ var exchanges = map[mesh.Kind]exchange{
 	mesh.KindGet:           {answer: mesh.KindChunk, limit: 1 << 20},
 	mesh.KindGetSteps:      {answer: mesh.KindSteps, limit: 1 << 20},
 	mesh.KindGetPage:       {answer: mesh.KindPage, limit: mesh.MaxMessage},
-	mesh.KindGetHashes:     {answer: mesh.KindHashes, limit: mesh.MaxMessage},
 	mesh.KindAskVouch:      {answer: mesh.KindVouch, limit: mesh.MaxMessage},
 	mesh.KindAskStatements: {answer: mesh.KindStatements, refusal: mesh.KindNoStatements, limit: mesh.MaxMessage},
 }

@@ -54,7 +54,7 @@ type Source interface {
 	Txs(unit.Height) ([][]byte, error)
 	// Batches is those that a committed block read. It does not wait for them.
 	Batches(unit.Height) ([]lane.Checked, error)
-	// AnswerBook answers a message of mesh.KindWant, mesh.KindGet, mesh.KindGetSteps, mesh.KindGetHashes or mesh.KindAskVouch, or returns nil.
+	// AnswerBook answers a message of mesh.KindWant, mesh.KindGet, mesh.KindGetSteps or mesh.KindAskVouch, or returns nil.
 	AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte
 	// Admit passes envelopes through the node's gate.
 	Admit(context.Context, []gate.Arrival) []error
@@ -423,7 +423,7 @@ func (s *Server) answerAsk(c *call) error {
 	}
 	return c.replyLarge(func() (answer []byte, err error) {
 		switch kind {
-		case mesh.KindWant, mesh.KindGet, mesh.KindGetSteps, mesh.KindGetHashes, mesh.KindAskVouch:
+		case mesh.KindWant, mesh.KindGet, mesh.KindGetSteps, mesh.KindAskVouch:
 			answer = s.Source.AnswerBook(c.ctx, kind, c.request)
 		case mesh.KindGetPage:
 			answer = backfill.AnswerGetPage(s.Archive, s.Source.Txs, s.SoughtTo(), c.request)

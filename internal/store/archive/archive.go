@@ -118,7 +118,6 @@ type Archive struct {
 	statements             *shelf[*Outcomes] // only reads: those of old Books, for whoever needs no more
 	sought                 *watch.Value[func(unit.Height) bool]
 	witnessed              witnessed
-	lostRuns               lostRuns
 	pruningPaused          atomic.Pointer[func() bool]
 
 	// uncheckedTo is the newest height that had outcomes at the start. It belongs to whoever publishes blocks: see givenup.go.
@@ -215,7 +214,7 @@ func (a *Archive) OutcomesServedFor(blockInterval time.Duration) time.Duration {
 // A key's first byte says what it holds.
 const (
 	// In the ledger's store.
-	metaSpace         = 'm' // the genesis hash, the ledger's root, the last jump, what is kept, and how far each Part has been sought
+	metaSpace         = 'm' // the genesis hash, the ledger's root, the last jump, what is kept, and what is Unsettled
 	stateSpace        = 's' // + the ledger's own key
 	blockSpace        = 'b' // + height
 	notesSpace        = 'n' // + height
@@ -228,13 +227,13 @@ const (
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number
 
-	// In the books' store, which also has a metaSpace for how far its Parts have been sought.
+	// In the books' store, which also has a metaSpace for what is Unsettled.
 	bookSpace      = 'o' // + height + part
 	fetchedSpace   = 'f' // likewise, for statements from peers
 	endingsSpace   = 'e' // + height
 	vouchSpace     = 'v' // + height: the hash of its endings; never pruned
 	witnessedSpace = 'd' // + height + the header's hash
-	forgoneSpace   = 'l' // + Part + height: an item that is lacking
+	forgoneSpace   = 'l' // + Part + height: an item that a55afadd had given up
 
 	// In both.
 	formerSpace = 'a' // + the key of an item that was fetched again: the references that it had, newest first

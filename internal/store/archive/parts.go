@@ -5,9 +5,7 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -320,38 +318,3 @@ func (a *Archive) KeepBlocks() unit.Height { return a.keepBlocks }
 
 // Prunes reports whether old blocks are dropped in time.
 func (a *Archive) Prunes() bool { return a.keepBlocks > 0 }
-
-func soughtKey(part Part) []byte { return []byte{metaSpace, 's', byte(part)} }
-
-// soughtStores are those that note how far a part has been sought. A store whose log is damaged loses its newest
-// writes without a word, and must then lose the note with them. So it is in each store on which the part depends.
-func (a *Archive) soughtStores(part Part) []*store {
-	if part >= Statements {
-		return []*store{a.ledgerStore, a.bookStore}
-	}
-	return []*store{a.ledgerStore}
-}
-
-// SoughtTo is the number up to which no more items of a part are to be sought, as last given to SetSoughtTo.
-func (a *Archive) SoughtTo(part Part) (uint64, error) {
-	var noted []uint64
-	for _, s := range a.soughtStores(part) {
-		value, err := s.get(soughtKey(part))
-		if err != nil {
-			return 0, fmt.Errorf("archive: how far %v have been sought: %w", part, err)
-		}
-		number, _ := binary.Uvarint(value)
-		noted = append(noted, number)
-	}
-	return slices.Min(noted), nil
-}
-
-// SetSoughtTo spares the next start a search through the items up to that number.
-func (a *Archive) SetSoughtTo(part Part, number uint64) error {
-	for _, s := range a.soughtStores(part) {
-		if err := s.write(func(b *batch) { b.put(soughtKey(part), binary.AppendUvarint(nil, number)) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -24,31 +24,20 @@ func (a *Archive) lasting(part Part) (*store, *class) {
 	return a.ledgerStore, a.ledgerStore.classOf([]byte{blockSpace})
 }
 
-// LostUpTo is the highest height, up to top, whose item of Blocks or Endings refers to a lost file, or else 0.
-// It also returns the lowest height of that file. It does not ask the store.
-func (a *Archive) LostUpTo(part Part, top uint64) (first, last uint64, err error) {
+// LostUpTo ends with the highest height, up to top, whose item of Blocks or Endings refers to a lost file, and begins with
+// the lowest height of that file. It is zero if there is none. It does not ask the store.
+func (a *Archive) LostUpTo(part Part, top uint64) (lost Span, err error) {
 	s, c := a.lasting(part)
 	for _, file := range slices.Backward(c.volumes.Lost()) {
-		highest, err := s.highestIn(c, file, last+1, top)
+		highest, err := s.highestIn(c, file, lost.High+1, top)
 		if err != nil {
-			return 0, 0, err
+			return Span{}, err
 		}
 		if highest != 0 {
-			first, last = max(file.Low, 1), highest
+			lost = Span{max(file.Low, 1), highest}
 		}
 	}
-	return first, last, nil
-}
-
-// IsLost reports whether LostUpTo would give that height.
-func (a *Archive) IsLost(part Part, h unit.Height) (bool, error) {
-	s, c := a.lasting(part)
-	for _, file := range c.volumes.Lost() {
-		if found, err := s.highestIn(c, file, uint64(h), uint64(h)); found != 0 || err != nil {
-			return found != 0, err
-		}
-	}
-	return false, nil
+	return lost, nil
 }
 
 // highestIn is the highest height, from low to top, that refers to a file, or else 0.
@@ -130,22 +119,22 @@ func (s *store) readFormer(c *class, key []byte) []byte {
 
 // ForgetReplaced stops counting the lost files to which nothing refers any more. The copies of small values that
 // they had are made again first, so that the store alone will still have all of a block: see offload.go.
-func (a *Archive) ForgetReplaced() error {
+func (a *Archive) ForgetReplaced() (files int, err error) {
 	for _, part := range []Part{Blocks, Endings} {
 		s, c := a.lasting(part)
 		for _, file := range c.volumes.Lost() {
 			stillLost, err := s.highestIn(c, file, 1, file.High)
 			if err == nil && stillLost == 0 {
 				if err = s.copySmallAgain(c, file.Span); err == nil {
-					err = c.volumes.NoteReplaced(file)
+					files, err = files+1, c.volumes.NoteReplaced(file)
 				}
 			}
 			if err != nil {
-				return err
+				return files, err
 			}
 		}
 	}
-	return nil
+	return files, nil
 }
 
 func (s *store) copySmallAgain(c *class, heights volume.Span) error {

@@ -178,7 +178,7 @@ func (a *Archive) lackingRun(ctx context.Context, from unit.Height, lacksTxs fun
 	}
 }
 
-// reopenSearches takes back SoughtTo for the parts that come from the book. It goes back to the beginning
+// reopenSearches adds to what is Unsettled of the parts that come from the book. It goes back to the beginning
 // if more is to be kept than at the last start, and to the end of the books' store if that has lost its newest writes.
 func (a *Archive) reopenSearches() error {
 	blocks := a.keepBlocks
@@ -197,9 +197,9 @@ func (a *Archive) reopenSearches() error {
 		limit = 0
 	}
 	for part := Statements; part <= Endings; part++ {
-		sought, err := a.SoughtTo(part)
-		if err == nil && sought > limit {
-			err = a.SetSoughtTo(part, limit)
+		unsettled, err := a.Unsettled(part)
+		if err == nil && unsettled[len(unsettled)-1].Low > limit+1 {
+			err = a.SetUnsettled(part, append(unsettled.Within(Span{1, limit}), Span{limit + 1, math.MaxInt64}))
 		}
 		if err != nil {
 			return err

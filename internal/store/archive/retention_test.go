@@ -61,7 +61,7 @@ func TestWhatMayHaveGoneIsSoughtAgain(t *testing.T) {
 			c := newChain(t, Options{FS: disk, KeepBlocks: 100, KeepOutcomes: time.Hour})
 			c.trade(sought, true)
 			for part := Statements; part <= Endings; part++ {
-				if err := c.SetSoughtTo(part, sought); err != nil {
+				if err := c.SetUnsettled(part, Everything().Without(1, sought)); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -74,7 +74,7 @@ func TestWhatMayHaveGoneIsSoughtAgain(t *testing.T) {
 			}
 			c.open(Options{FS: disk, KeepBlocks: change.keepBlocks, KeepOutcomes: change.keepOutcomes})
 			for part := Statements; part <= Endings; part++ {
-				if got, err := c.SoughtTo(part); err != nil || got != change.want {
+				if got, err := c.SettledTo(part); err != nil || got != change.want {
 					t.Errorf("%v count as sought up to %d, not %d (%v)", part, got, change.want, err)
 				}
 			}
@@ -130,7 +130,7 @@ func TestWhatWasFetchedAndThenLostIsSoughtAgain(t *testing.T) {
 	}
 	c.open(options)
 	for part := Statements; part <= Endings; part++ {
-		if err := c.SetSoughtTo(part, 3); err != nil {
+		if err := c.SetUnsettled(part, Everything().Without(1, 3)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -140,7 +140,7 @@ func TestWhatWasFetchedAndThenLostIsSoughtAgain(t *testing.T) {
 	c.open(options)
 	c.checkBook(4)
 	for part := Statements; part <= Endings; part++ {
-		if got, err := c.SoughtTo(part); err != nil || got != 0 {
+		if got, err := c.SettledTo(part); err != nil || got != 0 {
 			t.Errorf("%v count as sought up to %d (%v)", part, got, err)
 		}
 	}

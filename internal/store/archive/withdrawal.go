@@ -156,7 +156,7 @@ func (a *Archive) MayLackReceipt(number uint64) bool {
 	if number != 0 {
 		return number <= last
 	}
-	sought, soughtErr := a.SoughtTo(Receipts)
+	sought, soughtErr := a.SettledTo(Receipts)
 	lacking, err := a.LackingReceipt(sought+1, last)
 	return lacking != 0 || errors.Join(soughtErr, err) != nil
 }

@@ -58,6 +58,8 @@ type Options struct {
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
 	// IsFetching reports whether the archive may yet get blocks that it lacks. It may be nil.
 	IsFetching func() bool
+	// AreOutcomesGone reports whether no peer has those of a block, if the archive lacks them. It may be nil.
+	AreOutcomesGone func(unit.Height) bool
 	// SaveArchive, if set, returns once the archive has a block on disk. The index then stores nothing of later ones.
 	// A node needs it unless it is sure to apply again, after a crash, the blocks that its archive had yet to save.
 	SaveArchive func(through unit.Height) error

@@ -171,13 +171,13 @@ func (s *stream) reenterHole() error {
 
 // fetchMissed is fetch for a block in a hole. If its outcomes will not come, the stream of orders takes its endings alone.
 func (s *stream) fetchMissed(h unit.Height) (record *archive.Record, add func(*segment), err error) {
-	isFetching := s.index.isFetching() // first, since they may come at any moment
+	areGone := s.index.options.AreOutcomesGone != nil && s.index.options.AreOutcomesGone(h) // first, since they may come at any moment
 	record, add, err = s.fetch(h)
 	if lacksOutcomes := s == s.index.orders && record != nil && notKept(err); !lacksOutcomes {
 		return record, add, err
 	}
 	areTooOld := (s.time - record.Time).Duration() > s.index.archive.KeepOutcomes()
-	if areTooOld || !isFetching && s.index.archive.HasForgoneBook(h) {
+	if areTooOld || areGone {
 		add, err = s.index.readEndings(record)
 	}
 	return record, add, err

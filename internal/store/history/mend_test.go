@@ -276,9 +276,7 @@ func TestRecentOrdersComeFromTheirEndingsIfNobodyHasTheOutcomes(t *testing.T) {
 	top := c.grow(40)
 	v.check(v.archive.Jump(c.state, top))
 	v.boot(forever)
-	for h := range uint64(top) {
-		v.check(v.archive.Forgo(archive.Statements, []uint64{h + 1}))
-	}
+	v.Index.options.AreOutcomesGone = func(h unit.Height) bool { return h <= top }
 	c.grow(10)
 	v.run().follow().backfill(donor.follow(), archive.Endings)
 	v.awaitMended()

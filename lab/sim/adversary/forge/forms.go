@@ -135,11 +135,6 @@ type (
 		More  bool
 		Bytes []byte
 	}
-	signedHashes struct {
-		Asked  getPage
-		Hashes []struct{ Hash []byte }
-		Signer block.Endorsement
-	}
 
 	bulletin struct {
 		Clock                       unit.Time

@@ -136,8 +136,6 @@ var RecoveryKinds = []*Kind{
 	meshKind[chunk](Orders, mesh.KindLedgerChunk, 1),
 	meshKind[getPage](Control, mesh.KindGetPage, 1),
 	meshKind[page](Orders, mesh.KindPage, 1),
-	meshKind[getPage](Control, mesh.KindGetHashes, 1),
-	meshKind[signedHashes](Orders, mesh.KindHashes, 1),
 	meshKind[want](Control, mesh.KindObserverWant, 1),
 	meshKind[attestations](Control, mesh.KindAttestation, 1),
 	meshKind[certifieds](Control, mesh.KindCertified, 1),
