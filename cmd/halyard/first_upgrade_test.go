@@ -185,40 +185,40 @@ func TestOperatorsUpgradeANetworkThatTheFirstReleaseLeftStopped(t *testing.T) {
 		return signed
 	}
 	signed, other := sign("signed", ""), sign("other", "--height 200")
-	u.fails("upgrade agree --home "+first+" "+strings.Join(signed[:2], " "), "bad_upgrade: its signers have a power of 2")
+	u.fails("migrate --home "+first+" "+strings.Join(signed[:2], " "), "bad_upgrade: its signers have a power of 2")
 
 	// An upgrade that was signed and then called off has been overtaken by the chain.
 	for i := range signers {
 		signers[i] = fmt.Sprintf("%s --consensus-key %s/%s", devnet, config.HomeOf(devnet, i), config.KeyFile)
 	}
 	calledOff := strings.Join(sign("called-off", "--height 50"), " ")
-	u.fails("upgrade agree --home "+first+" "+calledOff, "wrong_upgrade")
-	u.fails("upgrade agree --home "+observer+" "+calledOff, "wrong_upgrade")
+	u.fails("migrate --home "+first+" "+calledOff, "wrong_upgrade")
+	u.fails("migrate --home "+observer+" "+calledOff, "wrong_upgrade")
 	if !maps.Equal(before, filesIn(t, devnet)) {
 		t.Fatal("a home folder has changed before its operator agreed")
 	}
 
-	u.run("upgrade agree --home %s %s", first, strings.Join(other, " ")) // a slip, which can be mended until the height
-	u.run("upgrade agree --home %s %s", observer, strings.Join(signed, " "))
+	u.run("migrate --home %s %s", first, strings.Join(other, " ")) // a slip, which can be mended until the height
+	u.run("migrate --home %s %s", observer, strings.Join(signed, " "))
 	agreed := filepath.Join(observer, config.UpgradeFile)
 	must(t, os.WriteFile(filepath.Join(first, config.UpgradeFile), []byte(read(t, agreed)), 0o644))
 	u.fails("node --home "+first, "wrong_upgrade")
 	for i := range 4 {
-		u.run("upgrade agree --home %s %s", config.HomeOf(devnet, i), agreed)
+		u.run("migrate --home %s %s", config.HomeOf(devnet, i), agreed)
 		u.run("check --home %s", config.HomeOf(devnet, i))
 	}
 	u.run("upgrade agree --home %s %s", signer, agreed)
-	u.run("upgrade agree --home %s %s", devnet, agreed)
+	u.run("migrate --home %s %s", devnet, agreed)
 	stop := u.findsAllUpgraded()
-	u.fails("upgrade agree --home "+first+" "+agreed, "archive")
+	u.fails("migrate --home "+first+" "+agreed, "archive")
 	must(t, stop(syscall.SIGINT))
-	u.fails("upgrade agree --home "+first+" "+strings.Join(other, " "), "wrong_upgrade")
+	u.fails("migrate --home "+first+" "+strings.Join(other, " "), "wrong_upgrade")
 
 	// A validator that has signed beyond the upgrade goes back to its data from before.
 	must(t, os.RemoveAll(filepath.Join(first, "data")))
 	u.unpack("db3998e8/stopped", "./devnet/validator-0/data")
 	u.fails("node --home "+first, "not_upgraded")
-	u.run("upgrade agree --home %s %s", first, agreed)
+	u.run("migrate --home %s %s", first, agreed)
 	u.run("check --home %s", first)
 }
 
@@ -237,7 +237,7 @@ func TestAgreeingVouchesForARecordOnlyIfAskedTo(t *testing.T) {
 	}
 	must(t, os.Chtimes(filepath.Join(home(0), signrecord.FileName), time.Now(), time.Now()))
 	for want, flags := range []string{"", "--vouch"} {
-		u.run("upgrade agree --home %s %s %s", home(0), flags, signed)
+		u.run("migrate --home %s %s %s", home(0), flags, signed)
 		if marks, _ := os.ReadDir(filepath.Join(home(0), localmarks.Folder)); len(marks) != want {
 			t.Errorf("with the flags %q, it left the marks %v", flags, marks)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -114,7 +115,7 @@ func backUpData(cmd *cobra.Command, home *config.Home, withoutBook bool, w io.Wr
 		return "", err
 	}
 	done = fmt.Sprintf("Backed up and verified %d files, %.1f MiB", len(m.Files), float64(m.Bytes())/(1<<20))
-	if head, isKnown := m.Stores["archive"]; isKnown {
+	if head, isKnown := m.Heads["archive"]; isKnown {
 		return fmt.Sprintf("%s, with every block up to %d.", done, head.Height), nil
 	}
 	return done + ", of a node that is stopped.", nil
@@ -127,7 +128,7 @@ func offlineConfig(home *config.Home) node.Config {
 }
 
 // restoreFlags say how far a restore may go.
-type restoreFlags struct{ keys, archive, check, yes bool }
+type restoreFlags struct{ keys, archive, past, check, yes bool }
 
 func restoreCommand() *cobra.Command {
 	var dir string
@@ -135,16 +136,16 @@ func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "restore --home DIR FILE", Short: "Verify a backup, say what will survive, and restore it",
 		Long: `Unpack a backup beside the node's data and verify it, with no peer's help. Say which blocks and resting orders
-will survive, and ask before replacing anything. What the disk had is kept in data/earlier-* or data/replaced-*.
-The node must be stopped, except for --check.
+will survive, and ask before replacing anything. What the disk had is kept in data/earlier-*.
+The node must be stopped, except for --check and --past.
 
 FILE may also be a plain tar of data/, a copy of that folder, or - for standard input.
 No record of signatures is ever restored.`,
 		Args: usage.Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if !flags.check {
-				if err := node.CheckStopped((&config.Home{Dir: dir}).DataDir()); errors.Is(err, node.ErrRunning) {
-					return fmt.Errorf("%w: stop it first, or only verify the backup with --check", node.ErrRunning)
+			if !flags.check && !flags.past {
+				if err := datadir.Folder((&config.Home{Dir: dir}).DataDir()).CheckStopped(); errors.Is(err, datadir.ErrRunning) {
+					return fmt.Errorf("%w: stop it first, or only verify the backup with --check", datadir.ErrRunning)
 				} else if err != nil {
 					return err
 				}
@@ -157,10 +158,11 @@ No record of signatures is ever restored.`,
 	}
 	homeFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&flags.keys, "keys", false, "restore a backup of keys and config")
-	cmd.Flags().BoolVar(&flags.archive, "archive", false, "take only the ledger and the blocks' records, and keep this validator's engine")
+	cmd.Flags().BoolVar(&flags.archive, "archive", false, "keep this node's own stores, and take the backup's ledger and blocks into them")
+	cmd.Flags().BoolVar(&flags.past, "past", false, "take only the old blocks that this node lacks; it may be running")
 	cmd.Flags().BoolVar(&flags.check, "check", false, "only verify the backup and say what would survive")
 	cmd.Flags().BoolVar(&flags.yes, "yes", false, "do not ask")
-	cmd.MarkFlagsMutuallyExclusive("keys", "archive")
+	cmd.MarkFlagsMutuallyExclusive("keys", "archive", "past")
 	cmd.MarkFlagsMutuallyExclusive("check", "yes")
 	return cmd
 }
@@ -225,7 +227,13 @@ func restoreData(cmd *cobra.Command, dir, source string, flags restoreFlags) err
 	if err != nil {
 		return err
 	}
-	r, err := node.PrepareRestore(cmd.Context(), offlineConfig(home), source, flags.archive)
+	scope := node.Whole
+	if flags.archive {
+		scope = node.OnlyLedger
+	} else if flags.past {
+		scope = node.OnlyPast
+	}
+	r, err := node.PrepareRestore(cmd.Context(), offlineConfig(home), source, scope)
 	if err != nil {
 		return err
 	}
@@ -243,8 +251,8 @@ func restoreData(cmd *cobra.Command, dir, source string, flags restoreFlags) err
 		return err
 	}
 	fmt.Fprintln(out, "Restored.")
-	if kept != "" {
-		fmt.Fprintf(out, "What the disk had is in %s. Keep it until halyard status says \"Whole past: yes\".\n", kept)
+	if len(kept) > 0 {
+		fmt.Fprintf(out, "The node takes what it lacks from %s. Keep that until halyard status says \"Whole past: yes\", and warns of nothing missing.\n", strings.Join(kept, " and "))
 	}
 	return nil
 }
@@ -258,22 +266,29 @@ func describeRestore(out io.Writer, r *node.Restore, isObserver bool) {
 	} else {
 		line("Backup", "a plain copy, with no manifest. Damage to old blocks shows only when they are read")
 	}
+	isWhole := r.Scope == node.Whole
+	if r.Scope == node.OnlyPast {
+		line("Blocks", "the node will check and take those that it lacks")
+		return
+	}
 	if r.NeedsUpgrade {
-		line("Blocks", "of the first release, and not checked. Run halyard upgrade agree before the node starts")
+		line("Blocks", "of the first release, and not checked. Run halyard migrate before the node starts")
 		return
 	}
 	newest := r.Height
-	if !r.IsWhole {
+	if !isWhole {
 		newest = r.LedgerHeight
 	}
 	line("Blocks", "up to %d survive, with their fills. The validators' signatures prove that block", newest)
-	if r.OwnHeight > newest {
+	if r.OwnHeight > newest && !isWhole && !isObserver {
+		line("Later blocks", "this node keeps its own, up to %d", r.OwnHeight)
+	} else if r.OwnHeight > newest {
 		line("Later blocks", "this disk has them up to %d. They stay in the folder that is set aside, and the node fetches them again if its peers have them", r.OwnHeight)
 	}
 	if r.LedgerFault != nil {
 		line("Ledger", "NOT proved: %v", r.LedgerFault)
 	}
-	if r.IsWhole && r.EngineFault != nil {
+	if isWhole && r.EngineFault != nil {
 		line("Engine", "DAMAGED or torn: %v", r.EngineFault)
 	}
 	switch {
@@ -285,7 +300,7 @@ func describeRestore(out io.Writer, r *node.Restore, isObserver bool) {
 		line("Resting orders", "this node keeps its own book")
 	}
 	switch {
-	case !r.IsWhole:
+	case !isWhole:
 		line("History", "this node keeps its own")
 	case r.HasHistory:
 		line("History", "survives")
@@ -295,7 +310,7 @@ func describeRestore(out io.Writer, r *node.Restore, isObserver bool) {
 	if r.Manifest != nil && r.Manifest.ColdStore != "" {
 		line("Cold store", "old blocks are in the store %s, which store.location must name", r.Manifest.ColdStore)
 	}
-	if !isObserver && (!r.IsWhole || r.EngineFault != nil) && r.LedgerFault == nil {
+	if !isObserver && (!isWhole || r.EngineFault != nil) && r.LedgerFault == nil {
 		line("Others", "this validator cannot hand on these blocks. If no peer has them, restore this with --archive on every validator that is behind")
 	}
 }

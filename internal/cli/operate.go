@@ -19,10 +19,11 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
-	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -33,7 +34,7 @@ func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), addressesCommand(), pricesCommand(),
 		nodeCommand(), signerCommand(), recoverCommand(), reindexCommand(), reclaimCommand(), importBlocksCommand(), adoptStoreCommand(),
-		backupCommand(), restoreCommand(), upgradeCommand(),
+		backupCommand(), restoreCommand(), upgradeCommand(), migrateCommand(),
 	}
 }
 
@@ -63,7 +64,7 @@ func checkCommand() *cobra.Command {
 			if _, err := home.Settings().Store.Backend(); err != nil { // which dials nothing
 				return err
 			}
-			if err := cmp.Or(node.CheckFormat(home.DataDir()), node.CheckGenesis(home.DataDir(), home.Genesis)); err != nil {
+			if err := datadir.Folder(home.DataDir()).Check(manifest.LabelOf(home.Genesis, "")); err != nil {
 				return err
 			}
 			describeHome(cmd.OutOrStdout(), home)

@@ -12,8 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
-	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/migrate"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -29,7 +28,7 @@ func upgradeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "upgrade", Short: "Take a network of the first release to this one",
 		Long: `A network that the first release (db3998e8) made needs one short stop of all its nodes.
-Nothing is lost by it. Later upgrades need no stop. docs/operating/first-upgrade.md is the guide.
+Nothing is lost by it. Later upgrades need no stop. CHANGELOG.md has the steps.
 
 While the network still runs:
   key     each operator makes an offline key, for signing decrees
@@ -38,12 +37,13 @@ While the network still runs:
 When all have stopped:
   draft   one operator gathers the entries, and names the height
   sign    over two thirds sign the draft, and publish their copies
-  agree   each node takes the signed copies, and then starts on this release
 
-Only the last step changes a home folder.`,
+Each node then gives the signed copies to halyard migrate, and starts on this release. Only that changes a home folder.`,
 		Args: cobra.ArbitraryArgs, RunE: usage.HelpOrComplain,
 	}
-	cmd.AddCommand(operatorKeyCommand(), enterCommand(), draftUpgradeCommand(), signUpgradeCommand(), agreeCommand())
+	agree := migrateCommand()
+	agree.Use, agree.Hidden = "agree --home DIR SIGNED...", true // its name until a55afadd
+	cmd.AddCommand(operatorKeyCommand(), enterCommand(), draftUpgradeCommand(), signUpgradeCommand(), agree)
 	return cmd
 }
 
@@ -146,7 +146,7 @@ A seat whose entry is left out can never sign a decree.`,
 		},
 	}
 	homeFlag(cmd, &dir)
-	cmd.Flags().Uint64Var(&height, "height", 0, fmt.Sprintf("the first block under the new rules (default: %d above this validator's)", node.UpgradeMargin))
+	cmd.Flags().Uint64Var(&height, "height", 0, fmt.Sprintf("the first block under the new rules (default: %d above this validator's)", migrate.UpgradeMargin))
 	return cmd
 }
 
@@ -156,11 +156,11 @@ func draftUpgrade(cmd *cobra.Command, dir string, height unit.Height, paths []st
 		return err
 	}
 	if height == 0 {
-		reached, err := node.Reached(home)
+		reached, err := migrate.Reached(home)
 		if err != nil {
 			return err
 		}
-		height = reached + node.UpgradeMargin
+		height = reached + migrate.UpgradeMargin
 	}
 	entries, err := readUpgrades(paths)
 	if err != nil {
@@ -204,12 +204,12 @@ func signUpgrade(cmd *cobra.Command, seat seatFlags, expected unit.Height, path 
 	if _, err := draft.Terms(home.Genesis); err != nil {
 		return fmt.Errorf("%w (in %s)", err, path)
 	}
-	switch reached, err := node.Reached(home); {
+	switch reached, err := migrate.Reached(home); {
 	case err != nil:
 		return err
 	case reached >= draft.Height:
 		return fmt.Errorf("%w: this validator has reached block %d, and the draft is for %d: have it drafted again with --height %d",
-			upgrade.ErrInvalid, reached, draft.Height, reached+node.UpgradeMargin)
+			upgrade.ErrInvalid, reached, draft.Height, reached+migrate.UpgradeMargin)
 	case draft.Height-reached > maxUnaskedGap && draft.Height != expected:
 		return fmt.Errorf("%w: this validator has reached block %d, and nothing would trade until %d. If the others are that far ahead, add --height %[3]d",
 			upgrade.ErrInvalid, reached, draft.Height)
@@ -220,52 +220,6 @@ func signUpgrade(cmd *cobra.Command, seat seatFlags, expected unit.Height, path 
 	describeDraft(cmd.ErrOrStderr(), home.Genesis, draft)
 	fmt.Fprintf(cmd.ErrOrStderr(), "Your operator key is %v.\n", draft.SeatOf(signature.KeyOf(key)).OperatorKey)
 	return printUpgrade(cmd.OutOrStdout(), draft)
-}
-
-func agreeCommand() *cobra.Command {
-	var dir string
-	var vouches bool
-	cmd := &cobra.Command{
-		Use: "agree --home DIR SIGNED...", Short: "Commit a stopped validator, observer or signer to the upgrade",
-		Long: `Give it the signed copies of over two thirds of the power, or the upgrade.json of a node that has agreed.
-It writes upgrade.json into the home folder, which the first release can then no longer open.
-
-Run it as the user that the node runs as. Without --vouch, the validator learns from its peers
-what it may sign, as after a reboot. Never give --vouch on a volume that has been restored.`,
-		Example: "  halyard upgrade agree --vouch --home /var/lib/halyard signed/*.json",
-		Args:    usage.Arguments(1, genesis.MaxValidators),
-		RunE:    func(cmd *cobra.Command, paths []string) error { return agree(cmd.OutOrStdout(), dir, paths, vouches) },
-	}
-	homeFlag(cmd, &dir)
-	cmd.Flags().BoolVar(&vouches, "vouch", false, "give your word that the key last signed from this very folder, under the first release")
-	return cmd
-}
-
-func agree(out io.Writer, dir string, paths []string, vouches bool) error {
-	home, err := homeToUpgrade(dir)
-	if err != nil {
-		return err
-	}
-	copies, err := readUpgrades(paths)
-	if err != nil {
-		return err
-	}
-	for i, signed := range copies {
-		if err := copies[0].Merge(home.Genesis, signed); err != nil {
-			return fmt.Errorf("%w (in %s)", err, paths[i])
-		}
-	}
-	if err := node.Agree(home, copies[0]); err != nil {
-		return err
-	}
-	if vouches {
-		if err := signrecord.Vouch(home.Record()); err != nil {
-			return err
-		}
-	}
-	describeDraft(out, home.Genesis, copies[0])
-	fmt.Fprintf(out, "Start the node on this release. Add %s to your backup.\n", filepath.Join(dir, config.UpgradeFile))
-	return nil
 }
 
 func readUpgrades(paths []string) (files []*upgrade.File, err error) {

@@ -1,17 +1,21 @@
 package devnet
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
-	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/migrate"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,8 +38,8 @@ func (o Options) upgrade(g *genesis.Genesis) error {
 	for _, path := range configs {
 		home := &config.Home{Dir: filepath.Join(o.Dir, filepath.Dir(path)), Genesis: g}
 		_, err := config.Load(home.Dir)
-		if errors.Is(errors.Join(err, node.CheckFormat(home.DataDir())), config.ErrNotUpgraded) {
-			if err := node.Agree(home, f); err != nil {
+		if errors.Is(errors.Join(err, datadir.Folder(home.DataDir()).Check(manifest.Label{})), config.ErrNotUpgraded) {
+			if err := migrate.Home(context.Background(), home, f, io.Discard); err != nil {
 				return err
 			}
 		}
@@ -49,7 +53,7 @@ func (o Options) signUpgrade(g *genesis.Genesis) error {
 	keys := make([]ed25519.PrivateKey, len(g.Validators))
 	for i := range keys {
 		home := &config.Home{Dir: config.HomeOf(o.Dir, i), Genesis: g}
-		reached, err := node.Reached(home)
+		reached, err := migrate.Reached(home)
 		if err != nil {
 			return err
 		}
@@ -62,7 +66,7 @@ func (o Options) signUpgrade(g *genesis.Genesis) error {
 	if err != nil {
 		return err
 	}
-	f, err := upgrade.Draft(g, highest+node.UpgradeMargin, entries)
+	f, err := upgrade.Draft(g, highest+migrate.UpgradeMargin, entries)
 	if err != nil {
 		return err
 	}

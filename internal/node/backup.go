@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"path"
@@ -22,22 +21,20 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/mailbox"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
-	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -49,29 +46,26 @@ const (
 	bookPatience = time.Minute
 )
 
-// stores are the folders of a data folder that are in use. Each may be a link or a mount.
-var stores = []string{archiveDir, engineDir, bookDir, historyDir, historyDir + history.VolumesSuffix, "evidence"}
-
-// ErrRunning says that a node has its data open.
-var ErrRunning = errors.New("the node is running")
-
 // Backup writes a backup of a node's data to w, whether or not the node is running, and verifies what it has written.
 // Unless withoutBook is set, a running node gives only a backup from which every resting order can be restored.
-func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*backup.Manifest, error) {
-	data := dataFolder(cfg.Dir)
-	if data.place(archiveDir).IsEmpty() {
+func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*manifest.Manifest, error) {
+	data := cfg.data()
+	if data.Place(archiveDir).IsEmpty() {
 		return nil, fmt.Errorf("%s has no blocks to back up", data)
 	}
-	if err := errors.Join(data.checkRestored(), CheckGenesis(cfg.Dir, cfg.Genesis)); err != nil {
+	if err := data.Check(cfg.label()); err != nil && !errors.Is(err, manifest.ErrNotMigrated) {
 		return nil, err
 	}
+	if !data.IsSettled() {
+		return nil, errors.New("a restore is unfinished: start the node once, which finishes it")
+	}
 	var source io.ReadCloser
-	unlock, err := data.lock()
-	if errors.Is(err, ErrRunning) {
+	unlock, err := data.Lock()
+	if errors.Is(err, datadir.ErrRunning) {
 		source, err = cfg.askForBackup(ctx, withoutBook)
 	} else if err == nil {
 		defer unlock()
-		source, err = data.asBackup(cfg.newManifest())
+		source, err = asBackup(data, cfg.newManifest())
 	}
 	if err != nil {
 		return nil, err
@@ -81,25 +75,10 @@ func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*ba
 	return backup.Verify(io.TeeReader(source, w))
 }
 
-// lock keeps a node from opening the data. It fails with ErrRunning if one has.
-func (d dataFolder) lock() (unlock func(), err error) {
-	path := d.path(archiveDir, "ledger", "LOCK")
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return func() {}, nil
-	}
-	held, err := vfs.Default.Lock(path)
-	if _, cannotOpen := errors.AsType[*fs.PathError](err); cannotOpen {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrRunning, err)
-	}
-	return func() { _ = held.Close() }, nil // The lock ends with the process anyway.
-}
-
 // asBackup reads a data folder that no node has open.
-func (d dataFolder) asBackup(m *backup.Manifest) (io.ReadCloser, error) {
+func asBackup(d datadir.Folder, m *manifest.Manifest) (io.ReadCloser, error) {
 	files := backup.NewSet()
-	if err := files.AddFolder(dataMember, string(d), d.isLeftOut); err != nil {
+	if err := files.AddFolder(dataMember, string(d), func(name string) bool { return isLeftOut(d, name) }); err != nil {
 		files.Close()
 		return nil, err
 	}
@@ -113,10 +92,10 @@ func (d dataFolder) asBackup(m *backup.Manifest) (io.ReadCloser, error) {
 
 // isLeftOut reports whether a backup goes without the file or folder of that name. It has no record of signatures, and
 // nothing that has been set aside or is unfinished. Nor has it a lock, which a process loses by closing any copy of it.
-func (d dataFolder) isLeftOut(name string) bool {
+func isLeftOut(d datadir.Folder, name string) bool {
 	base := path.Base(name)
-	if path.Dir(name) == dataMember && !slices.Contains(stores, base) {
-		if info, err := os.Stat(d.path(base)); err != nil || info.IsDir() {
+	if path.Dir(name) == dataMember && !slices.Contains(datadir.Stores, base) {
+		if info, err := os.Stat(d.Path(base)); err != nil || info.IsDir() {
 			return true
 		}
 	}
@@ -127,12 +106,12 @@ func (d dataFolder) isLeftOut(name string) bool {
 // isRecord reports whether a file is a record of signatures, or goes with one.
 func isRecord(base string) bool { return strings.HasPrefix(base, signrecord.FileName) }
 
-func (c *Config) newManifest() *backup.Manifest {
-	storeID, _ := os.ReadFile(dataFolder(c.Dir).path(storeIDFile)) // There is none without a cold store.
-	return &backup.Manifest{
-		Release: c.Version, Taken: time.Now().UTC().Truncate(time.Second), ChainID: c.Genesis.ChainID, Genesis: c.Genesis.Hash().String(),
-		NodeKey: signature.KeyOf(c.Key).String(), ColdStore: strings.TrimSpace(string(storeID)), Stores: map[string]backup.Head{},
+func (c *Config) newManifest() *manifest.Manifest {
+	m := &manifest.Manifest{Label: c.label(), Release: c.Version, Taken: time.Now().UTC().Truncate(time.Second), Heads: map[string]manifest.Head{}}
+	if own, err := c.data().Manifest(); err == nil { // The backup fails if it cannot read that file.
+		m.ColdStore = own.ColdStore
 	}
+	return m
 }
 
 // backupToken shows that a caller can read the node's key. The admin port may be open to a monitoring network.
@@ -186,20 +165,20 @@ func (n *node) serveBackup(w http.ResponseWriter, r *http.Request, running *serv
 		n.Logger.Warn("a backup was not finished", "err", err)
 		return
 	}
-	n.Logger.Info("gave a backup", "height", m.Stores[archiveDir].Height, "bytes", m.Bytes())
+	n.Logger.Info("gave a backup", "height", m.Heads[archiveDir].Height, "bytes", m.Bytes())
 }
 
 // gatherBackup opens the stores' files, each store before those that it depends on: the book's checkpoint and the
 // history, the ledger, the blocks, and last the batches from that checkpoint to the newest of those blocks.
-func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.Set, m *backup.Manifest, withoutBook bool) error {
-	data := dataFolder(n.Dir)
+func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.Set, m *manifest.Manifest, withoutBook bool) error {
+	data := n.data()
 	member := func(file string) string {
 		within, _ := filepath.Rel(n.Dir, file) // Every store's path begins with Dir.
 		return path.Join(dataMember, within)
 	}
 	allBut := func(folders ...string) func(string) bool {
 		return func(name string) bool {
-			return data.isLeftOut(name) || slices.Contains(folders, strings.TrimPrefix(name, dataMember+"/"))
+			return isLeftOut(data, name) || slices.Contains(folders, strings.TrimPrefix(name, dataMember+"/"))
 		}
 	}
 	keep := func(dir, checkpoint string) error {
@@ -216,8 +195,8 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 		if label == nil || !n.replica.Position.Load().HasBook {
 			return errors.New("it has no book just now, so no resting order would survive: try again, or add --without-book")
 		}
-		m.Stores[bookDir] = backup.Head{Height: label.Height, Ledger: label.Ledger.String()}
-		if err := files.AddMoment(member(data.path(bookDir)), data.path(bookDir), allBut(path.Join(bookDir, savedbook.CutsName))); err != nil {
+		m.Heads[bookDir] = manifest.Head{Height: label.Height, Ledger: label.Ledger.String()}
+		if err := files.AddMoment(member(data.Path(bookDir)), data.Path(bookDir), allBut(path.Join(bookDir, savedbook.CutsName))); err != nil {
 			return err
 		}
 	}
@@ -225,7 +204,7 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 		return err
 	}
 	head := n.voter.Head.Load()
-	m.Stores[archiveDir] = backup.Head{Height: head.Height, Ledger: head.State.Root().String()}
+	m.Heads[archiveDir] = manifest.Head{Height: head.Height, Ledger: head.State.Root().String()}
 	if err := errors.Join(n.saver.SaveThrough(n.archive.Height()), n.saver.SaveThrough(head.Height), n.archive.Checkpoint(keep), addTheRest()); err != nil {
 		return err
 	}
@@ -235,7 +214,7 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 		if err != nil {
 			return err
 		}
-		newest, m.Stores[engineDir] = max(newest, unit.Height(atMost)), m.Stores[archiveDir]
+		newest, m.Heads[engineDir] = max(newest, unit.Height(atMost)), m.Heads[archiveDir]
 	}
 	if withoutBook {
 		return nil
@@ -284,13 +263,4 @@ func (n *node) awaitBatches(ctx context.Context, from *savedbook.Label, to unit.
 func readsAny(from, to block.Cut) bool {
 	_, err := lane.Link(from, to, nil)
 	return err != nil
-}
-
-// CheckStopped fails with ErrRunning if a node has a data folder open.
-func CheckStopped(dir string) error {
-	unlock, err := dataFolder(dir).lock()
-	if err == nil {
-		unlock()
-	}
-	return err
 }

@@ -12,9 +12,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/core/match"
-	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -23,7 +24,7 @@ import (
 
 // An Outlook says what survives in a backup. A fault says why that part does not.
 type Outlook struct {
-	Manifest *backup.Manifest // nil for a plain copy
+	Manifest *manifest.Manifest // nil for a plain copy
 	// NeedsUpgrade says that it is of the first release. Nothing else has then been checked.
 	NeedsUpgrade bool
 
@@ -44,7 +45,7 @@ type Outlook struct {
 type inspection struct {
 	Outlook
 	cfg     *Config
-	folder  dataFolder
+	folder  datadir.Folder
 	commits *engine.Commits
 
 	archive *archive.Archive // nil unless its ledger is whole
@@ -53,23 +54,20 @@ type inspection struct {
 }
 
 // inspect fails if the backup is of no use, or is not what its manifest says.
-func (c *Config) inspect(folder dataFolder, m *backup.Manifest) (Outlook, error) {
+func (c *Config) inspect(folder datadir.Folder, m *manifest.Manifest) (Outlook, error) {
 	if m != nil && m.Genesis == "" { // It was made up for a folder.
 		m = nil
 	}
-	i := &inspection{Outlook: Outlook{Manifest: m, HasHistory: folder.has(historyDir)}, cfg: c, folder: folder}
-	if folder.place(archiveDir).IsEmpty() && folder.place(engineDir).IsEmpty() {
+	i := &inspection{Outlook: Outlook{Manifest: m, HasHistory: folder.Has(historyDir)}, cfg: c, folder: folder}
+	if folder.Place(archiveDir).IsEmpty() && folder.Place(engineDir).IsEmpty() {
 		return Outlook{}, fmt.Errorf("%w: it has no data/archive or data/engine (a backup of keys takes --keys)", backup.ErrBad)
 	}
-	if err := CheckGenesis(string(folder), c.Genesis); err != nil {
-		return Outlook{}, err
-	}
-	if err := CheckFormat(string(folder)); errors.Is(err, config.ErrNotUpgraded) {
+	if err := folder.Check(c.label()); errors.Is(err, manifest.ErrNotMigrated) {
 		return Outlook{NeedsUpgrade: true}, nil
 	} else if err != nil {
 		return Outlook{}, err
 	}
-	seats, err := seating.Open(folder.path(archiveDir, seatsFile), c.Genesis, c.Logger)
+	seats, err := seating.Open(folder.Path(archiveDir, seatsFile), c.Genesis, c.Logger)
 	if err != nil {
 		return Outlook{}, err
 	}
@@ -78,7 +76,7 @@ func (c *Config) inspect(folder dataFolder, m *backup.Manifest) (Outlook, error)
 	if i.LedgerFault = i.checkLedger(); errors.Is(i.LedgerFault, archive.ErrOtherGenesis) {
 		return Outlook{}, i.LedgerFault
 	}
-	if folder.has(engineDir) {
+	if folder.Has(engineDir) {
 		i.EngineFault = i.checkEngine()
 	}
 	if i.Height == 0 {
@@ -98,7 +96,7 @@ func (i *inspection) close() {
 }
 
 func (i *inspection) checkLedger() error {
-	stored, err := archive.OpenCopy(i.folder.path(archiveDir), nil)
+	stored, err := archive.OpenCopy(i.folder.Path(archiveDir), nil)
 	if err != nil {
 		return err
 	}
@@ -107,18 +105,14 @@ func (i *inspection) checkLedger() error {
 		return errors.Join(err, stored.Close())
 	}
 	i.archive, i.root, i.LedgerHeight = stored, state.Root(), stored.Height()
-	record, err := stored.Block(i.LedgerHeight)
-	if err == nil {
-		err = checkLedger(i.commits, record, i.root)
-	}
-	if err == nil {
+	if _, err = proveLedger(i.commits, stored, i.root); err == nil {
 		i.Height = i.LedgerHeight
 	}
 	return err
 }
 
 func (i *inspection) checkEngine() error {
-	blocks, err := storage.OpenCopy(i.folder.path(engineDir))
+	blocks, err := storage.OpenCopy(i.folder.Path(engineDir))
 	if err != nil {
 		return err
 	}
@@ -138,10 +132,10 @@ func (i *inspection) checkEngine() error {
 }
 
 func (i *inspection) checkBook() error {
-	if !i.folder.has(bookDir) {
+	if !i.folder.Has(bookDir) {
 		return errors.New("it has no book")
 	}
-	saved, err := savedbook.Open(vfs.Default, i.folder.path(bookDir))
+	saved, err := savedbook.Open(vfs.Default, i.folder.Path(bookDir))
 	if err != nil {
 		return err
 	}
@@ -153,7 +147,7 @@ func (i *inspection) checkBook() error {
 	case label.Height > i.Height:
 		return fmt.Errorf("its book is of block %d, which is later than its blocks", label.Height)
 	}
-	if err := i.folder.absorbTwins(saved); err != nil {
+	if err := absorbTwins(i.folder, saved); err != nil {
 		return err
 	}
 	_, err = saved.Read(i.cfg.Genesis, label.Ledger, func(base, book io.Reader) error {
@@ -213,7 +207,7 @@ func (i *inspection) checkManifest() error {
 		return nil
 	}
 	for store, reached := range map[string]unit.Height{archiveDir: i.LedgerHeight, engineDir: i.Height} {
-		if want := i.Manifest.Stores[store].Height; reached < want {
+		if want := i.Manifest.Heads[store].Height; reached < want {
 			return fmt.Errorf("%w: its %s reaches block %d, and its manifest says %d: %w", backup.ErrBad, store, reached, want, errors.Join(i.LedgerFault, i.EngineFault))
 		}
 	}
@@ -221,12 +215,12 @@ func (i *inspection) checkManifest() error {
 }
 
 // newestHeight is that of the newest block in a data folder, as far as that can be read.
-func (d dataFolder) newestHeight() unit.Height {
-	height, _ := archive.SavedHeight(d.path(archiveDir)) // A store that cannot be read shows no block.
-	if blocks, err := storage.OpenCopy(d.path(engineDir)); err == nil {
+func newestHeight(d datadir.Folder) unit.Height {
+	head, _ := archive.Peek(d.Path(archiveDir)) // A store that cannot be read shows no block.
+	if blocks, err := storage.OpenCopy(d.Path(engineDir)); err == nil {
 		defer blocks.Close()
 		_, newest := blocks.Heights()
-		return max(height, unit.Height(newest))
+		return max(head.Height, unit.Height(newest))
 	}
-	return height
+	return head.Height
 }

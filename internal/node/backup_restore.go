@@ -3,6 +3,7 @@ package node
 // This file puts a backup in the place of a node's data. It unpacks and checks all of it first, and deletes nothing.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,46 +18,49 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/node/room"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
+// restoringDir has the backup while it is checked, and the lock of whoever is doing that.
+const restoringDir = "restoring"
+
+// A Scope is how much of a backup a node takes.
+type Scope uint8
+
+// The scopes.
 const (
-	// restoringDir has the backup while it is checked. It lies in a folder within that, where no node looks for copies.
-	restoringDir = "restoring"
-	// unfinishedFile exists while the stores are being replaced, and so may be of two ages.
-	unfinishedFile = "restore-unfinished"
+	Whole      Scope = iota // Every store is replaced.
+	OnlyLedger              // The node keeps its own stores, goes on from the backup's ledger if that is later, and takes its blocks.
+	OnlyPast                // It only takes the blocks that it lacks. It may be running.
 )
-
-func (d dataFolder) checkRestored() error {
-	if d.has(unfinishedFile) {
-		return fmt.Errorf("a restore of %s was cut short: run halyard restore again", d)
-	}
-	return nil
-}
 
 // A Restore is a backup that has been unpacked beside a node's data, and checked. The caller must close it.
 type Restore struct {
 	Outlook
-	// IsWhole says that all the stores will be replaced. Otherwise the archive will, and the book if TakesBook is set.
-	IsWhole, TakesBook bool
+	Scope     Scope
+	TakesBook bool
 
-	data, unpacked dataFolder
+	data, unpacked datadir.Folder
+	isObserver     bool
 	madeData       bool
 	lock           *os.File
 }
 
 // PrepareRestore unpacks and checks a backup, a plain tar of data/, or a copy of that folder. The node may be running.
-// With onlyArchive, or if one of the two nodes is an observer, the node keeps its own engine.
-func PrepareRestore(ctx context.Context, cfg Config, source string, onlyArchive bool) (_ *Restore, err error) {
+// A validator takes no more than the ledger of an observer's, and the other way round.
+func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope) (_ *Restore, err error) {
 	in, err := cfg.openBackup(source)
 	if err != nil {
 		return nil, err
 	}
 	defer in.Close()
-	data := dataFolder(cfg.Dir)
-	r := &Restore{data: data, unpacked: dataFolder(data.path(restoringDir, dataMember)), madeData: !data.has("")}
-	if r.lock, err = durable.TryLock(data.path(restoringDir, "lock")); errors.Is(err, durable.ErrLocked) {
+	data := cfg.data()
+	r := &Restore{Scope: scope, data: data, isObserver: cfg.Settings.IsObserver(), madeData: !data.Has("")}
+	r.unpacked = datadir.Folder(data.Path(restoringDir, dataMember))
+	if r.lock, err = durable.TryLock(data.Path(restoringDir, "lock")); errors.Is(err, durable.ErrLocked) {
 		return nil, errors.New("another restore is under way")
 	} else if err != nil {
 		return nil, err
@@ -66,19 +70,21 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, onlyArchive 
 			r.Close()
 		}
 	}()
-	manifest, err := r.unpack(transfer.UntilDone(ctx, in))
+	listed, err := r.unpack(transfer.UntilDone(ctx, in))
 	if err != nil {
 		return nil, err
 	}
-	if r.Outlook, err = cfg.inspect(r.unpacked, manifest); err != nil {
+	if r.Outlook, err = cfg.inspect(r.unpacked, listed); err != nil {
 		return nil, err
 	}
-	r.OwnHeight = data.newestHeight()
-	r.IsWhole = !onlyArchive && r.unpacked.has(engineDir) != cfg.Settings.IsObserver()
-	if !r.IsWhole && r.LedgerFault != nil {
+	r.OwnHeight = newestHeight(data)
+	if scope == Whole && r.unpacked.Has(engineDir) == r.isObserver {
+		r.Scope = OnlyLedger
+	}
+	if r.Scope == OnlyLedger && r.LedgerFault != nil {
 		return nil, fmt.Errorf("%w: its archive: %w", backup.ErrBad, r.LedgerFault)
 	}
-	r.TakesBook = r.IsWhole || r.BookFault == nil && r.OwnHeight < r.LedgerHeight
+	r.TakesBook = r.Scope == Whole || r.Scope == OnlyLedger && r.BookFault == nil && r.OwnHeight < r.LedgerHeight
 	return r, nil
 }
 
@@ -90,14 +96,14 @@ func (c *Config) openBackup(source string) (io.ReadCloser, error) {
 	if info, err := os.Stat(source); err != nil || !info.IsDir() {
 		return os.Open(source)
 	}
-	folder := dataFolder(source)
-	if folder.has(dataMember) {
-		folder = dataFolder(folder.path(dataMember))
+	folder := datadir.Folder(source)
+	if folder.Has(dataMember) {
+		folder = datadir.Folder(folder.Path(dataMember))
 	}
-	return folder.asBackup(&backup.Manifest{})
+	return asBackup(folder, &manifest.Manifest{})
 }
 
-func (r *Restore) unpack(in io.Reader) (*backup.Manifest, error) {
+func (r *Restore) unpack(in io.Reader) (*manifest.Manifest, error) {
 	if err := errors.Join(r.discard(), durable.MkdirAll(string(r.unpacked), 0o700)); err != nil {
 		return nil, err
 	}
@@ -105,27 +111,22 @@ func (r *Restore) unpack(in io.Reader) (*backup.Manifest, error) {
 	return backup.Unpack(in, func(name string) (string, error) {
 		within, isData := strings.CutPrefix(name, dataMember+"/")
 		top, _, _ := strings.Cut(within, "/")
-		if !isData || isRecord(path.Base(name)) || staysInPlace(top) {
+		if !isData || isRecord(path.Base(name)) || slices.Contains([]string{restoringDir, "lost+found", room.ReserveFile}, top) {
 			return "", nil
 		}
-		if slices.Contains(stores, top) && !prepared[top] { // A store that has a disk of its own is unpacked there.
+		if slices.Contains(datadir.Stores, top) && !prepared[top] { // A store that has a disk of its own is unpacked there.
 			prepared[top] = true
-			if err := r.data.place(top).Prepare(r.unpacked.path(top)); err != nil {
+			if err := r.data.Place(top).Prepare(r.unpacked.Path(top)); err != nil {
 				return "", err
 			}
 		}
-		return r.unpacked.path(within), nil
+		return r.unpacked.Path(within), nil
 	})
 }
 
-// staysInPlace reports whether a restore neither moves nor brings the entry of a data folder that has that name.
-func staysInPlace(name string) bool {
-	return strings.HasPrefix(name, earlierPrefix) || slices.Contains([]string{restoringDir, unfinishedFile, "lost+found", room.ReserveFile}, name)
-}
-
 func (r *Restore) discard() (err error) {
-	for _, store := range stores {
-		err = errors.Join(err, r.data.place(store).Discard(r.unpacked.path(store)))
+	for _, store := range datadir.Stores {
+		err = errors.Join(err, r.data.Place(store).Discard(r.unpacked.Path(store)))
 	}
 	return errors.Join(err, os.RemoveAll(string(r.unpacked)))
 }
@@ -133,7 +134,7 @@ func (r *Restore) discard() (err error) {
 // Close deletes what is left of the unpacked backup. If that fails, the next restore does it.
 func (r *Restore) Close() {
 	if r.discard() == nil {
-		_ = os.RemoveAll(r.data.path(restoringDir))
+		_ = os.RemoveAll(r.data.Path(restoringDir))
 	}
 	if r.madeData {
 		_ = os.Remove(string(r.data)) // It stays unless it is empty. It would belong to whoever ran this, and not to the node's user.
@@ -141,81 +142,80 @@ func (r *Restore) Close() {
 	_ = r.lock.Close()
 }
 
-// Install replaces the node's stores, and returns the folder that keeps what it had. It fails with ErrRunning unless
-// the node is stopped. After a crash in the middle, the node does not start until a restore has been finished.
-func (r *Restore) Install() (kept string, err error) {
-	unlock, err := r.data.lock()
+// Install returns the folders that are kept until the operator removes them. Unless the scope is OnlyPast, it fails with
+// datadir.ErrRunning if the node is running. One write of the manifest decides it, and after that a start finishes it.
+func (r *Restore) Install() (kept []string, err error) {
+	if r.Scope != OnlyPast {
+		unlock, err := r.data.Lock()
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
+	brought, err := r.unpacked.Manifest()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	defer unlock()
-	leaving, coming, prefix := []string{archiveDir}, []string{archiveDir}, replacedPrefix
-	if r.IsWhole {
-		leaving, coming, prefix = r.data.movable(), r.unpacked.movable(), earlierPrefix
-	} else if r.TakesBook {
-		leaving, coming = append(leaving, bookDir), append(coming, bookDir)
-	}
-	if kept, err = os.MkdirTemp(string(r.data), prefix); err != nil {
-		return "", err
-	}
-	if err := durable.WriteFile(r.data.path(unfinishedFile), nil, 0o600); err != nil {
-		return "", err
-	}
-	for _, name := range leaving {
-		if err := r.moveOut(name, dataFolder(kept)); err != nil {
-			return "", err
+	why := map[Scope]manifest.Why{Whole: manifest.Lent, OnlyLedger: manifest.Restored, OnlyPast: manifest.Lent}[r.Scope]
+	name := r.data.NewName(why)
+	err = r.data.Update(func(m *manifest.Manifest) error {
+		if r.Scope == Whole {
+			kept = r.planWhole(m, brought, name)
+		} else if kept, err = r.planCopy(m, name, why); err != nil {
+			return err
 		}
+		return cmp.Or(r.giveToOwnerOfHome(string(r.unpacked)), durable.Rename(string(r.unpacked), r.data.Path(name)))
+	})
+	if err != nil {
+		return nil, err
 	}
-	if !r.IsWhole { // This is how the next start knows that the archive is another node's.
-		if err := durable.MkdirAll(filepath.Join(kept, archiveDir), 0o700); err != nil {
-			return "", err
-		}
+	kept = slices.DeleteFunc(kept, func(name string) bool { return name == "" })
+	for i := range kept {
+		kept[i] = r.data.Path(kept[i])
 	}
-	for _, name := range coming {
-		if err := r.moveIn(name); err != nil {
-			return "", err
-		}
-	}
-	if os.Remove(kept) == nil { // It was empty.
-		kept = ""
-	}
-	if err := r.data.giveToOwnerOfHome(); err != nil {
-		return "", err
-	}
-	return kept, errors.Join(os.Remove(r.data.path(unfinishedFile)), durable.SyncDir(string(r.data)))
+	return kept, r.giveToOwnerOfHome(kept...)
 }
 
-func (d dataFolder) movable() (names []string) {
-	entries, _ := os.ReadDir(string(d)) // Both folders have just been written to.
-	for _, entry := range entries {
-		if !staysInPlace(entry.Name()) {
-			names = append(names, entry.Name())
+// planWhole has the stores of a folder take the places of the node's own.
+func (r *Restore) planWhole(m, brought *manifest.Manifest, from string) (kept []string) {
+	m.Supersede()
+	for _, c := range brought.Copies { // A plain tar has its node's.
+		m.List(path.Join(from, c.Folder), manifest.Lent)
+	}
+	brought.Copies, brought.Graft = m.Copies, ""
+	*m = *brought
+	kept = []string{r.data.PlanMoveOut(m, manifest.Replaced, datadir.Stores...)}
+	m.Move.In, m.Move.From = datadir.Stores, from
+	return kept
+}
+
+// planCopy keeps only the stores that lend blocks, and perhaps the book.
+func (r *Restore) planCopy(m *manifest.Manifest, name string, why manifest.Why) (kept []string, err error) {
+	var leaving []string
+	if r.Scope == OnlyLedger && r.isObserver { // No engine shows that its own blocks lead to that ledger.
+		leaving = append(leaving, archiveDir)
+	}
+	if r.TakesBook {
+		leaving = append(leaving, bookDir)
+	}
+	kept = []string{r.data.PlanMoveOut(m, manifest.Replaced, leaving...), name}
+	if m.List(name, why); r.TakesBook {
+		m.Move.In, m.Move.From = []string{bookDir}, name
+	}
+	if r.Scope == OnlyLedger {
+		m.Graft = name
+	}
+	for _, store := range datadir.Stores {
+		if store != archiveDir && store != engineDir && !slices.Contains(m.Move.In, store) {
+			err = errors.Join(err, r.data.Place(store).Discard(r.unpacked.Path(store)))
 		}
 	}
-	return names
+	return kept, err
 }
 
-func (r *Restore) moveOut(name string, kept dataFolder) error {
-	if !slices.Contains(stores, name) {
-		return durable.Rename(r.data.path(name), kept.path(name))
-	}
-	place := r.data.place(name)
-	if err := place.Settle(); err != nil || place.IsEmpty() {
-		return err
-	}
-	return place.MoveTo(kept.path(name))
-}
-
-func (r *Restore) moveIn(name string) error {
-	if slices.Contains(stores, name) {
-		return r.data.place(name).ReplaceWith(r.unpacked.path(name))
-	}
-	return durable.Rename(r.unpacked.path(name), r.data.path(name))
-}
-
-// giveToOwnerOfHome lets the node's own user use what root has written.
-func (d dataFolder) giveToOwnerOfHome() error {
-	info, err := os.Stat(filepath.Dir(filepath.Clean(string(d))))
+// giveToOwnerOfHome lets the node's own user use the data folder, and all that root has written in some folders.
+func (r *Restore) giveToOwnerOfHome(folders ...string) error {
+	info, err := os.Stat(filepath.Dir(filepath.Clean(string(r.data))))
 	if err != nil {
 		return err
 	}
@@ -223,19 +223,17 @@ func (d dataFolder) giveToOwnerOfHome() error {
 	if !isKnown || os.Geteuid() != 0 || owner.Uid == 0 {
 		return nil
 	}
-	for _, name := range append([]string{""}, stores...) {
-		root, err := os.OpenRoot(d.path(name)) // It follows a link to a store. No link within can then lead out.
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		err = fs.WalkDir(root.FS(), ".", func(file string, _ fs.DirEntry, err error) error {
-			return errors.Join(err, root.Lchown(file, int(owner.Uid), int(owner.Gid)))
-		})
-		if err := errors.Join(err, root.Close()); err != nil {
-			return err
+	err = os.Chown(string(r.data), int(owner.Uid), int(owner.Gid))
+	for _, folder := range folders {
+		for _, name := range append([]string{""}, datadir.Stores...) {
+			root, openErr := os.OpenRoot(filepath.Join(folder, name)) // It follows a link to a store. No link within can then lead out.
+			if openErr != nil {
+				continue
+			}
+			err = errors.Join(err, fs.WalkDir(root.FS(), ".", func(file string, _ fs.DirEntry, err error) error {
+				return errors.Join(err, root.Lchown(file, int(owner.Uid), int(owner.Gid)))
+			}), root.Close())
 		}
 	}
-	return nil
+	return err
 }

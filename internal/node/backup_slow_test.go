@@ -19,7 +19,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -55,7 +57,7 @@ func takeBackup(t *testing.T, cfg Config) (file string) {
 }
 
 func restoreBackup(t *testing.T, cfg Config, source string) *Restore {
-	r, err := PrepareRestore(t.Context(), cfg, source, false)
+	r, err := PrepareRestore(t.Context(), cfg, source, Whole)
 	require.NoError(t, err)
 	defer r.Close()
 	_, err = r.Install()
@@ -156,17 +158,17 @@ func restoreInEveryWay(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, unsigned.Body.Close())
 	require.Equal(t, http.StatusForbidden, unsigned.StatusCode, "whoever can reach the admin port is given a backup")
-	checked, err := PrepareRestore(t.Context(), cfg, file, false)
+	checked, err := PrepareRestore(t.Context(), cfg, file, Whole)
 	require.NoError(t, err, "a backup cannot be checked beside a running node")
 	_, err = checked.Install()
-	require.ErrorIs(t, err, ErrRunning)
+	require.ErrorIs(t, err, datadir.ErrRunning)
 	checked.Close()
 	n.pass(0, 5)
 	n.stop(everyValidator...)
-	had := dataFolder(cfg.Dir).newestHeight()
+	had := newestHeight(cfg.data())
 
 	prepare := func(cfg Config, source string) (Outlook, error) {
-		r, err := PrepareRestore(t.Context(), cfg, source, false)
+		r, err := PrepareRestore(t.Context(), cfg, source, Whole)
 		if err != nil {
 			return Outlook{}, err
 		}
@@ -194,7 +196,7 @@ func restoreInEveryWay(t *testing.T) {
 	foreign.Genesis = testkit.Genesis(5, 1, "ana")
 	_, err = prepare(foreign, file)
 	require.ErrorContains(t, err, "genesis")
-	require.Equal(t, had, dataFolder(cfg.Dir).newestHeight(), "a restore that was not installed changed the data")
+	require.Equal(t, had, newestHeight(cfg.data()), "a restore that was not installed changed the data")
 
 	// The stopped node's own folder has a record of signatures that a start would trust.
 	require.FileExists(t, cfg.RecordPath())
@@ -202,19 +204,19 @@ func restoreInEveryWay(t *testing.T) {
 		for _, link := range []string{"", archiveDir, bookDir} {
 			target, disk := cfg, t.TempDir()
 			target.Dir = n.backUp(0)
-			data := dataFolder(target.Dir)
+			data := datadir.Folder(target.Dir)
 			if link != "" {
-				require.NoError(t, os.Rename(data.path(link), filepath.Join(disk, link)))
-				require.NoError(t, os.Symlink(filepath.Join(disk, link), data.path(link)))
+				require.NoError(t, os.Rename(data.Path(link), filepath.Join(disk, link)))
+				require.NoError(t, os.Symlink(filepath.Join(disk, link), data.Path(link)))
 			}
 			r := restoreBackup(t, target, source)
 			require.NoError(t, r.BookFault, name)
-			require.Equal(t, r.Height, data.newestHeight(), name)
-			require.NoFileExists(t, data.path(engineDir, signrecord.FileName), name)
-			require.Len(t, data.copies(), 1, name)
-			require.Equal(t, had, data.copies()[0].newestHeight(), "%s: what the disk had is lost", name)
+			require.Equal(t, r.Height, newestHeight(data), name)
+			require.NoFileExists(t, data.Path(engineDir, signrecord.FileName), name)
+			require.Len(t, data.Copies(), 1, name)
+			require.Equal(t, had, newestHeight(data.Copies()[0]), "%s: what the disk had is lost", name)
 			if link != "" {
-				require.FileExists(t, filepath.Join(disk, link, formatMarker), "%s: the store has left its disk", name)
+				require.FileExists(t, filepath.Join(disk, link, datadir.LabelFile), "%s: the store has left its disk", name)
 			}
 			outlook, err := prepare(target, takeBackup(t, target))
 			require.NoError(t, err)
@@ -225,20 +227,21 @@ func restoreInEveryWay(t *testing.T) {
 	for name, lost := range map[string][]string{"a whole disk": nil, "no archive": {archiveDir}, "no blocks": {archiveDir, engineDir}} {
 		target := cfg
 		target.Dir = n.backUp(0)
-		data := dataFolder(target.Dir)
+		data := datadir.Folder(target.Dir)
 		for _, store := range lost {
-			require.NoError(t, os.RemoveAll(data.path(store)))
+			require.NoError(t, os.RemoveAll(data.Path(store)))
 		}
-		hadEngine := data.has(engineDir)
-		r, err := PrepareRestore(t.Context(), target, file, true)
+		hadEngine := data.Has(engineDir)
+		r, err := PrepareRestore(t.Context(), target, file, OnlyLedger)
 		require.NoError(t, err, name)
 		_, err = r.Install()
 		require.NoError(t, err, name)
 		r.Close()
 		require.Equal(t, !hadEngine, r.TakesBook, "%s: a book is replaced only if the disk's blocks are older", name)
-		require.Equal(t, hadEngine, data.has(engineDir), name)
-		require.NoError(t, CheckFormat(target.Dir), name)
-		require.Len(t, data.replaced(), 1, "%s: the next start would trust the archive", name)
+		require.Equal(t, hadEngine, data.Has(engineDir), name)
+		m, err := data.Manifest()
+		require.NoError(t, errors.Join(err, data.Check(target.label())), name)
+		require.Contains(t, m.Copies, manifest.Copy{Folder: m.Graft, Why: manifest.Restored}, "%s: the next start would not take the ledger", name)
 	}
 
 	if os.Geteuid() == 0 { // Nobody else can give files away.
@@ -251,9 +254,4 @@ func restoreInEveryWay(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, user, info.Sys().(*syscall.Stat_t).Uid, "the node could not read what root has restored")
 	}
-
-	require.NoError(t, os.WriteFile(filepath.Join(cfg.Dir, unfinishedFile), nil, 0o600))
-	require.ErrorContains(t, Run(t.Context(), cfg), "run halyard restore again")
-	restoreBackup(t, cfg, file)
-	require.NoError(t, dataFolder(cfg.Dir).checkRestored())
 }

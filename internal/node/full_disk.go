@@ -32,9 +32,9 @@ var ErrDiskFull = errors.New("disk_full")
 
 // disks allows for stores that are links, or are mounted apart.
 func (c *Config) disks() room.Disks {
-	d := dataFolder(c.Dir)
-	disks := room.Disks{Gauge: c.DiskUsage, Folders: []string{c.Dir, d.path(archiveDir), d.path(engineDir), d.path(historyDir), d.path(bookDir)}}
-	disks.Folders = append(disks.Folders, d.path(historyDir+history.VolumesSuffix))
+	d := c.data()
+	disks := room.Disks{Gauge: c.DiskUsage, Folders: []string{c.Dir, d.Path(archiveDir), d.Path(engineDir), d.Path(historyDir), d.Path(bookDir)}}
+	disks.Folders = append(disks.Folders, d.Path(historyDir+history.VolumesSuffix))
 	if disks.Gauge == nil {
 		disks.Gauge = vfs.Default.GetDiskUsage
 	}
@@ -93,7 +93,7 @@ func (c *Config) watchDisks(ctx context.Context) error {
 func (c *Config) makeRoomToStart(ctx context.Context) error {
 	disks := c.disks()
 	tooFull := disks.CheckStart()
-	if tooFull == nil || dataFolder(c.Dir).place(archiveDir).IsEmpty() {
+	if tooFull == nil || c.data().Place(archiveDir).IsEmpty() || !c.data().IsSettled() {
 		return tooFull
 	}
 	c.Logger.Warn("the disk is full: pruning all that the config allows before starting")
@@ -108,21 +108,21 @@ func (c *Config) makeRoomToStart(ctx context.Context) error {
 
 // pruneStores drops at once what a running node would drop by and by. No store may be open.
 func (c *Config) pruneStores(ctx context.Context, isEnough func() bool) (err error) {
-	data := dataFolder(c.Dir)
-	a, err := archive.Open(data.path(archiveDir), c.archiveOptions())
+	data := c.data()
+	a, err := archive.Open(data.Path(archiveDir), c.archiveOptions())
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, a.Close()) }()
 	// History is opened first, since it may need blocks that the archive would otherwise drop.
-	index, err := history.Open(data.path(historyDir), c.Genesis, a, c.historyOptions())
+	index, err := history.Open(data.Path(historyDir), c.Genesis, a, c.historyOptions())
 	if err != nil {
 		return err
 	}
 	err = errors.Join(a.Prune(ctx, isEnough), index.Prune(ctx, isEnough), index.Close())
-	if !data.has(engineDir) {
+	if !data.Has(engineDir) {
 		return err
 	}
-	consensus := engine.Config{Dir: data.path(engineDir), KeepBlocks: c.Settings.KeepBlocks, Logger: c.Logger}
+	consensus := engine.Config{Dir: data.Path(engineDir), KeepBlocks: c.Settings.KeepBlocks, Logger: c.Logger}
 	return errors.Join(err, engine.Prune(ctx, consensus, uint64(a.Height()), isEnough))
 }

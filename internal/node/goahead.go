@@ -15,7 +15,7 @@ import (
 // Operator is how `halyard recover` reaches this validator.
 func (c Config) Operator() restart.Validator {
 	copies := func() (folders []string) {
-		for _, folder := range dataFolder(c.Dir).copies() {
+		for _, folder := range c.data().Copies() {
 			folders = append(folders, string(folder))
 		}
 		return folders

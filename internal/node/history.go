@@ -33,7 +33,7 @@ func (n *node) openHistory() (err error) {
 	if n.observer != nil {
 		options.SaveArchive = n.saver.SaveThrough // It has no engine to replay the rest.
 	}
-	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
+	if n.history, err = history.Open(n.data().Path(historyDir), n.Genesis, n.archive, options); err == nil {
 		n.opened = append(n.opened, n.history.Close)
 	}
 	return err
@@ -67,23 +67,17 @@ func (n *node) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.St
 // Reindex builds anew the part of a stopped validator's history that its archive holds, and
 // returns the height that it reached. It needs no key.
 func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
-	if err := cmp.Or(CheckFormat(cfg.Dir), cfg.openColdStore()); err != nil {
+	if err := cmp.Or(cfg.checkCommand(), cfg.openColdStore()); err != nil {
 		return 0, err
 	}
-	data := dataFolder(cfg.Dir)
-	if _, err := os.Stat(data.path(archiveDir)); err != nil {
+	data := cfg.data()
+	if _, err := os.Stat(data.Path(archiveDir)); err != nil {
 		return 0, fmt.Errorf("there is no archive to index: %w", err)
 	}
-	if err := data.checkOwner(); err != nil {
-		return 0, err
+	if !data.IsSettled() {
+		return 0, errors.New("a restore is unfinished: start the node once, which finishes it")
 	}
-	options := cfg.archiveOptions()
-	seats, err := cfg.openSeats()
-	if err != nil {
-		return 0, err
-	}
-	options.Verify, options.Seats = decisions(seats), seats
-	a, err := archive.Open(data.path(archiveDir), options)
+	a, err := archive.Open(data.Path(archiveDir), cfg.archiveOptions())
 	if err != nil {
 		return 0, fmt.Errorf("%w (is the validator still running?)", err)
 	}
@@ -91,5 +85,5 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 	if _, height, err = a.LoadLedger(cfg.Genesis); err != nil { // which also checks the genesis
 		return 0, err
 	}
-	return height, history.Rebuild(ctx, data.path(historyDir), cfg.Genesis, a, cfg.historyOptions())
+	return height, history.Rebuild(ctx, data.Path(historyDir), cfg.Genesis, a, cfg.historyOptions())
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -44,6 +45,7 @@ type Hosted struct {
 // Host assembles validator self on these networks and this disk.
 func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, disk vfs.FS) (*Hosted, error) {
 	n := &node{Config: cfg, self: self, started: time.Now(), control: control, annex: annex, orders: orders, disk: disk, hosted: true, running: watch.New[*served](nil)}
+	n.manifest = new(manifest.Manifest)
 	var err error
 	if n.seats, err = n.openSeats(); err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A sole validator prunes until nothing is left of the blocks that follow its copy, not even their spare records.
@@ -33,19 +36,24 @@ func TestAnOldCopyIsServedOnlyOnceItsOperatorImportsIt(t *testing.T) {
 		awaitHeight(archive.KeptSteps + 128)
 		stop()
 
-		require.NoError(t, os.Rename(copied, dataFolder(cfg.Dir).path("copy-old")))
 		cfg.Settings.KeepBlocks = 0
 		api, _ := launch(t, cfg)
+		lent, err := PrepareRestore(t.Context(), cfg, copied, OnlyPast)
+		require.NoError(t, err)
+		defer lent.Close()
+		_, err = lent.Install()
+		require.NoError(t, err)
 		r := awaitReport(t, cfg, "an untied block", func(r health.Report) bool { return len(r.Backfill.Untied) > 0 })
 		question := &pb.GetBlockRequest{Height: 2}
-		_, err := api.GetBlock(t.Context(), connect.NewRequest(question))
+		_, err = api.GetBlock(t.Context(), connect.NewRequest(question))
 		require.Error(t, err, "it has taken a block to which no header leads")
 
-		name, err := ParseBlockName(r.Backfill.Untied[0].Block)
-		require.NoError(t, err)
-		require.NoError(t, ImportBlock(cfg.Dir, BlockName{Height: name.Height}), "a mistake, which the next import replaces")
+		var height unit.Height
+		var hash []byte
+		_, err = fmt.Sscanf(r.Backfill.Untied[0].Block, "%d-%x", &height, &hash)
+		require.NoError(t, errors.Join(err, ImportBlock(cfg, height, unit.Hash{1})), "a mistake, which the next import replaces")
 		time.Sleep(time.Minute)
-		require.NoError(t, ImportBlock(cfg.Dir, name))
+		require.NoError(t, ImportBlock(cfg, height, unit.Hash(hash)))
 		await(t, "the imported block", api.GetBlock, question, nil)
 	})
 }

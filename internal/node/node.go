@@ -54,6 +54,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -111,6 +112,7 @@ type node struct {
 	detours            *detour.Orders // orders, without its tap
 	disk               vfs.FS         // that of the archive and the saved cuts; nil is the real one
 
+	manifest  *manifest.Manifest // as it was when this life began
 	archive   *archive.Archive
 	saver     *archive.Saver
 	history   *history.Index
@@ -157,60 +159,54 @@ type node struct {
 // Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cmp.Or(dataFolder(cfg.Dir).checkRestored(), CheckFormat(cfg.Dir), CheckGenesis(cfg.Dir, cfg.Genesis), cfg.openColdStore()); err != nil {
+	if err := cmp.Or(cfg.data().Check(cfg.label()), cfg.openColdStore()); err != nil {
 		return err
 	}
-	if cfg.Settings.IsObserver() {
-		return cfg.whileThereIsRoom(ctx, runObserver)
-	}
-	return cfg.whileThereIsRoom(ctx, runValidator)
+	return cfg.whileThereIsRoom(ctx, runLives)
 }
 
-// runValidator is Run for a validator.
-func runValidator(ctx context.Context, cfg Config) error {
+// runLives opens the disk anew after a jump, and after damage. Every part is then built as at any start.
+func runLives(ctx context.Context, cfg Config) (ended error) {
 	signer, err := cfg.listenForSigner()
 	if err != nil {
 		return err
 	} else if signer != nil {
 		defer signer.Close()
 	}
-	if err := dataFolder(cfg.Dir).reconsider(); err != nil {
-		return err
-	}
-	var cancels []admission.Outstanding
-	var seats *seating.Record
-	hasJumped := false
-	for ctx.Err() == nil {
-		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), inherited: cancels, hasJumped: hasJumped}
-		n.lastSeats = seats
-		err := n.live(ctx)
-		seats, hasJumped = n.seats, errors.Is(err, errJump)
-		cancels = n.outstandingCancels()
-		switch {
-		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
-		case n.seats != nil && n.seats.IsGivenUp():
+	for last := (*node)(nil); ctx.Err() == nil; {
+		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), hasJumped: errors.Is(ended, errJump)}
+		ended = n.prepareAndLive(ctx, last, ended)
+		switch last = n; {
+		case ctx.Err() != nil && errors.Is(ended, ctx.Err()), errors.Is(ended, errJump), errors.Is(ended, engine.ErrLogSetAside):
+		case n.observer == nil && n.seats != nil && n.seats.IsGivenUp():
 			cfg.Logger.Warn("the file of seats was of blocks that have been given up: starting again without it", "kept_as", seatsFile+seating.GivenUpSuffix)
-		case !damaged(err):
-			return err
-		case n.seats.Sitting(0).PowerOf(n.self) >= n.seats.Sitting(0).Quorum():
-			return fmt.Errorf("damaged_data: no other validator need hold this chain, so restore %s from a backup: %w", cfg.Dir, err)
-		default:
-			if err := cfg.startEmpty(err); err != nil {
-				return err
-			}
+			ended = nil
+		case !damaged(ended):
+			return ended
 		}
 	}
 	return nil
 }
 
-// startEmpty sets aside a disk that shows that damage.
-func (c *Config) startEmpty(damage error) error {
-	aside, err := dataFolder(c.Dir).setAside(time.Now())
-	if err != nil {
-		return fmt.Errorf("damaged_data: %w: %w", err, damage)
+// prepareAndLive is given the last life of this process, if there was one, and why that ended.
+// It takes over what that life owes to traders.
+func (n *node) prepareAndLive(ctx context.Context, last *node, ended error) error {
+	live := n.live
+	if n.Settings.IsObserver() {
+		n.observer = &observer{shared: shared{n}}
+		live = n.observer.live
 	}
-	c.Logger.Error("the data is damaged: starting empty, to fetch the chain from peers", "kept_in", aside, "err", damage)
-	return nil
+	if last != nil && n.observer != nil {
+		n.observer.forwarder = last.observer.forwarder
+	} else if last != nil {
+		n.inherited, n.lastSeats = last.outstandingCancels(), last.seats
+	}
+	if n.data().Has("") { // A new folder is made by openDisk, so that a port in use leaves none.
+		if err := n.prepareDisk(last, ended); err != nil {
+			return err
+		}
+	}
+	return live(ctx)
 }
 
 // live runs the validator on what its disk holds now, and closes all that it opened.

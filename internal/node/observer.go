@@ -9,7 +9,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -57,28 +56,6 @@ type observer struct {
 	lanes     *follow.Lanes
 	forwarder *follow.Forwarder // until assemble, that of the observer's last life, if any
 	previews  *watch.Value[*follow.Preview]
-}
-
-// runObserver is Run for an observer. Its upstreams can replace all that its disk holds.
-func runObserver(ctx context.Context, cfg Config) error {
-	var forwarder *follow.Forwarder
-	for ctx.Err() == nil {
-		n := &node{Config: cfg, started: time.Now(), running: watch.New[*served](nil)}
-		n.observer = &observer{shared: shared{n}, forwarder: forwarder}
-		err := n.observer.live(ctx)
-		forwarder = n.observer.forwarder
-		stopped := ctx.Err() != nil && errors.Is(err, ctx.Err())
-		if stopped || errors.Is(err, errJump) {
-			continue
-		}
-		if !damaged(err) {
-			return err
-		}
-		if err := cfg.startEmpty(err); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // live runs the observer on what its disk holds now, and closes all that it opened.

@@ -3,6 +3,7 @@ package node
 // This file says whether the node has the past that it is set to keep.
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ func (n *node) describeBackfill() health.Backfill {
 		Indexing:   n.history.IsMending(),                      // It is asked last, since it takes in what the backfill has fetched.
 	}
 	for _, u := range status.Untied {
-		b.Untied = append(b.Untied, health.Untied{Block: BlockName{u.Height, u.Hash}.String(), Time: time.UnixMicro(int64(u.Time)).UTC()})
+		b.Untied = append(b.Untied, health.Untied{Block: fmt.Sprintf("%d-%v", u.Height, u.Hash), Time: time.UnixMicro(int64(u.Time)).UTC()})
 	}
 	b.Unfinished = status.IsUnfinished(n.replica.AdoptedAt()) || b.Indexing || b.AwaitsStore || b.Refetching
 	if lacking, areGone := n.history.LackingCandles(); lacking != 0 {

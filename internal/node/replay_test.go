@@ -22,8 +22,8 @@ func TestAValidatorWhoseLogPanicsGoesOnWithoutAnOperator(t *testing.T) {
 
 	// CometBFT panics at a timeout for a step that does not exist, if it is of the open height.
 	const heights = 50
-	folder := dataFolder(cfg.Dir)
-	err := comet.WithLog(folder.path(engineDir, "wal", "wal"), func(log *consensus.BaseWAL) error {
+	folder := cfg.data()
+	err := comet.WithLog(folder.Path(engineDir, "wal", "wal"), func(log *consensus.BaseWAL) error {
 		for height := range int64(heights) {
 			timeout := &cmtcons.TimeoutInfo{Height: height, Round: 1000, Step: 99}
 			entry, err := consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_TimeoutInfo{TimeoutInfo: timeout}})
@@ -42,14 +42,14 @@ func TestAValidatorWhoseLogPanicsGoesOnWithoutAnOperator(t *testing.T) {
 
 	api, _ = launch(t, cfg)
 	await(t, "the log to be set aside", api.GetStatus, &pb.GetStatusRequest{}, func(*pb.GetStatusResponse) bool {
-		_, err := os.Stat(filepath.Join(folder.path(engineDir), wal.AsideDir))
+		_, err := os.Stat(filepath.Join(folder.Path(engineDir), wal.AsideDir))
 		return err == nil
 	})
 	before := await(t, "the height", api.GetStatus, &pb.GetStatusRequest{}, nil).Height
 	await(t, "more blocks", api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {
 		return s.Height > before+2
 	})
-	if asides := folder.asides(); len(asides) > 0 {
+	if asides := damagedCopies(folder); len(asides) > 0 {
 		t.Errorf("more than the log was set aside: %v", asides)
 	}
 }

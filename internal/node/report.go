@@ -71,7 +71,7 @@ func (n *node) report() health.Report {
 	disk := n.disks().Fullest()
 	r.Machine.DiskFreeBytes, r.Machine.DiskBytes = disk.Free, disk.Size
 	r.Machine.DiskLow = room.IsLow(disk.Free, disk.Size)
-	if r.Machine.DamagedFolders = dataFolder(n.Dir).keptAside(); n.certificate != nil {
+	if r.Machine.DamagedFolders = n.data().KeptAside(); n.certificate != nil {
 		r.Machine.CertificateExpires = n.certificate.Expires()
 	}
 	if !r.Started {

@@ -5,11 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,7 +26,7 @@ func (n *comebackNetwork) forget(height uint64) {
 		}
 	}
 	hasIt := func(cfg Config) bool {
-		a, err := archive.OpenCopy(dataFolder(cfg.Dir).path(archiveDir), nil)
+		a, err := archive.OpenCopy(cfg.data().Path(archiveDir), nil)
 		require.NoError(n.t, err)
 		defer a.Close()
 		_, err = a.Block(unit.Height(height))
@@ -66,16 +67,16 @@ func TestValidatorsGetBackThePastThatOneHasSetAside(t *testing.T) {
 	n.ready(0, 1, 2, 3)
 	height := n.fill(0).Block.Height
 	n.stop(0)
-	old := dataFolder(n.backUp(0))
+	old := datadir.Folder(n.backUp(0))
 	n.start(0)
 	n.forget(height)
 
-	manifests, _ := filepath.Glob(old.path(archiveDir, "outcomes", "MANIFEST-*"))
+	manifests, _ := filepath.Glob(old.Path(archiveDir, "outcomes", "MANIFEST-*"))
 	require.NotEmpty(t, manifests)
 	for _, manifest := range manifests {
 		require.NoError(t, os.Remove(manifest))
 	}
-	require.NoError(t, os.Rename(string(old), dataFolder(n.configs[0].Dir).path(damagedPrefix+time.Now().Format("20060102"))))
+	lend(t, n.configs[0], string(old), manifest.Damaged)
 	n.start(0, 1, 2, 3)
 	n.awaitRescued(height)
 }

@@ -1,34 +1,85 @@
 package node
 
+// This file lets a node go on from a ledger that its own blocks do not lead to. That may have come from anybody, and a
+// quorum may have been given the same copy. So it is believed only if the validators' own commit proves it.
+
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// proveLast is the engine's ProveLast. The archive may have come from anybody, and a quorum may have been given the
-// same copy. So its ledger is believed only if the validators' own commit proves it, and likewise all else in it.
-func (n *node) proveLast() (commit []byte, txs int, err error) {
-	head := n.voter.Head.Load()
-	record, err := n.archive.Block(head.Height)
-	var notKept *archive.NotKeptError
-	if errors.As(err, &notKept) {
-		return nil, 0, fmt.Errorf("%w: it jumped to that block, and has no record of it", archive.ErrDamaged)
+// graft is a datadir.Grafter. The archive jumps to the copy's ledger, and the backfill then takes the copy's blocks
+// as it would a peer's. To check them all beforehand would keep a halted chain waiting for hours.
+func (c *Config) graft(from datadir.Folder) (unit.Height, error) {
+	state, newest, steps, err := c.readGraft(from)
+	if err != nil {
+		c.Logger.Error("the ledger of a restored archive is not proved, and is not taken", "folder", from, "err", err)
+		return 0, nil
+	}
+	own, err := archive.Open(c.data().Path(archiveDir), c.archiveOptions())
+	if err != nil {
+		return 0, err
+	}
+	if _, _, err = own.LoadLedger(c.Genesis); err == nil && own.Height() < newest.Height {
+		if err = c.takeSeats(from); err == nil {
+			err = own.Graft(state, newest, steps)
+		}
+		c.Logger.Warn("taking the ledger of a restored archive, which its commit proves", "folder", from, "height", newest.Height)
+	}
+	return newest.Height, errors.Join(err, own.Close())
+}
+
+func (c *Config) readGraft(from datadir.Folder) (state *ledger.State, newest *archive.Record, steps []archive.Step, err error) {
+	seats, err := seating.Open(from.Path(archiveDir, seatsFile), c.Genesis, c.Logger)
+	if err == nil && c.Record != "" && !c.Settings.IsObserver() {
+		err = seats.Add(c.ownSeatsPath(), c.Logger)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, nil, err
 	}
-	commits := engine.CommitsUnder(n.seats.Charters)
-	if err := checkLedger(commits, record, head.State.Root()); err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", archive.ErrDamaged, err)
+	copied, err := archive.OpenCopy(from.Path(archiveDir), c.coldStore)
+	if err != nil {
+		return nil, nil, nil, err
 	}
-	if err := n.archive.Distrust(); err != nil {
+	defer copied.Close()
+	if state, err = copied.ReadLedger(c.Genesis); err != nil {
+		return nil, nil, nil, err
+	}
+	if newest, err = proveLedger(engine.CommitsUnder(seats.Charters), copied, state.Root()); err != nil {
+		return nil, nil, nil, err
+	}
+	steps, err = copied.StepsAfter(0) // A book that follows them holds each against its header.
+	return state, newest, steps, err
+}
+
+// takeSeats gives the archive the proof of a copy's signers. It is checked whenever it is opened.
+func (c *Config) takeSeats(from datadir.Folder) error {
+	proof, err := os.ReadFile(from.Path(archiveDir, seatsFile))
+	if errors.Is(err, fs.ErrNotExist) { // There is none until the seats change.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.WriteFile(c.data().Path(archiveDir, seatsFile), proof, 0o600)
+}
+
+// proveLast is the engine's ProveLast.
+func (n *node) proveLast() (commit []byte, txs int, err error) {
+	record, err := proveLedger(engine.CommitsUnder(n.seats.Charters), n.archive, n.voter.Head.Load().State.Root())
+	if err != nil {
 		return nil, 0, err
 	}
 	if record.Empty() {
@@ -37,36 +88,28 @@ func (n *node) proveLast() (commit []byte, txs int, err error) {
 	return record.Commit, block.TxCount, nil
 }
 
-// decisions is the archive's Verify.
-func decisions(seats *seating.Record) func(commit []byte) (archive.Decision, error) {
-	commits := engine.CommitsUnder(seats.Charters)
-	return func(commit []byte) (archive.Decision, error) {
-		d, txsRoot, err := commits.Verify(commit)
-		return archive.Decision{
-			Height: unit.Height(d.Height), Proposer: unit.Validator(d.Proposer), Time: unit.TimeOf(d.Time), TxsRoot: txsRoot,
-		}, err
-	}
-}
-
-// checkLedger returns nil if a record is that of a committed block, after which the ledger has that root.
-func checkLedger(commits *engine.Commits, record *archive.Record, root unit.Hash) error {
-	_, txsRoot, err := commits.Verify(record.Commit)
+// proveLedger returns an archive's newest record, if that is of a committed block after which the ledger has that root.
+func proveLedger(commits *engine.Commits, a *archive.Archive, root unit.Hash) (*archive.Record, error) {
+	item, err := a.Export(archive.Records, uint64(a.Height()), nil)
 	if err != nil {
-		return err
+		return nil, err
+	} else if item == nil {
+		return nil, fmt.Errorf("%w: it jumped to block %d, and has no record of it", archive.ErrDamaged, a.Height())
 	}
-	if !record.Matches(txsRoot) {
-		return errors.New("the record is not that of the committed block")
+	record, err := backfill.CheckBlock(commits.Verify, archive.Records, a.Height(), item)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the record of block %d: %w", archive.ErrDamaged, a.Height(), err)
 	}
 	want := record.Header.Ledger[:]
 	if record.Empty() { // An empty block changes nothing.
 		proven, err := commits.Prove(record.Commit, nil)
 		if err != nil {
-			return err
+			return nil, fmt.Errorf("%w: %w", archive.ErrDamaged, err)
 		}
 		want = proven.RootBefore
 	}
 	if !bytes.Equal(root[:], want) {
-		return fmt.Errorf("the ledger has the root %v, but its block gives %x", root, want)
+		return nil, fmt.Errorf("%w: the ledger has the root %v, but its block gives %x", archive.ErrDamaged, root, want)
 	}
-	return nil
+	return record, nil
 }

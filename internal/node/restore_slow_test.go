@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/devnet/ports"
 	"github.com/halyard-exchange/halyard/internal/node/config"
@@ -70,33 +72,28 @@ func TestARestoredLedgerMustBeTheOneThatItsCommitProves(t *testing.T) {
 	n.ready(0, 1, 2, 3)
 	height := unit.Height(n.fill(0).Block.Height)
 	n.stop(0, 1, 2, 3)
-	stored, err := archive.Open(filepath.Join(n.configs[0].Dir, archiveDir), archive.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stored.Close()
-	record, recordErr := stored.Block(height)
-	earlier, earlierErr := stored.Block(height - 1)
-	if err := errors.Join(recordErr, earlierErr); err != nil {
-		t.Fatal(err)
-	}
 	validators := (&node{Config: n.configs[0]}).engineValidators()
 	commits := engine.NewCommits(n.configs[0].Genesis.ChainID, validators)
-	root := record.Header.Ledger
+	stored, err := archive.Open(filepath.Join(n.configs[0].Dir, archiveDir), archive.Options{})
+	require.NoError(t, err)
+	state, top, err := stored.LoadLedger(n.configs[0].Genesis)
+	require.NoError(t, err)
+	_, err = proveLedger(commits, stored, state.Root())
+	require.NoError(t, err, "the true ledger")
+	filled, err := stored.Block(height)
+	require.NoError(t, err)
+	_, err = proveLedger(commits, stored, filled.Header.Parent)
+	require.Error(t, err, "another ledger is believed")
+	_, err = proveLedger(engine.NewCommits("another chain", validators), stored, state.Root())
+	require.Error(t, err, "a commit of another chain is believed")
 
-	if err := checkLedger(commits, record, root); err != nil {
-		t.Fatalf("the true ledger: %v", err)
-	}
-	if checkLedger(commits, record, record.Header.Parent) == nil {
-		t.Error("another ledger is believed")
-	}
-	if checkLedger(engine.NewCommits("another chain", validators), record, root) == nil {
-		t.Error("a commit of another chain is believed")
-	}
-	record.Commit = earlier.Commit
-	if checkLedger(commits, record, root) == nil {
-		t.Error("the commit of another block is believed")
-	}
+	stored.PublishBlock(archive.Block{Height: top + 1, Commit: filled.Commit})
+	require.NoError(t, errors.Join(stored.Save(state, state), stored.Close()))
+	empty := n.configs[1]
+	empty.Dir = t.TempDir()
+	taken, err := empty.graft(n.configs[0].data())
+	require.NoError(t, err)
+	require.Zero(t, taken, "the commit of another block is believed")
 }
 
 // observerOf returns an observer that follows a validator which has yet to start.
@@ -131,7 +128,7 @@ func (n *comebackNetwork) resumesWith(fill *pb.GetBlockResponse) {
 		n.start(all...)
 		for _, v := range all {
 			n.setUp("a status", func() bool { return n.status(v) != nil })
-			if len(dataFolder(n.configs[v].Dir).asides()) > 0 {
+			if len(damagedCopies(n.configs[v].data())) > 0 {
 				n.t.Fatalf("validator %d took the copy for damaged", v)
 			}
 		}
@@ -271,11 +268,11 @@ func TestARestoredArchiveTakesAwayNoBlockThatWasJumpedOver(t *testing.T) {
 			n.pass(0, 10)
 			n.stop(0, 1, 2)
 
-			replaced := n.restoreArchive(3, n.configs[0].Dir)
 			if !oldArchiveIsKept {
-				if err := os.RemoveAll(replaced); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, os.RemoveAll(n.configs[3].data().Path(archiveDir)))
+			}
+			n.restoreArchive(3, n.configs[0].Dir)
+			if !oldArchiveIsKept {
 				n.start(0, 1, 2)
 			}
 			n.start(3)
@@ -322,15 +319,13 @@ func TestTradingResumesAfterARestoreWhileAValidatorIsDown(t *testing.T) {
 	}
 }
 
-// restoreArchive does to a stopped validator what the guide's steps do. It returns where the old archive went.
-func (n *comebackNetwork) restoreArchive(v int, from string) (replaced string) {
-	dir := n.configs[v].Dir
-	replaced, err := os.MkdirTemp(dir, "replaced-")
-	if err := errors.Join(err, os.Rename(filepath.Join(dir, archiveDir), filepath.Join(replaced, archiveDir))); err != nil {
-		n.t.Fatal(err)
-	}
-	copyArchive(n.t, from, dir)
-	return replaced
+// restoreArchive is halyard restore --archive.
+func (n *comebackNetwork) restoreArchive(v int, from string) {
+	r, err := PrepareRestore(n.t.Context(), n.configs[v], from, OnlyLedger)
+	require.NoError(n.t, err)
+	defer r.Close()
+	_, err = r.Install()
+	require.NoError(n.t, err)
 }
 
 // Bug 246. The only copy has the newest archive and book, but an older engine. So nobody has the newest blocks' transactions.

@@ -37,12 +37,14 @@ const (
 )
 
 func (c *Config) openSeats() (*seating.Record, error) {
-	seats, err := seating.Open(dataFolder(c.Dir).path(archiveDir, seatsFile), c.Genesis, c.Logger)
+	seats, err := seating.Open(c.data().Path(archiveDir, seatsFile), c.Genesis, c.Logger)
 	if err != nil || c.Record == "" || c.Settings.IsObserver() {
 		return seats, err
 	}
-	return seats, seats.Add(filepath.Join(filepath.Dir(c.Record), seatsFile), c.Logger)
+	return seats, seats.Add(c.ownSeatsPath(), c.Logger)
 }
+
+func (c *Config) ownSeatsPath() string { return filepath.Join(filepath.Dir(c.Record), seatsFile) }
 
 // findSeat sets n.seats and n.self. A newcomer waits here until its peers can prove that a decree has added it.
 func (n *node) findSeat(ctx context.Context) (err error) {
@@ -75,7 +77,7 @@ func (n *node) awaitSeatsOf(ctx context.Context, head voter.Head) error {
 	areProved := func() bool { return n.seats.Knows(head.State.Charters(), head.Height+2) }
 	if !areProved() {
 		n.Logger.Warn("the ledger has changes of validators that nothing here proves: asking the peers, or copy another node's file",
-			"file", dataFolder(n.Dir).path(archiveDir, seatsFile))
+			"file", n.data().Path(archiveDir, seatsFile))
 		if err := n.enquireUntil(ctx, areProved); err != nil {
 			return err
 		}

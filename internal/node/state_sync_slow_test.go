@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,8 +26,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/serve/follow"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -327,13 +330,13 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 // A bug has made every validator set its data aside, and each was killed at some step of that, or of putting it back.
 // "So a corrected binary resumes unaided."
 func TestAKillWhileDataIsMovedDoesNotPartTheStores(t *testing.T) {
-	const aside = damagedPrefix + "20270101-000000.000"
-	out := func(d dataFolder, name string) error { return os.Rename(d.path(name), d.path(aside, name)) }
-	for name, killed := range map[string]func(dataFolder) error{
-		"control: before the first move":  func(dataFolder) error { return nil },
-		"control: after both moves":       func(d dataFolder) error { return errors.Join(out(d, engineDir), out(d, archiveDir)) },
-		"control: between the moves back": func(d dataFolder) error { return out(d, archiveDir) },
-		"between the moves out":           func(d dataFolder) error { return out(d, engineDir) },
+	const aside = "damaged-20270101-000000.000"
+	out := func(d datadir.Folder, name string) error { return os.Rename(d.Path(name), d.Path(aside, name)) }
+	for name, killed := range map[string]func(datadir.Folder) error{
+		"control: before the first move":  func(datadir.Folder) error { return nil },
+		"control: after both moves":       func(d datadir.Folder) error { return errors.Join(out(d, engineDir), out(d, archiveDir)) },
+		"control: between the moves back": func(d datadir.Folder) error { return out(d, archiveDir) },
+		"between the moves out":           func(d datadir.Folder) error { return out(d, engineDir) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -344,8 +347,15 @@ func TestAKillWhileDataIsMovedDoesNotPartTheStores(t *testing.T) {
 			stopOne()
 			stopOther()
 			for _, cfg := range configs {
-				d := dataFolder(cfg.Dir)
-				if err := errors.Join(os.Mkdir(d.path(aside), 0o700), killed(d)); err != nil {
+				d := cfg.data()
+				m, err := d.Manifest()
+				if m.Move = (&manifest.Move{Out: []string{engineDir, archiveDir}, To: aside}); strings.HasSuffix(name, "back") {
+					m.Move = &manifest.Move{In: m.Move.Out, From: aside}
+				} else {
+					m.List(aside, manifest.Damaged)
+				}
+				err = errors.Join(err, os.WriteFile(d.Path(datadir.ManifestFile), manifest.Encode(m), 0o600))
+				if err := errors.Join(err, os.Mkdir(d.Path(aside), 0o700), killed(d)); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -362,7 +372,7 @@ func TestAKillWhileDataIsMovedDoesNotPartTheStores(t *testing.T) {
 				stopOther()
 			}
 			t.Errorf("block %d was shown and no byte is wrong, but after three starts the validator is at height %d, with its stores in %v",
-				shown, status.Height, dataFolder(configs[0].Dir).asides())
+				shown, status.Height, damagedCopies(configs[0].data()))
 		})
 	}
 }

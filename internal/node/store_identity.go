@@ -1,6 +1,6 @@
 package node
 
-// This file ties a data folder to one cold store. The folder keeps the store's ID, and nothing moves to a store that lacks it.
+// This file ties a data folder to one cold store. Its manifest has the store's ID, and nothing moves to a store that lacks it.
 // A node adopts its first store by itself. Only AdoptStore gives it another.
 
 import (
@@ -8,25 +8,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"strings"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
 const (
-	// storeIDFile is in the data folder.
-	storeIDFile = "store-id"
-	// markedStoreFile is in the data folder of a release without IDs. It has the location to which that wrote the mark.
-	markedStoreFile = "marked-store"
-
 	// The data folder's ID is read so often. The store is asked for it as often while it fails, and otherwise every identifyEvery.
 	watchStoreEvery = time.Second
 	identifyEvery   = time.Minute
@@ -34,13 +26,11 @@ const (
 
 // expectStore tells the cold store the ID that the data folder has, and returns that. It is empty if there is none.
 func (c *Config) expectStore() (coldstore.ID, error) {
-	text, err := os.ReadFile(dataFolder(c.Dir).path(storeIDFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	} else if err != nil {
+	m, err := c.data().Manifest()
+	if err != nil {
 		return "", err
 	}
-	id := coldstore.ID(strings.TrimSpace(string(text)))
+	id := coldstore.ID(m.ColdStore)
 	c.coldStore.Expect(id)
 	return id, nil
 }
@@ -103,8 +93,7 @@ func (n *node) checkStoreWasUsed(ctx context.Context) error {
 		}
 		return nil
 	}
-	marked, _ := os.ReadFile(dataFolder(n.Dir).path(markedStoreFile)) // Most have none.
-	if string(marked) == n.Settings.Store.Location && !archive.GivesMark(ctx, n.coldStore) {
+	if n.manifest.MarkedStore == n.Settings.Store.Location && !archive.GivesMark(ctx, n.coldStore) {
 		return errors.New("it does not give the mark that this validator put there")
 	}
 	return nil
@@ -122,10 +111,11 @@ func (c *Config) labelStore(ctx context.Context, id coldstore.ID, isValidator bo
 }
 
 func (c *Config) keepStoreID(id coldstore.ID) error {
-	if err := durable.MkdirAll(c.Dir, 0o700); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(dataFolder(c.Dir).path(storeIDFile), []byte(id+"\n"), 0o600); err != nil {
+	err := c.data().Update(func(m *manifest.Manifest) error {
+		m.ColdStore = string(id)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	c.coldStore.Expect(id)
@@ -135,7 +125,7 @@ func (c *Config) keepStoreID(id coldstore.ID) error {
 // AdoptStore makes whatever is at the store's location the node's store, in place of any other. The node may be running.
 // It reports false if that was its store already.
 func AdoptStore(ctx context.Context, cfg Config) (isNew bool, err error) {
-	if err := cmp.Or(CheckFormat(cfg.Dir), dataFolder(cfg.Dir).checkOwner(), cfg.openColdStore()); err != nil {
+	if err := cmp.Or(cfg.checkCommand(), cfg.openColdStore()); err != nil {
 		return false, err
 	}
 	if cfg.coldStore == nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
@@ -63,8 +64,8 @@ func TestVolumesStayOffABareMountPointAndMoveOnceTheStoreIsBack(t *testing.T) {
 				if c.hadNoID {
 					ids, _ := filepath.Glob(store + "/store-*") // The pattern is sound.
 					require.NoError(t, os.Remove(ids[0]))
-					require.NoError(t, os.Remove(filepath.Join(cfg.Dir, storeIDFile)))
-					require.NoError(t, os.WriteFile(filepath.Join(cfg.Dir, markedStoreFile), []byte(store), 0o600))
+					changeManifest(t, cfg, func(m *manifest.Manifest) { m.ColdStore = "" })
+					changeManifest(t, cfg, func(m *manifest.Manifest) { m.MarkedStore = store })
 				}
 				cfg.Settings.Store.LocalBlocks = 64
 				away, _ := runBesideABareMountPoint(t, cfg)

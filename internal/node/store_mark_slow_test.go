@@ -22,7 +22,7 @@ func runUntilMarked(t *testing.T, localBlocks uint64, files int) Config {
 	defer stop()
 	require.True(t, comebackWithin(2*time.Minute, func() bool {
 		stored, _ := filepath.Glob(filepath.Join(cfg.Settings.Store.Location, "blocks", "*.vol"))
-		return len(stored) >= files && dataFolder(cfg.Dir).has(storeIDFile)
+		return len(stored) >= files && hasStoreID(cfg)
 	}))
 	return cfg
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
 func awaitLedger(t *testing.T, cfg Config, what string, says func(health.Ledger) bool) {
@@ -33,7 +35,7 @@ func TestAValidatorWhoseOperatorWasRefusedSignsNothing(t *testing.T) {
 	cfgs[1].Settings.Store = config.Store{Location: store, LocalBlocks: 100_000}
 	_, stopFirst := launch(t, cfgs[0])
 	_, stopSecond := launch(t, cfgs[1])
-	awaitLedger(t, cfgs[1], "a marked store", func(l health.Ledger) bool { return l.Height > 2 && dataFolder(cfgs[1].Dir).has(storeIDFile) })
+	awaitLedger(t, cfgs[1], "a marked store", func(l health.Ledger) bool { return l.Height > 2 && hasStoreID(cfgs[1]) })
 	stopFirst()
 	stopSecond()
 
@@ -71,11 +73,12 @@ func TestACopyThatIsHalfReadStopsAGoAhead(t *testing.T) {
 		_, stop := launch(t, cfg)
 		awaitLedger(t, cfg, "some blocks", func(l health.Ledger) bool { return l.Height > 2 })
 		stop()
-		copied := dataFolder(filepath.Join(cfg.Dir, "copy"))
-		require.NoError(t, os.CopyFS(copied.path(archiveDir), os.DirFS(filepath.Join(cfg.Dir, archiveDir))))
+		copied := datadir.Folder(filepath.Join(cfg.Dir, "copy"))
+		require.NoError(t, os.CopyFS(copied.Path(archiveDir), os.DirFS(filepath.Join(cfg.Dir, archiveDir))))
+		changeManifest(t, cfg, func(m *manifest.Manifest) { m.List("copy", manifest.Lent) })
 		if hasEngine {
-			require.NoError(t, os.WriteFile(copied.path(engineDir), []byte("no database"), 0o600))
-			require.ErrorContains(t, verdictInDoubt(t, cfg), copied.path(engineDir)+" cannot be checked")
+			require.NoError(t, os.WriteFile(copied.Path(engineDir), []byte("no database"), 0o600))
+			require.ErrorContains(t, verdictInDoubt(t, cfg), copied.Path(engineDir)+" cannot be checked")
 		} else {
 			require.NoError(t, verdictInDoubt(t, cfg))
 		}
@@ -87,10 +90,10 @@ func TestWhatARestoreSetsAsideStopsAGoAheadOnlyIfItMayHoldABlock(t *testing.T) {
 	_, stop := launch(t, alone)
 	awaitLedger(t, alone, "a start", func(l health.Ledger) bool { return l.AwaitsStatusPoll })
 	stop()
-	setAside := func(dir, name string, parts ...string) dataFolder {
-		folder := dataFolder(filepath.Join(dir, name))
+	setAside := func(dir, name string, parts ...string) datadir.Folder {
+		folder := datadir.Folder(filepath.Join(dir, name))
 		for _, part := range parts {
-			require.NoError(t, os.CopyFS(folder.path(part), os.DirFS(filepath.Join(alone.Dir, part))))
+			require.NoError(t, os.CopyFS(folder.Path(part), os.DirFS(filepath.Join(alone.Dir, part))))
 		}
 		return folder
 	}
@@ -99,14 +102,14 @@ func TestWhatARestoreSetsAsideStopsAGoAheadOnlyIfItMayHoldABlock(t *testing.T) {
 	_, stop = launch(t, cfg)
 	awaitLedger(t, cfg, "some blocks", func(l health.Ledger) bool { return l.Height > 2 })
 	stop()
-	setAside(cfg.Dir, "replaced-a", archiveDir)
-	setAside(cfg.Dir, "earlier-a", archiveDir, engineDir)
+	lend(t, cfg, string(setAside(cfg.Dir, "a", archiveDir)), manifest.Replaced)
+	lend(t, cfg, string(setAside(cfg.Dir, "b", archiveDir, engineDir)), manifest.Replaced)
 	require.NoError(t, verdictInDoubt(t, cfg))
 
 	for i, lost := range []string{"archive/ledger", "archive/outcomes", filepath.Join(engineDir, storage.DatabaseDir)} {
 		folder := setAside(cfg.Dir, fmt.Sprint("earlier-", i), archiveDir, engineDir)
-		require.NoError(t, os.RemoveAll(folder.path(lost)))
-		require.NoError(t, os.WriteFile(folder.path(lost), []byte("no database"), 0o600))
+		require.NoError(t, os.RemoveAll(folder.Path(lost)))
+		require.NoError(t, os.WriteFile(folder.Path(lost), []byte("no database"), 0o600))
 		require.Len(t, restart.Search(t.Context(), restart.Sources{Copies: []string{string(folder)}}, new(health.Report)), 1, lost)
 	}
 }

@@ -199,7 +199,9 @@ func TestASecondRollbackToBeforeTheFirstWins(t *testing.T) {
 		n.start(3)
 		n.setUp("validator 3 to give way", func() bool { return n.ledgerOf(3).Timelines.Newest() == second.Newest() })
 		for v := range 3 {
-			require.Empty(t, dataFolder(n.configs[v].Dir).asides())
+			m, err := n.configs[v].data().Manifest()
+			require.NoError(t, err)
+			require.False(t, m.HasLostChain())
 		}
 		require.ErrorIs(t, <-ended, client.ErrRolledBack)
 	})

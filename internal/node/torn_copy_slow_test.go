@@ -36,7 +36,7 @@ func TestATornCopysNewestBlocksAreNotGivenUpUnasked(t *testing.T) {
 	giveArchive(cfg.Dir)
 	require.NoError(t, errors.Join(os.Remove(cfg.RecordPath()), os.RemoveAll(filepath.Join(cfg.Dir, bookDir))))
 	n.start(0)
-	n.setUp("the copy to be set aside", func() bool { return len(dataFolder(cfg.Dir).asides()) > 0 && n.status(0) != nil })
+	n.setUp("the copy to be set aside", func() bool { return len(damagedCopies(cfg.data())) > 0 && n.status(0) != nil })
 	n.stop(0)
 	n.wipe(1, 2, 3)
 	for _, c := range n.configs {

@@ -39,7 +39,7 @@ func (n *network) sign(entries []string, signers []*node) (signed []string) {
 
 func (n *network) agree(signed []string, nodes ...*node) {
 	for _, v := range nodes {
-		must(n.try(*newBinary, append([]string{"upgrade", "agree", "--vouch", "--home", v.home}, signed...)...))
+		must(n.try(*newBinary, append([]string{"migrate", "--vouch", "--home", v.home}, signed...)...))
 	}
 }
 

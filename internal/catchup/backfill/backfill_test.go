@@ -474,7 +474,6 @@ func TestWhatNoPeerHasIsSaidToBeGone(t *testing.T) {
 
 func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
 	p := newPast(t, archive.Options{})
-	b := &Backfill{verify: p.verify()}
 	item, err := p.Archive.Export(archive.Blocks, pastBlocks, p.Txs)
 	if err != nil {
 		t.Fatal(err)
@@ -482,8 +481,8 @@ func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
 	for i := range item {
 		changed := slices.Clone(item)
 		changed[i] ^= 1
-		record, err := archive.DecodeBlock(archive.Blocks, pastBlocks, changed)
-		if err != nil || b.checkCommit(record, record.Matches) != nil {
+		record, err := CheckBlock(p.verify(), archive.Blocks, pastBlocks, changed)
+		if err != nil {
 			continue
 		}
 		// The change may have been to what is taken from the commit in any case.

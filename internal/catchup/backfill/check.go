@@ -69,7 +69,7 @@ func (b *Backfill) checkReceipt(number uint64, item []byte) (*archive.Record, er
 	if len(withdrawals) == 0 || number < withdrawals[0].Number || number > withdrawals[len(withdrawals)-1].Number {
 		return nil, errors.New("it is of other withdrawals")
 	}
-	return record, b.checkCommit(record, record.MatchesReceipt)
+	return record, checkCommit(b.verify, record, record.MatchesReceipt)
 }
 
 func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page, trace ancestryCheck) error {
@@ -103,19 +103,25 @@ func (b *Backfill) storeBlocks(part archive.Part, top unit.Height, items page, t
 }
 
 func (b *Backfill) checkBlock(part archive.Part, h unit.Height, item []byte, trace ancestryCheck) (*archive.Record, error) {
-	record, err := archive.DecodeBlock(part, h, item)
+	record, err := CheckBlock(b.verify, part, h, item)
 	if err != nil {
-		return nil, err
-	}
-	if err := b.checkCommit(record, record.Matches); err != nil {
 		return nil, err
 	}
 	return record, trace(record)
 }
 
+// CheckBlock decodes an item of Blocks or Records, and requires that its commit proves all of it.
+func CheckBlock(verify Verify, part archive.Part, h unit.Height, item []byte) (*archive.Record, error) {
+	record, err := archive.DecodeBlock(part, h, item)
+	if err != nil {
+		return nil, err
+	}
+	return record, checkCommit(verify, record, record.Matches)
+}
+
 // checkCommit requires that a quorum decided a record's block, and takes from the commit what no hash covers.
-func (b *Backfill) checkCommit(record *archive.Record, matches func(txsRoot []byte) bool) error {
-	d, txsRoot, err := b.verify(record.Commit)
+func checkCommit(verify Verify, record *archive.Record, matches func(txsRoot []byte) bool) error {
+	d, txsRoot, err := verify(record.Commit)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -36,23 +35,23 @@ func (p *past) lineageOfLast() *handover.Lineage {
 }
 
 func TestRetiredKeysCannotForgeARestoredCopysPast(t *testing.T) {
-	const forged = 4
-	p := newChain(t, 0)
-	a := p.jumped(archive.Options{Seats: allRetired{p.lineageOfLast()}, Verify: func(commit []byte) (archive.Decision, error) {
-		d, txsRoot, err := p.verify()(commit)
-		return archive.Decision{Height: unit.Height(d.Height), Proposer: unit.Validator(d.Proposer), TxsRoot: txsRoot}, err
-	}})
-	for h := unit.Height(pastBlocks + 1); h > forged; h-- {
-		require.NoError(t, a.Fill(archive.Gap{From: 1, To: h}, []*archive.Record{p.record(h)}))
-	}
-	require.NoError(t, errors.Join(a.Fill(archive.Gap{From: 1, To: forged}, []*archive.Record{otherChain(t).record(forged)}), a.NoteRestore()))
-
-	_, err := a.Block(forged + 1)
-	require.NoError(t, err)
-	_, err = a.Block(forged)
-	require.ErrorAs(t, err, new(*archive.NotKeptError), "it serves the forged block")
-	_, _, err = a.Withdrawal(forged - 1)
-	require.Error(t, err, "it serves the forged receipt")
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		const forged = 4
+		other, copied := otherChain(t), l.blocksFrom(forged+1)
+		require.NoError(t, copied.Fill(archive.Gap{From: 1, To: forged}, []*archive.Record{other.record(forged)}))
+		l.keepCopy(copied, func(h unit.Height) ([][]byte, error) {
+			if h == forged {
+				return other.Txs(h)
+			}
+			return l.Txs(h)
+		})
+		l.copies[0].IsBelieved = true
+		l.prepare = func(b *Backfill) { b.retired = allRetired{l.lineageOfLast()} }
+		l.start()
+		l.awaitWhole()
+		require.True(t, l.has(archive.Blocks, forged+1))
+		require.False(t, l.has(archive.Records, forged) || l.has(archive.Receipts, forged-1), "it serves the forged block")
+	})
 }
 
 // The chain went on from its first block after the others had been given up. No header shows which are of it.

@@ -351,9 +351,6 @@ var ErrNoBlock = storage.ErrNoBlock
 // opposed to a disk that is full, in use, or of another chain.
 var ErrDamaged = storage.ErrDamaged
 
-// HoldsNoBlock reports whether the stores in dir are known to have no block. No engine may be running on them.
-func HoldsNoBlock(dir string) bool { return storage.HoldsNoBlock(dir) }
-
 // Block returns a stored block.
 func (e *Engine) Block(height uint64) (d Decided, err error) {
 	err = comet.Catch(func() error {

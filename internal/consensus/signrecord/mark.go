@@ -39,7 +39,7 @@ const (
 
 var (
 	errRebooted   = errors.New("this machine has restarted since it was written, so it may be from a snapshot")
-	errUnvouched  = errors.New("the first release wrote it, and `halyard upgrade agree --vouch` has not vouched for it since this machine started")
+	errUnvouched  = errors.New("the first release wrote it, and `halyard migrate --vouch` has not vouched for it since this machine started")
 	errRolledBack = errors.New("this machine has written a newer one, so it is from a snapshot")
 
 	errMayHaveMoved = errors.New("an earlier release wrote it, and the key may since have signed from another folder of this machine")

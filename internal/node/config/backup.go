@@ -18,13 +18,14 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
 // BackUpKeys writes a backup of all that the node reads from its home folder, but for its data and its record of
 // signatures. Nothing else there goes in, so an operator's key does not, whatever its name. leftOut names the rest.
-func (h *Home) BackUpKeys(w io.Writer, release string) (m *backup.Manifest, leftOut []string, err error) {
+func (h *Home) BackUpKeys(w io.Writer, release string) (m *manifest.Manifest, leftOut []string, err error) {
 	wanted := []string{ConfigFile, GenesisFile, UpgradeFile, CardFile, KeyFile, NodeKeyFile, joinedFile, seating.FileName}
 	for _, named := range []string{h.Config.API.TLSCertificate, h.Config.API.TLSKey, h.Config.Store.Credentials} {
 		if within, isWithin := h.within(named); isWithin {
@@ -52,9 +53,9 @@ func (h *Home) BackUpKeys(w io.Writer, release string) (m *backup.Manifest, left
 			leftOut = append(leftOut, name)
 		}
 	}
-	m = &backup.Manifest{
-		Release: release, Taken: time.Now().UTC().Truncate(time.Second), ChainID: h.Genesis.ChainID, Genesis: h.Genesis.Hash().String(),
-		NodeKey: signature.KeyOf(h.Key).String(),
+	m = &manifest.Manifest{
+		Release: release, Taken: time.Now().UTC().Truncate(time.Second),
+		Label: manifest.LabelOf(h.Genesis, signature.KeyOf(h.Key).String()),
 	}
 	return m, leftOut, files.Write(w, m)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 )
@@ -22,7 +23,7 @@ const (
 )
 
 // ErrNotUpgraded says that a home folder is of the first release, and its operator has not agreed to the upgrade.
-var ErrNotUpgraded = errors.New("not_upgraded")
+var ErrNotUpgraded = manifest.ErrNotMigrated
 
 // OperatorKeyBeside is where Enrol leaves an operator key, for the operator to take offline. No copy of the home folder dir has it.
 func OperatorKeyBeside(dir string) string {
@@ -42,7 +43,7 @@ func LoadUpgrade(dir string, g *genesis.Genesis) (*upgrade.File, error) {
 	path := filepath.Join(dir, UpgradeFile)
 	f, err := ReadUpgrade(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: there is no %s. Any node of the network has one, to give to halyard upgrade agree. "+
+		return nil, fmt.Errorf("%w: there is no %s. Any node of the network has one, to give to halyard migrate. "+
 			"If none has, see halyard upgrade --help", ErrNotUpgraded, path)
 	}
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -57,6 +59,7 @@ func TestACopyOfAnArchiveStopsAGoAhead(t *testing.T) {
 	only.start()
 	empty := only.awaitReport("it to ask for a go-ahead", isAllInDoubt)
 	require.NoError(t, os.Rename(elsewhere, filepath.Join(only.data(), "copy")))
+	require.NoError(t, datadir.Folder(only.data()).Update(func(m *manifest.Manifest) error { m.List("copy", manifest.Lent); return nil }))
 	require.ErrorContains(t, only.goAhead(empty, 0), "holds block")
 	only.awaitReport("it to heed the copy's commit", func(l health.Ledger) bool { return l.Shown > 0 })
 }
@@ -81,6 +84,7 @@ func TestACopyThatCannotBeReadStopsAGoAheadUntilItIsMovedAway(t *testing.T) {
 	only.loseAllButKeys()
 	unreadable := filepath.Join(only.data(), "copy")
 	require.NoError(t, os.MkdirAll(filepath.Join(unreadable, "archive"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(unreadable, "archive", "ledger"), []byte("no database"), 0o600))
 	only.start()
 	empty := only.awaitReport("it to ask for a go-ahead", isAllInDoubt)
 	require.ErrorContains(t, only.goAhead(empty, 0), "may hold later blocks")

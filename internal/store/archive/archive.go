@@ -87,10 +87,6 @@ type Options struct {
 	// because a validator's consensus engine already stores them. Turn it on for a node with no engine, such as an
 	// observer. See journal/decisions/api/observers.md.
 	KeepTxs bool // and those blocks' transactions too; see Txs
-	// Verify checks a commit. Without it, nothing is checked after Distrust.
-	Verify func(commit []byte) (Decision, error)
-	// Seats, if set, says for which heights Verify is not enough.
-	Seats Retirements
 	// Store is where Offload moves old blocks to, and where those that have moved are read from. KeepBlocks must then be 0.
 	Store  *coldstore.Store
 	Logger *slog.Logger
@@ -107,9 +103,6 @@ type Archive struct {
 	hasStore     bool
 	pace         int
 	logger       *slog.Logger
-	verify       func(commit []byte) (Decision, error)
-	seats        Retirements
-	distrustedTo atomic.Uint64 // see Distrust
 
 	ledgerStore, bookStore *store
 	blocks                 *shelf[*Record]
@@ -156,8 +149,6 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 		keepBlocks:   unit.Height(options.KeepBlocks),
 		keepTxs:      options.KeepTxs,
 		hasStore:     options.Store != nil,
-		verify:       options.Verify,
-		seats:        options.Seats,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		unwritten:    make(chan unwritten, unwrittenBooks*pace),
 		sought:       watch.New(func(unit.Height) bool { return false }),
@@ -184,7 +175,7 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
 	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)
-	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore, a.logger), a.guardReads()); err != nil {
+	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore, a.logger)); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
 	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), RereadRecords*pace, a.readBlock)
@@ -237,7 +228,6 @@ const (
 
 	// In both.
 	formerSpace = 'a' // + the key of an item that was fetched again: the references that it had, newest first
-	asideSpace  = 'q' // + the key of a false item that came in a restored copy
 )
 
 // numbered makes a key that sorts by n.

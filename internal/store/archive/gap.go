@@ -25,6 +25,23 @@ type Gap struct{ From, To unit.Height }
 // Jump durably replaces the ledger by that of a later height. Afterwards the
 // archive is fit only to be closed and opened again.
 func (a *Archive) Jump(state *ledger.State, to unit.Height) error {
+	return a.jump(state, to, func(*batch) {})
+}
+
+// Graft is Jump to the ledger of a copy. It also takes that copy's newest record, which the caller must have verified, and its steps.
+func (a *Archive) Graft(state *ledger.State, newest *Record, steps []Step) error {
+	own := a.Height()
+	return a.jump(state, newest.Height, func(b *batch) {
+		newest.put(b)
+		for _, s := range steps {
+			if own < s.Header.Height && s.Header.Height <= newest.Height {
+				b.put(numbered(stepSpace, s.Header.Height), s.Append(nil))
+			}
+		}
+	})
+}
+
+func (a *Archive) jump(state *ledger.State, to unit.Height, also func(*batch)) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	gap := Gap{a.Height() + 1, to}
@@ -43,15 +60,15 @@ func (a *Archive) Jump(state *ledger.State, to unit.Height) error {
 		putLedger(b, nil, state)
 		b.put(jumpKey, binary.AppendUvarint(nil, uint64(to)))
 		gap.put(b)
+		also(b)
 	})
 }
 
-// LeaptTo is the greatest height that the archive came to without applying the blocks before it: by a Jump, or as a restored copy.
+// LeaptTo is the height of the last Jump, or 0.
 func (a *Archive) LeaptTo() (unit.Height, error) {
-	value, jumpErr := a.ledgerStore.get(jumpKey)
+	value, err := a.ledgerStore.get(jumpKey)
 	jumped, _ := binary.Uvarint(value)
-	restored, err := a.RestoredTo()
-	return max(unit.Height(jumped), restored), errors.Join(jumpErr, err)
+	return unit.Height(jumped), err
 }
 
 // put deletes a gap that has closed.
@@ -69,9 +86,8 @@ func (a *Archive) savedHeight() (unit.Height, error) {
 	if a.ledgerStore.isCopy { // Only its blocks are of use.
 		return last, err
 	}
-	value, jumpErr := a.ledgerStore.get(jumpKey)
-	jumped, _ := binary.Uvarint(value)
-	return max(last, unit.Height(jumped)), errors.Join(err, jumpErr)
+	jumped, jumpErr := a.LeaptTo()
+	return max(last, jumped), errors.Join(err, jumpErr)
 }
 
 // Gap returns the newest gap, unless there is none among the blocks to be kept.

@@ -3,7 +3,12 @@ package archive
 // The books' store may be ahead of the ledger's at a start, after a crash or a restore. Its outcomes are nearly always
 // those of the blocks that come next. But if the network has given those blocks up, other blocks have their heights.
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // dropOutcomesOfAnother is called before a block is shown. If the outcomes that were stored for its height before
 // the start are not its own, it drops those and all later ones.
@@ -52,4 +57,14 @@ func (a *Archive) storedOutcomesAgree(r *Record) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// hasStatements reports whether encoded outcomes are those of r's block.
+func (r *Record) hasStatements(encoded []byte) bool {
+	stored := new(Outcomes)
+	if stored.read(encoded, math.MaxInt32) != nil || stored.Height != r.Height {
+		return false
+	}
+	bothAreEmpty := len(stored.Statements) == 0 && r.Header.Statements.Count == 0
+	return bothAreEmpty || block.ListOf(stored.StatementTree()) == r.Header.Statements
 }

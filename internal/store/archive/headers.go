@@ -46,21 +46,15 @@ func (a *Archive) AncestryWithin(ctx context.Context, from, to unit.Height) (hea
 	return nil, err
 }
 
-// header prefers a block's record to a header of a restored copy, since only the record has a commit to be checked by.
-// But it does not go to a cold store for that, where a walk through protocol 1 would take days.
 func (a *Archive) header(ctx context.Context, h unit.Height) ([]byte, error) {
-	kept, err := a.ledgerStore.get(numbered(headerSpace, h))
-	if err != nil || kept != nil && (uint64(h) > a.distrustedTo.Load() || a.hasStore) {
+	if kept, err := a.ledgerStore.get(numbered(headerSpace, h)); kept != nil || err != nil {
 		return kept, err
 	}
 	record, err := a.blockOrReceipt(ctx, h)
-	switch {
-	case err == nil:
-		return handover.WithoutCommit(record.Commit), nil
-	case kept != nil:
-		return kept, nil
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return handover.WithoutCommit(record.Commit), nil
 }
 
 // HashOf is that of a block whose record or receipt is here, or else nil.

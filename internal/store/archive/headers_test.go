@@ -14,12 +14,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Every validator may have been given the same copy, and no client could then trace a receipt past that header.
-func TestAFalseHeaderInARestoredCopyDoesNotHideItsBlocks(t *testing.T) {
-	c := restoredChain(t, func(c *chain) { c.overwrite(c.ledgerStore, numbered(headerSpace, unit.Height(2)), []byte("false")) })
-	header, err := c.header(t.Context(), 2)
-	require.NoError(t, err)
-	require.Equal(t, c.copyOf(2).Commit, header)
+func (c *chain) overwrite(s *store, key, value []byte) {
+	require.NoError(c.t, s.write(func(b *batch) { b.put(key, value) }))
 }
 
 func TestAHeaderInAStoreThatIsDownIsNotSaidToBeGone(t *testing.T) {

@@ -9,12 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // ErrOtherGenesis says that the disk belongs to another network.
-var ErrOtherGenesis = errors.New("wrong_genesis")
+var ErrOtherGenesis = manifest.ErrOtherGenesis
 
 var (
 	genesisKey = []byte{metaSpace, 'g'}

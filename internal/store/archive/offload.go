@@ -131,11 +131,8 @@ func (g *gathering) addIfLoose(s *store, key []byte) error {
 	if err != nil || volume.IsRef(stowed) || stowed == nil {
 		return err
 	}
-	value, err := s.get(key) // which checks one that came in a restored copy
-	if value != nil {
-		g.add(key, value)
-	}
-	return err
+	g.add(key, stowed)
+	return nil
 }
 
 func (g *gathering) put(b *batch) {

@@ -300,13 +300,9 @@ func (a *Archive) Holds(part Part, h unit.Height) (bool, error) {
 	return a.holds(a.bookStore, key)
 }
 
-// holds reads a volume only if the value came in a restored copy, and so must be checked.
+// holds reads no volume.
 func (a *Archive) holds(s *store, key []byte) (bool, error) {
-	get := s.getStowed
-	if uint64(heightOf(key)) <= a.distrustedTo.Load() {
-		get = s.get
-	}
-	value, err := get(key)
+	value, err := s.getStowed(key)
 	return value != nil, err
 }
 

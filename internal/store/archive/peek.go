@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,19 +13,30 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// SavedHeight is the Height that the archive in dir would have if it were opened, or 0 if there is none.
-// It changes nothing on disk, and fails while the archive is open.
-func SavedHeight(dir string) (unit.Height, error) {
+// uncheckedKey is in an archive that an earlier release took from another node. It checked each item as it read it.
+var uncheckedKey = []byte{metaSpace, 'u'}
+
+// A Head says whose chain an archive holds, and how far. It is zero if there is no archive.
+type Head struct {
+	Genesis     string      // its hash
+	Height      unit.Height // as it would be if the archive were opened
+	IsUnchecked bool        // It may have false items.
+}
+
+// Peek changes nothing on disk, and fails while the archive is open.
+func Peek(dir string) (Head, error) {
 	dir = filepath.Join(dir, "ledger")
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return Head{}, nil
 	}
 	s, err := openStore(dir, kv.Options{ReadOnly: true})
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return 0, nil
+		return Head{}, nil
 	} else if err != nil {
-		return 0, err
+		return Head{}, err
 	}
 	height, err := (&Archive{ledgerStore: s}).savedHeight()
-	return height, errors.Join(err, s.close())
+	genesis, genesisErr := s.get(genesisKey)
+	unchecked, uncheckedErr := s.get(uncheckedKey)
+	return Head{hex.EncodeToString(genesis), height, unchecked != nil}, errors.Join(err, genesisErr, uncheckedErr, s.close())
 }

@@ -106,10 +106,8 @@ func (a *Archive) FillSteps(steps []*Step) error {
 	})
 }
 
-// StepsBetween lists the saved steps after a height. It reports whether they are whole: that is, whether they lead
-// from the ledger whose root is from to the one whose root is to, and keep the book. They do not if the first is of
-// another chain, or if a block between was a reset, or was jumped over and not empty, or is too old to be kept.
-func (a *Archive) StepsBetween(height unit.Height, from, to unit.Hash) (steps []Step, whole bool, err error) {
+// StepsAfter lists the saved steps after a height.
+func (a *Archive) StepsAfter(height unit.Height) (steps []Step, err error) {
 	scanErr := a.ledgerStore.scan(stepSpace, func(it *pebble.Iterator) {
 		for it.SeekGE(numbered(stepSpace, height+1)); it.Valid() && err == nil; it.Next() {
 			var s Step
@@ -120,7 +118,17 @@ func (a *Archive) StepsBetween(height unit.Height, from, to unit.Hash) (steps []
 		}
 	})
 	if err := errors.Join(scanErr, err); err != nil {
-		return nil, false, fmt.Errorf("archive: the steps after block %d: %w", height, err)
+		return nil, fmt.Errorf("archive: the steps after block %d: %w", height, err)
+	}
+	return steps, nil
+}
+
+// StepsBetween is StepsAfter. It reports whether they are whole: that is, whether they lead
+// from the ledger whose root is from to the one whose root is to, and keep the book. They do not if the first is of
+// another chain, or if a block between was a reset, or was jumped over and not empty, or is too old to be kept.
+func (a *Archive) StepsBetween(height unit.Height, from, to unit.Hash) (steps []Step, whole bool, err error) {
+	if steps, err = a.StepsAfter(height); err != nil {
+		return nil, false, err
 	}
 	root := from
 	for _, s := range steps {

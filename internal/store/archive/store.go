@@ -27,9 +27,6 @@ type store struct {
 	closed bool
 
 	found atomic.Pointer[error] // damage, perhaps by a compaction or a client's read
-
-	// admits, if it is set, says whether get may return a value. See restored.go.
-	admits func(s *store, key, value []byte) (bool, error)
 }
 
 func openStore(dir string, options kv.Options) (s *store, err error) {
@@ -78,19 +75,8 @@ func (s *store) use(f func(*kv.DB) error) error {
 	return nameDamage(f(s.db))
 }
 
-// get returns nil if the key is absent, or its value is not admitted.
+// get returns nil if the key is absent.
 func (s *store) get(key []byte) ([]byte, error) {
-	value, err := s.getUnchecked(key)
-	if value == nil || err != nil || s.admits == nil {
-		return value, err
-	}
-	if admitted, err := s.admits(s, key, value); !admitted {
-		return nil, err
-	}
-	return value, nil
-}
-
-func (s *store) getUnchecked(key []byte) ([]byte, error) {
 	stowed, err := s.getStowed(key)
 	if err != nil {
 		return nil, err

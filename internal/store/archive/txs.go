@@ -4,12 +4,10 @@ package archive
 // and those that are on their way to a cold store.
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -55,13 +53,4 @@ func (r *Record) putTxs(b *batch) {
 	if value := encodeTxs(r.txs); value != nil {
 		b.put(numbered(txsSpace, r.Height), value)
 	}
-}
-
-// isOfTxs reports whether r is the record of the block that has those transactions.
-func (r *Record) isOfTxs(txs [][]byte) bool {
-	if len(txs) != block.TxCount {
-		return false
-	}
-	header, body, certificate := txs[0], txs[1], txs[2]
-	return bytes.Equal(header, r.RawHeader) && unit.Sum(body) == r.Header.Body && unit.Sum(certificate) == r.CertificateHash
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/coldtest"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -188,4 +189,9 @@ func TestASweepSeesOutcomesThatChangeHandsWhileItLooks(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// isOfTxs reports whether r is the record of the block that has those transactions.
+func (r *Record) isOfTxs(txs [][]byte) bool {
+	return len(txs) == block.TxCount && bytes.Equal(txs[0], r.RawHeader) && unit.Sum(txs[1]) == r.Header.Body && unit.Sum(txs[2]) == r.CertificateHash
 }

@@ -70,15 +70,7 @@ func (a *Archive) WithdrawalNumber(account unit.Address, id unit.ID) (uint64, er
 	if record, index := a.unsavedWithdrawal(wanted); record != nil {
 		return record.Withdrawals[index].Number, nil
 	}
-	number, err := a.lookUp(withdrawalIDKey(account, id))
-	if err != nil || a.distrustedTo.Load() == 0 {
-		return number, err
-	}
-	record, index, err := a.Withdrawal(number)
-	if err == nil && !wanted(record.Withdrawals[index]) {
-		err = fmt.Errorf("archive: withdrawal %d is not the one that the index gives it for", number)
-	}
-	return number, err
+	return a.lookUp(withdrawalIDKey(account, id))
 }
 
 // unsavedWithdrawal searches the blocks that readers can see but that are not

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
 func skipNone(string) bool { return false }
@@ -40,7 +42,7 @@ func sample(t *testing.T) []byte {
 	require.NoError(t, os.Remove(dir+"/deleted"))
 	write(t, dir+"/log/grown", "a log, and more")
 	var written bytes.Buffer
-	require.NoError(t, files.Write(&written, &Manifest{ChainID: "test"}))
+	require.NoError(t, files.Write(&written, &manifest.Manifest{Release: "test"}))
 	return written.Bytes()
 }
 
@@ -48,7 +50,7 @@ func TestABackupHasItsFilesAsTheyWereWhenAdded(t *testing.T) {
 	dir := t.TempDir()
 	m, err := Unpack(bytes.NewReader(sample(t)), into(dir))
 	require.NoError(t, err)
-	require.Equal(t, "test", m.ChainID)
+	require.Equal(t, "test", m.Release)
 	requireText(t, "a table", dir+"/data/deleted")
 	requireText(t, "a log", dir+"/data/log/grown")
 }

@@ -22,10 +22,11 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
 // Verify reads a backup to its end, and returns its manifest if every file is as that says.
-func Verify(r io.Reader) (*Manifest, error) {
+func Verify(r io.Reader) (*manifest.Manifest, error) {
 	m, err := Unpack(r, func(string) (string, error) { return "", nil })
 	if m == nil && err == nil {
 		err = fmt.Errorf("%w: it has no manifest", ErrBad)
@@ -37,12 +38,12 @@ func Verify(r io.Reader) (*Manifest, error) {
 // The names are clean, and never lead out of a folder. Nothing that it has written may be used after an error.
 //
 // It also unpacks a plain tar, compressed by gzip or not. The manifest is then nil.
-func Unpack(r io.Reader, place func(name string) (path string, err error)) (*Manifest, error) {
+func Unpack(r io.Reader, place func(name string) (path string, err error)) (*manifest.Manifest, error) {
 	in, err := uncompressed(r)
 	if err != nil {
 		return nil, err
 	}
-	u := unpacker{place: place, found: map[string]File{}, folders: map[string]bool{}}
+	u := unpacker{place: place, found: map[string]manifest.File{}, folders: map[string]bool{}}
 	members := tar.NewReader(in)
 	for {
 		header, err := members.Next()
@@ -81,10 +82,10 @@ func uncompressed(r io.Reader) (io.Reader, error) {
 
 type unpacker struct {
 	place    func(name string) (string, error)
-	found    map[string]File
+	found    map[string]manifest.File
 	folders  map[string]bool // that have new names
 	isBackup bool
-	manifest *Manifest
+	manifest *manifest.Manifest
 }
 
 func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
@@ -99,7 +100,7 @@ func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
 		return nil
 	case name == manifestName:
 		const maxManifestBytes = 256 << 20
-		u.manifest = new(Manifest)
+		u.manifest = new(manifest.Manifest)
 		if err := json.NewDecoder(io.LimitReader(contents, maxManifestBytes)).Decode(u.manifest); err != nil {
 			return fmt.Errorf("%w: its manifest: %w", ErrBad, err)
 		}
@@ -166,7 +167,7 @@ func (u *unpacker) write(name, to string, contents io.Reader) (err error) {
 		out = io.MultiWriter(sum, file)
 	}
 	length, err := io.Copy(out, contents)
-	u.found[name] = File{Name: name, Bytes: length, SHA256: hex.EncodeToString(sum.Sum(nil))}
+	u.found[name] = manifest.File{Name: name, Bytes: length, SHA256: hex.EncodeToString(sum.Sum(nil))}
 	return err
 }
 
@@ -189,8 +190,8 @@ func (u *unpacker) check() error {
 		return fmt.Errorf("%w: it has no files", ErrBad)
 	case m == nil:
 		return nil
-	case m.Version != Version:
-		return fmt.Errorf("other_format: the backup has version %d, and this release reads version %d; use the release that wrote it, %s", m.Version, Version, m.Release)
+	case m.Version != manifest.Version:
+		return fmt.Errorf("other_format: the backup has version %d, and this release reads version %d; use the release that wrote it, %s", m.Version, manifest.Version, m.Release)
 	}
 	for _, want := range m.Files {
 		if u.found[want.Name] != want {

@@ -19,6 +19,7 @@ import (
 	"syscall"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
 // A Set is files as they were when each was added, by their names in a backup. It keeps them open, so their owners may
@@ -135,7 +136,7 @@ func (s *Set) AddMoment(name, dir string, skip func(name string) bool) error {
 }
 
 // Write writes the backup. It completes the manifest, and gives way to other users of the disk and the cores.
-func (s *Set) Write(w io.Writer, m *Manifest) error {
+func (s *Set) Write(w io.Writer, m *manifest.Manifest) error {
 	out := tar.NewWriter(w)
 	begin := func(name string, size int64) error {
 		return out.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: m.Taken})
@@ -143,7 +144,7 @@ func (s *Set) Write(w io.Writer, m *Manifest) error {
 	if err := begin(firstName, 0); err != nil {
 		return err
 	}
-	m.Version, m.Files = Version, nil
+	m.Version, m.Files = manifest.Version, nil
 	sum := sha256.New()
 	paced := background.Writer(io.MultiWriter(out, sum))
 	var contents background.Reader
@@ -157,7 +158,7 @@ func (s *Set) Write(w io.Writer, m *Manifest) error {
 		if _, err := io.CopyN(paced, &contents, f.length); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		m.Files = append(m.Files, File{Name: name, Bytes: f.length, SHA256: hex.EncodeToString(sum.Sum(nil))})
+		m.Files = append(m.Files, manifest.File{Name: name, Bytes: f.length, SHA256: hex.EncodeToString(sum.Sum(nil))})
 		_ = f.Close() // If its owner has deleted it, this frees its room.
 	}
 	text, err := json.MarshalIndent(m, "", " ")

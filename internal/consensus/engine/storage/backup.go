@@ -1,19 +1,12 @@
 package storage
 
 import (
-	"errors"
-
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 )
 
 // Checkpoint lends keep a copy of the database.
 func (s *Stores) Checkpoint(keep kv.Keep) error {
-	return s.db.use(func() error {
-		if s.db.old != nil {
-			return errors.New("the first release's blocks are still being moved: try again later, or stop the node")
-		}
-		return s.db.kv.Checkpoint(keep)
-	})
+	return s.db.use(func() error { return s.db.kv.Checkpoint(keep) })
 }
 
 // Heights are those of the oldest and the newest block, or 0.

@@ -19,6 +19,9 @@ func OpenCopy(dir string) (*Copy, error) {
 
 // HasNoBlock reports whether an engine's folder opens with nothing left out, and has no block. It changes no file.
 func HasNoBlock(dir string) bool {
+	if CheckMigrated(dir) != nil || !has(dir, DatabaseDir) {
+		return CheckMigrated(dir) == nil
+	}
 	c, err := openCopy(dir, kv.Options{ReadOnly: true})
 	if err != nil {
 		return false
@@ -32,7 +35,7 @@ func openCopy(dir string, options kv.Options) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	stores, err := storesIn(newDatabase(db, dir, func(error) {}))
+	stores, err := storesIn(&database{kv: db, onDamage: func(error) {}})
 	if err != nil {
 		return nil, err
 	}

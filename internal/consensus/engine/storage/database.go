@@ -3,6 +3,7 @@ package storage
 // This file is the database under CometBFT's stores. CometBFT's own adapter for Pebble gives no say in how it is opened.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,8 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	dbm "github.com/cometbft/cometbft-db"
-	"github.com/syndtr/goleveldb/leveldb"
-	"github.com/syndtr/goleveldb/leveldb/util"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
@@ -30,24 +29,15 @@ var errDatabaseClosed = errors.New("the consensus database is closed")
 // and they panic if a read fails.
 type database struct {
 	kv       *kv.DB
-	dir      string // the engine's
 	onDamage func(error)
 
 	mu     sync.RWMutex
 	closed bool
-	old    *leveldb.DB // the first release's database, until its keys have been moved (migration.go)
-
-	movedBelow []byte // the key from which the move goes on
-	stopMoving func()
-}
-
-func newDatabase(store *kv.DB, dir string, onDamage func(error)) *database {
-	return &database{kv: store, dir: dir, onDamage: onDamage, stopMoving: func() {}}
 }
 
 // openDatabase opens or creates the database in dir. It calls onDamage when a read finds any, whoever is reading.
 func openDatabase(dir string, logger *slog.Logger, onDamage func(error)) (*database, error) {
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
+	if err := cmp.Or(CheckMigrated(dir), durable.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
 	// CometBFT's keys do not sort by height. Compression pays, since a quarter of a quiet block repeats times and prices.
@@ -59,14 +49,7 @@ func openDatabase(dir string, logger *slog.Logger, onDamage func(error)) (*datab
 	} else if err != nil {
 		return nil, fmt.Errorf("opening %s (is another validator using it?): %w", dir, err)
 	}
-	db := newDatabase(store, dir, onDamage)
-	if err := db.openOld(); err != nil {
-		return nil, errors.Join(fmt.Errorf("opening the first release's blocks in %s: %w", dir, err), db.Close())
-	}
-	if db.old != nil {
-		db.moveInBackground(logger)
-	}
-	return db, nil
+	return &database{kv: store, onDamage: onDamage}, nil
 }
 
 // NameDamage wraps ErrDamaged around an error that shows it.
@@ -90,9 +73,7 @@ func (db *database) use(call func() error) error {
 // Get returns nil if the key is absent.
 func (db *database) Get(key []byte) (value []byte, err error) {
 	err = db.use(func() error {
-		if value, err = db.kv.Get(key); value == nil && err == nil {
-			value, err = db.getOld(key)
-		}
+		value, err = db.kv.Get(key)
 		return err
 	})
 	if errors.Is(err, errDatabaseClosed) {
@@ -137,9 +118,6 @@ func (db *database) ReverseIterator(start, end []byte) (dbm.Iterator, error) {
 }
 
 func (db *database) newCursor(start, end []byte, begin, step func(*pebble.Iterator) bool) (dbm.Iterator, error) {
-	if err := db.copyRange(util.Range{Start: start, Limit: end}); err != nil {
-		return nil, err
-	}
 	c := &cursor{start: start, end: end, step: step}
 	err := db.use(func() (err error) {
 		c.Iterator, err = db.kv.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
@@ -170,44 +148,29 @@ func (db *database) Print() error {
 }
 
 func (db *database) Close() error {
-	db.stopMoving()
-	oldErr := db.closeOld()
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if db.closed {
 		return errDatabaseClosed
 	}
 	db.closed = true
-	return errors.Join(oldErr, db.kv.Close())
+	return db.kv.Close()
 }
 
 // A batch is writes that take effect together.
 type batch struct {
-	db         *database
-	writes     *kv.Batch // nil once closed
-	tombstones [][]byte  // of the keys that it deletes, in case there is an old database
+	db     *database
+	writes *kv.Batch // nil once closed
 }
 
 func (b *batch) Set(key, value []byte) error { return b.writes.Set(key, value, nil) }
 func (b *batch) Write() error                { return b.commit(pebble.NoSync) }
 func (b *batch) WriteSync() error            { return b.commit(pebble.Sync) }
 
-func (b *batch) Delete(key []byte) error {
-	b.tombstones = append(b.tombstones, tombstoneOf(key))
-	return b.writes.Delete(key, nil)
-}
+func (b *batch) Delete(key []byte) error { return b.writes.Delete(key, nil) }
 
 func (b *batch) commit(o *pebble.WriteOptions) error {
-	return b.db.use(func() error {
-		if b.db.old != nil {
-			for _, tombstone := range b.tombstones {
-				if err := b.writes.Set(tombstone, []byte{1}, nil); err != nil {
-					return err
-				}
-			}
-		}
-		return b.writes.Commit(o)
-	})
+	return b.db.use(func() error { return b.writes.Commit(o) })
 }
 
 // Close may be called twice, as CometBFT does when it prunes.

@@ -14,7 +14,7 @@ func TestASyncedWriteCoversTheWritesToEarlierLogs(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	store, err := kv.Open("db", kv.Options{FS: disk, Tune: kv.ForOverlappingWrites})
 	succeed(t, err)
-	db := newDatabase(store, "", nil)
+	db := &database{kv: store}
 	for part := range parts {
 		succeed(t, db.Set(fmt.Append(nil, "part ", part), make([]byte, partBytes)))
 	}

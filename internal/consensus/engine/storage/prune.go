@@ -32,9 +32,6 @@ func (s *Stores) PruneNow(ctx context.Context, oldestKept int64, isEnough func()
 			return errors.Join(err, s.db.kv.Reclaim(ctx, isEnough), ctx.Err())
 		})
 	}
-	if err == nil {
-		err = s.db.moveUntil(ctx, isEnough) // The first release's blocks give up their room only as the move passes them.
-	}
 	return err
 }
 

@@ -55,16 +55,6 @@ func storesIn(db *database) (*Stores, error) {
 	return s, nil
 }
 
-// HoldsNoBlock reports whether the stores in dir are known to have no block. No engine may be running on them.
-func HoldsNoBlock(dir string) bool {
-	s, err := Open(dir, slog.Default(), func(error) {})
-	if err != nil {
-		return false
-	}
-	defer s.Close()
-	return s.Blocks.Height() == 0
-}
-
 // LacksResultOf returns the newest block if the app has it and the state does not. The state store is not synced, so
 // a crash may then have taken the block's result too, without which CometBFT cannot bring the state up to the app.
 func (s *Stores) LacksResultOf(state sm.State, app int64) *types.BlockMeta {
