@@ -90,4 +90,21 @@ export default function vaults() {
     await builder.claimRewards();
     has((await info.userNonFundingLedgerUpdates({ user: builderKey.address, startTime: 1 })).at(-1).delta, { amount: "0.47" });
   });
+
+  it("serves ccxt's own builder, referrer and vault calls", async () => {
+    const userKey = trader();
+    const user = connect(userKey, 2);
+    Object.assign(user.options, { builder: builderKey.address, ref: "BUILT" }); // It approves the one and names the other unasked.
+    const symbol = `${coin}/USDC:USDC`;
+    await maker.order(order(false, "0.8", "5000"));
+    await user.createOrder(symbol, "limit", "buy", 2500, 0.8);
+    has(await info.userFills({ user: userKey.address }), [{ fee: "0.9", builderFee: "0.2" }]);
+    has((await info.referral({ user: userKey.address })).referredBy, { referrer: builderKey.address });
+
+    const vault = (await user.createVault("third", "traded by ccxt", 1000)).response.data;
+    await user.createOrder(symbol, "limit", "buy", 2500, 0.8, { vaultAddress: vault });
+    has(await user.fetchPositions([symbol], { user: vault }), [{ contracts: 2500, side: "long" }]);
+    has(await info.userFills({ user: vault }), [{ fee: "0.7", builderFee: undefined }]);
+    await assert.rejects(user.withdraw("USDC", 10 * USD, userKey.address, { vaultAddress: vault }), /vault_locked/); // for a day
+  });
 }

@@ -51,7 +51,7 @@ export class Vaults {
       for (const choice of ["takesDeposits", "alwaysCloses"]) if (a[choice] !== UNCHANGED) vault[choice] = a[choice] === YES;
       return;
     }
-    allowed(!vault.distributing && (a.amount > 0n || this.isFlat(vault)), "a distribution that must be refused");
+    if (!allowed(!vault.distributing && (a.amount > 0n || this.isFlat(vault)), "a distribution that must be refused")) return;
     vault.distributing = a.amount ? floor(a.amount * MILLION, this.equity(vault)) : MILLION;
     vault.closed = !a.amount;
     this.enqueue(vault, EVERY_HOLDER, vault.closed ? 0 : this.delay);

@@ -59,9 +59,11 @@ A browser's wallet signs only for the chain that it is on, and Hyperliquid's `va
 `go test ./lab/sim/thief -run Planted -plant -timeout 30m` plants 18 bugs, one at least in each of the nine actions, in about 8 minutes on 3 cores. The gang and the model each find all 18. For one of them, the isolated vault, it is the ledger's own audit that speaks first.
 The rarest is found in 2 of the gang's 12 games. The model has the ledger's author, so it checks the code and not the design.
 
-The lab's checker has a third model, by the same author. `make planted` has nine bugs for it, one in each action. It found eight at first, and missed a withdrawal that closed nothing when it should have: it now looks at what the book would have taken.
+The lab's checker has a third model, by the same author. `make planted` has nine bugs for it, one in each action, and one each in the loss limit and in pay. It found eight at first, and missed a withdrawal that closed nothing when it should have: it now looks at what the book would have taken.
 `workloads/audit/vaults.toml` on 4 validators at scale 0.002, with liars, a crash of all and a reset, had no violation in 4,179 fills, with 80 requests that waited and 217 fills for withdrawals.
-The checker knows neither the loss limit nor validators' pay, and the storm knows none of this.
+
+The storm has a fourth, in JavaScript, which replays shares, the queue and rewards to the micro. `make planted ARGS=-storm` has it judge the same nine bugs.
+Its vaults trade where the index stands still and have margin to spare, so it knows neither the wait for calm, nor the limits, nor pay.
 
 ## Wrong guesses
 
@@ -70,6 +72,5 @@ The checker knows neither the loss limit nor validators' pay, and the storm know
 
 ## What stands in the way
 
-- A block records a withdrawal's closing fills as liquidations, since released clients know no other kind. Only the vault's own history says `vault_withdrawal`.
+- A vault that is over half in stale markets pays nobody until they return or are settled: [bug 2441](../../bugs/fixed/ledger/bug-2441-a-stale-lot-kept-every-holder-in.md).
 - A leader knows when a friend's request is due, and may trade in that block at an index that happens to be late. It cannot choose the moment, and the two limits bound it.
-- Hyperliquid's Python SDK was read and not run for these actions. ccxt and `@nktkas/hyperliquid` were run.

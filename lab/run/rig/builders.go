@@ -85,8 +85,9 @@ func (b *bench) checkAgreements(ctx context.Context, w *workload.Workload) (stri
 	if err != nil {
 		return "", err
 	}
-	if vaults == 0 || rewards.Msg.AsBuilder == "0" {
-		return "", errors.New("no vault has opened, or a builder has earned nothing")
+	found := fmt.Sprintf("%d vaults are open, and one builder has earned $%s", vaults, rewards.Msg.AsBuilder)
+	if vaults < len(w.Population)/2 || rewards.Msg.AsBuilder == "0" {
+		return found, errors.New("some vaults have not opened, or a builder has earned nothing")
 	}
-	return fmt.Sprintf("%d vaults are open, and one builder has earned $%s", vaults, rewards.Msg.AsBuilder), nil
+	return found, nil
 }
