@@ -30,6 +30,25 @@ fills that reduce risk and recovers by itself, while a wrong index liquidates pe
 A ticker with an empty side replaces the quote before it, so a delisting takes effect at once and not 10 s later. Settings that could never give a
 price stop the start: too few sources, one listed twice, or too few for USDT. The old default of Binance, Kraken and OKX is one of those.
 
+## How soon a move is reported
+
+A validator reported every 500 ms, whatever its sources did, so the index trailed by that much even with blocks of 50 ms.
+
+| Option | Verdict |
+|---|---|
+| Report every block | Every validator checks each report, and a block carries sixty of them. With blocks of 50 ms that is ten times the cost, in calm too |
+| Report every change | With 400 markets that is the same |
+| **Report a move of 0.05% at once, at most once a block** | Taken. A smaller move would not pay the fees of trading against it, and still waits for the interval |
+
+Streams are looked at four times a block. Polled sources are as slow as before. These are 25 moves of 0.2%, pushed by one local stream to four validators on loopback and busy cores, until `GetMarkets` showed each:
+
+| Block | a55afadd: median, worst, ms | Now |
+|---|---|---|
+| 50 ms | 370, 554 | 66, 95 |
+| 250 ms | 513, 821 | 142, 298 |
+
+So each came within two blocks. It was not measured with distance, nor was the cost of the extra reports when many markets move at once. The lab's sources are polled.
+
 ## What is known, and what is not
 
 `go test ./internal/orders/feed` runs a local server for each of the six formats, and takes them through a delisting, a fall of USDT to 80 cents, a
