@@ -179,6 +179,7 @@
 
 ## storage
 
+- [A year's statement](storage/a-years-statement.md)
 - [Background work gives way](storage/background-work.md)
 - [History: 70,000 entries a second for a twentieth of a core](storage/history-index.md)
 - [One database where there were two](storage/one-database.md)

@@ -9,6 +9,7 @@
 - [Tests that were changed between db3998e8 and 4c3007b0](changed-tests-since-db3998e8.md)
 - [Tests that were changed up to db3998e8](changed-tests.md)
 - [Tests that changed with claims and floors](claims-and-floors.md)
+- [Tests that changed with a withdrawal's fills, pay for votes and history's default](closing-fills-and-history.md)
 - [Tests that changed with a crash in one block, and the backstop](crash-and-backstop.md)
 - [Why the engine's tests timed out on a busy machine](engine-tests-under-load.md)
 - [Tests that changed with the feed's rounds and the lab's clients](feed-and-lab-clients.md)
