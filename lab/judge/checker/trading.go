@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -41,7 +42,7 @@ func (t *trades) noteSent(s *record.Sent) {
 }
 
 func (t *trades) noteDelivery(d *record.Delivery) {
-	isTrade := func(f record.HeldFill) bool { return f.HasBothOrders() }
+	isTrade := func(f record.HeldFill) bool { return f.Kind == block.Trade }
 	if !slices.ContainsFunc(d.Fills, isTrade) {
 		return
 	}
