@@ -105,8 +105,7 @@ type Listing struct {
 }
 
 // attach lists an order as open in its account.
-func (b *Book) attach(a *Account, r ref) {
-	rec := b.orders.at(r)
+func (b *Book) attach(a *Account, r ref, rec *record) {
 	rec.isOpen = true
 	b.orders.noteExpiry(r, rec.Expiry)
 	a.list(r, rec)
@@ -125,8 +124,7 @@ func (b *Book) attach(a *Account, r ref) {
 }
 
 // detach reverses attach, but for the order's entry.
-func (b *Book) detach(a *Account, r ref) {
-	rec := b.orders.at(r)
+func (b *Book) detach(a *Account, r ref, rec *record) {
 	rec.isOpen = false
 	a.tally(rec, -rec.Left)
 	a.open--
@@ -144,9 +142,9 @@ func (b *Book) detach(a *Account, r ref) {
 
 // unlist empties the entry of an order that has ended. To find it takes several cache misses, which
 // would hold up the takers. So outside ByShard it is left for closeEntries.
-func (b *Book) unlist(a *Account, r ref) {
+func (b *Book) unlist(a *Account, r ref, id unit.ID) {
 	if b.sharded {
-		*a.listed.edit(uint64(b.orders.at(r).ID)) = 0
+		*a.listed.edit(uint64(id)) = 0
 		return
 	}
 	s := b.sectionOf(a.index)

@@ -173,6 +173,9 @@ func (b *Book) Order(h Handle) (Order, *Account) {
 	return rec.Order, b.owner(rec.account)
 }
 
+// Peek is Order without the owner, and without a copy. The caller must not write through it. It lasts until the next commit.
+func (b *Book) Peek(h Handle) *Order { return &b.orders.at(ref(h)).Order }
+
 // Offer is the price of a resting order, and what is left of it. Unlike Order, it does not look for the owner.
 func (b *Book) Offer(h Handle) (unit.Ticks, unit.Lots) {
 	rec := b.orders.at(ref(h))
@@ -206,23 +209,24 @@ func (b *Book) Stage(s *Staged, a *Account, o *Order, evidence Evidence) {
 	if o.Left <= 0 || o.Price < 0 {
 		panic("book: an order has no size, or a negative price")
 	}
-	b.store(s, a, o, evidence)
-	b.log(a, ref(s.Handle), added)
+	rec := b.store(s, a, o, evidence)
+	b.log(a, ref(s.Handle), rec, added)
 }
 
 // store makes an order's record, and gives it to its account.
-func (b *Book) store(s *Staged, a *Account, o *Order, e Evidence) {
+func (b *Book) store(s *Staged, a *Account, o *Order, e Evidence) *record {
 	r := b.newRef(b.sectionOf(a.index))
 	rec := b.orders.at(r)
 	rec.Order, rec.account = *o, a.index
 	rec.own, rec.common, rec.ownLength, rec.labels = e.own, e.common, e.ownLength, e.labels
 	b.orders.place(r).arrival = notArrived
-	b.attach(a, r)
+	b.attach(a, r, rec)
 	sums := b.sumsOf(a)
 	sums.count++
 	sums.digest += rec.mix(a)
 	s.Handle, s.Market, s.Ladder, s.Price = Handle(r), o.Market, o.Ladder, o.Price
 	s.left, s.identity, s.inDepth = o.Left, rec.identity(a), o.Visibility.inDepth()
+	return rec
 }
 
 // Arrive puts a staged order behind all others at its price. It touches neither the order nor its account,
@@ -236,7 +240,8 @@ func (b *Book) Arrive(s *Staged) {
 
 // Unstage removes a staged order that has not arrived. Its ID stays used.
 func (b *Book) Unstage(s *Staged) {
-	b.discard(b.owner(b.orders.at(ref(s.Handle)).account), ref(s.Handle))
+	rec := b.orders.at(ref(s.Handle))
+	b.discard(b.owner(rec.account), ref(s.Handle), rec)
 }
 
 // Reduce takes lots that have filled off an order, which keeps its place. Some must be left.
@@ -255,7 +260,7 @@ func (b *Book) shrink(r ref, by unit.Lots, kind changeKind) {
 	if kind == cut {
 		after.size -= by
 	}
-	b.editLadder(r, kind, by, -rec.Visibility.inDepth())
+	b.editLadder(b.owner(rec.account), r, rec, kind, by, -rec.Visibility.inDepth())
 	b.alter(r, kind, after)
 }
 
@@ -263,7 +268,7 @@ func (b *Book) shrink(r ref, by unit.Lots, kind changeKind) {
 func (b *Book) alter(r ref, kind changeKind, to sizes) {
 	rec := b.orders.at(r)
 	a := b.owner(rec.account)
-	b.log(a, r, kind)
+	b.log(a, r, rec, kind)
 	sums := b.sumsOf(a)
 	sums.digest -= rec.mix(a)
 	b.setSizes(a, r, to)
@@ -314,7 +319,7 @@ func (b *Book) SetHidden(h Handle, hidden bool) {
 
 func (b *Book) changeVisibility(r ref, to Visibility) {
 	if rec := b.orders.at(r); rec.Visibility != to && rec.Visibility != Dead {
-		b.editLadder(r, marked, rec.Left, to.inDepth()-rec.Visibility.inDepth())
+		b.editLadder(b.owner(rec.account), r, rec, marked, rec.Left, to.inDepth()-rec.Visibility.inDepth())
 		b.alter(r, marked, sizes{rec.Size, rec.Left, to})
 	}
 }
@@ -340,16 +345,17 @@ func (b *Book) ShardOf(h Handle) int { return b.orders.at(ref(h)).account.shard(
 // Remove takes an order that has arrived out of the book. Its ID stays used.
 func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
-	b.editLadder(ref(h), removed, rec.Left, -rec.Visibility.inDepth())
-	b.discard(b.owner(rec.account), ref(h))
+	a := b.owner(rec.account)
+	b.editLadder(a, ref(h), rec, removed, rec.Left, -rec.Visibility.inDepth())
+	b.discard(a, ref(h), rec)
 }
 
 // discard reverses store, but keeps the record for an undo.
-func (b *Book) discard(a *Account, r ref) {
-	b.log(a, r, removed)
-	b.detach(a, r)
-	b.unlist(a, r)
+func (b *Book) discard(a *Account, r ref, rec *record) {
+	b.log(a, r, rec, removed)
+	b.detach(a, r, rec)
+	b.unlist(a, r, rec.ID)
 	sums := b.sumsOf(a)
 	sums.count--
-	sums.digest -= b.orders.at(r).mix(a)
+	sums.digest -= rec.mix(a)
 }

@@ -22,11 +22,10 @@ func wordOf(id unit.ID) uint64 { return uint64(id) >> wordBits }
 
 // has reports whether an ID is used, and prepares for adding it.
 func (u *usedIDs) has(id unit.ID) bool {
-	if u.endsBelow(wordOf(id)) {
-		return false
+	e := u.atFinger(wordOf(id))
+	if e == nil && !u.endsBelow(wordOf(id)) {
+		u.finger, e = u.locate(wordOf(id), u.finger)
 	}
-	var e *entry
-	u.finger, e = u.locate(wordOf(id), u.finger)
 	return e != nil && e.value&maskOf(uint64(id)) != 0
 }
 
@@ -157,7 +156,11 @@ func (a *Account) list(r ref, rec *record) {
 	if a.isLoose(runLength) {
 		a.listed.pack()
 	}
-	*a.listed.edit(uint64(rec.ID)) = listingOf(r, rec.Market)
+	if e := (entry{uint64(rec.ID), listingOf(r, rec.Market)}); a.listed.endsBelow(e.key) && !a.listed.isLent {
+		a.listed.push(e)
+	} else {
+		*a.listed.edit(e.key) = e.value
+	}
 }
 
 // isLoose reports whether the list has more empty entries than full ones, and so many more.

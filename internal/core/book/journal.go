@@ -67,18 +67,19 @@ type use struct {
 
 // garbage is the storage of an order that is gone.
 type garbage struct {
-	order    ref
-	evidence Evidence
+	order ref
+	Evidence
 }
 
 // log notes a change to an order that has just been added, or else one that is about to be made.
-func (b *Book) log(a *Account, r ref, kind changeKind) {
-	j, rec := &b.sectionOf(a.index).journal, b.orders.at(r)
+func (b *Book) log(a *Account, r ref, rec *record, kind changeKind) {
+	j := &b.sectionOf(a.index).journal
 	c := grow.Extend(&j.changes)
 	c.left, c.previous, c.order, c.kind, c.was = rec.Left, a.lastChange, r, kind, rec.Visibility
 	a.lastChange = j.base + uint64(len(j.changes))
 	if kind == removed {
-		j.ended = grow.Append(j.ended, garbage{r, rec.evidence()})
+		g := grow.Extend(&j.ended)
+		g.order, g.own, g.common, g.ownLength = r, rec.own, rec.common, rec.ownLength
 	}
 	if rec.labels.inBracket() {
 		j.inBrackets = append(j.inBrackets, r)
@@ -192,9 +193,9 @@ func dropFront[T any](s []T, n int) []T {
 // free puts some of a section's garbage back in its stocks.
 func (b *Book) free(s *section, freed []garbage) {
 	for i := range freed {
-		s.prefetchUsers(freed[min(i+editsAhead, len(freed)-1)].evidence)
+		s.prefetchUsers(freed[min(i+editsAhead, len(freed)-1)].Evidence)
 		s.spareOrders.refs = append(s.spareOrders.refs, freed[i].order)
-		s.release(freed[i].evidence)
+		s.release(freed[i].Evidence)
 	}
 }
 

@@ -99,14 +99,22 @@ func allIfBelow(x, y uint64) int {
 	return -int(borrow)
 }
 
-// locate finds where a key is or belongs, in a list that is not empty. It is quick if that is in the run of the given spot,
-// and quicker still if it is that spot. It returns the key's entry too, or nil.
+// locate finds where a key is or belongs, in a list that is not empty. It returns the key's entry too, or nil.
+// It is quickest if that is at the given spot or the next, and quick if it is in the same run.
 func (l *list) locate(key uint64, near spot) (spot, *entry) {
 	i, at := int(near.run), int(near.at)
-	if i >= len(l.runs) || key < l.runs[i].first || key >= l.firstOf(i+1) {
+	if i >= len(l.runs) {
+		i = len(l.runs)
+		if key < l.tail[0].key {
+			i = l.runOf(key)
+		}
+	} else if key < l.runs[i].first || key >= l.firstOf(i+1) {
 		i = l.runOf(key)
 	}
 	entries := l.entriesOf(i)
+	if at < len(entries) && entries[at].key < key {
+		at++
+	}
 	if at >= len(entries) || entries[at].key != key {
 		if at = countBelow(entries, key); at == len(entries) || entries[at].key != key {
 			return spot{int32(i), int32(at)}, nil
@@ -115,8 +123,27 @@ func (l *list) locate(key uint64, near spot) (spot, *entry) {
 	return spot{int32(i), int32(at)}, &entries[at]
 }
 
+// atFinger returns a key's entry if the finger is on it and it is safe to write, and otherwise nil. A search is nearly always followed by a change.
+func (l *list) atFinger(key uint64) *entry {
+	entries := l.tail
+	if i := int(l.finger.run); i < len(l.runs) {
+		if r := &l.runs[i]; !r.isLent {
+			entries = r.entries[:r.len]
+		} else {
+			return nil
+		}
+	}
+	if at := int(l.finger.at); at < len(entries) && entries[at].key == key && !l.isLent {
+		return &entries[at]
+	}
+	return nil
+}
+
 // get returns a key's value. It writes nothing, so that several goroutines may call it.
 func (l *list) get(key uint64) uint64 {
+	if e := l.atFinger(key); e != nil {
+		return e.value
+	}
 	if !l.endsBelow(key) {
 		if _, e := l.locate(key, l.finger); e != nil {
 			return e.value
@@ -127,6 +154,9 @@ func (l *list) get(key uint64) uint64 {
 
 // edit returns a key's value for changing, and leaves the finger on it. The pointer lasts until the list is next used.
 func (l *list) edit(key uint64) *uint64 {
+	if e := l.atFinger(key); e != nil {
+		return &e.value
+	}
 	if l.isLent {
 		l.own()
 	}

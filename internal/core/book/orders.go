@@ -98,7 +98,7 @@ type stock struct {
 }
 
 const (
-	readyAtOnce = 32  // hints that come together overlap their cache misses
+	readyAtOnce = 8   // hints that come together overlap their cache misses
 	maxRefill   = 256 // refs that a stock takes from the shared storage at a time
 )
 
@@ -110,11 +110,12 @@ func (s *stock) refill(most, freed int, alloc func() ref) {
 	}
 }
 
-// take returns the next ref of a stock that is not empty, and any whose memory should now be asked for.
+// take returns the next ref of a stock that is not empty, and any whose memory should now be asked for. That keeps a batch ahead.
 func (s *stock) take() (next ref, soon []ref) {
-	if s.ready == 0 {
-		s.ready = min(1+s.used, readyAtOnce, len(s.refs))
-		soon = lastOf(s.refs, s.ready)
+	if s.ready <= readyAtOnce {
+		unready := s.refs[:len(s.refs)-s.ready]
+		soon = lastOf(unready, min(1+s.used, readyAtOnce))
+		s.ready += len(soon)
 	}
 	s.ready--
 	s.used++

@@ -39,8 +39,7 @@ func (b *Book) sumsOf(a *Account) *sums {
 }
 
 // editLadder passes a change to an order that has arrived on to its ladder.
-func (b *Book) editLadder(r ref, kind changeKind, lots unit.Lots, sign int8) {
-	rec := b.orders.at(r)
+func (b *Book) editLadder(a *Account, r ref, rec *record, kind changeKind, lots unit.Lots, sign int8) {
 	var now edit
 	e, i := &now, indexOf(rec.Market, rec.Ladder)
 	if s := b.sectionOf(rec.account); b.sharded {
@@ -48,7 +47,7 @@ func (b *Book) editLadder(r ref, kind changeKind, lots unit.Lots, sign int8) {
 		s.editCount++
 	}
 	e.rank, e.lots, e.order, e.ladder, e.kind, e.sign = rec.Ladder.rank(rec.Price), lots, r, i, kind, sign
-	e.number = rec.identity(b.owner(rec.account))
+	e.number = rec.identity(a)
 	if !b.sharded {
 		b.linkUpTo(b.ladders[i], now.rank)
 		b.digest += b.apply(&now)

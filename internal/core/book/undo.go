@@ -52,11 +52,11 @@ func (b *Book) undoSection(s *section, to sectionLengths) {
 		a.lastChange = c.previous
 		switch c.kind {
 		case added:
-			b.detach(a, c.order)
+			b.detach(a, c.order, rec)
 			*a.listed.edit(uint64(rec.ID)) = 0
 			unmade = grow.Append(unmade, garbage{c.order, rec.evidence()})
 		case removed:
-			b.attach(a, c.order)
+			b.attach(a, c.order, rec)
 		default:
 			b.setSizes(a, c.order, c.sizesBefore(rec.sizes()))
 		}

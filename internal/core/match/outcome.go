@@ -60,7 +60,7 @@ func (r *frame) answer(t *trader, e *envelope.Envelope, id unit.ID, code refusal
 
 // end removes a resting order and tells its owner why. An order that was dead already is told what it died of.
 func (r *frame) end(t *trader, h book.Handle, status block.Status, reason refusal.Code) {
-	o, _ := r.book.Order(h)
+	o := r.book.Peek(h)
 	if cause, dead := r.deathOf(t, h, book.Listing{ID: o.ID, Market: o.Market}); dead {
 		status, reason = cause.status, cause.reason
 	}
@@ -70,7 +70,7 @@ func (r *frame) end(t *trader, h book.Handle, status block.Status, reason refusa
 	}
 	out := t.newReport()
 	terms := &out.terms
-	terms.setAt(r.book, h, &o, &t.desk.evidence)
+	terms.setAt(r.book, h, o, &t.desk.evidence)
 	if status == block.Filled && filled < terms.Size { // it was cut down to its position
 		status, reason = block.Dropped, refusal.NothingToReduce
 	}
@@ -80,7 +80,7 @@ func (r *frame) end(t *trader, h book.Handle, status block.Status, reason refusa
 		r.noteOutcome(t, r.book.Bracket(h), terms.Link, &out.Outcome)
 	}
 	r.book.Remove(h)
-	r.noteLeaving(t, &o)
+	r.noteLeaving(t, o)
 }
 
 // A drop is a resting order that is about to be dropped, or to expire.
@@ -174,6 +174,9 @@ func (r *frame) noteLeaving(t *trader, o *book.Order) {
 
 // deathOf says whether one of a trader's orders is dead, and of what.
 func (r *frame) deathOf(t *trader, h book.Handle, o book.Listing) (_ death, dead bool) {
+	if t.sweep == nil && !r.hasLapsedDeadlines {
+		return death{}, false
+	}
 	return r.deathIn(t.sweep, h, o)
 }
 
