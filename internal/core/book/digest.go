@@ -40,8 +40,11 @@ func (r *record) mix(owner *Account) uint64 {
 // identity is a hash of which order this is. With its arrival number, it covers the order's place in its queues.
 func (r *record) identity(owner *Account) uint64 { return mixIn(owner.hash, uint64(r.ID)) }
 
-func (n note) mix() uint64 {
+func (n note) mix() uint64 { return n.mixAfter(mix(mixAddress(n.account))) }
+
+// mixAfter is mix, given the hash of the note's Account.
+func (n *note) mixAfter(account uint64) uint64 {
 	le := binary.LittleEndian
-	return mix(mixAddress(n.account), uint64(n.scope.kind)<<16|uint64(n.scope.market),
-		le.Uint64(n.scope.name[:]), le.Uint64(n.scope.name[8:]), uint64(n.id))
+	h := mixIn(account, uint64(n.scope.kind)<<16|uint64(n.scope.market))
+	return mixIn(mixIn(mixIn(h, le.Uint64(n.scope.name[:])), le.Uint64(n.scope.name[8:])), uint64(n.id))
 }

@@ -105,7 +105,7 @@ func (b *Book) LowerMark(a *Account, scope Scope, id unit.ID) {
 
 func (b *Book) setMark(a *Account, scope Scope, id unit.ID) {
 	n := note{a.address, scope, id}
-	b.remember(a, n.mix())
+	b.remember(a, n.mixAfter(a.hash))
 	if scope.isOwn() {
 		b.setOwnMark(a, scope, id)
 	} else {

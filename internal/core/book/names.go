@@ -20,6 +20,7 @@ import (
 type names struct {
 	table[nameKey, nameEntry]
 	namesakes *btree.BTreeG[naming] // the open orders that share a client ID with one that has a lower ID
+	finger    int                   // the slot of the last search, which a cancel goes on to read and change several times
 	lastMark  unit.ID               // no mark is above it
 	isLent    bool                  // a checkpoint may be reading the table's slots
 }
@@ -51,14 +52,20 @@ func (x naming) less(y naming) bool {
 	return cmp.Or(bytes.Compare(x.name[:], y.name[:]), cmp.Compare(x.id, y.id)) < 0
 }
 
-// get may be called on nil.
+// get may be called on nil. It moves the finger, so only the account's shard may call it.
 func (n *names) get(name unit.ClientID) nameEntry {
-	if n != nil && name != (unit.ClientID{}) {
-		if e := n.find(keyOf(name)); e != nil {
-			return *e
-		}
+	if n == nil || n.len == 0 || name == (unit.ClientID{}) {
+		return nameEntry{}
 	}
-	return nameEntry{}
+	return n.seek(keyOf(name)).value
+}
+
+// seek returns the slot that has a key, or else the vacant one where it belongs.
+func (n *names) seek(key nameKey) *slot[nameKey, nameEntry] {
+	if n.finger >= len(n.slots) || n.slots[n.finger].key != key {
+		n.finger = n.search(key)
+	}
+	return &n.slots[n.finger]
 }
 
 // FirstNamed returns the open order with that client ID and the lowest ID, if
@@ -82,7 +89,7 @@ func (a *Account) AllNamed(name unit.ClientID, limit unit.ID) iter.Seq[Handle] {
 	}
 }
 
-// editName returns an entry for changing. The caller must leave an order or a mark in it, or call dropIfEmpty.
+// editName returns an entry for changing. One that is left empty goes when the table is next built anew.
 func (b *Book) editName(a *Account, name unit.ClientID) *nameEntry {
 	if a.names == nil {
 		a.names = new(names)
@@ -93,18 +100,12 @@ func (b *Book) editName(a *Account, name unit.ClientID) *nameEntry {
 	} else if n.isLent {
 		n.slots, n.isLent = slices.Clone(n.slots), false
 	}
-	return n.insert(keyOf(name))
-}
-
-func (n *names) dropIfEmpty(name unit.ClientID, e *nameEntry) {
-	if *e == (nameEntry{}) {
-		n.delete(keyOf(name))
-	}
+	return n.fill(n.seek(keyOf(name)), keyOf(name))
 }
 
 // rebuild leaves out the marks below a horizon, and makes room for half as many entries again.
 func (n *names) rebuild(horizon unit.ID) {
-	n.keepOnly(func(e *nameEntry) bool { return e.order != 0 || e.mark >= horizon })
+	n.keepOnly(func(e *nameEntry) bool { return e.order != 0 || e.mark != 0 && e.mark >= horizon })
 	n.isLent = false
 }
 
@@ -133,7 +134,6 @@ func (b *Book) removeName(a *Account, name unit.ClientID, id unit.ID) {
 	if leaving != 0 {
 		namesakes.Delete(naming{name, leaving})
 	}
-	a.names.dropIfEmpty(name, e)
 }
 
 // firstNamesake returns zero if there is none.
@@ -154,7 +154,6 @@ func (b *Book) swapNameMark(a *Account, name unit.ClientID, id unit.ID) (before 
 	e := b.editName(a, name)
 	before, e.mark = e.mark, id
 	a.names.lastMark = max(a.names.lastMark, id)
-	a.names.dropIfEmpty(name, e)
 	return before
 }
 

@@ -199,6 +199,9 @@ func (s *store) readingAhead(orders *list, fetchMore func(ref)) iter.Seq[entry] 
 	}
 }
 
+// PrefetchOrder prepares for reading an order.
+func (b *Book) PrefetchOrder(h Handle) { b.prefetchRecord(ref(h)) }
+
 // PrefetchPriorities prepares for reading orders and their arrival numbers.
 func (b *Book) PrefetchPriorities(orders []Handle) {
 	for _, h := range orders {

@@ -24,11 +24,8 @@ type key interface {
 
 // isSame is ==, which would make a call for the longest.
 func isSame[K key](x, y *K) bool {
-	var differing uint64
-	for i := range len(*x) {
-		differing |= (*x)[i] ^ (*y)[i]
-	}
-	return differing == 0
+	middle, last := len(*x)/2, len(*x)-1
+	return (*x)[0]^(*y)[0]|((*x)[middle]^(*y)[middle])|((*x)[last]^(*y)[last]) == 0
 }
 
 // isVacant reports whether a slot has the zero key.
@@ -47,13 +44,17 @@ var tableSeed = maphash.Comparable(maphash.MakeSeed(), 0)
 
 // home is where the search for a key begins.
 func (t *table[K, V]) home(key K) int {
-	hash := tableSeed
-	for i := range len(key) {
-		high, low := bits.Mul64(key[i]^hash, golden)
-		hash = high ^ low
+	hash := scramble(key[0] ^ tableSeed)
+	for i := 1; i < len(key); i++ {
+		hash = scramble(key[i] ^ hash)
 	}
 	i, _ := bits.Mul64(hash, uint64(len(t.slots)))
 	return int(i)
+}
+
+func scramble(word uint64) uint64 {
+	high, low := bits.Mul64(word, golden)
+	return high ^ low
 }
 
 func (t *table[K, V]) after(i int) int {
@@ -87,7 +88,11 @@ func (t *table[K, V]) insert(key K) *V {
 	if t.isFull() {
 		t.keepOnly(nil)
 	}
-	s := &t.slots[t.search(key)]
+	return t.fill(&t.slots[t.search(key)], key)
+}
+
+// fill gives a key the slot at which its search has ended, unless it has that already.
+func (t *table[K, V]) fill(s *slot[K, V], key K) *V {
 	if s.isVacant() {
 		s.key = key
 		t.len++

@@ -197,7 +197,7 @@ func (r *frame) deathIn(s *sweep, h book.Handle, o book.Listing) (_ death, dead 
 	case s == nil:
 	case o.ID < s.all:
 		return death{block.Cancelled, s.reason}, true
-	case o.ID < s.limits[book.InMarket(o.Market)]:
+	case o.ID < s.limitsIn(o.Market).all:
 		return death{status: block.Cancelled}, true
 	case s.hasNames && o.ID < s.limits[book.Named(r.book.ClientID(h))]:
 		return death{status: block.Cancelled}, true

@@ -12,14 +12,17 @@ import (
 
 func (t Terms) isQuote() bool { return t.TimeInForce == envelope.PostOnly && !t.IsGuard() }
 
-// quoteEnd says whether a quote with that ID has been ended, and why, given the limit in each scope.
-func quoteEnd(id unit.ID, market unit.Market, limitIn func(book.Scope) unit.ID) (reason refusal.Code, isEnded bool) {
+// quoteLimits are the IDs below which each cause has ended an account's quotes in one market.
+type quoteLimits struct{ pulled, quoteSwitch, massQuote unit.ID }
+
+// quoteEnd says whether a quote with that ID has been ended, and why.
+func quoteEnd(id unit.ID, limits quoteLimits) (reason refusal.Code, isEnded bool) {
 	switch {
-	case id < limitIn(book.Pulled):
+	case id < limits.pulled:
 		return refusal.Protection, true
-	case id < limitIn(book.QuoteSwitch):
+	case id < limits.quoteSwitch:
 		return refusal.DeadMan, true
-	case id < limitIn(book.QuotesIn(market)):
+	case id < limits.massQuote:
 		return refusal.Replaced, true
 	}
 	return refusal.None, false
@@ -30,7 +33,8 @@ func (r *frame) quoteOvertaken(t *trader, id unit.ID, o *envelope.Order) (reason
 	if id >= t.quotesMarked || !TermsOf(o).isQuote() {
 		return refusal.None, false
 	}
-	return quoteEnd(id, o.Market, func(scope book.Scope) unit.ID { return r.book.Marked(t.Account, scope) })
+	marked := func(scope book.Scope) unit.ID { return r.book.Marked(t.Account, scope) }
+	return quoteEnd(id, quoteLimits{marked(book.Pulled), marked(book.QuoteSwitch), marked(book.QuotesIn(o.Market))})
 }
 
 // A clearance says from which ID on no mark reaches one trader's orders in one market, unless they have a client ID.
@@ -64,20 +68,14 @@ func (r *prechecker) isClear(p *placement) bool {
 
 // quoteDeath is quoteEnd for an order in the book, by its account's sweep, which may be nil, and its switch for quotes if that has lapsed.
 func (r *frame) quoteDeath(s *sweep, lapsed unit.Time, h book.Handle, listed book.Listing) (reason refusal.Code, isEnded bool) {
-	limitIn := func(scope book.Scope) (limit unit.ID) {
-		if s != nil {
-			limit = s.limits[scope]
-		}
-		if scope == book.QuoteSwitch {
-			limit = max(limit, unit.ID(lapsed))
-		}
-		return limit
+	limits := quoteLimits{quoteSwitch: unit.ID(lapsed)}
+	if s != nil {
+		limits = quoteLimits{s.pulled, max(s.quoteSwitch, unit.ID(lapsed)), s.limitsIn(listed.Market).quotes}
 	}
-	if reason, isEnded = quoteEnd(listed.ID, listed.Market, limitIn); !isEnded {
+	if reason, isEnded = quoteEnd(listed.ID, limits); !isEnded {
 		return refusal.None, false
 	}
-	o, _ := r.book.Order(h)
-	return reason, tagged(o.Tag).isQuote()
+	return reason, tagged(r.book.Peek(h).Tag).isQuote()
 }
 
 // setQuoteDeadline is setDeadline for the switch that reaches quotes alone. Only the book keeps it.

@@ -41,16 +41,27 @@ type sweep struct {
 
 	// These sum the limits up, since most sweeps are of everything.
 	all                    unit.ID
-	reason                 refusal.Code // of all
-	highest                unit.ID      // no order from this ID on is dead
-	highestInAny           unit.ID      // likewise, of a cause that is not one market's
-	highestIn              []unit.ID    // and of the causes that are, by market; it may be short
+	reason                 refusal.Code   // of all
+	highest                unit.ID        // no order from this ID on is dead
+	highestInAny           unit.ID        // likewise, of a cause that is not one market's
+	byMarket               []marketLimits // of the causes that are; it may be short
+	pulled, quoteSwitch    unit.ID
 	hasNames, hasPositions bool
 	wasEmptied             bool
 	hasQuotes              bool
 
 	orders      int  // how many were dead when they were last counted
 	hasNewCause bool // this block has raised a limit
+}
+
+// marketLimits are those of a cancel of one market, and of a mass quote there.
+type marketLimits struct{ all, quotes unit.ID }
+
+func (s *sweep) limitsIn(market unit.Market) marketLimits {
+	if int(market) < len(s.byMarket) {
+		return s.byMarket[market]
+	}
+	return marketLimits{}
 }
 
 func newSweep() *sweep { return &sweep{limits: map[book.Scope]unit.ID{}} }
@@ -88,8 +99,8 @@ func (t *trader) openSweep() *sweep {
 func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 	s.limits[scope] = max(s.limits[scope], limit)
 	if market, isOfOne := scope.CancelledMarket(); isOfOne {
-		s.highestIn = append(s.highestIn, make([]unit.ID, max(int(market)+1-len(s.highestIn), 0))...)
-		s.highestIn[market] = max(s.highestIn[market], limit)
+		s.byMarket = append(s.byMarket, make([]marketLimits, max(int(market)+1-len(s.byMarket), 0))...)
+		s.byMarket[market] = marketLimits{s.limits[book.InMarket(market)], s.limits[book.QuotesIn(market)]}
 	} else {
 		s.highestInAny = max(s.highestInAny, limit)
 	}
@@ -99,7 +110,7 @@ func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 	case scope == book.DeadMan && limit > s.all:
 		s.all, s.reason = limit, refusal.DeadMan
 	case scope.IsOfQuotes():
-		s.hasQuotes = true
+		s.hasQuotes, s.pulled, s.quoteSwitch = true, s.limits[book.Pulled], s.limits[book.QuoteSwitch]
 	case scope.IsNamed():
 		s.hasNames = true
 	case scope.IsClosed():
@@ -114,7 +125,8 @@ func (s *sweep) raise(scope book.Scope, limit unit.ID) {
 
 // mayReach is false for most of the orders that a mass quote leaves alone, and spares looking up their limits.
 func (s *sweep) mayReach(o book.Listing) bool {
-	return o.ID < s.highestInAny || int(o.Market) < len(s.highestIn) && o.ID < s.highestIn[o.Market]
+	in := s.limitsIn(o.Market)
+	return o.ID < max(s.highestInAny, in.all, in.quotes)
 }
 
 // killOpen makes dead the trader's orders in a scope that are in the book now.
@@ -230,12 +242,30 @@ func (r *sweeper) markDead() {
 // deadOrders yields those of a trader that has a sweep. The caller may remove them.
 func (r *sweeper) deadOrders(t *trader) iter.Seq[book.Handle] {
 	return func(yield func(book.Handle) bool) {
+		type suspect struct {
+			handle book.Handle
+			book.Listing
+		}
+		suspects := make([]suspect, 0, dropsAhead) // whose records have been asked for
+		yieldDead := func() bool {
+			isStopped := slices.ContainsFunc(suspects, func(o suspect) bool {
+				_, dead := r.deathOf(t, o.handle, o.Listing)
+				return dead && !yield(o.handle)
+			})
+			suspects = suspects[:0]
+			return !isStopped
+		}
 		for h, o := range t.Before(t.sweep.highest) {
 			t.desk.examined++
-			if _, dead := r.deathOf(t, h, o); dead && !yield(h) {
+			if !r.hasLapsedDeadlines && !t.sweep.mayReach(o) {
+				continue
+			}
+			r.book.PrefetchOrder(h)
+			if suspects = append(suspects, suspect{h, o}); len(suspects) == dropsAhead && !yieldDead() {
 				return
 			}
 		}
+		yieldDead()
 	}
 }
 
