@@ -19,7 +19,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -194,7 +193,7 @@ func TestTheBookOfAValidatorThatJumpedIsEnoughByItself(t *testing.T) {
 func TestABookThatCameAsACopyIsEnoughByItself(t *testing.T) {
 	n := newComebackNetwork(t)
 	for v := range n.configs {
-		withholdVotes(&n.configs[v], isAnchor)
+		withholdVotes(&n.configs[v])
 	}
 	n.start(everyValidator...)
 	n.ready(everyValidator...)
@@ -217,16 +216,11 @@ func TestABookThatCameAsACopyIsEnoughByItself(t *testing.T) {
 	n.requireOrders(orders, everyValidator...)
 }
 
-// A test that withholds the votes for anchors ends before the next one, however slowly it runs.
-func isAnchor(s block.Snapshot) bool { return s.IsAnchor }
-
-// withholdVotes keeps a validator's votes for some snapshots out of its lane.
-func withholdVotes(cfg *Config, isWithheld func(block.Snapshot) bool) {
+// withholdVotes keeps a validator's votes for snapshots out of its lane.
+func withholdVotes(cfg *Config) {
 	chainID, key := cfg.Genesis.ChainID, cfg.Key
 	cfg.Taps.Seal = func(h lane.Header, c *lane.Contents) lane.Checked {
-		if c.Vote != nil && isWithheld(*c.Vote) {
-			c.Vote = nil
-		}
+		c.Vote = nil
 		return lane.Checked{Batch: lane.Seal(chainID, key, h, c), Verdict: lane.Sound, Contents: c}
 	}
 }
@@ -235,7 +229,7 @@ func withholdVotes(cfg *Config, isWithheld func(block.Snapshot) bool) {
 func restartAfterAJump(t *testing.T, losers ...int) {
 	n := newComebackNetwork(t)
 	for v := range n.configs {
-		withholdVotes(&n.configs[v], isAnchor)
+		withholdVotes(&n.configs[v])
 	}
 	n.start(everyValidator...)
 	n.ready(everyValidator...)
@@ -413,7 +407,9 @@ func TestALiarCannotKeepOthersFromTheLastHonestBook(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newComebackNetwork(t)
 			n.configs[liar].Genesis.Upgrade.Founding = c.protocol // All share the genesis.
-			withholdVotes(&n.configs[liar], func(block.Snapshot) bool { return !c.votes })
+			if !c.votes {
+				withholdVotes(&n.configs[liar])
+			}
 			var liarsParts atomic.Pointer[Parts]
 			n.configs[liar].Taps.App = func(app engine.App, parts Parts) engine.App {
 				liarsParts.Store(&parts)

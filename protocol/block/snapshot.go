@@ -9,19 +9,17 @@ import (
 type Snapshot struct {
 	Height unit.Height
 	Chunks List
-	// IsAnchor is set for the regular snapshots that every validator keeps, and not for those written at a peer's request.
-	IsAnchor bool
 }
 
 // Append encodes s. The last byte is not zero unless s has no chunks.
 func (s *Snapshot) Append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendUint(b, s.Height), s.IsAnchor)
+	b = wire.AppendUint(b, s.Height)
 	return wire.AppendUint(append(b, s.Chunks.Root[:]...), s.Chunks.Count)
 }
 
 // Read decodes s.
 func (s *Snapshot) Read(r *wire.Reader) {
-	s.Height, s.IsAnchor = wire.Uint[unit.Height](r), r.Bool()
+	s.Height = wire.Uint[unit.Height](r)
 	r.Fill(s.Chunks.Root[:])
 	s.Chunks.Count = wire.Uint[uint32](r)
 }

@@ -103,7 +103,7 @@ func newChain(t *testing.T, p plan) *chain {
 	}
 	votes := func(voters unit.Validator, book []byte) (span lane.Span) {
 		for v := range voters {
-			span.Votes = append(span.Votes, block.SnapshotVote{Validator: v, Snapshot: block.Snapshot{Height: snapshotHeight, Chunks: fileOf(book).Chunks, IsAnchor: true}})
+			span.Votes = append(span.Votes, block.SnapshotVote{Validator: v, Snapshot: block.Snapshot{Height: snapshotHeight, Chunks: fileOf(book).Chunks}})
 		}
 		return span
 	}

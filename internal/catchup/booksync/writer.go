@@ -138,7 +138,7 @@ func (w *writer) prove(ctx context.Context, s *snapshot) (isKept bool) {
 	if w.needsSigners(s.Height) {
 		return w.gatherSignatures(ctx, s)
 	}
-	vote := block.SnapshotVote{Validator: w.Self, Snapshot: block.Snapshot{Height: s.Height, Chunks: s.Chunks, IsAnchor: true}}
+	vote := block.SnapshotVote{Validator: w.Self, Snapshot: block.Snapshot{Height: s.Height, Chunks: s.Chunks}}
 	for voted := (time.Time{}); ctx.Err() == nil; {
 		head, moved := w.Head.Watch()
 		if head.State.HasSnapshot(s.Height, s.Chunks) {

@@ -17,12 +17,9 @@ import (
 )
 
 const (
-	// recordedAnchors is how many anchors stay recorded, with the other snapshots that follow the oldest of them.
-	// That is at least 2,048 blocks. A validator gives its own anchor up once it has missed three.
-	recordedAnchors = 8
-	// maxRecorded is what donors write meanwhile if they are asked all the time.
-	maxRecorded = 256
-	// OpenVotes is how many of one validator's votes of each kind are kept while too few agree. They are its highest.
+	// maxRecorded is how many snapshots stay recorded. They span at least 2,048 blocks.
+	maxRecorded = 8
+	// OpenVotes is how many of one validator's votes are kept while too few agree. They are its highest.
 	OpenVotes = 3
 	// maxBlockVotes bounds those of one block. A validator repeats a vote that was left out.
 	maxBlockVotes = 64
@@ -44,9 +41,9 @@ func (h *head) HasSnapshot(height unit.Height, chunks block.List) bool {
 	return slices.ContainsFunc(h.snapshots.recorded, func(s block.Snapshot) bool { return s.Height == height && s.Chunks == chunks })
 }
 
-// LacksVote reports whether a vote is still of use: it has not been counted, and no snapshot of its kind is as new.
+// LacksVote reports whether a vote is still of use: it has not been counted, and no snapshot is as new.
 func (h *head) LacksVote(v block.SnapshotVote) bool {
-	isAsNew := func(s block.Snapshot) bool { return s.IsAnchor == v.IsAnchor && s.Height >= v.Height }
+	isAsNew := func(s block.Snapshot) bool { return s.Height >= v.Height }
 	return !slices.ContainsFunc(h.snapshots.recorded, isAsNew) && !slices.Contains(h.snapshots.open, v)
 }
 
@@ -93,7 +90,7 @@ func (s *snapshots) count(v block.SnapshotVote, seats genesis.Validators) {
 		if other.Snapshot == v.Snapshot {
 			power += seats[other.Validator].Power
 		}
-		if other.Validator == v.Validator && other.IsAnchor == v.IsAnchor {
+		if other.Validator == v.Validator {
 			own = append(own, other)
 		}
 	}
@@ -107,17 +104,8 @@ func (s *snapshots) count(v block.SnapshotVote, seats genesis.Validators) {
 
 // record needs an open list of its own.
 func (s *snapshots) record(newest block.Snapshot) {
-	s.open = slices.DeleteFunc(s.open, func(v block.SnapshotVote) bool { return v.IsAnchor == newest.IsAnchor && v.Height <= newest.Height })
-	s.recorded = append(slices.Clone(s.recorded), newest)
-	anchors := slices.DeleteFunc(slices.Clone(s.recorded), func(r block.Snapshot) bool { return !r.IsAnchor })
-	if len(anchors) >= recordedAnchors {
-		oldest := anchors[len(anchors)-recordedAnchors].Height
-		s.recorded = slices.DeleteFunc(s.recorded, func(r block.Snapshot) bool { return r.Height < oldest })
-	}
-	if len(s.recorded) > maxRecorded {
-		i := slices.IndexFunc(s.recorded, func(r block.Snapshot) bool { return !r.IsAnchor })
-		s.recorded = slices.Delete(s.recorded, i, i+1)
-	}
+	s.open = slices.DeleteFunc(s.open, func(v block.SnapshotVote) bool { return v.Height <= newest.Height })
+	s.recorded = append(slices.Clone(s.recorded[max(len(s.recorded)+1-maxRecorded, 0):]), newest)
 }
 
 func (s *snapshots) append(b []byte) []byte {
@@ -125,5 +113,5 @@ func (s *snapshots) append(b []byte) []byte {
 }
 
 func (s *snapshots) read(r *wire.Reader, lanes int) {
-	s.recorded, s.open = wire.List[block.Snapshot](r, maxRecorded), wire.List[block.SnapshotVote](r, 2*OpenVotes*lanes)
+	s.recorded, s.open = wire.List[block.Snapshot](r, maxRecorded), wire.List[block.SnapshotVote](r, OpenVotes*lanes)
 }

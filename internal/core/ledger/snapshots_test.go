@@ -28,8 +28,8 @@ func newPoll(t *testing.T, validators int, protocol genesis.Protocol) *poll {
 	return &poll{t: t, g: g, state: ledger.New(g), height: 100_000}
 }
 
-func snapshotAt(height unit.Height, isAnchor bool) block.Snapshot {
-	return block.Snapshot{Height: height, Chunks: block.List{Root: unit.Hash{byte(height)}, Count: 1}, IsAnchor: isAnchor}
+func snapshotAt(height unit.Height) block.Snapshot {
+	return block.Snapshot{Height: height, Chunks: block.List{Root: unit.Hash{byte(height)}, Count: 1}}
 }
 
 func (p *poll) vote(s block.Snapshot, voters ...unit.Validator) *block.Block {
@@ -67,7 +67,7 @@ func (p *poll) reload() {
 }
 
 func TestASnapshotIsRecordedOnTheVotesOfOverAThird(t *testing.T) {
-	p, s := newPoll(t, 7, genesis.Protocol4), snapshotAt(8, false)
+	p, s := newPoll(t, 7, genesis.Protocol4), snapshotAt(8)
 	other := s
 	other.Chunks.Root[1]++
 	p.vote(s, 0, 0, 1, 7)
@@ -80,45 +80,42 @@ func TestASnapshotIsRecordedOnTheVotesOfOverAThird(t *testing.T) {
 	require.True(t, p.has(s) && !p.has(other))
 	require.Len(t, p.vote(s, 4).Body.Closed, 1, "a vote of no use is left out")
 
-	future := snapshotAt(p.height+1, false)
+	future := snapshotAt(p.height+1)
 	p.vote(future, 0, 1, 2)
 	require.False(t, p.has(future))
 }
 
 func TestProtocol3RecordsNoSnapshot(t *testing.T) {
-	p, s := newPoll(t, 4, genesis.Protocol3), snapshotAt(8, false)
+	p, s := newPoll(t, 4, genesis.Protocol3), snapshotAt(8)
 	require.Len(t, p.vote(s, 0, 1, 2, 3).Body.Closed, 1)
 	require.False(t, p.has(s))
 }
 
 func TestALiarsVotesCrowdOutNobodyElses(t *testing.T) {
-	p, s := newPoll(t, 4, genesis.Protocol4), snapshotAt(8, true)
+	p, s := newPoll(t, 4, genesis.Protocol4), snapshotAt(8)
 	p.vote(s, 1)
 	for h := range unit.Height(100) {
-		p.vote(snapshotAt(1000+h, h%2 == 0), 0)
+		p.vote(snapshotAt(1000+h), 0)
 	}
 	p.reload() // which fails if too many are open
 	p.vote(s, 2)
 	require.True(t, p.has(s))
 }
 
-func TestAnAnchorOutlastsAnyNumberOfCheckpoints(t *testing.T) {
-	p, anchor := newPoll(t, 4, genesis.Protocol4), snapshotAt(256, true)
-	p.vote(anchor, 0, 1)
-	for h := range unit.Height(300) {
-		p.vote(snapshotAt(257+h, false), 0, 1)
-	}
-	p.reload()
+func TestASnapshotStaysRecordedUntilEightMoreAre(t *testing.T) {
+	p, first := newPoll(t, 4, genesis.Protocol4), snapshotAt(256)
+	p.vote(first, 0, 1)
 	for later := range unit.Height(8) {
-		require.True(t, p.has(anchor) && p.has(snapshotAt(556, false)), "after %d more anchors", later)
-		p.vote(snapshotAt(1024+256*later, true), 0, 1)
+		p.reload()
+		require.True(t, p.has(first), "after %d more", later)
+		p.vote(snapshotAt(1024+256*later), 0, 1)
 	}
-	require.False(t, p.has(anchor) || p.has(snapshotAt(556, false)))
+	require.False(t, p.has(first))
 }
 
 func TestVotesThatABlockHasNoRoomForCountInTheNext(t *testing.T) {
 	const validators = 300
-	p, s := newPoll(t, validators, genesis.Protocol4), snapshotAt(8, true)
+	p, s := newPoll(t, validators, genesis.Protocol4), snapshotAt(8)
 	var all []unit.Validator
 	for v := range unit.Validator(validators) {
 		all = append(all, v)
@@ -132,7 +129,7 @@ func TestVotesThatABlockHasNoRoomForCountInTheNext(t *testing.T) {
 func TestAVoterRefusesVotesThatTheLedgerWouldLeaveOut(t *testing.T) {
 	p := newPoll(t, 4, genesis.Protocol4)
 	parent := p.state
-	honest := p.vote(snapshotAt(8, false), 0)
+	honest := p.vote(snapshotAt(8), 0)
 	for length := range len(honest.Body.Closed) {
 		b := *honest
 		b.Body.Closed = append(slices.Clone(honest.Body.Closed[:length]), 0xff)

@@ -59,6 +59,8 @@ type Position struct {
 	Restoring bool
 	Height    unit.Height
 	Book      block.BookSummary
+	// Unreplayed is how many blocks a book that was read from the disk has yet to follow, of those committed by then.
+	Unreplayed unit.Height
 	// Next is the ledger after the block that is being tried at Height+1, if any,
 	// unless a checkpoint of it is awaited: taking that would undo whatever built on it.
 	Next *ledger.State
@@ -152,6 +154,9 @@ func (r *Replica) isTrying(trial int, in match.Input) bool {
 // announce publishes the position of a book that is at that height.
 func (r *Replica) announce(height unit.Height) {
 	at := Position{HasBook: true, Height: height, Book: r.matcher.Summary()}
+	if !r.saving.readAt.IsZero() {
+		at.Unreplayed = r.saving.replaysTo - min(height, r.saving.replaysTo)
+	}
 	if len(r.trials) > 0 && !r.captureAwaits(height+1) {
 		at.Next = r.trials[0].State
 	}

@@ -21,6 +21,8 @@ const (
 	earlyLife = 3 * time.Second
 	// An early block is proposed if its cut is no older than cutLife when the turn begins. Witnesses allow maxBehind.
 	cutLife = 2500 * time.Millisecond
+	// A proposer does not wait for a replay of over longReplay blocks. After a crash of all, the next may have ended its own.
+	longReplay = 16
 )
 
 var errNoBook = errors.New("this validator's book has not followed the last block")
@@ -99,6 +101,9 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 
 // makeBlock takes a cut after head, asks everyone to witness it, and returns this validator's own match.
 func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte, cutTime unit.Time, err error) {
+	if s.Replica.Position.Load().Unreplayed > longReplay {
+		return nil, 0, errNoBook
+	}
 	if _, isCurrent := s.parentOf(ctx, slotAfter(head)); !isCurrent {
 		return nil, 0, errNoBook
 	}

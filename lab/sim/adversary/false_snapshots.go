@@ -15,7 +15,7 @@ func (w *world) runFalseSnapshots() {
 	w.begin()
 	usual := w.judge.measurePace()
 	for range 4 {
-		invented := block.Snapshot{Height: w.judge.Height() - 1, IsAnchor: dice.Chance(0.5), Chunks: block.List{Root: unit.Hash{1}, Count: 1}}
+		invented := block.Snapshot{Height: w.judge.Height() - 1, Chunks: block.List{Root: unit.Hash{1}, Count: 1}}
 		for range 6 {
 			for _, liar := range w.liars() {
 				liar.running().Gossip.Vote(invented)
