@@ -150,8 +150,8 @@ func (i *inspection) checkBook() error {
 	if err := absorbTwins(i.folder, saved); err != nil {
 		return err
 	}
-	_, err = saved.Read(i.cfg.Genesis, label.Ledger, func(base, book io.Reader) error {
-		matcher, err := match.RestoreListing(i.cfg.Genesis, base, book, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
+	_, err = saved.Read(i.cfg.Genesis, label.Ledger, func(bases []io.Reader, book io.Reader) error {
+		matcher, err := match.RestoreListing(i.cfg.Genesis, bases, book, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
 		if err == nil {
 			i.RestingOrders = matcher.Summary().Orders
 		}

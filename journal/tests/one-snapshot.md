@@ -17,6 +17,7 @@
 | `TestALatePeerIsPardonedOnlySoOften` | Nothing: a download ranks no peers |
 | `TestABookOutlastsADownloadThatFails` | Nothing: the replica is given only a whole file |
 | `TestOnlyBlocksThatTheBookFollowedOneByOneAreShelved` | Nothing: the cut log now says what it has |
+| `TestAnAnchorOutlastsAnyNumberOfCheckpoints`, in the ledger | `TestASnapshotStaysRecordedUntilEightMoreAre` |
 | The last row of `TestRetention` | `TestABookThatIsFarBehindKeepsItsNextBlocksWhenMemoryIsFull` |
 
 The adversary's `loseBook` now takes the node's snapshots too, two times in three, so that it must fetch one. `too-few-books.patch` has a book fetched only if a third offer it.

@@ -1,10 +1,11 @@
 package book
 
-// This file lets a checkpoint leave out the orders that an earlier one has, which is its base.
+// This file lets a checkpoint leave out the orders that earlier ones have, which are its bases. The first is whole, and
+// each of the others is a delta on those before it. So an order's evidence is written once between two whole checkpoints.
 //
 // Most resting orders are minutes old, and nearly all of their bytes are signatures and hashes. An order changes only
 // in its sizes and its visibility: any other change makes it arrive anew. So of an order that had arrived by the time
-// of the base, a delta has just the ID and those. A delta is for a node's own disk. Peers compare whole checkpoints.
+// of a base, a delta has just the ID and those. A delta is for a node's own disk. Peers compare whole checkpoints.
 
 import (
 	"bytes"
@@ -15,8 +16,15 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// keptFrame stands in a delta for the orderFrame of its base. Its number is clear of those of a whole checkpoint.
-const keptFrame = 127
+const (
+	// MaxBases is how many a delta may have.
+	MaxBases = 16
+	// keptFrame stands in a delta for an orderFrame of its first base, and each kind below it for one of the next base.
+	// They are clear of those of a whole checkpoint.
+	keptFrame = 127
+)
+
+func isKept(kind byte) bool { return keptFrame-MaxBases < kind && kind <= keptFrame }
 
 // Arrivals is how many orders had ever arrived in the checkpoint's book.
 func (c *Checkpoint) Arrivals() uint64 { return c.head.arrivals }
@@ -32,8 +40,8 @@ func (d *frameDecoder) readKept(f *frame, r *wire.Reader) {
 		return
 	}
 	var old *frame
-	if d.base != nil {
-		old = d.base.find(*d.account, f.order.ID)
+	if base := int(keptFrame - f.kind); base < len(d.bases) {
+		old = d.bases[base].find(*d.account, f.order.ID)
 	}
 	if old == nil {
 		r.Fail("order %d is not in the base", f.order.ID)
@@ -59,6 +67,7 @@ type baseReader struct {
 
 func newBaseReader(r io.Reader) *baseReader {
 	b := &baseReader{decoder: newFrameDecoder(r)}
+	b.decoder.isBase = true
 	go b.decoder.run()
 	return b
 }

@@ -144,10 +144,10 @@ func (c *Checkpoint) version() uint8 {
 
 // WriteTo writes the checkpoint. One goroutine at a time may call it, whatever
 // the book is doing meanwhile.
-func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) { return c.WriteDelta(w, 0) }
+func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) { return c.WriteDelta(w) }
 
-// WriteDelta is WriteTo without what an earlier checkpoint of the same book has, given that one's Arrivals. See base.go.
-func (c *Checkpoint) WriteDelta(w io.Writer, baseArrivals uint64) (int64, error) {
+// WriteDelta is WriteTo without what earlier checkpoints of the same book have, given their Arrivals. See base.go.
+func (c *Checkpoint) WriteDelta(w io.Writer, baseArrivals ...uint64) (int64, error) {
 	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
 	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
 	c.writeHead(out)
@@ -167,7 +167,7 @@ func (c *Checkpoint) writeHead(out *frameWriter) {
 	out.end(f)
 }
 
-func (c *Checkpoint) writeAccounts(out *frameWriter, accounts []capturedAccount, baseArrivals uint64) {
+func (c *Checkpoint) writeAccounts(out *frameWriter, accounts []capturedAccount, baseArrivals []uint64) {
 	slices.SortFunc(accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
 	for i := 0; i < len(accounts) && out.err == nil; i++ {
 		c.writeAccount(out, &accounts[i], baseArrivals)
@@ -227,7 +227,7 @@ func (c *Checkpoint) writeNotes(out *frameWriter) {
 }
 
 // writeAccount merges an account's open orders with its used IDs. It leaves out those that another validator may have forgotten already.
-func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals uint64) {
+func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArrivals []uint64) {
 	previous, named := unit.ID(0), false
 	begin := func(kind byte, id unit.ID) []byte {
 		if !named {
@@ -247,16 +247,22 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount, baseArri
 			}
 		}
 	}
-	isKept := func(r ref) bool { return baseArrivals > 0 && c.orders.place(r).arrival <= baseArrivals }
+	baseOf := func(r ref) (base int) { // one past the last if none has it
+		for base < len(baseArrivals) && c.orders.place(r).arrival > baseArrivals[base] {
+			base++
+		}
+		return base
+	}
 	prefetchEvidence := func(r ref) {
-		if !isKept(r) {
+		if baseOf(r) == len(baseArrivals) {
 			c.orders.at(r).evidence().prefetch(&c.evidence)
 		}
 	}
 	for e := range c.orders.readingAhead(&a.listed, prefetchEvidence) {
 		id, r := unit.ID(e.key), e.order()
-		if writeUsedUpTo(id); isKept(r) {
-			out.end(c.appendKept(begin(keptFrame, id), r))
+		writeUsedUpTo(id)
+		if base := baseOf(r); base < len(baseArrivals) {
+			out.end(c.appendKept(begin(keptFrame-byte(base), id), r))
 		} else {
 			out.end(c.appendOrder(begin(orderFrame, id), &out.evidence, a, r))
 		}

@@ -49,7 +49,10 @@ type frameDecoder struct {
 	err     error
 
 	in       *bufio.Reader
-	base     *baseReader   // nil unless the checkpoint is a delta
+	peeked   int           // bytes of its buffer,
+	ready    []byte        // and those of them that have yet to be decoded
+	bases    []*baseReader // none unless the checkpoint is a delta
+	isBase   bool          // and so only its own orders are wanted
 	group    *frameGroup   // being filled
 	account  *unit.Address // being read
 	lastID   unit.ID       // of that account
@@ -60,7 +63,7 @@ func newFrameDecoder(r io.Reader) *frameDecoder {
 	d := &frameDecoder{
 		decoded: make(chan *frameGroup, groupsInUse),
 		spare:   make(chan *frameGroup, groupsInUse),
-		in:      bufio.NewReaderSize(r, 1<<16),
+		in:      bufio.NewReaderSize(r, 2*maxFrameBytes),
 		group:   new(frameGroup),
 	}
 	for range groupsInUse - 1 {
@@ -71,28 +74,21 @@ func newFrameDecoder(r io.Reader) *frameDecoder {
 
 func (d *frameDecoder) run() {
 	d.err = d.readFrames()
-	if d.base != nil {
-		d.err = cmp.Or(d.base.finish(), d.err)
+	for _, base := range d.bases {
+		d.err = cmp.Or(base.finish(), d.err)
 	}
 	close(d.decoded)
 }
 
 func (d *frameDecoder) readFrames() error {
-	buffer := make([]byte, maxFrameBytes)
+	r := new(wire.Reader)
 	for first := true; ; first = false {
-		length, err := binary.ReadUvarint(d.in)
-		if err == nil && (length == 0 || length > uint64(len(buffer))) {
-			err = fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, length)
-		}
-		if err == nil {
-			_, err = io.ReadFull(d.in, buffer[:length])
-		}
-		if err == io.EOF {
-			return io.ErrUnexpectedEOF
-		} else if err != nil {
+		encoded, err := d.nextFrame()
+		if err != nil {
 			return err
 		}
-		kind, r := buffer[0], wire.NewReader(buffer[1:length])
+		kind := encoded[0]
+		*r = *wire.NewReader(encoded[1:])
 		if first != (kind == headFrame) {
 			r.Fail("the head is out of place")
 		}
@@ -100,6 +96,12 @@ func (d *frameDecoder) readFrames() error {
 			if err := d.readVersion(r); err != nil {
 				return err
 			}
+		}
+		if d.isBase && (kind == usedFrame || isKept(kind)) {
+			if d.readID(r); r.Err() != nil {
+				return r.Err()
+			}
+			continue
 		}
 		d.group.frames = append(d.group.frames, frame{kind: kind})
 		d.readFrame(&d.group.frames[len(d.group.frames)-1], r)
@@ -116,6 +118,40 @@ func (d *frameDecoder) readFrames() error {
 	}
 }
 
+// nextFrame returns bytes that last until the next call.
+func (d *frameDecoder) nextFrame() ([]byte, error) {
+	if len(d.ready) == 0 || int(d.ready[0]) >= min(len(d.ready), 0x80) || d.ready[0] == 0 {
+		return d.nextFrameSlowly()
+	}
+	end := 1 + int(d.ready[0])
+	encoded := d.ready[1:end]
+	d.ready = d.ready[end:]
+	return encoded, nil
+}
+
+func (d *frameDecoder) nextFrameSlowly() (encoded []byte, err error) {
+	d.discardUsed()
+	length, err := binary.ReadUvarint(d.in)
+	if err == nil && (length == 0 || length > uint64(maxFrameBytes)) {
+		err = fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, length)
+	}
+	if err == nil {
+		encoded, err = d.in.Peek(max(int(length), d.in.Buffered()))
+	}
+	if err == io.EOF {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	d.ready, d.peeked = encoded[length:], len(encoded)
+	return encoded[:length], nil
+}
+
+func (d *frameDecoder) discardUsed() {
+	_, _ = d.in.Discard(d.peeked - len(d.ready)) // They are in its buffer.
+	d.ready, d.peeked = nil, 0
+}
+
 func (d *frameDecoder) passGroupOn() {
 	d.decoded <- d.group
 	d.group = <-d.spare
@@ -124,6 +160,7 @@ func (d *frameDecoder) passGroupOn() {
 }
 
 func (d *frameDecoder) expectEnd() error {
+	d.discardUsed()
 	switch _, err := d.in.ReadByte(); err {
 	case io.EOF:
 		return nil
@@ -146,9 +183,6 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 	case orderFrame:
 		f.order.ID = d.readID(r)
 		d.readOrder(f, r)
-	case keptFrame:
-		f.order.ID = d.readID(r)
-		d.readKept(f, r)
 	case markFrame, deferredFrame:
 		f.note = readNote(r)
 	case deadlineFrame:
@@ -167,7 +201,12 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 		d.readDueTime(r)
 	case endFrame:
 	default:
-		r.Fail("a frame of kind %d", f.kind)
+		if !isKept(f.kind) {
+			r.Fail("a frame of kind %d", f.kind)
+			return
+		}
+		f.order.ID = d.readID(r)
+		d.readKept(f, r)
 	}
 }
 

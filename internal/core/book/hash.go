@@ -20,7 +20,7 @@ func (b *Book) Hash(crew shard.Crew) unit.Hash {
 		b.closeEntries(&b.sections[i])
 		part := &Checkpoint{head: whole.head, orders: whole.orders, evidence: whole.evidence} // with a lock of its own
 		whole.accounts[i] = b.sections[i].capture(false)
-		ofShards[i] = hashFrames(func(out *frameWriter) { part.writeAccounts(out, whole.accounts[i], 0) })
+		ofShards[i] = hashFrames(func(out *frameWriter) { part.writeAccounts(out, whole.accounts[i], nil) })
 	})
 	return hashFrames(func(out *frameWriter) {
 		whole.writeHead(out)

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
+	"math"
+	"math/bits"
 	"sort"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
@@ -37,15 +38,15 @@ func Restore(r io.Reader, check OrderCheck) (*Book, error) {
 	return RestoreDelta(nil, r, check, func(unit.Address, *OpenOrder) {})
 }
 
-// RestoreDelta is Restore for what WriteDelta wrote. It reads the base to its end too, unless that is nil.
+// RestoreDelta is Restore for what WriteDelta wrote. It reads the bases to their ends too.
 // It tells list of each order that has passed, in turn.
 //
 // A validator waits for all of this, and then has to replay the blocks that have passed meanwhile. So one goroutine
 // reads r, several call check and another calls list, while this one stores the orders. They have ended when it returns.
-func RestoreDelta(base, r io.Reader, check OrderCheck, list func(unit.Address, *OpenOrder)) (*Book, error) {
+func RestoreDelta(bases []io.Reader, r io.Reader, check OrderCheck, list func(unit.Address, *OpenOrder)) (*Book, error) {
 	decoder := newFrameDecoder(r)
-	if base != nil {
-		decoder.base = newBaseReader(base)
+	for _, base := range bases {
+		decoder.bases = append(decoder.bases, newBaseReader(base))
 	}
 	go decoder.run()
 	checking, checked := make(chan *frameGroup, groupsInUse), make(chan *frameGroup, groupsInUse)
@@ -171,19 +172,42 @@ func (b *Book) queueRestored(orders []ref) {
 			b.orders.place(r).arrival,
 		}
 	}
-	slices.SortFunc(edits, func(x, y edit) int {
-		switch {
-		case x.ladder != y.ladder:
-			return cmp.Compare(x.ladder, y.ladder)
-		case x.rank != y.rank:
-			return cmp.Compare(x.rank, y.rank)
-		}
-		return cmp.Compare(x.number, y.number)
-	})
+	spare := make([]edit, len(edits))
+	sortBy(&edits, &spare, func(e *edit) uint64 { return e.number })
+	sortBy(&edits, &spare, func(e *edit) uint64 { return uint64(e.rank) })
+	sortBy(&edits, &spare, func(e *edit) uint64 { return uint64(e.ladder) })
 	for len(edits) > 0 {
 		n := sort.Search(len(edits), func(i int) bool { return edits[i].ladder != edits[0].ladder })
 		b.fillLadder(b.ladders[edits[0].ladder], edits[:n])
 		edits = edits[n:]
+	}
+}
+
+// sortBy is a stable radix sort, which passes over the digits that all keys share. It may swap the two lists.
+func sortBy(edits, spare *[]edit, key func(*edit) uint64) {
+	const digitBits, digits = 10, 1 << 10
+	var some, all uint64 = 0, math.MaxUint64
+	for i := range *edits {
+		k := key(&(*edits)[i])
+		some, all = some|k, all&k
+	}
+	for differing := some &^ all; differing != 0; {
+		shift := bits.TrailingZeros64(differing)
+		differing &^= (digits - 1) << shift
+		from, to := *edits, *spare
+		var next [digits + 1]int
+		for i := range from {
+			next[key(&from[i])>>shift%digits+1]++
+		}
+		for digit := range digits {
+			next[digit+1] += next[digit]
+		}
+		for i := range from {
+			at := &next[key(&from[i])>>shift%digits]
+			to[*at] = from[i]
+			*at++
+		}
+		*edits, *spare = to, from
 	}
 }
 

@@ -80,7 +80,7 @@ func TestASnapshotIsRecordedOnTheVotesOfOverAThird(t *testing.T) {
 	require.True(t, p.has(s) && !p.has(other))
 	require.Len(t, p.vote(s, 4).Body.Closed, 1, "a vote of no use is left out")
 
-	future := snapshotAt(p.height+1)
+	future := snapshotAt(p.height + 1)
 	p.vote(future, 0, 1, 2)
 	require.False(t, p.has(future))
 }

@@ -34,9 +34,9 @@ func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
 }
 
 // RestoreListing is Restore, and also tells list of each open order as it is read, and whether it is a guard.
-// base is nil unless r is a delta.
-func RestoreListing(g *genesis.Genesis, base, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) (*Matcher, error) {
-	b, err := book.RestoreDelta(base, r, checkRestored, func(account unit.Address, o *book.OpenOrder) {
+// There are bases only if r is a delta.
+func RestoreListing(g *genesis.Genesis, bases []io.Reader, r io.Reader, list func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) (*Matcher, error) {
+	b, err := book.RestoreDelta(bases, r, checkRestored, func(account unit.Address, o *book.OpenOrder) {
 		list(account, o.ID, o.ClientID, o.Market, tagged(o.Tag).IsGuard())
 	})
 	if err != nil {

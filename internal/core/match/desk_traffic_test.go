@@ -71,7 +71,7 @@ func (c *comparison) reset() {
 		c.model.people[a] = &person{deadline: p.deadline}
 	}
 	c.model.orders, c.model.measured = nil, [randomMarkets][2]unit.Ticks{}
-	c.base, c.baseArrivals = nil, 0
+	c.bases, c.baseArrivals = nil, nil
 	clear(c.mirror)
 }
 

@@ -3,6 +3,7 @@ package match
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"reflect"
 	"slices"
@@ -79,8 +80,8 @@ func TestAgreesWithModel(t *testing.T) {
 }
 
 type comparison struct {
-	base         []byte // an earlier checkpoint
-	baseArrivals uint64
+	bases        [][]byte // an earlier checkpoint
+	baseArrivals []uint64
 
 	*testing.T
 	traffic *traffic
@@ -287,20 +288,27 @@ func (c *comparison) compareBooks() {
 	c.equal("open orders", c.matcher.OpenOrders(account), c.model.openOrders(account))
 }
 
-// checkDelta requires that a delta from an earlier checkpoint gives the book that has been saved whole.
+// checkDelta requires that a delta from earlier checkpoints gives the book that has been saved whole.
 func (c *comparison) checkDelta(saved []byte) {
 	checkpoint := c.matcher.Checkpoint()
 	defer checkpoint.Release()
-	if c.base != nil {
-		var delta bytes.Buffer
-		_, err := checkpoint.WriteDelta(&delta, c.baseArrivals)
+	var delta bytes.Buffer
+	if c.bases != nil {
+		_, err := checkpoint.WriteDelta(&delta, c.baseArrivals...)
+		var bases []io.Reader
+		for _, base := range c.bases {
+			bases = append(bases, bytes.NewReader(base))
+		}
 		c.equal("writing a delta", err, nil)
-		restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(c.base), &delta, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
+		restored, err := RestoreListing(c.traffic.genesis, bases, bytes.NewReader(delta.Bytes()), func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
 		c.equal("restoring a delta", err, nil)
 		c.equal("the delta gives the book", bytes.Equal(encode(c, restored), saved), true)
 	}
-	if c.seen["restore"]%3 == 0 {
-		c.base, c.baseArrivals = saved, checkpoint.Arrivals()
+	switch {
+	case c.bases == nil || c.seen["restore"]%6 == 0:
+		c.bases, c.baseArrivals = [][]byte{saved}, []uint64{checkpoint.Arrivals()}
+	case c.seen["restore"]%6 != 2:
+		c.bases, c.baseArrivals = append(c.bases, delta.Bytes()), append(c.baseArrivals, checkpoint.Arrivals())
 	}
 }
 

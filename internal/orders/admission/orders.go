@@ -511,6 +511,11 @@ func NewBook() *Book {
 	return &Book{orders}
 }
 
+// Expect has the memory fetched that a later Add of that order will need.
+func (b *Book) Expect(address unit.Address, id unit.ID) {
+	b.orders.keys.fetch(orderKey(b.orders.accountKey(address), id))
+}
+
 // Add notes one open order.
 func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market unit.Market, isGuard bool) {
 	o, account := b.orders, b.orders.accountKey(address)

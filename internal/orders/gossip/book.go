@@ -125,12 +125,15 @@ func (p *Publisher) Fetched(cutTime unit.Time, statements []block.Statement) {
 //
 // The orders are counted on another goroutine, beside the restoring of the book that lists them.
 func (p *Publisher) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(cutTime unit.Time)) {
+	const ordersAhead = 12
 	summary := admission.NewBook()
 	parts := make(chan []listedOrder, partsAhead)
 	var counting sync.WaitGroup
 	counting.Go(func() {
 		for part := range parts {
-			for _, o := range part {
+			for i, o := range part {
+				later := &part[min(i+ordersAhead, len(part)-1)]
+				summary.Expect(later.account, later.id)
 				summary.Add(o.account, o.id, o.name, o.market, o.isGuard)
 			}
 		}

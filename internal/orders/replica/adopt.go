@@ -96,7 +96,7 @@ func (r *Replica) adopt(ctx context.Context, s Snapshot) error {
 	return r.unlessOvertaken(func() {
 		b.matcher.PassEmpty(b.height) // The last block may be an empty one.
 		r.matcher = b.matcher
-		r.saving.base.Store(&baseOf{base, weak.Make(b.matcher)})
+		r.saving.bases.Store(&basesOf{[]savedbook.BaseFile{base}, weak.Make(b.matcher)})
 		r.beginPeriod()
 		r.adoptedAt.Store(uint64(b.height))
 		r.arrive(b.height, b.state)
@@ -208,12 +208,12 @@ func (r *Replica) replay(ctx context.Context, b *rebuilt, s, next step) (work un
 func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load()) }
 
 // readBook makes a matcher from a checkpoint, or from nil an empty one. The caller calls adopted, for the sake of admission.
-func (r *Replica) readBook(g *genesis.Genesis, base, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
+func (r *Replica) readBook(g *genesis.Genesis, bases []io.Reader, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
 	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {
 		if checkpoint == nil {
 			matcher = match.New(g)
 		} else {
-			matcher, err = match.RestoreListing(g, base, checkpoint, add)
+			matcher, err = match.RestoreListing(g, bases, checkpoint, add)
 		}
 	})
 	return matcher, adopted, err

@@ -57,7 +57,9 @@ func (r *Replica) WriteBase(ctx context.Context, height unit.Height, w io.Writer
 		return Base{}, err
 	}
 	base, of := savedbook.Base{Arrivals: checkpoint.Arrivals(), Checksum: checksum.Sum32()}, checkpoint.of
-	return Base{checkpoint.state, func(path string) { r.saving.base.Store(&baseOf{savedbook.BaseFile{Base: base, Path: path}, of}) }}, nil
+	return Base{checkpoint.state, func(path string) {
+		r.saving.bases.Store(&basesOf{[]savedbook.BaseFile{{Base: base, Path: path}}, of})
+	}}, nil
 }
 
 // capture waits for the book to reach a height. It returns nil if the book passes over it, or ctx ends first.

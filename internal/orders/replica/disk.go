@@ -54,8 +54,8 @@ type Disk struct {
 type saving struct {
 	// awaited is the checkpoint while it is ahead of the ledger, which the engine has yet to replay or fetch.
 	awaited atomic.Pointer[savedbook.Label]
-	// base is the newest whole book on this disk, if any.
-	base atomic.Pointer[baseOf]
+	// bases is the newest whole book on this disk, if any, and the checkpoints since.
+	bases atomic.Pointer[basesOf]
 	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
 	progress *watch.Value[float64]
 	failure  *watch.Value[error]
@@ -71,10 +71,10 @@ type saving struct {
 	genesis *genesis.Genesis
 }
 
-// A baseOf is a base, and the book of which it is an earlier state. One that is fetched or reset is another book.
-type baseOf struct {
-	savedbook.BaseFile
-	book weak.Pointer[match.Matcher]
+// A basesOf is some bases, and the book of which they are earlier states. One that is fetched or reset is another book.
+type basesOf struct {
+	files []savedbook.BaseFile
+	book  weak.Pointer[match.Matcher]
 }
 
 // findSavedBook is the part of New that looks at the disk.
@@ -172,8 +172,8 @@ func (r *Replica) restore(height unit.Height) error {
 	began := time.Now()
 	var matcher *match.Matcher
 	var adopted func(unit.Time)
-	state, err := r.cfg.Disk.Store.Read(r.saving.genesis, label.Ledger, func(base, book io.Reader) (err error) {
-		matcher, adopted, err = r.readBook(r.saving.genesis, base, book)
+	state, err := r.cfg.Disk.Store.Read(r.saving.genesis, label.Ledger, func(bases []io.Reader, book io.Reader) (err error) {
+		matcher, adopted, err = r.readBook(r.saving.genesis, bases, book)
 		return err
 	})
 	if errors.Is(err, book.ErrUnknownVersion) {
@@ -197,7 +197,7 @@ func (r *Replica) restore(height unit.Height) error {
 		"blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
 	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 	r.matcher = matcher
-	r.saving.base.Store(&baseOf{r.cfg.Disk.Store.FileOf(label.Base), weak.Make(matcher)})
+	r.saving.bases.Store(&basesOf{r.cfg.Disk.Store.FilesOf(label.Bases), weak.Make(matcher)})
 	adopted(state.Time())
 	r.arrive(height, state)
 	return nil
@@ -253,12 +253,12 @@ func (r *Replica) saveAdopted(b *rebuilt, base savedbook.BaseFile) error {
 	}
 	checkpoint := b.matcher.Checkpoint()
 	defer checkpoint.Release()
-	draft, err := r.cfg.Disk.Store.Begin(context.Background(), b.height, b.state, base)
+	draft, err := r.cfg.Disk.Store.Begin(context.Background(), b.height, b.state, []savedbook.BaseFile{base})
 	if err != nil {
 		return err
 	}
 	defer draft.Close()
-	if _, err := checkpoint.WriteDelta(draft, draft.Base().Arrivals); err != nil {
+	if _, err := checkpoint.WriteDelta(draft, draft.BaseArrivals()...); err != nil {
 		return err
 	}
 	// A validator that is current fetches a book only if the one on its disk is behind, or is of another chain.
@@ -278,20 +278,24 @@ func (r *Replica) commitDraft(draft *savedbook.Draft) error {
 // saveCheckpoint writes and releases what has been captured.
 func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *captured) error {
 	defer c.Release()
-	var base savedbook.BaseFile
-	if newest := r.saving.base.Load(); newest != nil && newest.book == c.of {
-		base = newest.BaseFile
+	var bases []savedbook.BaseFile
+	newest := r.saving.bases.Load()
+	if newest != nil && newest.book == c.of {
+		bases = newest.files
 	}
-	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, base)
+	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, bases)
 	if err == nil {
 		defer draft.Close()
-		_, err = c.WriteDelta(draft, draft.Base().Arrivals)
+		_, err = c.WriteDelta(draft, draft.BaseArrivals()...)
 	}
 	if err == nil {
 		err = r.commitDraft(draft)
 	}
 	if err != nil {
 		return fmt.Errorf("saving the book of height %d: %w", height, err)
+	}
+	if len(bases) > 0 { // A snapshot that has been written meanwhile is a better base.
+		r.saving.bases.CompareAndSwap(newest, &basesOf{draft.NextBases(c.Arrivals()), c.of})
 	}
 	return nil
 }

@@ -243,8 +243,8 @@ func TestTheSavedBookKeepsItsBaseThroughRestarts(t *testing.T) {
 		v.anchor()
 		for range 2 {
 			v.trade(periodBlocks + 2)
-			if label := v.store.Label(); label.Base.Arrivals != 10 || label.Height+periodBlocks < v.height() {
-				t.Fatalf("at height %d the checkpoint is of height %d, with the base %v", v.height(), label.Height, label.Base)
+			if label := v.store.Label(); label.Bases[0].Arrivals != 10 || label.Height+periodBlocks < v.height() {
+				t.Fatalf("at height %d the checkpoint is of height %d, with the base %v", v.height(), label.Height, label.Bases)
 			}
 			if err := v.disk.RemoveAll("/anchor"); err != nil {
 				t.Fatal(err)
@@ -252,6 +252,25 @@ func TestTheSavedBookKeepsItsBaseThroughRestarts(t *testing.T) {
 			v.restart(v.height())
 			v.requireBook()
 		}
+	})
+}
+
+func TestEachCheckpointIsABaseOfTheNextUntilThereIsASnapshot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.trade(10)
+		v.anchor()
+		for _, bases := range []int{1, 2, 3} {
+			v.trade(periodBlocks + 2)
+			require.Len(t, v.store.Label().Bases, bases)
+		}
+		v.restart(v.height())
+		v.requireBook()
+		v.anchor()
+		v.trade(periodBlocks + 2)
+		require.Len(t, v.store.Label().Bases, 1)
+		v.restart(v.height())
+		v.requireBook()
 	})
 }
 
@@ -320,7 +339,7 @@ func TestAFetchedBookThatIsKeptIsTheBaseOfTheSavedOne(t *testing.T) {
 			require.NoError(t, err)
 			keep := func() (string, error) { return "/kept", file.Sync() }
 			require.NoError(t, v.Adopt(t.Context(), Snapshot{Height: 5, State: h.states[5], Book: &checkpoint, Keep: keep}))
-			require.EqualValues(t, 5, v.store.Label().Base.Arrivals)
+			require.EqualValues(t, 5, v.store.Label().Bases[0].Arrivals)
 			require.NoError(t, v.disk.Remove("/kept"))
 			v.restart(5)
 			v.requireBook()
@@ -461,7 +480,7 @@ func TestASavedBookThatDoesNotGiveTheCommittedBlocksIsGivenUp(t *testing.T) {
 		v.trade(3)
 		v.stop()
 		// It has the right ledger and a good checksum, but an order too many.
-		draft, err := v.store.Begin(t.Context(), 1, v.states[1], savedbook.BaseFile{})
+		draft, err := v.store.Begin(t.Context(), 1, v.states[1], nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -486,7 +505,7 @@ func TestASavedBookOfALaterReleaseStopsTheValidatorAndIsKept(t *testing.T) {
 	h.addOrder(99_000)
 	var checkpoint bytes.Buffer
 	_, err = h.matcher.Checkpoint().WriteTo(&checkpoint)
-	draft, beginErr := store.Begin(t.Context(), 1, h.states[1], savedbook.BaseFile{})
+	draft, beginErr := store.Begin(t.Context(), 1, h.states[1], nil)
 	if err := errors.Join(err, beginErr); err != nil {
 		t.Fatal(err)
 	}

@@ -1,23 +1,28 @@
 package savedbook
 
-// This file keeps the base of a checkpoint whose book is a delta. A validator writes a whole book every few minutes
-// anyway, as its snapshot. The base is a hard link to that file, so it costs no write, and outlives the snapshot if need be.
+// This file keeps the bases of a checkpoint whose book is a delta. The first is a whole book, which a validator writes
+// every few minutes anyway, as its snapshot. The others are its checkpoints since. Each is a hard link to that file, so
+// it costs no write, and outlives the file's own name.
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/core/book"
 )
 
 const basePrefix = "base-"
 
-// A Base names a whole book in a file of its own. The zero Base is none.
+// A Base names an earlier book in a file of its own.
 type Base struct {
 	Arrivals uint64 // of the book
-	Checksum uint32 // of the file, by NewChecksum
+	Checksum uint32 // of a whole book's file, by NewChecksum, or the one that ends a checkpoint's
 }
 
 // A BaseFile is where a base is. The file must be synced, and never change. It may have been deleted.
@@ -28,47 +33,96 @@ type BaseFile struct {
 
 func (b Base) name() string { return fmt.Sprintf("%s%d-%08x", basePrefix, b.Arrivals, b.Checksum) }
 
-// FileOf is where a base is while the checkpoint has it.
-func (s *Store) FileOf(b Base) BaseFile { return BaseFile{b, s.path(b.name())} }
+// FilesOf is where bases are while the checkpoint has them.
+func (s *Store) FilesOf(bases []Base) (files []BaseFile) {
+	for _, b := range bases {
+		files = append(files, BaseFile{b, s.path(b.name())})
+	}
+	return files
+}
 
-// link holds on to a base for the draft. If its file has gone, or the disk has no hard links, the draft has no base.
-func (d *Draft) link(base BaseFile) {
-	name := durable.DraftName(d.store.path(checkpointName))
-	if base.Arrivals > 0 && d.store.disk.Link(base.Path, name) == nil {
-		d.label.Base, d.baseLink = base.Base, name
+// link holds on to the draft's bases, up to the first whose file has gone. On a disk with no hard links it has none.
+func (d *Draft) link(bases []BaseFile) {
+	for _, base := range bases {
+		name := durable.DraftName(d.store.path(checkpointName))
+		if base.Arrivals == 0 || d.store.disk.Link(base.Path, name) != nil {
+			return
+		}
+		d.label.Bases, d.baseLinks = append(d.label.Bases, base.Base), append(d.baseLinks, name)
 	}
 }
 
-// Base is what the book that is written to the draft may leave out.
-func (d *Draft) Base() Base { return d.label.Base }
-
-// commitBase must come before the checkpoint takes its place.
-func (d *Draft) commitBase() error {
-	if d.baseLink == "" {
-		return nil
+// BaseArrivals says what the book that is written to the draft may leave out.
+func (d *Draft) BaseArrivals() (arrivals []uint64) {
+	for _, b := range d.label.Bases {
+		arrivals = append(arrivals, b.Arrivals)
 	}
-	return durable.RenameOn(d.store.disk, d.baseLink, d.store.FileOf(d.label.Base).Path)
+	return arrivals
+}
+
+// commitBases must come before the checkpoint takes its place.
+func (d *Draft) commitBases() error {
+	for i, file := range d.store.FilesOf(d.label.Bases) {
+		if err := d.store.disk.Rename(d.baseLinks[i], file.Path); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirOn(d.store.disk, d.store.dir)
+}
+
+// NextBases is for the checkpoint after a draft that has been committed, whose book had so many arrivals.
+// They are the draft's own, and the draft too if it can be one.
+func (d *Draft) NextBases(arrivals uint64) []BaseFile {
+	s, own := d.store, Base{arrivals, d.out.checksum.Sum32()}
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	files := s.FilesOf(d.label.Bases)
+	isOfUse := s.Label() == d.label && len(files) > 0 && len(files) < book.MaxBases && arrivals > files[len(files)-1].Arrivals
+	if isOfUse && s.disk.Link(s.path(checkpointName), s.path(own.name())) == nil {
+		return append(files, BaseFile{own, s.path(own.name())})
+	}
+	return files
 }
 
 // removeBasesBut deletes the bases of earlier checkpoints. If that fails, the next checkpoint tries again.
-func (s *Store) removeBasesBut(kept Base) {
-	_ = s.remove(func(name string) bool { return strings.HasPrefix(name, basePrefix) && name != kept.name() })
+func (s *Store) removeBasesBut(kept []Base) {
+	_ = s.remove(func(name string) bool {
+		return strings.HasPrefix(name, basePrefix) && !slices.ContainsFunc(kept, func(b Base) bool { return b.name() == name })
+	})
 }
 
-// readBase lends use the bytes of a base, or nil if there is none. Damage to them overrides any error of use.
-func (s *Store) readBase(b Base, use func(io.Reader) error) error {
-	if b == (Base{}) {
-		return use(nil)
+// readBases lends use the books of some bases. Damage to them overrides any error of use.
+func (s *Store) readBases(bases []Base, use func([]io.Reader) error) error {
+	var readers []*reader
+	var books []io.Reader
+	for i, base := range s.FilesOf(bases) {
+		r, err := s.openFile(base.Path, i > 0)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		defer r.file.Close()
+		if i > 0 {
+			r.skipToBook()
+		}
+		readers, books = append(readers, r), append(books, r.Reader)
 	}
-	file, err := s.disk.Open(s.FileOf(b).Path)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	defer file.Close()
-	checksum := NewChecksum()
-	useErr := use(io.TeeReader(file, checksum))
-	if _, err := io.Copy(checksum, file); err != nil || checksum.Sum32() != b.Checksum {
-		return errors.Join(fmt.Errorf("%w: the checksum of its base is wrong", ErrDamaged), err)
+	useErr := use(books)
+	for i, r := range readers {
+		if _, err := io.Copy(io.Discard, r); err != nil || r.checksum.Sum32() != bases[i].Checksum {
+			return errors.Join(fmt.Errorf("%w: the checksum of its base %d is wrong", ErrDamaged, i), err)
+		}
 	}
 	return useErr
+}
+
+// skipToBook passes over a checkpoint's label and ledger. The checksum shows if they are damaged.
+func (r *reader) skipToBook() {
+	for key := true; r.err == nil; key = !key {
+		length, err := binary.ReadUvarint(r)
+		if key && length == 0 {
+			return
+		}
+		_, skipErr := r.Discard(int(min(length, uint64(r.size))))
+		r.err = cmp.Or(err, skipErr)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -33,7 +34,7 @@ func saveWithBase(t *testing.T, s *Store, height unit.Height) {
 	checksum.Write(bookOf(height))
 	anchor := BaseFile{Base{uint64(height), checksum.Sum32()}, fmt.Sprint("/anchor", height)}
 	writeFile(t, s.disk, anchor.Path, bookOf(height))
-	draft, err := s.BeginInBackground(t.Context(), height, state, anchor)
+	draft, err := s.BeginInBackground(t.Context(), height, state, []BaseFile{anchor})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,8 +45,8 @@ func saveWithBase(t *testing.T, s *Store, height unit.Height) {
 }
 
 func baseOf(s *Store) (contents []byte, err error) {
-	_, err = s.Read(state.Genesis(), state.Root(), func(base, book io.Reader) (err error) {
-		contents, err = io.ReadAll(io.MultiReader(base, book))
+	_, err = s.Read(state.Genesis(), state.Root(), func(bases []io.Reader, book io.Reader) (err error) {
+		contents, err = io.ReadAll(io.MultiReader(append(bases, book)...))
 		return err
 	})
 	return contents, err
@@ -69,15 +70,68 @@ func TestALossOfPowerAtAnyMomentLeavesACheckpointWithItsOwnBase(t *testing.T) {
 		}
 	}
 	names, _ := disk.List("/book")
-	if slices.Sort(names); last.Height != 2 || !slices.Equal(names, []string{last.Base.name(), checkpointName, CutsName}) {
+	if slices.Sort(names); last.Height != 2 || !slices.Equal(names, []string{last.Bases[0].name(), checkpointName, CutsName}) {
 		t.Errorf("the checkpoint is of height %d, and the folder has %v", last.Height, names)
+	}
+}
+
+// saveChain saves checkpoints of some heights, each on all before it.
+func saveChain(t *testing.T, s *Store, heights ...unit.Height) {
+	t.Helper()
+	bases := s.FilesOf(s.Label().Bases)
+	for _, height := range heights {
+		draft, err := s.Begin(t.Context(), height, state, bases)
+		require.NoError(t, err)
+		_, _ = draft.Write(bookOf(height))
+		require.NoError(t, draft.Commit())
+		bases = draft.NextBases(uint64(height))
+		draft.Close()
+	}
+}
+
+func TestALossOfPowerAtAnyMomentLeavesAWholeChain(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	saveWithBase(t, open(t, disk), 1)
+	var remains []*vfs.MemFS
+	cutPower := errorfs.InjectorFunc(func(errorfs.Op) error {
+		remains = append(remains, disk.CrashClone(vfs.CrashCloneCfg{}))
+		return nil
+	})
+	saveChain(t, open(t, errorfs.Wrap(disk, cutPower)), 2, 3, 4)
+	for i, left := range append(remains, disk.CrashClone(vfs.CrashCloneCfg{})) {
+		s := open(t, left)
+		var want []byte
+		for height := range s.Label().Height {
+			want = append(want, bookOf(height+1)...)
+		}
+		got, err := baseOf(s)
+		require.NoError(t, err, "at step %d", i)
+		require.Equal(t, want, got, "at step %d", i)
+	}
+}
+
+func TestDamageToAnEarlierCheckpointIsNoticed(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	saveWithBase(t, s, 1)
+	saveChain(t, s, 2, 3)
+	path := s.FilesOf(s.Label().Bases)[1].Path
+	file, err := s.disk.Open(path)
+	require.NoError(t, err)
+	sound, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	for _, at := range []int{0, 1, len(sound) / 2, len(sound) - 5} {
+		wrong := slices.Clone(sound)
+		wrong[at]++
+		writeFile(t, s.disk, path, wrong)
+		_, err := baseOf(s)
+		require.ErrorIs(t, err, ErrDamaged, "at byte %d", at)
 	}
 }
 
 func TestDamageToTheBaseIsNoticed(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	saveWithBase(t, s, 7)
-	path := s.FileOf(s.Label().Base).Path
+	path := s.FilesOf(s.Label().Bases)[0].Path
 	for _, wrong := range [][]byte{bookOf(6), bookOf(7)[1:], append(bookOf(7), 7)} {
 		writeFile(t, s.disk, path, wrong)
 		if _, err := baseOf(s); !errors.Is(err, ErrDamaged) {
@@ -93,12 +147,12 @@ func TestDamageToTheBaseIsNoticed(t *testing.T) {
 }
 
 func TestADraftHasNoBaseIfItsFileHasGone(t *testing.T) {
-	draft, err := open(t, vfs.NewMem()).BeginInBackground(t.Context(), 1, state, BaseFile{Base{1, 1}, "/gone"})
+	draft, err := open(t, vfs.NewMem()).BeginInBackground(t.Context(), 1, state, []BaseFile{{Base{1, 1}, "/gone"}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer draft.Close()
-	if draft.Base() != (Base{}) {
-		t.Errorf("it has the base %v", draft.Base())
+	if draft.BaseArrivals() != nil {
+		t.Errorf("it has the base %v", draft.BaseArrivals())
 	}
 }

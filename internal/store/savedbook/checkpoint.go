@@ -47,10 +47,10 @@ func (l *Label) encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(nil, uint8(version)), l.Height)
 	b = wire.AppendInt(append(b, l.Ledger[:]...), l.Time)
 	b = wire.AppendList(b, l.Cut)
-	if l.Base == (Base{}) {
-		return b
+	for _, base := range l.Bases {
+		b = wire.AppendUint(wire.AppendUint(b, base.Arrivals), base.Checksum)
 	}
-	return wire.AppendUint(wire.AppendUint(b, l.Base.Arrivals), l.Base.Checksum)
+	return b
 }
 
 func decodeLabel(encoded []byte) (*Label, error) {
@@ -62,8 +62,8 @@ func decodeLabel(encoded []byte) (*Label, error) {
 	r.Fill(l.Ledger[:])
 	l.Time = wire.Int[unit.Time](r)
 	l.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
-	if len(r.Rest()) > 0 {
-		l.Base = Base{Arrivals: wire.Uint[uint64](r), Checksum: wire.Uint[uint32](r)}
+	for len(r.Rest()) > 0 && r.Err() == nil {
+		l.Bases = append(l.Bases, Base{Arrivals: wire.Uint[uint64](r), Checksum: wire.Uint[uint32](r)})
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -76,10 +76,10 @@ func decodeLabel(encoded []byte) (*Label, error) {
 type Draft struct {
 	*bufio.Writer // keeps its first error, which Commit returns
 
-	store    *Store
-	label    *Label
-	out      *draftFile
-	baseLink string // empty if it has no base
+	store     *Store
+	label     *Label
+	out       *draftFile
+	baseLinks []string
 }
 
 // A draftFile sums what goes to the disk.
@@ -100,17 +100,17 @@ func (f *draftFile) Write(b []byte) (int, error) {
 }
 
 // Begin starts the checkpoint of a height, at which the ledger is state. Writes to it fail once ctx has ended.
-// The draft has that base if it can.
-func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile) (*Draft, error) {
-	return s.begin(ctx, height, state, base, func(w io.Writer) io.Writer { return w })
+// The draft has those bases if it can.
+func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.State, bases []BaseFile) (*Draft, error) {
+	return s.begin(ctx, height, state, bases, func(w io.Writer) io.Writer { return w })
 }
 
 // BeginInBackground is Begin for a checkpoint that nobody waits for. Its writing gives way to all other work.
-func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile) (*Draft, error) {
-	return s.begin(ctx, height, state, base, background.Writer)
+func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State, bases []BaseFile) (*Draft, error) {
+	return s.begin(ctx, height, state, bases, background.Writer)
 }
 
-func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, base BaseFile, paced func(io.Writer) io.Writer) (*Draft, error) {
+func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, bases []BaseFile, paced func(io.Writer) io.Writer) (*Draft, error) {
 	file, err := durable.NewDraftOn(s.disk, s.path(checkpointName))
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.Sta
 	out := &draftFile{ctx: ctx, file: file, checksum: NewChecksum()}
 	label := &Label{Height: height, Ledger: state.Root(), Time: state.Time(), Cut: state.Cut()}
 	d := &Draft{Writer: bufio.NewWriterSize(paced(out), bufferBytes), store: s, label: label, out: out}
-	d.link(base)
+	d.link(bases)
 
 	labelHash := unit.Sum(label.encode())
 	d.frame(label.encode())
@@ -150,26 +150,26 @@ func (d *Draft) Commit() error {
 	if current := s.Label(); current != nil && current.Height > d.label.Height {
 		return nil
 	}
-	if err := d.commitBase(); err != nil {
+	if err := d.commitBases(); err != nil {
 		return err
 	}
 	if err := d.out.file.Commit(); err != nil {
 		return err
 	}
 	s.setCurrent(d.label)
-	s.removeBasesBut(d.label.Base)
+	s.removeBasesBut(d.label.Bases)
 	return nil
 }
 
 // Close deletes the draft, unless it has become the checkpoint. If that fails, the next Open does it.
 func (d *Draft) Close() {
 	d.out.file.Close()
-	if d.baseLink != "" {
-		_ = d.store.disk.Remove(d.baseLink)
+	for _, name := range d.baseLinks {
+		_ = d.store.disk.Remove(name)
 	}
 }
 
-// A reader goes through the checkpoint's file, up to its checksum.
+// A reader goes through the file of a checkpoint or a base, up to any checksum at its end.
 type reader struct {
 	*bufio.Reader
 	file     vfs.File
@@ -178,8 +178,8 @@ type reader struct {
 	err      error // the first that frame met
 }
 
-func (s *Store) openCheckpoint() (*reader, error) {
-	file, err := s.disk.Open(s.path(checkpointName))
+func (s *Store) openFile(path string, endsInChecksum bool) (*reader, error) {
+	file, err := s.disk.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +187,10 @@ func (s *Store) openCheckpoint() (*reader, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	r := &reader{file: file, size: max(info.Size()-crc32.Size, 0), checksum: NewChecksum()}
+	r := &reader{file: file, size: info.Size(), checksum: NewChecksum()}
+	if endsInChecksum {
+		r.size = max(r.size-crc32.Size, 0)
+	}
 	r.Reader = bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, r.size), r.checksum), bufferBytes)
 	return r, nil
 }
@@ -241,7 +244,7 @@ func (r *reader) verify() error {
 }
 
 func (s *Store) readLabel() (*Label, error) {
-	r, err := s.openCheckpoint()
+	r, err := s.openFile(s.path(checkpointName), true)
 	if err != nil {
 		return nil, err
 	}
@@ -250,9 +253,9 @@ func (s *Store) readLabel() (*Label, error) {
 }
 
 // Read returns the ledger of the checkpoint, which must have that root. It gives restore the book's bytes, which it
-// must read whole, and those of its base or nil. Nothing that restore makes of them may be used unless Read returns no error.
-func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(base, book io.Reader) error) (*ledger.State, error) {
-	r, err := s.openCheckpoint()
+// must read whole, and those of its bases. Nothing that restore makes of them may be used unless Read returns no error.
+func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(bases []io.Reader, book io.Reader) error) (*ledger.State, error) {
+	r, err := s.openFile(s.path(checkpointName), true)
 	if err != nil {
 		return nil, err
 	}
@@ -275,7 +278,7 @@ func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(base, book
 		state, err = loadLedger(g, root, records)
 		return err
 	})
-	restoreErr := s.readBase(label.Base, func(base io.Reader) error { return restore(base, r) })
+	restoreErr := s.readBases(label.Bases, func(bases []io.Reader) error { return restore(bases, r) })
 	if err := loading.Wait(); err != nil {
 		return nil, err
 	}

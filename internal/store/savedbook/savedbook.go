@@ -37,7 +37,7 @@ type Label struct {
 	Ledger unit.Hash // the ledger's root
 	Time   unit.Time // of the last cut
 	Cut    block.Cut
-	Base   Base // of its book, if that is a delta
+	Bases  []Base // of its book, if that is a delta
 }
 
 // A Store is the folder of a saved book. It is safe for concurrent use.

@@ -32,7 +32,7 @@ func bookOf(height unit.Height) []byte { return bytes.Repeat([]byte{byte(height)
 
 func save(t *testing.T, s *Store, height unit.Height) {
 	t.Helper()
-	draft, err := s.Begin(t.Context(), height, state, BaseFile{})
+	draft, err := s.Begin(t.Context(), height, state, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +51,7 @@ func read(t *testing.T, s *Store) (unit.Height, error) {
 		return 0, ErrDamaged
 	}
 	var book []byte
-	loaded, err := s.Read(state.Genesis(), label.Ledger, func(_, r io.Reader) (err error) {
+	loaded, err := s.Read(state.Genesis(), label.Ledger, func(_ []io.Reader, r io.Reader) (err error) {
 		book, err = io.ReadAll(r)
 		return err
 	})
@@ -139,7 +139,7 @@ func TestASlowWriterDoesNotReplaceALaterCheckpoint(t *testing.T) {
 
 func TestAStartDeletesUnfinishedDrafts(t *testing.T) {
 	disk := vfs.NewMem()
-	if _, err := open(t, disk).Begin(t.Context(), 1, state, BaseFile{}); err != nil {
+	if _, err := open(t, disk).Begin(t.Context(), 1, state, nil); err != nil {
 		t.Fatal(err)
 	}
 	open(t, disk)
