@@ -87,7 +87,7 @@ func (s *State) execute(b *block.Block) (*Result, error) {
 	d.BeginSurvey()
 	d.reserveTrades(len(b.Body.Matches), len(b.Body.Orders)) // both have been decoded, so neither is a mere claim
 	d.hints = d.takeUpOrders(b.Body.Orders)
-	if err := d.replayMatches(b.Body.Orders, b.Body.Matches); err != nil {
+	if err := d.replayMatches(steps{b.Body.Orders, b.Body.Matches}, nil); err != nil {
 		return nil, err
 	}
 	d.Charge(b.Body.Usage)
@@ -126,27 +126,51 @@ func (d *Draft) replayOpening(body *block.Body) error {
 	return nil
 }
 
-// replayMatches makes all the matches that d has not made yet.
-func (d *Draft) replayMatches(orders []envelope.Excerpt, matches []block.Match) (err error) {
-	for i, m := range matches {
-		if m.Kind != block.Deleverage && int64(max(m.Maker, m.Taker)) >= int64(len(orders)) {
+// steps are a body's orders and matches, or the first of them.
+type steps struct {
+	orders  []envelope.Excerpt
+	matches []block.Match
+}
+
+// checkFrom requires the matches from one on to name only those orders.
+func (s *steps) checkFrom(first int) error {
+	for i := first; i < len(s.matches); i++ {
+		if m := &s.matches[i]; m.Kind != block.Deleverage && int64(max(m.Maker, m.Taker)) >= int64(len(s.orders)) {
 			return fmt.Errorf("match %d names an order that is not in the block", i)
 		}
 	}
-	if err := d.replayTrades(orders, matches); err != nil {
+	return nil
+}
+
+// replayMatches makes all the matches that d has not made yet. Known must have all the trades.
+// Unless more is nil, it waits for steps that go further, and reports false when there will be none.
+func (d *Draft) replayMatches(known steps, more func() (steps, bool)) (err error) {
+	if err := known.checkFrom(len(d.body.Matches)); err != nil {
+		return err
+	}
+	if err := d.replayTrades(known.orders, known.matches); err != nil {
 		return err
 	}
 	if err := d.checkFillOrKill(); err != nil {
 		return err
 	}
-	d.Liquidate(func(l *Liquidation) {
-		isOfThisPosition := func(m *block.Match) bool {
-			return m != nil && m.Account == l.Account && orders[m.Maker].Action.Order.Market == l.Market
+	nextFill := func(l *Liquidation) *block.Match {
+		if more != nil && len(d.body.Matches) == len(known.matches) {
+			if further, hasMore := more(); hasMore {
+				known, d.replayedOrders, err = further, further.orders, further.checkFrom(len(known.matches))
+			}
 		}
-		for m := d.nextMatch(matches, block.Liquidation); err == nil && isOfThisPosition(m); m = d.nextMatch(matches, block.Liquidation) {
+		m := d.nextMatch(known.matches, block.Liquidation)
+		if err != nil || m == nil || m.Account != l.Account || known.orders[m.Maker].Action.Order.Market != l.Market {
+			return nil
+		}
+		return m
+	}
+	d.Liquidate(func(l *Liquidation) {
+		for m := nextFill(l); m != nil; m = nextFill(l) {
 			at := len(d.body.Matches)
-			d.prefetchOrders(orders)
-			if size, code := l.FillOrder(d.replayedOrder(orders, m.Maker), m.Size); code != refusal.None {
+			d.prefetchOrders(known.orders)
+			if size, code := l.FillOrder(d.replayedOrder(known.orders, m.Maker), m.Size); code != refusal.None {
 				err = refusal.Errorf(code, "the maker of match %d", at)
 			} else if size == 0 || size != m.Size {
 				err = fmt.Errorf("match %d liquidates %d lots where the rules allow %d", at, m.Size, size)

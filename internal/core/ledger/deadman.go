@@ -40,6 +40,15 @@ func (d *Draft) disarmEmptied(traders []*Trader) {
 	}
 }
 
+// disarmHandedOver does that for the parties to a settlement that the block has not changed since.
+func (d *Draft) disarmHandedOver() {
+	for i := 0; i < len(d.handedOver.emptied) && d.switches.Len() > 0; i++ {
+		if address := d.handedOver.emptied[i]; d.editedTrader(address) == nil {
+			d.switches.Delete(address[:])
+		}
+	}
+}
+
 // ArmedSwitches yields the dead-man switches that have yet to fire, by account.
 func (s *State) ArmedSwitches() iter.Seq[block.Switch] {
 	return func(yield func(block.Switch) bool) {

@@ -39,16 +39,24 @@ func (d *Draft) deleverage(end int) {
 	})
 }
 
-// poolsThatCannotWait overwrites the block's list with them.
+// poolsThatCannotWait lists those that are still due, and have no equity or no grace left.
 func (d *Draft) poolsThatCannotWait() []listedPool {
-	return slices.DeleteFunc(d.due, func(p listedPool) bool {
-		hasGrace := max(p.waited, d.listOverdue) <= d.rules.LiquidationGrace
-		if p.trader = d.editedTrader(p.address); p.trader == nil {
-			return hasGrace && p.hadEquity
+	parts := slices.Collect(slices.Chunk(d.due, 2*itemsPerHelper))
+	scanCrew.Each(len(parts), func(i int) {
+		var kept []listedPool
+		for p, t := range withEditedTraders(d, parts[i], func(p *listedPool) *unit.Address { return &p.address }) {
+			isDue, hasEquity := true, p.hadEquity
+			if p.trader = t; t != nil {
+				h := p.health()
+				isDue, hasEquity = h.Due(), h.Equity.Positive()
+			}
+			if isDue && (!hasEquity || max(p.waited, d.listOverdue) > d.rules.LiquidationGrace) {
+				kept = grow.Append(kept, *p)
+			}
 		}
-		h := p.health()
-		return !h.Due() || hasGrace && h.Equity.Positive()
+		parts[i] = kept
 	})
+	return slices.Concat(parts...)
 }
 
 // closeEach tells close, for each position of some pools in turn, how many lots its pool's shortfall calls for.

@@ -236,16 +236,17 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		return r
 	}
 	d.useFilledWallets()
-	parties := d.parties()
-	d.advanceRoll(parties)
 	d.countVolume()
 	d.shareFees()
+	parties := d.parties() // No other account of the block's settlement changes after this.
+	d.advanceRoll(parties)
 	d.sealVaults(parties)
 	poor := poorAmong(parties)
 	d.stripDust(poor)
 	d.resetAllowances(poor)
 	d.disarmEmptied(poor)
 	d.disarmEmptied(d.emptied)
+	d.disarmHandedOver()
 	d.raiseUnrecorded()
 	d.renewBudget()
 	if len(d.fills) == 0 {
@@ -284,7 +285,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 func (d *Draft) Fills() []block.Fill { return d.fills }
 
 // parties lists, once each, the accounts that have had a fill. It may be called only once.
-// Of the parties to a settlement it leaves out those to which sealing would do nothing.
+// Of the parties to a settlement it leaves out those that handedOver has ready for sealing.
 func (d *Draft) parties() []*Trader {
 	handedOver := d.handedOver.notable
 	if d.rollOf(d.parent) != nil {

@@ -97,17 +97,28 @@ func (d *Draft) rateChanged() [][]duePool {
 // worstDue lists the worst of the due pools, and reports whether there are more.
 func (d *Draft) worstDue() (worst []duePool, leftOut bool) {
 	most, _ := d.liquidationShare()
-	worst = make([]duePool, 0, min(len(d.survey().suspects), most))
+	worst = make([]duePool, 0, min(len(d.survey().suspects), most)+ahead)
+	checked := 0
+	dropOutOfDate := func() {
+		unchecked := worst[checked:]
+		worst = worst[:checked]
+		for p, t := range withEditedTraders(d, unchecked, func(p *duePool) *unit.Address { return &p.address }) {
+			if p.suspect == hasChanged || t == nil {
+				worst = append(worst, *p)
+			}
+		}
+		checked = len(worst)
+	}
 	lists := slices.Concat(d.rateChanged(), d.rating().due)
 	for p := range inOrder(lists, func(a, b *duePool) int { return worstFirst(&a.ratedPool, &b.ratedPool) }) {
-		if p.suspect == hasChanged || d.editedTrader(p.address) == nil {
-			if len(worst) == most {
-				return worst, true
+		if worst = append(worst, *p); len(worst) == checked+ahead {
+			if dropOutOfDate(); checked > most {
+				break
 			}
-			worst = append(worst, *p)
 		}
 	}
-	return worst, false
+	dropOutOfDate()
+	return worst[:min(checked, most)], checked > most
 }
 
 // A listedPool is on the block's list of those to liquidate. Most wait for a later block, so its trader is nil until it is needed.

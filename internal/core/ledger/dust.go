@@ -37,12 +37,13 @@ func (d *Draft) listEmptied() {
 }
 
 // dust reports whether t has too little to keep keys or settings. They can make an account thirty times its size.
-func (t *Trader) dust() bool { return t.Equity() < t.draft.rules.DustBelow() }
+func (t *Trader) dust() bool { return t.draft.isDust(t.equity()) }
+
+func (d *Draft) isDust(equity wide.Int) bool { return equity.Micros() < d.rules.DustBelow() }
 
 // stripDust takes from the accounts that this block's fills have left as dust
 // their keys, their names for subaccounts, and their settings in markets where they hold nothing.
 func (d *Draft) stripDust(parties []*Trader) {
-	isClosed := func(p margin.Position) bool { return p.Size == 0 }
 	for i, t := range parties {
 		if prefetchTraders(parties[i:], itself); !t.dust() {
 			continue
@@ -50,10 +51,20 @@ func (d *Draft) stripDust(parties []*Trader) {
 		if t.HasKeys() && !t.walletsServeSubaccounts() {
 			d.setWallets(t, nil)
 		}
-		if t.own.subaccounts != nil || slices.ContainsFunc(t.account().positions, isClosed) {
-			a := t.edit()
-			a.subaccounts = nil
-			a.setPositions(append([]margin.Position(nil), slices.DeleteFunc(a.positions, isClosed)...)) // to give the room back
+		if t.account().hasSettings() {
+			t.edit().dropSettings()
 		}
 	}
+}
+
+func isClosed(p margin.Position) bool { return p.Size == 0 }
+
+func (a *Account) hasSettings() bool {
+	return a.subaccounts != nil || slices.ContainsFunc(a.positions, isClosed)
+}
+
+// dropSettings leaves the old list of positions as it is.
+func (a *Account) dropSettings() {
+	a.subaccounts = nil
+	a.setPositions(append([]margin.Position(nil), slices.DeleteFunc(slices.Clone(a.positions), isClosed)...)) // to give the room back
 }

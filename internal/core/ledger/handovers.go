@@ -35,11 +35,13 @@ type advance struct{ amount wide.Int }
 
 // handedOver is what some handovers have done to their parties. Each list is in order of address.
 type handedOver struct {
-	accounts []addressedAccount // all of them, as they were left
-	notable  []unit.Address     // those that are poor or may be vaults: see Draft.parties
+	accounts []addressedAccount // all of them, as they are to be sealed if nothing else changes them
+	notable  []unit.Address     // those whose sealing reaches beyond their accounts: see Draft.parties
 	emptied  []unit.Address     // those that have no equity
 	watched  []unit.Address     // those that belong on the watchlist
 	advances []poolAdvance      // those that may have changed
+
+	room grow.Pile[Account]
 }
 
 type poolAdvance struct {
@@ -161,8 +163,19 @@ func (g *handing) closeSide(p *party, s *side) {
 
 // add lists a party that has closed all its lots.
 func (done *handedOver) add(g *handing, p *party, beganNearlyEmpty bool) {
-	done.accounts = append(done.accounts, addressedAccount{p.address, p.Account})
-	if beganNearlyEmpty || g.isNearlyEmpty(p.equity) || p.isSubaccount() {
+	sealed, isDust := p.Account, g.isDust(p.equity)
+	if beganNearlyEmpty || isDust {
+		sealed = done.room.New()
+		*sealed = *p.Account
+	}
+	if beganNearlyEmpty {
+		sealed.spent = g.time // as resetAllowances would
+	}
+	if isDust && sealed.hasSettings() {
+		sealed.dropSettings() // as stripDust would
+	}
+	done.accounts = append(done.accounts, addressedAccount{p.address, sealed})
+	if isDust && len(p.keys) > 0 || p.isSubaccount() {
 		done.notable = grow.Append(done.notable, p.address)
 	}
 	if p.equity == wide.Zero {

@@ -45,16 +45,25 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	}
 	d.liquidated = true
 	d.endTrading()
+	_, share := d.liquidationShare()
+	end := min(len(d.body.Matches)+share, block.MaxMatches)
+	d.liquidateIntoBook(sweep)
+	if d.closedBeforeDeleveraging = len(d.closed); !d.liquidationsWait() {
+		d.deleverage(end)
+	}
+}
+
+func (d *Draft) liquidateIntoBook(sweep func(*Liquidation)) {
+	confirm, endOffers := d.offerLiquidations()
+	defer endOffers()
 	if d.liquidationsWait() {
-		d.offerTheRest()
 		return
 	}
 	offer := func(l *Liquidation) {
 		l.trader.wasOffered = true
 		sweep(l)
+		confirm()
 	}
-	_, share := d.liquidationShare()
-	lastEnd := min(len(d.body.Matches)+share, block.MaxMatches)
 	// Half the room is kept for deleveraging.
 	end := len(d.body.Matches) + min(maxLiquidationFills, (block.MaxMatches-len(d.body.Matches))/2)
 	var positions []margin.Position
@@ -72,9 +81,6 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	}
 	d.serveVaults(offer, end)
 	d.workOff(offer, end)
-	d.offerTheRest()
-	d.closedBeforeDeleveraging = len(d.closed)
-	d.deleverage(lastEnd)
 }
 
 // endTrading lists the pools to liquidate, unless it has already. No trade may follow it.

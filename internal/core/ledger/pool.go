@@ -111,9 +111,10 @@ type pool struct {
 	trader *Trader
 }
 
+// health changes nothing, so several goroutines may ask about one account's pools.
 func (p pool) health() margin.Health {
 	if p.isolated {
-		position := p.trader.account().position(p.market)
+		position := cmp.Or(p.trader.position(p.market), &margin.Position{})
 		return position.Health(&p.trader.draft.markets[p.market].mark)
 	}
 	return p.trader.cross

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/halyard-exchange/halyard/internal/core/wide"
+import (
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
+	"github.com/halyard-exchange/halyard/internal/core/wide"
+)
 
 // This file gives back what the pools of a settlement collected and did not need.
 //
@@ -14,7 +17,9 @@ import "github.com/halyard-exchange/halyard/internal/core/wide"
 
 // refundSurpluses goes through the pools in the order of their turns.
 func refundSurpluses(turns []*plannedPool) {
-	for _, paid := range turns {
+	for i, paid := range turns {
+		prefetch.Of(turns[min(i+2*tradersAhead, len(turns)-1)])
+		prefetch.Line(turns[min(i+tradersAhead, len(turns)-1)].latest)
 		for paid.equity.Positive() && paid.hasCollected() {
 			paid.refundSome()
 		}
@@ -28,6 +33,11 @@ func refundSurpluses(turns []*plannedPool) {
 
 // refundSome makes the pool's path longer, or lowers a ring at its end, or else lowers the path itself.
 func (p *plannedPool) refundSome() {
+	if latest := p.latest; !p.isLinked && !latest.payer.hasCollected() { // Most paths have one payment, and need no tree.
+		refund := wide.Min(p.equity, *latest.amount)
+		p.equity, latest.payer.equity, *latest.amount = p.equity.Sub(refund), latest.payer.equity.Add(refund), latest.amount.Sub(refund)
+		return
+	}
 	end := p.node().root().pool
 	if !end.hasCollected() {
 		refund := wide.Min(p.equity, p.node().leastOnPath())

@@ -5,7 +5,9 @@ package ledger
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/internal/core/margin"
@@ -50,7 +52,7 @@ func (d *Draft) prefetchPlace(address *unit.Address) {
 
 func (d *Draft) prefetchKnown(address *unit.Address) {
 	for t := range d.rosterOf(address).traders.withHash(hashOf(address, 0)) {
-		prefetch.Line(t)
+		prefetch.Of(t)
 	}
 }
 
@@ -60,6 +62,25 @@ func (d *Draft) editedTrader(address unit.Address) *Trader {
 		return t
 	}
 	return nil
+}
+
+// withEditedTraders yields each of some items with the editedTrader of its account. It changes nothing.
+func withEditedTraders[T any](d *Draft, items []T, addressOf func(*T) *unit.Address) iter.Seq2[*T, *Trader] {
+	return func(yield func(*T, *Trader) bool) {
+		for some := range slices.Chunk(items, ahead) {
+			for i := range some {
+				d.prefetchPlace(addressOf(&some[i]))
+			}
+			for i := range some {
+				d.prefetchKnown(addressOf(&some[i]))
+			}
+			for i := range some {
+				if !yield(&some[i], d.editedTrader(*addressOf(&some[i]))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // A hashedSet makes items, and finds them by their hashes. Unlike a map it reads one cache line for that,

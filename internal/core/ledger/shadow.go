@@ -74,16 +74,46 @@ func (d *Draft) AwaitShadow() {
 	}
 }
 
+// An offer is the steps that a Draft has taken so far. It only appends to these lists.
+type offer struct {
+	orders  []*envelope.Excerpt
+	matches []block.Match
+	hints   []*Ticket
+}
+
+// nextOffer is for a Draft that has a shadow.
+func (d *Draft) nextOffer() offer {
+	d.shadow.offeredMatches = len(d.body.Matches)
+	return offer{d.orders, d.body.Matches, d.hintsForShadow()}
+}
+
+// accept copies an offer's orders, so that the shadow checks the very ones that it seals.
+func (s *shadow) accept(o offer) steps {
+	s.draft.hints = o.hints
+	s.orders.catchUp(o.orders)
+	s.checkSignatures(signaturesPerBatch)
+	return steps{s.orders.list, o.matches}
+}
+
+// checkSignatures begins that for the orders that have come since, if they are so many.
+func (s *shadow) checkSignatures(fewest int) {
+	s.signatures.offer(s.draft.parent.charters.TermsAt(s.draft.height), s.orders.list, fewest)
+}
+
 // Confirm says that no trade so far will be rolled back, so that the shadow, if there is one, may check them.
 func (d *Draft) Confirm() {
 	s := d.shadow
 	if s == nil || len(d.body.Matches)-s.offeredMatches < tradesPerOffer {
 		return
 	}
-	s.offeredMatches = len(d.body.Matches)
-	d.offer(false, func(orders []envelope.Excerpt, matches []block.Match) error {
-		s.draft.reserveTrades(cap(matches), cap(orders))
-		err := s.draft.replayTrades(orders, matches)
+	o := d.nextOffer()
+	s.begin(func() error {
+		known := s.accept(o)
+		if len(s.draft.records) == 0 {
+			_, without := s.draft.expectedForced()
+			s.draft.reserveTrades(min(cap(o.matches)+without, block.MaxMatches), cap(o.orders))
+		}
+		err := s.draft.replayTrades(known.orders, known.matches)
 		if !s.isBehind() {
 			s.draft.transcribe()
 		}
@@ -93,35 +123,50 @@ func (d *Draft) Confirm() {
 
 // offerAllTrades gives the shadow the remaining trades. It lists the due pools by itself, while d does.
 func (d *Draft) offerAllTrades() {
-	d.offer(false, func(orders []envelope.Excerpt, matches []block.Match) error {
-		if err := d.shadow.draft.replayTrades(orders, matches); err != nil {
-			return err
-		}
-		d.shadow.draft.endTrading()
-		return nil
-	})
+	if s := d.shadow; s != nil {
+		o := d.nextOffer()
+		s.begin(func() error {
+			known := s.accept(o)
+			if err := s.draft.replayTrades(known.orders, known.matches); err != nil {
+				return err
+			}
+			s.draft.endTrading()
+			return nil
+		})
+	}
 }
 
-// offerTheRest gives the shadow the liquidations too. It then deleverages by itself.
-func (d *Draft) offerTheRest() {
-	d.offer(true, func(orders []envelope.Excerpt, matches []block.Match) error {
-		return d.shadow.draft.replayMatches(orders, matches)
-	})
-}
+// liquidationsPerOffer is how many are worth waking the shadow for.
+const liquidationsPerOffer = 128
 
-// offer has the shadow, if there is one, take some steps with the block's orders and matches so far.
-func (d *Draft) offer(areAll bool, steps func([]envelope.Excerpt, []block.Match) error) {
+// offerLiquidations has the shadow, if there is one, follow the fills of Liquidate as they are made, and then deleverage by itself.
+// Call confirm after some, and end after the last. Neither waits.
+func (d *Draft) offerLiquidations() (confirm, end func()) {
 	s := d.shadow
 	if s == nil {
-		return
+		return func() {}, func() {}
 	}
-	orders, matches, hints := d.orders, d.body.Matches, d.hintsForShadow() // The Draft only appends to these.
-	s.offer(func() error {
-		s.draft.hints = hints
-		copies := s.orders.catchUp(orders)
-		s.signatures.offer(s.draft.parent.charters.TermsAt(s.draft.height), copies, areAll)
-		return steps(copies, matches)
+	first, later := d.nextOffer(), make(chan offer, maxLiquidationFills/liquidationsPerOffer+1)
+	s.begin(func() error {
+		more := func() (further steps, hasMore bool) {
+			if o, isOpen := <-later; isOpen {
+				return s.accept(o), true
+			}
+			return further, false
+		}
+		err := s.draft.replayMatches(s.accept(first), more)
+		s.checkSignatures(1)
+		return err
 	})
+	offerAtLeast := func(fills int) {
+		if len(d.body.Matches)-s.offeredMatches >= fills {
+			later <- d.nextOffer()
+		}
+	}
+	return func() { offerAtLeast(liquidationsPerOffer) }, func() {
+		offerAtLeast(1)
+		close(later)
+	}
 }
 
 // hintsForShadow spares the shadow the search for the Tickets of the body's orders. It uses none without checking whose it is.
@@ -133,8 +178,8 @@ func (d *Draft) hintsForShadow() []*Ticket {
 	return s.hints
 }
 
-// offer never waits. No goroutine outlives the steps that were offered, so a Draft can simply be dropped.
-func (s *shadow) offer(steps func() error) {
+// begin never waits. No goroutine outlives the steps that were offered, so a Draft can simply be dropped.
+func (s *shadow) begin(steps func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pending, s.isWaiting = steps, false

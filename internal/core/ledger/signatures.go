@@ -67,9 +67,9 @@ type earlySignatures struct {
 	checks errgroup.Group
 }
 
-// offer takes the block's orders so far, which must never change. It leaves a short batch for later, unless no more will come. It returns at once.
-func (e *earlySignatures) offer(g *genesis.Genesis, orders []envelope.Excerpt, areAll bool) {
-	if fresh := len(orders) - e.orders; e.known == nil || fresh == 0 || fresh < signaturesPerBatch && !areAll {
+// offer takes the block's orders so far, which must never change. It does nothing unless so many are new. It returns at once.
+func (e *earlySignatures) offer(g *genesis.Genesis, orders []envelope.Excerpt, fewest int) {
+	if e.known == nil || len(orders)-e.orders < fewest {
 		return
 	}
 	for some := range slices.Chunk(orders[e.orders:], 4*signaturesPerBatch) {

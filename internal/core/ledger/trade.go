@@ -41,6 +41,9 @@ func (d *Draft) TradeRoom() int {
 // ExpectTrades makes room for the trades of about so many makers and takers, and for the forced fills after them. It changes nothing but speed.
 func (d *Draft) ExpectTrades(makers, takers int) {
 	withBook, without := d.expectedForced()
+	if d.shadow != nil {
+		without = 0 // Only the shadow makes those.
+	}
 	orders := min(makers+makers/4+takers, 2*MaxTrades) + withBook
 	d.reserveTrades(min(orders+without, block.MaxMatches), orders) // Nearly every trade ends one of its orders.
 }
