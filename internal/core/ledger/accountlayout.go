@@ -43,8 +43,20 @@ func (accountLayout) Search(p *accountPage, edit *addressedAccount) (slot, bool)
 	return p.firstFrom(edit.address), false
 }
 
-func (accountLayout) Prefetch(p *accountPage, edit *addressedAccount) {
-	p.prefetchEntry(p.nextTagged(0, &edit.address))
+func (accountLayout) Prefetch(p *accountPage, edits []addressedAccount) {
+	if (p.isLoose&^p.isUnfit).count()+len(edits) > maxNeedlesslyLoose { // It is likely to be packed.
+		half := len(p.entries) / 2 // A prefetch covers only so much.
+		prefetch.Slice(p.entries[:half])
+		prefetch.Slice(p.entries[half:])
+		prefetch.Slice(p.positions)
+		for _, a := range p.loose {
+			prefetch.Of(a)
+		}
+	} else {
+		for i := range edits {
+			p.prefetchEntry(p.nextTagged(0, &edits[i].address))
+		}
+	}
 	prefetch.Slice(p.loose)
 	prefetch.Slice(p.traits)
 }
@@ -109,11 +121,6 @@ func (p *accountPage) describe(old *accountPage, accounts []trie.Source[addresse
 
 // pack gives a new page arrays of its own, and leaves loose only the accounts that do not fit them.
 func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAccount]) {
-	if old != nil {
-		prefetch.Slice(old.entries)
-		prefetch.Slice(old.positions)
-	}
-	var room Account
 	positions := 0
 	for i, from := range accounts {
 		switch {
@@ -121,17 +128,25 @@ func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAcc
 		case from.Edit != nil:
 			positions += len(from.Edit.positions)
 		default:
-			positions += len(old.account(from.Slot, &room).positions)
+			positions += old.countPositions(from.Slot)
 		}
 	}
 	p.positions = make([]margin.Position, 0, positions)
 	p.isLoose, p.loose, p.entries = p.isUnfit, make([]*Account, 0, p.isUnfit.count()), make([]pageEntry, len(accounts))
 	for i, from := range accounts {
-		e, a := &p.entries[i], &room
+		e := &p.entries[i]
+		if from.Edit == nil && !old.isLoose.has(from.Slot) {
+			*e, p.tags[i] = old.entries[from.Slot], old.tags[from.Slot]
+			own := old.positions[e.first:][:e.positions]
+			e.first = uint16(len(p.positions))
+			p.positions = append(p.positions, own...)
+			continue
+		}
+		var a *Account
 		if from.Edit != nil {
 			e.address, a = from.Edit.address, from.Edit.Account
 		} else {
-			e.address, a = old.entries[from.Slot].address, old.account(from.Slot, a)
+			e.address, a = old.entries[from.Slot].address, old.looseAccount(from.Slot)
 		}
 		p.tags[i] = tagOf(&e.address)
 		if !p.isLoose.has(i) {
@@ -140,7 +155,7 @@ func (p *accountPage) pack(old *accountPage, accounts []trie.Source[addressedAcc
 		} else if from.Edit != nil {
 			p.loose = append(p.loose, from.Edit.loosened())
 		} else {
-			p.loose = append(p.loose, old.looseAccount(from.Slot))
+			p.loose = append(p.loose, a)
 		}
 	}
 }

@@ -160,6 +160,13 @@ func (p *accountPage) account(i slot, room *Account) *Account {
 	return room
 }
 
+func (p *accountPage) countPositions(i slot) int {
+	if p.isLoose.has(i) {
+		return len(p.looseAccount(i).positions)
+	}
+	return int(p.entries[i].positions)
+}
+
 func tagOf(address *unit.Address) byte { return address[len(address)-1] }
 
 // nextTagged is the first slot from i on that may have an address, or -1.

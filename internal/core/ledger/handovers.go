@@ -57,17 +57,17 @@ type handing struct {
 	watchlist   watchlist
 }
 
-// A side is one party's part in one handover.
+// A side is one party's part in one handover. No account is on both, since it has one position in a market.
 type side struct {
-	address  unit.Address
-	handover int32
-	isTaker  bool
+	address unit.Address
+	place   int32 // of its handover
+	*handover
 }
 
 func (s *side) party() *unit.Address { return &s.address }
 
 func (s side) compare(other side) int {
-	return cmp.Or(compareAddresses(s.address, other.address), int(s.handover-other.handover))
+	return cmp.Or(compareAddresses(s.address, other.address), int(s.place-other.place))
 }
 
 // handOver makes a block's first fills, and returns what they pay toward deficits.
@@ -107,9 +107,9 @@ func (g *handing) listSides() [][]side {
 	return dealOut(g.parts(), trie.Sections, func(part int, deal func(int, side)) {
 		for i, h := range g.part(part) {
 			if !g.isTakenOver[i] {
-				deal(int(h.maker[0]), side{h.maker, int32(i), false})
+				deal(int(h.maker[0]), side{h.maker, int32(i), h})
 			}
-			deal(int(h.taker[0]), side{h.taker, int32(i), true})
+			deal(int(h.taker[0]), side{h.taker, int32(i), h})
 		}
 	})
 }
@@ -146,15 +146,15 @@ func (g *handing) closeSection(pages pageList, sides []side) (done handedOver) {
 const sidesAhead = 8
 
 func (g *handing) prefetchSide(s *side) {
-	prefetch.Of(g.list[s.handover])
-	prefetch.Of(&g.fills[s.handover])
-	prefetch.Line(&g.moves[s.handover])
+	prefetch.Of(s.handover)
+	prefetch.Of(&g.fills[s.place])
+	prefetch.Line(&g.moves[s.place])
 }
 
 // closeSide also writes what the side has done to its fill.
 func (g *handing) closeSide(p *party, s *side) {
-	h, fill, moves := g.list[s.handover], &g.fills[s.handover], &g.moves[s.handover]
-	if mark := &g.markets[h.market].mark; s.isTaker {
+	h, fill, moves := s.handover, &g.fills[s.place], &g.moves[s.place]
+	if mark := &g.markets[h.market].mark; s.address.Is(&h.taker) {
 		moves.taker, fill.Taker.Fee = p.closeAndCharge(h.market, mark, h.lots, h.insured.Add(h.haircut).Neg())
 	} else {
 		moves.maker, fill.Maker.Fee = p.closeAndCharge(h.market, mark, h.lots, h.haircut)

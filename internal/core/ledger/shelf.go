@@ -52,7 +52,7 @@ func (shelfLayout) Search(s *shelf, edit *pageEdit) (int, bool) {
 	return i, i < len(s.keys) && s.keys[i] == edit.key
 }
 
-func (shelfLayout) Prefetch(s *shelf, _ *pageEdit) {
+func (shelfLayout) Prefetch(s *shelf, _ []pageEdit) {
 	prefetch.Slice(s.keys)
 	prefetch.Slice(s.pages)
 }

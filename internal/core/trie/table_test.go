@@ -24,7 +24,7 @@ func (l itemLayout) MaxChunk() int                 { return int(l) }
 func (itemLayout) Key(e *item) Key                 { return Key{uint64(e.key) << 48} }
 func (itemLayout) Deletes(e *item) bool            { return e.value == "" }
 func (l itemLayout) KeyAt(c *[]item, slot int) Key { return l.Key(&(*c)[slot]) }
-func (itemLayout) Prefetch(*[]item, *item)         {}
+func (itemLayout) Prefetch(*[]item, []item)        {}
 
 func (itemLayout) AppendLeaf(b []byte, edits []item) []byte {
 	return edits[0].value.AppendTo(LeafPrefix(b, binary.BigEndian.AppendUint16(nil, edits[0].key)))

@@ -22,8 +22,8 @@ type Layout[C, E any] interface {
 	Search(*C, *E) (slot int, found bool)
 	// KeyAt is the key in a slot.
 	KeyAt(c *C, slot int) Key
-	// Prefetch prepares for Search and Build, given the chunk's first edit.
-	Prefetch(*C, *E)
+	// Prefetch prepares for Search and Build, given the chunk's edits.
+	Prefetch(*C, []E)
 	// Build fills a new C with some entries. Old is nil if none comes from it. KeepsKeys says that each has the slot it had in old.
 	Build(c, old *C, entries []Source[E], keepsKeys bool)
 }
@@ -134,7 +134,7 @@ func (e *tableEditor[C, E]) editSections(sections *[Sections]*section[C], edits 
 	for i := range e.changes {
 		if later := &e.changes[min(i+2, len(e.changes)-1)]; later.old != nil {
 			later.old.row.prefetchFor(later.endEdit - later.firstEdit)
-			e.layout.Prefetch(later.old.Content, &edits[later.firstEdit])
+			e.layout.Prefetch(later.old.Content, edits[later.firstEdit:later.endEdit])
 		}
 		c := &e.changes[i]
 		if c.firstMade = len(e.made); !e.replaceInChunk(c, edits) {
