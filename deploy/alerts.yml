@@ -1,4 +1,4 @@
-# docs/operating/alerts.md says what to do for each. alerts_test.yml tests them.
+# docs/operating/monitoring.md says what to do for each. alerts_test.yml tests them.
 groups:
   - name: halyard
     rules:

@@ -1,4 +1,4 @@
-# For the admin port of "halyard bridge run", scraped as the job halyard-bridge. docs/operating/bridge.md says what to do for each.
+# For the admin port of "halyard bridge run", scraped as the job halyard-bridge. docs/operating/custody.md says what to do for each.
 groups:
   - name: halyard-bridge
     rules:

@@ -18,10 +18,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -63,15 +66,17 @@ func TestPromtoolAcceptsTheRulesAndTheDashboard(t *testing.T) {
 }
 
 func TestEveryAlertHasATestAndInstructions(t *testing.T) {
-	list := func(pattern, path string) (names string) {
+	list := func(pattern, path string) (names []string) {
 		for _, m := range regexp.MustCompile(pattern).FindAllStringSubmatch(read(t, path), -1) {
-			names += " " + m[1]
+			names = append(names, m[1])
 		}
-		return names
+		return slices.Compact(slices.Sorted(slices.Values(names)))
 	}
-	alerts, tested := list(`- alert: (\w+)`, deployDir+"alerts.yml"), list(`- name: (\w+)`, deployDir+"alerts_test.yml")
-	if explained := list(`### (Halyard\w+)`, guideDir+"alerts.md"); alerts == "" || tested != alerts || explained != alerts {
-		t.Errorf("the alerts are\n%s\nbut tested are\n%s\nand explained are\n%s", alerts, tested, explained)
+	for prefix, file := range map[string]string{"Halyard": "alerts", "Bridge": "bridge-alerts"} {
+		alerts := list(`- alert: (\w+)`, deployDir+file+".yml")
+		require.NotEmpty(t, alerts)
+		require.Equal(t, alerts, list(`alertname(?:: |=")(\w+)`, deployDir+file+"_test.yml"), "tested")
+		require.Equal(t, alerts, list("(?m)^\\| `("+prefix+"\\w+)` \\|", guideDir+"monitoring.md"), "explained")
 	}
 }
 

@@ -11,11 +11,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
-const marketsGuidePath = "../../docs/operating/changing-markets.md"
-
 // Every command goes through an observer, and knows only the genesis.
 func TestTheGuideToChangingMarkets(t *testing.T) {
-	g := newGuide(t, 1, marketsGuidePath)
+	onMarkets, _ := decreesPage(t)
+	g := newGuide(t, 1, onMarkets)
 	g.devnet("--validators 1 --observers 1 --no-bots --decree-notice 16")
 	for _, name := range []string{"ana", "bob", "custodian"} {
 		g.run("keys new %s", name)

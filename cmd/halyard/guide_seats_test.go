@@ -12,11 +12,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
-const seatsGuidePath = guideDir + "changing-validators.md"
-
 // While four founders trade, a fifth is added, one replaces its keys, one is retired and two move.
 func TestTheGuideToChangingValidators(t *testing.T) {
-	g := newGuide(t, 8, seatsGuidePath, guideDir+"founding.md", guideDir+"custody.md")
+	_, onValidators := decreesPage(t)
+	g := newGuide(t, 8, onValidators, read(t, guideDir+"founding.md"), read(t, guideDir+"custody.md"))
 	prices, machines := steadyPrices(t), 0
 	enrol := func(name string) *machine {
 		m := g.machine(name, fmt.Sprint("PORT=", g.apiPort+machines*portsEach), "PRICES="+prices)

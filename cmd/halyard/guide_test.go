@@ -21,11 +21,22 @@ import (
 
 const guideDir = "../../docs/operating/"
 
-// operatingPages lists the operator's pages, but for those on markets and validators, whose steps have tests of their own.
-func operatingPages(t *testing.T) []string {
+// operatingPages is the text of the operator's pages, but for that on decrees, whose steps have tests of their own.
+func operatingPages(t *testing.T) (texts []string) {
 	pages, err := filepath.Glob(guideDir + "*.md")
 	must(t, err)
-	return slices.DeleteFunc(pages, func(page string) bool { return page == marketsGuidePath || page == seatsGuidePath })
+	for _, page := range pages {
+		if filepath.Base(page) != "decrees.md" {
+			texts = append(texts, read(t, page))
+		}
+	}
+	return texts
+}
+
+// decreesPage is the text of the page on decrees, in its two halves.
+func decreesPage(t *testing.T) (onMarkets, onValidators string) {
+	onMarkets, onValidators, _ = strings.Cut(read(t, guideDir+"decrees.md"), "\n## Validators\n")
+	return onMarkets, onValidators
 }
 
 // A guide is the steps of docs/operating that are marked to be run.
@@ -36,15 +47,12 @@ type guide struct {
 	lifeline *os.File // every validator's standard input, which ends with the test
 }
 
-func newGuide(t *testing.T, validators int, paths ...string) *guide {
+func newGuide(t *testing.T, validators int, pages ...string) *guide {
 	g := &guide{user: newUser(t, validators*portsEach), steps: map[string]string{}}
-	if paths == nil {
-		paths = operatingPages(t)
+	if pages == nil {
+		pages = operatingPages(t)
 	}
-	var text string
-	for _, path := range paths {
-		text += read(t, path)
-	}
+	text := strings.Join(pages, "")
 	for _, m := range regexp.MustCompile("(?s)<!-- step: ([a-z ]+) -->\n```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
 		g.steps[m[1]] = m[2]
 	}

@@ -1,13 +1,3 @@
-// Package bridge is the program that each custodian runs between a Halyard network and its contract on
-// an EVM chain. docs/operating/bridge.md is its guide.
-//
-// It believes two things only: its own EVM node's finalized state, and what the ledger's blocks prove.
-// Peers give it signatures, which it checks. It needs nothing that it saves. The ledger credits each deposit's
-// number once and the contract pays each payment's number once, so any step is safe to repeat, and a
-// program that starts afresh finds its place in the contract.
-//
-// Its loops run side by side, so that a failure of one chain, or of finality, does not stop the other work:
-// creditDeposits and relay act, guard locks, and the rest learn.
 package bridge
 
 import (

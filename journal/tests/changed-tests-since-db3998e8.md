@@ -314,7 +314,7 @@ Another reviewer, who wrote neither these changes (1f933d25) nor the product, re
 | Older records | `--judge` cannot read one from before this change, which has no list of fetches |
 
 That reviewer also read the log of the run that broke P39, and agrees. The newcomer had the ledger after 6 s, but could not learn what it might sign until the cut ended.
-[The guide](../../docs/operating/changing-validators.md) counts a newcomer as faulty until it has caught up, and P40 counts one that is in doubt. P39's own words have neither bound, so the run stays a failure.
+[The guide](../../docs/operating/decrees.md#validators) counts a newcomer as faulty until it has caught up, and P40 counts one that is in doubt. P39's own words have neither bound, so the run stays a failure.
 
 ## A steady CI, detours and the rescue of the past
 

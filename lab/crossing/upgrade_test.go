@@ -63,7 +63,7 @@ func TestInAPauseOfTheTokenTheProgramReturnsNothingThatWaitsForTheCap(t *testing
 	r.await("the rest", func() bool { return r.tokens(payee) == 1720*unit.USD })
 }
 
-// It follows "Moving to a new contract" in docs/operating/bridge.md.
+// It follows "Moving to a new contract" in docs/operating/custody.md.
 func TestANetworkMovesToANewContractWithMoneyOnItsWay(t *testing.T) {
 	r, payee, bob := newOldRig(t), testkit.Address("payee"), testkit.Address("bob")
 	shared := r.sender("shared")

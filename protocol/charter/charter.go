@@ -1,11 +1,3 @@
-// Package charter is the part of a network that its operators can change, and the decrees by which they change it.
-//
-// The genesis is charter 0. Charter 1 begins protocol 2, or a later one in a new network, and names the operators' keys.
-// Each later charter is made by a Decree, but for one that sets a fee at the founding. The ledger keeps them all, so the terms of any height can be looked up,
-// and a block.CharterProof shows them to a client.
-//
-// A charter is stored as the Changes in which it differs from the one before. Any release can read a list of terms
-// whose kinds it does not know, so a binary that is too old for a chain can still prove to itself that it is.
 package charter
 
 import (

@@ -44,5 +44,13 @@ func (r *Rules) Pace() int {
 }
 
 // Blocks is how many of this network's blocks stand for so many of the usual interval.
-// Every count of blocks that means a time must go through it.
+// Every count of blocks that means a time must go through it:
+//
+//   - max_lifetime_blocks and liquidation_grace_blocks, which founding writes into the genesis;
+//   - a decree's notice of 256 blocks;
+//   - the periods of a large book's checkpoints and snapshots, and of the ledger's writes to disk;
+//   - how far a ledger or a book may be behind before it counts as trailing, and the default of state_sync_after;
+//   - how many blocks are held in memory, and for books that trail.
+//
+// Limits on what one block may hold do not change with the pace.
 func (r *Rules) Blocks(usual unit.Height) unit.Height { return usual * unit.Height(r.Pace()) }

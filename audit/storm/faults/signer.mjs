@@ -1,4 +1,4 @@
-// `halyard signer`, set up as docs/operating/signer.md says.
+// `halyard signer`, set up as docs/operating/install.md says.
 import fs from "node:fs";
 import path from "node:path";
 import { Process } from "../network.mjs";

@@ -100,4 +100,10 @@
 //
 // While slow blocks leave over 2 s of the lanes unread, none has such reports, and so all are cancel-only. That this can last
 // over 20 s on very slow hosts is a known issue.
+//
+// # The most that a capacity counts for
+//
+// No capacity counts for more than the largest blocks carry, which is 4.2 million at the default block interval, and half of
+// that before protocol 4. The default for eight cores is enough for a million messages a second.
+// journal/decisions/ordering/stated-capacity.md and window-by-what-commits.md have the measurements.
 package budget

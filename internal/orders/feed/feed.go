@@ -1,13 +1,3 @@
-// Package feed reads index prices from the outside world for one validator.
-//
-// A source's price is the middle of its best bid and ask, dated by the source's own
-// clock, and converted to dollars if it is in USDT. A new date is not enough: a book that has stopped moving is frozen.
-// The validator reports a market's
-// price only if enough sources are fresh and agree, and otherwise reports 0. A missing
-// price makes a market stale at worst, while a wrong one liquidates people.
-//
-// The block's price is in turn the median of the validators' reports. That guards against
-// lying validators but not against a bad source, which they may all share.
 package feed
 
 import (
@@ -35,7 +25,7 @@ type Settings struct {
 	MaxSpread  float64 `toml:"max_spread" comment:"A source has no price while its ask is above its bid by more than this share."`
 	// MoreMarkets lets a mistyped name in Symbols stay an error, though the genesis does not have every market.
 	MoreMarkets []string `toml:"more_markets,omitempty" comment:"Markets that a decree has listed or will list, for 'symbols' to name and 'halyard prices check' to try.\nA listed market is priced even if it is not here."`
-	Sources     []Source `toml:"sources,omitempty" comment:"docs/operating/prices.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
+	Sources     []Source `toml:"sources,omitempty" comment:"docs/operating/install.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
 }
 
 // DefaultSettings has no sources.

@@ -112,4 +112,9 @@
 // reach a height and hashes all of it; ask several validators for the same future height to compare their books.
 //
 // After changing the .proto, run make generate and commit the result.
+//
+// # Connections beyond the limits
+//
+// A connection beyond the limits of its address has 5 s to ask and get its 429. Only a flood of those is closed unread: over
+// 128 at once from one address, or over 1,024 at once or 500 a second from all.
 package api

@@ -127,6 +127,20 @@
 // If many validators' clocks have been ahead, the votes for later blocks carry their date until it has come. The observer then
 // counts those four seconds from the newest cut.
 //
+// # Finding parents
+//
+// A node with no free place names the observers that follow it, so a search from the seeds walks down a tree. A parent tells
+// others the address that it sees, with the observer's follow port.
+//
+//   - It replaces a parent that dies, falls behind, lies, loses orders or takes none, as a retired validator does. Blocks come
+//     from the other meanwhile. A search that finds nothing is repeated, in the end every 4 to 8 s. A parent that comes back
+//     with a new key or address can be found again. While no upstream takes orders, the observer is not ready, and tells those
+//     that follow it.
+//   - Each observer has a tier, which is its depth in the tree: one more than its lowest parent's, and at most 16. It follows
+//     only nodes that are nearer to the validators, so cycles do not last. One that others follow may stay with one parent
+//     until such a place is free.
+//   - It dials no link-local address. It dials a private or loopback one only on the word of a node inside such a network.
+//
 // # What a lying upstream can do
 //
 // An only upstream can cut the observer off, delay its blocks by up to 4 s, or drop its orders. Traders then move, as they

@@ -1,15 +1,3 @@
-// Package history answers what happened to an account or in a market: fills,
-// trades, candles, finished orders, funding, transfers, and an account's value over time.
-//
-// The index follows the archive as any reader would, so nothing in consensus
-// waits for it. It outlives the archive's blocks, so it is never thrown away: only what
-// the archive still holds is ever built again. An answer is whole, or names the spans of time that it lacks.
-//
-// Nearly 70,000 entries a second arrive at the peak, too many for a key each.
-// They are gathered in memory by account or market, and a segment of several
-// seconds is stored with one key for each. journal/decisions/storage/history-index.md has the figures.
-//
-// All methods are safe for concurrent use.
 package history
 
 import (

@@ -1,12 +1,3 @@
-// Package volume keeps large values that never change in files of their own, called volumes, and gives its owner a
-// small reference to keep in a database in each one's place.
-//
-// A database writes a value to its log, then to a table, and again at each compaction. A volume takes it once,
-// compressed. A volume is only appended to, and once sealed is immutable. So it can be deleted whole when its values
-// are no longer kept, or moved to a cold store, from which the same references are then read.
-//
-// The folder is the only record of its volumes: ID.vol is one that is here, and an empty ID-….stored is one that has
-// moved. A reference holds a hash of its value, so no disk or store can make a read give other bytes.
 package volume
 
 import (

@@ -102,3 +102,16 @@ Every request was committed, and no answer was wrong. The crowd's p99 rose and f
 
 The audit's client ran once beside `observer-faults.toml`, with seven validators and four observers (305d7d7). It broke no promise and kept 38, and the lab's checker found no violation in 13,815 fills.
 **The command still exits 1**, because that schedule exercises five promises not at all: `no_slander`, `halts`, `laggards`, `evidence` and `lies_fail`.
+
+## A layout for a million clients
+
+At about 8,000 clients, the processor, a 1 Gbit/s link and the connections all run out. For more, add tiers. This layout for a million clients is arithmetic, and has not been run:
+
+| Tier | How many | Each follows | Each serves |
+|---|---|---|---|
+| Validators | 60, with no public port | | Two or three hubs, of which one at most takes its blocks there |
+| Hubs: observers with no public API | 20, four in each region | Six validators of its region, and two of another | Blocks to ten edges, at about 6 MB/s each |
+| Edges | 200 | The four hubs of its region | 5,000 clients, which leaves room for a third of the edges to fail |
+
+The validators then do what they do for twenty observers, whatever the number of clients. A hub adds one hop within a region to each order and each block.
+Observers add readers and connections, and no room for orders: the million would still share the chain's 120,000 or so orders and cancels a second.

@@ -14,7 +14,7 @@ reported 2,000 once one honest source had been quiet for 10 s, and 3,000 once bo
 
 ## The choice
 
-[The operator's guide](../../../docs/operating/prices.md) has the rules. They all prefer no price to a doubtful one. A stale market takes only
+[The operator's guide](../../../docs/operating/install.md#price-sources) has the rules. They all prefer no price to a doubtful one. A stale market takes only
 fills that reduce risk and recovers by itself, while a wrong index liquidates people for good.
 
 | Question | Options | Choice |

@@ -25,3 +25,19 @@ The worked examples that left the manual run from `testdata`, as `examples-of-*`
 | Put the byte formats in package comments too | Their readers do not write Go, and need the tables |
 
 **What it costs.** Go's comments have no tables, so wide ones became lists, which read worse. A summary in the manual can drift from its rule, and only the examples are tested.
+
+## The operators' pages
+
+They were 23 pages and 144 KB, mostly with counts for 60, and a founder of a venue of seven had to read 14. They are now one page for each job, and count for seven. The 41 steps that tests run are unchanged, byte for byte.
+
+| What left them | Where it is |
+|---|---|
+| What the bridge's program does, when it locks, and how it sizes gas | The package comment of `bridge`. The table of gas is in `contracts/README.md` |
+| Which quotes count | That of `feed` |
+| What moves to a cold store, and each way in which one fails; mending the history | Those of `volume` and `history` |
+| Why a decree is refused; how an observer finds parents; what the pace multiplies | Those of `charter` and `follow`, and `Rules.Blocks` |
+| The faults of protocols 2 and 3 | The changelog |
+| Two pages of measurements, all of earlier builds; a layout for a million clients | `runs/measurements/disk-and-restarts.md` and `large-networks.md`; `decisions/api/observers.md` |
+
+The table of fields and metrics for protocols, and that of the cold store's metrics, were dropped: `/metrics` gives each one's meaning, and `status --json` its own names.
+The code calls a file of old blocks a *volume*, and so does `halyard_volume_bytes`. The manual keeps that word for a trader's turnover.

@@ -17,7 +17,7 @@ Listing each folder every 30 s showed bounds that take long to reach, and no lea
 
 ## The hour
 
-[The figures](../../../docs/operating/disk-and-restarts.md) are of a build with the deltas and the trimmed log. It sustained 435 million messages and 8.4 million fills, with a fill p99 of 908 ms and none shed.
+[The figures](disk-and-restarts.md) are of a build with the deltas and the trimmed log. It sustained 435 million messages and 8.4 million fills, with a fill p99 of 908 ms and none shed.
 The machine of one validator was taken away at 2,310 s, so **the lab's checker never judged the run**. The soak's own checks passed on the other three.
 Their disks went from 5,054, 4,970 and 5,036 MB in the third quarter to 5,288, 5,279 and 5,335 in the last, much of it in the cut log. Memory rose by 70 to 120 MB in that time, which is not explained.
 

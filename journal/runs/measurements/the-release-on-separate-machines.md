@@ -5,7 +5,7 @@ The figures so far are of shortened files, of builds that logged each step, or o
 One machine of 32 cores cannot say: it gives the full peak to at most nine validators, and the targets name 30, 60 and 150, each with 4 or 8 cores of its own. Those numbers, with machines for the load and the checker, are the smallest that answer.
 
 **Answer.** Yes for the peak, separate bots, wallets and the bound on memory. No for the tail in one city, for 150 validators, and for latency under faults in 4 GiB. The runs on 8 cores were not made.
-[The performance page](../../../docs/performance.md) and [the page on size](../../../docs/operating/large-networks.md) have the figures, which are of c932aa17.
+[The performance page](../../../docs/performance.md) and [the page on size](large-networks.md) have the figures, which are of c932aa17.
 
 ## The runs
 

@@ -1,6 +1,6 @@
 # The disk and restarts, measured
 
-These figures are for the design peak, with 3 million orders resting. [Performance](../performance.md) has the other figures, and describes the machines.
+These figures are for the design peak, with 3 million orders resting. [Performance](../../../docs/performance.md) has the other figures, and describes the machines.
 Those of the hour with a cold store are from an earlier release.
 
 ## An hour with a cold store
@@ -18,7 +18,7 @@ An hour cannot rule out slower growth.
 
 ## What is written
 
-One validator in [the rig](../../lab/rig.md), over 256 s. The total is the process's own counter, and the rows are the growth of its files. What is kept is from the hour above.
+One validator in [the rig](../../../lab/rig.md), over 256 s. The total is the process's own counter, and the rows are the growth of its files. What is kept is from the hour above.
 
 | | MB/s written | Kept |
 |---|---|---|
@@ -40,11 +40,11 @@ The target of 0.6 TB a day is **missed**. The batches alone nearly fill it, and 
 | 99.4 to 99.8% | 392 to 576 | 1,436 to 5,739 | 1,147 to 1,276 | 20 MiB/s | 2 MiB | None |
 
 The hosts lost 6 to 47% of their time to other guests, so the times say little about a quiet machine.
-In one run a validator wrote [a backup](runbook.md#backups) of 2 GiB to its own disk, in 47 s.
+In one run a validator wrote [a backup](../../../docs/operating/runbook.md#backups) of 2 GiB to its own disk, in 47 s.
 
 ## Restarts
 
-A validator votes as soon as it has its ledger. It witnesses, and shows open orders, once [its book](../internals/recovery.md#the-book) is current. Times are from the start of the process, with the load going on.
+A validator votes as soon as it has its ledger. It witnesses, and shows open orders, once [its book](../../../docs/internals/recovery.md#the-book) is current. Times are from the start of the process, with the load going on.
 
 | | Book current after, s | Method |
 |---|---|---|
@@ -56,3 +56,8 @@ A validator votes as soon as it has its ledger. It witnesses, and shows open ord
 **The targets are missed:** 10 s until trading resumes, and 15 s after 80 s away. Reading the book takes 3 to 7 s, and up to 40 s of trading must then be matched again, at two to five times its pace.
 
 After a run with liars the lab kills all 60 validators at once. On separate machines the slowest was then at work after 11.0 s in `stalling-liars.toml`, and 14.4 s in `faults-at-peak.toml`. Both pass its `recovers` check.
+
+## The soak
+
+`make soak` plays the peak for an hour to validators that have a folder for a store, and requires that the disk and memory are level and that the first fill can be proved.
+It leaves outcomes out of the disk, since the lab needs them all for its checks. With `ARGS="-home DIR"` it only watches a validator that [a lab on several machines](../../../lab/machines.md) starts.

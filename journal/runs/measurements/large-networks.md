@@ -1,7 +1,7 @@
 # Large networks and venues, measured
 
-[Performance](../performance.md#conditions) describes the machines and the columns. Times are in ms, and figures in **bold** miss their target.
-All these figures are of builds before 0.2.0, and so are older than [protocols 3 and 4](../../CHANGELOG.md).
+[Performance](../../../docs/performance.md#conditions) describes the machines and the columns. Times are in ms, and figures in **bold** miss their target.
+All these figures are of builds before 0.2.0, and so are older than [protocols 3 and 4](../../../CHANGELOG.md).
 
 ## 150 validators
 
@@ -18,7 +18,7 @@ When calm, the busiest validator sent 42 MB/s, as it does among 60.
 
 ## A thousand nodes
 
-[150 validators and 860 observers](../../lab/machines.md#a-thousand-nodes) ran once under a light load, as processes on 25 machines of 8 cores in the five regions. The observers formed nine tiers.
+[150 validators and 860 observers](../../../lab/machines.md#a-thousand-nodes) ran once under a light load, as processes on 25 machines of 8 cores in the five regions. The observers formed nine tiers.
 In 20 s the latest block reached the farthest 547 ms after its votes. In the 20 s after 100 were killed it was 567 ms, and none ceased to serve.
 
 ## A large venue
@@ -39,11 +39,11 @@ That was protocol 3, and the longest fall took 19 blocks. Protocol 4 takes 9 in 
 
 ## A million accounts
 
-These have 400 markets where it matters, and eight cores of an idle machine. Times are medians of three runs. [The design](../../internal/core/ledger/doc.go) says how it is done.
+These have 400 markets where it matters, and eight cores of an idle machine. Times are medians of three runs. [The design](../../../internal/core/ledger/doc.go) says how it is done.
 
 | | Figure | Method |
 |---|---|---|
-| CPU at 200,000 messages/s | 2.43 cores (2.41 to 2.68), against 2.37 (2.13 to 2.59) with 20,000 accounts | [The rig](../../lab/rig.md), with `big-venue.toml`'s flow for 20 s |
+| CPU at 200,000 messages/s | 2.43 cores (2.41 to 2.68), against 2.37 (2.13 to 2.59) with 20,000 accounts | [The rig](../../../lab/rig.md), with `big-venue.toml`'s flow for 20 s |
 | Memory of that validator | 4,264 MiB, against 3,395 | The same |
 | The ledger, for each account with 0, 3 and 30 positions | 212, 569 and 3,184 bytes | `BenchmarkAccounts` |
 | What those add to each block in which a price moves. **Plan on a few million open positions at most** | 1, 5 and 130 ms | The same |
