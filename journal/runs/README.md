@@ -11,11 +11,13 @@
 - [What protocol 4's first changes cost](measurements/cost-of-protocol-4.md)
 - [What the fixes since 4c3007b0 cost](measurements/cost-of-the-fixes.md)
 - [A crowd of Hyperliquid's bots](measurements/crowd-benchmark.md)
+- [The disk and restarts, measured](measurements/disk-and-restarts.md)
 - [Twenty drawn workloads, and twenty more](measurements/drawn-workloads.md)
 - [Performance up to 0f70929](measurements/earlier-performance.md)
 - [Failing runs that nobody had explained](measurements/failing-runs.md)
 - [Faults at the full rate](measurements/faults-at-the-peak.md)
 - [The new design on separate machines](measurements/final-runs-on-separate-machines.md)
+- [Large networks and venues, measured](measurements/large-networks.md)
 - [What each lie gained, as measured](measurements/lies-as-measured.md)
 - [Performance up to db3998e8](measurements/performance-before-the-rota.md)
 - [A large venue and a large network, on separate machines](measurements/size-on-separate-machines.md)
