@@ -14,6 +14,7 @@ tests:
       - {series: halyard_bridge_gas_ether, values: 1x90}
       - {series: halyard_bridge_reserve_ether, values: 0.45x90}
       - {series: halyard_bridge_seated, values: 1x90}
+      - {series: halyard_bridge_out_of_step, values: 0 1x5 0x83}
       - {series: halyard_bridge_withdrawal_fee_usd, values: 1x90}
       - {series: halyard_bridge_step_time_seconds, values: 0+60x90}
       - {series: halyard_bridge_deposit_wait_seconds, values: 10x90}
@@ -31,11 +32,26 @@ tests:
       - {series: halyard_bridge_block_time_seconds, values: 0x90}
       - {series: halyard_bridge_gas_ether, values: 0x90}
       - {series: halyard_bridge_seated, values: 0x90}
+      - {series: halyard_bridge_out_of_step, values: 1x90}
       - {series: halyard_bridge_withdrawal_fee_usd, values: 0x90}
       - {series: halyard_bridge_step_time_seconds, values: 0x90}
       - {series: halyard_bridge_deposit_wait_seconds, values: 0+60x90}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 11}]}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="BridgeAlarmed"}', value: 1}
+          - {labels: '{alertname="BridgeChainStale"}', value: 1}
+          - {labels: '{alertname="BridgeDown"}', value: 1}
+          - {labels: '{alertname="BridgeLocked"}', value: 1}
+          - {labels: '{alertname="BridgeLowOnGas"}', value: 1}
+          - {labels: '{alertname="BridgeMoneyWaits"}', value: 1}
+          - {labels: '{alertname="BridgeNotSeated"}', value: 1}
+          - {labels: '{alertname="BridgeOutOfStep"}', value: 1}
+          - {labels: '{alertname="BridgeShort"}', value: 1}
+          - {labels: '{alertname="BridgeStepFails"}', value: 1}
+          - {labels: '{alertname="BridgeUnproved"}', value: 1}
+          - {labels: '{alertname="BridgeWithdrawalsFree"}', value: 1}
 
   - name: gas is dear
     interval: 1m
