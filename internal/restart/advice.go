@@ -34,7 +34,7 @@ func Advise(home string, r *health.Report, found []Finding) string {
 	switch {
 	case l.Shown > 0:
 		line("Elsewhere:", "the validator has been shown the commit of block %d, by an observer or by this command", l.Shown)
-	case len(found) == 0:
+	case len(found) == 0 && l.InDoubt:
 		line("Elsewhere:", "no copy in data/, cold store or observer shows a later block")
 	}
 	if l.InDoubt || len(l.GoneAhead) > 0 {
