@@ -324,6 +324,7 @@ func (o *observer) readiness() health.Report {
 		Height: status.Height, Proven: status.Height, Current: !o.CatchingUp(),
 		Age: time.Since(o.started) - time.Duration(o.lastApplied.Load()),
 	}
+	r.Ledger.Timelines = o.archive.Timelines(o.Genesis.ChainID)
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
 	r.Book.Fetched.Done, r.Book.Fetched.Total = o.recovery.Fetched()
 	r.Backfill = o.describeBackfill()

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -17,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -316,4 +321,72 @@ func TestWhatARestoreDoesToValidatorsWithSecondMarks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A precommitSieve keeps a validator from hearing the precommits of a height, and notes their block.
+type precommitSieve struct {
+	p2p.Reactor
+	height *atomic.Int64
+	locked *atomic.Pointer[[]byte]
+}
+
+func (s precommitSieve) Receive(e p2p.Envelope) {
+	if m, isVote := e.Message.(*cmtcons.Vote); isVote && m.Vote.Type == cmtproto.PrecommitType && m.Vote.Height == s.height.Load() {
+		if len(m.Vote.BlockID.Hash) > 0 {
+			s.locked.Store(&m.Vote.BlockID.Hash)
+		}
+		return
+	}
+	s.Reactor.Receive(e)
+}
+
+// All four have precommitted a block, so a client may have its commit. One is then gone for good, and two lose their disks.
+func TestARestartKeepsTheBlockOnWhichOneValidatorIsLocked(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newSimulatedComeback(t)
+		var height atomic.Int64
+		var locked atomic.Pointer[[]byte]
+		for v := range n.configs {
+			n.configs[v].Taps.Consensus = func(r p2p.Reactor) p2p.Reactor { return precommitSieve{r, &height, &locked} }
+		}
+		n.start(everyValidator...)
+		n.ready(everyValidator...)
+		open := n.ledgerOf(0).Height + 3
+		height.Store(int64(open))
+		n.setUp("the locks", func() bool { return locked.Load() != nil })
+		time.Sleep(time.Second)
+		n.cutPower(everyValidator...)
+		height.Store(0)
+
+		n.wipe(1, 2)
+		n.start(0, 1, 2)
+		n.setUp("the blocks to be fetched", func() bool { return n.ledgerOf(1).Height == open-1 && n.ledgerOf(2).Height == open-1 })
+		n.restartChain(0, 1, 2)
+		start := n.ledgerOf(1).Timelines.Last()
+		require.Equal(t, open, start.Kept)
+		require.Equal(t, (*locked.Load())[:len(start.KeptHash)], start.KeptHash[:])
+	})
+}
+
+func TestAClientTracesABlockFromBeforeTheTimelinesThatAreListed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		n.start(0)
+		n.ready(0)
+		fill := unit.Height(n.fill(0).Block.Height)
+		for range timeline.MaxListed + 2 {
+			n.cutPower(0)
+			n.start(0)
+			n.restartChain(0)
+		}
+		require.EqualValues(t, timeline.MaxListed+2, n.status(0).Timelines)
+		verifier := client.NewVerifier(n.configs[0].Genesis)
+		reader := n.reader(verifier, 0)
+		_, err := reader.Head(t.Context())
+		require.NoError(t, err)
+		require.True(t, verifier.IsOutlived(fill))
+		b, err := reader.Block(t.Context(), fill)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, b.Header.Fills.Count)
+	})
 }

@@ -17,11 +17,12 @@
 package halyardv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2814,8 +2815,13 @@ type GetStatusResponse struct {
 	// The protocol of a charter that is pending, and its first height. Both are 0 if none is.
 	PendingProtocol uint32 `protobuf:"varint,52,opt,name=pending_protocol,json=pendingProtocol,proto3" json:"pending_protocol,omitempty"`
 	PendingHeight   uint64 `protobuf:"varint,53,opt,name=pending_height,json=pendingHeight,proto3" json:"pending_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many timelines operators have begun, by restarting the chain. If `timeline`, the newest one's ID, is not what it
+	// was, blocks from `timeline_kept` on may have been given up. All three are empty until the first restart.
+	Timelines     uint32 `protobuf:"varint,54,opt,name=timelines,proto3" json:"timelines,omitempty"`
+	Timeline      string `protobuf:"bytes,55,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	TimelineKept  uint64 `protobuf:"varint,56,opt,name=timeline_kept,json=timelineKept,proto3" json:"timeline_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3033,6 +3039,27 @@ func (x *GetStatusResponse) GetPendingProtocol() uint32 {
 func (x *GetStatusResponse) GetPendingHeight() uint64 {
 	if x != nil {
 		return x.PendingHeight
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetTimelines() uint32 {
+	if x != nil {
+		return x.Timelines
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetTimeline() string {
+	if x != nil {
+		return x.Timeline
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetTimelineKept() uint64 {
+	if x != nil {
+		return x.TimelineKept
 	}
 	return 0
 }
@@ -9638,7 +9665,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
 	"\x13GetEvidenceResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\x97\a\n" +
+	"\x10GetStatusRequest\"\xf6\a\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -9677,7 +9704,10 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\bprotocol\x182 \x01(\rR\bprotocol\x12'\n" +
 	"\x0fnewest_protocol\x183 \x01(\rR\x0enewestProtocol\x12)\n" +
 	"\x10pending_protocol\x184 \x01(\rR\x0fpendingProtocol\x12%\n" +
-	"\x0epending_height\x185 \x01(\x04R\rpendingHeight\"\x90\x01\n" +
+	"\x0epending_height\x185 \x01(\x04R\rpendingHeight\x12\x1c\n" +
+	"\ttimelines\x186 \x01(\rR\ttimelines\x12\x1a\n" +
+	"\btimeline\x187 \x01(\tR\btimeline\x12#\n" +
+	"\rtimeline_kept\x188 \x01(\x04R\ftimelineKept\"\x90\x01\n" +
 	"\fGossipTotals\x12\x18\n" +
 	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12)\n" +

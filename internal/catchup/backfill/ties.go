@@ -18,8 +18,6 @@ import (
 	"slices"
 	"time"
 
-	cmt "github.com/cometbft/cometbft/types"
-
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/handover"
@@ -127,26 +125,22 @@ func (b *Backfill) lineageFor(record *archive.Record) *handover.Lineage {
 
 // ownLineage returns nil if the node has jumped to its newest block, and lacks that one too.
 func (b *Backfill) ownLineage() *handover.Lineage {
-	header, err := b.newestHeader()
+	record, err := b.archive.Block(b.archive.Height())
+	if err != nil {
+		return nil
+	}
+	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
 	if err != nil {
 		return nil
 	}
 	return handover.NewLineage(header)
 }
 
-func (b *Backfill) newestHeader() (cmt.Header, error) {
-	record, err := b.archive.Block(b.archive.Height())
-	if err != nil {
-		return cmt.Header{}, err
-	}
-	return handover.ParseHeader(b.Genesis.ChainID, record.Commit)
-}
-
 // isRuledOut goes by the timelines in the node's newest header. Protocol 3 has none, and its ledger's pauses stand in for them.
 func (b *Backfill) isRuledOut(record *archive.Record) bool {
-	newest, _ := b.newestHeader() // A node that lacks it knows of no timeline.
 	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
-	return err == nil && newest.Height > header.Height && timeline.Of(&newest).RulesOut(timeline.PlaceOf(&header, header.Hash()))
+	timelines := b.archive.Timelines(b.Genesis.ChainID)
+	return err == nil && timelines.Count > 0 && timelines.RulesOut(timeline.PlaceOf(&header, header.Hash()))
 }
 
 // affirmOwn trusts what the node holds below a hole: the record's own height, and the block above its gap.

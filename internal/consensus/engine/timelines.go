@@ -138,8 +138,9 @@ func (e *Engine) followTimeline(height int64, appHash []byte) {
 }
 
 // gaveUp reports whether something that was signed for a height at that date is of an earlier timeline.
+// It cannot tell while the chain's time is ahead of this validator's clock, as when it has inherited a wrong date.
 func (t *presentTimeline) gaveUp(height int64, signed time.Time) bool {
-	return t.Count > 0 && height > t.opened && intake.Predates(signed, t.began)
+	return t.Count > 0 && height > t.opened && intake.Predates(signed, t.began) && !intake.Predates(time.Now(), t.began)
 }
 
 // isGivenUp reports whether a peer's message is a vote or a proposal of an earlier timeline.

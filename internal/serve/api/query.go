@@ -69,7 +69,7 @@ func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatu
 	state, _ := x.node.Ledger()
 	outcomesServedFor := x.archive.OutcomesServedFor(x.genesis.Rules.BlockInterval.Duration())
 	pending, pendingHeight := state.Charters().Pending(s.Height + 1)
-	return connect.NewResponse(&pb.GetStatusResponse{
+	status := &pb.GetStatusResponse{
 		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator), Observer: s.Observer,
 		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
 		CatchingUp: !current, Voting: s.Voting, Witnessing: s.Witnessing,
@@ -80,7 +80,11 @@ func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatu
 		LedgerRecords: uint64(state.Records()), Gossip: s.Gossip,
 		Protocol: uint32(state.ProtocolAt(s.Height + 1)), NewestProtocol: uint32(genesis.Newest),
 		PendingProtocol: uint32(pending), PendingHeight: uint64(pendingHeight),
-	}), nil
+	}
+	if list := x.archive.Timelines(x.genesis.ChainID); list.Count > 0 {
+		status.Timelines, status.Timeline, status.TimelineKept = list.Count, list.Newest().String(), uint64(list.Last().Kept)
+	}
+	return connect.NewResponse(status), nil
 }
 
 func milestones() (all []*pb.Milestone) {

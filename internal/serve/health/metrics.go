@@ -56,6 +56,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.machine(r.Machine)
 	if r.Started {
 		out.chain(r.Ledger, r.Book)
+		out.gauge("timelines", "How often operators have restarted the chain, which may have given blocks up.", float64(r.Ledger.Timelines.Count))
 		out.network(r.Network)
 		out.protocols(&r)
 		out.traffic(r.Traffic)

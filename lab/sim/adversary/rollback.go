@@ -45,7 +45,7 @@ func (w *world) runRollback() {
 	for range dice.OneOf(1, 2) {
 		w.relics = &relics{votes: map[int64][]forge.Message{}, areGathered: true}
 		from := w.judge.Height()
-		if !poll(rebuildWithin, func() bool { return w.judge.Height() > from+40 }) {
+		if !poll(rebuildWithin, func() bool { return w.judge.Height() > from+60 }) {
 			w.fail("the chain has not gone on from block %d", from)
 		}
 		w.relics.areGathered, w.relics.header = false, w.judge.newestHeader
@@ -85,6 +85,9 @@ func (w *world) replayRelics() {
 	victim.start()
 	deadline := time.Now().Add(rebuildWithin)
 	for height := int64(0); height < w.relics.header.Header.Height; time.Sleep(10 * time.Millisecond) {
+		if !victim.isBack() && time.Since(victim.process.startedAt) > restartWithin {
+			w.fail("%v has not come back beside given-up commits", victim)
+		}
 		if time.Now().After(deadline) {
 			w.fail("given-up votes and commits have stalled the chain at block %d", w.judge.Height())
 		}
@@ -97,9 +100,6 @@ func (w *world) replayRelics() {
 				}
 			}
 		}
-	}
-	if !poll(restartWithin, victim.isBack) {
-		w.fail("%v has not come back beside given-up commits", victim)
 	}
 	w.relics.areShown = false
 }
