@@ -93,6 +93,38 @@ func refuseGivenUpBlocks(t *testing.T, longerHalts int) {
 	})
 }
 
+// No pause rules these out, and no header leads to the true block. But the newest header lists a timeline.
+func TestABlockThatATimelineGaveUpIsNeitherOfferedNorImported(t *testing.T) {
+	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
+		givenUp := l.past
+		l.past = &past{Chain: solo.New(t, givenUp.Genesis), t: t}
+		l.Pass(unit.Second)
+		l.Commit()
+		l.CommitEmpty()
+		opening, err := handover.ParseHeader(testkit.ChainID, l.record(2).Commit)
+		require.NoError(t, err)
+		l.Timelines = l.Timelines.After(&opening)
+		for range pastBlocks - 1 {
+			l.Commit()
+		}
+		l.newcomer = l.jumped(archive.Options{})
+		l.peersHold(l.blocksFrom(10))
+		l.keepCopy(givenUp.without(7, 8, 9, 10, 11, 12, 13), givenUp.Txs)
+		l.start()
+		untied := l.awaitWhole().Untied
+		require.Len(t, untied, 1)
+		require.Equal(t, l.hashOf(l.record(1)), untied[0].Hash)
+
+		l.importBlock(givenUp.record(6))
+		time.Sleep(10 * askAgainAfter)
+		for h := uint64(2); h < 7; h++ {
+			require.False(t, l.has(archive.Records, h), "block %d", h)
+		}
+		l.importBlock(l.record(1))
+		require.True(t, l.has(archive.Blocks, 1))
+	})
+}
+
 // No pause rules these out, as none does under protocol 2. But the node has the block above them.
 func TestAPeersGivenUpBlocksAreNotTakenBelowATrueOne(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {

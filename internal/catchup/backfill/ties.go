@@ -70,7 +70,11 @@ type ancestryCheck func(*archive.Record) error
 // keepsHeaders is for receipts, whose headers clients need too.
 func (b *Backfill) tracedBy(ctx context.Context, source pageSource, keepsHeaders bool) ancestryCheck {
 	t := &tracer{archive: b.archive, source: source, keepsHeaders: keepsHeaders}
+	timelines := b.archive.Timelines(b.Genesis.ChainID)
 	return func(record *archive.Record) error {
+		if b.isRuledOut(timelines, record) { // even if an operator has imported it
+			return errGivenUp
+		}
 		if t.lineage = b.lineageFor(record); t.lineage == nil {
 			return untiedError{record: record}
 		}
@@ -86,7 +90,7 @@ func (b *Backfill) tracedBy(ctx context.Context, source pageSource, keepsHeaders
 			t.spent += time.Since(began)
 		}
 		switch {
-		case errors.Is(err, errLacksHeaders) && (b.isRuledOut(record) || b.Head.Load().State.RulesOut(record.Height, record.Time, record.Empty())):
+		case errors.Is(err, errLacksHeaders) && record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time, true):
 			return errGivenUp // So the operator is offered the block below, which may be true.
 		case errors.Is(err, errLacksHeaders):
 			b.noteUntied(record)
@@ -136,11 +140,16 @@ func (b *Backfill) ownLineage() *handover.Lineage {
 	return handover.NewLineage(header)
 }
 
-// isRuledOut goes by the timelines in the node's newest header. Protocol 3 has none, and its ledger's pauses stand in for them.
-func (b *Backfill) isRuledOut(record *archive.Record) bool {
+// isRuledOut is sure of its answer. Protocol 3 has no timelines, and its ledger's pauses stand in for them.
+func (b *Backfill) isRuledOut(timelines timeline.List, record *archive.Record) bool {
+	if !record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time, false) {
+		return true
+	}
+	if timelines.Count == 0 {
+		return false
+	}
 	header, err := handover.ParseHeader(b.Genesis.ChainID, record.Commit)
-	timelines := b.archive.Timelines(b.Genesis.ChainID)
-	return err == nil && timelines.Count > 0 && timelines.RulesOut(timeline.PlaceOf(&header, header.Hash()))
+	return err == nil && timelines.RulesOut(timeline.PlaceOf(&header, header.Hash()))
 }
 
 // affirmOwn trusts what the node holds below a hole: the record's own height, and the block above its gap.
@@ -163,11 +172,7 @@ func (b *Backfill) affirmVouched(ctx context.Context, l *handover.Lineage, recor
 	}
 }
 
-// affirmImported does not let an operator import what is known to have been given up.
 func (b *Backfill) affirmImported(_ context.Context, l *handover.Lineage, record *archive.Record) {
-	if b.isRuledOut(record) || !record.Empty() && b.Head.Load().State.RulesOut(record.Height, record.Time, false) {
-		return
-	}
 	for h, hash := range b.imported() {
 		if h >= record.Height {
 			l.Affirm(h, hash)

@@ -30,6 +30,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -50,6 +51,8 @@ type Chain struct {
 	// A test sets these to give the archive a cold store, or have it prune, from the next Restart on.
 	KeepBlocks uint64
 	Store      *coldstore.Store
+	// A test sets Timelines to have the next headers list them.
+	Timelines timeline.List
 
 	t       testing.TB
 	disk    vfs.FS
@@ -306,6 +309,10 @@ func (c *Chain) signedHeader(height unit.Height, txs [][]byte) []byte {
 	}
 	header.Version.Block = version.BlockProtocol
 	header.LastBlockID = c.lastBlock
+	if c.Timelines.Count > 0 {
+		root := c.state.Root()
+		header.AppHash = c.Timelines.Append(append(root[:], 0))
+	}
 	id := cmt.BlockID{Hash: header.Hash(), PartSetHeader: cmt.PartSetHeader{Total: 1, Hash: header.Hash()}}
 	c.lastBlock = id
 	vote := &cmt.Vote{Type: cmtproto.PrecommitType, Height: header.Height, BlockID: id, Timestamp: testkit.Start, ValidatorAddress: address}

@@ -33,6 +33,7 @@ So any one header tells of any block whether it was given up. There is no new ca
 | The backfill | Never offers or imports a block that the list rules out |
 
 Under protocol 3 there is no opening block, since a55afadd would refuse it. The certificate then ends the doubt at once. A peer of a55afadd that has taken a go-ahead counts as intact.
+In a run by hand, that release's command and its TypeScript client proved fills across an opening block, and two of its validators restarted a chain with two new ones.
 
 ## The locked block
 
@@ -90,4 +91,5 @@ The design was read by someone other than its author, and six things changed or 
 - If an older locked block replaces the decided one, and 39 intact validators appear before the opening block, no timeline begins. That takes a go-ahead beside a peer that was not off. A client that has proved the decided block then reports a fork, at the next.
 - `ledger/pauses.go` stays for protocol 3, whose roots include the pauses. Protocol 4 adds none.
 - A node's cold store keeps the files of given-up blocks. While they reach above the chain, each later go-ahead needs `--give-up`.
+- Dates tell the timelines apart, so a validator whose clock is over a second behind the timeline's start has its proposals and its votes for nil dropped, until its clock has passed that.
 - Liars who can stall a height for 30 s can have a timeline begin that gives nothing up. No client stops for that.
