@@ -30,8 +30,9 @@ type Checkpoint struct {
 	evidence arena
 	released atomic.Bool
 
-	mu    sync.Mutex    // guards sizes, and Size, Left and Visibility in every record
-	sizes map[ref]sizes // of the orders reduced or marked since
+	mu      sync.Mutex    // guards what follows, and Size, Left and Visibility in every record
+	sizes   map[ref]sizes // of the orders reduced or marked since
+	isSaved []uint64      // a bit for each of those, since most orders are not, and a search of the map waits for memory
 }
 
 type capturedAccount struct {
@@ -91,18 +92,24 @@ func (c *Checkpoint) isReleased() bool { return c.released.Load() }
 func (b *Book) saveSizes(r ref) {
 	for _, c := range b.captures {
 		c.mu.Lock()
-		if _, saved := c.sizes[r]; !saved {
+		if !c.hasSaved(r) {
 			c.sizes[r] = b.orders.at(r).sizes()
+			c.isSaved = append(c.isSaved, make([]uint64, max(int(r/64)+1-len(c.isSaved), 0))...)
+			c.isSaved[r/64] |= 1 << (r % 64)
 		}
 		c.mu.Unlock()
 	}
 }
 
+func (c *Checkpoint) hasSaved(r ref) bool {
+	return int(r/64) < len(c.isSaved) && c.isSaved[r/64]>>(r%64)&1 != 0
+}
+
 func (c *Checkpoint) sizesOf(r ref) sizes {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if saved, ok := c.sizes[r]; ok {
-		return saved
+	if c.hasSaved(r) {
+		return c.sizes[r]
 	}
 	return c.orders.at(r).sizes()
 }
