@@ -67,22 +67,37 @@ func (l *list) endsBelow(key uint64) bool { return len(l.tail) == 0 || l.tail[le
 
 // runOf is the run to which a key belongs, in a list that is not empty. It reads no run's entries but the tail's.
 func (l *list) runOf(key uint64) int {
+	s := l.searchFor(key)
+	for s.n > 1 {
+		s = s.halved(l.runs, key)
+	}
+	return s.low
+}
+
+// A runSearch has found that a key belongs to one of n runs.
+type runSearch struct{ low, n int }
+
+// recentRuns is how many at the end of a list are taken to be in the cache. Most keys are recent.
+const recentRuns = 8
+
+func (l *list) searchFor(key uint64) runSearch {
 	runs := l.runs
 	if len(runs) == 0 || key >= l.tail[0].key {
-		return len(runs)
+		return runSearch{len(runs), 1}
 	}
-	low, n := 0, len(runs)
-	for recent := 8; recent < len(runs); recent *= 8 { // Most keys are recent, and those runs are in the cache.
+	n := len(runs)
+	for recent := recentRuns; recent < len(runs); recent *= 8 {
 		if key >= runs[len(runs)-recent].first {
-			low, n = len(runs)-recent, recent
-			break
+			return runSearch{len(runs) - recent, recent}
 		}
 		n = len(runs) - recent
 	}
-	for ; n > 1; n -= n >> 1 {
-		low += n >> 1 &^ allIfBelow(key, runs[low+n>>1].first)
-	}
-	return low
+	return runSearch{0, n}
+}
+
+func (s runSearch) halved(runs []run, key uint64) runSearch {
+	half := s.n >> 1
+	return runSearch{s.low + half&^allIfBelow(key, runs[s.low+half].first), s.n - half}
 }
 
 // countBelow is how many of some entries are below a key.

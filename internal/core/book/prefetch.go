@@ -26,7 +26,7 @@ const (
 )
 
 // A Hint is an order that the caller expects to remove soon. Any is safe.
-// Call PrefetchEntry, then PrefetchOrder, and then Use, with other work in between.
+// Call PrefetchEntries, then PrefetchOrder, and then Use, with other work in between.
 type Hint struct {
 	Account *Account
 	ID      unit.ID
@@ -34,12 +34,47 @@ type Hint struct {
 	spot spot
 }
 
-// PrefetchEntry asks for the order's entry in its account's list.
-func (h *Hint) PrefetchEntry() {
-	if l := &h.Account.listed; !l.endsBelow(uint64(h.ID)) {
-		h.spot.run = int32(l.runOf(uint64(h.ID)))
-		l.prefetchRun(int(h.spot.run))
+// PrefetchEntries asks for each order's entry in its account's list. The long searches go in step, so that their misses overlap.
+func PrefetchEntries(hints []Hint) {
+	type search struct {
+		runSearch
+		hint *Hint
+		runs []run
 	}
+	var room [ordersAhead]search
+	for some := range slices.Chunk(hints, len(room)) {
+		long, longest := room[:0], 0
+		for i := range some {
+			h := &some[i]
+			l := &h.Account.listed
+			if l.endsBelow(uint64(h.ID)) {
+				continue
+			}
+			s := l.searchFor(uint64(h.ID))
+			if s.n > recentRuns {
+				long, longest = append(long, search{s, h, l.runs}), max(longest, s.n)
+				continue
+			}
+			for s.n > 1 {
+				s = s.halved(l.runs, uint64(h.ID))
+			}
+			h.prefetchRun(s.low)
+		}
+		for ; longest > 1; longest -= longest >> 1 {
+			for i := range long {
+				s := &long[i]
+				s.runSearch = s.halved(s.runs, uint64(s.hint.ID))
+			}
+		}
+		for i := range long {
+			long[i].hint.prefetchRun(long[i].low)
+		}
+	}
+}
+
+func (h *Hint) prefetchRun(i int) {
+	h.spot.run = int32(i)
+	h.Account.listed.prefetchRun(i)
 }
 
 // PrefetchOrder asks for all else that removing the order reads of its shard. It returns the order's market.
@@ -60,15 +95,15 @@ func (h *Hint) PrefetchOrder() (_ unit.Market, isOpen bool) {
 // Use spares the account's next search, if that is for the hint's order.
 func (h *Hint) Use() { h.Account.listed.finger = h.spot }
 
-// PrefetchCancels is PrefetchEntry and PrefetchOrder for a batch of hints, whose accounts may be cold too.
+// PrefetchCancels is PrefetchEntries and PrefetchOrder for a batch of hints, whose accounts may be cold too.
 func PrefetchCancels(hints []Hint) {
-	prefetchEntries(hints)
+	prefetchColdEntries(hints)
 	for i := range hints {
 		hints[i].PrefetchOrder()
 	}
 }
 
-func prefetchEntries(hints []Hint) {
+func prefetchColdEntries(hints []Hint) {
 	for i := range hints {
 		prefetch.Of(hints[i].Account)
 	}
@@ -77,9 +112,7 @@ func prefetchEntries(hints []Hint) {
 			a.listed.prefetchEnd(1)
 		}
 	}
-	for i := range hints {
-		hints[i].PrefetchEntry()
-	}
+	PrefetchEntries(hints)
 }
 
 // hintsOf appends a hint for each of some orders, and asks for their entries.
@@ -91,7 +124,7 @@ func (b *Book) hintsOf(orders []ref, hints []Hint) []Hint {
 		rec := b.orders.at(r)
 		hints = append(hints, Hint{Account: b.owner(rec.account), ID: rec.ID})
 	}
-	prefetchEntries(hints)
+	prefetchColdEntries(hints)
 	return hints
 }
 

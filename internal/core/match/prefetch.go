@@ -95,9 +95,11 @@ func (r *frame) advanceStages(d *desk, first int) {
 			}
 		}
 	}
+	hinted := len(d.cancelHints)
 	for i, end := stage(4); i < end; i++ {
 		d.listHints(&d.inbox[i])
 	}
+	book.PrefetchEntries(d.cancelHints[hinted:])
 	for i, end := stage(5); i < end; i++ {
 		hints := d.hintsOf(i)
 		for j := range hints {
@@ -133,9 +135,9 @@ func (d *desk) listHints(l *letter) {
 		a := &l.Actions[i]
 		switch {
 		case a.Kind == envelope.Cancel || a.Order.Replaces != 0:
-			d.addHint(book.Hint{Account: l.owner.Account, ID: a.Target + a.Order.Replaces})
+			d.cancelHints = append(d.cancelHints, book.Hint{Account: l.owner.Account, ID: a.Target + a.Order.Replaces})
 		case a.Kind == envelope.CancelByClientID:
-			d.addHint(l.owner.HintByName(a.Order.ClientID))
+			d.cancelHints = append(d.cancelHints, l.owner.HintByName(a.Order.ClientID))
 		}
 		if a.Kind == envelope.Place {
 			places = true
@@ -147,11 +149,6 @@ func (d *desk) listHints(l *letter) {
 		prefetch.Slice(l.Tree.Nodes())
 	}
 	l.hints = uint32(len(d.cancelHints))
-}
-
-func (d *desk) addHint(h book.Hint) {
-	h.PrefetchEntry()
-	d.cancelHints = append(d.cancelHints, h)
 }
 
 func (d *desk) hintsOf(i int) []book.Hint {
