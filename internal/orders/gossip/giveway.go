@@ -15,8 +15,6 @@ const (
 	longestGiveWay = 250 * unit.Millisecond
 	// Verification does not stop if it is behind by so much already. It may then need all the time that there is.
 	mostWorkToGiveWay = 2 * poolWork
-	// With no gathering at all, a signature would cost two or three times as much.
-	hurriedGather = 4 * time.Millisecond
 )
 
 // GiveWay leaves the cores to a match: no round of verification begins until resume is called. But one
@@ -54,16 +52,6 @@ func (g *intake) Hurry() (relax func()) {
 		defer g.mu.Unlock()
 		g.hurrying--
 	}
-}
-
-// gathering is the time from the start of one round of verification to that of the next.
-func (g *intake) gathering() time.Duration {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.hurrying > 0 {
-		return hurriedGather
-	}
-	return gatherTime
 }
 
 // givingWay lasts until the first round after the match has ended. Till then this validator seems to

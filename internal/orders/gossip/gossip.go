@@ -111,6 +111,7 @@ type Stats struct {
 	Kept           uint64 // each is distinct from all that were held when it came
 	KeptBytes      uint64
 	Vouched        uint64 // those of them that were not verified, because a committed block vouched for them
+	Rounds         uint64 // of verification
 	Dropped        uint64 // for want of room, or because no block can use them
 	Void           uint64
 	Forged         uint64 // also those that could not be parsed

@@ -15,11 +15,9 @@ import (
 )
 
 const (
-	// Rounds begin gatherTime apart, unless a pool of poolWork has formed or a Read
-	// waits for a batch: the larger the pool, the less each signature costs. A round's own
-	// length counts as gathering, so pools grow past that only when the CPU is short.
+	// A round begins when gathering.go says, or once a pool of poolWork has formed or a Read waits for a batch.
+	// A round's own length counts as gathering, so pools grow when the CPU is short.
 	// For a Read, time matters more, so pools of hurriedWork are spread over the cores.
-	gatherTime            = 15 * time.Millisecond
 	poolWork    lane.Work = 8192
 	hurriedWork lane.Work = 2048
 
@@ -146,6 +144,7 @@ func (g *holdings) punish(from unit.Validator) {
 func (g *intake) verifyLoop(ctx context.Context) {
 	gathered := time.NewTimer(gatherTime)
 	defer gathered.Stop()
+	var roundTakes time.Duration
 	for g.checkWake.wait(ctx) {
 		select {
 		case <-gathered.C:
@@ -155,8 +154,10 @@ func (g *intake) verifyLoop(ctx context.Context) {
 		}
 		for more := true; more && ctx.Err() == nil; {
 			gaveWay := g.awaitMatch(ctx)
-			gathered.Reset(g.gathering())
+			began := time.Now()
+			gathered.Reset(g.gathering(roundTakes))
 			more = g.verifyRound(verifyCores(), roundWork)
+			roundTakes = max(time.Since(began), roundTakes*7/8)
 			if gaveWay {
 				g.caughtUp()
 			}
@@ -175,6 +176,7 @@ func (g *intake) verifyRound(cores int, each lane.Work) (more bool) {
 	g.mu.Lock()
 	deliveries := g.inbox.take(each * lane.Work(cores))
 	more = g.inbox.work > 0
+	g.stats.Rounds++
 	g.markDuplicates(deliveries)
 	pools := g.pool(deliveries, cores)
 	carried := g.chargeSenders(deliveries)
