@@ -118,8 +118,9 @@ type meter struct {
 	controller *http.ResponseController
 	budget     Share
 
-	unclaimed int64 // the reader's: read since the last claim
-	cutShort  bool  // the writer's: part of the response was left out
+	unclaimed   int64 // the reader's: read since the last claim
+	cutShort    bool  // the writer's: part of the response was left out
+	moreFollows bool  // the writer's: another message is about to be written, so this one need not be flushed
 
 	// These are the reader's too, in a call with no time limit of its own.
 	startTimeout func() *time.Timer // for a large message; nil in other calls
@@ -193,4 +194,8 @@ func (m *meter) Write(p []byte) (int, error) {
 // Unwrap lets a handler set its own deadlines.
 func (m *meter) Unwrap() http.ResponseWriter { return m.ResponseWriter }
 
-func (m *meter) Flush() { _ = m.controller.Flush() } // the next Write reports a failure
+func (m *meter) Flush() {
+	if !m.moreFollows {
+		_ = m.controller.Flush() // the next Write reports a failure
+	}
+}

@@ -94,6 +94,18 @@ func send[M any](call longCall, stream interface{ Send(*M) error }, message *M) 
 	return nil
 }
 
+// sendAll is send for several messages, which then leave together. Each would otherwise take a system call and a packet.
+func sendAll[M any](call longCall, stream interface{ Send(*M) error }, messages []*M) error {
+	for i, message := range messages {
+		call.moreFollows = i < len(messages)-1
+		if err := send(call, stream, message); err != nil {
+			call.moreFollows = false
+			return err
+		}
+	}
+	return nil
+}
+
 // armStallTimer breaks the stream unless disarm is called in time.
 //
 // The deadline is set only when half of the time has passed. So a validator that was frozen in the middle of

@@ -263,10 +263,5 @@ func sendCharged[P any](call longCall, stream *connect.ServerStream[P], pages ..
 		return errBusy
 	}
 	defer call.release(size)
-	for _, page := range pages {
-		if err := send(call, stream, page); err != nil {
-			return err
-		}
-	}
-	return nil
+	return sendAll(call, stream, pages)
 }

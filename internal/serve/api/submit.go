@@ -37,14 +37,7 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	call := prolong(ctx, x.stallTimeout)
 	return x.admitAll(ctx, submitter{
 		meter: call.meter, receive: stream.Receive, stopReading: call.stopReading,
-		reply: func(responses []*pb.SubmitResponse) error {
-			for _, response := range responses {
-				if err := send(call, stream, response); err != nil {
-					return err
-				}
-			}
-			return nil
-		},
+		reply: func(responses []*pb.SubmitResponse) error { return sendAll(call, stream, responses) },
 	})
 }
 
