@@ -116,3 +116,8 @@ Refusals of the overload's orders still came 30 s after its end. So what is left
 
 Protocol 4 removes the second cause: nobody refuses a cut for the order in which a backlog came. The bound is unchanged otherwise, and the expected failure fails under [the pause](../../decisions/consensus/voting-by-floors.md#the-pause) too.
 Slow blocks with no fresh reports are each a halt. Letting every second one trade would fill quotes whose cancels are unread in sockets, so that was not done. The starved hosts were not run again.
+
+## With cheaper signatures
+
+Seed 159471 ran once more, with a tenth of a core for each validator. No block took over 7.7 s, but no client got a fill for 51 s, so the bug stands.
+About half of the processor time went on reading clients' envelopes and refusing them. Cheaper verification does not touch that.

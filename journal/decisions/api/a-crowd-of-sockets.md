@@ -28,6 +28,19 @@ Times are from the block's cut to the socket, p50 / p99 in ms, in one run each. 
 
 **10,000 sockets were not run,** since that machine allows a process only 20,000 files. At 6,500 a fill is 41 ms later at p99, so expect about 60 at 10,000.
 
+## 10,000 sockets
+
+The limit of 20,000 files was never the obstacle: a node gave sockets only a fixed share of it. They now use what other connections leave free.
+`halyard-lab crowd run --listeners N` adds sockets that only listen. With 10,000, most of a block's delay went on looking at every followed account. The feed now looks only at those that the block concerns, and spreads the periodic states over their period.
+
+One validator had two cores of a busy machine, with 500 bots that sent 1,000 requests a second. Times are from the block's time to a bot's fill, in one run each.
+
+| Listeners | p50 / p99, ms |
+|---|---|
+| None | 31 / 66 |
+| 10,000, before | 50 / 352 |
+| 10,000, after | 32 / 128 |
+
 ## Not built: prices in every block
 
 A validator reports its prices every 500 ms, so a streaming source reaches the index no sooner. Reporting at each block is a small change to the feed.

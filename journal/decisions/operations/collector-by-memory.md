@@ -22,3 +22,11 @@ With a limit to hold small machines, garbage may now grow for 6 s and not 3. At 
 `down-and-lagging-in-brief.toml` ran on 21 validators of 4 cores in five regions, with `memory_mib = 4096`. Every phase was sustained, and the highest mark of resident memory that the kernel recorded for any validator was 3,896 MiB.
 A second run gave 3,872 MiB, and a crash day on nine small hosts 3,866.
 With no limit but their 32 GiB, validators took 4.8 to 6.2 GiB in the falls, with a live heap of 2.3 GiB. The gain in processor time was not measured by itself.
+
+## The peak in 2.5 GiB
+
+The rig played the peak with `--memory-mib 2560`, once. The validator held at most 2,349 MiB on 0.90 cores, and never said that it was short. In a fall it held 2,363 MiB, and collecting took 0.25 cores where it takes 0.07 with no limit.
+The rig has no clients and no other voters. Admission's summary of open orders had just been halved, to 8 bytes for each.
+
+In a big crash with no limit, garbage may grow as large as the live heap, which was 2.7 GiB. Half of that would save about 1.4 GiB for a quarter of a core, by estimate.
+It was left, since a crash is short of cores, and a node that is short of memory already collects sooner.

@@ -62,6 +62,8 @@ Each run measured 12 s of `a-million.toml`, after 3 s. 94e0049b also has the fla
 With IFMA verifying took 0.6 cores for 750,000 outcomes a second, which would free about 1.9 cores here. No idle machine with it was to be had, so that is not shown.
 
 The default capacity stays at 200,000 a core, which admits about 790,000 messages a second on 8. The rig has no clients or votes, so it is no ground for more. A network that wants a million must state 2.4 million.
+
+**That has changed:** with [cheaper signatures](floats-and-hints.md) a million messages take 6.5 of 8 cores, so each core from the fifth to the eighth now adds 350,000, and 8 state 2.2 million.
 At that rate a lane has more uncommitted than its quota, so many cancels' receipts would wait for their block.
 
 ## What is next

@@ -51,3 +51,9 @@ As before, only the curve library refuses a signature. The test of purity excuse
 - **A lone signature at the gate still costs 35 µs.** To join gossip's next pool would make it cost what the others do, and save 2% of a validator's processor time at the peak.
   By arithmetic it would add about 9 ms to every order, since a pool is up to 15 ms away and a stream's lots wait for each other. So it was not built. A gate that is busy fills its own pools.
 - **The check of a block verifies again what has left the memory of good signatures.** All of that check is 0.17 cores of 6.4 on the rig, so the memory was left as it is.
+
+## One round for each tick
+
+On 60 hosts a profile still showed small pools. Rounds began 15 ms apart, but under floors a verdict is first needed for a claim, and claims are made on ticks.
+So a round now ends just before each tick (`gossip/gathering.go`). A `Read`, a full pool or a turn to propose starts one sooner, as before.
+With 60 simulated validators there were 80 rounds in 30 ticks, and receipts took 316 to 322 ms. Now there are 31, and they take 311 to 312. The processor time saved was not measured by itself.
