@@ -64,6 +64,18 @@ func TestUsefulCancels(t *testing.T) {
 	s.equal("accepted: two of ended orders, and one with an outcome", p.AcceptedPerS, 0.3)
 }
 
+func TestAnOrderIsLeftOpenOnlyIfItsClientWouldHaveSeenItEnd(t *testing.T) {
+	s := newScript(t)
+	beforeTheGap := s.rest(1000)
+	s.Add(&record.Gap{At: at(2000), Account: maker, From: 1400, To: 1900})
+	afterIt := s.rest(3000)
+	s.refusedCancel(11_000, beforeTheGap, refusal.UnknownOutcome)
+	s.refusedCancel(11_001, afterIt, refusal.UnknownOutcome)
+
+	useful := s.phases()[0].UsefulCancels
+	s.equal("refused, left open and unwatched", []int{useful.Refused, useful.LeftOpen, useful.Unwatched}, []int{2, 1, 1})
+}
+
 func TestAStaleFillIsExcusedOnlyIfNoSoundValidatorHadTheCancel(t *testing.T) {
 	s := newScript(t)
 	early, lost, resent := s.rest(1000), s.rest(1001), s.rest(1002)

@@ -118,6 +118,10 @@ func (h *history) add(entry record.Entry) error {
 		if a := h.account(e.Account); a != nil {
 			a.failovers = append(a.failovers, e)
 		}
+	case *record.Gap:
+		if a := h.account(e.Account); a != nil && e.From < e.To {
+			a.lastGap = e.At
+		}
 	case *record.Forgery:
 		if len(e.Proof) == 0 {
 			h.tallyAt(h.since(e.At)).forgeries++

@@ -94,6 +94,7 @@ type account struct {
 	messages  []message
 	sweepAt   int // the number of messages at which the complete ones are next counted and dropped
 	failovers []*record.Failover
+	lastGap   unit.Time           // when its client last went on without some blocks, as a visitor does when it comes back
 	originals map[unit.ID]unit.ID // of the cancels that were signed again, by their new IDs
 }
 

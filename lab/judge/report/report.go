@@ -133,8 +133,10 @@ type UsefulCancels struct {
 	// Refused counts those that a validator refused while it was honest, and that none received.
 	Refused       int            `json:"refused"`
 	RefusedByCode map[string]int `json:"refused_by_code"`
-	// LeftOpen counts those of them whose orders were never seen to end. The others' ended without them.
-	LeftOpen int `json:"left_open,omitempty"`
+	// LeftOpen counts those of them whose orders never ended. Unwatched counts those whose orders were not seen to,
+	// by a client that skipped some blocks. The others' orders ended without them.
+	LeftOpen  int `json:"left_open,omitempty"`
+	Unwatched int `json:"unwatched,omitempty"`
 	// RefusedButReceived counts those that an honest validator refused, but of which a copy or a resend got through.
 	RefusedButReceived int `json:"refused_but_received"`
 	// MS is cancel_ms for the useful cancels alone.

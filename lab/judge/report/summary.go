@@ -62,7 +62,8 @@ func (p *Phase) summarise(b *strings.Builder) {
 	line("useful", "%d cancels, %v ms; refused and never received: %s; refused but received elsewhere: %d",
 		useful.Sent, useful.MS, counts(useful.RefusedByCode), useful.RefusedButReceived)
 	if useful.Refused > 0 {
-		line("left open", "the orders of %d of those never received; the other %d ended without them", useful.LeftOpen, useful.Refused-useful.LeftOpen)
+		line("left open", "the orders of %d of those never received; %d ended without them, and %d may have while their clients were away",
+			useful.LeftOpen, useful.Refused-useful.LeftOpen-useful.Unwatched, useful.Unwatched)
 	}
 	p.Stragglers.summarise(line)
 	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)

@@ -124,11 +124,11 @@ func (h *history) countCancel(t *tally, a *account, i int) {
 	h.timeline.at(cancel.scheduled).cancelLatency.count(latency)
 	if useful {
 		t.usefulLatency.count(latency)
-		t.usefulCancels.add(cancel, order)
+		t.usefulCancels.add(cancel, order, a.lastGap != 0 && h.since(a.lastGap) > order.sentAt())
 	}
 }
 
-func (u *UsefulCancels) add(cancel, order *message) {
+func (u *UsefulCancels) add(cancel, order *message, mayHaveMissedItsEnd bool) {
 	u.Sent++
 	if !cancel.refusedByHonest {
 		return
@@ -138,7 +138,11 @@ func (u *UsefulCancels) add(cancel, order *message) {
 		return
 	}
 	u.Refused++
-	if !order.status.Ends() {
+	switch {
+	case order.status.Ends():
+	case mayHaveMissedItsEnd:
+		u.Unwatched++
+	default:
 		u.LeftOpen++
 	}
 	u.RefusedByCode[cancel.refusal.String()]++
