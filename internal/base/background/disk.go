@@ -52,8 +52,18 @@ func (r *Reader) Read(p []byte) (int, error) {
 // That does not make them durable. Only one goroutine at a time may write or sync it.
 func File(f vfs.File) vfs.File { return &bulkFile{File: f} }
 
+// WriteUrgently is Write for bytes that a vote waits for. If f is a bulk file they still go a step at a time, but with no rests.
+func WriteUrgently(f vfs.File, p []byte) (int, error) {
+	if bulk, ok := f.(*bulkFile); ok {
+		bulk.isUrgent = true
+		defer func() { bulk.isUrgent = false }()
+	}
+	return f.Write(p)
+}
+
 type bulkFile struct {
 	vfs.File
+	isUrgent bool
 	dirty    int   // bytes since the last step or sync
 	position int64 // of the next Write
 	end      int64 // of all that has been written
@@ -95,7 +105,9 @@ func (f *bulkFile) step() error {
 		_, err = f.SyncTo(f.end)
 	}
 	f.dirty = 0
-	restAfter(time.Since(began), others)
+	if !f.isUrgent {
+		restAfter(time.Since(began), others)
+	}
 	return err
 }
 

@@ -95,7 +95,11 @@ func (b *batch) appendTo(c *class, key, value []byte) []byte {
 	if !slices.Contains(b.appendedTo, c) {
 		b.appendedTo = append(b.appendedTo, c)
 	}
-	reference, err := c.volumes.Append(key, uint64(heightOf(key)), value)
+	add := c.volumes.Append
+	if b.isUrgent {
+		add = c.volumes.AppendUrgently
+	}
+	reference, err := add(key, uint64(heightOf(key)), value)
 	b.err = cmp.Or(b.err, err)
 	return reference
 }

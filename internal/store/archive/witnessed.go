@@ -181,6 +181,7 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 	}
 	var stowed stowedBook
 	err := a.bookStore.writeAtOnce(func(b *batch) {
+		b.isUrgent = true
 		stowed = stowedBook{b.stow(c.key(), statements), b.stow(c.key(), rest)}
 		b.putStowed(c.key(), stowed.encode())
 	})

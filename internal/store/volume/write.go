@@ -33,6 +33,17 @@ type writer struct {
 
 // Append adds a value and returns the reference to it, which must not be made durable before Sync has returned.
 func (s *Set) Append(key []byte, position uint64, value []byte) (reference []byte, err error) {
+	return s.appendBy(vfs.File.Write, key, position, value)
+}
+
+// AppendUrgently is Append for a value that a vote waits for. It leaves the disk no time for others.
+func (s *Set) AppendUrgently(key []byte, position uint64, value []byte) (reference []byte, err error) {
+	return s.appendBy(background.WriteUrgently, key, position, value)
+}
+
+type writeFunc func(vfs.File, []byte) (int, error)
+
+func (s *Set) appendBy(write writeFunc, key []byte, position uint64, value []byte) (reference []byte, err error) {
 	if len(value) > MaxValueBytes {
 		return nil, fmt.Errorf("a value of %d bytes is too large for a volume", len(value))
 	}
@@ -48,7 +59,7 @@ func (s *Set) Append(key []byte, position uint64, value []byte) (reference []byt
 		compressed := s.frame[start:]
 		reference = ref{s.open.id, s.open.size + int64(start), uint32(len(compressed)), uint32(len(value)), digestOf(compressed)}.encode()
 		span := Span{min(s.open.span.Low, position), max(s.open.span.High, position)}
-		if err := s.extend(s.frame, span); err != nil || s.open.size < fullBytes {
+		if err := s.extend(write, s.frame, span); err != nil || s.open.size < fullBytes {
 			return err
 		}
 		return s.seal()
@@ -98,7 +109,7 @@ func (s *Set) begin(position uint64) (err error) {
 	s.mu.Lock()
 	s.volumes[v.id] = v
 	s.mu.Unlock()
-	return errors.Join(s.extend(append([]byte(magic), version), v.span), durable.SyncDirOn(s.FS, s.dir))
+	return errors.Join(s.extend(vfs.File.Write, append([]byte(magic), version), v.span), durable.SyncDirOn(s.FS, s.dir))
 }
 
 // makeFolder syncs the two names that may be new: the folder's own, and its parent's.
@@ -111,10 +122,10 @@ func (s *Set) makeFolder(dir string) error {
 }
 
 // extend writes to the open volume, which then has that span.
-func (s *Set) extend(b []byte, span Span) error {
+func (s *Set) extend(write writeFunc, b []byte, span Span) error {
 	s.crc = crc32.Update(s.crc, castagnoli, b) // first, since a file may change what it is given
 	s.unsynced = true
-	if _, err := s.file.Write(b); err != nil {
+	if _, err := write(s.file, b); err != nil {
 		return err
 	}
 	s.written.Add(uint64(len(b)))
@@ -132,7 +143,7 @@ func (s *Set) seal() (err error) {
 		return nil
 	}
 	if s.failure == nil {
-		err = errors.Join(s.extend(appendTrailer(nil, v.span, s.crc), v.span), s.file.Sync())
+		err = errors.Join(s.extend(vfs.File.Write, appendTrailer(nil, v.span, s.crc), v.span), s.file.Sync())
 	}
 	err = errors.Join(err, s.file.Close())
 	s.open, s.file, s.unsynced = nil, nil, false
