@@ -130,7 +130,6 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 	if err != nil || header.Reset {
 		return true
 	}
-	n.witness.NoteProposed(&header)
 	n.checkAhead(ctx, txs, header)
 	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitWitnessed(ctx, header.Hash())
 	isDue := witnessed && n.witness.AwaitDate(ctx, header.Time, header.Height)
@@ -143,6 +142,9 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 
 // isFair reports whether a block reaches this validator's floors. It returns false only when ctx has ended.
 func (n *node) isFair(ctx context.Context, offer engine.Offer) bool {
+	if header := headerOf(offer.Txs); header.Height > 0 && !header.Reset && offer.Proposer >= 0 {
+		n.witness.NoteProposed(unit.Validator(offer.Proposer), &header)
+	}
 	return n.witness.AwaitFair(ctx, unit.Height(offer.Height), offer.Round, offer.Proposer, offer.Txs)
 }
 

@@ -159,7 +159,6 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 		d.refuse(ctx, head, q.Request, err)
 		return
 	}
-	d.timing.matched(took)
 	d.Lanes.Spread(head.State.Cut(), q.Cut)
 	d.noteWitnessed(matched.Header.Hash())
 	q.answer(matched, nil)
@@ -250,6 +249,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	if err := errors.Join(err, awaitSaved()); err != nil {
 		return nil, 0, err
 	}
+	d.timing.matched(took, time.Since(began))
 	d.restart.witnessed(q.Time)
 	milestone.Matched.Passed(q.Height, q.Time)
 	return matched, took, nil

@@ -1,9 +1,10 @@
 package witness
 
-// This file gets a validator that trails the body of a block before that is proposed; see words.go.
+// This file gets a validator the body of a block that it has not matched in time; see words.go.
 //
-// The first word is from the witness that is quickest and nearest, so that one is asked. It may be a liar's, whose block
-// costs a check in vain. So a peer whose preview did not commit is not asked on its own word for a long while.
+// One that trails asks at the first word, which is from the witness that is quickest and nearest. Any other asks a witness of
+// its own region, once the block's sketch has come. The word may be a liar's, whose block costs a check in vain. So a peer
+// whose preview did not commit is not asked on its own word for a long while.
 
 import (
 	"context"
@@ -37,10 +38,18 @@ type Previewer interface {
 type previews struct {
 	mu           sync.Mutex
 	sought       []*sought                        // of the heights that have not been reviewed
+	offers       []offer                          // the newest of each peer in this region, oldest first
+	wanted       unit.Hash                        // the body that the newest sketch lacks
 	doubtedUntil [genesis.MaxValidators]time.Time // by peer
 	servedAt     unit.Height                      // of the head, when served was begun
 	servedInAll  int
 	served       [genesis.MaxValidators]uint8
+}
+
+// An offer is the word of a peer, who therefore has the body.
+type offer struct {
+	from   unit.Validator
+	header *block.Header
 }
 
 // A sought is a body that has been asked for.
@@ -61,6 +70,41 @@ type body struct{ encoded []byte }
 func (m *body) Append(b []byte) []byte { return wire.AppendBytes(b, m.encoded) }
 func (m *body) Read(r *wire.Reader)    { m.encoded = r.Bytes(maxPreviewBytes) }
 
+// Recall returns the body that a sketch lacks, once this validator has matched it or a witness has sent it. It returns nil
+// if ctx ends first.
+func (s *Service) Recall(ctx context.Context, body [32]byte) []byte {
+	s.timing.sketched(body, time.Now())
+	if encoded := s.recallAtOnce(body); encoded != nil {
+		return encoded
+	}
+	for _, o := range s.previews.want(body) {
+		s.seekPreview(o.from, o.header, false)
+	}
+	return s.Previewer.Recall(ctx, body)
+}
+
+func (s *Service) recallAtOnce(body unit.Hash) []byte {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return s.Previewer.Recall(ended, body)
+}
+
+// want notes the body that is needed now, and returns the offers of it.
+func (p *previews) want(body unit.Hash) []offer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wanted = body
+	return slices.DeleteFunc(slices.Clone(p.offers), func(o offer) bool { return o.header.Body != body })
+}
+
+// offer notes a neighbour's word, and reports whether its body is needed now.
+func (p *previews) offer(from unit.Validator, header *block.Header) (isWanted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.offers = append(slices.DeleteFunc(p.offers, func(o offer) bool { return o.from == from }), offer{from, header})
+	return p.wanted == header.Body
+}
+
 // seekPreview asks for one body at each height on a single word, and for one more that f+2 vouch for if that has not come.
 func (s *Service) seekPreview(from unit.Validator, header *block.Header, isVouched bool) {
 	p := &s.previews
@@ -70,7 +114,7 @@ func (s *Service) seekPreview(from unit.Validator, header *block.Header, isVouch
 		return asked.header.Height == header.Height && (!isVouched || asked.isVouched || asked.hasCome && asked.header == *header)
 	}
 	isDoubted := !isVouched && time.Now().Before(p.doubtedUntil[from])
-	if s.Previewer == nil || isDoubted || slices.ContainsFunc(p.sought, isEnough) {
+	if isDoubted || slices.ContainsFunc(p.sought, isEnough) {
 		return
 	}
 	p.sought = append(p.sought, &sought{header: *header, from: from, isVouched: isVouched})
@@ -78,12 +122,7 @@ func (s *Service) seekPreview(from unit.Validator, header *block.Header, isVouch
 }
 
 func (s *Service) onAskBody(from unit.Validator, m *bodyHash) {
-	ended, cancel := context.WithCancel(context.Background())
-	cancel()
-	if s.Previewer == nil {
-		return
-	}
-	encoded := s.Previewer.Recall(ended, m.hash)
+	encoded := s.recallAtOnce(m.hash)
 	if encoded != nil && len(encoded) <= maxPreviewBytes && s.previews.mayServe(from, s.Head.Load().Height) {
 		s.Control.Send(int(from), mesh.KindBody, (&body{encoded}).Append(nil))
 	}

@@ -30,26 +30,31 @@ func TestAProposerLeavesItsBlockToTheVoters(t *testing.T) {
 }
 
 func TestTheNextCutIsTimedToBeMatchedAsItsParentCommits(t *testing.T) {
-	var clock timing
-	parentCut := time.Unix(1000, 0)
-	if got := clock.nextCut(parentCut); !got.Equal(parentCut) {
-		t.Errorf("with nothing to go by, the cut waits %v", got.Sub(parentCut))
-	}
 	const ms = time.Millisecond
-	clock.matched(40 * ms)
-	commit := parentCut
-	for _, voting := range []time.Duration{250 * ms, 3000 * ms, 260 * ms, 500 * ms} { // one of them stalled
-		cut := commit.Add(-time.Second) // Each was far too early, which must not be handed on.
-		if clock.lastCommit.IsZero() {
-			cut = commit.Add(-40 * ms)
+	var clock timing
+	now, cut := time.Unix(1000, 0), unit.Time(1)
+	if got := clock.nextCut(cut, now); !got.Equal(now) {
+		t.Errorf("with nothing to go by, the cut waits %v", got.Sub(now))
+	}
+	for _, took := range []time.Duration{40 * ms, 900 * ms, 30 * ms} { // one of them stalled
+		clock.matched(took, took)
+	}
+	for _, vote := range []voteTime{{"far", 100 * ms}, {"far", 170 * ms}, {"far", 3000 * ms}, {"near", 260 * ms}, {"far", 160 * ms}, {"near", 250 * ms}} {
+		cut++
+		clock.proposed(&block.Header{Time: cut, Body: unit.Hash{1}}, vote.region, now)
+		now = now.Add(vote.took)
+		clock.committed(cut, now)
+	}
+	for region, want := range map[string]time.Duration{"far": 110 * ms, "near": 200 * ms, "new": 110 * ms} {
+		cut++
+		clock.sketched(unit.Hash{2}, now)
+		clock.proposed(&block.Header{Time: cut, Body: unit.Hash{2}}, region, now.Add(30*ms))
+		if got := clock.nextCut(cut, now.Add(40*ms)).Sub(now); got != want {
+			t.Errorf("the cut comes %v after a sketch from %s, want %v", got, region, want)
 		}
-		commit = commit.Add(voting)
-		clock.committed(cut, commit)
 	}
-	if got := clock.nextCut(commit.Add(-time.Second)).Sub(commit); got != 220*ms {
-		t.Errorf("after a parent that was ready early, the cut comes %v after the last commit", got)
-	}
-	if got := clock.nextCut(commit).Sub(commit); got != 260*ms {
-		t.Errorf("after a parent that was cut late, the cut comes %v after the last commit", got)
+	later := now.Add(time.Second)
+	if got := clock.nextCut(cut+1, later).Sub(later); got != 110*ms {
+		t.Errorf("after a parent that has yet to be proposed, the cut waits %v", got)
 	}
 }

@@ -81,8 +81,7 @@ type Config struct {
 	// SaveOutcomes returns once what a block would do is on disk, apart from the book; see package archive.
 	SaveOutcomes func(*match.Result) error
 	// Rehearse is given each block that this validator has witnessed; see package voter.
-	Rehearse func(proposer unit.Validator, parent *ledger.State, witnessed *ledger.Result)
-	// Previewer is optional.
+	Rehearse  func(proposer unit.Validator, parent *ledger.State, witnessed *ledger.Result)
 	Previewer Previewer
 	Logger    *slog.Logger
 }
@@ -152,7 +151,7 @@ func (s *Service) followHead(ctx context.Context) error {
 		}
 		last = head
 		if head.Idle == 0 {
-			s.timing.committed(head.State.Time().Clock(), time.Now())
+			s.timing.committed(head.State.Time(), time.Now())
 		}
 		s.previews.review(head.Height, head.State.Root())
 	}

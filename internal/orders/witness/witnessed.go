@@ -23,7 +23,7 @@ func withNewest(headers []unit.Hash, header unit.Hash) []unit.Hash {
 	if slices.Contains(headers, header) {
 		return headers
 	}
-	return append([]unit.Hash{header}, headers[:min(len(headers), keptHeaders-1)]...)
+	return withLatest(headers, header, keptHeaders)
 }
 
 func (s *Service) noteWitnessed(header unit.Hash) {

@@ -3,10 +3,11 @@ package witness
 // This file lets a validator whose own match comes too late vote as soon as a witness does.
 //
 // With a third of the validators down, every block waits for the slowest of the rest. That one would fetch the block,
-// await the witnesses' prevotes and check the fills, all in a row and only once the block is proposed. So it tells its
-// peers that it trails. Each then gives it its *word* as soon as it has witnessed a block, which is often well before
-// the parent commits. The word of f+2 shows what their prevotes would: an honest match, and two honest disks.
-// At the first word it also fetches the body, from the witness that gave it, and checks that (previews.go).
+// await the witnesses' prevotes and check the fills, all in a row and only once the block is proposed. So while few votes are
+// to spare, each witness gives all the others its *word* as soon as it has witnessed a block. The word of f+2 shows what their
+// prevotes would: an honest match, and two honest disks. A validator also gets the body from one of them (previews.go).
+//
+// At other times only a validator that says it *trails* gets words.
 
 import (
 	"slices"
@@ -43,7 +44,8 @@ func (m *trailing) Append(b []byte) []byte { return wire.AppendUint(b, m.height)
 func (m *trailing) Read(r *wire.Reader)    { m.height = wire.Uint[unit.Height](r) }
 
 // NoteProposed is told of each block with a cut that is proposed. This validator trails if its own match is not done soon.
-func (s *Service) NoteProposed(header *block.Header) {
+func (s *Service) NoteProposed(proposer unit.Validator, header *block.Header) {
+	s.timing.proposed(header, s.regionOf(proposer), time.Now())
 	hash, height := header.Hash(), header.Height
 	if !floor.Binds(s.Head.Load().State.ProtocolAt(height)) || s.witnessed.Load().isOwn(hash) {
 		return
@@ -84,11 +86,34 @@ func (s *Service) giveWord(header *block.Header) {
 	trailedAt := s.words.trailedAt
 	s.words.mu.Unlock()
 	word := header.Append(nil)
+	if s.needsEveryVoter(header.Height) {
+		s.Control.Broadcast(mesh.KindWord, word)
+		return
+	}
 	for peer, at := range trailedAt {
 		if !at.IsZero() && time.Since(at) < wordsLease {
 			s.Control.Send(peer, mesh.KindWord, word)
 		}
 	}
+}
+
+// needsEveryVoter reports whether a quarter of the power has stopped voting, so that a quorum needs nearly all the rest.
+func (s *Service) needsEveryVoter(height unit.Height) bool {
+	validators := s.Head.Load().State.Charters().TermsAt(height).Validators
+	var missing int64
+	for v, votes := range s.Outlook(height).Voters {
+		if !votes {
+			missing += validators.PowerOf(unit.Validator(v))
+		}
+	}
+	return 4*missing >= validators.Power()
+}
+
+func (s *Service) regionOf(v unit.Validator) string {
+	if seats := s.Head.Load().State.Charters().Newest().Validators; int(v) < len(seats) {
+		return seats[v].Region
+	}
+	return ""
 }
 
 func (s *Service) onWord(from unit.Validator, header *block.Header) {
@@ -104,7 +129,8 @@ func (s *Service) onWord(from unit.Validator, header *block.Header) {
 	if isVouched {
 		s.noteVouched(hash)
 	}
-	if s.Trails() {
+	isWanted := s.regionOf(from) == s.regionOf(s.Self) && s.previews.offer(from, header)
+	if isWanted || s.Trails() {
 		s.seekPreview(from, header, isVouched)
 	}
 }

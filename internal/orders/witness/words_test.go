@@ -32,7 +32,7 @@ func TestAValidatorThatTrailsHasWordsAndTheBodyBeforeTheProposal(t *testing.T) {
 	slow := n.validators[3]
 	slow.Lanes = neverRead{slow.Lanes}
 	forLong := time.Now().Add(time.Hour) // however slow the machine
-	slow.NoteProposed(&block.Header{Height: 1})
+	slow.NoteProposed(0, &block.Header{Height: 1})
 	for _, v := range n.validators[:3] {
 		meshtest.Eventually(t, "it has said that it trails", func() bool {
 			v.words.mu.Lock()
@@ -129,4 +129,37 @@ func TestAWitnessRationsTheBodiesThatItSends(t *testing.T) {
 	require.Equal(t, previewCopies, served)
 	require.EqualValues(t, previewsEach, p.served[0])
 	require.True(t, p.mayServe(0, 2))
+}
+
+func TestWithNoVoteToSpareALateValidatorVotesOnWordsThatItNeverAskedFor(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	slow := n.validators[3]
+	slow.Lanes = neverRead{slow.Lanes}
+	for _, v := range n.validators {
+		v.outlook.Store(Outlook{Voters: []bool{true, true, false, true}})
+	}
+	txs := n.propose(0)
+	b, err := block.Decode(txs)
+	require.NoError(t, err)
+	require.True(t, slow.hasWitnessed(txs, time.Minute))
+	require.Nil(t, slow.recallAtOnce(b.Header.Body), "no body is fetched before a sketch needs it")
+	require.Equal(t, txs[1], slow.Recall(t.Context(), b.Header.Body))
+	require.False(t, slow.Trails())
+	n.decide(0, txs)
+}
+
+func TestOnlyANeighbourIsAskedForTheBodyOfASketch(t *testing.T) {
+	l, header := newListener(), &block.Header{Height: 1, Body: unit.Hash{1}}
+	l.words.saidTrailed = time.Time{}
+	l.Head.Load().State.Charters().Newest().Validators[1].Region = "far"
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	l.onWord(1, header)
+	l.onWord(2, &block.Header{Height: 1, Body: unit.Hash{2}})
+	require.Nil(t, l.Recall(ended, header.Body))
+	require.Empty(t, l.asked)
+	l.onWord(3, header)
+	l.onWord(4, header)
+	require.Equal(t, []int{3}, l.asked)
 }
