@@ -35,7 +35,7 @@ var (
 // Config describes a Client. Only Genesis and Endpoints are required.
 type Config struct {
 	Genesis   *genesis.Genesis
-	Endpoints []string           // validators' URLs, tried in this order: keep those that may fail together apart
+	Endpoints []string           // validators' URLs, preferred in this order: see NearestFirst
 	Key       ed25519.PrivateKey // without one, the Client can only read
 	Account   unit.Address       // if not the key's own: a subaccount, or one that granted the key
 

@@ -59,7 +59,8 @@
 // Fills and Outcomes use the session when they are asked for the client's own account alone. In TypeScript, onFills and
 // onOutcomes do. Blocks in which nothing happened to the account come up to a second late, since they are proved together.
 //
-// A client moves to the next validator when its session has proved no block for 2 s, or has fallen behind another validator. It
+// A client moves to the first validator that it has not left lately, so list the nearest first (NearestFirst). It moves
+// when its session has proved no block for 2 s, or has fallen behind another validator. It
 // asks another for its height only when a block arrives over 2 s old, and otherwise about once a minute. If validators have a
 // block and one after another fails to bring it in time, as on a slow link, each next one gets longer for it, up to 10 minutes.
 //

@@ -170,10 +170,10 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 			missing = absence{}
 		}
 		missing.note(r.index, err, f.sub.From.Height, proved)
-		if f.leads {
-			f.client.demote(r.index, err)
+		hasMoved := f.leads && f.client.demote(r.index, err)
+		if r.next(err); hasMoved {
+			r.index = int(f.client.preferred.Load())
 		}
-		r.next(err)
 
 		if missing.isCertain(len(f.client.conns)) {
 			stuckAt := f.sub.From

@@ -47,7 +47,7 @@ const MAX_EMPTY_BLOCKS = 32;
 
 export interface Config {
   genesis: Genesis;
-  /** Validators' URLs, tried in this order: keep those that may fail together apart. */
+  /** Validators' URLs, preferred in this order: see `nearestFirst`. */
   endpoints: string[];
   /** Without one, the client can only read. */
   key?: Key;

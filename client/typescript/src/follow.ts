@@ -145,8 +145,9 @@ class Follower<B extends { height: number; time?: Time }> {
       }
       if (this.source.mayBeRefused && blamesRequest(failure) && ++this.#refusals > 1) throw failure;
       if (!this.source.unproved) this.#absence.note(this.#rota.conn, failure, this.next, proved);
-      if (this.source.leads) this.pool.demote(this.#rota.conn);
+      const hasMoved = this.source.leads && this.pool.demote(this.#rota.conn);
       this.#rota.next(failure);
+      if (hasMoved) this.#rota.conn = this.pool.preferred;
       await this.#rota.pace(this.signal);
       if (this.#absence.isCertain) yield* this.#passOver();
       // The newest block proves that the next one exists, if it does.

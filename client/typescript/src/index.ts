@@ -36,6 +36,7 @@ export {
 } from "./genesis.js";
 export type { Handover, HandoverStore } from "./handover.js";
 export { pages } from "./history.js";
+export { nearestFirst } from "./nearest.js";
 export { type BookOrder, type BookUpdate, OrderBook } from "./orderbook.js";
 export { checkDestination, INSURANCE_ADDRESS, parsePayee } from "./payee.js";
 export type { Failover } from "./pool.js";

@@ -32,6 +32,9 @@ export interface PoolOptions {
 /** How long a client that has left a slow validator takes no notice if that one says so again. */
 export const SLOW_PAUSE_MS = 10_000;
 
+/** How long a client prefers any other validator to one that it has left. */
+export const LEFT_FOR_MS = 600_000;
+
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {
   /** How long callers have waited for each validator and given up, since a call to it last ran to its end. */
@@ -41,6 +44,8 @@ export class Pool {
   #preferred: Conn;
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();
+  /** When each validator was last left, oldest first. */
+  readonly #left = new Map<Conn, Time>();
   readonly #leftAsSlow = new Map<Conn, number>();
 
   constructor(
@@ -63,9 +68,15 @@ export class Pool {
     return this.conns[(this.conns.indexOf(conn) + 1) % this.conns.length]!;
   }
 
-  /** Stops preferring a validator, if it still is preferred. */
-  demote(conn: Conn): void {
-    if (this.#preferred === conn) this.#preferred = this.after(conn);
+  /** Stops preferring a validator, if it still is preferred, and reports whether it was. */
+  demote(conn: Conn): boolean {
+    if (this.#preferred !== conn) return false;
+    this.#left.delete(conn);
+    this.#left.set(conn, this.now());
+    // Moves in quick succession go round all the validators, and those that come now and then do not drift down the list.
+    const isFresh = (other: Conn) => this.now() - (this.#left.get(other) ?? -Infinity) >= 1000 * LEFT_FOR_MS;
+    this.#preferred = this.conns.find(isFresh) ?? this.#left.keys().next().value!;
+    return true;
   }
 
   /** Demotes the preferred validator if it says that it is slow, and reports whether it did. If all are, that soon stops. */

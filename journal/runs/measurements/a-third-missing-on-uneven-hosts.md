@@ -3,3 +3,6 @@
 **Question.** With 19 of 60 down, every block waits for the slowest host. What does that host spend its time on before each vote, and how much of it is needed?
 And was the lab's stall in [runs 3 and 8](where-the-time-goes.md) its own fault or its machine's?
 One machine of 32 cores carries the peak on nine validators at most, and none of them loses cores to other guests. The votes of 60 are part of the cost, so 60 hosts are the fewest that answer.
+
+**Second question.** Do words for all, the new timing of cuts and the new rests gain on real hosts what a model of the first run's traces says? They turn on hosts of uneven speed, so both builds run on the same 60.
+Those hosts also take `stalling-liars.toml` and `crowd-and-whale.toml`, whose targets name 60 validators, early enough to act on the result.
