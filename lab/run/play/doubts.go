@@ -31,6 +31,9 @@ func (d *draft) firstCancel() cancel {
 type doubts struct {
 	queue []doubt              // soonest first
 	byID  map[unit.ID]*request // under both IDs of the first cancel, until one has its outcome
+
+	other *line     // where they are offered, for one failover_ms: a draw for each would take all the player's time
+	drawn time.Time // when that began
 }
 
 type doubt struct {
@@ -82,9 +85,12 @@ func (p *Player) offerDoubtsElsewhere(a *account, now time.Time) {
 	if len(due) == 0 {
 		return
 	}
-	other := p.lineTo(a, p.drawValidators(a, now)[0])
+	d := &a.doubts
+	if d.other == nil || d.other.down() || d.other == a.lines[0] || now.Sub(d.drawn) >= p.Workload.Clients.Failover {
+		d.other, d.drawn = p.lineTo(a, p.drawValidators(a, now)[0]), now
+	}
 	for _, r := range due {
-		other.enqueue(r, false)
+		d.other.enqueue(r, false)
 	}
 }
 

@@ -27,12 +27,12 @@ func (p *Player) drawValidators(a *account, now time.Time) []int {
 		trip   time.Duration
 	}
 	net := &p.Workload.Network
-	var candidates []candidate
+	candidates := make([]candidate, 0, net.Nodes())
 	for _, server := range net.Servers() {
 		c := candidate{server: server}
 		if !p.Workload.Clients.Restless {
 			c.trip = net.RTT[a.region][net.RegionOf[server]]
-			if left := a.left[unit.Validator(server)]; now.Sub(left) < client.LeftFor {
+			if left, hasLeft := a.left[unit.Validator(server)]; hasLeft && now.Sub(left) < client.LeftFor {
 				c.left = left
 			}
 		}
@@ -42,7 +42,7 @@ func (p *Player) drawValidators(a *account, now time.Time) []int {
 		candidates = append(candidates, c)
 	}
 	p.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	slices.SortStableFunc(candidates, func(x, y candidate) int { return cmp.Or(x.left.Compare(y.left), cmp.Compare(x.trip, y.trip)) })
+	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Or(x.left.Compare(y.left), cmp.Compare(x.trip, y.trip)) })
 	chosen := make([]int, p.Workload.Clients.Copies)
 	for i := range chosen {
 		chosen[i] = candidates[i].server
