@@ -17,6 +17,9 @@ import (
 // late a failover can be.
 const watchInterval = 20 * time.Millisecond
 
+// maxLateness is how far behind its schedule the player may be, and still blame a validator for a silence.
+const maxLateness = 500 * time.Millisecond
+
 // A waitingTaker is a crossing IOC with no fill, outcome or refusal yet.
 type waitingTaker struct {
 	id      unit.ID
@@ -66,7 +69,7 @@ func (p *Player) tend(a *account, now time.Time) {
 	switch limit := p.Workload.Clients.Failover; {
 	case down:
 		p.failOver(a, record.ConnectionFailed, now, now)
-	case now.Before(a.excusedUntil):
+	case now.Before(a.excusedUntil), p.isLate():
 	case len(a.takers) > 0 && now.Sub(a.takers[0].since) >= limit:
 		_, cut := p.prover.head()
 		if chainIsSlow := !cut.Clock().After(a.takers[0].since); !chainIsSlow || !p.excuse(a, now) {
@@ -79,6 +82,10 @@ func (p *Player) tend(a *account, now time.Time) {
 		}
 	}
 }
+
+// isLate reports whether the player itself is so far behind that a silence may be its own. A move would then only add
+// to its work, and a player that was short of cores would never catch up.
+func (p *Player) isLate() bool { return time.Duration(p.lateness.Load()) > maxLateness }
 
 // excuse keeps an account with its validator for a while, since no other is known to have done better. The shipped clients
 // do so once they have asked another. Here one account in each failover_ms is not excused, and its move stands for those questions.

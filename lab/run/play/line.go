@@ -30,6 +30,8 @@ const (
 	// maxSubmission envelopes of the largest size fit the API's limit of 4 MiB.
 	maxSubmission  = 250
 	maxAnswerBytes = 64 << 20
+	// maxUnreadBytes bounds what one of a late player's thousands of subscriptions can pile up.
+	maxUnreadBytes = 1 << 20
 )
 
 // lineKey says who shares a line. A flooder shares with nobody.
@@ -95,6 +97,7 @@ func (p *Player) openLine(key lineKey) *line {
 	l := &line{lineKey: key, wake: make(chan struct{}, 1), inFlight: map[uint64][]*request{}}
 	l.ctx, l.fail = context.WithCancelCause(p.ctx)
 	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialContext: l.dial}
+	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: maxUnreadBytes}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	l.api = halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, p.Endpoint(key.region, int(key.validator)),
 		connect.WithReadMaxBytes(maxAnswerBytes), connect.WithAcceptCompression("gzip", nil, nil))

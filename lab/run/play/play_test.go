@@ -368,6 +368,20 @@ func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestALatePlayerBlamesNoValidatorForASilence(t *testing.T) {
+	r := newRig(t, patientClients+"clients.restless = true\n")
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		r.progress.Running = true
+		for want, lateness := range []time.Duration{2 * maxLateness, 0} {
+			r.lateness.Store(int64(lateness))
+			if r.tend(r.accounts[0], time.Now().Add(time.Hour)); r.progress.Failovers != want {
+				t.Errorf("%v late, it made %d moves", lateness, r.progress.Failovers)
+			}
+		}
+	})
+}
+
 func TestAnOldCancelInDoubtIsSentAgainWhenItsValidatorGoes(t *testing.T) {
 	r := newRig(t, hastyClients)
 	r.must(r.Preload(r.Context()))

@@ -18,8 +18,8 @@ const (
 	// visitLength is how far past its last request a visitor reads, by the blocks' own times.
 	visitLength = 3 * unit.Second
 	// visitorTicks is after how many of the watcher's ticks the new visitors of a line get a subscription.
-	// It is less than a block takes, so they wait for nothing.
-	visitorTicks = 5
+	// It is less than a block takes among several regions, so they wait for nothing.
+	visitorTicks = 12
 )
 
 // A visit is what a visitor that is connected waits for.
