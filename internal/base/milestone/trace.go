@@ -3,7 +3,6 @@ package milestone
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -16,9 +15,6 @@ const Path = "/debug/milestones"
 
 // kept is the number of events that a process remembers. Among 60 validators at the peak they span about 20 s.
 const kept = 1 << 15
-
-// pieceBytes is the size of a write. The admin port has no budget for large ones.
-const pieceBytes = 16 << 10
 
 // An Event is one passing of a milestone. The milestone's type says what Of and Key are.
 type Event struct {
@@ -73,10 +69,5 @@ func ServeRecent(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	w.Header().Set("Content-Type", "application/json")
-	text, _ := json.Marshal(recent.from(first)) // It has only numbers and names.
-	for piece := range slices.Chunk(text, pieceBytes) {
-		if _, err := w.Write(piece); err != nil {
-			return
-		}
-	}
+	_ = json.NewEncoder(w).Encode(recent.from(first)) // It fails only if the caller has gone.
 }

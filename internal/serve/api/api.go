@@ -153,10 +153,10 @@ func AdminHandler(node Node) http.Handler {
 	const maxAudits = 16
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewAdminHandler(admin{node}, handlerOptions(slog.Default())))
-	mux.HandleFunc("GET "+milestone.Path, milestone.ServeRecent)
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("GET "+milestone.Path, inPieces(milestone.ServeRecent))
+	mux.HandleFunc("/debug/pprof/", inPieces(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", inPieces(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", inPieces(pprof.Trace))
 	return metered(maxAudits, 0, mux)
 }
 

@@ -199,3 +199,19 @@ func (m *meter) Flush() {
 		_ = m.controller.Flush() // the next Write reports a failure
 	}
 }
+
+// inPieces has a handler's writes go in pieces that are too small to need any budget.
+func inPieces(handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) { handle(pieceWriter{w}, r) }
+}
+
+type pieceWriter struct{ http.ResponseWriter }
+
+func (w pieceWriter) Write(p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		n, err = w.ResponseWriter.Write(p[written:min(written+freeBytes, len(p))])
+	}
+	return written, err
+}
+
+func (w pieceWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -6,3 +6,6 @@ One machine of 32 cores carries the peak on nine validators at most, and none of
 
 **Second question.** Do words for all, the new timing of cuts and the new rests gain on real hosts what a model of the first run's traces says? They turn on hosts of uneven speed, so both builds run on the same 60.
 Those hosts also take `stalling-liars.toml` and `crowd-and-whale.toml`, whose targets name 60 validators, early enough to act on the result.
+
+**Third question.** The second set of hosts lost cores in bursts, so two runs in a row could not be compared. What does each change gain by itself, if all hosts switch it on and off every 6 s within one run?
+And do spare threads, or a smaller crew for the match, put a starved host's votes first?
