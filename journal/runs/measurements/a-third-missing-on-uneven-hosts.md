@@ -9,3 +9,5 @@ Those hosts also take `stalling-liars.toml` and `crowd-and-whale.toml`, whose ta
 
 **Third question.** The second set of hosts lost cores in bursts, so two runs in a row could not be compared. What does each change gain by itself, if all hosts switch it on and off every 6 s within one run?
 And do spare threads, or a smaller crew for the match, put a starved host's votes first?
+
+**Fourth question.** With the quicker match, what now limits `big-crash.toml` and `half-a-million.toml` on 60 hosts of 8 cores, and `one-city.toml` on 30? Can the lab send the first two? No smaller network has their lanes and votes.
