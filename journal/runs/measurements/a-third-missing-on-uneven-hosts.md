@@ -11,3 +11,8 @@ Those hosts also take `stalling-liars.toml` and `crowd-and-whale.toml`, whose ta
 And do spare threads, or a smaller crew for the match, put a starved host's votes first?
 
 **Fourth question.** With the quicker match, what now limits `big-crash.toml` and `half-a-million.toml` on 60 hosts of 8 cores, and `one-city.toml` on 30? Can the lab send the first two? No smaller network has their lanes and votes.
+
+
+**Fifth question.** How long does a validator take to come back at the peak, with a disk of its own that is capped like a rented one (`comebacks-at-peak.toml`)? 13 validators at the peak do not fit one machine.
+
+**Sixth question.** What does the release measure on the workloads of issues 56 to 58, with checked records and load machines that keep time? Their targets name 60 validators.
