@@ -1,6 +1,6 @@
 # Early words, and a body before its proposal
 
-Status: current.
+Status: current, and extended by [words for all](timing-and-words.md).
 
 ## The problem
 
