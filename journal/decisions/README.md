@@ -57,6 +57,7 @@
 - [A slow host and its own traders](consensus/slow-hosts.md)
 - [The slowest fills when nothing fails](consensus/the-calm-tail.md)
 - [The rota, and one way to witness](consensus/the-rota.md)
+- [Timing a cut by its parent's proposal, and words for all](consensus/timing-and-words.md)
 - [Voting by floors](consensus/voting-by-floors.md)
 - [Voting on one's own match](consensus/voting-on-ones-own-match.md)
 - [Turns that are wasted, and rounds that fail in a row](consensus/wasted-turns.md)

@@ -32,6 +32,7 @@
 - [Tests that changed with backups and the streams' pipeline](submitting-orders.md)
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)
 - [Tests that changed when a fresh tester tried vaults and the backstop](the-vaults-tester.md)
+- [Tests that changed with the timing of cuts and the lab's cancels in doubt](timing-and-doubts.md)
 - [Tests that changed with vaults, builders and referrers](vaults-and-builders.md)
 - [Tests that changed with voting by floors](voting-by-floors.md)
 - [Tests that changed when the log was compressed and warming was deleted](write-less.md)
