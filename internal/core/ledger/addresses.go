@@ -107,18 +107,19 @@ func sortByAddress[T any](items []T, addressOf func(*T) *unit.Address, compare f
 
 func itsOwnAddress(a *unit.Address) *unit.Address { return a }
 
-// appendMerged merges two lists that are in order of address. Of two items with one address, it keeps the later list's.
-func appendMerged[T any](merged, earlier, later []T, addressOf func(*T) *unit.Address) []T {
-	for len(earlier) > 0 && len(later) > 0 {
-		order := compareAddresses(*addressOf(&earlier[0]), *addressOf(&later[0]))
+// union merges two lists that are in order.
+func union(a, b []unit.Address) []unit.Address {
+	merged := make([]unit.Address, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		order := compareAddresses(a[0], b[0])
 		if order < 0 {
-			merged = append(merged, earlier[0])
+			merged = append(merged, a[0])
 		} else {
-			merged, later = append(merged, later[0]), later[1:]
+			merged, b = append(merged, b[0]), b[1:]
 		}
 		if order <= 0 {
-			earlier = earlier[1:]
+			a = a[1:]
 		}
 	}
-	return append(append(merged, earlier...), later...)
+	return append(append(merged, a...), b...)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/trie"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -48,6 +49,7 @@ type closing struct {
 
 	waiting  trie.Trie[*handover]
 	advances trie.Trie[advance]
+	hashed   func() directory // the parent's, with the parties as they are to be sealed; it runs once
 }
 
 // closeBankrupt must come before any Trader is made.
@@ -62,10 +64,22 @@ func (d *Draft) closeBankrupt() {
 		s := d.scratch(1)
 		s.markets, s.waiting, s.advances = slices.Clone(d.markets), d.parent.waiting.Edit(), d.parent.advances.Edit()
 		s.goOnSettling()
-		d.closing = &closing{before, s, s.waiting.Freeze(), s.advances.Freeze()}
+		d.closing = &closing{before, s, s.waiting.Freeze(), s.advances.Freeze(), sync.OnceValue(s.hashHandedOver)}
 		d.fills, d.moves, d.closed = s.fills, s.moves, s.closed
 	}
 	d.takeOver(d.closing)
+}
+
+func (d *Draft) hashHandedOver() directory {
+	return d.parent.directory.withSorted(d.handedOver.accounts)
+}
+
+// uneditedDirectory is the one that the block would have if it edited no Trader. After Open, any goroutine may call it.
+func (d *Draft) uneditedDirectory() directory {
+	if d.closing == nil {
+		return d.parent.directory
+	}
+	return d.closing.hashed()
 }
 
 func cloneWithRoom[T any](s []T) []T { return append(make([]T, 0, cap(s)), s...) }

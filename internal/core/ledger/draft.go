@@ -272,7 +272,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	})
 	hashing.Go(func() { next.registry = d.registry.Freeze() })
 	hashing.Go(func() { next.watchlist = d.survey().with(watched) })
-	next.directory = d.parent.directory.withSorted(edits)
+	next.directory = d.uneditedDirectory().withSorted(edits)
 	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	next.waiting, next.advances = d.waiting.Freeze(), d.advances.Freeze()
 	hashing.Wait()
@@ -345,7 +345,7 @@ func (d *Draft) accountEdits() ([]addressedAccount, []unit.Address) {
 	ofShard, watchlist := dealToShards(d.edited, func(t **Trader) *unit.Address { return &(*t).address }), d.survey().watchlist
 	var edits [shard.Count][]addressedAccount
 	var watched [shard.Count][]unit.Address
-	crewForEdits(len(d.edited)+len(d.handedOver.accounts)).Each(shard.Count, func(i int) {
+	crewForEdits(len(d.edited)).Each(shard.Count, func(i int) {
 		own := make([]addressedAccount, len(ofShard[i]))
 		for j, t := range ofShard[i] {
 			prefetchTraders(ofShard[i][j:], itself)
@@ -358,9 +358,6 @@ func (d *Draft) accountEdits() ([]addressedAccount, []unit.Address) {
 		}
 		sortByAddress(watched[i], itsOwnAddress, compareAddresses)
 		sortByAddress(own, (*addressedAccount).key, addressedAccount.compare)
-		if parties := withinShard(d.handedOver.accounts, (*addressedAccount).key, i); len(parties) > 0 {
-			own = appendMerged(make([]addressedAccount, 0, len(parties)+len(own)), parties, own, (*addressedAccount).key)
-		}
 		edits[i] = own
 	})
 	return slices.Concat(edits[:]...), slices.Concat(watched[:]...)

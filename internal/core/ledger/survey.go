@@ -61,7 +61,7 @@ func (w *watchlist) wants(a *Account) bool {
 // with adds some accounts, which are in order.
 func (w watchlist) with(more []unit.Address) watchlist {
 	if len(more) > 0 {
-		w.accounts = appendMerged(make([]unit.Address, 0, len(w.accounts)+len(more)), w.accounts, more, itsOwnAddress)
+		w.accounts = union(w.accounts, more)
 	}
 	return w
 }
@@ -76,14 +76,18 @@ type survey struct {
 	longestOverdue overdue
 }
 
-// BeginSurvey starts to rate, on other goroutines, the pools that are due. Liquidate would otherwise wait for that.
+// BeginSurvey starts to rate, on other goroutines, the pools that are due, and to hash a settlement's parties.
+// Liquidate and Seal would otherwise wait for those.
 // Call it after Open, when there are cores to spare. It changes nothing but speed.
 func (d *Draft) BeginSurvey() {
-	if _, hasBackstop := d.backstop(); d.liquidationsWait() || hasBackstop {
-		go d.rating()
-	} else {
-		go d.scoreAhead()
-	}
+	_, hasBackstop := d.backstop()
+	mayDeleverage := !d.liquidationsWait() && !hasBackstop
+	go func() {
+		if d.rating(); mayDeleverage {
+			d.scoreAhead()
+		}
+		d.uneditedDirectory()
+	}()
 }
 
 func (d *Draft) surveyAfterClosing() survey {
