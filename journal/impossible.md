@@ -26,4 +26,14 @@ To ignore the payment, or to let the approval override it, gives a newcomer's or
 
 It does not cover a fresh key, whose address a stranger first sees in the approval as that gossips. The two cases then differ in time: the approval was on its way before the payment was signed.
 So let a transfer that would open another's account wait for longer than an approval takes to commit, and refuse it if one has. That spoiler then always loses. A thief who answers a payment with an approval gets only a refused payment, as one who comes first does today, and the key can free itself.
-What would be left is an address that is known earlier, or a node that holds the approval back. The price is a wait for every such transfer, and payments that are pending in the ledger. It was not built, so the bound in the guarantees is true of Halyard, but a design can narrow it.
+The price is a wait for every such transfer, and payments that are pending in the ledger.
+
+**That sketch was not built, since it stops no spoiler.** The same stranger can approve the fresh key for itself, which costs nothing where the payment costs $10. `TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval` now shows both.
+Two approvals of one key are the same messages whichever is the true one, and at most one may stand, since the key's orders name no account. Only time could tell them apart. But a nonce can be backdated, a lane's stamp cannot be checked
+to within a block, and a spoiler with a faster link reaches the other validators first. So any rule that lets the owner win one run lets the spoiler win its mirror image. To delay approvals too delays both alike.
+Taking a block's approvals before its payments would likewise only send the spoiler the cheaper way.
+
+So the proof covers any address that a stranger knows before its approval commits, a fresh key's included. **It does not cover a design that hides the address.**
+The validator that takes an approval could first commit two hashes, of the address and of the address with its owner, and gossip the approval some seconds later.
+The ledger would refuse a payment that opens such an address, and any approval of it whose own reservation is not that old. What would be left is an address that is known earlier, and that validator itself.
+It takes a new signed record in lanes and in bodies, bounds on it, a held envelope in every validator's gate, and seconds more for each approval. It is not built.

@@ -577,6 +577,12 @@
 // moved by a quarter of its market's maintenance margin (ledger/survey.go). Later blocks value only those, and add to them the
 // accounts that they change. A larger move, a payment of funding or a change of terms brings the next scan.
 //
+// # What is done once
+//
+// A validator that matches a block also checks it, on a second Draft (ledger/shadow.go). Two steps follow from the ledger alone,
+// and are taken only once. Both Drafts take over one closing of the bankrupt pools, whose parties change in order of address
+// and get no Trader (ledger/bankruptcy.go). And only the second deleverages, after which the first reads its accounts.
+//
 // # Events that reach many accounts
 //
 // Event:

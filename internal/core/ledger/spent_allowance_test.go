@@ -60,23 +60,28 @@ func TestATransferPassesOnAllowanceAndMakesNone(t *testing.T) {
 	}
 }
 
-// The stranger has seen the approval in gossip. Only a payment that comes first spoils the wallet, and only that one.
+// The stranger has seen the approval in gossip. Only a payment or an approval that comes first spoils the wallet, and only that one.
 func TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval(t *testing.T) {
 	c, ana := newChain(t, testkit.Genesis(1, 1, "mal", "ana")), testkit.Address("ana")
 	c.open(unit.Second, nil)
 	pay := func(wallet unit.Address) refusal.Code {
 		return c.do(testkit.Address("mal"), envelope.Transfer, envelope.AccountAction{Address: wallet, Amount: 10 * unit.USD})
 	}
-	approve := func(wallet unit.Address) refusal.Code {
+	approve := func(owner, wallet unit.Address) refusal.Code {
 		c.nonce++
 		request := &envelope.Request{Message: eip712.Message{Type: eip712.ApproveAgent}}
-		seal := envelope.Seal{Signer: ana, Account: ana, Nonce: c.nonce, Count: 1, Request: request}
+		seal := envelope.Seal{Signer: owner, Account: owner, Nonce: c.nonce, Count: 1, Request: request}
 		approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet, Until: unit.MaxID.Time()}}
 		return c.draft.Act(&envelope.Excerpt{Seal: seal, Action: approval})
 	}
 	spoiled, fresh := numbered(0), numbered(1)
 	require.Equal(t, refusal.None, pay(spoiled))
-	require.Equal(t, refusal.KeyNotAllowed, approve(spoiled))
-	require.Equal(t, refusal.None, approve(fresh))
+	require.Equal(t, refusal.KeyNotAllowed, approve(ana, spoiled))
+	require.Equal(t, refusal.None, approve(ana, fresh))
 	require.Equal(t, refusal.KeyNotAllowed, pay(fresh))
+
+	mal, taken := testkit.Address("mal"), numbered(2)
+	require.Equal(t, refusal.KeyNotAllowed, approve(mal, fresh))
+	require.Equal(t, refusal.None, approve(mal, taken))
+	require.Equal(t, refusal.KeyNotAllowed, approve(ana, taken))
 }

@@ -13,4 +13,4 @@ To let an address with an account be approved would let a stranger take over its
 **The tests.** `TestAStrangerCannotKeepANewAccountFromActing` was the expected failure, and passes. `TestATransferPassesOnAllowanceAndMakesNone` plays both protocols, and the ledger's model and the lab's checker have the rule.
 The expected failure is now `TestAStrangerCannotSpoilANewAPIWallet`.
 
-**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands for an address that is known in advance. For a fresh key that page has a fix, which is not built. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands for an address that is known in advance. For a fresh key, to delay payments is no fix, since the stranger can approve the key itself. Only hiding its address would be, and that is not built. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
