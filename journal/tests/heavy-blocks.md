@@ -1,6 +1,6 @@
 # Tests that changed with the ledger's heavy blocks
 
-[The design](../decisions/ledger/heavy-blocks.md) changes only protocol 4's roots, so no script or recorded chain was recorded again for it.
+[The design](heavy-blocks.md) changes only protocol 4's roots, so no script or recorded chain was recorded again for it.
 
 | Test | Change | Why |
 |---|---|---|

@@ -30,7 +30,7 @@ reaches that shortcut. A voter without a book reserves room only by what it has 
 
 A book that only follows committed blocks has no shadow. It needs no verdict.
 
-[Later](../ledger/heavy-blocks.md), the two came to share the closing of bankrupt pools too, and only the shadow deleverages.
+[Later](../../tests/heavy-blocks.md), the two came to share the closing of bankrupt pools too, and only the shadow deleverages.
 
 ## What it gains by itself
 

@@ -1,6 +1,6 @@
 # The flat ledger
 
-Status: current, but for its scan, which [a watchlist](heavy-blocks.md) has replaced. It replaces the directory and the alarms of [a million accounts](million-accounts.md).
+Status: current, but for its scan, which [a watchlist](../../tests/heavy-blocks.md) has replaced. It replaces the directory and the alarms of [a million accounts](million-accounts.md).
 
 **The ledger's own benchmark takes 29% less time. By profiles, its part of a crash's block is a little over half of what it was, and still about three times its floor.** Every root, record and note is the same as before, in every protocol.
 [The design](../../../internal/core/ledger/doc.go) is described apart, and so are [the tests that changed](../../tests/flat-ledger.md).
