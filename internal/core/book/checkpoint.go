@@ -30,9 +30,16 @@ type Checkpoint struct {
 	evidence arena
 	released atomic.Bool
 
-	mu      sync.Mutex    // guards what follows, and Size, Left and Visibility in every record
-	sizes   map[ref]sizes // of the orders reduced or marked since
-	isSaved []uint64      // a bit for each of those, since most orders are not, and a search of the map waits for memory
+	mu      sync.Mutex   // guards these two, and Size, Left and Visibility in every record
+	isSaved []uint64     // a bit for each order that has been reduced or marked since
+	saved   []savedSizes // of those, until the writer moves them to its map: the match must not wait for one
+
+	sizes map[ref]sizes
+}
+
+type savedSizes struct {
+	order ref
+	sizes
 }
 
 type capturedAccount struct {
@@ -93,7 +100,7 @@ func (b *Book) saveSizes(r ref) {
 	for _, c := range b.captures {
 		c.mu.Lock()
 		if !c.hasSaved(r) {
-			c.sizes[r] = b.orders.at(r).sizes()
+			c.saved = append(c.saved, savedSizes{r, b.orders.at(r).sizes()})
 			c.isSaved = append(c.isSaved, make([]uint64, max(int(r/64)+1-len(c.isSaved), 0))...)
 			c.isSaved[r/64] |= 1 << (r % 64)
 		}
@@ -107,11 +114,17 @@ func (c *Checkpoint) hasSaved(r ref) bool {
 
 func (c *Checkpoint) sizesOf(r ref) sizes {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.hasSaved(r) {
-		return c.sizes[r]
+	if !c.hasSaved(r) {
+		defer c.mu.Unlock()
+		return c.orders.at(r).sizes()
 	}
-	return c.orders.at(r).sizes()
+	saved := c.saved
+	c.saved = nil
+	c.mu.Unlock()
+	for _, s := range saved {
+		c.sizes[s.order] = s.sizes
+	}
+	return c.sizes[r]
 }
 
 // A checkpoint is a series of frames, each a length, a kind and its fields.

@@ -54,10 +54,22 @@ func (r *accountActor) actOnAccounts(envelopes []*envelope.Envelope) {
 		r.assignShares(queue)
 		queue = serveByShares(&r.actionsRation, queue, func() int { return r.room.actions }, r.actWithinShare)
 	}
-	for _, a := range queue { // if they were crowded out, this tells them so
-		r.act(a.Envelope, a.index)
+	for some := range slices.Chunk(queue, accountsAhead) { // if they were crowded out, this tells them so
+		r.prefetchSenders(some)
+		for _, a := range some {
+			r.act(a.Envelope, a.index)
+		}
 	}
 	r.useWallets()
+}
+
+func (r *accountActor) prefetchSenders(actions []accountAction) {
+	addresses := make([]unit.Address, 0, accountsAhead)
+	for _, a := range actions {
+		addresses = append(addresses, a.Account)
+	}
+	r.book.AppendKnown(make([]*book.Account, 0, accountsAhead), addresses)
+	r.draft.PrefetchAccounts(addresses)
 }
 
 // A claimant is who has a share of the room for account actions. A deposit has its own,

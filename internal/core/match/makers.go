@@ -96,11 +96,16 @@ func (r *forecaster) fetchMakersForLiquidations() {
 func (r *forecaster) foreseeAll(demands []demand, limit func(takers int) int) (makers int) {
 	r.lastForeseen = r.book.Arrivals()
 	r.book.LinkPostponed() // so that the forecasts only read the ladders
-	const forecastsPerTask = 8
-	r.crew.Each((len(demands)+forecastsPerTask-1)/forecastsPerTask, func(task int) {
-		for i := task * forecastsPerTask; i < min((task+1)*forecastsPerTask, len(demands)); i++ {
-			r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], limit(demands[i].takers))
+	var wanted []int
+	for i := range demands {
+		if demands[i].lots > 0 {
+			wanted = append(wanted, i)
 		}
+	}
+	slices.SortFunc(wanted, func(i, j int) int { return demands[j].takers - demands[i].takers }) // A few markets have most of them.
+	r.crew.Each(len(wanted), func(task int) {
+		i := wanted[task]
+		r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], limit(demands[i].takers))
 	})
 	for i := range r.forecasts {
 		f := &r.forecasts[i]
@@ -130,9 +135,6 @@ func (r *forecaster) fetchForeseen(forLateMakers func(*desk)) {
 // foresee lists up to limit orders that would meet a demand if no other came to rest before them.
 func (r *forecaster) foresee(f *forecast, market unit.Market, takerSide unit.Side, wanted demand, limit int) {
 	ladder := book.LadderOf(takerSide.Opposite())
-	if wanted.lots <= 0 {
-		return
-	}
 	for h := range r.book.Orders(market, ladder) {
 		price, left := r.book.Offer(h)
 		if len(f.orders) == limit || wanted.lots <= 0 || !takerSide.Accepts(wanted.limit, price) {
