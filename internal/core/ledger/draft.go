@@ -251,6 +251,8 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	d.renewBudget()
 	if len(d.fills) == 0 {
 		d.fills = nil // whether or not some were rolled back
+	} else if cap(d.fills) > 2*len(d.fills) { // Readers keep the fills of many blocks.
+		d.fills = slices.Clone(d.fills)
 	}
 	edits, watched := d.accountEdits()
 	d.body.Orders = d.bodyOrders()

@@ -67,7 +67,9 @@ func (r *liquidator) liquidate() {
 		r.walker.walk(liquidation{l}, l.Account, l.Market, l.Side)
 		r.walker.applySteps()
 		r.exits.settleExits()
-		r.trader(l.Account).mayBePoorer = true
+		if a := r.book.Known(l.Account); a != nil && a.OpenCount() > 0 || r.draft.Trader(l.Account).Equity() == 0 { // as in listDeleveraged
+			r.trader(l.Account).mayBePoorer = true
+		}
 	})
 	r.notePaidVaults()
 	if forced := len(r.draft.OpeningFills()) + len(r.draft.Fills()) - trades; forced > 0 {
