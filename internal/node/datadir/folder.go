@@ -82,7 +82,7 @@ func (d Folder) Update(change func(*manifest.Manifest) error) error {
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	lock, err := os.Open(string(d))
+	lock, err := os.OpenFile(d.Path("LOCK"), os.O_RDONLY|os.O_CREATE, 0o644) // So root leaves none that the node's user cannot take.
 	if err != nil {
 		return err
 	}

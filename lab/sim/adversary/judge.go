@@ -236,7 +236,8 @@ func (j *judge) signed(step signingStep, id cmtproto.BlockID) {
 // logged sees a line of a validator's log. A validator logs an error when it survives a panic, or sets its log or
 // its data aside. No disk here is ever damaged, so a message must have made it do that.
 func (j *judge) logged(p *process, line string) {
-	if !p.liar && strings.HasPrefix(line, "level=ERROR") {
+	isPlanted := p.isDamaged && strings.Contains(line, "the data is damaged")
+	if !p.liar && !isPlanted && strings.HasPrefix(line, "level=ERROR") {
 		j.fail("%v logged an error: %.300s", p, strings.TrimSpace(line))
 	}
 }

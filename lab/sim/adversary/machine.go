@@ -38,6 +38,7 @@ const (
 	consensusPort
 	controlPort
 	ordersPort
+	followPort
 )
 
 // A machine is where one validator runs. It outlives that validator's processes.
@@ -51,10 +52,14 @@ type machine struct {
 	liar     bool
 	ahead    time.Duration // by how much its wall clock is
 
-	process *process // nil while it is down
-	disk    string   // the folder that its next process will use
-	backup  string   // an older copy of it
-	folders int      // how many it has had
+	process *process  // nil while it is down
+	disk    string    // the folder that its next process will use
+	backup  string    // an older copy of it
+	folders int       // how many it has had
+	renames []*rename // on disk, that are not durable yet
+
+	mountPoint string   // of the cold store, if there is one
+	upstreams  []string // only an observer's
 
 	// unplugged is the host whose power was cut, until the next start. Its peers learn only then that it had gone.
 	unplugged *simnet.Host
@@ -68,6 +73,8 @@ type machine struct {
 	keptBy map[*process]signrecord.Step
 	// amnesiac is set from any loss of its disk until the validator has come back.
 	amnesiac bool
+	// isDamaged is set likewise, if the loss was planted damage, which it may report.
+	isDamaged bool
 
 	consensus map[*machine][]*tappedEnd // its open consensus connections to each peer, newest last
 }
@@ -211,7 +218,7 @@ func (p *process) restoreRecord(disk string) {
 // lost only the data folder, and not the folder with its keys.
 func (m *machine) loseDisk(wiped, keepsRecord bool) {
 	lost := m.disk
-	m.disk = m.newFolder()
+	m.disk, m.renames = m.newFolder(), nil
 	if !wiped {
 		m.disk = m.copyDisk(m.backup)
 	}
@@ -261,19 +268,14 @@ func (p *process) run(ctx context.Context, disk string) {
 	p.restoreRecord(disk)
 	setMeter(&p.work)
 	swapClock(p.clockError)
-	settings := p.settings
-	settings.Newcomer = int(p.id) >= len(p.genesis.Validators)
-	settings.Listen = config.Listen{
-		API: p.address(apiPort), Admin: p.address(adminPort),
-		Consensus: p.address(consensusPort), Control: p.address(controlPort), Orders: p.address(ordersPort),
-	}
-	err := node.Run(ctx, node.Config{
-		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Record: recordOn(disk), Logger: p.logger(),
-		Taps: node.Taps{
+	cfg := p.nodeConfig()
+	if cfg.Dir, cfg.Record, cfg.Logger = disk, recordOn(disk), p.logger(); p.upstreams == nil {
+		cfg.Taps = node.Taps{
 			Control: p.tapMesh(forge.Control), Orders: p.tapMesh(forge.Orders), Annex: p.tapMesh(forge.Annex),
 			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor, Consensus: p.tapVotes, Pardoned: p.neverRest,
-		},
-	})
+		}
+	}
+	err := node.Run(ctx, cfg)
 	switch {
 	case !p.alive():
 		_ = os.RemoveAll(disk)       // or else it goes when the seed ends
@@ -316,10 +318,10 @@ func (p *process) watchStart(ctx context.Context) {
 			p.loadWork = p.work
 			p.judge.loaded(p)
 		}
-		if status.Msg.Voting && p.hasCurrentBook() {
+		if status.Msg.Voting && p.hasCurrentBook() || status.Msg.Observer && status.Msg.HasBook && unit.Height(status.Msg.Height)+8 >= p.judge.Height() {
 			p.backWork = p.work
 			p.backAfter = time.Since(p.startedAt)
-			p.amnesiac = false
+			p.amnesiac, p.isDamaged = false, false
 			p.note("%v is back after %v: %d MB to load, %d MB in all", p, p.backAfter, p.loadWork>>20, p.backWork>>20)
 			return
 		}

@@ -25,7 +25,7 @@ var (
 	// journal/bugs/fixed/ordering/bug-113-slow-blocks-never-trade.md.
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
-	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: backlog, busy, crawl, decrees, deserted, doubles, forgotten, framing, halts, latevoter, lostpolka, oldreports, overdrawn, relapse, rollback, seats, siege, snapshots or starved")
+	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: backlog, busy, crawl, decrees, deserted, doubles, forgotten, framing, halts, latevoter, lostpolka, oldreports, overdrawn, refusers, relapse, rollback, seats, siege, snapshots, starved or stores")
 	founding = flag.Int("protocol", 0, "found the networks with this protocol, and not with the newest")
 	size     = flag.Int("validators", 0, "the size of the network, if it is not to be drawn; spenders always has its own")
 )

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -44,6 +46,9 @@ func (j *judge) firstLack(m *machine, last unit.Height) string {
 		record, err := archive.Block(height)
 		if err != nil {
 			return fmt.Sprintf("block %d: %v", height, err)
+		}
+		if header, _ := handover.ParseHeader(j.genesis.ChainID, record.Commit); !bytes.Equal(header.Hash(), j.blockIDs[height].Hash) {
+			j.fail("%v has a block %d that is not of the chain", m, height)
 		}
 		if len(record.Fills) != fills {
 			j.fail("%v has %d fills in block %d, not %d", m, len(record.Fills), height, fills)

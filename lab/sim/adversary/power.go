@@ -23,6 +23,9 @@ func inodeOf(info fs.FileInfo) inode { return inode(info.Sys().(*syscall.Stat_t)
 // sync is File.Sync. It takes time, so that a crash can come between two writes, or before the sync has had its effect.
 func (w *world) sync(file *os.File) {
 	info, err := file.Stat()
+	if err == nil && info.IsDir() {
+		defer w.syncFolder(file.Name())()
+	}
 	time.Sleep(dice.Between(500*time.Microsecond, 2*time.Millisecond))
 	if err == nil { // The caller is told if the file is closed.
 		w.synced[inodeOf(info)] = info.Size()
@@ -75,13 +78,14 @@ func (m *machine) backUp() string {
 }
 
 // cutPower crashes a machine without a word to its peers. Each file loses some or all of what was added to it since
-// its last sync, and may have zeros in its place. The names of files stay as they are.
+// its last sync, and may have zeros in its place. A rename may be undone unless its folder has been synced.
 func (m *machine) cutPower() {
 	if m.process != nil {
 		m.unplugged = m.process.host
 		m.unplugged.Unplug()
 	}
 	m.crash()
+	m.undoRenames()
 	losesAll, keepsSizes := dice.Chance(0.5), dice.Chance(0.3)
 	m.eachFile(m.disk, func(path string, info fs.FileInfo) error {
 		kept := min(m.synced[inodeOf(info)], info.Size())

@@ -49,13 +49,13 @@ func (w *world) runRollback() {
 			w.fail("the chain has not gone on from block %d", from)
 		}
 		w.relics.areGathered, w.relics.header = false, w.judge.newestHeader
-		w.rollBackTo(kept)
+		w.rollBackTo(kept, func() {})
 		w.replayRelics()
 	}
 	w.requireRebuilding(0)
 }
 
-func (w *world) rollBackTo(kept unit.Height) {
+func (w *world) rollBackTo(kept unit.Height, beforeGoAheads func()) {
 	w.note("all go back to block %d", kept)
 	w.count("rollbacks")
 	for _, m := range w.machines {
@@ -67,6 +67,7 @@ func (w *world) rollBackTo(kept unit.Height) {
 		w.startSoon(m)
 	}
 	w.faultsToCome.Wait()
+	beforeGoAheads()
 	hasBegun := func() bool { return w.judge.Height() > kept && w.judge.mayHideRollback == nil }
 	go w.giveGoAheads(func() bool {
 		return w.judge.mayHideRollback != nil || len(w.those((*machine).isBack)) < len(w.machines)

@@ -42,6 +42,7 @@ func replaceSystem(w *world) {
 	net.SimulatedDial = w.dial
 	net.SimulatedListen = w.listen
 	os.SimulatedSync = w.sync
+	os.SimulatedRename = w.noteRename
 	vfs.Default = fullSyncs{vfs.Default}
 	replica.SimulatedMatch = w.matching
 	lane.SimulatedBatch = w.judge.Sealed

@@ -30,27 +30,29 @@ import (
 
 // A world is one seed's network of validators.
 type world struct {
-	seed      uint64
-	genesis   *genesis.Genesis
-	settings  config.Config
-	network   simnet.Network
-	outside   *simnet.Host // for the judge's calls to the validators' APIs
-	machines  []*machine
-	processes map[*uint64]*process // by meter
-	plot      *plot
-	turn      engine.Turn // the latest that any validator has come to
-	drip      *drip       // or nil
-	row       *row        // or nil
-	slowness  slowness    // or nil
-	siege     *siege      // or nil
-	polka     *lonePolka  // or nil
-	relics    *relics     // or nil
-	laggards  []*machine
-	lateVoter *machine        // or nil
-	reportAge time.Duration   // of price reports as they are sent
-	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
-	judge     *judge
-	traders   *traders.Traders
+	seed          uint64
+	genesis       *genesis.Genesis
+	settings      config.Config
+	network       simnet.Network
+	outside       *simnet.Host // for the judge's calls to the validators' APIs
+	machines      []*machine
+	observers     []*machine
+	processes     map[*uint64]*process // by meter
+	plot          *plot
+	turn          engine.Turn // the latest that any validator has come to
+	drip          *drip       // or nil
+	row           *row        // or nil
+	slowness      slowness    // or nil
+	siege         *siege      // or nil
+	polka         *lonePolka  // or nil
+	relics        *relics     // or nil
+	laggards      []*machine
+	lateVoter     *machine        // or nil
+	reportAge     time.Duration   // of price reports as they are sent
+	synced        map[inode]int64 // how many bytes of each file would outlast a power cut
+	replacedFiles int             // see noteRename
+	judge         *judge
+	traders       *traders.Traders
 
 	pardonsLiars bool  // see pardoned
 	neverRest    []int // what pardoned gave when the chain began
@@ -154,6 +156,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
+	"stores": (*world).runStores, "refusers": (*world).runRefusers,
 	"siege": (*world).runSiege, "overdrawn": (*world).runOverdrawn, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
 	"busy": (*world).runBusyLane, "backlog": (*world).runBacklog, "lostpolka": (*world).runLostPolka, "snapshots": (*world).runFalseSnapshots,
 	"deserted": (*world).runDeserted, "doubles": (*world).runDoubleVotes,

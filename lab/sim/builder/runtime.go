@@ -59,6 +59,7 @@ const (
 	dial     = "func (d *Dialer) DialContext(ctx context.Context, network, address string) (Conn, error) {\n"
 	listen   = "func (lc *ListenConfig) Listen(ctx context.Context, network, address string) (Listener, error) {\n"
 	fileSync = "func (f *File) Sync() error {\n"
+	rename   = "func Rename(oldpath, newpath string) error {\n"
 	notify   = "func Notify(c chan<- os.Signal, sig ...os.Signal) {\n"
 )
 
@@ -77,6 +78,8 @@ var libraryEdits = []edit{
 		"if SimulatedListen != nil { return SimulatedListen(address) }\n"},
 	{"os/file_posix.go", fileSync, "var SimulatedSync func(*File)\n" + fileSync +
 		"if SimulatedSync != nil { SimulatedSync(f); return f.checkValid(\"sync\") }\n"},
+	{"os/file.go", rename, "var SimulatedRename func(from, to string)\n" + rename +
+		"if SimulatedRename != nil { SimulatedRename(oldpath, newpath) }\n"},
 
 	// CometBFT's log listens for SIGHUP. A goroutine that waits for a signal would keep the clock from moving.
 	{"os/signal/signal.go", notify, "var Ignoring bool\n" + notify + "if Ignoring { return }\n"},
