@@ -4,6 +4,7 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,6 +62,7 @@ func (d Folder) Manifest() (*manifest.Manifest, error) {
 	if err != nil || d.hasRunEarlierRelease() {
 		d.readMarkers(&m)
 	}
+	m.Format = cmp.Or(m.Format, d.withMarkers(m.Label).Format)
 	if m.Move == nil {
 		m.Copies = slices.DeleteFunc(m.Copies, func(c manifest.Copy) bool { return !d.Has(c.Folder) })
 	}

@@ -328,3 +328,11 @@ func TestWhatTheNetworkHasGivenUpIsNeverPutBack(t *testing.T) {
 	m := d.prepare(manifest.Start)
 	require.True(t, d.height() == 0 && len(m.Copies) == 2 && m.HasLostChain())
 }
+
+// The adversary found it: the power failed while the first label was being written.
+func TestAFirstStartThatWasCutShortIsNoUnknownFormat(t *testing.T) {
+	d := newDisk(t)
+	require.NoError(t, d.Update(func(*manifest.Manifest) error { return d.markFormat() }))
+	d.touch("archive/LABEL.draft-1")
+	d.prepare(manifest.Start)
+}
