@@ -22,7 +22,11 @@ func (db *DB) Checkpoint(keep Keep) error {
 	if err := db.disk.RemoveAll(checkpoint); err != nil {
 		return err
 	}
-	err := db.disk.await(func() error { return db.pebble.Checkpoint(checkpoint, pebble.WithFlushedWAL()) })
+	// Pebble copies as much of its manifest as it has written since it was opened, which before its first flush may be nothing.
+	err := db.disk.await(db.pebble.Flush)
+	if err == nil {
+		err = db.disk.await(func() error { return db.pebble.Checkpoint(checkpoint, pebble.WithFlushedWAL()) })
+	}
 	if err == nil {
 		err = keep(db.dir, checkpoint)
 	}
