@@ -1,6 +1,6 @@
 // Command upgrade takes networks that earlier releases really made to this release, by the commands of the operators'
 // guides, and checks that nothing is lost. All trading is done by the earlier release's own command and
-// clients. Run it with "make upgrade", which builds those releases. docs/operating/first-upgrade.md describes the trials.
+// clients. Run it with "make upgrade", which builds those releases. README.md describes the trials.
 package main
 
 import (

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// This file does what docs/operating/first-upgrade.md asks of operators.
+// This file does what CHANGELOG.md asks of operators.
 
 // upgradeCommand runs one step, and saves what it prints in a file of the network's folder.
 func (n *network) upgradeCommand(file string, args ...string) string {

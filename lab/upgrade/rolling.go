@@ -36,6 +36,15 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 		load.awaitFills(v.status().Height, 100)
 		log.Printf("%s runs %s, and %d orders have filled", filepath.Base(v.home), binary, load.filled(0))
 	}
+	third := filepath.Join(*thirdTree, "bin", "halyard")
+	if n.oldTree == *secondTree { // This release talks to no earlier one than the third, but must open the second's home.
+		for _, v := range all[1:] {
+			install(third, v, stopCleanly)
+		}
+	} else {
+		install(*newBinary, first, stopCleanly)
+		install(third, first, kill)
+	}
 	for i, v := range all {
 		install(*newBinary, v, []func(...*node){stopCleanly, kill}[i%2])
 	}

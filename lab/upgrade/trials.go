@@ -96,7 +96,7 @@ func (n *network) checkAnswers(recorded []answers.Answer, nodes ...*node) {
 		if v.status().IDFloor != 0 {
 			log.Panic("the book was reset")
 		}
-		for _, pattern := range []string{"damaged-*", "history-aside-*"} {
+		for _, pattern := range []string{"damaged-*", "restored-*", "history-aside-*"} {
 			if aside := must(fs.Glob(os.DirFS(v.home), "data/"+pattern)); len(aside) > 0 {
 				log.Panicf("%s has set aside %v", v.home, aside)
 			}

@@ -1,15 +1,3 @@
-// Package readindex finds the height that an answer about the present must take in. Raft calls that the read index.
-//
-// A node cannot know by itself that it has the newest block: it may have been paused or cut off a moment ago.
-// So after a question has arrived, it asks every validator for the highest block that it has precommitted. The read
-// index is the lowest height that a quorum has not precommitted beyond. No higher block can have been committed
-// before the question. A quorum would have precommitted it, and two quorums share an honest validator.
-//
-// A liar that gives too low a height is one of the f that this allows for. One that gives too high a height, or none,
-// only leaves itself out. No clock is trusted. While a quorum cannot be reached, there is no read index.
-//
-// Quorums of two sets of validators need not share an honest one. So the answers are weighed by the set that decides the
-// block after this node's newest. If that changes while a question waits, the same answers are weighed again.
 package readindex
 
 import (

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -130,26 +129,4 @@ func TestAHoleMayEndInAnHourWhoseMinutesThePeersHavePruned(t *testing.T) {
 	v.backfill(first, archive.Terms)
 	v.awaitMended()
 	v.hasCandlesOf(first) // The blocks have brought the minutes, and nothing more for the hours.
-}
-
-// Release 0.2.0 does not read the list of what was borrowed, so to remove that stands in for going back to it.
-func TestBorrowedCandlesAreNotCountedTwiceByTheLastRelease(t *testing.T) {
-	c := newChain(t, 9, unit.Second)
-	first := c.validator(forever).run()
-	c.grow(20)
-	v := borrowerOf(first)
-	v.stopRun()
-	v.check(v.db.Delete(borrowedKey, pebble.Sync))
-	v.check(v.closeStore()) // Close would store the list again.
-	v.boot(forever)
-	v.run().backfill(first, archive.Terms)
-	v.awaitMended()
-	tradesOf := func(v *validator) (trades uint64) {
-		candles, _ := all(t, v.follow().candlesOf(minute), 0, Page{})
-		for _, candle := range candles {
-			trades += candle.Trades
-		}
-		return trades
-	}
-	require.Equal(t, tradesOf(first), tradesOf(v), "the candles count other trades")
 }

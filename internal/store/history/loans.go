@@ -95,23 +95,12 @@ func (all loans) leave(gap Gap, k kind) (parts []Gap) {
 	return parts
 }
 
-// detachLoans returns the value for borrowedKey, and leaves in p what may be stored beside it.
-//
-// Release 0.2.0 knows no loans, and would add the blocks of a hole to candles that have them already. So the progress
-// says that no block can mend such a hole, and the true heights are kept with the loans.
-func (p *progress) detachLoans() []byte {
-	var hidden []hole
-	p.holes = slices.Clone(p.holes)
-	for i, h := range p.holes {
-		if slices.ContainsFunc(p.borrowed, func(l loan) bool { return l.overlaps(h.From, h.To) }) {
-			hidden = append(hidden, h)
-			p.holes[i] = hole{Gap: h.Gap}
-		}
-	}
-	return wire.AppendList(wire.AppendList(wire.AppendList(nil, p.borrowed), hidden), p.restored)
+// encodeLoans is the value for borrowedKey. Between its two lists, a55afadd kept holes that it hid from 0.2.0.
+func (p *progress) encodeLoans() []byte {
+	return wire.AppendList(wire.AppendList(wire.AppendList(nil, p.borrowed), []hole{}), p.restored)
 }
 
-// loadBorrowed follows the loading of the stream's progress, and undoes detachLoans.
+// loadBorrowed follows the loading of the stream's progress, and gives back their heights to the holes that were hidden.
 func (s *stream) loadBorrowed() error {
 	value, err := s.index.get(borrowedKey)
 	if value == nil || s != s.index.fills {

@@ -226,7 +226,7 @@ func (s *stream) take(r *archive.Record, add func(*segment)) error {
 
 func (s *stream) putProgress(b *kv.Batch, p progress) error {
 	if s == s.index.fills {
-		if err := b.Set(borrowedKey, p.detachLoans(), nil); err != nil {
+		if err := b.Set(borrowedKey, p.encodeLoans(), nil); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,7 @@
 Status: current.
 
 db3998e8 had no way to change a rule. A validator matches every block since its checkpoint again at each start, so a release with other rules got other headers, gave up its
-saved book, and the network reset it. Nearly every planned change touches those rules. [The guide](../../../docs/operating/first-upgrade.md) has the steps that came of this.
+saved book, and the network reset it. Nearly every planned change touches those rules. [The guide](../../../CHANGELOG.md#upgrading-from-earlier-releases) has the steps that came of this.
 
 ## One stop, or a rolling change
 
