@@ -39,7 +39,7 @@ It is the last member of the tar. An empty first member says that one must follo
 
 It unpacks each store on the disk where that will lie, and checks the hashes. It then checks what a start would: the ledger against its commit, the engine's newest commit, the checkpoint, and each later block's batches against its cut.
 It does not match those blocks again. The batches have the hashes that the cuts name, so the book is determined, and the count that it prints is the last header's.
-The stores cannot be swapped in one step, so a marker keeps the node from starting in between.
+The stores cannot be swapped in one step, so a marker kept the node from starting in between. [The data folder's manifest](manifest.md) has since replaced that.
 
 The manual used to say that another validator's copy must go without its book. A test shows that it need not. An observer's book is restored too, on every validator that takes its archive, so its resting orders now survive.
 

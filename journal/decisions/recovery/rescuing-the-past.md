@@ -1,6 +1,6 @@
 # Rescuing a past that no validator has (bug 735)
 
-Status: current.
+Status: replaced by [one mechanism for the past](manifest.md#one-mechanism-for-the-past), which has the same sources.
 
 ## The problem
 
