@@ -687,6 +687,7 @@
 - [Bug 1860: volumes moved to a bare mount point](fixed/storage/bug-1860-volumes-move-to-a-bare-mount-point.md)
 - [Bug 1861: a bucket that could not be read got the same volume every second](fixed/storage/bug-1861-the-same-volume-every-second.md)
 - [Bug 1863: the whole history waited for the cold store, to check one old valuation](fixed/storage/bug-1863-an-old-valuation-waits-for-the-store.md)
+- [Bug 2300: a verified backup could have a database that does not open](fixed/storage/bug-2300-a-backup-with-an-empty-database.md)
 
 ## fixed/testing
 

@@ -159,13 +159,14 @@
 - [Getting a lost book back](recovery/book-recovery.md) (replaced)
 - [What a restart needs that CometBFT does not give](recovery/consensus-restarts.md)
 - [Coming back on an old, damaged or empty disk](recovery/lost-disks.md)
+- [A manifest for the data folder](recovery/manifest.md)
 - [Memory and restarts under faults](recovery/memory-under-faults.md)
 - [Old blocks and retired keys](recovery/old-blocks.md)
 - [A book is one snapshot and the blocks since](recovery/one-snapshot.md)
 - [Outcomes from peers](recovery/outcomes-from-peers.md)
 - [One way to rank peers, and one to write files](recovery/ranking-peers.md)
 - [The ledger records the book's snapshots](recovery/recorded-snapshots.md)
-- [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md)
+- [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md) (replaced)
 - [Restarts at the peak](recovery/restarts-at-the-peak.md)
 - [A second mark, so that a power cut need not take operators](recovery/second-mark.md)
 - [A signed restart, and timelines](recovery/timelines.md)

@@ -31,6 +31,7 @@
 - [Expected failures that gave way to tests of a bound](stated-limits-and-their-tests.md)
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
 - [Tests that changed with backups and the streams' pipeline](submitting-orders.md)
+- [Tests that changed with the manifest and the backfill](the-manifest-and-the-backfill.md)
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)
 - [Tests that changed when a fresh tester tried vaults and the backstop](the-vaults-tester.md)
 - [Tests that changed with the timing of cuts and the lab's cancels in doubt](timing-and-doubts.md)
