@@ -27,7 +27,7 @@ func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
 	return s.after
 }
 
-// OldestLedger is the height from which LedgerAt has every ledger.
+// OldestLedger is the height from which LedgerAt has the ledger of each multiple of LedgerPeriod.
 func (r *Replica) OldestLedger() unit.Height { return r.backlog.oldestState() }
 
 // A Snapshot is a whole book, for which the caller of Adopt vouches.

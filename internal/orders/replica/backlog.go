@@ -17,9 +17,9 @@ const (
 	// A book that trails by more than maxBacklog blocks is lost. Empty ones do not count,
 	// since they are all that is committed while every book waits.
 	maxBacklog = archive.KeptSteps
-	// keptStates is how far back the ledger of a snapshot need not be fetched. States share all that
-	// did not change between them.
-	keptStates = 64
+	// keptStates is how far back the ledger of a snapshot need not be fetched. Those of other heights are kept for
+	// recentStates blocks, since each pins all that its block changed: 30 MB or more in a crash of prices.
+	keptStates, recentStates = 64, 8
 	// LedgerPeriod is the distance between the heights whose ledgers are offered to peers.
 	LedgerPeriod = 16
 )
@@ -30,7 +30,7 @@ type step struct {
 	proposer  unit.Validator
 	header    *block.Header // nil for an empty block
 	cut       block.Cut
-	after     *ledger.State // nil once older than keptStates, or than the book
+	after     *ledger.State // nil once it is old, or older than the book
 }
 
 // backlog is the most recent committed blocks. It has its own lock so that
@@ -89,29 +89,36 @@ func (b *backlog) add(height unit.Height, s step) {
 		b.full = b.full[1:]
 		delete(b.steps, b.floor)
 	}
-	if old, ok := b.steps[height-b.keptStates()]; ok {
-		old.after = nil
-		b.steps[height-b.keptStates()] = old
+	b.dropLedger(height - b.keptStates())
+	if old := height - recentStates; old%LedgerPeriod != 0 {
+		b.dropLedger(old)
 	}
 	b.newest.Store(height)
 }
 
+// dropLedger needs the lock.
+func (b *backlog) dropLedger(height unit.Height) {
+	if s := b.steps[height]; s.after != nil {
+		s.after = nil
+		b.steps[height] = s
+	}
+}
+
 // pass forgets the ledgers before the book's height, other than the one that peers may be offered.
-// No older book can be adopted while this one lasts, and each ledger pins all that its block changed.
+// No older book can be adopted while this one lasts.
 func (b *backlog) pass(height unit.Height) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.passed = height
 	offered := height - height%LedgerPeriod
 	for old := height - min(height, b.keptStates()); old < height; old++ {
-		if s := b.steps[old]; s.after != nil && old != offered {
-			s.after = nil
-			b.steps[old] = s
+		if old != offered {
+			b.dropLedger(old)
 		}
 	}
 }
 
-// oldestState is the first height from which all ledgers are still kept.
+// oldestState is the first height from which the ledgers of snapshots are still kept.
 func (b *backlog) oldestState() unit.Height {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -255,6 +255,20 @@ func TestTheSavedBookKeepsItsBaseThroughRestarts(t *testing.T) {
 	})
 }
 
+func TestABookSaysHowMuchOfItsReplayIsLeft(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.trade(20)
+		v.cutsSync = make(chan struct{})
+		v.restart(v.height())
+		require.EqualValues(t, 20, v.Position.Load().Unreplayed)
+		close(v.cutsSync)
+		synctest.Wait()
+		v.requireBook()
+		require.Zero(t, v.Position.Load().Unreplayed)
+	})
+}
+
 func TestEachCheckpointIsABaseOfTheNextUntilThereIsASnapshot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)
