@@ -21,3 +21,6 @@
 | The last row of `TestRetention` | `TestABookThatIsFarBehindKeepsItsNextBlocksWhenMemoryIsFull` |
 
 The adversary's `loseBook` now takes the node's snapshots too, two times in three, so that it must fetch one. `too-few-books.patch` has a book fetched only if a third offer it.
+
+**The simulator had stopped catching two of its plants,** `chunks-are-not-checked` and `one-voucher-suffices`, in 200 seeds each. A seed ends before the first snapshot, so no book was ever downloaded.
+It now draws a period of 16, 32 or 256 blocks, a lost book mostly takes the snapshots with it, and a counterfeiter sends chunks unasked. Both plants also remove the check of a replay's headers, which refutes most false books by itself. They are caught at seeds 5 and 16, as books that never come.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -37,6 +38,7 @@ type liar struct {
 	bluffs       bool // it claims a book, offers none and signs for no reset
 	perjures     bool // it asks some witnesses to match another cut than it proposes
 
+	empty []byte // the bytes of an empty book, once it has made them
 	said  map[mesh.Kind][][]byte
 	twins map[unit.Hash]*lane.Batch // of its batches, in the fork
 }
@@ -48,7 +50,7 @@ func (w *world) corrupt() {
 		m.liar = &liar{
 			machine: m, key: testkit.ValidatorKey(int(m.id)),
 			garbles: dice.OneOf(0, 0.05, 0.3, 1), withholds: dice.Chance(0.3), forks: dice.Chance(0.4), despairs: dice.Chance(0.4), forges: dice.Chance(0.5),
-			counterfeits: dice.Chance(0.3), bluffs: dice.Chance(0.15), perjures: dice.Chance(0.4),
+			counterfeits: dice.Chance(0.5), bluffs: dice.Chance(0.15), perjures: dice.Chance(0.4),
 			spared: map[mesh.Kind]bool{}, said: map[mesh.Kind][][]byte{}, twins: map[unit.Hash]*lane.Batch{},
 		}
 		for range w.machines {
@@ -78,6 +80,7 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 		l.count("lies: false cut")
 		return kind, l.perjure(msg)
 	case kind == mesh.KindOffer && l.counterfeits:
+		l.pressChunks(to, msg)
 		return kind, l.falseOffer(msg)
 	case kind == mesh.KindChunk && l.counterfeits:
 		l.count("lies: false checkpoint")
@@ -171,11 +174,15 @@ func (l *liar) bend(cut block.Cut) {
 }
 
 func (l *liar) emptyBook() []byte {
+	if l.empty != nil {
+		return l.empty
+	}
 	var book bytes.Buffer
 	checkpoint := match.New(l.genesis).Checkpoint()
 	defer checkpoint.Release()
 	_, _ = checkpoint.WriteTo(&book) // a Buffer takes all
-	return book.Bytes()
+	l.empty = book.Bytes()
+	return l.empty
 }
 
 // falseOffer either names the empty book as that of its head, or is true so that the liar is asked for chunks.
@@ -185,6 +192,21 @@ func (l *liar) falseOffer(offer []byte) []byte {
 	}
 	name := transfer.NewFile(l.process.Voter.Head.Load().Height, nil, []unit.Hash{merkle.Leaf(l.emptyBook())}).Name
 	return (&transfer.Offer{HasBook: true, Listings: []transfer.Listing{{Name: name}}}).Append(nil)
+}
+
+// pressChunks sends an asker the first chunk of each snapshot for a while, unasked, so as to come before the true one.
+func (l *liar) pressChunks(to int, msg []byte) {
+	var offer transfer.Offer
+	offer.Read(wire.NewReader(msg))
+	p := l.process
+	p.spawn(func() {
+		for range 20 {
+			time.Sleep(dice.Between(0, 50*time.Millisecond))
+			for _, listed := range offer.Listings {
+				p.ports[orders].Send(to, mesh.KindChunk, (&transfer.Chunk{Height: listed.Height}).Append(nil))
+			}
+		}
+	})
 }
 
 // despair says that the liar has no book, or signs for a reset.

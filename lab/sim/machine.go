@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -90,12 +91,17 @@ func (m *machine) crash() {
 	m.change()
 }
 
-// loseBook is a crash that also takes the checkpoint of the saved book. The batches that it witnessed stay.
+// loseBook is a crash that also takes the checkpoint of the saved book, and most often the snapshots. The batches that it witnessed stay.
 func (m *machine) loseBook() {
 	m.crash()
 	m.lostBook = true
 	if err := m.disk.RemoveAll(m.disk.PathJoin(m.String(), "book", "checkpoint")); err != nil {
 		m.fail("removing %v's book: %v", m, err)
+	}
+	if dice.Chance(0.7) {
+		if err := os.RemoveAll(filepath.Join(m.String(), "book", "anchor")); err != nil {
+			m.fail("removing %v's snapshots: %v", m, err)
+		}
 	}
 }
 

@@ -2,7 +2,14 @@
 
 package main
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
+)
+
+// snapshotPeriod exists only in booksync as ./builder edits it.
+var snapshotPeriod = &booksync.SimulatedPeriod
 
 // These exist only in the runtime as ./builder edits it.
 var (

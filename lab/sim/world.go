@@ -45,6 +45,7 @@ func newWorld() *world {
 	w := &world{changed: watch.New(struct{}{}), trace: sha256.New(), counts: map[string]int{}}
 	w.genesis, w.settings = drawGenesis(), config.Default()
 	w.settings.Gossip.RetainFor.Duration = dice.OneOf(4*time.Second, 10*time.Second, 2*time.Minute)
+	*snapshotPeriod = dice.OneOf(16, 16, 32, *snapshotPeriod) // A seed ends before the first real one.
 	w.chain, w.judge = newChain(w), newJudge(w)
 	w.traders = traders.New(w.genesis, w.judge.Checker, now)
 	reach := dice.OneOf(time.Millisecond, 30*time.Millisecond, 80*time.Millisecond)

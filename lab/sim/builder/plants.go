@@ -1,5 +1,8 @@
 package main
 
+// uncheckedReplay goes with the bugs that let a false snapshot in. The first block after it would otherwise refute it.
+var uncheckedReplay = edit{"internal/orders/replica/adopt.go", "case t.Header != *s.header:", "case false:"}
+
 // plants are bugs that the simulator must catch; see "make sim-plants".
 var plants = map[string][]edit{
 	// The book.
@@ -34,8 +37,12 @@ var plants = map[string][]edit{
 	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitWitnessed(ctx, header.Hash())", "true"}},
 
 	// Recovery.
-	"chunks-are-not-checked": {{"internal/catchup/transfer/download.go", "fits && root == d.chunks.Root", "fits || root != d.chunks.Root"}},
-	"one-voucher-suffices":   {{"internal/catchup/booksync/seeker.go", "hasLedger && isProven", "hasLedger && (isProven || true)"}},
+	"chunks-are-not-checked": {{"internal/catchup/transfer/download.go", "fits && root == d.chunks.Root", "fits || root != d.chunks.Root"}, uncheckedReplay},
+	"one-voucher-suffices": {
+		{"internal/catchup/booksync/seeker.go", "hasLedger && isProven", "hasLedger && (isProven || true)"},
+		{"internal/catchup/transfer/fetcher.go", "power >= s.Validators.OneHonest()", "power > 0"},
+		uncheckedReplay,
+	},
 	"f+1-can-reset": {
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
 		{"internal/catchup/reset/reset.go", "validators.Quorum()", "validators.OneHonest()"},
