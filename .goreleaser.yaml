@@ -29,7 +29,7 @@ archives:
 nfpms:
   - formats: [deb]
     file_name_template: "{{ .ConventionalFileName }}"
-    description: A validator, observer and trading command for the Halyard exchange
+    description: A validator, observer, signer, bridge and trading command for the Halyard exchange
     homepage: https://github.com/halyard-exchange/halyard
     maintainer: The Halyard project
     license: Apache-2.0
@@ -38,10 +38,11 @@ nfpms:
     scripts:
       postinstall: deploy/debian/postinst
     contents:
-      - { src: deploy/halyard.service, dst: /usr/lib/systemd/system/halyard.service }
+      - { src: deploy/*.service, dst: /usr/lib/systemd/system/ }
       - { src: deploy/*alerts.yml, dst: /usr/share/halyard/ }
       - { src: deploy/dashboard.json, dst: /usr/share/halyard/ }
       - { src: deploy/prometheus.yml, dst: /usr/share/halyard/ }
+      - { src: deploy/alertmanager.yml, dst: /usr/share/halyard/ }
       - { src: contracts/out/Bridge.bin, dst: /usr/share/halyard/ }
       - { src: docs, dst: /usr/share/doc/halyard/docs, type: tree }
       - { src: CHANGELOG.md, dst: /usr/share/doc/halyard/ }

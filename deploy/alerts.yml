@@ -7,7 +7,13 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The validator does not answer.
+          summary: The node does not answer.
+
+      - alert: HalyardRestarting
+        expr: changes(process_start_time_seconds{job="halyard"}[20m]) > 2
+        labels: {severity: page}
+        annotations:
+          summary: The node keeps restarting.
 
       - alert: HalyardNotVoting
         expr: halyard_voting == 0
@@ -71,6 +77,12 @@ groups:
         annotations:
           summary: This validator reports no price for some markets.
 
+      - alert: HalyardWithdrawalsPaused
+        expr: halyard_withdrawals_paused == 1
+        labels: {severity: page}
+        annotations:
+          summary: An index has leapt or there has been a large bankruptcy, so withdrawals wait for five minutes.
+
       - alert: HalyardClockWrong
         expr: halyard_clock_wrong == 1
         for: 30s
@@ -101,6 +113,13 @@ groups:
         annotations:
           summary: The observer has no upstream to spare.
 
+      - alert: HalyardObserverSlow
+        expr: halyard_observer_worst_delay_seconds > 2 and halyard_observer_serving == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Blocks reach the observer seconds after their votes.
+
       - alert: HalyardPriceSourceFailing
         expr: halyard_price_source_up == 0
         for: 10m
@@ -128,6 +147,27 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The others do not wait for this validator's turns to propose.
+
+      - alert: HalyardMissingVotes
+        expr: rate(halyard_missed_votes_total[10m]) > 0.5 * rate(halyard_blocks_total[10m]) and halyard_voting == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Most blocks are decided before this validator votes.
+
+      - alert: HalyardNotAtWork
+        expr: halyard_at_work == 0 and halyard_voting == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The validator votes, but the chain does not see its votes or its prices.
+
+      - alert: HalyardLosingPay
+        expr: rate(halyard_unpaid_blocks_total[1h]) > 0.05 * rate(halyard_blocks_total[1h])
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The validator has gone unpaid for over 5% of the last hour.
 
       - alert: HalyardLiarCaught
         expr: delta(halyard_liars[30m]) > 0
@@ -167,4 +207,10 @@ groups:
         expr: halyard_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: The API's TLS certificate expires within two weeks.
+          summary: The API's TLS certificate expires within two weeks, or there is none.
+
+      - alert: HalyardHeartbeat
+        expr: vector(1)
+        labels: {severity: heartbeat}
+        annotations:
+          summary: This always fires, so that its absence can tell of a dead machine.

@@ -16,7 +16,21 @@ tests:
         alertname: HalyardDown
         exp_alerts:
           - exp_labels: {severity: page, job: halyard, instance: ill}
-            exp_annotations: {summary: "The validator does not answer."}
+            exp_annotations: {summary: "The node does not answer."}
+
+  - name: HalyardRestarting
+    interval: 30s
+    input_series:
+      - {series: 'process_start_time_seconds{job="halyard", instance="well"}', values: '0x30 900x10 1200x20'}
+      - {series: 'process_start_time_seconds{job="halyard", instance="ill"}', values: '0x11 330x10 660x10 990x10 1320x10 1650x10'}
+      - {series: 'process_start_time_seconds{job="other", instance="other"}', values: '0+30x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardRestarting, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardRestarting
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The node keeps restarting."}
 
   - name: HalyardNotVoting
     interval: 30s
@@ -146,6 +160,19 @@ tests:
           - exp_labels: {severity: page, job: halyard, instance: ill}
             exp_annotations: {summary: "This validator reports no price for some markets."}
 
+  - name: HalyardWithdrawalsPaused
+    interval: 30s
+    input_series:
+      - {series: 'halyard_withdrawals_paused{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_withdrawals_paused{job="halyard", instance="ill"}', values: '0x58 1x5'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardWithdrawalsPaused, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardWithdrawalsPaused
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "An index has leapt or there has been a large bankruptcy, so withdrawals wait for five minutes."}
+
   - name: HalyardClockWrong
     interval: 30s
     input_series:
@@ -199,6 +226,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: halyard, instance: ill}
             exp_annotations: {summary: "The observer has no upstream to spare."}
+
+  - name: HalyardObserverSlow
+    interval: 30s
+    input_series:
+      - {series: 'halyard_observer_worst_delay_seconds{job="halyard", instance="well"}', values: '0.3x50 5x3 0.3x10'}
+      - {series: 'halyard_observer_serving{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_observer_worst_delay_seconds{job="halyard", instance="cut-off"}', values: '9x60'}
+      - {series: 'halyard_observer_serving{job="halyard", instance="cut-off"}', values: '0x60'}
+      - {series: 'halyard_observer_worst_delay_seconds{job="halyard", instance="ill"}', values: '3x60'}
+      - {series: 'halyard_observer_serving{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardObserverSlow, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardObserverSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "Blocks reach the observer seconds after their votes."}
 
   - name: HalyardPriceSourceFailing
     interval: 30s
@@ -257,6 +301,58 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: halyard, instance: ill}
             exp_annotations: {summary: "The others do not wait for this validator's turns to propose."}
+
+  - name: HalyardMissingVotes
+    interval: 30s
+    input_series:
+      - {series: 'halyard_missed_votes_total{job="halyard", instance="well"}', values: '0+10x60'}
+      - {series: 'halyard_blocks_total{job="halyard", instance="well"}', values: '0+120x60'}
+      - {series: 'halyard_voting{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_missed_votes_total{job="halyard", instance="catching-up"}', values: '0+120x60'}
+      - {series: 'halyard_blocks_total{job="halyard", instance="catching-up"}', values: '0+120x60'}
+      - {series: 'halyard_voting{job="halyard", instance="catching-up"}', values: '0x60'}
+      - {series: 'halyard_missed_votes_total{job="halyard", instance="ill"}', values: '0+90x60'}
+      - {series: 'halyard_blocks_total{job="halyard", instance="ill"}', values: '0+120x60'}
+      - {series: 'halyard_voting{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardMissingVotes, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardMissingVotes
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "Most blocks are decided before this validator votes."}
+
+  - name: HalyardNotAtWork
+    interval: 30s
+    input_series:
+      - {series: 'halyard_at_work{job="halyard", instance="well"}', values: '1x55 0x5'}
+      - {series: 'halyard_voting{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_at_work{job="halyard", instance="catching-up"}', values: '0x60'}
+      - {series: 'halyard_voting{job="halyard", instance="catching-up"}', values: '0x60'}
+      - {series: 'halyard_at_work{job="halyard", instance="ill"}', values: '0x60'}
+      - {series: 'halyard_voting{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardNotAtWork, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardNotAtWork
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator votes, but the chain does not see its votes or its prices."}
+
+  - name: HalyardLosingPay
+    interval: 30s
+    input_series:
+      - {series: 'halyard_unpaid_blocks_total{job="halyard", instance="well"}', values: '0x90 240x90'}
+      - {series: 'halyard_blocks_total{job="halyard", instance="well"}', values: '0+120x180'}
+      - {series: 'halyard_unpaid_blocks_total{job="halyard", instance="ill"}', values: '0+12x180'}
+      - {series: 'halyard_blocks_total{job="halyard", instance="ill"}', values: '0+120x180'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardLosingPay, exp_alerts: []}
+      - eval_time: 90m
+        alertname: HalyardLosingPay
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator has gone unpaid for over 5% of the last hour."}
 
   - name: HalyardLiarCaught
     interval: 30s
@@ -337,4 +433,12 @@ tests:
         alertname: HalyardCertificateExpiring
         exp_alerts:
           - exp_labels: {severity: ticket, job: halyard, instance: ill}
-            exp_annotations: {summary: "The API's TLS certificate expires within two weeks."}
+            exp_annotations: {summary: "The API's TLS certificate expires within two weeks, or there is none."}
+
+  - name: HalyardHeartbeat
+    alert_rule_test:
+      - eval_time: 0s
+        alertname: HalyardHeartbeat
+        exp_alerts:
+          - exp_labels: {severity: heartbeat}
+            exp_annotations: {summary: "This always fires, so that its absence can tell of a dead machine."}

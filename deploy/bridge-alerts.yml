@@ -21,6 +21,12 @@ groups:
         annotations:
           summary: The custodian's program does not answer, so it guards nothing.
 
+      - alert: BridgeRestarting
+        expr: changes(process_start_time_seconds{job="halyard-bridge"}[20m]) > 2
+        labels: {severity: page}
+        annotations:
+          summary: The custodian's program keeps restarting, so it may guard nothing.
+
       - alert: BridgeUnproved
         expr: halyard_bridge_unproved > 0
         for: 5m

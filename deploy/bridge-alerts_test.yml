@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="halyard-bridge"}', values: 1x90}
+      - {series: 'process_start_time_seconds{job="halyard-bridge"}', values: 0x30 1860x59}
       - {series: halyard_bridge_alarmed, values: 0x90}
       - {series: halyard_bridge_locked, values: 0x90}
       - {series: halyard_bridge_unproved, values: 0 1 1 0x87}
@@ -25,6 +26,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="halyard-bridge"}', values: 0x90}
+      - {series: 'process_start_time_seconds{job="halyard-bridge"}', values: 0+60x90}
       - {series: halyard_bridge_alarmed, values: 1x90}
       - {series: halyard_bridge_locked, values: 1x90}
       - {series: halyard_bridge_unproved, values: 1x90}
@@ -48,6 +50,7 @@ tests:
           - {labels: '{alertname="BridgeMoneyWaits"}', value: 1}
           - {labels: '{alertname="BridgeNotSeated"}', value: 1}
           - {labels: '{alertname="BridgeOutOfStep"}', value: 1}
+          - {labels: '{alertname="BridgeRestarting"}', value: 1}
           - {labels: '{alertname="BridgeShort"}', value: 1}
           - {labels: '{alertname="BridgeStepFails"}', value: 1}
           - {labels: '{alertname="BridgeUnproved"}', value: 1}

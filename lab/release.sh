@@ -44,6 +44,9 @@ tar -xzf "$repository"/dist/halyard_*_"$(go env GOOS)_$(go env GOARCH)".tar.gz -
 trade "$work/archive" /assets/
 
 dpkg-deb -x "$repository"/dist/halyard_*_"$(go env GOARCH)".deb package
+for unit in "$repository"/deploy/*.service; do
+	cmp "$unit" "package/usr/lib/systemd/system/$(basename "$unit")"
+done
 trade "$work/package/usr/bin" /assets/
 
 # Git is told to find the repository's URL here, so that this commit need not have been published.

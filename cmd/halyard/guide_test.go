@@ -72,9 +72,9 @@ type machine struct {
 
 func (g *guide) machine(name string, env ...string) *machine {
 	m := &machine{guide: g, root: filepath.Join(g.home, name)}
-	unit, err := filepath.Abs("../../deploy/halyard.service")
+	units, err := filepath.Abs(deployDir)
 	must(g.t, err)
-	m.env = append(env, "ROOT="+m.root, "PATH="+m.path("bin")+":"+os.Getenv("PATH"), "UNIT="+unit, "HEIGHT_FILE="+filepath.Join(g.home, "height"),
+	m.env = append(env, "ROOT="+m.root, "PATH="+m.path("bin")+":"+os.Getenv("PATH"), "UNITS="+units, "HEIGHT_FILE="+filepath.Join(g.home, "height"),
 		"CHAIN=guide-1", "NAME="+name, "REGION=here", "HOST=127.0.0.1",
 		"DIR="+m.path("home"), "BIN="+m.path("bin/halyard"), "NEW="+m.path("new"), "BACKUP="+m.path("backup.tgz"),
 		"COPY="+m.path("data.tar"))
@@ -195,7 +195,7 @@ func TestTheOperatingGuide(t *testing.T) {
 
 func (g *guide) checkEveryStepRan() {
 	for step := range g.steps {
-		if _, ran := g.ran.Load(step); !ran && !slices.Contains(disasterSteps, step) {
+		if _, ran := g.ran.Load(step); !ran && !slices.Contains(slices.Concat(disasterSteps, unitSteps), step) {
 			g.t.Errorf("the step %q was not run", step)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/client/keyfile"
+	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/trust"
@@ -33,6 +34,7 @@ type Custodian struct {
 	Key     crypto.Signer        // attests deposits
 	HotKey  *signature.WalletKey // signs batches, locks, and pays for gas
 	Log     *slog.Logger
+	Service *service.Manager // nil unless systemd has started it
 }
 
 type program struct {
@@ -56,6 +58,9 @@ type program struct {
 	quickest   atomic.Int64                    // the place among validators of the last to prove a payment first
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool
+	// guarding is the pulse of the guard, and guardPatience the longest that one of its steps can rightly take.
+	guarding      service.Pulse
+	guardPatience atomic.Int64
 
 	// Each of these belongs to one loop.
 	shortage      shortage
@@ -130,10 +135,12 @@ func runUntilRollback(ctx context.Context, c Custodian) error {
 		defer server.Close()
 		go server.Serve(listener)
 	}
+	c.Service.Started(p.probe)
 	if err := p.awaitContract(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", keyfile.KeyOf(c.Key))
+	p.guardPatience.Store(int64(longestLock + p.reviewPatience()))
 	var loops sync.WaitGroup
 	for name, step := range map[string]func(context.Context) error{
 		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,

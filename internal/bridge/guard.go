@@ -110,6 +110,7 @@ func (s *suspect) note(f finding, v *contract.View, now time.Time) (reason strin
 // Nothing can prove that a withdrawal does not exist, and a thief who can forge a batch can also silence the ledger.
 // So a custodian that is cut off from every validator and every peer locks too. So does one that finds the contract short.
 func (p *program) guard(ctx context.Context) error {
+	p.guarding.Beat()
 	s := p.chain.Load()
 	if s == nil {
 		return nil
@@ -148,10 +149,12 @@ func (p *program) guard(ctx context.Context) error {
 	return err
 }
 
+func (p *program) reviewPatience() time.Duration { return max(time.Second, p.terms.DisputePeriod/20) }
+
 // review judges the unpaid payments and the settled deposits, by number.
 // After a failure it still has a finding for each payment, and it does not wait long for the EVM node.
 func (p *program) review(ctx context.Context, s *chainState) (map[uint64]finding, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(time.Second, p.terms.DisputePeriod/20))
+	ctx, cancel := context.WithTimeout(ctx, p.reviewPatience())
 	defer cancel()
 	var failure error
 	findings, denial, backing := map[uint64]finding{}, p.denial.Load(), p.backing.Load()

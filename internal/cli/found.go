@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
@@ -99,7 +101,7 @@ It needs no secret and makes none. All validators get the same power, and the or
 of their turns is drawn at random, so run it only once every card is in. To change
 those, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.
 Keep powers small: over their greatest common divisor, they may add up to 50,000.`,
-		Example: "  halyard genesis --chain-id halyard-1 --custodians KEY,KEY,KEY cards/*.json",
+		Example: "  halyard genesis --chain-id halyard-1 --custodians validators cards/*.json",
 		Args:    usage.Arguments(1, genesis.MaxValidators),
 		RunE:    func(cmd *cobra.Command, paths []string) error { return f.assemble(cmd.OutOrStdout(), paths) },
 	}
@@ -108,19 +110,22 @@ Keep powers small: over their greatest common divisor, they may add up to 50,000
 	return cmd
 }
 
-func (f *genesisFlags) assemble(out io.Writer, paths []string) error {
+func (f *genesisFlags) assemble(out io.Writer, paths []string) (err error) {
 	if f.chainID == "" {
 		return fmt.Errorf("%w: give --chain-id", usage.Err)
-	}
-	g, err := f.genesis()
-	if err != nil {
-		return err
 	}
 	cards := make([]config.Card, len(paths))
 	for i, path := range paths {
 		if cards[i], err = config.ReadCard(path); err != nil {
 			return err
 		}
+	}
+	if slices.Equal(f.custodians, []string{"validators"}) {
+		f.nameCustodians(charter.AsCustodians(config.SeatsOf(cards)))
+	}
+	g, err := f.genesis()
+	if err != nil {
+		return err
 	}
 	if cards, err = config.Assemble(f.dir, g, cards); err != nil {
 		return err
@@ -137,9 +142,17 @@ func (f *genesisFlags) assemble(out io.Writer, paths []string) error {
 	return nil
 }
 
+func (f *genesisFlags) nameCustodians(c charter.Custodians) {
+	f.custodians, f.threshold = nil, cmp.Or(f.threshold, c.Threshold)
+	for _, key := range c.Keys {
+		f.custodians = append(f.custodians, key.String())
+	}
+}
+
 func joinCommand() *cobra.Command {
 	var home, assembled, hash string
 	var isNewcomer bool
+	var observer observerFlags
 	cmd := &cobra.Command{
 		Use: "join --network DIR --hash HASH", Short: "Take the assembled genesis and the peers' addresses into your home folder",
 		Long: `Check the folder that "halyard genesis" wrote: that the genesis has the hash that
@@ -149,15 +162,22 @@ config.toml. Its other settings are kept; comments of your own are not.
 
 With --newcomer, join a network that is running, for a decree to seat you. The folder
 needs genesis.json, upgrade.json, and cards.json or what "halyard addresses" prints.
-The proof of who sits is fetched from the nodes in its network.json.`,
+The proof of who sits is fetched from the nodes in its network.json.
+
+With --upstream or --seed, make the home folder of an observer, which needs no enrolling.
+The folder needs only genesis.json and upgrade.json. It prints the key to be admitted.`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if hash == "" {
 				return fmt.Errorf("%w: give --hash", usage.Err)
 			}
 			join := config.Join
-			if isNewcomer {
+			if isNewcomer && observer.isAsked() {
+				return fmt.Errorf("%w: --newcomer is for a validator, and the other flags for an observer", usage.Err)
+			} else if isNewcomer {
 				join = config.JoinAsNewcomer
+			} else if observer.isAsked() {
+				join = observer.join
 			} else if err := checkStepsIn(assembled); err != nil {
 				return err
 			}
@@ -176,6 +196,7 @@ The proof of who sits is fetched from the nodes in its network.json.`,
 	cmd.Flags().StringVar(&assembled, "network", "halyard-net", "the folder that halyard genesis wrote")
 	cmd.Flags().StringVar(&hash, "hash", "", "the genesis's hash, from the other operators")
 	cmd.Flags().BoolVar(&isNewcomer, "newcomer", false, "your keys are not in the genesis: a decree will seat them")
+	observer.add(cmd)
 	return cmd
 }
 

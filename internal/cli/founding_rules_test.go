@@ -157,3 +157,26 @@ func TestAFoundingCanSetTheFeeOnWithdrawals(t *testing.T) {
 	free.WithdrawalFee = 0
 	require.NotEqual(t, free.Hash(), home.Genesis.Upgrade.Hash(), "nodes that differ on it must refuse each other")
 }
+
+func TestAFoundingCanMakeTheValidatorsTheCustodians(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"ana", "ben", "cy"} {
+		says(t, true, "", "enrol --home %s --chain-id c --name %[1]s --host 127.0.0.1", name)
+	}
+	says(t, true, "", "genesis --dir net --chain-id c --custodians validators cy/card.json ana/card.json ben/card.json")
+	g := editGenesis(t, "net", func(*genesis.Genesis) {})
+	require.Equal(t, []unit.Key{g.Validators[0].NodeKey, g.Validators[1].NodeKey, g.Validators[2].NodeKey}, g.Custodians.Keys)
+	require.Equal(t, 3, g.Custodians.Threshold, "a quorum, and not a majority")
+}
+
+func TestAnObserverJoinsOnlyTheGenesisOfItsHash(t *testing.T) {
+	t.Chdir(t.TempDir())
+	says(t, true, "", "init --dir net --hosts 127.0.0.1")
+	hash := editGenesis(t, "net", func(*genesis.Genesis) {}).Hash()
+	says(t, false, "has the hash", "join --home o --network net --hash 00 --upstream a.example:8085")
+	says(t, false, "needs --upstream", "join --home o --network net --hash %v --follow :8085", hash)
+	require.NoDirExists(t, "o")
+	says(t, false, "holds a validator", "join --home %s --network net --hash %v --upstream a.example:8085", config.HomeOf("net", 0), hash)
+	first := says(t, true, "an observer with the key", "join --home o --network net --hash %v --upstream a.example:8085", hash)
+	says(t, true, first, "join --home o --network net --hash %v --upstream b.example:8085", hash)
+}

@@ -36,8 +36,8 @@ type genesisFlags struct {
 func (f *genesisFlags) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
-	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
-	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit; over half (default: the least such)")
+	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits; to halyard genesis, also the word validators")
+	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit; over half (default: the least such, or over two thirds of validators)")
 	flags.StringVar(&f.insurance, "insurance", "0", "the `USD` with which the insurance fund starts; the custodians must be given as much")
 	flags.StringVar(&f.withdrawalFee, "withdrawal-fee", "0", "the `USD` that each withdrawal costs; a network with a bridge needs one, to cover its gas")
 	flags.StringVar(&f.withdrawalFloor, "withdrawal-floor", leastWithdrawalFloor, "the `USD` that may leave in an hour even if that is over a tenth of all the money")

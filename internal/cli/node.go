@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/collector"
 	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
+	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node"
@@ -22,8 +23,7 @@ import (
 )
 
 func nodeCommand() *cobra.Command {
-	var dir string
-	var tethered bool
+	var dir, genesisFile string
 	var observer observerFlags
 	cmd := &cobra.Command{
 		Use:   "node --home DIR",
@@ -35,18 +35,11 @@ func nodeCommand() *cobra.Command {
 		Args:    usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			began := time.Now()
-			home, err := observer.load(dir)
+			home, err := observer.load(dir, genesisFile)
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithCancel(cmd.Context())
-			defer cancel()
-			if tethered {
-				go func() {
-					defer cancel()
-					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error also means that it is gone
-				}()
-			}
+			ctx := cmd.Context()
 			logger := home.Config.Logger(cmd.ErrOrStderr())
 			// Spare threads halved the slowest blocks in one city. Across the globe a vote's wait for a core is lost in
 			// its travel, and the match that it interrupts is not. See journal/decisions/consensus/fill-latency.md.
@@ -62,12 +55,9 @@ func nodeCommand() *cobra.Command {
 		},
 	}
 	homeFlag(cmd, &dir)
+	cmd.Flags().StringVar(&genesisFile, "genesis", "", "be an observer of the network with this genesis `FILE`")
 	observer.add(cmd)
-	// This leaves no node behind when its parent is killed; there is no gain to measure. It is off because a service's
-	// standard input is closed from the start. Turn it on when a devnet or a test starts the node. No journal entry
-	// covers it.
-	cmd.Flags().BoolVar(&tethered, "until-stdin-closes", false, "also stop when standard input closes, so as not to outlive a parent process")
-	return cmd
+	return usage.Tethered(cmd)
 }
 
 func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error {
@@ -82,6 +72,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey, RemoteKey: home.RemoteKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
 		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow, ReloadPeers: home.Reload, DiskUsage: vfs.Default.GetDiskUsage,
+		ACMEFolder: filepath.Join(home.Dir, config.ACMEFolder), Service: service.Connect(ctx, logger),
 	})
 	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
 		err = missing // It does not matter which part found that out.

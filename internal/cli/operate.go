@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"net"
 	"path/filepath"
 	"time"
@@ -17,8 +16,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
-	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
@@ -113,43 +110,6 @@ func describeHome(out io.Writer, h *config.Home) {
 	if h.Config.Signer.Listen != "" {
 		fmt.Fprintf(out, "It needs a remote signer at %s, and does not need %s.\n", h.Config.Signer.Listen, config.KeyFile)
 	}
-}
-
-func signerCommand() *cobra.Command {
-	var dir, address string
-	cmd := &cobra.Command{
-		Use: "signer --home DIR --validator ADDRESS", Short: "Sign a validator's votes from another machine",
-		Long: `Run a remote signer, until SIGINT or SIGTERM. Its folder holds validator.key and
-genesis.json, and it keeps its last signature there. It dials the validator at that
-one's signer.listen, and over TCP signs only for the node key that genesis names.`,
-		Example: "  halyard signer --home /var/lib/halyard-signer --validator tcp://10.0.0.2:8085",
-		Args:    usage.Arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, _, err := remotesigner.ParseAddress(address); err != nil {
-				return fmt.Errorf("%w: --validator: %w", usage.Err, err)
-			}
-			g, err := config.ReadGenesis(filepath.Join(dir, config.GenesisFile))
-			if err != nil {
-				return err
-			}
-			key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
-			if err != nil {
-				return err
-			}
-			nodeKey, err := config.NodeKeyFor(dir, g, signature.KeyOf(key))
-			if err != nil {
-				return err
-			}
-			return remotesigner.Serve(cmd.Context(), remotesigner.ServeConfig{
-				Address: address, ChainID: g.ChainID, Key: key, NodeKey: nodeKey,
-				Record: filepath.Join(dir, signrecord.FileName), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
-			})
-		},
-	}
-	cmd.Flags().StringVar(&dir, "home", ".", "the folder with validator.key and genesis.json")
-	cmd.Flags().StringVar(&address, "validator", "", "the validator's signer.listen: tcp://HOST:PORT or unix:///PATH")
-	cmd.AddCommand(exportKeyCommand())
-	return cmd
 }
 
 // ownStatus is `halyard status --home`.

@@ -111,7 +111,7 @@ func feedOf(cmd *cobra.Command, dir string) (feed.Config, error) {
 	}
 	if len(g.Validators) > 0 {
 		endpoint := "http://" + c.Listen.API // With no host, or with 0.0.0.0, that is dialled on this machine.
-		if c.API.TLSCertificate != "" {
+		if c.API.HasTLS() {
 			endpoint = c.API.PublicURL
 		}
 		if terms, err := newestTerms(cmd.Context(), g, endpoint); err == nil {

@@ -27,6 +27,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/mailbox"
+	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/catchup/booksync"
@@ -68,13 +69,15 @@ type Config struct {
 	// Key is the node key. ConsensusKey is nil if it is the same, or a remote signer has it.
 	Key, ConsensusKey ed25519.PrivateKey
 	// RemoteKey is the consensus key of a newcomer that has a remote signer. A founder's is in the genesis.
-	RemoteKey unit.Key
-	Settings  config.Config
-	Dir       string // for all that it stores
-	Record    string // the file that holds what it has signed; by default it is in Dir
-	Version   string // of the binary, as other operators are told it
-	Logger    *slog.Logger
-	Taps      Taps
+	RemoteKey  unit.Key
+	Settings   config.Config
+	Dir        string // for all that it stores
+	Record     string // the file that holds what it has signed; by default it is in Dir
+	ACMEFolder string // for the certificate, with api.acme
+	Version    string // of the binary, as other operators are told it
+	Logger     *slog.Logger
+	Taps       Taps
+	Service    *service.Manager // nil unless systemd has started it
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
 	CPU func() cputime.Reading
 	// DiskUsage measures the disks of Dir. If it is nil, the node neither watches them nor keeps a reserve on them.
@@ -86,8 +89,9 @@ type Config struct {
 	// ReloadPeers, if set, does the same for the addresses of the other validators.
 	ReloadPeers func() (config.Config, error)
 
-	coldStore *coldstore.Store // or nil
-	forecast  *room.Forecast   // nil if the disks are not watched
+	certificate *api.Certificate // nil without TLS
+	coldStore   *coldstore.Store // or nil
+	forecast    *room.Forecast   // nil if the disks are not watched
 }
 
 type node struct {
@@ -106,7 +110,6 @@ type node struct {
 	apiPort, adminPort net.Listener
 	followPort         net.Listener // nil if nobody may follow
 	door               *api.Door
-	certificate        *api.Certificate // nil without TLS
 	control, orders    mesh.Network
 	annex              mesh.Network   // of control
 	detours            *detour.Orders // orders, without its tap
@@ -159,7 +162,7 @@ type node struct {
 // Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cmp.Or(cfg.data().Check(cfg.label()), cfg.openColdStore()); err != nil {
+	if err := cmp.Or(cfg.data().Check(cfg.label()), cfg.openColdStore(), cfg.openCertificate()); err != nil {
 		return err
 	}
 	return cfg.whileThereIsRoom(ctx, runLives)

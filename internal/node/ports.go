@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halyard-exchange/halyard/internal/base/outside"
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/detour"
@@ -56,9 +57,7 @@ func (n *node) listenForClients() (err error) {
 	if n.apiPort, err = n.bind("api", at.API); err != nil {
 		return err
 	}
-	if err := n.guardAPI(); err != nil {
-		return err
-	}
+	n.guardAPI()
 	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
 		return err
 	}
@@ -101,19 +100,27 @@ func (c *Config) meshIdentity(name string) mesh.Config {
 }
 
 // guardAPI puts the limits by address, and TLS if there is a certificate, on the public port.
-func (n *node) guardAPI() (err error) {
+func (n *node) guardAPI() {
 	settings := n.Settings.API
 	n.door = api.NewDoor(api.Limits{
 		Connections: settings.ConnectionsPerAddress, Calls: settings.CallsPerAddress,
 		RequestsPerSecond: settings.RequestsPerSecond, Exempt: settings.Exempt,
 	})
-	if n.apiPort = n.door.HTTPListener(n.apiPort); settings.TLSCertificate == "" {
-		return nil
+	if n.apiPort = n.door.HTTPListener(n.apiPort); n.certificate != nil {
+		n.apiPort = n.certificate.Listener(n.apiPort)
 	}
-	if n.certificate, err = api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {
-		return fmt.Errorf("%w: api.tls_certificate: %w", config.ErrInvalid, err)
+}
+
+// openCertificate dials nothing.
+func (c *Config) openCertificate() (err error) {
+	switch settings := c.Settings.API; {
+	case settings.ACME != "":
+		c.certificate = api.NewACMECertificate(api.ACME{Directory: settings.ACME, Host: settings.ACMEHost(), Folder: c.ACMEFolder, Client: outside.Client})
+	case settings.TLSCertificate != "":
+		if c.certificate, err = api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {
+			return fmt.Errorf("%w: api.tls_certificate: %w", config.ErrInvalid, err)
+		}
 	}
-	n.apiPort = n.certificate.Listener(n.apiPort)
 	return nil
 }
 
@@ -139,13 +146,15 @@ func (n *node) serveAdmin() {
 			running.admin.ServeHTTP(w, r)
 		}
 	})
-	n.serveAdminWith(health.Handler(n.report, rest))
+	n.serveAdminWith(n.report, rest)
 }
 
-func (n *node) serveAdminWith(handler http.Handler) {
+// serveAdminWith also tells systemd that the node has started, since `halyard status` now works.
+func (n *node) serveAdminWith(report func() health.Report, rest http.Handler) {
+	defer n.Service.Started(health.Probe(report))
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- n.serve(ctx, n.adminPort, handler) }()
+	go func() { done <- n.serve(ctx, n.adminPort, health.Handler(report, rest)) }()
 	n.opened = append(n.opened, func() error {
 		cancel()
 		if err := <-done; err != ctx.Err() {

@@ -73,6 +73,9 @@ func (n *node) report() health.Report {
 	r.Machine.DiskLow = room.IsLow(disk.Free, disk.Size)
 	if r.Machine.DamagedFolders = n.data().KeptAside(); n.certificate != nil {
 		r.Machine.CertificateExpires = n.certificate.Expires()
+		if err := n.certificate.Trouble(); err != nil {
+			r.Machine.CertificateTrouble = err.Error()
+		}
 	}
 	if !r.Started {
 		return r
@@ -89,6 +92,7 @@ func (n *node) report() health.Report {
 	r.Traffic.Budget = int(state.Budget().Total)
 	r.Downstreams = n.downstreams()
 	r.Traffic.CancelOnly = state.CancelOnly()
+	r.Venue = describeVenue(state)
 	for m := range state.Terms().Markets {
 		if state.Market(unit.Market(m)).Stale {
 			r.Ledger.StaleMarkets++
@@ -98,6 +102,21 @@ func (n *node) report() health.Report {
 		n.reportOwnLane(&r, state)
 	}
 	return r
+}
+
+func describeVenue(state *ledger.State) health.Venue {
+	funds := state.Funds()
+	v := health.Venue{
+		Custody: funds.Custody, Insurance: funds.Insurance, Treasury: funds.Treasury,
+		WithdrawalRoom: funds.WithdrawalRoom, WithdrawalsPaused: state.Time() < funds.WithdrawalsResume,
+	}
+	for m := range state.Terms().Markets {
+		spec, view := state.Spec(unit.Market(m)), state.Market(unit.Market(m))
+		if value, fits := spec.Notional(view.Price, view.OpenInterest); fits && !spec.IsSettled() {
+			v.OpenInterest = append(v.OpenInterest, health.OpenInterest{Market: spec.Name, Value: value, Cap: spec.OpenInterestCap})
+		}
+	}
+	return v
 }
 
 func (n *node) reportOwnLane(r *health.Report, state *ledger.State) {

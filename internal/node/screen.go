@@ -24,7 +24,7 @@ func (n *node) withScreen(api http.Handler) http.Handler {
 
 const screenNeedsTLS = `The trading screen holds your keys, so this node does not send it over the internet without TLS. Its API works as it is.
 
-Its operator can set api.tls_certificate, or list a proxy that has TLS in api.exempt.`
+Its operator can set api.acme or api.tls_certificate, or list a proxy that has TLS in api.exempt.`
 
 // crossesInternetInClear reports whether a request has come without TLS from a public address that is not a known proxy's.
 func crossesInternetInClear(r *http.Request, settings *config.API) bool {

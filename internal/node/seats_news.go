@@ -57,7 +57,7 @@ func (n *node) listenUnseated() (err error) {
 	if n.adminPort, err = n.bind("admin", n.Settings.Listen.Admin); err != nil {
 		return err
 	}
-	n.serveAdminWith(health.Handler(n.reportUnseated, http.NotFoundHandler()))
+	n.serveAdminWith(n.reportUnseated, http.NotFoundHandler())
 	port, err := n.bind("control", n.Settings.Listen.Control)
 	if err != nil {
 		return err

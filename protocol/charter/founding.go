@@ -27,3 +27,14 @@ func CheckFounding(g *genesis.Genesis) error {
 func foundingFee(g *genesis.Genesis) *Amendment {
 	return &Amendment{Fees: FeeChanges{Withdrawal: new(g.Upgrade.WithdrawalFee)}}
 }
+
+// AsCustodians has each sitting validator attest deposits with its node key, and asks for over two thirds of them.
+func AsCustodians(seats genesis.Validators) (c Custodians) {
+	for _, v := range seats {
+		if v.Power > 0 {
+			c.Keys = append(c.Keys, v.Node())
+		}
+	}
+	c.Threshold = 2*len(c.Keys)/3 + 1
+	return c
+}

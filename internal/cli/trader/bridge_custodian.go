@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/bridge"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
@@ -25,8 +25,7 @@ import (
 const relockAfter = 20 * time.Second
 
 func bridgeRunCommand() *cobra.Command {
-	var tethered bool
-	cmd := &cobra.Command{
+	return usage.Tethered(&cobra.Command{
 		Use: "run FILE", Short: "Run a custodian's program, from its bridge.toml",
 		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt saves only the changes of validators and its last transaction's hash, beside that file.\nThe log goes to standard error.",
 		Args: usage.Arguments(1, 1),
@@ -35,21 +34,12 @@ func bridgeRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithCancel(cmd.Context())
-			defer cancel()
-			if tethered {
-				go func() {
-					defer cancel()
-					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error also means that it is gone
-				}()
-			}
+			ctx := cmd.Context()
 			c.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			c.Service = service.Connect(ctx, c.Log)
 			return bridge.Run(ctx, c)
 		},
-	}
-	// This is off for the reason given at the node's flag of that name.
-	cmd.Flags().BoolVar(&tethered, "until-stdin-closes", false, "also stop when standard input closes, so as not to outlive a parent process")
-	return cmd
+	})
 }
 
 func bridgeKeyCommand() *cobra.Command {

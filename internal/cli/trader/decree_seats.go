@@ -65,27 +65,16 @@ func (f *seatFlags) newPower(seats genesis.Validators) int64 {
 // validatorsName is the value of --custodians that makes them the validators.
 const validatorsName = "validators"
 
-// asCustodians has each sitting validator attest deposits with its node key, and asks for over two thirds of them.
-func asCustodians(seats genesis.Validators) (c charter.Custodians) {
-	for _, v := range seats {
-		if v.Power > 0 {
-			c.Keys = append(c.Keys, v.Node())
-		}
-	}
-	c.Threshold = 2*len(c.Keys)/3 + 1
-	return c
-}
-
 // seatCustodians makes the custodians the validators, if that is asked for or if they were before the seats changed.
 func seatCustodians(a *charter.Amendment, terms *genesis.Genesis, isAskedFor bool) error {
-	wereValidators := slices.Equal(terms.Custodians.Keys, asCustodians(terms.Validators).Keys)
+	wereValidators := slices.Equal(terms.Custodians.Keys, charter.AsCustodians(terms.Validators).Keys)
 	followSeats := wereValidators && a.Custodians.Keys == nil && len(a.Seats.Add)+len(a.Seats.Retire) > 0
 	if !isAskedFor && !followSeats {
 		return nil
 	}
 	after, err := (&charter.Amendment{Seats: a.Seats}).Changes().AppliedTo(terms)
 	if err == nil {
-		a.Custodians = asCustodians(after.Validators)
+		a.Custodians = charter.AsCustodians(after.Validators)
 	}
 	return err
 }

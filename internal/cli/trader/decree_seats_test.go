@@ -16,7 +16,7 @@ import (
 
 func TestCustodiansThatAreTheValidatorsFollowTheSeats(t *testing.T) {
 	g := testkit.WithOperators(testkit.Genesis(60, 1))
-	g.Custodians.Keys = asCustodians(g.Validators).Keys
+	g.Custodians.Keys = charter.AsCustodians(g.Validators).Keys
 	g.Custodians.Threshold = 41
 	charters, a := charter.Founding(g), testkit.Replace(3, 60)
 	require.ErrorContains(t, charters.Admit(testkit.Amend(charters, a), g.Hash(), 10, 0), `key of "v3" would still attest`)

@@ -3,16 +3,13 @@ package trader
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -183,97 +180,4 @@ func ordersCommand() *cobra.Command {
 	cmd.Flags().Uint32Var(&request.Limit, "limit", 1000, "the most to list")
 	cmd.Flags().Uint64Var(&request.AfterId, "after", 0, "only orders with a greater `ID`")
 	return cmd
-}
-
-// StatusCommand asks every validator how it is doing.
-func StatusCommand() *cobra.Command {
-	return define(&cobra.Command{
-		Use: "status", Short: "Show how each validator is doing", Args: usage.Arguments(0, 0),
-		Long: "Show the newest block that the validators have signed, and what each says of itself.",
-	}, needsNetwork, showStatus)
-}
-
-type statusView struct {
-	Endpoint string          `json:"endpoint"`
-	Status   json.RawMessage `json:"status,omitempty"`
-	Error    string          `json:"error,omitempty"`
-
-	status  *halyardv1.GetStatusResponse
-	network *halyardv1.GetNetworkResponse
-}
-
-const cancelOnlyNotice = `Blocks are cancel-only for a moment, while makers' cancels catch up. Cancels work, and nothing trades.
-An order that would trade is dropped (cancel_only). One sent with a cancel is left out, and the cancel goes on (placements_shed).`
-
-func showStatus(ctx context.Context, s *session, _ []string) error {
-	var views []statusView
-	var asking sync.WaitGroup
-	asking.Go(func() { views = s.statusOfAll(ctx) })
-	head, err := s.client.LastBlock(ctx)
-	asking.Wait()
-	if !slices.ContainsFunc(views, func(v statusView) bool { return v.status != nil }) && err != nil {
-		return err
-	}
-	summary := fmt.Sprintf("height %d, committed at %s", head.Height, clock(head.Time))
-	if head.Header.CancelOnly {
-		summary += "\n" + cancelOnlyNotice
-	}
-	if err != nil {
-		summary = fmt.Sprint("no proved block: ", err)
-	}
-	t := newTable("VALIDATOR", "ENDPOINT", "STATE", "HEIGHT", "LEDGER", "BOOK HEIGHT", "ORDERS", "BOOK", "PEERS", "PROTOCOLS")
-	for _, view := range views {
-		if v := view.status; v != nil {
-			t.add(v.Validator, view.Endpoint, s.condition(v), v.Height, fmt.Sprintf("%.8s", v.LedgerRoot), v.BookHeight, v.BookOrders, fmt.Sprintf("%08x", v.BookDigest>>32), v.Peers,
-				fmt.Sprint("1-", v.NewestProtocol))
-		} else {
-			t.add("-", view.Endpoint, "unreachable", "", "", "", "", "", "", "")
-		}
-	}
-	protocols := protocolStatusOf(s.genesis, views)
-	view := map[string]any{
-		"chainId": s.genesis.ChainID, "height": fmt.Sprint(head.Height), "cancelOnly": head.Header.CancelOnly, "validators": views,
-		"protocol": protocols.current, "pendingProtocol": protocols.pending, "pendingHeight": fmt.Sprint(protocols.pendingHeight), "readiness": protocols.next,
-	}
-	return s.report(view, "Network %s: %s\n%v\n\n%s", s.genesis.ChainID, summary, protocols, t.or(""))
-}
-
-func (s *session) statusOfAll(ctx context.Context) []statusView {
-	views := make([]statusView, len(s.directory.Endpoints))
-	var asking sync.WaitGroup
-	for i, endpoint := range s.directory.Endpoints {
-		asking.Go(func() { views[i] = s.statusOf(ctx, endpoint) })
-	}
-	asking.Wait()
-	return views
-}
-
-func (s *session) statusOf(ctx context.Context, endpoint string) statusView {
-	view := statusView{Endpoint: endpoint}
-	c, err := client.New(client.Config{Genesis: s.genesis, Endpoints: []string{endpoint}, Verifier: s.verifier})
-	if err == nil {
-		defer c.Close()
-		view.status, err = c.Status(ctx)
-	}
-	if err != nil {
-		view.Error = err.Error()
-	} else {
-		view.Status = asJSON(view.status)
-		view.network, _ = c.Network(ctx) // without it, nobody is shown as ready or not
-	}
-	return view
-}
-
-func (s *session) condition(v *halyardv1.GetStatusResponse) string {
-	switch {
-	case v.ChainId != s.genesis.ChainID:
-		return "of network " + v.ChainId
-	case v.CatchingUp:
-		return "catching up"
-	case !v.Voting:
-		return "not voting"
-	case !v.HasBook:
-		return "no book"
-	}
-	return "ok"
 }

@@ -53,13 +53,8 @@ type protocolStatus struct {
 
 // protocolStatusOf goes by the node that has the most blocks.
 func protocolStatusOf(g *genesis.Genesis, views []statusView) (p protocolStatus) {
-	var network *halyardv1.GetNetworkResponse
-	var highest *halyardv1.GetStatusResponse
-	for _, view := range views {
-		if view.status.GetChainId() == g.ChainID && view.status.GetHeight() >= highest.GetHeight() {
-			highest, network = view.status, view.network
-		}
-	}
+	best := foremost(g, views)
+	highest, network := best.status, best.network
 	p.current, p.pending = genesis.Protocol(highest.GetProtocol()), genesis.Protocol(highest.GetPendingProtocol())
 	p.pendingHeight = highest.GetPendingHeight()
 	var seats genesis.Validators

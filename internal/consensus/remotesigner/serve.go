@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -17,6 +18,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -40,6 +42,7 @@ type ServeConfig struct {
 	NodeKey unit.Key           // the validator's identity
 	Record  string             // the file that holds what the key has signed
 	Logger  *slog.Logger
+	Service *service.Manager // nil unless systemd has started it
 }
 
 // Serve signs for a validator until ctx ends, which is no error, or the record
@@ -73,8 +76,11 @@ func Serve(ctx context.Context, cfg ServeConfig) error {
 			"file", cfg.Record, "why", record.Loss)
 	}
 	s := &server{ServeConfig: cfg, record: record}
+	cfg.Service.Started(s.probe)
 	for last := ""; ctx.Err() == nil; _ = watch.Sleep(ctx, checkEvery) {
+		s.pulse.Beat()
 		err := s.session(ctx, network, place)
+		s.isConnected.Store(false)
 		if errors.Is(err, signrecord.ErrNotSaved) {
 			return err
 		}
@@ -91,6 +97,20 @@ type server struct {
 	ServeConfig
 	record  *signrecord.File
 	unsaved error // the record could not be written
+
+	pulse       service.Pulse
+	isConnected atomic.Bool
+}
+
+// probe calls the signer stuck once it has outlasted its dial, its handshake and a read. Only its disk can hold it so long.
+func (s *server) probe() (status string, isStuck bool) {
+	switch {
+	case s.pulse.IsStillFor(4 * silenceLimit):
+		return "stuck, most likely in writing " + s.Record, true
+	case s.isConnected.Load():
+		return "signing for " + s.Address, false
+	}
+	return "dialling " + s.Address, false
 }
 
 // session always ends in an error.
@@ -107,7 +127,9 @@ func (s *server) session(ctx context.Context, network, place string) error {
 	}
 	s.Logger.Info("connected to the validator", "address", s.Address)
 	reader, writer := protoio.NewDelimitedReader(c, maxRequestBytes), protoio.NewDelimitedWriter(c)
+	s.isConnected.Store(true)
 	for {
+		s.pulse.Beat()
 		_ = c.SetDeadline(time.Now().Add(silenceLimit)) // fails only if closed, as the read will
 		var request privvalproto.Message
 		if _, err := reader.ReadMsg(&request); err != nil {

@@ -5,6 +5,7 @@
 //	validator.key  its secret consensus key, unless a remote signer has it
 //	node.key       its secret node key, if genesis gives it one; an observer has only this key
 //	card.json      what it published in order to be in genesis, if it enrolled
+//	acme/          its TLS certificate, if an authority has given it one
 //	data/          all that it stores while it runs
 //
 // Beside the keys, last-signature.json holds what the consensus key has signed.
@@ -102,8 +103,11 @@ type API struct {
 	// checks a commit in 3.9 ms and not 33. Its cost to the node was not measured. It is off because it needs the
 	// operator's certificate. Turn it on for any public port that has no proxy to do it. See
 	// journal/decisions/clients/typescript-client.md.
-	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder."`
+	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder. Or set acme to an authority's directory, and the node gets its own."`
 	TLSKey         string `toml:"tls_key"`
+	// ACME spares the operator the getting and renewing of certificates. It is off because it accepts an authority's terms,
+	// and needs a public name and port 443. Turn it on where you have those. See journal/decisions/operations/services-and-alerts.md.
+	ACME string `toml:"acme,omitempty" comment:"In place of those files, the directory of an ACME authority that is to certify the name in public_url. This accepts its terms."`
 
 	ConnectionsPerAddress int            `toml:"connections_per_address" comment:"What one IPv4 address, or one IPv6 /64, may have: open connections,"`
 	CallsPerAddress       int            `toml:"calls_per_address" comment:"calls and streams in progress,"`
@@ -329,6 +333,7 @@ func (a API) validate() error {
 		within("api.connections_per_address", a.ConnectionsPerAddress, 1, math.MaxInt32),
 		within("api.calls_per_address", a.CallsPerAddress, 1, math.MaxInt32),
 		within("api.requests_per_second", a.RequestsPerSecond, 10, 1<<29),
+		a.validateTLS(),
 	}
 	if a.PublicURL != "" && !census.ValidAPI(a.PublicURL) {
 		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", a.PublicURL))
@@ -340,9 +345,6 @@ func (a API) validate() error {
 	}
 	if a.Bridge != "" && !bridgeSyntax.MatchString(a.Bridge) {
 		problems = append(problems, fmt.Errorf("api.bridge is %q; it must be a chain's id, a colon and the contract's address", a.Bridge))
-	}
-	if (a.TLSCertificate == "") != (a.TLSKey == "") {
-		problems = append(problems, errors.New("api.tls_certificate and api.tls_key go together"))
 	}
 	return errors.Join(problems...)
 }

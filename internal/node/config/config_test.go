@@ -167,7 +167,7 @@ func TestAHomeLoadsAsWindowsSavesIt(t *testing.T) {
 	for _, name := range []string{ConfigFile, GenesisFile, KeyFile} {
 		path := filepath.Join(HomeOf(dir, 0), name)
 		text, _ := os.ReadFile(path)
-		saved := "\ufeff" + strings.NewReplacer("\n", "\r\n", "720h0m0s", "7d").Replace(string(text))
+		saved := "\ufeff" + strings.NewReplacer("\n", "\r\n", "keep = '0s'", "keep = '7d'").Replace(string(text))
 		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -60,11 +60,7 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 // Assemble lists the cards' validators in g, with equal power and by name, and
 // writes g, its upgrade file and the cards into dir. It returns the cards in that order.
 func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
-	cards = slices.SortedFunc(slices.Values(cards), func(a, b Card) int { return cmp.Compare(a.Name, b.Name) })
-	g.Validators = nil
-	for i := range cards {
-		g.Validators = append(g.Validators, cards[i].validator(1))
-	}
+	cards, g.Validators = byName(cards), SeatsOf(cards)
 	invalid := cmp.Or(checkCards(g, cards), g.Validate(), g.CheckNew(), charter.CheckFounding(g))
 	if err := cmp.Or(invalid, refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
 		return nil, err
@@ -77,6 +73,18 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 		return nil, err
 	}
 	return cards, errors.Join(writeJSON(filepath.Join(dir, cardsFile), cards), writeNetwork(dir, g, founding))
+}
+
+// SeatsOf is the validators that Assemble makes of the cards.
+func SeatsOf(cards []Card) (seats genesis.Validators) {
+	for _, card := range byName(cards) {
+		seats = append(seats, card.validator(1))
+	}
+	return seats
+}
+
+func byName(cards []Card) []Card {
+	return slices.SortedFunc(slices.Values(cards), func(a, b Card) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // foundingOf makes the upgrade file that the cards and g's founding fee amount to, and sets g.Upgrade by it.

@@ -182,6 +182,19 @@ func EnsureObserver(dir, genesisFile string, edit func(*Config)) (*Home, error) 
 	return h, WriteConfig(dir, h.Config)
 }
 
+// JoinAsObserver is EnsureObserver for the genesis in a published folder, which must have that hash.
+func JoinAsObserver(dir, network, hash string, edit func(*Config)) (*Home, error) {
+	path := filepath.Join(network, GenesisFile)
+	g, err := ReadGenesis(path)
+	if err == nil {
+		err = checkJoinable(dir, network, g, hash)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return EnsureObserver(dir, path, edit)
+}
+
 // ReloadFollow reads who may follow, as the config file has it now. The whole file must be valid.
 func (h *Home) ReloadFollow() (Follow, error) {
 	c, err := h.Reload()

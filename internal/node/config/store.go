@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
@@ -16,8 +15,8 @@ type Store struct {
 	// Location bounds the node's own disk, which otherwise grows by about 100 GB a day at the peak. It is empty because
 	// only the operator can provide a store. Set it on any node that is to run for months. See journal/decisions/storage/volumes.md.
 	Location    string `toml:"location" comment:"A folder that exists, or https://HOST/BUCKET/PREFIX on an S3-compatible server. Empty keeps everything on this disk."`
-	Region      string `toml:"region" comment:"The bucket's region, if it is not us-east-1."`
-	Credentials string `toml:"credentials" comment:"For a bucket, a file with the two lines access_key = '...' and secret_key = '...'. No others are looked for.\nA relative path, here or above, is in the home folder."`
+	Region      string `toml:"region" comment:"The bucket's region, if it is not us-east-1 and is not in the name of Amazon's host."`
+	Credentials string `toml:"credentials" comment:"For a bucket, a file with the two lines access_key = '...' and secret_key = '...'. It is read for each request, and no others are looked for.\nA relative path, here or above, is in the home folder."`
 	LocalBlocks uint64 `toml:"local_blocks" comment:"How many of the newest blocks stay on this disk, with their history."`
 }
 
@@ -57,19 +56,14 @@ func (s Store) Backend() (coldstore.Backend, error) {
 	if !s.IsBucket() {
 		return coldstore.Folder(s.Location), nil
 	}
-	text, err := os.ReadFile(s.Credentials)
+	keys, err := readStoreKeys(s.Credentials)
 	if err != nil {
-		return nil, fmt.Errorf("%w: store.credentials: %w", ErrInvalid, err)
+		return nil, err
 	}
-	var keys struct {
-		Access string `toml:"access_key"`
-		Secret string `toml:"secret_key"`
-	}
-	err = DecodeTOML(text, &keys)
-	if err != nil || keys.Access == "" || keys.Secret == "" { // The decoder's error could quote the secret.
-		return nil, fmt.Errorf("%w: %s must have the two lines access_key = '...' and secret_key = '...'", ErrInvalid, s.Credentials)
-	}
-	bucket, err := coldstore.NewBucket(coldstore.BucketConfig{URL: s.Location, Region: s.Region, AccessKey: keys.Access, SecretKey: keys.Secret})
+	bucket, err := coldstore.NewBucket(coldstore.BucketConfig{
+		URL: s.Location, Region: s.Region, AccessKey: keys.Access, SecretKey: keys.Secret, SessionToken: keys.Token,
+		Reload: func() (coldstore.Keys, error) { return readStoreKeys(s.Credentials) },
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: store.location: %w", ErrInvalid, err)
 	}

@@ -28,7 +28,8 @@
 //   - okx: with each update of the ticker.
 //   - bitstamp and cryptocom: perhaps with each answer.
 //   - kraken: when any coin's best bid or ask changes, since it sends every change.
-//   - coinbase: at each trade, so it drops out of a quiet market.
+//   - coinbase: at each trade, and at the heartbeat that it sends for each coin every second. Its book may move with no trade,
+//     so such a quote stands still, and is dropped as any other that does.
 //
 // # Reports and changes
 //

@@ -25,7 +25,9 @@ type Settings struct {
 	MaxSpread  float64 `toml:"max_spread" comment:"A source has no price while its ask is above its bid by more than this share."`
 	// MoreMarkets lets a mistyped name in Symbols stay an error, though the genesis does not have every market.
 	MoreMarkets []string `toml:"more_markets,omitempty" comment:"Markets that a decree has listed or will list, for 'symbols' to name and 'halyard prices check' to try.\nA listed market is priced even if it is not here."`
-	Sources     []Source `toml:"sources,omitempty" comment:"docs/operating/install.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
+	// Multiples are by market. Sources are asked for the coin, so their Symbols name that.
+	Multiples map[string]Multiple `toml:"multiples,omitempty" comment:"Markets whose unit is many of a coin, as in kPEPE = {coin = 'PEPE', times = 1000}."`
+	Sources   []Source            `toml:"sources,omitempty" comment:"docs/operating/install.md lists the presets and fields. Changes here need no restart; 'halyard prices check' tries them."`
 }
 
 // DefaultSettings has no sources.
@@ -48,11 +50,14 @@ func (s Settings) Validate(g *genesis.Genesis) error {
 	if !(s.Tolerance > 0 && s.Tolerance < 1) || !(s.MaxSpread > 0 && s.MaxSpread < 1) {
 		return errors.New("tolerance and max_spread must be between 0 and 1")
 	}
+	if err := s.validateMultiples(g); err != nil {
+		return err
+	}
 	var needsUSDT bool
 	var withUSDT int
 	urls := map[string]bool{}
 	for i, source := range s.Sources {
-		f, err := source.resolve(s.withMore(g))
+		f, err := source.resolve(s.coins(g))
 		if err != nil {
 			return fmt.Errorf("sources[%d]: %w", i, err)
 		}
@@ -94,8 +99,9 @@ func (s Settings) suitedTo(decreed []genesis.Market) Settings {
 		given := slices.Collect(maps.Values(source.Symbols))
 		source.Symbols = maps.Clone(source.Symbols)
 		for _, m := range decreed {
-			if _, isNamed := source.Symbols[m.Name]; !isNamed && slices.Contains(given, source.usualSymbol(m.Name)) {
-				source.Symbols[m.Name] = ""
+			coin := s.multipleOf(m.Name).Coin
+			if _, isNamed := source.Symbols[coin]; !isNamed && slices.Contains(given, source.usualSymbol(coin)) {
+				source.Symbols[coin] = ""
 			}
 		}
 	}
@@ -223,7 +229,7 @@ func (f *feed) applyLocked(ctx context.Context, settings Settings) (changed bool
 	}
 	var readers []*reader
 	for place, source := range settings.Sources {
-		format, _ := suited.Sources[place].resolve(settings.withMore(f.terms)) // Validate has passed it
+		format, _ := suited.Sources[place].resolve(settings.coins(f.terms)) // Validate has passed it
 		i := slices.IndexFunc(f.settings.Sources, func(old Source) bool { return reflect.DeepEqual(old, source) })
 		switch {
 		case i < 0:

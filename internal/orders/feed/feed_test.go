@@ -178,12 +178,12 @@ func TestNonsenseIsNoPrice(t *testing.T) {
 
 // reportOf is what a validator that trusts one source would report after one message from it.
 func reportOf(t *testing.T, preset, message string) []unit.Ticks {
-	f, err := Source{Preset: preset, URL: "http://prices"}.resolve(testGenesis)
+	f, err := Source{Preset: preset, URL: "http://prices"}.resolve(Settings{}.coins(testGenesis))
 	if err != nil {
 		t.Fatal(err)
 	}
-	quotes, _, _ := f.parse([]byte(message))
-	return judge([]Heard{{quotes: quotes}}, Trusting(""), testGenesis, time.Now()).ticks(testGenesis)
+	news, _ := f.parse([]byte(message))
+	return judge([]Heard{{quotes: news.quotes}}, Trusting(""), testGenesis, time.Now()).ticks(testGenesis)
 }
 
 func TestInvalidSettings(t *testing.T) {

@@ -22,7 +22,7 @@ func newPanel(t *testing.T) *panel {
 	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) // a simulated clock begins before any time that a venue may give
 	p := &panel{t: t, readers: map[string]*reader{}}
 	for _, name := range Venues() {
-		format, err := Source{Preset: name}.resolve(testGenesis)
+		format, err := Source{Preset: name}.resolve(Settings{}.coins(testGenesis))
 		require.NoError(t, err)
 		p.readers[name] = newReader(format, time.Second, slog.New(slog.DiscardHandler))
 	}
@@ -150,4 +150,32 @@ func TestANewConnectionDoesNotVouchForWhatTheLastOneSent(t *testing.T) {
 	require.Contains(t, kraken.quotes, "BTC")
 	require.Contains(t, kraken.quotes, "ETH")
 	require.Zero(t, kraken.quotes["ETH"].stands)
+}
+
+func TestCoinbasesHeartbeatKeepsAQuietCoinForAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPanel(t)
+		coinbase := p.readers["coinbase"]
+		beatsFor := func(seconds int, coin string, ahead time.Duration) Problem {
+			for range seconds {
+				time.Sleep(time.Second)
+				const heartbeat = `{"type":"heartbeat","sequence":90,"last_trade_id":20,"product_id":"%s-USD","time":"%v"}`
+				_, err := coinbase.take(fmt.Appendf(nil, heartbeat, coin, inRFC3339(time.Now().Add(ahead))))
+				require.NoError(t, err)
+			}
+			heard := coinbase.heard()
+			return heard.opinion("ETH", time.Now(), coinLife, 0.01).Problem
+		}
+		coinbase.streamed = map[string]bool{}
+		require.Equal(t, NoQuote, beatsFor(1, "ETH", 0))
+		p.quote("ETH", 3000, "coinbase")
+		require.Equal(t, Old, beatsFor(11, "BTC", 0), "another coin's say nothing of it")
+		require.Equal(t, Old, beatsFor(1, "ETH", time.Hour))
+		require.Empty(t, beatsFor(40, "ETH", 0))
+		require.Equal(t, Frozen, beatsFor(10, "ETH", 0))
+
+		p.quote("ETH", 3001, "coinbase")
+		coinbase.streamed = map[string]bool{} // as after a new dial
+		require.Equal(t, Old, beatsFor(11, "ETH", 0))
+	})
 }

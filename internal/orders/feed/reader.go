@@ -45,7 +45,7 @@ type reader struct {
 	// Only run's goroutine uses these.
 	outageLogged bool
 	keepsUntil   time.Time // a polled connection is given up then, unless it brings a fresh price
-	// streamed has the coins that the present connection has quoted, if it sends every change.
+	// streamed has the coins that the present connection has quoted. It is nil for a source that is polled.
 	streamed map[string]bool
 
 	mu         sync.Mutex
@@ -109,9 +109,10 @@ func (r *reader) noteFailure(err error) {
 
 // take keeps the quotes in a message and reports whether there were any.
 func (r *reader) take(message []byte) (bool, error) {
-	quotes, complaint, err := r.parse(message)
-	if len(quotes) == 0 {
-		r.noteComplaint(complaint)
+	news, err := r.parse(message)
+	r.takeHeartbeats(news.heartbeats)
+	if len(news.quotes) == 0 {
+		r.noteComplaint(news.complaint)
 		return false, err
 	}
 	if r.outageLogged {
@@ -122,7 +123,7 @@ func (r *reader) take(message []byte) (bool, error) {
 	defer r.mu.Unlock()
 	now := time.Now()
 	var newest time.Time
-	for coin, q := range quotes {
+	for coin, q := range news.quotes {
 		// A venue may answer from several caches, so a later answer can be older. But a quote that is
 		// dated too far ahead to count must not keep out those that would.
 		held := r.quotes[coin]
@@ -137,11 +138,24 @@ func (r *reader) take(message []byte) (bool, error) {
 			newest = q.at
 		}
 	}
-	for coin := range r.streamed {
-		r.quotes[coin] = r.quotes[coin].renewed(newest)
+	if r.SendsEveryChange {
+		for coin := range r.streamed {
+			r.quotes[coin] = r.quotes[coin].renewed(newest)
+		}
 	}
 	r.failure = nil
 	return true, nil
+}
+
+// takeHeartbeats renews only what this connection has quoted, since the coin may have traded between two connections.
+func (r *reader) takeHeartbeats(heartbeats map[string]time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for coin, at := range heartbeats {
+		if r.streamed[coin] && time.Until(at) <= MaxAge {
+			r.quotes[coin] = r.quotes[coin].renewed(at)
+		}
+	}
 }
 
 // noteComplaint keeps and logs what a source has said in place of prices, once for each text.
@@ -199,9 +213,7 @@ func (r *reader) stream(ctx context.Context) error {
 		return err
 	}
 	defer conn.CloseNow()
-	if r.SendsEveryChange {
-		r.streamed = map[string]bool{}
-	}
+	r.streamed = map[string]bool{}
 	conn.SetReadLimit(maxMessageBytes)
 	go func() { // apart from the reading, since it takes seconds
 		if err := r.subscribe(ctx, conn); err != nil {

@@ -15,7 +15,7 @@ import (
 )
 
 func readerOf(t *testing.T, source Source, log slog.Handler) *reader {
-	f, err := source.resolve(testGenesis)
+	f, err := source.resolve(Settings{}.coins(testGenesis))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // A Source is somewhere to read prices, as JSON, over HTTP or WebSocket.
@@ -32,6 +30,8 @@ type Source struct {
 	// SendsEveryChange says that a stream is silent about a coin only while its best bid and ask stand.
 	// Each quote is then as fresh as the newest on its connection.
 	SendsEveryChange bool `toml:"sends_every_change,omitempty"`
+	// HeartbeatField marks a stream's message that has a symbol and a time, and no prices. It renews that coin's quote.
+	HeartbeatField string `toml:"heartbeat_field,omitempty"`
 
 	SymbolField string `toml:"symbol_field,omitempty"`
 	// BidField and AskField may be the same, for a source that has only one price.
@@ -66,9 +66,11 @@ var presets = map[string]Source{
 	"coinbase": {
 		URL: "wss://ws-feed.exchange.coinbase.com",
 		// One product at a time, since one that is unknown fails the whole request.
-		Subscribe:   `{"type":"subscribe","channels":["ticker"],"product_ids":[{topic}]}`,
-		Symbol:      "{market}-USD",
-		SymbolField: "product_id", BidField: "best_bid", AskField: "best_ask", TimeField: "time",
+		Subscribe: `{"type":"subscribe","channels":["ticker","heartbeat"],"product_ids":[{topic}]}`,
+		// Its ticker speaks only at a trade, so a quiet coin would lose this source after MaxAge.
+		HeartbeatField: "last_trade_id",
+		Symbol:         "{market}-USD",
+		SymbolField:    "product_id", BidField: "best_bid", AskField: "best_ask", TimeField: "time",
 	},
 	"cryptocom": {
 		URL:         "https://api.crypto.com/exchange/v1/public/get-tickers",
@@ -105,7 +107,7 @@ type format struct {
 	coins   map[string]string // Halyard's names, by symbol
 }
 
-func (s Source) resolve(g *genesis.Genesis) (*format, error) {
+func (s Source) resolve(coins []string) (*format, error) {
 	preset, ok := presets[s.Preset]
 	if !ok && s.Preset != "" {
 		return nil, fmt.Errorf("no preset %q: there are %s", s.Preset, strings.Join(Presets(), ", "))
@@ -114,6 +116,7 @@ func (s Source) resolve(g *genesis.Genesis) (*format, error) {
 	s.Subscribe = cmp.Or(s.Subscribe, preset.Subscribe)
 	s.Topic = cmp.Or(s.Topic, preset.Topic, "{symbol}")
 	s.SendsEveryChange = s.SendsEveryChange || preset.SendsEveryChange && s.Subscribe == preset.Subscribe
+	s.HeartbeatField = cmp.Or(s.HeartbeatField, preset.HeartbeatField)
 	s.SymbolField = cmp.Or(s.SymbolField, preset.SymbolField)
 	s.BidField = cmp.Or(s.BidField, preset.BidField)
 	s.AskField = cmp.Or(s.AskField, preset.AskField)
@@ -134,7 +137,7 @@ func (s Source) resolve(g *genesis.Genesis) (*format, error) {
 	if preset.URL != "" {
 		f.name = s.Preset
 	}
-	return f, f.nameCoins(g)
+	return f, f.nameCoins(coins)
 }
 
 // usualSymbol is the source's name for a market that Symbols does not have.
@@ -148,17 +151,13 @@ func (f *format) listsUSDT() bool {
 	return !f.inUSDT() && slices.Contains(slices.Collect(maps.Values(f.coins)), usdt)
 }
 
-func (f *format) nameCoins(g *genesis.Genesis) error {
-	var names []string
-	for i := range g.Markets {
-		names = append(names, g.Markets[i].Name)
-	}
+func (f *format) nameCoins(names []string) error {
 	if !f.inUSDT() && !slices.Contains(names, usdt) {
-		names = append(names, usdt)
+		names = append(slices.Clip(names), usdt)
 	}
 	for name := range f.Symbols {
 		if !slices.Contains(names, name) {
-			return fmt.Errorf("symbols names %q, which is not a market of the genesis or of more_markets", name)
+			return fmt.Errorf("symbols names %q, which is not a market of the genesis or of more_markets, or the coin of one", name)
 		}
 	}
 	f.coins = map[string]string{}
@@ -197,16 +196,23 @@ func (f *format) subscriptions() (messages []string) {
 	return messages
 }
 
-// parse returns the quotes in a message, by coin. One with none, such as a heartbeat, is not
-// an error. A ticker whose prices are nonsense is kept, so that it ends the quote before it.
-func (f *format) parse(message []byte) (quotes map[string]quote, complaint string, err error) {
+// news is what one message says. Its maps are by coin.
+type news struct {
+	quotes     map[string]quote
+	heartbeats map[string]time.Time
+	complaint  string
+}
+
+// parse reads a message. One with no quotes is not an error. A ticker whose prices are nonsense is kept, so that it ends
+// the quote before it.
+func (f *format) parse(message []byte) (news, error) {
 	var document any
 	if err := json.Unmarshal(message, &document); err != nil {
-		return nil, "", err
+		return news{}, err
 	}
-	quotes = map[string]quote{}
-	f.findTickers(document, nil, quotes)
-	return quotes, fmt.Sprintf("%.300s", strings.Join(findComplaints(document), ": ")), nil
+	n := news{map[string]quote{}, map[string]time.Time{}, fmt.Sprintf("%.300s", strings.Join(findComplaints(document), ": "))}
+	f.findTickers(document, nil, &n)
+	return n, nil
 }
 
 // complaintFields are where the venues put their reasons for refusing a request.
@@ -227,11 +233,11 @@ func findComplaints(node any) (texts []string) {
 	return texts
 }
 
-func (f *format) findTickers(node, stamp any, quotes map[string]quote) {
+func (f *format) findTickers(node, stamp any, n *news) {
 	switch node := node.(type) {
 	case []any:
 		for _, child := range node {
-			f.findTickers(child, stamp, quotes)
+			f.findTickers(child, stamp, n)
 		}
 	case map[string]any:
 		if own, ok := node[f.TimeField]; ok {
@@ -239,11 +245,15 @@ func (f *format) findTickers(node, stamp any, quotes map[string]quote) {
 		}
 		symbol, _ := node[f.SymbolField].(string)
 		bid, isTicker := node[f.BidField]
-		if coin, wanted := f.coins[symbol]; isTicker && wanted {
-			quotes[coin] = quote{bid: price(bid), ask: price(node[f.AskField]), at: moment(stamp)}
+		_, isHeartbeat := node[f.HeartbeatField]
+		switch coin, wanted := f.coins[symbol]; {
+		case wanted && isTicker:
+			n.quotes[coin] = quote{bid: price(bid), ask: price(node[f.AskField]), at: moment(stamp)}
+		case wanted && isHeartbeat && f.HeartbeatField != "":
+			n.heartbeats[coin] = moment(stamp)
 		}
 		for _, child := range node {
-			f.findTickers(child, stamp, quotes)
+			f.findTickers(child, stamp, n)
 		}
 	}
 }

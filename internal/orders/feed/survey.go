@@ -101,10 +101,11 @@ const (
 // judge works out every price. It reads no clock and does no I/O.
 func judge(sources []Heard, s Settings, g *genesis.Genesis, now time.Time) *Survey {
 	survey := &Survey{Sources: sources}
-	verdict := func(name string, life shelfLife) Verdict {
+	verdict := func(name string, of Multiple, life shelfLife) Verdict {
 		v := Verdict{Name: name}
 		for _, source := range sources {
-			opinion := source.opinion(name, now, life, s.MaxSpread)
+			opinion := source.opinion(of.Coin, now, life, s.MaxSpread)
+			opinion.Price *= float64(of.Times)
 			if source.inUSDT && opinion.Problem == "" {
 				opinion = inDollars(opinion, survey.USDT.Price)
 			}
@@ -113,9 +114,9 @@ func judge(sources []Heard, s Settings, g *genesis.Genesis, now time.Time) *Surv
 		v.decide(s)
 		return v
 	}
-	survey.USDT = verdict(usdt, usdtLife)
+	survey.USDT = verdict(usdt, Multiple{usdt, 1}, usdtLife)
 	for i := range g.Markets {
-		v := verdict(g.Markets[i].Name, coinLife)
+		v := verdict(g.Markets[i].Name, s.multipleOf(g.Markets[i].Name), coinLife)
 		v.settled = g.Markets[i].IsSettled()
 		survey.Markets = append(survey.Markets, v)
 	}

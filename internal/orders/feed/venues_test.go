@@ -45,9 +45,9 @@ var dialects = map[string]dialect{
 		ticker: `{"type":"ticker","product_id":"%[1]s-USD","price":"1","best_bid":"%[2]f","best_ask":"%[3]f","time":"%[4]v"}`,
 		stamp:  inRFC3339, chatter: []string{`{"type":"error","message":"Failed to subscribe"}`},
 		subscriptions: []string{
-			`{"type":"subscribe","channels":["ticker"],"product_ids":["BTC-USD"]}`,
-			`{"type":"subscribe","channels":["ticker"],"product_ids":["ETH-USD"]}`,
-			`{"type":"subscribe","channels":["ticker"],"product_ids":["USDT-USD"]}`,
+			`{"type":"subscribe","channels":["ticker","heartbeat"],"product_ids":["BTC-USD"]}`,
+			`{"type":"subscribe","channels":["ticker","heartbeat"],"product_ids":["ETH-USD"]}`,
+			`{"type":"subscribe","channels":["ticker","heartbeat"],"product_ids":["USDT-USD"]}`,
 		},
 	},
 	"cryptocom": {

@@ -7,70 +7,109 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"sync/atomic"
+	"slices"
 	"time"
+
+	"golang.org/x/crypto/acme"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/protocol/textfile"
 )
 
-// rereadEvery is how soon a renewed certificate is served.
-const rereadEvery = 2 * time.Second
+const (
+	// rereadEvery is how soon a renewed certificate is served.
+	rereadEvery = 2 * time.Second
+	// firstCertificateWait is how long a handshake waits if there is no certificate yet.
+	firstCertificateWait = 5 * time.Second
+)
 
-// A Certificate is the API's TLS certificate, as its files last were when they
-// made a valid pair. Renewing it needs no restart, which would lose the book.
+// A Certificate is the API's TLS certificate, from files or from an ACME authority. It is renewed with no restart, and
+// the last good one is served meanwhile.
 type Certificate struct {
-	chainFile, keyFile string
-	chain, key         []byte // as last read
-	pair               atomic.Pointer[tls.Certificate]
+	pair    *watch.Value[*tls.Certificate] // nil until an authority has given the first
+	trouble *watch.Value[error]
+
+	follow    func(context.Context, *slog.Logger)
+	challenge func(*tls.ClientHelloInfo) (*tls.Certificate, error) // answers an authority; nil for files
+}
+
+func newCertificate() *Certificate {
+	return &Certificate{pair: watch.New[*tls.Certificate](nil), trouble: watch.New[error](nil)}
 }
 
 // LoadCertificate reads two PEM files.
 func LoadCertificate(chainFile, keyFile string) (*Certificate, error) {
-	c := &Certificate{chainFile: chainFile, keyFile: keyFile}
-	_, err := c.reread()
-	return c, err
-}
-
-// Follow takes up changes to the files until ctx ends. Open connections are not disturbed.
-func (c *Certificate) Follow(ctx context.Context, logger *slog.Logger) error {
-	for complaint := ""; watch.Sleep(ctx, rereadEvery) == nil; {
-		if renewed, err := c.reread(); renewed {
-			complaint = ""
-			logger.Info("serving a new TLS certificate", "expires", c.Expires())
-		} else if err != nil && err.Error() != complaint {
-			complaint = err.Error()
-			logger.Warn("keeping the old TLS certificate", "err", err)
+	first, err := readPair(chainFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	c := newCertificate()
+	c.pair.Store(first)
+	c.follow = func(ctx context.Context, logger *slog.Logger) {
+		for watch.Sleep(ctx, rereadEvery) == nil {
+			pair, err := readPair(chainFile, keyFile)
+			if last := c.Trouble(); err == nil {
+				c.serve(pair, logger)
+			} else if last == nil || last.Error() != err.Error() {
+				logger.Warn("keeping the old TLS certificate", "err", err)
+			}
+			c.trouble.Store(err)
 		}
 	}
+	return c, nil
+}
+
+func readPair(chainFile, keyFile string) (*tls.Certificate, error) {
+	chain, err := os.ReadFile(chainFile)
+	if err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(textfile.Text(chain), textfile.Text(key))
+	return &pair, err
+}
+
+// Follow takes up renewals until ctx ends. Open connections are not disturbed.
+func (c *Certificate) Follow(ctx context.Context, logger *slog.Logger) error {
+	c.follow(ctx, logger)
 	return ctx.Err()
 }
 
-func (c *Certificate) reread() (renewed bool, err error) {
-	chain, err := os.ReadFile(c.chainFile)
-	if err != nil {
-		return false, err
+func (c *Certificate) serve(pair *tls.Certificate, logger *slog.Logger) {
+	if last := c.pair.Load(); last == nil || !slices.EqualFunc(last.Certificate, pair.Certificate, bytes.Equal) {
+		c.pair.Store(pair)
+		logger.Info("serving a new TLS certificate", "expires", c.Expires())
 	}
-	key, err := os.ReadFile(c.keyFile)
-	if err != nil || c.pair.Load() != nil && bytes.Equal(chain, c.chain) && bytes.Equal(key, c.key) {
-		return false, err
-	}
-	pair, err := tls.X509KeyPair(textfile.Text(chain), textfile.Text(key))
-	if err != nil {
-		return false, err
-	}
-	c.chain, c.key = chain, key
-	c.pair.Store(&pair)
-	return true, nil
 }
 
-// Expires is the end of the certificate being served.
-func (c *Certificate) Expires() time.Time { return c.pair.Load().Leaf.NotAfter }
+// Expires is the end of the certificate being served, or zero if there is none yet.
+func (c *Certificate) Expires() time.Time {
+	if pair := c.pair.Load(); pair != nil {
+		return pair.Leaf.NotAfter
+	}
+	return time.Time{}
+}
+
+// Trouble says why there is no certificate, or no newer one.
+func (c *Certificate) Trouble() error { return c.trouble.Load() }
 
 // Listener speaks TLS on port, for a server from NewServer.
 func (c *Certificate) Listener(port net.Listener) net.Listener {
-	return tls.NewListener(port, &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.pair.Load(), nil },
-	})
+	protocols := []string{"h2", "http/1.1"}
+	if c.challenge != nil {
+		protocols = append(protocols, acme.ALPNProto)
+	}
+	return tls.NewListener(port, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: protocols, GetCertificate: c.forHandshake})
+}
+
+func (c *Certificate) forHandshake(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if c.challenge != nil && slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
+		return c.challenge(hello)
+	}
+	ctx, cancel := context.WithTimeout(hello.Context(), firstCertificateWait)
+	defer cancel()
+	return c.pair.Await(ctx, func(pair *tls.Certificate) bool { return pair != nil })
 }

@@ -61,6 +61,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.protocols(&r)
 		out.traffic(r.Traffic)
 		out.storage(r.Storage)
+		out.venue(r.Venue)
 	}
 	if r.Prices != nil {
 		out.prices(r.Prices)
@@ -100,8 +101,9 @@ func (e exporter) machine(m Machine) {
 	e.gauge("damaged_folders", "How many data/damaged-* folders there are.", float64(m.DamagedFolders))
 	e.gauge("clock_ahead_seconds", "This clock less the median peer's, plus the way from that peer.", m.ClockAhead.Seconds())
 	e.gauge("clock_wrong", "1 if this validator is not ready, since its clock is too far from most of its peers'.", oneIf(m.ClockIsWrong))
-	if !m.CertificateExpires.IsZero() {
-		e.gauge("certificate_expiry_timestamp_seconds", "When the API's TLS certificate expires.", float64(m.CertificateExpires.Unix()))
+	if !m.CertificateExpires.IsZero() || m.CertificateTrouble != "" {
+		const help = "When the API's TLS certificate expires, or 0 if none could be had."
+		e.gauge("certificate_expiry_timestamp_seconds", help, float64(max(m.CertificateExpires.Unix(), 0)))
 	}
 }
 

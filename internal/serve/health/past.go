@@ -69,6 +69,8 @@ func (r *Report) WhyNotWhole() string {
 	switch b := r.Backfill; {
 	case b.Unfinished:
 		return r.WhyStillFetching()
+	case r.Observer != nil && !r.Ledger.Current:
+		return "no upstream has lately shown it how far the chain has come"
 	case r.Ledger.hasLostBlocks():
 		return "it lacks the newest blocks"
 	case r.Ledger.AllInDoubt || len(r.Ledger.Unheard) > 0:

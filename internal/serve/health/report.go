@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
@@ -40,6 +41,7 @@ type Report struct {
 	Machine  Machine  `json:"machine"`
 	Storage  Storage  `json:"storage"`
 	Traffic  Traffic  `json:"traffic"`
+	Venue    Venue    `json:"venue"`
 	// Prices is nil for an observer, and until the sources have had time to answer.
 	Prices *feed.Summary `json:"prices,omitempty"`
 	// Work is nil unless it has a seat.
@@ -135,6 +137,8 @@ type Machine struct {
 	ClockAhead         time.Duration `json:"clock_ahead_ns"`
 	ClockIsWrong       bool          `json:"clock_is_wrong,omitempty"`
 	CertificateExpires time.Time     `json:"certificate_expires,omitzero"`
+	// CertificateTrouble says why the API has no TLS certificate, or no newer one.
+	CertificateTrouble string `json:"certificate_trouble,omitempty"`
 }
 
 // Traffic counts from when the validator's parts last started, but for what it holds now.
@@ -341,6 +345,8 @@ func (r *Report) warnings() (all []string) {
 	warn(n.VotingPower < n.QuorumPower && r.Ledger.Age > haltAfter, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
 	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
 	warn(r.Traffic.CancelOnly, "blocks are cancel-only: nothing trades until makers' cancels have caught up")
+	warn(r.Venue.WithdrawalsPaused, "withdrawals are paused, after a leap of an index or a large bankruptcy")
+	warn(r.Machine.CertificateTrouble != "", "the TLS certificate: %s", printable(r.Machine.CertificateTrouble))
 	warn(n.PassedOver, "the others do not wait for this validator's turns to propose")
 	warn(n.Liars > 0, "validators caught lying: %d", n.Liars)
 	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)
@@ -359,4 +365,14 @@ func (r *Report) warnings() (all []string) {
 	r.Storage.warn(warn)
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all
+}
+
+// printable makes one line of text that another's server may have chosen.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
 }

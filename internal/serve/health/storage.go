@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -67,7 +68,8 @@ func (e exporter) storage(s Storage) {
 	const volumes, written = "Bytes of volumes, by where they are.", "Bytes written to the node's own disk, by the part that wrote them."
 	const moved = "Bytes that were saved in the cold store and read back, or were read from it to answer."
 	if s.DaysLeft > 0 {
-		e.gauge("disk_days_left", "When the disk will be full at the pace of the last hours. Absent if it is not filling.", s.DaysLeft)
+		const day = 24 * time.Hour
+		e.gauge("disk_left_seconds", "When the disk will be full at the pace of the last hours. Absent if it is not filling.", s.DaysLeft*day.Seconds())
 	}
 	e.gauge("volume_bytes", volumes, float64(s.LocalBytes), "where", "local")
 	e.gauge("volume_bytes", volumes, float64(s.StoredBytes), "where", "store")

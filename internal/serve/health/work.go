@@ -46,7 +46,6 @@ func (w *Work) describePay() string {
 }
 
 func (e exporter) work(w *Work) {
-	dollars := func(amount unit.Micros) float64 { return float64(amount) / float64(unit.USD) }
 	e.send(prometheus.CounterValue, "missed_votes_total", "Blocks that were decided before this validator voted.", float64(w.MissedVotes))
 	e.gauge("at_work", "1 if the chain sees this validator vote and report prices, and so would pay it.", oneIf(w.whyNotSeen() == ""))
 	e.send(prometheus.CounterValue, "unpaid_blocks_total", "Blocks in which it forwent its share of the fees.", float64(w.UnpaidBlocks))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/outside"
@@ -25,9 +26,12 @@ import (
 // user's files or from a cloud's metadata service.
 type BucketConfig struct {
 	// URL is http(s)://HOST[:PORT]/BUCKET[/PREFIX].
-	URL                  string
-	Region               string // empty means us-east-1, which most other servers take too
-	AccessKey, SecretKey string
+	URL string
+	// Region, if empty, is the one in the name of Amazon's host, or else us-east-1, which most other servers take too.
+	Region                             string
+	AccessKey, SecretKey, SessionToken string
+	// Reload, if set, gives the keys as they are now.
+	Reload func() (Keys, error)
 }
 
 // A Bucket is a Backend on an S3-compatible server.
@@ -52,21 +56,25 @@ func ParseBucketURL(text string) (server *url.URL, bucket, prefix string, err er
 
 // NewBucket dials nothing yet.
 func NewBucket(c BucketConfig) (*Bucket, error) {
-	server, name, prefix, err := ParseBucketURL(c.URL)
-	if err != nil {
-		return nil, err
-	}
-	isSecure := server.Scheme == "https"
-	transport, err := minio.DefaultTransport(isSecure)
+	transport, err := minio.DefaultTransport(strings.HasPrefix(strings.ToLower(c.URL), "https:"))
 	if err != nil {
 		return nil, err
 	}
 	transport.Proxy = nil
+	return newBucket(c, outside.Watch(transport))
+}
+
+func newBucket(c BucketConfig, transport http.RoundTripper) (*Bucket, error) {
+	server, name, prefix, err := ParseBucketURL(c.URL)
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(server.Host, &minio.Options{
-		Creds:        credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
-		Secure:       isSecure,
-		Transport:    outside.Watch(transport),
-		Region:       cmp.Or(c.Region, "us-east-1"), // With none, the library would ask the server.
+		Creds:     credentials.New(&keyring{reload: c.Reload, last: Keys{c.AccessKey, c.SecretKey, c.SessionToken}}),
+		Secure:    server.Scheme == "https",
+		Transport: transport,
+		// With no region the library would ask the server. It builds Amazon's host from the region, whatever the URL says.
+		Region:       cmp.Or(c.Region, s3utils.GetRegionFromURL(*server), "us-east-1"),
 		BucketLookup: minio.BucketLookupPath,
 		MaxRetries:   2,
 	})
@@ -102,6 +110,8 @@ func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) (io
 		return download{body}, nil
 	case answer.Code == minio.NoSuchKey:
 		return nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	case answer.Code == "InvalidObjectState":
+		return nil, fmt.Errorf("it has moved to an archival storage class, which cannot be read: restore it, and end the bucket's rule that moves files there: %w", err)
 	case answer.StatusCode/100 == 4 && answer.StatusCode != http.StatusRequestTimeout && answer.StatusCode != http.StatusTooManyRequests:
 		return nil, err
 	default:
