@@ -418,6 +418,7 @@
 - [Bug 1906: notes stand in for safe defaults](fixed/operations/bug-1906-notes-in-place-of-safe-defaults.md)
 - [Bug 1971: `halyard backup` replaced any file that it was given](fixed/operations/bug-1971-backup-replaces-any-file.md)
 - [Bug 2420: the admin port gave no execution trace of a busy node](fixed/operations/bug-2420-no-execution-trace.md)
+- [Bug 2460: mismatches with the outside, and a status that misled](fixed/operations/bug-2460-mismatches-with-the-outside.md)
 
 ## fixed/ordering
 

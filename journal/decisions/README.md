@@ -120,6 +120,7 @@
 - [What an independent operator needs](operations/operators.md)
 - [Promises given back](operations/promises-given-back.md)
 - [How a network comes to have protocol 3](operations/protocol-3.md)
+- [Services, alerts and TLS](operations/services-and-alerts.md)
 - [Eleven bugs that became stated limits](operations/stated-limits.md) (replaced)
 
 ## ordering

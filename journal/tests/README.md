@@ -20,6 +20,7 @@
 - [Tests that changed with the ledger's heavy blocks](heavy-blocks.md)
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
 - [Tests that changed with the one snapshot](one-snapshot.md)
+- [Tests changed with the operators' pages and the units](operators-pages-and-units.md)
 - [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
