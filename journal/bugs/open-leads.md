@@ -35,7 +35,8 @@ The project's own testers left these. None has a number yet.
 | The fixes to stalls | `deserted` still waits up to 12.8 s of the 15 allowed | Seen |
 | | A liar that leaves no evidence is still counted on to save a cut. Liars in a row that send sketches to all, and their block to a few, were not tried | By reading |
 | | `TestLiarsWithTurnsInARowDoNotStopTradingForLong` failed on a machine with a load of 130, where even its control's blocks took 5 to 20 s | Once, not traced |
-| New seeds of the adversary | Beside three liars, restarted validators' saved floors cost a height three rounds, and [one was not back in 10 s](../runs/reviews/first-check-of-protocol-4.md#new-seeds-of-the-adversary-on-4bc97414) | Seed 410192 |
+| New seeds of the adversary | Beside three liars, restarted validators' saved floors cost a height three rounds, and [one was not back in 10 s](../runs/reviews/first-check-of-protocol-4.md#new-seeds-of-the-adversary-on-4bc97414) | Seed 410192. It passes now, but the code has changed its course, and the floors' rounds were not traced |
+| The one snapshot | After a crash of all at the peak, [blocks were cancel-only for 16 s](../decisions/recovery/one-snapshot.md#coming-back), while they read cancels that had been sent again | One run on 13 machines |
 | The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
 | The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
 | [Runs on 60 machines](../runs/measurements/where-the-time-goes.md#again-with-early-words-and-cuts-by-match-time) | The lab sent up to 21 s and 61 s late, in both runs of its newer clients with 19 down. Its machines were robbed, but the older lab did not stall so | Two runs |

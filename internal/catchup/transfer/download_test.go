@@ -88,6 +88,8 @@ func (d *donors) timeFetch(to io.WriterAt) (took time.Duration, err error) {
 		})
 		select {
 		case err := <-d.ended:
+			d.mu.Lock()
+			defer d.mu.Unlock()
 			d.t.Logf("took %v: %v; gets by donor: %v", time.Since(began), err, d.sent)
 			return time.Since(began), err
 		case <-time.After(peering.AskEvery):

@@ -44,6 +44,8 @@ In one run a validator wrote [a backup](../../../docs/operating/runbook.md#backu
 
 ## Restarts
 
+[A later run](../../decisions/recovery/one-snapshot.md#coming-back) had no fill for 28 s after all were killed.
+
 A validator votes as soon as it has its ledger. It witnesses, and shows open orders, once [its book](../../../docs/internals/recovery.md#the-book) is current. Times are from the start of the process, with the load going on.
 
 | | Book current after, s | Method |
