@@ -263,3 +263,18 @@ func readAll(files vfs.FS, writes int) error {
 	}
 	return nil
 }
+
+// A node may be lending a copy while `halyard recover` searches it.
+func TestACopyThatIsBeingSalvagedKeepsNoReaderOut(t *testing.T) {
+	dir := t.TempDir()
+	db := must(Open(dir, Options{}))
+	fill(t, db, 20, 500)
+	check(t, db.Close())
+	lent := must(Open(dir, Options{ReadOnly: true, Salvage: true}))
+	for _, o := range []Options{{ReadOnly: true, Salvage: true}, {ReadOnly: true}} {
+		if count := countAndClose(t, must(Open(dir, o))); count != 20 {
+			t.Errorf("with %+v it has %d keys", o, count)
+		}
+	}
+	check(t, lent.Close())
+}

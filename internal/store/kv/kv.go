@@ -38,6 +38,7 @@ type Options struct {
 	// ReadOnly changes no file, and does not look at the notes of what was synced.
 	ReadOnly bool
 	// Salvage, with ReadOnly, opens a damaged database without the writes that follow any damage to its logs.
+	// It is for copies, which nothing writes, so it takes no lock and keeps no other reader out.
 	Salvage bool
 	// Tune adjusts Pebble's options.
 	Tune func(*pebble.Options)
@@ -64,7 +65,7 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	var err error
 	if o.Salvage {
-		if files, err = upToDamage(files, dir); err != nil {
+		if files, err = upToDamage(unlocked{files}, dir); err != nil {
 			return nil, err
 		}
 	}

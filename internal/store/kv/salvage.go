@@ -11,6 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 )
 
+// unlocked is a file system whose locks exclude nobody.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
 // shortenedLogs is a file system on which one log is cut short, and no later one exists.
 type shortenedLogs struct {
 	vfs.FS
