@@ -611,6 +611,7 @@
 - [Bug 1862: a new disk, and a rebuilt book, synced once for each block](fixed/recovery/bug-1862-a-sync-for-each-block.md)
 - [Bug 2261: a survey of the old store could count for an adopted one](fixed/recovery/bug-2261-a-survey-of-the-old-store.md)
 - [Bug 2320: an import of a given-up block was taken in a second round](fixed/recovery/bug-2320-importing-a-given-up-block.md)
+- [Bug 2321: a copy that the node was lending stopped a go-ahead](fixed/recovery/bug-2321-a-lent-copy-stops-a-go-ahead.md)
 
 ## fixed/screen
 
