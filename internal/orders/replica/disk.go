@@ -58,6 +58,7 @@ type saving struct {
 	bases atomic.Pointer[basesOf]
 	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
 	progress *watch.Value[float64]
+	putOff   float64 // what progress leaves out until the book has caught up; Replica.mu guards it
 	failure  *watch.Value[error]
 	// replaysTo is the newest block that was committed when the checkpoint was read. It is set under Replica.mu, and never beside the follower.
 	replaysTo unit.Height
@@ -307,6 +308,7 @@ func (r *Replica) saveCheckpoints(ctx context.Context) error {
 			return err
 		}
 		r.mu.Lock()
+		r.saving.putOff = 0
 		r.saving.progress.Store(0)
 		r.mu.Unlock()
 		if err := r.saveNextCheckpoint(ctx); err != nil {

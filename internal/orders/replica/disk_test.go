@@ -269,6 +269,20 @@ func TestABookSaysHowMuchOfItsReplayIsLeft(t *testing.T) {
 	})
 }
 
+func TestABookThatIsFarBehindIsSavedOnceItHasNearlyCaughtUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.cutsSync, v.outcomesSync = make(chan struct{}), make(chan struct{}) // so no checkpoint ends
+		v.trade(4 * periodBlocks)
+		close(v.cutsSync)
+		synctest.Wait()
+		v.requireBook()
+		close(v.outcomesSync)
+		synctest.Wait()
+		require.Greater(t, v.store.Label().Height, v.height()-farBehind-1)
+	})
+}
+
 func TestEachCheckpointIsABaseOfTheNextUntilThereIsASnapshot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)

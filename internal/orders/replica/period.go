@@ -32,6 +32,10 @@ const (
 
 	// If a checkpoint takes maxPeriods to write, the book waits for it.
 	maxPeriods = 2
+
+	// While a book is over farBehind blocks behind, a period may be catchUpStretch times as long. Its cores are full,
+	// so a checkpoint takes 20 s at the design peak, and the book would wait for one after another.
+	farBehind, catchUpStretch = 32, 4
 )
 
 // shareOfPeriod is how much of a period one block takes up, in a book and ledger of so many items.
@@ -45,6 +49,7 @@ func shareOfPeriod(work unit.Work, took time.Duration, items float64, mostBlocks
 // beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
 func (r *Replica) beginPeriod() {
 	if r.cfg.Disk != nil {
+		r.saving.putOff = 0
 		r.saving.progress.Store(r.cfg.Disk.Phase)
 	}
 }
@@ -55,8 +60,15 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 		return
 	}
 	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
-	share := shareOfPeriod(t.work(), took, items, r.saving.genesis.Rules.Blocks(mostPeriodBlocks))
-	r.saving.progress.Store(r.saving.progress.Load() + share)
+	rules := &r.saving.genesis.Rules
+	mostBlocks := rules.Blocks(mostPeriodBlocks)
+	share := shareOfPeriod(t.work(), took, items, mostBlocks)
+	counted := share + r.saving.putOff
+	if t.Header.Height+rules.Blocks(farBehind) < r.backlog.newest.Load() {
+		counted = max(share/catchUpStretch, 1/float64(mostBlocks))
+	}
+	r.saving.putOff += share - counted
+	r.saving.progress.Store(r.saving.progress.Load() + counted)
 }
 
 // awaitSlowDisk keeps the book from getting ever further from its checkpoint.

@@ -49,6 +49,7 @@ Only the regular snapshot is left. An asker takes it from any peers or its own d
 | All are killed: no fill for | 10 s | 18.9 s | **28 s:** 11 with no block, and then cancel-only blocks |
 
 - **My guess was that replay had become fast enough.** A returner matches about 10 blocks a second, on 3 of its 4 cores. Its profile is flat: the match takes about a third, and admission's summary, the ledger's own catching up, the mesh, the archive and the collector 6 to 7% each. 15 s needs 30 blocks a second, or a snapshot that is under a minute old.
+- Long replays also [waited for their own checkpoints](../../bugs/fixed/recovery/bug-2340-replay-waits-for-checkpoints.md). That was mended after this run.
 - **After the crash of all, five books were ready in 11 s,** of which 3 to 4 went on reading. The rest went on a backlog of 2.7 million units of work, mostly cancels that clients had sent again, at a second or two a block. The four returners were 300 to 550 blocks behind, and declined their turns. In the earlier run three of them had just fetched a book. The backlog is the next thing to cut.
 - A proposer with over 16 blocks left to replay now passes its turn at once. Each had waited 2 s for its own book. That gain was not measured by itself.
 - Reading 3.1 million orders on four cores took 2.2 to 2.4 s and 8.4 s of the processor. With a radix sort, frames decoded in place and admission's keys prefetched, it took 1.5 to 2.0 s and 5.3 to 7.0. Those are two runs of each, on a busy machine.
