@@ -612,6 +612,7 @@
 - [Bug 2261: a survey of the old store could count for an adopted one](fixed/recovery/bug-2261-a-survey-of-the-old-store.md)
 - [Bug 2320: an import of a given-up block was taken in a second round](fixed/recovery/bug-2320-importing-a-given-up-block.md)
 - [Bug 2321: a copy that the node was lending stopped a go-ahead](fixed/recovery/bug-2321-a-lent-copy-stops-a-go-ahead.md)
+- [Bug 2340: a long replay waited for its own checkpoints](fixed/recovery/bug-2340-replay-waits-for-checkpoints.md)
 
 ## fixed/screen
 
