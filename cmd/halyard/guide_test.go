@@ -77,7 +77,7 @@ func (g *guide) machine(name string, env ...string) *machine {
 	m.env = append(env, "ROOT="+m.root, "PATH="+m.path("bin")+":"+os.Getenv("PATH"), "UNITS="+units, "HEIGHT_FILE="+filepath.Join(g.home, "height"),
 		"CHAIN=guide-1", "NAME="+name, "REGION=here", "HOST=127.0.0.1",
 		"DIR="+m.path("home"), "BIN="+m.path("bin/halyard"), "NEW="+m.path("new"), "BACKUP="+m.path("backup.tgz"),
-		"COPY="+m.path("data.tar"))
+		"DATA_BACKUP="+m.path("data.tar"))
 	release := func(name string) string {
 		return fmt.Sprintf("#!/bin/sh\n[ \"$1\" != node ] || echo release %s\n%s=1 GORACE=atexit_sleep_ms=0 exec '%s' \"$@\"\n", name, mainVariable, self(g.t))
 	}

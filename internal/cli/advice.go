@@ -29,7 +29,7 @@ func warnOfOperatorKeys(out io.Writer, home string) {
 	files, _ := os.ReadDir(home) // whoever may not list the folder is not its operator
 	for _, file := range files {
 		if name := file.Name(); strings.HasSuffix(name, config.OperatorKeyFile) || name == config.OperatorKeysFolder {
-			fmt.Fprintf(out, "Warning:    %s signs decrees, and must not be on this machine: move it offline, and out of any copy of this folder\n", filepath.Join(home, name))
+			fmt.Fprintf(out, "Warning:    %s signs decrees, and must not be on this machine: move it offline, and out of any backup of this folder\n", filepath.Join(home, name))
 		}
 	}
 }

@@ -39,6 +39,11 @@ The shipped file scrapes the bridge too. A job that must be deleted fails loudly
 So one loop asks it, with a back-off, and handshakes get whatever that loop last had. Only the authority's own challenge reaches it. It hides a renewal's error, so the node can only say that one is overdue.
 There is no default authority: naming one is the operator's acceptance of its terms, and no test can reach one by mistake. Only `tls-alpn-01` is used, so there is no second port. certmagic would add DNS challenges, and a dozen modules.
 
+## What was run
+
+CI runs each unit's command against a socket that stands in for systemd's, a validator whose goroutine for blocks hangs, the shipped files in Prometheus and Alertmanager, and an authority of its own.
+Once, by hand: a node got a certificate from Pebble 2.4.0 on loopback, `systemd-analyze verify` passed all four units (systemd 252), and GoReleaser put them in the package, beside a stand-in binary. systemd itself, a public authority and Grafana were not run.
+
 ## Prices
 
 Coinbase's ticker speaks only at a trade. Its heartbeat does not say that the best prices stand, only that the feed does. So it renews a quote as a venue's new date on an old book does: for a minute at most, and for 10 s once two others have moved away.
