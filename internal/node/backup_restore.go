@@ -77,7 +77,9 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope)
 	if r.Outlook, err = cfg.inspect(r.unpacked, listed); err != nil {
 		return nil, err
 	}
-	r.OwnHeight = newestHeight(data)
+	if data.CheckStopped() == nil {
+		r.OwnHeight = newestHeight(data)
+	}
 	if scope == Whole && r.unpacked.Has(engineDir) == r.isObserver {
 		r.Scope = OnlyLedger
 	}

@@ -17,3 +17,5 @@ For someone else to check. [The design](../decisions/recovery/manifest.md) says 
 | `storage/migration_test.go` | The move is offline, so the tests of reading and writing during it are gone. The power cut after each share stays, with tombstones |
 | `TestBorrowedCandlesAreNotCountedTwiceByTheLastRelease` | Deleted. 0.2.0 no longer runs on this release's data |
 | The trial `rolling` | All but one validator go by way of a55afadd. `rolling-third` now also goes back once |
+
+`TestAReceiptOutlastsItsHeadersAndItsSigners` now takes the old headers from the heir too. A new book comes with the records since its snapshot, so the heir had got them back, and the test's own premise failed. The late observer still gets the receipt with no header.

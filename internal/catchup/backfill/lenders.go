@@ -22,6 +22,9 @@ const (
 	maxInVain = 30 * time.Second
 )
 
+// errNotKept says that an item was true, and is still lacking. The archive may have pruned it at once.
+var errNotKept = errors.New("the archive has not kept it")
+
 // A Follower puts a request to an observer that follows this node. It returns what AnswerGetPage gave there, or nil once ctx ends.
 type Follower func(ctx context.Context, request []byte) []byte
 
@@ -107,7 +110,8 @@ func (b *Backfill) borrow(ctx context.Context, s *search, l *lender, lack archiv
 	}
 	items = items[:min(uint64(len(items)), lack.High-lack.Low+1)]
 	var refusal error
-	if len(items) == 0 || len(items[0]) == 0 {
+	isGiven := len(items) > 0 && len(items[0]) > 0
+	if !isGiven {
 		l.locate(ctx, s, lack.High, items)
 	} else if refusal = b.store(ctx, s, lack.High, items, l); refusal != nil && !isRefusal(refusal) {
 		held.mayHave, held.isUnsure = held.mayHave.Without(1, lack.High), true
@@ -120,10 +124,13 @@ func (b *Backfill) borrow(ctx context.Context, s *search, l *lender, lack archiv
 	if err != nil && !errors.Is(err, errStillLooking) {
 		return err
 	}
-	if held.inVain += time.Since(began); left.High < lack.High && len(items) > 0 && len(items[0]) > 0 {
+	if held.inVain += time.Since(began); isGiven && left.High < lack.High {
 		held.inVain = 0
 		b.noteGain(s, l)
 		return nil // Any item that was refused is now the first of a page, and is judged as that.
+	}
+	if isGiven && refusal == nil {
+		refusal = errNotKept
 	}
 	b.takeRefusal(s, l, lack.High, uint64(len(items)), refusal)
 	return nil
@@ -144,7 +151,7 @@ func (b *Backfill) takeRefusal(s *search, l *lender, top, count uint64, why erro
 	case why == nil || isTracing:
 	case isUntied:
 		held.mayHave = held.mayHave.Without(untied.nextToTry(s.part)+1, top)
-	case errors.Is(why, errUnvouched):
+	case errors.Is(why, errUnvouched), errors.Is(why, errNotKept):
 		held.mayHave = held.mayHave.Without(top-count+1, top)
 	case l.kind == aCopy || errors.Is(why, errGivenUp): // That must not hide what lies below.
 		held.mayHave = held.mayHave.Without(top, top)

@@ -28,12 +28,17 @@ func (m *member) pruneEarly() {
 	require.NoError(m.t, os.WriteFile(filepath.Join(m.home, prunesEarlyFile), nil, 0o600))
 }
 
+// These begin the archive's keys.
+const headerSpace, spareSpace, recordSpace = 'h', 'p', 'b'
+
 // loseHeaders leaves a stopped node's archive as the first release's pruning did. This release can make no withdrawal of protocol 1.
-func (m *member) loseHeaders(below unit.Height) {
+func (m *member) loseHeaders(below unit.Height, spaces ...byte) {
 	db, err := kv.Open(filepath.Join(m.data(), "archive", "ledger"), kv.Options{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(m.t, err)
 	b := db.NewBatch()
-	err = b.DeleteRange([]byte{'h'}, binary.BigEndian.AppendUint64([]byte{'h'}, uint64(below)), nil)
+	for _, space := range spaces {
+		err = errors.Join(err, b.DeleteRange([]byte{space}, binary.BigEndian.AppendUint64([]byte{space}, uint64(below)), nil))
+	}
 	require.NoError(m.t, errors.Join(err, b.Commit(pebble.Sync), b.Close(), db.Close()))
 }
 
@@ -44,7 +49,7 @@ func TestAReceiptOutlastsItsHeadersAndItsSigners(t *testing.T) {
 	lostBelow := paidAt + 2*handover.Stride
 	founder.reach(lostBelow + 4*handover.Stride)
 	founder.kill()
-	founder.loseHeaders(lostBelow)
+	founder.loseHeaders(lostBelow, headerSpace)
 	founder.start()
 	ready(founder)
 	founder.reach(unit.Height(founder.status().GetHeight()) + 3) // It seems ready on its last block from before the kill.
@@ -60,6 +65,10 @@ func TestAReceiptOutlastsItsHeadersAndItsSigners(t *testing.T) {
 	ready(heir)
 	heir.reach(n.change(founder, nil) + 2)
 	founder.kill()
+	heir.kill() // Its book came with the records since the genesis, from the founder's spares.
+	heir.loseHeaders(lostBelow, headerSpace, spareSpace, recordSpace)
+	heir.start()
+	n.await("the heir to serve the receipt again", hasReceipt(heir))
 	lacking := &pb.GetAncestryRequest{Height: uint64(paidAt), FromHeight: uint64(paidAt/handover.Stride+1) * handover.Stride}
 	require.Nil(t, ask(heir.api.GetAncestry, lacking), "the header is not gone")
 

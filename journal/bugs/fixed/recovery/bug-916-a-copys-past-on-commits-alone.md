@@ -59,3 +59,5 @@ So receipts take at most a fifth of the time while blocks are coming, since thos
 ## At its cause
 
 From protocol 4 a restart begins [a timeline](../../../decisions/recovery/timelines.md), and every later header says exactly which blocks it gave up. A node neither offers nor imports one of those, and clients refuse them. The pauses serve only protocol 3.
+
+Since [the manifest](../../../decisions/recovery/manifest.md), the blocks of a restored archive come by this rule too, also those of one that an earlier release restored. The adversary's scenario `refusers` fails with the rule undone.
