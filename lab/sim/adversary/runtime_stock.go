@@ -13,4 +13,6 @@ var (
 	maxDirect    *int64
 )
 
-func replaceSystem(w *world) { _ = []any{w.dial, w.listen, w.sync, w.matching, fullSyncs{}} }
+func replaceSystem(w *world) {
+	_ = []any{w.dial, w.listen, w.sync, w.noteRename, w.matching, fullSyncs{}}
+}
