@@ -23,7 +23,8 @@ func TestTheRunbookIsShort(t *testing.T) {
 	require.LessOrEqual(t, len(read(t, guideDir+"runbook.md")), 12_000)
 }
 
-// Four operators have a power cut of all. They then lose every disk but for one backup, and at last only their newest blocks.
+// Four operators have a power cut of all. They then lose every disk but for one backup, then only their newest blocks,
+// and at last they all restore one archive.
 func TestTheRunbook(t *testing.T) {
 	g := newGuide(t, 4)
 	organiser := g.machine("organiser", "CUSTODIANS="+signature.KeyOf(config.NewKey()).String())
@@ -102,6 +103,18 @@ func TestTheRunbook(t *testing.T) {
 	restart(3)
 	require.True(t, isToldOfARollback())
 
+	ana.follow("copy the data")
+	goOn()
+	each(operators, kill)
+	each(operators, func(m *machine) {
+		m.env = append(m.env, "COPY="+ana.path("data.tar"))
+		m.do(`rm -r "$DIR"`)
+		m.follow("restore the keys")
+		m.follow("restore an archive") // Bug 2321
+	})
+	restart(4)
+	require.True(t, isToldOfARollback())
+
 	for _, step := range disasterSteps {
 		_, ran := g.ran.Load(step)
 		require.True(t, ran, step)
@@ -123,8 +136,15 @@ func (m *machine) awaitAdvice(flags string) []string {
 
 func (m *machine) goAheadWhenAdvised() {
 	m.do(fmt.Sprintf(`timeout %v bash -c 'until halyard status --json --home "$DIR" 2>&1 | grep -q all_in_doubt; do sleep 0.2; done'`, patience.Seconds()))
-	if advised := m.awaitAdvice(`--height ([1-9][0-9]*) --root ([0-9a-f]{64})`); advised != nil {
-		m.env = append(m.env, "HEIGHT="+advised[1], "LEDGER="+advised[2])
-		m.follow("go ahead")
+	advised := m.awaitAdvice(`--height ([1-9][0-9]*) --root ([0-9a-f]{64})( --give-up [0-9]+)?`)
+	if advised == nil {
+		return
 	}
+	m.env = append(m.env, "HEIGHT="+advised[1], "LEDGER="+advised[2])
+	if advised[3] == "" {
+		m.follow("go ahead")
+		return
+	}
+	// Only an archive that was restored alone may trail the engine of its backup.
+	m.do(`test -d "$DIR"/data/restored-*/engine; ` + strings.TrimSpace(m.steps["go ahead"]) + advised[3])
 }
