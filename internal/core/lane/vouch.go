@@ -77,12 +77,12 @@ func (s *Store) MayBeVouched(b *Batch) bool {
 	return false
 }
 
-// BookLag is how long ago the oldest block that the book has yet to follow was committed.
-// It reports false if there is no such block. Blocks that read no batch do not count.
-func (s *Store) BookLag(now unit.Time) (lag unit.Time, trails bool) {
+// BookLag is how many blocks the book has yet to follow, and how long ago the oldest was committed.
+// Blocks that read no batch do not count.
+func (s *Store) BookLag(now unit.Time) (lag unit.Time, blocks int) {
 	unfollowed := s.blocks[s.above(s.book):]
 	if len(unfollowed) == 0 {
-		return 0, false
+		return 0, 0
 	}
-	return now - unfollowed[0].since, true
+	return now - unfollowed[0].since, len(unfollowed)
 }

@@ -10,9 +10,14 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// parkAfter is the book's lag at which batches begin to be parked. They are parked until the
-// book has caught up altogether, or else a slow validator would stay at that lag for ever.
-const parkAfter = unit.Second
+// Batches begin to be parked once the book lags by over parkAfter, and by parkAfterBlocks. They are parked until
+// it has caught up altogether, or else a slow validator would stay at that lag for ever.
+//
+// Time alone will not do. One slow block can leave most books that late, and nobody claims a parked batch, so no cancel would get a receipt.
+const (
+	parkAfter       = unit.Second
+	parkAfterBlocks = 3
+)
 
 // park reports false if the sender has too much waiting already.
 func (g *intake) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
@@ -37,8 +42,8 @@ func (g *intake) overhear(d *delivery, b *lane.Batch) {
 // reviewParked must follow every move of the ledger or the book. It starts and stops the parking,
 // and has those batches verified which cannot expect a block to vouch for them any longer.
 func (g *intake) reviewParked() {
-	lag, trails := g.store.BookLag(g.now())
-	g.parking = trails && (g.parking || lag > parkAfter)
+	lag, blocks := g.store.BookLag(g.now())
+	g.parking = blocks > 0 && g.parking || blocks >= parkAfterBlocks && lag > parkAfter
 	due := func(d *delivery) bool { return !g.parking || !g.store.MayBeVouched(d.checked.Batch) }
 	released := g.inbox.unpark(due, g.now())
 	if released {

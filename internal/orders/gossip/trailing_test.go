@@ -61,6 +61,22 @@ func TestTrailingBookVerifiesNothingUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
+// Bug 2400.
+func TestABookThatIsOneSlowBlockBehindStillVerifies(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 4, nil)
+	net.block(0, 0, 1, 2)
+	net.follow(0, 1, 2)
+	time.Sleep(parkAfter.Duration() * 4 / 3)
+	net.block(0, 0, 1, 2)
+	net.follow(0, 1, 2)
+	net.awaitHeld(3)
+
+	before := net.nodes[3].Stats().Kept
+	net.publish(0, 1, 2)
+	meshtest.Eventually(t, "the new batches are verified", func() bool { return net.nodes[3].Stats().Kept >= before+3 })
+}
+
 // Bug 109. A validator with no book reads a block's batches in order to save them, before any block has vouched for them.
 func TestAParkedBatchCanBePulledFromItsOrigin(t *testing.T) {
 	t.Parallel()
