@@ -64,7 +64,10 @@ func (w *world) runBusyLane() {
 	tried, late := 0, 0
 	for range 16 {
 		offer := w.traders.Quote()
-		w.submit(dice.OneOf(w.machines...), offer)
+		// The busy lane might shed the quote, and the cancel of no order is owed no receipt.
+		if idle := dice.OneOf(w.those(func(m *machine) bool { return m != busy })...); !w.submit(idle, offer) {
+			w.fail("%v has refused a quote, though its lane is idle", idle)
+		}
 		time.Sleep(500 * time.Millisecond)
 		isBeyondShare := busy.running().Gossip.Stats().Backlog > equalShare
 		w.sendCancel(busy, offer.Nonce, w.traders.CancelQuote(offer))
