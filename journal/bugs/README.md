@@ -505,6 +505,7 @@
 - [Bug 2100: trading stops when f come back beside a few books that trail](fixed/ordering/bug-2100-witnesses-abstain-for-returners.md)
 - [Bug 2120: trading resumed before a halt's cancels were read](fixed/ordering/bug-2120-a-pause-shorter-than-the-lag.md)
 - [Bug 2230: a validator that had restarted took the orders of a halt](fixed/ordering/bug-2230-a-restart-forgets-a-halt.md)
+- [Bug 2400: one slow block could stop every cancel's receipt](fixed/ordering/bug-2400-one-slow-block-stopped-receipts.md)
 - [Bug 2480: slow clocks could date a block too early for a received cancel](fixed/ordering/bug-2480-slow-clocks-backdate-a-cut.md)
 
 ## fixed/recovery
