@@ -10,7 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/testkit/localmarks"
 	"github.com/halyard-exchange/halyard/lab/run/crowd"
 )
 
@@ -40,7 +42,9 @@ func crowdInitCommand() *cobra.Command {
 				return err
 			}
 			for i, host := range hosts {
-				fmt.Fprintf(cmd.OutOrStdout(), "on %s: halyard node --home %s\n", host, config.HomeOf(args[0], i))
+				// A validator that cannot find its record's mark asks its peers what it may sign, and a lone one has none.
+				fmt.Fprintf(cmd.OutOrStdout(), "on %s: %s=%s halyard node --home %s\n",
+					host, signrecord.RuntimeDirVariable, localmarks.Folder, config.HomeOf(args[0], i))
 			}
 			return nil
 		},
