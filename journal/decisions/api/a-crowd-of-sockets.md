@@ -41,6 +41,9 @@ One validator had two cores of a busy machine, with 500 bots that sent 1,000 req
 | 10,000, before | 50 / 352 |
 | 10,000, after | 32 / 128 |
 
+With four cores of that machine, three runs of 15 s gave p99s of 36, 29 and 32 ms with no listeners. With 10,000 they gave 31, 42 and **188**, on about 1.9 cores and 1.1 GB, for 67 MB/s.
+So the target of 50 ms more was met in two. The third was not traced. The chain was nearly idle, and the listeners' own delays were not measured.
+
 ## Not built: prices in every block
 
 A validator reports its prices every 500 ms, so a streaming source reaches the index no sooner. Reporting at each block is a small change to the feed.

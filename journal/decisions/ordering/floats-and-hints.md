@@ -57,3 +57,18 @@ As before, only the curve library refuses a signature. The test of purity excuse
 On 60 hosts a profile still showed small pools. Rounds began 15 ms apart, but under floors a verdict is first needed for a claim, and claims are made on ticks.
 So a round now ends just before each tick (`gossip/gathering.go`). A `Read`, a full pool or a turn to propose starts one sooner, as before.
 With 60 simulated validators there were 80 rounds in 30 ticks, and receipts took 316 to 322 ms. Now there are 31, and they take 311 to 312. The processor time saved was not measured by itself.
+
+## With default settings
+
+Three runs of 14 s on the idle machine, with 8 cores and no AVX-512, on 79f76176's parent. A million messages a second were offered.
+
+| Run | Messages a second | Fills | Cores | Verifying | Decoding | Match | ms from cut to commit | MiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | **834,858** | 45,016 | 6.93 | 1.65 | 0.96 | 1.92 | 969 | 7,984 |
+| 2 | 1,001,865 | 63,892 | 5.88 | 1.52 | 0.34 | 2.01 | 203 | 5,663 |
+| 3 | 991,766 | 63,989 | 6.07 | 1.63 | 0.36 | 2.08 | 208 | 6,002 |
+
+So a message costs about 6 µs with its share of the fills, and the target is 4. The first run was the first on a fresh virtual machine, and the rig itself was 223 ms late.
+I suspect the first touch of that machine's memory, but did not show it. Either way, a validator that falls behind at this rate spends three times as much on decoding.
+
+The peak on 2 cores and 2,560 MiB was carried in three runs of 12 s, on 0.97 to 1.09 cores and 2,041 to 2,217 MiB. Among 60 real hosts of 2 cores only 67% of it was accepted.
