@@ -10,7 +10,7 @@
 | `TestADirectoryHasTheRootTheAccountsAndTheChangesOfATrie` | Its scans no longer ask for overdue accounts | That trait is gone. The survey's test still finds every overdue account |
 | `TestShadowChecksSignaturesEarlyAndPassesNoForgery` | Requires all signatures to be checked early, and forges at four fixed places | It forged on each side of the last early one, and none is late now. How they are split into batches depends on timing |
 | `TestShadowLetsNoBadBlockPass` | Its bugs change the Draft's list of orders, and not the body's | The body gets them only when it is sealed |
-| The planted bugs `never-liquidates` and `order-in-block-twice` | The same bugs, at the lines' new places | They apply. They were not run again on validators |
+| The planted bugs `never-liquidates` and `order-in-block-twice` | The same bugs, at the lines' new places | The checker still catches both on real validators |
 | `TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval` | Also plays a stranger's own approval | It shows [a wider bound](../impossible.md) |
 
 New: `TestAQueueGivesItsHoldersInOrderOfRank` and `TestADraftSeesWhatItsShadowHasClosedByForce`.

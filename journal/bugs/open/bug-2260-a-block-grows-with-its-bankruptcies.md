@@ -13,4 +13,7 @@ It takes a real move, and `2 × min_margin` for each pool.
 
 Protocol 4 also drops every stranded order in the block of a jump, where a block had dropped 131,072. That work is bounded only by the size of the book. It was 190 ms of CPU for 250,000 orders.
 
+**It has been halved.** [On 8 idle cores](../../decisions/ledger/heavy-blocks.md#together) that block now takes 3.4 to 3.6 s, where it took 6.0 to 11.8. The benchmark is the worst shape: one chain of refunds, and addresses that crowd one section.
+The turns, the refunds, the table of waiting fills, and closing and hashing that one section are each still on one goroutine. The work still grows with the pools, so the test still fails.
+
 **A fix that was not tried.** Plan at once up to a size that one block can afford, and spread only larger plans. That needs the planner that kept its state between blocks, which was deleted, and brings bug 936 back above that size.

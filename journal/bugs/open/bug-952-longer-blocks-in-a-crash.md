@@ -21,4 +21,6 @@ So each way to the old limit refuses orders that the network could carry, or kee
 **The window now goes by the share of time that the book spends matching,** and the model still gives 1.10 s and 0.95 s, at 73% of the matcher's speed. Blocks of 0.7 s need a rate of at most 64% of it, and the test of the present limits requires two thirds.
 So in this model no window passes both tests. One of the two limits must be given up, or a block's fixed cost must fall. [Closing a bankruptcy in one block](../../decisions/ledger/crash-in-one-block.md) does not bear on it.
 
+[A faster ledger](../../decisions/ledger/heavy-blocks.md) does not either, since the model sets the matcher's speed by the load. With a fixed cost of 250 ms, blocks of 0.7 s leave a third of the matcher idle and shed 29% of the load.
+
 **The expected failure.** `TestBlocksOfDearWorkAreAsShortAsInTheFirstRelease` has the old limits, and reads no clock. `TestDearWorkIsHeldToShortBlocks` keeps the present ones.
