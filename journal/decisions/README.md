@@ -76,6 +76,7 @@
 - [Funding and fast makers](ledger/funding-and-fast-makers.md)
 - [Funding on the hour](ledger/funding-on-the-hour.md)
 - [A pool is paid its deficit and no more](ledger/haircut-surplus.md)
+- [The ledger's heavy blocks](ledger/heavy-blocks.md)
 - [The ledger's state as an immutable value](ledger/ledger-state.md)
 - [Liquidation that cannot fail](ledger/liquidation.md)
 - [A million accounts](ledger/million-accounts.md) (replaced)
