@@ -72,6 +72,11 @@ type Backfill struct {
 	untied      []Untied
 	receiptPass receiptPass
 
+	// mayHaveRecord lacks the heights that were found to have none since the archive's Fills became fills.
+	// A past with many holes would else be looked through several times a second.
+	mayHaveRecord archive.Spans
+	fills         uint64
+
 	hasCheckedOld   bool      // see checkOldBlocks
 	storeRestsUntil time.Time // The node's own cold store was down, and is not read before this.
 }

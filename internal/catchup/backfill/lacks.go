@@ -169,10 +169,15 @@ func (s *search) settle(low, high uint64) {
 
 // bookItemUpTo settles the heights that it passes. One that cannot be judged yet stays unsettled.
 func (b *Backfill) bookItemUpTo(s *search, top uint64) (archive.Span, error) {
+	if fills := b.archive.Fills(); fills != b.fills || b.mayHaveRecord == nil {
+		b.fills, b.mayHaveRecord = fills, archive.Everything()
+	}
 	for settled := 0; ; {
 		span := s.unsettled.UpTo(top)
-		if span.High == 0 {
-			return span, nil
+		if top = b.mayHaveRecord.UpTo(span.High).High; top == 0 {
+			return archive.Span{}, nil
+		} else if top < span.High {
+			continue
 		} else if settled == maxLooked {
 			return span, errStillLooking
 		}
@@ -190,6 +195,8 @@ func (b *Backfill) bookItemUpTo(s *search, top uint64) (archive.Span, error) {
 		default:
 			if top, err = b.below(need, span.High); err != nil {
 				return archive.Span{}, err
+			} else if need == lacksRecord {
+				b.mayHaveRecord = b.mayHaveRecord.Without(top+1, span.High)
 			}
 		}
 	}

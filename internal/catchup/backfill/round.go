@@ -172,7 +172,12 @@ func (r *round) answering() []*lender {
 
 func (b *Backfill) firstThatMayHave(s *search, within archive.Span, lenders []*lender) (*lender, archive.Span, error) {
 	for _, l := range lenders {
-		if lack, err := b.highestLack(s, l.of(s).mayHave.Within(within)); err != nil || lack.High != 0 {
+		held := l.of(s)
+		lack, err := b.highestLack(s, held.mayHave.Within(within))
+		if err == nil && s.part == archive.Blocks && !s.isOfLost { // Those above are here, and need no second look in this round.
+			held.mayHave = held.mayHave.Without(max(lack.High+1, within.Low), within.High)
+		}
+		if err != nil || lack.High != 0 {
 			return l, lack, err
 		}
 	}
