@@ -56,7 +56,7 @@ The first version of the test's model assumed that a grafted archive has a label
 
 ## The count of lines, which is missed
 
-The aim was 26,730 lines in `node`, `catchup` and `store`, without tests. They had 29,730 at a55afadd and 33,262 when this work began. They had 31,176 at its end, and 110 more have only moved to `internal/migrate`.
+The aim was 26,730 lines in `node`, `catchup` and `store`, without tests. They had 29,730 at a55afadd and 33,262 when this work began. They had 31,380 at its end, and 110 more have only moved to `internal/migrate`.
 
 - The manifest is no shorter than the markers. It must also read them, and it has the moves, the grafts and the reasons.
 - The history has 6,000 lines, of which about 2,300 repair it or borrow for it. Only making it a mere cache would delete those, and users would lose old candles and lists on a node that prunes.
