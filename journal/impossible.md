@@ -10,7 +10,7 @@ The third column is an attempt to break each proof, by a model that had written 
 | [The book outlives f liars and two lost disks](bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md) | A block must commit on 21 holders while 19 are down and 20 lag, and 19 of those may lie | Floors put a batch on 21 honest disks. But a cut may read beyond them, and must while 20 lag. Cuts that stopped there would have trading wait for laggards, which the brief forbids | `TestBooksAreGivenUpOnlyAfterLiarsAndTwoLostDisks` |
 | [No tiny order is dropped, and none holds back a taker](bugs/fixed/matching/bug-116-crumbs-are-dropped.md) | N orders before a quote take N fills, and a block's are bounded | One fill for a whole level. A voter with no book must still see each signed order, so the block grows as before | `TestTinyOrdersInAFullBlock` |
 | [A node with no book refuses no late cancel](bugs/fixed/ordering/bug-135-late-cancels.md) | It sees the same bytes as in a replay, and replays have no bound | Passing them to a peer that has a book. The link to that peer is then the bounded room, and the node must still choose which to drop | `TestATrailingValidatorTakesARefusedLateCancelOnceItIsSignedAgain` |
-| [No stranger can spoil a new API wallet](bugs/fixed/ledger/bug-924-cheap-ways-to-block.md) | The entry had no proof, so here is one. A pays W, B approves W, and W signs an order that names no account. Either A is a spoiler and W is B's wallet, or W is a newcomer and B a thief. The messages are the same, so a rule gives the order to the same account in both | A consent that W signs would tell them apart, but Hyperliquid's clients send none. Ignoring small payments only sets the price, and robs small newcomers | `TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval`, `TestANativeKeyCanFreeItself` |
+| [No stranger can spoil a new API wallet](bugs/open/bug-924-cheap-ways-to-block.md) | The entry had no proof, so here is one. A pays W, B approves W, and W signs an order that names no account. Either A is a spoiler and W is B's wallet, or W is a newcomer and B a thief. The messages are the same, so a rule gives the order to the same account in both | A consent that W signs would tell them apart, but Hyperliquid's clients send none. Ignoring small payments only sets the price, and robs small newcomers | `TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval`, `TestANativeKeyCanFreeItself` |
 | [Hyperliquid's clients can round for any tick and lot](bugs/fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md) | `meta` has one number, and a client's lot times its tick is always $0.000001 | Their rule of five figures makes the tick coarser at high prices, so some other markets work there. None works at every price | `TestMetaTellsStockClientsTheStepsOfEveryMarketThatMayBeListed` |
 | [Liars cannot put off a reset](bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md) | Until its last chunk, a liar that has kept the book is the last honest holder on a slow link | Asking for chunks at random, or proving each. A liar with the true book passes both, and withholds one | `TestLiarsPutOffAResetForNoLongerThanOneDownload` |
 | [A validator with a lost record never waits for a silent peer](bugs/fixed/consensus/bug-136-second-height-in-doubt.md) | Its forgotten vote may have reached only that peer | Signing again just what it signed before. A prevote depends on which proposal had come in time, so that cannot be worked out. It also takes over f faults | `TestAValidatorThatCameBackToALockWaitsOnlyForTheSilentPeer` |

@@ -11,6 +11,7 @@
 - [Bug 127: On starved hosts an overload stops blocks, and then trading, for too long](open/bug-127-starved-hosts.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
+- [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
 - [Bug 928: the first height of a large fault can take seconds](open/bug-928-first-height-of-a-fault.md)
 - [Bug 934: liars with turns in a row stop fills for 5 to 15 s](open/bug-934-liars-in-a-row.md)
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
@@ -309,7 +310,6 @@
 - [Bug 835: two payments are both `done`, and one is made](fixed/ledger/bug-835-two-payments-one-envelope.md)
 - [Bug 839: decreeing the present margins does not withdraw a rise](fixed/ledger/bug-839-rise-not-withdrawn.md)
 - [Bug 873: a revoked trading key keeps its owner from quoting for an hour](fixed/ledger/bug-873-pause-outlives-its-key.md)
-- [Bug 924: a stranger can get in a trader's way for $10](fixed/ledger/bug-924-cheap-ways-to-block.md)
 - [Bug 936: nobody trades while a very large bankruptcy is planned](fixed/ledger/bug-936-planning-stops-trading.md)
 - [Bug 1043: trades that tiers make free earn volume](fixed/ledger/bug-1043-free-volume.md)
 - [Bug 1045: a change of seats can leave too few to sign any decree](fixed/ledger/bug-1045-seats-end-decrees.md)

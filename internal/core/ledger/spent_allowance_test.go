@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -67,13 +68,7 @@ func TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval(t *testing.T) {
 	pay := func(wallet unit.Address) refusal.Code {
 		return c.do(testkit.Address("mal"), envelope.Transfer, envelope.AccountAction{Address: wallet, Amount: 10 * unit.USD})
 	}
-	approve := func(owner, wallet unit.Address) refusal.Code {
-		c.nonce++
-		request := &envelope.Request{Message: eip712.Message{Type: eip712.ApproveAgent}}
-		seal := envelope.Seal{Signer: owner, Account: owner, Nonce: c.nonce, Count: 1, Request: request}
-		approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet, Until: unit.MaxID.Time()}}
-		return c.draft.Act(&envelope.Excerpt{Seal: seal, Action: approval})
-	}
+	approve := func(owner, wallet unit.Address) refusal.Code { return c.draft.Act(c.approval(owner, wallet)) }
 	spoiled, fresh := numbered(0), numbered(1)
 	require.Equal(t, refusal.None, pay(spoiled))
 	require.Equal(t, refusal.KeyNotAllowed, approve(ana, spoiled))
@@ -84,4 +79,24 @@ func TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval(t *testing.T) {
 	require.Equal(t, refusal.KeyNotAllowed, approve(mal, fresh))
 	require.Equal(t, refusal.None, approve(mal, taken))
 	require.Equal(t, refusal.KeyNotAllowed, approve(ana, taken))
+}
+
+func (c *chain) approval(owner, wallet unit.Address) *envelope.Excerpt {
+	c.nonce++
+	request := &envelope.Request{Message: eip712.Message{Type: eip712.ApproveAgent}}
+	seal := envelope.Seal{Signer: owner, Account: owner, Nonce: c.nonce, Count: 1, Request: request}
+	approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet, Until: unit.MaxID.Time()}}
+	return &envelope.Excerpt{Seal: seal, Action: approval}
+}
+
+// The stranger learns the fresh key's address from the approval as it gossips, and has the faster link.
+func TestAStrangerWhoSeesAnApprovalCannotSpoilIt(t *testing.T) {
+	if knownbug.Open(t, 924, "the owner's approval is refused") {
+		return
+	}
+	c := newChain(t, testkit.Genesis(1, 1, "mal", "ana"))
+	c.open(unit.Second, nil)
+	gossiped := c.approval(testkit.Address("ana"), numbered(0))
+	c.draft.Act(c.approval(testkit.Address("mal"), gossiped.Action.Account.Address))
+	require.Equal(t, refusal.None, c.draft.Act(gossiped), "the owner's approval is refused")
 }

@@ -5,7 +5,7 @@ Status: current.
 ## The problem
 
 An API wallet does not sign its approval. So no block can tell a trader's new wallet from a newcomer whom a stranger has approved, and a payment to the address is wrong for one of them.
-Protocol 3 chose for the newcomer: a payment ended an unused approval. That let a stranger spoil a wallet for $10 ([bug 924](../../bugs/fixed/ledger/bug-924-cheap-ways-to-block.md)),
+Protocol 3 chose for the newcomer: a payment ended an unused approval. That let a stranger spoil a wallet for $10 ([bug 924](../../bugs/open/bug-924-cheap-ways-to-block.md)),
 and credited a mistaken deposit to a wallet ([bug 828](../../bugs/fixed/bridge/bug-828-deposit-to-an-unused-api-wallet.md)). Refusing the payment was worse, since an ed25519 key had no way out.
 
 ## The choice
