@@ -72,3 +72,9 @@ So a message costs about 6 µs with its share of the fills, and the target is 4.
 I suspect the first touch of that machine's memory, but did not show it. Either way, a validator that falls behind at this rate spends three times as much on decoding.
 
 The peak on 2 cores and 2,560 MiB was carried in three runs of 12 s, on 0.97 to 1.09 cores and 2,041 to 2,217 MiB. Among 60 real hosts of 2 cores only 67% of it was accepted.
+
+## The crowd is missed
+
+`crowd-and-whale.toml` ran once on 60 hosts of 4 cores, on bf6cd7c8. Their fixed work took 53 to 124 ms, with a median of 73.
+The crowd had 99.2% accepted and a fill's p50 of 1,018 ms, but 8,560 crossing orders never filled, so its p99 is never. With spam 74% was accepted, and the p50 was 4,434 ms; the lab was up to 4.3 s late then.
+An earlier release had a p99 of 1.8 s on other hosts. No run compares the two on the same hosts, so a regression is not ruled out. Hints add 27% to this workload's gossip, and are the first thing to try without.
