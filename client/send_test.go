@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // "Sending the same envelope again, anywhere, is always safe." No ticket of a transfer that was done may say that it was refused.
@@ -41,5 +44,23 @@ func TestAnEnvelopeThatIsPostedAgainIsNotReportedRefusedOnceDone(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A validator's refusal proves nothing, so one that is left to refuse these leaves their outcome unknown for 30 s.
+func TestAnActionThatNoBlockCouldTakeIsNotSent(t *testing.T) {
+	c := connectTo(t, patient, &validator{chain: ordinaryChain()})
+	for _, bad := range []struct {
+		action envelope.Action
+		want   refusal.Code
+	}{
+		{DepositInVault(low, 4*unit.USD), refusal.BadAmount},
+		{WithdrawFromVault(low, 0, envelope.UsualClosingCost), refusal.BadAmount},
+		{ApproveBuilder(low, envelope.MaxBuilderFee+1, low), refusal.BadRequest},
+		{RegisterReferrer("a b"), refusal.BadRequest},
+	} {
+		if tickets, err := c.SendAsync(deadline(t), bad.action); len(tickets) > 0 || refusal.CodeOf(err) != bad.want {
+			t.Errorf("%v gave %d tickets and %v, and not %v", bad.action.Kind, len(tickets), err, bad.want)
+		}
 	}
 }

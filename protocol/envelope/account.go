@@ -46,6 +46,8 @@ type AccountAction struct {
 // CheckArguments returns a refusal if an action of protocol 4 could succeed in no block. It passes all others.
 func (a *Action) CheckArguments() error {
 	switch args := a.Account; {
+	case args == nil:
+		return nil
 	case a.Kind == OpenVault:
 		return args.checkOpening()
 	case a.Kind == VaultDeposit && args.Amount < MinVaultDeposit:

@@ -27,6 +27,7 @@ import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 import { type Address, type ID, parseAddress, wholeNumber } from "./unit.js";
 import type { Place } from "./timeline.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
+import { checkVaultAction } from "./vaults.js";
 import { signWithWallet, type Wallet, type WalletAction } from "./wallet.js";
 import { sleep } from "./wait.js";
 
@@ -264,6 +265,7 @@ export class Client {
   async #signWithWallet(wallet: Wallet, action: WalletAction): Promise<Envelope> {
     const sender = this.#acting();
     checkPayeeOf(action);
+    checkVaultAction(action);
     if (action.kind === "withdraw") await this.checkWithdrawal(action.destination, { ownerIsWallet: true });
     const isSalted = "amount" in action && (await this.#hasProtocol3());
     const nonce = sender.reserveMillisecond();

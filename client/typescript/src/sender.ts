@@ -17,6 +17,7 @@ import type { OpenSocket } from "./socket.js";
 import { type Fills, type Filter, type Outcomes, readOutcomes } from "./stream.js";
 import { type Ticket, Tracker } from "./ticket.js";
 import type { Time } from "./unit.js";
+import { checkVaultAction } from "./vaults.js";
 import { sleep, unlessAborted, Verdict } from "./wait.js";
 
 const MAX_ENVELOPES = 128; // in one request
@@ -134,6 +135,7 @@ export class Sender {
     if (actions.length > MAX_SEND)
       throw new HalyardError("too_large", `${actions.length} actions; send at most ${MAX_SEND} at a time`);
     actions.forEach(checkPayeeOf);
+    actions.forEach(checkVaultAction);
     for (const action of actions) checkDeadlineOf(action, this.pool.now());
   }
 

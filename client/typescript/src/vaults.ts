@@ -2,7 +2,9 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { type Address, addressBytes, addressOf, type ID, type Micros, type Time } from "./unit.js";
+import type { Action } from "./action.js";
+import { HalyardError } from "./errors.js";
+import { type Address, addressBytes, addressOf, formatMicros, type ID, type Micros, type Time } from "./unit.js";
 import type { Writer } from "./wire.js";
 
 /** What a leader promises, for good. The rates are in millionths. */
@@ -14,6 +16,12 @@ export interface VaultTerms {
 }
 
 const USUAL_TERMS: VaultTerms = { lock: 86_400_000_000, commission: 100_000, costLimit: 50_000, lossLimit: 250_000 };
+const TERM_RANGES: Record<keyof VaultTerms, [number, number]> = {
+  lock: [0, 30 * 86_400_000_000],
+  commission: [0, 500_000],
+  costLimit: [1000, 1_000_000],
+  lossLimit: [10_000, 1_000_000],
+};
 export const USUAL_CLOSING_COST = 30_000;
 const MAX_NAME_BYTES = 150;
 const MAX_DESCRIPTION_BYTES = 750;
@@ -41,6 +49,50 @@ export function vaultAddress(leader: Address, opening: ID): Address {
   const id = new Uint8Array(8);
   new DataView(id.buffer).setBigUint64(0, BigInt(opening));
   return addressOf(sha256(concatBytes(utf8ToBytes("halyard/vault"), addressBytes(leader), id)));
+}
+
+/** What could steer a terminal, turn the text round, or is no character. */
+const STEERING = /[\0-\t\v-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\ufffd\p{Cs}]/u;
+
+function requireRange(what: string, value: number, least: number, most: number): void {
+  if (value < least || value > most)
+    throw new HalyardError("bad_request", `${what} is ${value}, and must be from ${least} to ${most}`);
+}
+
+function requireAmount(amount: Micros, least: Micros): void {
+  if (amount < least) throw new HalyardError("bad_amount", `the amount must be at least $${formatMicros(least)}`);
+}
+
+/** Refuses what no block could take. A validator would too, but that proves nothing, and so leaves the outcome unknown. */
+export function checkVaultAction(a: Action | { kind: "approve_key" | "remove_key" }): void {
+  switch (a.kind) {
+    case "open_vault": {
+      const { name, description = "", terms } = a;
+      if (name.includes("\n") || STEERING.test(name) || STEERING.test(description))
+        throw new HalyardError(
+          "bad_request",
+          "a vault's name is one line, and it and the description have no control characters",
+        );
+      requireRange("the name's length", [...name].length, 3, 50);
+      requireRange("the description's length", [...description].length, 0, 250);
+      for (const [term, [least, most]] of Object.entries(TERM_RANGES))
+        requireRange(term, terms?.[term as keyof VaultTerms] ?? least, least, most);
+      return requireAmount(a.amount, 100_000_000n);
+    }
+    case "vault_deposit":
+      return requireAmount(a.amount, 5_000_000n);
+    case "vault_withdraw":
+      requireRange("closingCost", a.closingCost ?? USUAL_CLOSING_COST, 0, 500_000);
+      return requireAmount(a.amount, 1n);
+    case "vault_distribute":
+      return requireAmount(a.amount, 0n);
+    case "approve_builder":
+      return requireRange("a builder's rate", a.rate, 0, 1000);
+    case "register_referrer":
+    case "set_referrer":
+      if (!/^[0-9A-Za-z]{1,20}$/.test(a.code))
+        throw new HalyardError("bad_request", "a referral code has 1 to 20 letters and digits of ASCII");
+  }
 }
 
 const choice = (flag?: boolean) => (flag === undefined ? 0 : flag ? 2 : 1);
