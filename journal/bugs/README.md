@@ -238,6 +238,7 @@
 - [Bug 1663: `halyard order` exited with 4 when it could not tell whether anything was done](fixed/clients/bug-1663-status-four-in-doubt.md)
 - [Bug 1690: the Go client's `Terms` failed at a node that had jumped](fixed/clients/bug-1690-terms-needs-an-old-block.md)
 - [Bug 1991: the command left out fills from before the first outcome that it was shown](fixed/clients/bug-1991-fills-before-a-hidden-outcome.md)
+- [Bug 2520: a vault's action that no block could take had an unknown outcome](fixed/clients/bug-2520-a-hopeless-vault-action-had-an-unknown-outcome.md)
 
 ## fixed/consensus
 
