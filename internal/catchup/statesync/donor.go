@@ -100,16 +100,9 @@ func (d *donor) restock(added *transfer.File) {
 	}
 }
 
-// prepare writes out a ledger if anybody is due it. Those who are share its cost.
+// prepare writes out a ledger if anybody is due it.
 func (d *donor) prepare(s Snapshot, halted bool) *transfer.File {
-	var due []*asker
-	d.mu.Lock()
-	for _, a := range d.askers {
-		if time.Since(a.asked) < askLife && (halted || s.Height%debtorsPeriod == 0 || a.credit.Tokens() >= 1) {
-			due = append(due, a)
-		}
-	}
-	d.mu.Unlock()
+	due := d.dueAt(s.Height, halted)
 	if s.State == nil || len(due) == 0 || slices.ContainsFunc(d.shelf.Files(), func(f *transfer.File) bool { return f.Height == s.Height }) {
 		return nil
 	}
@@ -118,8 +111,26 @@ func (d *donor) prepare(s Snapshot, halted bool) *transfer.File {
 		d.Logger.Warn("could not write out the ledger", "height", s.Height, "err", err)
 		return nil
 	}
-	for _, a := range due {
-		a.credit.AllowN(time.Now(), min(int(file.Chunks.Count)/len(due)+1, int(a.credit.Tokens())))
-	}
+	shareCost(due, int(file.Chunks.Count))
 	return file
+}
+
+func (d *donor) dueAt(height unit.Height, halted bool) (due []*asker) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, a := range d.askers {
+		if time.Since(a.asked) < askLife && (halted || height%debtorsPeriod == 0 || a.credit.Tokens() >= 1) {
+			due = append(due, a)
+		}
+	}
+	return due
+}
+
+// shareCost leaves an asker up to an hour in debt. A chunk of credit would otherwise buy a ledger of any size.
+func shareCost(due []*asker, chunks int) {
+	for _, a := range due {
+		for range min(chunks/len(due)+1, int(a.credit.Tokens())+chunksPerHour) {
+			a.credit.Reserve()
+		}
+	}
 }

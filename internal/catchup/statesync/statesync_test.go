@@ -69,6 +69,39 @@ func TestADonorChargesForTheLedgerAndMakesADebtorWait(t *testing.T) {
 	})
 }
 
+// Bug 2540. At each height the liar with the most credit asks. The larger ledger is more than anybody's credit.
+func TestLiarsGetFewLedgers(t *testing.T) {
+	const liars, blocksPerHour = 19, 3 * 3600
+	for _, ledgerBytes := range []int{12 << 20, 200 << 20} {
+		bubble.Test(t, func(t *testing.T) {
+			network := deaf{meshtest.Outlet{Sent: map[int]int{}}}
+			d := newDonor(peering.Node{Genesis: testkit.Genesis(60, 1), Control: network, Orders: network})
+			for v := range unit.Validator(liars) {
+				d.onWant(v, &transfer.Want{})
+			}
+			var written [3]int // by hour
+			for height := unit.Height(ledgerPeriod); height < 3*blocksPerHour; height += ledgerPeriod {
+				time.Sleep(ledgerPeriod * time.Second / 3)
+				var richest unit.Validator
+				for v := range unit.Validator(liars) {
+					if d.askers[v].credit.Tokens() > d.askers[richest].credit.Tokens() {
+						richest = v
+					}
+				}
+				d.onWant(richest, &transfer.Want{})
+				if due := d.dueAt(height, false); due != nil {
+					shareCost(due, ledgerBytes/transfer.ChunkBytes)
+					written[height/blocksPerHour]++
+				}
+			}
+			t.Logf("of %d bytes, written in each hour: %v, of %d with no ration", ledgerBytes, written, blocksPerHour/ledgerPeriod)
+			if written[0] > 120 || written[2] > 45 {
+				t.Error("those are too many")
+			}
+		})
+	}
+}
+
 func TestWhenAJumpIsNeeded(t *testing.T) {
 	const head, farBehind, none = 100, 256, 0
 	for name, test := range map[string]struct {
