@@ -16,6 +16,7 @@ var (
 	markdownLink = regexp.MustCompile(`\]\(([^)\s:#]*)(?:#([^)\s]+))?\)`)
 	heading      = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	notInAnchors = regexp.MustCompile(`[^\pL\pN_ -]`)
+	notSource    = []string{".git", "journal", "node_modules", "out", "dist"}
 )
 
 // The journal is history, so its links may name what has gone.
@@ -25,7 +26,7 @@ func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if entry.IsDir() && slices.Contains([]string{".git", "journal", "node_modules", "out", "dist"}, entry.Name()) {
+		if entry.IsDir() && slices.Contains(notSource, entry.Name()) {
 			return fs.SkipDir
 		}
 		if filepath.Ext(page) != ".md" {
@@ -46,6 +47,28 @@ func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
 		return nil
 	}))
 	require.Greater(t, followed, 100)
+}
+
+func TestEveryTestThatAPromiseNamesExists(t *testing.T) {
+	named := regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(textOf(t, filepath.Join(repository, "audit/promises.md")), -1)
+	require.Greater(t, len(named), 50)
+	declaration, exists := regexp.MustCompile(`(?m)^func (Test\w+)`), map[string]bool{}
+	require.NoError(t, filepath.WalkDir(repository, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains(notSource, entry.Name()) {
+			return fs.SkipDir
+		}
+		if strings.HasSuffix(path, "_test.go") {
+			for _, found := range declaration.FindAllStringSubmatch(textOf(t, path), -1) {
+				exists[found[1]] = true
+			}
+		}
+		return err
+	}))
+	for _, name := range named {
+		if !exists[name[1]] {
+			t.Errorf("audit/promises.md names %s, which does not exist", name[1])
+		}
+	}
 }
 
 func anchorsOf(page string) []string {

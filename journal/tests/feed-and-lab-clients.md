@@ -6,7 +6,7 @@
 | Every run of the lab with `shared` clients, the fault test too | An account no longer moves while no validator has shown a newer block, and keeps its requests for 5 s | No limit, seed or fault changed. There is less load from resending in a halt, as with the SDKs |
 | The same | After a failed connection an account also resends its cancels of the last 15 s that had no receipt, as the SDKs would | It adds load. The first stale fills of a big crash on 60 validators were of such cancels, which went down with their validator |
 
-These were mended after a whole run of CI. Nobody else has checked them.
+These were mended after a whole run of CI. [They have been reviewed](review-of-recovery-and-speed.md).
 
 | Test | Change | Why |
 |---|---|---|

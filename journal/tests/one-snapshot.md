@@ -1,6 +1,6 @@
 # Tests that changed with the one snapshot
 
-[The design](../decisions/recovery/one-snapshot.md) removed checkpoints on demand, copies under protocol 4, and the rations. Every test of whole nodes is unchanged. Nobody else has checked this list yet.
+[The design](../decisions/recovery/one-snapshot.md) removed checkpoints on demand, copies under protocol 4, and the rations. Every test of whole nodes is unchanged. [It has been reviewed](review-of-recovery-and-speed.md).
 
 | Gone | In its place |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with cheaper messages
 
-Nobody but their author has reviewed these yet. [One decision](../decisions/ordering/floats-and-hints.md) says why most changed.
+[They have been reviewed](review-of-recovery-and-speed.md). [One decision](../decisions/ordering/floats-and-hints.md) says why most changed.
 
 | Test | What changed | Why it is as strict |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with the signed restart
 
-Nobody but their author has reviewed these yet. [The decision](../decisions/recovery/timelines.md) says why.
+[They have been reviewed](review-of-recovery-and-speed.md). [The decision](../decisions/recovery/timelines.md) says why.
 
 | Test | What changed | Why it is as strict |
 |---|---|---|

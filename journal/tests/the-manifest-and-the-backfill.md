@@ -1,6 +1,6 @@
 # Tests that changed with the manifest and the backfill
 
-For someone else to check. [The design](../decisions/recovery/manifest.md) says why.
+[They have been reviewed](review-of-recovery-and-speed.md). [The design](../decisions/recovery/manifest.md) says why.
 
 | Test | What became of it |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with the timing of cuts and the lab's cancels in doubt
 
-Nobody but their author has reviewed these yet. [The decision](../decisions/consensus/timing-and-words.md) says why.
+[They have been reviewed](review-of-recovery-and-speed.md). [The decision](../decisions/consensus/timing-and-words.md) says why.
 
 | Test | What changed | Why it is as strict |
 |---|---|---|

@@ -498,8 +498,8 @@ func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
 func TestLiarsThatStallGetNoMoreThanTheirShareOfTheTime(t *testing.T) {
 	inLoss(t, archive.Options{}, func(t *testing.T, l *loss) {
 		const peers, liars, stall = 60, 19, time.Minute
-		node := l.config(peers-1, nil)
-		node.Control, node.Orders = allUp{l}, l
+		node, network := l.config(peers-1, nil), &slowPeers{loss: l}
+		node.Control, node.Orders = network, network
 		b := New(node, l.newcomer, l.newcomerTxs, peers)
 		b.round = new(round)
 		b.gatherLenders(b.round)
@@ -509,17 +509,26 @@ func TestLiarsThatStallGetNoMoreThanTheirShareOfTheTime(t *testing.T) {
 		for time.Since(began) < 2*time.Hour {
 			asked, _, err := b.pickPrompt(s, archive.Everything()[0])
 			require.NoError(t, err)
-			took := pageGap
-			if s.turn = asked.peer; asked.peer < liars {
-				took, stalled = stall, stalled+stall
+			if s.turn, network.takes = asked.peer, pageGap; asked.peer < liars {
+				network.takes, stalled = stall, stalled+stall
 			}
-			time.Sleep(took)
-			b.ranking.Of(asked.peer).TookTurn(time.Now().Add(-took), time.Now(), peers-2)
+			asked.fetch(t.Context(), getPage{Part: archive.Headers, From: 1, To: 1})
 		}
 		require.Less(t, stalled.Seconds()/time.Since(began).Seconds(), 0.34)
 	})
 }
 
-type allUp struct{ mesh.Network }
+// slowPeers are all up, and take some time to say that they have nothing.
+type slowPeers struct {
+	*loss
+	takes time.Duration
+}
 
-func (allUp) Connected(int) bool { return true }
+func (*slowPeers) Connected(int) bool { return true }
+
+func (p *slowPeers) Send(peer int, _ mesh.Kind, request []byte) bool {
+	time.Sleep(p.takes)
+	g, _ := wire.DecodeMessage[getPage](request)
+	p.deliver(peer, pieceOf(g, page{nil}))
+	return true
+}

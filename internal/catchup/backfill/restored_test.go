@@ -2,6 +2,8 @@ package backfill
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -190,4 +192,37 @@ func TestAnObserverDoesNotWaitForAVacantPlace(t *testing.T) {
 		time.Sleep(2 * askAgainAfter)
 		l.mustHaveAll(l.awaitWhole())
 	})
+}
+
+// Bug 281. The operator's word covers only what no block proves.
+func TestARestoredCopyIsBelievedAboutNothingThatBlocksProve(t *testing.T) {
+	const height = 5
+	for _, c := range []struct {
+		parts        []archive.Part
+		keepOutcomes time.Duration // Finished orders are fetched only once their outcomes are too old to be.
+	}{
+		{parts: []archive.Part{archive.Receipts}},
+		{parts: []archive.Part{archive.Records}},
+		{parts: []archive.Part{archive.Blocks, archive.Statements, archive.Terms}},
+		{parts: []archive.Part{archive.Blocks, archive.Endings}, keepOutcomes: 3 * time.Second},
+	} {
+		inLoss(t, archive.Options{KeepOutcomes: c.keepOutcomes}, func(t *testing.T, l *loss) {
+			l.peersHold(l.blocksFrom(height + 3))
+			l.start()
+			l.awaitWhole()
+			l.stop()
+			restored := &lender{kind: aCopy, fetch: Copy{Archive: l.Archive, Txs: l.Txs}.fetch, isBelieved: true}
+			for _, part := range c.parts {
+				for _, change := range []byte{2, 0} {
+					item, err := l.Archive.Export(part, height, l.Txs)
+					require.NoError(t, err)
+					item = slices.Clone(item)
+					item[len(item)-1] ^= change
+					err = l.backfill.store(t.Context(), &search{part: part}, height, page{item}, restored)
+					require.Equal(t, change != 0, errors.Is(err, errRefused), "%v: %v", part, err)
+					require.Equal(t, change == 0, l.has(part, height), "%v", part)
+				}
+			}
+		})
+	}
 }

@@ -266,7 +266,10 @@ func (s *siege) Send(to int, kind mesh.Kind, msg []byte) bool {
 	d, now := s.donors[to], time.Since(s.began)
 	isUp := d != nil && now >= d.from && !(d.wasAsked.Load() && now < d.downUntil)
 	switch {
-	case kind == mesh.KindWant && to != 0:
+	case kind == mesh.KindWant && s.cfg.isObserver() && isUp:
+		offer := upstreamsOffer{certificates{d.certificate}, transfer.Offer{HasBook: true, Listings: []transfer.Listing{d.listing}}}
+		s.handlers[mesh.KindOffer](to, offer.Append(nil))
+	case kind == mesh.KindWant && !s.cfg.isObserver() && to != 0:
 		var offer transfer.Offer
 		if isUp && d.copy != nil {
 			o := *d.copy

@@ -47,9 +47,20 @@ func TestOnlyWhatOverAThirdVouchForIsBelieved(t *testing.T) {
 	}
 	question, lie := []byte("q"), []byte("x")
 	own := asker.endorse(question, unit.Sum(lie))
-	for _, second := range []block.Endorsement{own, {Validator: 0, Signature: own.Signature}, {Validator: 9}} {
-		forged := block.Vouched{Answer: lie, Signers: []block.Endorsement{own, second}}
-		require.Empty(t, Believe(observer, question, forged.Append(nil)))
+	beside := func(first block.Endorsement) []byte {
+		return Believe(observer, question, (&block.Vouched{Answer: lie, Signers: []block.Endorsement{first, own}}).Append(nil))
+	}
+	other := &Service{Node: peering.Node{Genesis: asker.Genesis, Self: 0, Key: testkit.ValidatorKey(0)}}
+	require.Equal(t, lie, beside(other.endorse(question, unit.Sum(lie))), "the control")
+	for name, first := range map[string]block.Endorsement{
+		"the same again":       own,
+		"under another's name": {Validator: 0, Signature: own.Signature},
+		"by a stranger":        {Validator: 9},
+		"for another question": other.endorse([]byte("r"), unit.Sum(lie)),
+		"for another answer":   other.endorse(question, unit.Sum([]byte("y"))),
+		"for the empty answer": other.endorse(question, unit.Sum(nil)),
+	} {
+		require.Empty(t, beside(first), name)
 	}
 }
 

@@ -28,10 +28,9 @@ func chooseFloats(chosen bool) {
 	setConstants()
 }
 
-// withIntegers runs a check unless this processor works on floats, which have tests of their own.
-func withIntegers(check func()) {
-	if !useFloats {
-		check()
+func needIntegers(t *testing.T) {
+	if useFloats {
+		t.Skip("this processor works on floats, which have tests of their own")
 	}
 }
 
@@ -106,9 +105,10 @@ func checkArithmetic(t *testing.T, a, b *element) {
 
 func TestArithmeticAgreesWithBigIntegers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
+	needIntegers(t)
 	for range 1500 {
 		a, b := drawElement(random), drawElement(random)
-		withIntegers(func() { checkArithmetic(t, &a, &b) })
+		checkArithmetic(t, &a, &b)
 	}
 }
 
@@ -124,7 +124,8 @@ func FuzzArithmetic(f *testing.F) {
 		}
 		a := everywhere(number(limbs[:limbCount]))
 		b := everywhere(number(limbs[limbCount:]))
-		withIntegers(func() { checkArithmetic(t, &a, &b) })
+		needIntegers(t)
+		checkArithmetic(t, &a, &b)
 	})
 }
 

@@ -1,0 +1,49 @@
+package booksync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+)
+
+// Bug 733. Every upstream makes the same offer, and none has any voting power. Validator 19 has retired.
+func TestAnObserverTakesABookOnlyOnAValidatorsTerms(t *testing.T) {
+	const upstreams = 3
+	stalled := plan{protocol3: true, idle: int(charter.Notice)}
+	trading := plan{protocol3: true, lastCut: retirement + 20}
+	for name, c := range map[string]struct {
+		plan        plan
+		isTrue      bool
+		first, last int // of the signers
+		isTaken     bool
+	}{
+		"recorded":                            {plan{}, true, 1, 0, true},
+		"not recorded, whoever signs":         {plan{}, false, 0, validators - 1, false},
+		"signed by f+1 who sit":               {stalled, true, 0, liars + 1, true},
+		"signed by nobody":                    {stalled, false, 1, 0, false},
+		"signed by f":                         {stalled, false, 0, liars - 1, false},
+		"by a leaver, and no block proves it": {stalled, false, 0, liars, false},
+		"by a leaver, and a block refutes it": {trading, false, 0, liars, false},
+		"by a leaver, and a block proves it":  {trading, true, 0, liars, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := newSiege(t, c.plan)
+				s.cfg.Upstreams = upstreams + 1 // The first is silent.
+				s.restart()
+				for range upstreams {
+					s.offer(0, map[bool][]byte{true: s.trueBook, false: s.falseBook}[c.isTrue]).signedBy(asAnchor, c.first, c.last)
+				}
+				defer s.start()()
+				time.Sleep(2 * slack)
+				if require.Equal(t, c.isTaken, s.hasBook()); c.isTaken {
+					s.requireTrueBook()
+				}
+			})
+		})
+	}
+}
