@@ -615,6 +615,7 @@
 - [Bug 2320: an import of a given-up block was taken in a second round](fixed/recovery/bug-2320-importing-a-given-up-block.md)
 - [Bug 2321: a copy that the node was lending stopped a go-ahead](fixed/recovery/bug-2321-a-lent-copy-stops-a-go-ahead.md)
 - [Bug 2340: a long replay waited for its own checkpoints](fixed/recovery/bug-2340-replay-waits-for-checkpoints.md)
+- [Bug 2540: liars could have nearly every ledger written](fixed/recovery/bug-2540-liars-have-every-ledger-written.md)
 
 ## fixed/screen
 

@@ -26,6 +26,7 @@
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
+- [The project's own review of the tests that changed with recovery and speed](review-of-recovery-and-speed.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)
 - [Tests that changed with cheaper messages](signatures-the-gate-and-the-rig.md)
