@@ -1,6 +1,6 @@
 # The project's own review of the tests that changed with recovery and speed
 
-It goes by the diff from 9b07fb7b, and its author wrote none of the changes. It was done by reading, except where it says that something was run.
+It goes by the diff from 9b07fb7b to 93e5affd, and its author wrote none of the changes. It was done by reading, except where it says that something was run.
 The names of 100 tests are gone. They were traced to their mechanisms in groups, and to the bugs and promises that cite them. The new manifest, the engine's timelines and the floats were read only through their tests.
 
 ## Weaker without good cause, and now mended
@@ -23,7 +23,8 @@ The names of 100 tests are gone. They were traced to their mechanisms in groups,
 | `TestNoRecordIsTakenAloneWhileAPeerMayHaveItsBlock` | It guarded an order of fetching. What bug 192 promised is kept: the block is still fetched, and is not called gone |
 | A reset is put off by 2 s more for each block | That takes the true book, and the fixed part fell from two minutes to 25 s. Each term has a test. But a snapshot may be 1,024 blocks old, so the worst case grew to over half an hour |
 | Go-aheads until 41 of 60, where it was 39 | It trades progress for safety, and P41, P97 and N28 say so |
-| Three new rows among the bounds, and the wider one for an API wallet | They state what the code did already |
+| Three new rows among the bounds | They moved from the limitations |
+| The wider bound for an API wallet | Bug 924 is open again for it, with an expected failure |
 | `TestThePurePackagesOnlyCompute` | Two named files may use floats. Their test holds them to big integers |
 | The rig's *carried* | Messages and not outcomes, at 97% and not 95%, with the default capacity. Figures from before are not comparable |
 | The adversary's `-extra=busy` | The workload changed after a failure, but the test was wrong: a shed quote has no order to cancel. Its limits stand, and a refused quote now fails it |
@@ -47,7 +48,7 @@ The names of 100 tests are gone. They were traced to their mechanisms in groups,
 | The adversary's judge | It excuses one logged error, and only where it planted the damage |
 | Workloads | Only comments changed. One is new |
 | Skips | Two are new and say why: ACME outside Linux, and the checker's plants while the storm judges |
-| Patches | None was dropped |
+| Patches | None was dropped, and all apply. **Run:** the checker caught `never-liquidates`, `order-in-block-twice`, `books-drift` and `mass-quote-keeps-the-old`, the adversary `too-few-books` and `lost-disks`, and the simulator both plants of a reset. `5-evidence-flood` changed too, and was not run |
 | Switches | `second_mark` and `api.acme` are new, and both have their comments |
 
 ## What nobody had reviewed
