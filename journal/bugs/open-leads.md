@@ -43,6 +43,9 @@ The project's own testers left these. None has a number yet.
 | The same | In a big crash 324 of 8.4 million useful cancels were answered `unknown_outcome` and never had an outcome, and the clients of 311 never saw their orders end. They are probably visitors whose orders ended while they were away, which the report now counts as `unwatched`. In a run of `crowd-and-whale`, of 214 such cancels none left a watched order open: 109 orders ended without them, and 105 were unwatched. No path was found by which a validator drops the cancel of an open order | Two runs |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
+| [A trader's check](../runs/reviews/a-traders-check-of-the-faster-ledger.md#under-faults) | After `ruin`, three wiped validators each took 5.5 s to get a book that came in 50 ms. All three probably offer the empty snapshot of genesis, so `Fetcher.Begin` runs that alone for `aloneFor`, while the one holder's newer snapshot waits. Run the storm with `--schedule ruin --sync-after 16 --delay 10`, past block 256, and time "asking peers" to "recovered the book" | Once, in seed 2522. The cause is by reading |
+| The same | Meanwhile they called about a dozen payments and vaults' actions received that never had an outcome, and the storm's P81 fails if one came through an observer. They probably waited in vain for 5 s. Such a validator could refuse them at once. This may be the cause of the lead from the test of protocol 3 | The same run |
+| The same | The probe `vaults` can stop if `reset` is its last fault, since its next decree is refused with `book_reset` | Once, with `FAULTS=slide,all,gap,reset` |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.
