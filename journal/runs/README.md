@@ -39,6 +39,7 @@
 
 ## reviews
 
+- [A trader's check of the faster ledger](reviews/a-traders-check-of-the-faster-ledger.md)
 - [Attacking it](reviews/attacks.md)
 - [An attempt to break the bridge](reviews/attempt-on-the-bridge.md)
 - [The audit from outside](reviews/audit.md)
