@@ -39,8 +39,10 @@ The project's own testers left these. None has a number yet.
 | The one snapshot | After a crash of all at the peak, [blocks were cancel-only for 16 s](../decisions/recovery/one-snapshot.md#coming-back), while they read cancels that had been sent again | One run on 13 machines |
 | The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
 | The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
-| [Runs on 60 machines](../runs/measurements/where-the-time-goes.md#again-with-early-words-and-cuts-by-match-time) | The lab sent up to 21 s and 61 s late, in both runs of its newer clients with 19 down. Its machines were robbed, but the older lab did not stall so | Two runs |
-| The same | In a big crash 324 of 8.4 million useful cancels were answered `unknown_outcome` and never had an outcome, and the clients of 311 never saw their orders end. They are probably visitors whose orders ended while they were away, which the report now counts as `unwatched`. In a run of `crowd-and-whale`, of 214 such cancels none left a watched order open: 109 orders ended without them, and 105 were unwatched. No path was found by which a validator drops the cancel of an open order | Two runs |
+| [Runs on 60 machines](../runs/measurements/a-third-missing-on-uneven-hosts.md) | In a big crash on robbed hosts, 2,265 useful cancels were never received, and up to 1.6% of fills were stale. One validator took 100 s over a checkpoint, and did not catch up in time | One run |
+| The same | In another big crash 324 of 8.4 million useful cancels were answered `unknown_outcome` and never had an outcome, and the clients of 311 never saw their orders end. They are probably visitors whose orders ended while they were away, which the report now counts as `unwatched`. In a run of `crowd-and-whale`, of 214 such cancels none left a watched order open: 109 orders ended without them, and 105 were unwatched. No path was found by which a validator drops the cancel of an open order | Two runs |
+| The same | Under `crowd-and-whale.toml` one height took four rounds and 6.3 s, and the network then shed a quarter of its load | One run, not traced |
+| The same | While 19 are down and 20 lag, 2.7% of messages are not accepted, though every crossing order fills | Two runs |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
 | [A trader's check](../runs/reviews/a-traders-check-of-the-faster-ledger.md#under-faults) | After `ruin`, three wiped validators each took 5.5 s to get a book that came in 50 ms. All three probably offer the empty snapshot of genesis, so `Fetcher.Begin` runs that alone for `aloneFor`, while the one holder's newer snapshot waits. Run the storm with `--schedule ruin --sync-after 16 --delay 10`, past block 256, and time "asking peers" to "recovered the book" | Once, in seed 2522. The cause is by reading |

@@ -16,3 +16,4 @@ Lots make that unlikely, and no other order does better against faults that it c
 
 With [the quick skip](../../decisions/consensus/voting-by-floors.md#the-quick-skip), the round of a proposer that is down or declines takes one step of votes and not two. The worst order above so costs 3.9 s and not 7.8, by arithmetic.
 It was not measured on slow hosts. The rota's model charges each lost round a timeout, so the expected failure stands.
+[On 60 hosts at the peak](../../runs/measurements/a-third-missing-on-uneven-hosts.md), the crash of 19 made a block of 1.0 s in two runs. The 20 began to lag only later there, so those runs did not try this onset.

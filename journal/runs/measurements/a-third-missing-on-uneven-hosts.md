@@ -2,8 +2,9 @@
 
 These runs follow [Where the time goes](where-the-time-goes.md), and use its method: separate virtual machines in five regions, capped disks and default settings. [The questions](#the-questions) were written first.
 
-**Answer. With a third down, fills take half as long as they did, but every target for a fill's time except one is still missed.** What stands in the way is distance when calm, the slowest host when a third are down, and the match under any heavier load.
+**Answer. With a third down, fills take a little over half as long as they did, but every target for a fill's time except one is still missed.** What stands in the way is distance when calm, the slowest host when a third are down, and the match under any heavier load.
 Each figure is of one run, with shortened phases. The hosts differed more between runs than the builds did, so **two runs compare only loosely.**
+Run 1 already had that gain, before any change to the timing of cuts or to words. It is owed to earlier work, to better hosts and to the lab's nearer validators.
 
 ## Against the targets
 
@@ -122,11 +123,11 @@ Times are a fill's p50 / p99. *Hosts* gives the median of the lab's fixed work i
 | [13](../results/time-faults-last.md) | bf6cd7c8 | 78, 0.26 | The faults | No violation in 386,744 fills. With all back, 836 / 1,579. The longest block took 522 ms at the peak, and 1,044 at the crash of 19 |
 | [14](../results/time-crowd.md) | The same | The same | `crowd-and-whale.toml`, whole | 0.17% and 0.19% of fills were stale |
 | [15](../results/time-crash-day.md) | The same | The same | The first 110 s of `crash-day.toml` | 632 / 1,003 when calm. No stale fill |
-| [16](../results/time-crash-last.md) | fea27ec6 | 79, 0.53 to 0.88, on 8 cores | The crash | RUN16 A tenth of the hosts lost 3 cores. Stale fills were 0.02% in the falls, 0.4% in the gap and 1.6% in the rebound. The largest validator took 13.2 GiB |
-| 17 | The same | 85 | `comebacks-at-peak.toml`, on 13 | RUN17 A validator that was away for 80 s trailed by 53 blocks after 45 s. After a crash of all, the longest time with no fill was 12.8 s, and blocks were cancel-only for 7.6 |
+| [16](../results/time-crash-last.md) | fea27ec6 | 79, 0.53 to 0.88, on 8 cores | The crash | **The run failed,** with two violations in 1,966,821 fills. Both say that validator 40 had not caught up when the lab stopped waiting. Its host lost 2 to 4 cores, and one checkpoint of its book took 100 s. No pool was due for over 8.7 s. A tenth of the hosts lost 3 cores. Stale fills were 0.02% in the falls, 0.4% in the gap and 1.6% in the rebound. The largest validator took 13.2 GiB |
+| 17 | The same | 85 | `comebacks-at-peak.toml`, on 13 | No violation. A validator that was away for 80 s trailed by 53 blocks after 45 s. After a crash of all, the longest time with no fill was 12.8 s, and blocks were cancel-only for 7.6 |
 
 *The faults* are the peak for 45 s, 19 down for 40, 20 lagging too for 30, and all back for 30, with seed 6401. *The crash* is the first 120 s of `big-crash.toml`, with a backstop of 2%.
-**Only runs 1, 10, 12, 13, 16 and 17 were checked.** The others were stopped when their load ended, to save machines. All cost about 510 core-hours.
+**Only runs 1, 10, 12, 13, 16 and 17 were checked.** The others were stopped when their load ended, to save machines. All cost 514 core-hours.
 
 Before most runs a few more hosts were started than were needed, and those that lost most in a probe of 5 s were left out: one in 13 for runs 1 and 16, two in 14 for run 11, four in 34 for run 12, and 17 in 77 for runs 13 to 15.
 The machines of the load were chosen in the same way from run 11 on. Run 7 left out none.
