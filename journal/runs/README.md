@@ -31,11 +31,20 @@
 
 - [Where the time went: crash, after](results/time-crash-after.md)
 - [Where the time went: crash, before](results/time-crash-before.md)
+- [Where the time went: crash-day](results/time-crash-day.md)
+- [Where the time went: crash, last](results/time-crash-last.md)
 - [Where the time went: crash, later](results/time-crash-later.md)
+- [Where the time went: the crowd and the whale](results/time-crowd.md)
+- [Where the time went: the faults, early](results/time-faults-early.md)
+- [Where the time went: the faults, last](results/time-faults-last.md)
+- [Where the time went: half a million](results/time-half-a-million.md)
+- [Where the time went: stalling liars](results/time-liars.md)
+- [Where the time went: one city](results/time-one-city.md)
 - [Where the time went: peak, after](results/time-peak-after.md)
 - [Where the time went: peak, before again](results/time-peak-before-again.md)
 - [Where the time went: peak, before](results/time-peak-before.md)
 - [Where the time went: peak, later](results/time-peak-later.md)
+- [Where the time went: two cores](results/time-two-cores.md)
 
 ## reviews
 
