@@ -5,7 +5,7 @@ The runs had four validators on a busy machine, at light load. **None had a fork
 
 ## From the manual
 
-A bot in TypeScript quoted by mass quotes, with protection and the switch, and used eight of the nine actions on vaults and rewards. `vault_distribute` was only refused.
+A bot in TypeScript quoted by mass quotes, with protection and the switch, and used seven of the nine actions on vaults and rewards. It sent `configure_vault` and `vault_distribute` only to be refused.
 The builder's and referrer's shares, the cost limit, a withdrawal's closing fills and four statements were as the manual says. Quotes were gone 3.6 s after a bot with a switch of 3 s was killed.
 A cancel was carried out though its envelope had an invalid action, or one of protocol 4 before the decree.
 
