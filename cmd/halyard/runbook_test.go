@@ -107,7 +107,7 @@ func TestTheRunbook(t *testing.T) {
 	goOn()
 	each(operators, kill)
 	each(operators, func(m *machine) {
-		m.env = append(m.env, "COPY="+ana.path("data.tar"))
+		m.env = append(m.env, "DATA_BACKUP="+ana.path("data.tar"))
 		m.do(`rm -r "$DIR"`)
 		m.follow("restore the keys")
 		m.follow("restore an archive") // Bug 2321
