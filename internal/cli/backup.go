@@ -280,7 +280,14 @@ func describeRestore(out io.Writer, r *node.Restore, isObserver bool) {
 		newest = r.LedgerHeight
 	}
 	line("Blocks", "up to %d survive, with their fills. The validators' signatures prove that block", newest)
-	if r.OwnHeight > newest && !isWhole && !isObserver {
+	if last := r.Timelines.Last(); r.Timelines.Count > 0 {
+		line("Restarts", "%d so far. The last was at %s, and kept the blocks up to %d", r.Timelines.Count, last.Began.Clock().UTC().Format(time.RFC3339), last.Kept)
+	}
+	if r.IsGivenUp {
+		line("Later blocks", "THIS BACKUP'S NEWEST BLOCKS WERE GIVEN UP. This disk has a later timeline, up to block %d", r.OwnHeight)
+	} else if r.IsOwnGivenUp {
+		line("Given up", "this disk's newest blocks, up to %d, by a restart that the backup shows. They are set aside", r.OwnHeight)
+	} else if r.OwnHeight > newest && !isWhole && !isObserver {
 		line("Later blocks", "this node keeps its own, up to %d", r.OwnHeight)
 	} else if r.OwnHeight > newest {
 		line("Later blocks", "this disk has them up to %d. They stay in the folder that is set aside, and the node fetches them again if its peers have them", r.OwnHeight)

@@ -81,7 +81,7 @@ func forget(out io.Writer, home *config.Home) error {
 		fmt.Fprintln(out, "Removed", path)
 	}
 	if err == nil {
-		fmt.Fprintln(out, "Start it once every operator has done this. It will then need a go-ahead.")
+		fmt.Fprintln(out, "If the chain runs, start it now. Otherwise start it once every operator has done this, and give it a go-ahead.")
 	}
 	return err
 }

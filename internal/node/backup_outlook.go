@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	cmt "github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
@@ -19,6 +20,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -33,6 +36,11 @@ type Outlook struct {
 	LedgerHeight      unit.Height
 	LedgerFault       error
 	EngineFault       error // nil too if it has no engine
+
+	// Timelines are the restarts that the backup's chain has had. After one, the higher block need not be the later.
+	// IsGivenUp says that the node's newest block rules the backup's out, and IsOwnGivenUp says the reverse.
+	Timelines               timeline.List
+	IsGivenUp, IsOwnGivenUp bool
 
 	// RestingOrders are those after Height. The saved book is whole, and so are the batches that lead from it to that block.
 	RestingOrders uint64
@@ -212,6 +220,34 @@ func (i *inspection) checkManifest() error {
 		}
 	}
 	return nil
+}
+
+// compareTimelines takes the newest header of the backup, and that of the node. Either may be nil.
+func (o *Outlook) compareTimelines(brought, own *cmt.Header) {
+	if brought != nil {
+		o.Timelines = timeline.Of(brought)
+	}
+	if brought != nil && own != nil {
+		o.IsGivenUp, o.IsOwnGivenUp = timeline.GivesUp(own, brought), timeline.GivesUp(brought, own)
+	}
+}
+
+// newestHeader is that of the newest block in a data folder's archive, or nil if that cannot be read.
+func newestHeader(d datadir.Folder, chainID string) *cmt.Header {
+	blocks, err := archive.OpenCopy(d.Path(archiveDir), nil)
+	if err != nil {
+		return nil
+	}
+	defer blocks.Close()
+	newest, err := blocks.Block(blocks.Height())
+	if err != nil {
+		return nil
+	}
+	header, err := handover.ParseHeader(chainID, newest.Commit)
+	if err != nil {
+		return nil
+	}
+	return &header
 }
 
 // newestHeight is that of the newest block in a data folder, as far as that can be read.

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"syscall"
 
+	cmt "github.com/cometbft/cometbft/types"
+
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
@@ -77,16 +79,21 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope)
 	if r.Outlook, err = cfg.inspect(r.unpacked, listed); err != nil {
 		return nil, err
 	}
+	var own, brought *cmt.Header
 	if data.CheckStopped() == nil {
-		r.OwnHeight = newestHeight(data)
+		r.OwnHeight, own = newestHeight(data), newestHeader(data, cfg.Genesis.ChainID)
 	}
+	if r.LedgerFault == nil && !r.NeedsUpgrade { // So its newest block is proved.
+		brought = newestHeader(r.unpacked, cfg.Genesis.ChainID)
+	}
+	r.compareTimelines(brought, own)
 	if scope == Whole && r.unpacked.Has(engineDir) == r.isObserver {
 		r.Scope = OnlyLedger
 	}
 	if r.Scope == OnlyLedger && r.LedgerFault != nil {
 		return nil, fmt.Errorf("%w: its archive: %w", backup.ErrBad, r.LedgerFault)
 	}
-	r.TakesBook = r.Scope == Whole || r.Scope == OnlyLedger && r.BookFault == nil && r.OwnHeight < r.LedgerHeight
+	r.TakesBook = r.Scope == Whole || r.Scope == OnlyLedger && r.BookFault == nil && (r.OwnHeight < r.LedgerHeight || r.IsOwnGivenUp)
 	return r, nil
 }
 
@@ -196,6 +203,8 @@ func (r *Restore) planCopy(m *manifest.Manifest, name string, why manifest.Why) 
 	var leaving []string
 	if r.Scope == OnlyLedger && r.isObserver { // No engine shows that its own blocks lead to that ledger.
 		leaving = append(leaving, archiveDir)
+	} else if r.Scope == OnlyLedger && r.IsOwnGivenUp {
+		leaving = append(leaving, engineDir, archiveDir)
 	}
 	if r.TakesBook {
 		leaving = append(leaving, bookDir)

@@ -19,9 +19,12 @@ func Advise(home string, r *health.Report, found []Finding) string {
 	if l.Timelines.Count > 0 {
 		line("Restarts:", "%d so far. The last kept the blocks up to %d", l.Timelines.Count, l.Timelines.Last().Kept)
 	}
-	highest, flags := l.Shown, ""
+	highest, flags, hasLaterTimeline := l.Shown, "", false
 	for _, f := range found {
-		if highest = max(highest, f.Height); f.Height > 0 {
+		if highest = max(highest, f.Height); f.IsOfLaterTimeline {
+			hasLaterTimeline = true
+			line("Elsewhere:", "%s holds block %d of a LATER TIMELINE: the network has given this validator's newest blocks up", f.Source, f.Height)
+		} else if f.Height > 0 {
 			line("Elsewhere:", "%s holds block %d", f.Source, f.Height)
 		}
 		if f.Unread != nil {
@@ -51,6 +54,8 @@ func Advise(home string, r *health.Report, found []Finding) string {
 	switch {
 	case l.Voting:
 		line("Next:", "nothing: it votes")
+	case r.HasSignedGivenUpBlocks():
+		line("Next:", "the chain goes on without the blocks that it signed. Stop this validator alone, and run this before it starts again:\n\n  %s --forget", command)
 	case l.SignedAt > 0 || l.Proven > l.Height:
 		line("Next:", "blocks up to %d were decided, and it waits for a peer that has them. If none has, restore a backup.", max(l.Proven, max(l.SignedAt, 1)-1))
 		line("", "To give them up, all operators stop their validators, and each then runs:\n\n  %s --forget", command)
@@ -60,7 +65,9 @@ func Advise(home string, r *health.Report, found []Finding) string {
 		line("Next:", "no go-ahead is needed so far: %s", r.WhyNotVoting())
 	default:
 		loss := "any later block that is in no source which was read"
-		if highest > l.Height {
+		if hasLaterTimeline {
+			loss, flags = "every block of that timeline, with its fills and withdrawals, and "+loss, fmt.Sprint(" --give-up ", highest, flags)
+		} else if highest > l.Height {
 			loss, flags = fmt.Sprintf("blocks %d to %d with their fills and withdrawals, and %s", l.Height+1, highest, loss), fmt.Sprint(" --give-up ", highest, flags)
 		}
 		line("Given up:", "%s", loss)

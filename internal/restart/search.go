@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -40,14 +41,16 @@ type Finding struct {
 	// Height is that of its highest block, or 0. Commit is the highest that can be read, and Seats any proof of its signers.
 	Height        unit.Height
 	Commit, Seats []byte
+	// IsOfLaterTimeline says that the validator's own newest block was given up for that one, which may be lower.
+	IsOfLaterTimeline bool
 	// Unread says why it may hold higher blocks still.
 	Unread error
 }
 
-// Search reads every source, and returns those that have, or may have, blocks above the newest in a validator's report.
+// Search reads every source, and returns those that have, or may have, blocks after the newest in a validator's report.
 func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding) {
 	note := func(f Finding) {
-		if f.Height <= r.Ledger.Height {
+		if f.Height <= r.Ledger.Height && !f.IsOfLaterTimeline {
 			f.Height, f.Commit = 0, nil
 		}
 		if f.Height > 0 || f.Unread != nil {
@@ -101,8 +104,11 @@ func (f *Finding) take(commit []byte, r *health.Report) error {
 	}
 	place := timeline.PlaceOf(&header, header.Hash())
 	isGivenUp := place.Timelines.Last().Began < r.Ledger.Timelines.Last().Began && r.Ledger.Timelines.RulesOut(place)
+	isOfOwnChain := slices.ContainsFunc(r.Ledger.Timelines.Starts, func(s timeline.Start) bool { return s.ID == place.Timelines.Newest() })
+	isOfLaterTimeline := place.Timelines.Last().Began > r.Ledger.Timelines.Last().Began && !isOfOwnChain
 	if place.Height > f.Height && !isGivenUp {
 		f.Height, f.Commit = place.Height, commit
+		f.IsOfLaterTimeline = isOfLaterTimeline && place.Timelines.Last().Kept < r.Ledger.Height
 	}
 	return nil
 }
@@ -160,6 +166,8 @@ func (g GoAhead) covers(found []Finding) error {
 		switch {
 		case f.Unread != nil && f.Source != theStore:
 			return fmt.Errorf("%s may hold later blocks: %w. To go on without them, move it out of data/", f.Source, f.Unread)
+		case f.IsOfLaterTimeline && f.Height > g.GivenUpTo:
+			return fmt.Errorf("%s holds block %d of a later timeline, so this validator's newest blocks were given up: restore that copy, or revert its timeline with --give-up %[2]d", f.Source, f.Height)
 		case f.Height > max(g.Height, g.GivenUpTo):
 			return fmt.Errorf("%s holds block %d: restore its blocks, or revert blocks %d to %[2]d with --give-up %[2]d", f.Source, f.Height, g.Height+1)
 		case f.Unread != nil && !g.GivesUpStore:

@@ -210,6 +210,14 @@ func (r *Report) describeSparing() string {
 	return "no: too few of the others report a price for " + some(n.NeededFor)
 }
 
+// HasSignedGivenUpBlocks reports whether the validator waits for heights that a restarted chain has yet to reach.
+// A quorum votes without it, and has decided no more than it has.
+func (r *Report) HasSignedGivenUpBlocks() bool {
+	l, n := r.Ledger, r.Network
+	isLevel := l.Proven <= l.Height+1
+	return l.Timelines.Count > 0 && l.SignedAt > l.Height+3 && isLevel && n.VotingPower >= n.QuorumPower
+}
+
 // WhyNotVoting is empty if it is.
 func (r *Report) WhyNotVoting() string {
 	l, n := r.Ledger, r.Network
@@ -235,6 +243,8 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
 	case l.AwaitsSeat:
 		return "it follows the chain until the charter that seats it begins"
+	case r.HasSignedGivenUpBlocks():
+		return fmt.Sprintf("it had signed at height %d before a rollback, and the chain is at %d: stop it, and run `halyard recover --forget`", l.SignedAt, l.Height)
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case l.Shown > 0:
@@ -363,7 +373,7 @@ func (r *Report) warnings() (all []string) {
 		"the newest are of block %d, and a peer's disk may have the only copy", r.Backfill.Unvouched)
 	warn(r.Machine.DiskLow, "the disk is over 90%% full, with %d MiB left: enlarge it, or lower keep_blocks and history.keep", r.Machine.DiskFreeBytes>>20)
 	r.Storage.warn(warn)
-	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
+	warn(r.Machine.DamagedFolders > 0, "damaged data, or history that was given up, has been set aside in data/damaged-* or data/history-aside-*")
 	return all
 }
 
