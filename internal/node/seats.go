@@ -82,6 +82,12 @@ func (n *node) awaitSeatsOf(ctx context.Context, head voter.Head) error {
 			return err
 		}
 	}
+	// It may have jumped past the place of a handover that was given up. Its peers' word then ends this life, and the file.
+	if n.seats.Doubt() != nil && n.seats.HasHandoverLackedBy(head.State.Charters(), head.Height) {
+		n.Logger.Warn("a file has a change of validators that the ledger lacks: asking the peers whether it was given up. If it was, and they cannot show that, remove it",
+			"file", n.ownSeatsPath())
+		return n.enquire(ctx, func() bool { return true })
+	}
 	return n.seats.Cover(head.State.Charters(), head.Height)
 }
 

@@ -45,7 +45,7 @@
 // copy beside its keys, which outlives data/ and is in its backup. It signs nothing below a handover that it holds, or below
 // the header that proves a pending change. Only that copy runs ahead of its ledger. It is renamed to seats.given-up if over a
 // third of its newest validators have since signed a block of a chain that lacks it. Failing that, a node stops, and names the
-// file, if its ledger reaches that header without the change.
+// file, if its ledger reaches that header without the change. One that has jumped past it waits for that word instead.
 //
 // A node that may be behind asks for the rest, and anyone may answer:
 //

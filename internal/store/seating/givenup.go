@@ -7,6 +7,7 @@ package seating
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -80,11 +82,26 @@ func (r *Record) weigh(shown *present) error {
 // IsGivenUp reports whether any call has returned ErrGivenUp.
 func (r *Record) IsGivenUp() bool { return r.refutation.Load() != nil }
 
-// Succeed keeps a new Record from learning again what the last one, which may be nil, has given up. Peers may have had it from that one.
+// Succeed keeps a new Record from learning again what an earlier one has given up. The last may be nil.
+// Peers may have had it from that one, and a newcomer whose seat was given up offers it for as long as it runs.
 func (r *Record) Succeed(last *Record) {
 	if last != nil {
-		r.present.Store(last.refutation.Load())
+		r.inherited = cmp.Or(last.refutation.Load(), last.inherited)
+		r.present.Store(r.inherited)
 	}
+}
+
+// HasHandoverLackedBy reports whether the ledger after a block lacks a handover that r has by then. No engine can start on both.
+func (r *Record) HasHandoverLackedBy(charters charter.History, height unit.Height) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.isContradictedBy(charters, height) && r.Reached() > charters.SeatedFrom(height+1)
+}
+
+// isContradictedBy needs the lock.
+func (r *Record) isContradictedBy(charters charter.History, height unit.Height) bool {
+	decided, _ := r.LastDecided()
+	return height >= decided && len(charters.Seatings()) < r.proof.seatings()
 }
 
 // refutes reports whether a proof's newest validators have signed p after that proof's last block, from which p does not descend.

@@ -44,6 +44,22 @@ func TestAProofIsGivenUpOnlyOnTheLaterWordOfItsOwnValidators(t *testing.T) {
 			next.Succeed(r)
 			require.ErrorIs(t, peer.Learn(r.Whole()), ErrFalse, name)
 			require.ErrorIs(t, next.Learn(r.Whole()), ErrFalse, name)
+
+			// Bug 2504. Its blocks are given up too, so it starts once more, and applies old ones.
+			third := without.follow(t, 0)
+			third.Succeed(next)
+			old := cmt.Header{ChainID: testkit.ChainID, Height: 1, Time: testkit.Start, AppHash: root[:]}
+			require.NoError(t, third.Applied(1, founders.Sign(old, founders), without, without), name)
+			require.ErrorIs(t, third.Learn(r.Whole()), ErrFalse, name)
 		}
 	}
+}
+
+// Bug 2504.
+func TestAHandoverIsLackedOnlyByALedgerThatHasPassedItsPlace(t *testing.T) {
+	with, without := founded(1), founded(0)
+	r, _ := with.restored(t, 0, 450)
+	require.True(t, r.HasHandoverLackedBy(without.Charters(), 500))
+	require.False(t, r.HasHandoverLackedBy(without.Charters(), 20))
+	require.False(t, r.HasHandoverLackedBy(with.Charters(), 500))
 }

@@ -40,6 +40,7 @@ type Record struct {
 	archived   *Record // see Add
 	present    atomic.Pointer[present]
 	refutation atomic.Pointer[present] // see IsGivenUp
+	inherited  *present                // see Succeed
 
 	mu     sync.Mutex
 	proof  proof
@@ -213,7 +214,7 @@ func (r *Record) learn(offered *proof) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalse, err)
 	}
-	if last, err := offered.lastDecided(r.genesis.ChainID); err != nil || r.present.Load().refutes(last, charters) {
+	if last, err := offered.lastDecided(r.genesis.ChainID); err != nil || r.present.Load().refutes(last, charters) || r.inherited.refutes(last, charters) {
 		return fmt.Errorf("%w: their blocks were given up", ErrFalse)
 	}
 
@@ -288,7 +289,7 @@ func (r *Record) apply(height unit.Height, signedHeader []byte, before, after Le
 	charters := after.Charters()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if decided, _ := r.LastDecided(); height >= decided && len(charters.Seatings()) < r.proof.seatings() {
+	if decided, _ := r.LastDecided(); r.isContradictedBy(charters, height) {
 		return fmt.Errorf("%s has a change of validators that this chain never decreed: if block %d was given up, remove that file", r.path, decided)
 	}
 	if charters.Last() == charter.OfUpgrade {
