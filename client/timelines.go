@@ -9,6 +9,7 @@ import (
 
 	cmt "github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -18,7 +19,7 @@ var ErrRolledBack = errors.New("rolled_back")
 
 // A RollbackError says that the network has given up a block that this Verifier had proved. Fills, cancels and withdrawals
 // above Kept may be undone, and their heights and numbers are used again. It ends a Client as ErrFork does, and is one too.
-// Make a new Client and Verifier, and read your account afresh.
+// Make a new Client and Verifier, with the handovers that are Standing, and read your account afresh.
 type RollbackError struct {
 	// Kept is a height up to which every block still stands.
 	Kept unit.Height
@@ -52,6 +53,44 @@ func (v *Verifier) RolledBack() error {
 	v.timelines.mu.Lock()
 	defer v.timelines.mu.Unlock()
 	return v.timelines.rollback
+}
+
+// checkHandoversStand fails with a RollbackError if a header shows that the newest handover was given up. Such a header may
+// name other validators than v expects, so it takes the word of over a third of those whom that handover has seated.
+func (v *Verifier) checkHandoversStand(header *cmt.Header, signed []byte) error {
+	if v.history.Len() == 0 || timeline.Of(header).Count == 0 {
+		return nil
+	}
+	seated := v.history.Newest()
+	last := v.history.LastHeader(seated.First - 1)
+	if !timeline.GivesUp(header, &last) || seated.CheckWitnessed(v.chainID, signed, header.Hash()) != nil {
+		return nil
+	}
+	place, w := timeline.PlaceOf(header, header.Hash()), &v.timelines
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.newest.Timelines.RulesOut(place) && !place.Follows(w.newest) { // A later restart may have brought the handover back.
+		return nil
+	}
+	w.newest = place
+	w.rollback = &RollbackError{min(place.Timelines.SharedWith(timeline.Of(&last)), unit.Height(last.Height)-1)}
+	return w.rollback
+}
+
+// Standing returns those of some saved handovers, oldest first, that no restart has given up as far as v has proved.
+// After a RollbackError, save only these for the next Verifier.
+func (v *Verifier) Standing(saved []handover.Handover) []handover.Handover {
+	present := v.Place()
+	for i, h := range saved {
+		header, err := handover.ParseHeader(v.chainID, h.SignedHeader)
+		if err != nil {
+			continue // Resume refuses it.
+		}
+		if place := timeline.PlaceOf(&header, header.Hash()); present.Follows(place) && present.Timelines.RulesOut(place) {
+			return saved[:i]
+		}
+	}
+	return saved
 }
 
 // note takes a header with a good commit. It refuses one that was given up.

@@ -113,6 +113,9 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 			return nil, err
 		}
 		headers[i], hashes[i] = header, header.Hash()
+		if err := v.checkHandoversStand(&header, proof.GetSignedHeader()); err != nil {
+			return nil, err
+		}
 		if signers, err = v.signersOf(&header); err != nil {
 			return nil, err
 		}

@@ -100,6 +100,11 @@ func runUntilRollback(ctx context.Context, c Custodian) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err := trust.DropGivenUp(verifier, c.Genesis, c.Folder); err != nil {
+			c.Log.Error("the handovers that were given up could not be removed", "error", err)
+		}
+	}()
 	if p.ledger, err = NewLedger(client.Config{Genesis: c.Genesis, Endpoints: c.Validators, Verifier: verifier}); err != nil {
 		return err
 	}

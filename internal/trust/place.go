@@ -20,6 +20,9 @@ func RecallPlace(verifier *client.Verifier, g *genesis.Genesis, folder string) (
 		verifier.Recall(saved)
 	}
 	return func() error {
+		if err := DropGivenUp(verifier, g, folder); err != nil {
+			return err
+		}
 		place := verifier.Place()
 		if place.Hash == saved.Hash {
 			return nil

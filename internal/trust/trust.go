@@ -37,6 +37,26 @@ func Resume(g *genesis.Genesis, folder string, warn func(error)) (*client.Verifi
 	return verifier, nil
 }
 
+// DropGivenUp removes the saved handovers that a rollback has given up, if the Verifier has met one.
+func DropGivenUp(verifier *client.Verifier, g *genesis.Genesis, folder string) error {
+	path := filepath.Join(folder, "handovers", fileName(g, verifier))
+	if _, err := os.Stat(path); verifier.RolledBack() == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	lock, err := durable.Lock(path + ".lock")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	saved, err := loadHandovers(path)
+	standing := verifier.Standing(saved)
+	if err != nil || len(standing) == len(saved) {
+		return err
+	}
+	text, _ := json.Marshal(standing) // bytes and numbers always marshal
+	return durable.WriteFile(path, text, 0o644)
+}
+
 // fileName goes by the chain id, the founders and their time. Those tell networks apart as well as the genesis's hash, which can take a second.
 func fileName(g *genesis.Genesis, verifier *client.Verifier) string {
 	return unit.Sum(fmt.Appendf(nil, "%s %x %d", g.ChainID, verifier.Validators(1).Hash, g.Time.UnixMicro())).String() + ".json"

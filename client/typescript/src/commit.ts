@@ -188,6 +188,27 @@ export class ValidatorSet {
     if (!(await allSigned(votes))) throw badProof(`block ${height}: a vote's signature is bad`);
   }
 
+  /** Whether over a third of this set, and so an honest member, voted for a block of any set. */
+  async hasWitnessed({ height, hash, commit }: SignedHeader): Promise<boolean> {
+    if (commit.integer(COMMIT.height) !== BigInt(height) || bytesToHex(commit.message(COMMIT.blockId).bytes(1)) !== hash)
+      return false;
+    const forTheBlock = commit
+      .list(COMMIT.votes)
+      .map((entry) => new Fields(entry))
+      .filter((vote) => isWellFormed(vote) && vote.integer(VOTE.flag) === FOR_THE_BLOCK);
+    const byAddress = new Map(forTheBlock.map((vote) => [`0x${bytesToHex(vote.bytes(VOTE.address))}`, vote]));
+    const votes: Vote[] = [];
+    let [power, total] = [0n, 0n];
+    for (const member of this.#members) {
+      const vote = byAddress.get(member.address);
+      total += member.power;
+      if (!vote) continue;
+      votes.push({ key: member.key, message: this.#voteMessage(commit, vote), signature: vote.bytes(VOTE.signature) });
+      power += member.power;
+    }
+    return 3n * power > total && allSigned(votes);
+  }
+
   #voteMessage(commit: Fields, vote: Fields): Uint8Array {
     const w = new BinaryWriter().fork().tag(1, WireType.Varint).uint32(PRECOMMIT);
     w.tag(2, WireType.Bit64).fixed64(commit.integer(COMMIT.height));

@@ -5,6 +5,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Member, parseHeader, type SignedHeader, ValidatorSet } from "./commit.js";
 import { badProof, HalyardError, messageOf } from "./errors.js";
 import type { Handover as ClaimedHandover } from "./gen/halyard/v1/exchange_pb.js";
+import { givesUp, type Place, placeOf } from "./timeline.js";
 
 const MAX_VALIDATORS = 1024;
 const MAX_POWER = 2 ** 40;
@@ -63,7 +64,7 @@ interface Succession extends Tenure {
 export class HandoverHistory {
   readonly #chainId: string;
   readonly #founders: Tenure;
-  readonly #store?: HandoverStore;
+  #store?: HandoverStore;
   #successions: Succession[] = [];
   #saved = 0; // how many of them
   #turn: Promise<unknown> = Promise.resolve();
@@ -112,6 +113,24 @@ export class HandoverHistory {
   /** Whether a commit that was good when it was checked is still a proof, by the handovers that have come since. */
   vouchesFor(header: SignedHeader): boolean {
     return this.signersOf(header) !== undefined && !this.isOutlived(header.height);
+  }
+
+  /**
+   * The block of the newest handover, if a header shows that it was given up. Such a header may name other validators than
+   * are expected, so this takes the word of over a third of those whom that handover has seated.
+   */
+  async givenUpBy(header: SignedHeader): Promise<Place | undefined> {
+    const newest = this.#successions.at(-1);
+    const place = newest && placeOf(newest.header);
+    return place && givesUp(placeOf(header), place) && (await newest.set.hasWitnessed(header)) ? place : undefined;
+  }
+
+  /** Removes from the store the handovers that a proved block gives up. This history saves no more. */
+  dropGivenUp(present: Place): void {
+    const [store, stored] = [this.#store, this.#stored()];
+    const first = stored.findIndex((handover) => givesUp(present, placeOf(this.#headerOf(handover))));
+    this.#store = undefined;
+    if (first >= 0) store?.save(JSON.stringify(stored.slice(0, first)));
   }
 
   /** Is `add`, and saves what is new. */

@@ -70,6 +70,9 @@ const reaches = (chain: Place, height: number) => unlisted(chain) === 0 || heigh
 /** Both the timeline and the block must be the later, so that no replay of a given-up header passes. */
 const follows = (a: Place, b: Place) => (a.starts.at(-1)?.began ?? 0) > (b.starts.at(-1)?.began ?? 0) && a.time > b.time;
 
+/** Whether one block shows that a restart has given another up. */
+export const givesUp = (shown: Place, own: Place) => follows(shown, own) && rulesOut(shown, own);
+
 /** A height up to which two chains with different timelines have the same blocks. */
 function sharedBy(a: Place, b: Place): number {
   const shared = Math.max(0, ...a.starts.map(({ id }, i) => (b.starts.some((start) => start.id === id) ? i + 1 : 0)));
@@ -92,6 +95,14 @@ export class TimelineWatch {
   /** Whether the timelines that are listed can tell if a block of that height was given up. */
   reaches(height: number): boolean {
     return !this.place || reaches(this.place, height);
+  }
+
+  /** Takes a block that gives up that of a handover. It reports false if a later restart is known to have given that block up in turn. */
+  noteGivenUp(place: Place, handover: Place): boolean {
+    if (this.place && rulesOut(this.place, place) && !follows(place, this.place)) return false;
+    this.place = place;
+    this.#rollback = new RolledBack(Math.min(sharedBy(place, handover), handover.height - 1));
+    return true;
   }
 
   /** Takes a header with a good commit. It refuses one that was given up. An opening block does not list its own timeline. */

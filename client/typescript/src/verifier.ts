@@ -96,6 +96,7 @@ export class Verifier {
       for (const proof of proofs) {
         if (!proof) throw badProof("the block came with no proof");
         const signed = parseHeader(this.#chainId, proof.signedHeader);
+        if (this.handovers.height > 0) await this.#checkHandoversStand(signed);
         if (signed.height > this.handovers.height && !this.handovers.signersOf(signed)) throw new OtherValidators(signed.height);
         const previous = headers.at(-1);
         if (previous && (signed.height !== previous.height + 1 || signed.parent !== previous.hash))
@@ -165,6 +166,14 @@ export class Verifier {
       throw asBadProof(error);
     });
     this.lineageOver(height)?.affirm(height, hash);
+  }
+
+  /** Throws if a header shows that a restart has given the newest handover up. The next run then does without it. */
+  async #checkHandoversStand(header: SignedHeader): Promise<void> {
+    const handover = await this.handovers.givenUpBy(header);
+    if (!handover || !this.timelines.noteGivenUp(placeOf(header), handover)) return;
+    this.handovers.dropGivenUp(placeOf(header));
+    this.timelines.check();
   }
 
   /** Judges a past block that retired keys could have signed, or with which the handovers disagree. It must be the one traced. */

@@ -25,6 +25,22 @@ for (const [name, steps] of Object.entries<any[]>(cases)) {
   });
 }
 
+// Bug 2503.
+test("a rollback across a change of seats is told once, and the next run works", async () => {
+  const file = JSON.parse(readFileSync(inRepository("protocol/timeline/testdata/given-up-handover.json"), "utf8"));
+  const validators = file.founders.map(({ key, power }: any) => ({ key, power: BigInt(power) }));
+  for (const header of file.gives_one_up) {
+    let saved = JSON.stringify(file.saved);
+    const store = { load: () => saved, save: (text: string) => (saved = text) };
+    const run = (signed_header: string) => verdictOf(new Verifier({ chainId: "test", validators }, store), { signed_header });
+    assert.equal(await run(file.by_retired_keys), "bad_proof");
+    assert.equal(await run(file.keeps_both), "ok");
+    assert.equal(await run(header), "rolled_back 14");
+    assert.equal(await run(header), "ok");
+    assert.deepEqual(JSON.parse(saved), file.saved.slice(0, 1));
+  }
+});
+
 test("a place that was saved as JSON shows a rollback to the next run", async () => {
   const [before, after] = cases["a rollback that is seen much later"];
   const [first, next] = [newVerifier(), newVerifier()];
