@@ -20,7 +20,7 @@ Founding, a lost disk, a power cut of all and the loss of all but one backup eac
 
 | Tried | Result |
 |---|---|
-| 15 power cuts of all under trading. Most came within a second of go-aheads, and some had a further kill of one | All agreed, and the statement had as many fills as were confirmed |
+| 15 power cuts of all under trading. Seven came within a second of go-aheads, and some had a further kill of one | All agreed, and the statement had as many fills as were confirmed |
 | 6 power cuts of all with second marks, then a lost disk, a lost machine, and the loss of every `data/` | No operator was needed for the cuts. All agreed, and no confirmed fill was missing before the rollback |
 | 24 restores, whole and `--archive`, of which 14 were killed part way. Each was followed by a start that was killed within 0.4 s | It came back and agreed at each of 10 checks |
 | A rollback from an observer's backup. A validator and two observers came back with given-up blocks | They set those aside and agreed. A running `fills --follow` stopped with `rolled_back` |
