@@ -49,7 +49,7 @@ The project's own testers left these. None has a number yet.
 | The same | Meanwhile they called about a dozen payments and vaults' actions received that never had an outcome, and the storm's P81 fails if one came through an observer. They probably waited in vain for 5 s. Such a validator could refuse them at once. This may be the cause of the lead from the test of protocol 3 | The same run |
 | The same | The probe `vaults` can stop if `reset` is its last fault, since its next decree is refused with `book_reset` | Once, with `FAULTS=slide,all,gap,reset` |
 | [The test of rollbacks](../runs/reviews/rollbacks-by-hand.md) | Replace a seat, roll back to before that, and leave the newcomer running. Start the leaver on its old disk. It sets that aside, takes given-up blocks (probably from the newcomer), and exits with "wrong Block.Header.LastBlockID". The next start sets them aside again | Once |
-| The same | Such a newcomer never hears of the rollback, until a decree seats it again. The runbook has its steps, which were not tried | Seen |
+| The same | Such a newcomer never hears of the rollback, until a decree seats it again. The runbook has its steps | Seen |
 | The same | A node whose newest block is an opening block never gives it up (`timeline.GivesUp`). Kill one just after a restart's first block, restore the others from the same backup again, and start it. Moving its `data/` away should mend it | By reading |
 | The same | An observer or a cold store with only lower blocks of a later timeline stops no go-ahead (bug 2500) | By reading |
 | The same | After a go-ahead, an idle network refused orders as cancel-only for 4 to 10 s, and the command's first order mostly failed | In most restarts. Not traced |

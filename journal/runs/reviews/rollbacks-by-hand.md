@@ -29,6 +29,8 @@ Founding, a lost disk, a power cut of all and the loss of all but one backup eac
 | A restore of a given-up backup that was higher than the chain | [Bug 2500](../../bugs/fixed/recovery/bug-2500-a-go-ahead-on-a-given-up-backup.md), and by reading [bug 2501](../../bugs/fixed/recovery/bug-2501-an-archive-of-a-later-timeline.md) |
 | A rollback across a change of seats, and then the same decree again | The three that stayed and both observers agreed. [Clients were stuck](../../bugs/fixed/recovery/bug-2503-clients-keep-a-given-up-handover.md), and so was [the leaver](../../bugs/fixed/recovery/bug-2504-a-given-up-handover-comes-back.md) |
 
+With the fixes, that last run was repeated from the start. The command said `rolled_back` once and then traded, and the leaver voted again after `--forget`. All five nodes that were asked agreed.
+
 ## Not tried
 
 `halyard migrate`, the bridge, withdrawals, remote signers, pauses, cuts of the network, and any real load. Cold stores were only named: no run was long enough for a file to move. Snapshots of the book were only fetched by nodes that came back.
