@@ -615,6 +615,11 @@
 - [Bug 2320: an import of a given-up block was taken in a second round](fixed/recovery/bug-2320-importing-a-given-up-block.md)
 - [Bug 2321: a copy that the node was lending stopped a go-ahead](fixed/recovery/bug-2321-a-lent-copy-stops-a-go-ahead.md)
 - [Bug 2340: a long replay waited for its own checkpoints](fixed/recovery/bug-2340-replay-waits-for-checkpoints.md)
+- [Bug 2500: a go-ahead on a given-up backup reverted a later timeline, and said that nothing later existed](fixed/recovery/bug-2500-a-go-ahead-on-a-given-up-backup.md)
+- [Bug 2501: `restore --archive` kept given-up blocks, if they were higher than the backup's](fixed/recovery/bug-2501-an-archive-of-a-later-timeline.md)
+- [Bug 2502: a validator that came back after a rollback was told to have the whole network stopped](fixed/recovery/bug-2502-advice-to-a-validator-that-returns.md)
+- [Bug 2503: after a rollback across a change of seats, clients never worked again](fixed/recovery/bug-2503-clients-keep-a-given-up-handover.md)
+- [Bug 2504: a validator learnt a given-up handover again, and could then never start](fixed/recovery/bug-2504-a-given-up-handover-comes-back.md)
 - [Bug 2540: liars could have nearly every ledger written](fixed/recovery/bug-2540-liars-have-every-ledger-written.md)
 
 ## fixed/screen

@@ -60,6 +60,7 @@
 - [The first check of protocol 4](reviews/first-check-of-protocol-4.md)
 - [A fourth review of the rules of money](reviews/fourth-money-review.md)
 - [A new user's trial](reviews/new-user.md)
+- [Rollbacks and restores, by hand](reviews/rollbacks-by-hand.md)
 - [A second review of lanes and the budget](reviews/second-lanes-review.md)
 - [A second review of the rules of money](reviews/second-money-review.md)
 - [A second review of the consensus protocol](reviews/second-protocol-review.md)
