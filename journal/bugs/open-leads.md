@@ -53,6 +53,11 @@ The project's own testers left these. None has a number yet.
 | The same | A node whose newest block is an opening block never gives it up (`timeline.GivesUp`). Kill one just after a restart's first block, restore the others from the same backup again, and start it. Moving its `data/` away should mend it | By reading |
 | The same | An observer or a cold store with only lower blocks of a later timeline stops no go-ahead (bug 2500) | By reading |
 | The same | After a go-ahead, an idle network refused orders as cancel-only for 4 to 10 s, and the command's first order mostly failed | In most restarts. Not traced |
+| [The review of changed tests](../tests/review-of-recovery-and-speed.md) | A validator that falls into doubt between the report that `halyard recover` reads and its request takes a go-ahead with no search | By reading |
+| The signed restart | In a storm of `ruin` with `--local-blocks`, wiped nodes warned once that the store "does not give store-", with an empty ID, when the history saved a file | Once, not traced |
+| The manifest | A validator of 0.2.0 is no longer supported beside this release, but no handshake refuses it | By reading |
+| Hints for signatures | They add about a quarter to gossip's bytes. `crowd-and-whale.toml` shed on 60 machines with them, and has not run on the same hosts without | One run |
+| [New seeds of the adversary](../runs/reviews/seeds-after-the-signed-restart.md) | Of four validators one is gone, and the others restart in turn with no book. One withholds its prevote for saved floors that the cut lacks, and the round then lasts 5.6 s | Seed 600491 on 163a0057. It is like 410192, and later code has changed its course |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.

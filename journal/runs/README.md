@@ -64,6 +64,7 @@
 - [A second review of lanes and the budget](reviews/second-lanes-review.md)
 - [A second review of the rules of money](reviews/second-money-review.md)
 - [A second review of the consensus protocol](reviews/second-protocol-review.md)
+- [New seeds of the adversary](reviews/seeds-after-the-signed-restart.md)
 - [A review of our own cryptography](reviews/signature-review.md)
 - [A third review of the rules of money](reviews/third-money-review.md)
 - [A third review of the protocol](reviews/third-protocol-review.md)

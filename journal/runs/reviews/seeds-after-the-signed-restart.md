@@ -1,0 +1,8 @@
+# New seeds of the adversary
+
+Each row is `make adversary` with `-first` and `-seeds`, on networks of 4 to 13 validators in the usual scenarios. No seed was run again to make it pass.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 163a0057, before the signed restart, the manifest and the one snapshot | 600001 to 600500 | 600402, which is [bug 2480](../../bugs/fixed/ordering/bug-2480-slow-clocks-backdate-a-cut.md). 600491, a slow return, which is [a lead](../../bugs/open-leads.md) |
+| 94941fa8, after those | 610001 to 610500 | None |
