@@ -84,3 +84,8 @@ The first two tests to be simulated each gave the same log, byte for byte, on fo
 
 `make regressions` does not starve its tests. No real-time test of over 20 s averaged more than 1.3 cores in the dense run, and the 19 slow tests of the ledger, the matcher and the checker need
 about 130 core-seconds in all. So they were not moved apart.
+
+## Pebble's pooled channels in `internal/store/kv`
+
+One of four runs of CI ended that package with "send on synctest channel from outside bubble". Pebble keeps a table writer's channels in a `sync.Pool`, so one that a case of `TestAVoteNeverQueuesBehindBulkWrites` had made
+could reach the next case's bubble. The test now empties the pools on both sides of each bubble, as the backfill's tests do. Its limits are unchanged.

@@ -3,6 +3,7 @@ package kv_test
 import (
 	"crypto/rand"
 	"errors"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -57,6 +58,9 @@ func TestAVoteNeverQueuesBehindBulkWrites(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			emptyPools := func() { runtime.GC(); runtime.GC() } // Pebble pools channels, which must not cross a bubble's edge.
+			emptyPools()
+			defer emptyPools()
 			synctest.Test(t, func(t *testing.T) {
 				disk := cappeddisk.New(vfs.NewMem())
 				record, err := disk.Create("/record", vfs.WriteCategoryUnspecified)
