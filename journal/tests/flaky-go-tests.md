@@ -88,4 +88,4 @@ about 130 core-seconds in all. So they were not moved apart.
 ## Pebble's pooled channels in `internal/store/kv`
 
 One of four runs of CI ended that package with "send on synctest channel from outside bubble". Pebble keeps a table writer's channels in a `sync.Pool`, so one that a case of `TestAVoteNeverQueuesBehindBulkWrites` had made
-could reach the next case's bubble. The test now empties the pools on both sides of each bubble, as the backfill's tests do. Its limits are unchanged.
+could reach the next case's bubble. The test now empties the pools on both sides of each bubble, as do the other tests that have Pebble write in one (`bubble.EmptyPools`). Its limits are unchanged.

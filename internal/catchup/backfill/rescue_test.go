@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,9 +48,7 @@ type loss struct {
 
 // inLoss runs a test on a loss whose newcomer has yet to be started.
 func inLoss(t *testing.T, options archive.Options, test func(*testing.T, *loss)) {
-	emptyPools := func() { runtime.GC(); runtime.GC() } // Pebble pools channels, which must not cross a bubble's edge.
-	emptyPools()
-	defer emptyPools()
+	bubble.EmptyPools(t)
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(testkit.Start.Add(time.Hour))) // A bubble begins long before the genesis.
 		l := &loss{past: newChain(t, 0), options: options}

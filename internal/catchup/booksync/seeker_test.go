@@ -174,6 +174,7 @@ func TestAnAskerThatLacksStepsTakesOnlyThoseThatItsRecordsProve(t *testing.T) {
 		"in a copy":    nil,
 	} {
 		t.Run(name, func(t *testing.T) {
+			bubble.EmptyPools(t)
 			bubble.Test(t, func(t *testing.T) {
 				s := newSiege(t, plan{protocol3: name == "in a copy"})
 				fetchRecord := s.replacedDisk()

@@ -99,6 +99,7 @@ func TestAStartWithTheClockAheadOfTheChainDropsNoOutcomes(t *testing.T) {
 
 // Bug 232. A bubble's clock starts in the year 2000, long before the test's chain.
 func TestOutcomesThatWereWrittenWithTheClockBehindTheChainAreKept(t *testing.T) {
+	bubble.EmptyPools(t)
 	bubble.Test(t, func(t *testing.T) {
 		const keep = time.Hour
 		options := Options{FS: vfs.NewMem(), KeepOutcomes: keep}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -222,6 +223,7 @@ func TestWhatAKilledProcessHadWitnessedIsSyncedBeforeAVoteReliesOnIt(t *testing.
 }
 
 func TestWitnessedBooksShareAWriteAndOutliveAPowerCutBeforeIt(t *testing.T) {
+	bubble.EmptyPools(t)
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		c := newChain(t, Options{FS: disk})
@@ -253,6 +255,7 @@ func TestWitnessedBooksShareAWriteAndOutliveAPowerCutBeforeIt(t *testing.T) {
 }
 
 func TestABookThatWasNotWitnessedWaitsForNoOther(t *testing.T) {
+	bubble.EmptyPools(t)
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		c := newChain(t, Options{FS: disk})

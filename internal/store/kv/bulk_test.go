@@ -3,7 +3,6 @@ package kv_test
 import (
 	"crypto/rand"
 	"errors"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/internal/store/volume"
+	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/internal/testkit/cappeddisk"
 )
 
@@ -58,9 +58,7 @@ func TestAVoteNeverQueuesBehindBulkWrites(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			emptyPools := func() { runtime.GC(); runtime.GC() } // Pebble pools channels, which must not cross a bubble's edge.
-			emptyPools()
-			defer emptyPools()
+			bubble.EmptyPools(t)
 			synctest.Test(t, func(t *testing.T) {
 				disk := cappeddisk.New(vfs.NewMem())
 				record, err := disk.Create("/record", vfs.WriteCategoryUnspecified)

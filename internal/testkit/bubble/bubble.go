@@ -15,3 +15,11 @@ func Test(t *testing.T, f func(*testing.T)) {
 	defer runtime.GOMAXPROCS(cores)
 	synctest.Test(t, f)
 }
+
+// EmptyPools empties every sync.Pool, now and when the test ends. Call it before a bubble in which Pebble may write
+// tables: it pools channels, and one that was made in a bubble must not be used outside.
+func EmptyPools(t *testing.T) {
+	empty := func() { runtime.GC(); runtime.GC() }
+	empty()
+	t.Cleanup(empty)
+}
