@@ -58,6 +58,7 @@
 - [An independent audit of the promises](reviews/fault-audit.md)
 - [A review of passing over, and of changes to fault tests](reviews/fault-test-review.md)
 - [The first check of protocol 4](reviews/first-check-of-protocol-4.md)
+- [A second reading of the floats, the engine's timelines and the wait for a reset](reviews/floats-timelines-and-the-wait-for-a-reset.md)
 - [A fourth review of the rules of money](reviews/fourth-money-review.md)
 - [A new user's trial](reviews/new-user.md)
 - [Rollbacks and restores, by hand](reviews/rollbacks-by-hand.md)
