@@ -39,7 +39,7 @@ HAVE_NODE := $(shell command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); if (major * 100 + +minor >= 2019) console.log("yes")')
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: release test-release contracts test-bridge modules geth simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade differ soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
+.PHONY: audit release test-release contracts test-bridge modules geth simulators lint-go lint-node test-node node-packages generate help build web devnet test regressions upgrade differ soak tree ways storm storm-undone faults model thief planted sim sim-plants adversary adversary-undone fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -104,6 +104,9 @@ ways: build node-packages ## Time a fill through each client and API; pass flags
 
 storm: build ## Record real nodes under faults, and judge the record by audit/promises.md; pass flags in ARGS
 	@$(TIDILY) node audit/storm/storm.mjs $(or $(ARGS),--schedule within --seed 1 --observers 1 --seconds 60)
+
+audit: build node-packages contracts ## Check every promise, and write each one's verdict; takes SEED, JOBS (cores) and RUN='regexp'; see audit/README.md
+	@node audit/check/main.mjs --cores $(JOBS) --run '$(value RUN)' $(if $(SEED),--seed $(SEED)) $(ARGS)
 
 storm-undone: go ## Have validators trust a volume that was rolled back, and require the storm to find the fork
 	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone

@@ -10,6 +10,7 @@ const NUMBERS = {
   validators: 4,
   observers: 0,
   seconds: 150,
+  rounds: 0,
   delay: 0,
   "sync-after": 256,
   // Pruning found two bugs. It is off because nodes may then answer that they no longer keep something, which

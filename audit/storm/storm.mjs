@@ -23,6 +23,10 @@ import { Watchers } from "./watchers.mjs";
 
 // A run may outlast --seconds by this much, for its last bout and its last questions.
 const OVERTIME_SECONDS = 420;
+const SECONDS_FOR_A_BOUT = 150;
+
+// With --rounds, a run lasts for so many bouts, and not for --seconds.
+const boutsDue = (flags) => flags.rounds * flags.schedule.split(",").length;
 
 function runControls(file) {
   const { tried, missed } = controls(fs.readFileSync(file));
@@ -125,7 +129,7 @@ async function tradeThroughFaults(flags, faults, crowd, watchers, custodian, ran
   while (![...faults.record.blocks.values()].some(hasWithdrawal)) await sleep(100); // checks/claims.mjs counts on one
   const end = Date.now() + 1000 * Number(flags.seconds);
   for (const name of bouts(flags, random)) {
-    if (Date.now() >= end) break;
+    if (boutsDue(flags) ? faults.record.bouts.length === boutsDue(flags) : Date.now() >= end) break;
     faults.record.bouts.push(name);
     await SCHEDULES[name](faults, random);
   }
@@ -138,7 +142,8 @@ async function recordRun(flags) {
   const folder = fs.mkdtempSync(path.join(os.tmpdir(), "storm-"));
   const processes = [];
   cleanUpAtExit(folder, processes, flags.out);
-  setTimeout(() => abort("The run did not finish."), (Number(flags.seconds) + OVERTIME_SECONDS) * 1000);
+  const seconds = boutsDue(flags) * SECONDS_FOR_A_BOUT || Number(flags.seconds);
+  setTimeout(() => abort("The run did not finish."), (seconds + OVERTIME_SECONDS) * 1000);
 
   const random = seeded(flags.seed);
   const accounts = makeCrowd();

@@ -90,12 +90,13 @@ export function verdict(record) {
   for (const step of [contents, effects, cancels, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
   for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, fetched, verified, forged]) step(j);
   for (const step of [servedVaults, servedRewards, misledClients, misledObservers, rollout, claims]) step(j);
-  return { flags: record.flags, cases, broken, figures, excuses };
+  return { flags: record.flags, bouts: record.bouts, cases, broken, figures, excuses };
 }
 
-export function report({ cases, broken, figures, excuses }) {
+export function report({ bouts, cases, broken, figures, excuses }) {
   for (const [rule, { count, first }] of Object.entries(broken))
     console.log(`BROKEN: ${rule} (${count} times)\n${first.map((d) => `    ${d}`).join("\n")}`);
+  console.log(`bouts: ${bouts}`);
   console.log(
     `cases: ${Object.entries(cases)
       .map(([p, n]) => `P${p} ${n}`)
@@ -620,7 +621,7 @@ function replay(j) {
       if (!set || time < set.deadline || header.reset) continue;
       const left = [...account.open].filter((o) => o.id < set.deadline);
       check(
-        59,
+        set.reset ? 94 : 59,
         left.length === 0,
         set.reset ? "a dead-man switch did not fire after a reset" : "a dead-man switch did not fire",
         () => `${at}: ${left.length} orders stay; the switch was set in block ${set.height}`,

@@ -31,6 +31,7 @@ const AT_AN_OBSERVER = [51, "a taker went ahead of a cancel that an observer rec
 
 // Every bout of these schedules gives these.
 const BY_SCHEDULE = {
+  betrayal: [44, 93],
   blackout: [43],
   bookless: [43],
   books: [43],

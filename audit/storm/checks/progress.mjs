@@ -3,7 +3,7 @@ import { LONGEST_RECOVERY_MS, LONGEST_WAIT_FOR_BLOCK_MS, LONGEST_WAIT_FOR_FILL_M
 import { losesBook, losesData, silences, timeWithin } from "./spells.mjs";
 
 export function progress(j) {
-  for (const step of [waits, resets, laggards, recoveries]) step(j);
+  for (const step of [waits, resets, keptBooks, laggards, recoveries]) step(j);
 }
 
 // phases divides the load's time. A phase is `well` if at most f validators are faulty, and `halted` if no quorum can vote.
@@ -78,6 +78,27 @@ function resets(j) {
     const name = (some) => () => `block ${block.height} (${j.when(block.seenAt)}): validators ${some}`;
     check(30, 3 * holders.length < validators.length, "a reset while a third had books", name(holders));
     check(92, spared.length === 0, "a reset while a validator had its saved book", name(spared));
+  }
+}
+
+// keptBooks has the faults that the book must outlive: a kill of all with no book lost, and one lost disk among liars.
+// A reset is held against such a fault unless other books were lost before it, which `resets` judges.
+function keptBooks(j) {
+  const covers = (s, at) => s.from <= at && at < s.to;
+  const isKept = (fault) => {
+    const reset = j.blocks.find((b) => b.header?.reset && b.seenAt > fault.from);
+    const isOtherLoss = (s) => s !== fault && losesBook(s) && s.from < reset.seenAt && s.to > fault.from - 30_000;
+    return !reset || j.spells.some(isOtherLoss);
+  };
+  const downs = j.spells.filter((s) => s.kind === "down");
+  for (const fault of downs) {
+    const meanwhile = downs.filter((s) => s.from < fault.to && s.to > fault.from);
+    const areAllDown = j.validators.every((v) => downs.some((s) => s.node === v && covers(s, fault.from)));
+    const isFirst = fault === downs.find((s) => s.from === fault.from);
+    const isAmongLiars = j.spells.some((s) => s.kind === "lie" && covers(s, fault.from));
+    const detail = () => j.about(fault.node, fault.from);
+    if (areAllDown && isFirst && !meanwhile.some(losesBook)) j.check(92, isKept(fault), "a reset after a kill of all", detail);
+    if (isAmongLiars && losesData(fault)) j.check(93, isKept(fault), "a reset after one lost disk among liars", detail);
   }
 }
 

@@ -89,7 +89,11 @@ export async function massBankruptcy() {
     trades = fills.filter((f) => f.kind === "trade");
   say(`block ${height} has ${fills.length} fills, of which ${trades.length} are trades`);
   const digests = lists.map((list) => H(Buffer.from(JSON.stringify(list))).toString("hex"));
-  expect("every node has the same fills", fills.length, new Set(digests).size === 1 ? [] : lists.map((list) => list.length));
+  expect(
+    "P2, P210: every node has the same fills",
+    fills.length,
+    new Set(digests).size === 1 ? [] : lists.map((list) => list.length),
+  );
 
   const wrong = [];
   const drawn = [...trades.slice(0, 5), ...random.draw(fills, 5)];
@@ -98,7 +102,7 @@ export async function massBankruptcy() {
     const { takerOrder } = await net.ask("GetFill", query);
     if (takerOrder?.terms.id !== (kind === "trade" ? taker.orderId : undefined)) wrong.push({ sequence, takerOrder });
   }
-  expect("a fill comes with its own order", drawn.length, wrong);
+  expect("P6: a fill comes with its own order", drawn.length, wrong);
 
   const [addresses, accounts] = [[...holders, ...[maker, taker, typist].map((a) => `0x${a.address}`)], []];
   const read = (account) =>
@@ -107,9 +111,9 @@ export async function massBankruptcy() {
     accounts.push(...(await Promise.all(addresses.slice(i, i + 32).map(read))).flat());
   const { insuranceFund, treasury, custody } = await net.ask("GetMarkets");
   const total = [insuranceFund, treasury, ...accounts.map((a) => a.equity)].reduce((sum, usd) => sum + micros(usd), 0n);
-  expect("money is conserved", accounts.length, total === micros(custody) ? [] : [`${total}, not ${custody}`]);
+  expect("P13, P210: money is conserved", accounts.length, total === micros(custody) ? [] : [`${total}, not ${custody}`]);
   expect(
-    "no collateral is negative",
+    "P11: no collateral is negative",
     accounts.length,
     accounts.filter((a) => a.collateral < 0),
   );
@@ -117,7 +121,7 @@ export async function massBankruptcy() {
   const failures = typed.filter(([error]) => error).map(([, , complaint]) => complaint);
   say(`${failures.length} of ${typed.length} orders of the command failed`);
   expect(
-    "the command meets no bad proof",
+    "N68: the command meets no bad proof",
     typed.length,
     failures.filter((complaint) => /bad_proof|panic/.test(complaint)),
   );
@@ -129,5 +133,5 @@ export async function massBankruptcy() {
   );
   const complaints = [];
   for (const words of readings) await command(...words).then(([error, , text]) => error && complaints.push(`${words}: ${text}`));
-  expect("every node gives statements that add up, and proves fills", readings.length, complaints);
+  expect("P242: every node gives statements that add up, and proves fills", readings.length, complaints);
 }

@@ -234,7 +234,7 @@ async function judge(net, racers) {
     trades.filter((t) => lead(t) > (t.height < net.floorsBegin ? 1250 : 1000)),
   );
   expect(
-    "no order fills after its deadline, or long after a pause",
+    "P9: no order fills after its deadline, or long after a pause",
     trades.length,
     trades.filter((t) => t.time > t.taker.expiry || (wait(t) > LONGEST_WAIT_MS && !t.taker.metWrongClock)),
   );
@@ -249,7 +249,7 @@ async function judge(net, racers) {
   );
   await racers.checkKept();
   expect(
-    "resting orders outlive every crash",
+    "P92: resting orders outlive every crash",
     racers.survived.size,
     [...racers.survived].filter(([, isOpen]) => !isOpen),
   );

@@ -47,12 +47,12 @@ export class Requoter {
 
   async judge(net) {
     say(`the client's slowest cancel took ${Math.max(...this.waits)} ms; errors: ${JSON.stringify(this.errors)}`);
-    expect("the client's tickets all end", this.waits.length, [...this.rounds]);
-    expect("the client's cancels leave no order", this.waits.length, await net.openOrders(this.account));
+    expect("N70: the client's tickets all end", this.waits.length, [...this.rounds]);
+    expect("N70: the client's cancels leave no order", this.waits.length, await net.openOrders(this.account));
     const outcomes = await net.list("Outcomes", [this.account], 1);
     const ranLater = (told) =>
       outcomes.some((o) => Number(o.id) === told.id && o.status === "resting" && Number(o.height) > told.height);
-    expect("no order rests after the client has called it ended", this.told.length, this.told.filter(ranLater));
+    expect("P32: no order rests after the client has called it ended", this.told.length, this.told.filter(ranLater));
     this.client.close();
   }
 }

@@ -35,6 +35,22 @@ export const LIES = {
     await r.rest(2, 5);
   },
 
+  // The liars keep their batches from all but one honest validator, and spoil the checkpoints that they serve. One disk is lost meanwhile.
+  async betrayal(n, r) {
+    const honest = n.validators.filter((v) => !v.liar);
+    const some = r.draw(honest, 1);
+    await n.withLies(["withhold_batches", "bad_chunk", "vote_all"], async () => {
+      await r.rest(5, 9);
+      await prolong(() => n.liars.some((liar) => confessions(liar).length));
+      await n.nextBlock();
+      await n.kill(some, "wipe");
+      n.start(some);
+      await r.rest(12, 16);
+    });
+    await n.ready(90_000);
+    await r.rest(2, 5);
+  },
+
   // One way to spoil a turn to propose, and two lies that need no turn.
   lies: (n, r) => lie(n, r, [r.pick(SPOILED_TURNS), ...r.draw(ALWAYS_ON, 2)]),
 };
