@@ -11,6 +11,8 @@ import path from "node:path";
 import { sleep } from "./network.mjs";
 import { massBankruptcy } from "./probes/bankruptcy.mjs";
 import { CHANGES } from "./probes/changes.mjs";
+import { DISASTERS } from "./probes/disasters.mjs";
+import { founding } from "./probes/founding.mjs";
 import {
   BUY,
   CHAIN,
@@ -456,7 +458,9 @@ const CASES = {
   ordering,
   vaults,
   "mass-bankruptcy": massBankruptcy,
+  founding,
   ...CHANGES,
+  ...DISASTERS,
 };
 
 await runNamedCase(CASES);

@@ -28,6 +28,9 @@ export function expect(promise, cases, violations) {
   for (const violation of violations.slice(0, 8)) say(`    ${JSON.stringify(violation)}`);
 }
 
+// expectThat is for a promise with one case. `seen` is shown if it is broken.
+export const expectThat = (promise, holds, seen) => expect(promise, 1, holds ? [] : [seen]);
+
 export async function until(what, seconds, test) {
   for (const end = Date.now() + 1000 * seconds; Date.now() < end; await sleep(100)) {
     const value = await test().catch(() => null);
