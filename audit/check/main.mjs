@@ -1,5 +1,5 @@
 // The whole check of the promises: `make audit`. See ../README.md.
-import { execFileSync } from "node:child_process";
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
@@ -46,9 +46,9 @@ async function main() {
   }
   for (const job of jobs.filter((j) => j.cores > cores)) console.log(`NOT RUN: ${job.name} needs ${job.cores} cores`);
   const out = flags.out ?? `out/audit/${flags.seed}`;
-  const commit = execFileSync("git", ["describe", "--always", "--abbrev=8", "--exclude", "*", "--dirty=+modified"]);
+  const described = spawnSync("git", ["describe", "--always", "--abbrev=8", "--exclude", "*", "--dirty=+modified"]);
   const fitting = jobs.filter((job) => job.cores <= cores);
-  await runAll(fitting, { cores, out, commit: commit.toString().trim() });
+  await runAll(fitting, { cores, out, commit: described.stdout?.toString().trim() || "unknown" });
   return judge(promises, [out]);
 }
 

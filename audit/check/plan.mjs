@@ -40,6 +40,7 @@ const PROBES = {
   "lost-past": [1, 120],
   formats: [1, 30],
   founding: [1, 40],
+  screen: [1.5, 30],
   requotes: [1, 50],
   "held-stops": [1, 45],
   "late-cancels": [1, 45],
@@ -113,7 +114,16 @@ const planted = () =>
 function goTests(promises) {
   const named = new Set(promises.flatMap((p) => p.tests));
   const packages = new Map();
-  for (const line of execFileSync("git", ["grep", "-oE", "^func Test\\w+", "--", "*_test.go"]).toString().trim().split("\n")) {
+  for (const line of execFileSync("grep", [
+    "-roE",
+    "--include=*_test.go",
+    "--exclude-dir=node_modules",
+    "--exclude-dir=out",
+    "^func Test\\w+",
+  ])
+    .toString()
+    .trim()
+    .split("\n")) {
     const [file, test] = line.split(":func ");
     if (named.has(test)) packages.set(path.dirname(file), [...(packages.get(path.dirname(file)) ?? []), test]);
   }

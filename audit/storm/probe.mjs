@@ -31,6 +31,7 @@ import {
   until,
 } from "./probes/harness.mjs";
 import { ordering } from "./probes/ordering.mjs";
+import { screen } from "./probes/screen.mjs";
 import { vaults } from "./probes/vaults.mjs";
 import { request, walletFromSeed } from "./wallet.mjs";
 import { IOC, POST_ONLY, STOP, envelope, hex, uint } from "./wire.mjs";
@@ -459,6 +460,7 @@ const CASES = {
   vaults,
   "mass-bankruptcy": massBankruptcy,
   founding,
+  screen,
   ...CHANGES,
   ...DISASTERS,
 };

@@ -48,6 +48,7 @@ func programs() []job {
 		script("node web", "npm --prefix web test -- --workers=3"),
 		script("bridge contracts", "npm --prefix contracts run test:contract"),
 		script("bridge web", "npm --prefix web run test:bridge"),
+		script("node audit", "node --test audit/check/verdicts.test.mjs"),
 		script("storm", "node audit/storm/storm.mjs --schedule within --seed 1 --observers 1 --seconds 60"),
 	}
 	for i := range jobs {

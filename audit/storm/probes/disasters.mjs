@@ -124,18 +124,20 @@ const advice = (v) =>
     (await v.command("recover")).stdout.match(/--height (\d+) --root (\w+)/),
   );
 
-// A backup that is killed at any moment leaves the earlier one, or a whole new one.
-async function cutBackupsShort(donor, other, file) {
-  const spoiled = [];
+// A backup that is killed at any moment leaves no file of its name, or a whole one. None replaces an earlier one.
+async function cutBackupsShort(donor, other, earlier) {
   const delays = [5, 15, 25, 40, 60, 90, 130, 200];
+  const [before, spoiled] = [hashOf(earlier), []];
   for (const ms of delays) {
-    const before = hashOf(file);
+    const file = `${earlier}-${ms}`;
     const child = spawn(binary, ["backup", file, "--home", donor.home]);
     setTimeout(() => child.kill("SIGKILL"), ms);
     await new Promise((resolve) => child.on("exit", resolve));
-    if (hashOf(file) !== before && (await other.command("restore", "--check", file)).error) spoiled.push(ms);
+    if (fs.existsSync(file) && (await other.command("restore", "--check", file)).error) spoiled.push(ms);
   }
-  expect("N23: a backup is replaced only by a whole one", delays.length, spoiled);
+  expect("N23: a backup is whole, or absent", delays.length, spoiled);
+  const { error } = await donor.command("backup", earlier);
+  expectThat("N23: a backup replaces no file", error && hashOf(earlier) === before, earlier);
 }
 
 async function offerSpoiledBackups(node, file) {

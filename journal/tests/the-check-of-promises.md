@@ -1,0 +1,10 @@
+# Changes to the checkers, for the check of 0.3.0
+
+Status: current.
+
+| Change | Why it is as strict |
+|---|---|
+| A dead-man switch that must fire after a reset counts as P94, and no longer as P59 | The same rule under the promise that states it |
+| The storm has cases of P92 and P93 when no reset comes | New rules. The old one about resets stands |
+| `--rounds` ends a storm after so many bouts, and gives each 150 s before the run is called hung | Only the new flag has that limit. No limit of a promise changes |
+| Labels of the probes begin with their promises' numbers | Only the words change |
