@@ -216,3 +216,4 @@
 - [Fewer test rigs, and a stricter storm](testing/test-rigs.md)
 - [A search for thefts](testing/thief.md)
 - [Tracing an order and a block](testing/tracing-an-order.md)
+- [Verdicts by count](testing/verdicts-by-count.md)
