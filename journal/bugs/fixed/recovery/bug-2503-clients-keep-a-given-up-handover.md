@@ -15,6 +15,6 @@ They then stop with `rolled_back`. The command, the bridge and a TypeScript stor
 | Drop every handover above the error's `Kept` | That can be 0, and a client would then believe retired keys again |
 | Believe the validators of the height that was kept | They may have retired, and could then undo any retirement |
 
-**What is left.** If two thirds of the newest validators are not on the new timeline, the saved handovers must be deleted by hand. The runbook says so. The bridge's part is one call, and has no test of its own.
+**What is left.** If two thirds of the newest validators are not on the new timeline, the saved handovers must be deleted by hand. The runbook says so.
 
-**Tests.** `TestARollbackAcrossAChangeOfSeatsIsToldOnceAndTheNextRunWorks`, and its twin in `timeline.test.ts`. Both were seen to fail without the fix.
+**Tests.** `TestARollbackAcrossAChangeOfSeatsIsToldOnceAndTheNextRunWorks`, its twin in `timeline.test.ts`, and `TestTheBridgeDropsTheHandoverThatARollbackGaveUp`. Each was seen to fail without the fix.
