@@ -30,7 +30,7 @@ const STORMS = {
 // Each has its cores and seconds.
 const PROBES = {
   ordering: [1.5, 360],
-  vaults: [1.5, 330],
+  vaults: [1.5, 400],
   "dead-orders": [2, 240],
   "mass-bankruptcy": [2, 150],
   "exit-status": [2, 160],

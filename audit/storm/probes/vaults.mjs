@@ -67,7 +67,36 @@ const FAULTS = {
     fs.rmSync(file);
   },
   reindex: (net, _, v = net.validators[1]) => whileDown([v], () => must(v.command("reindex"))),
-  reset: (net) => whileDown(net.validators, async () => net.validators.forEach((v) => v.loseBook())),
+  // A reset voids every ID up to `nonce_ahead` after the last block, and so would a decree that was signed by then.
+  async reset(net) {
+    await whileDown(net.validators, async () => net.validators.forEach((v) => v.loseBook()));
+    await sleep(net.genesis.rules.nonce_ahead_us / 1000 + 500);
+  },
+  async cut(net) {
+    const some = random.draw(net.validators, random.pick([1, 2]));
+    const others = net.nodes.filter((v) => !some.includes(v));
+    net.links({ cut: some.flatMap((a) => others.map((b) => [a.index, b.index])) });
+    await sleep(12_000);
+    net.links({ cut: [], close: random.chance(0.5) });
+  },
+  // Every validator loses its data, and the only backup is some seconds old. The observer has the blocks that are given up.
+  async rollback(net) {
+    const file = path.join(net.home, "backup.tar");
+    await must(net.validators[0].command("backup", file));
+    await sleep(8000);
+    await whileDown(net.validators, async () => {
+      net.validators.forEach((v) => v.wipe());
+      for (const v of net.validators) await must(v.command("restore", "--yes", file));
+    });
+    fs.rmSync(file);
+    await until("go-aheads", 90, async () => {
+      for (const v of net.validators) {
+        const [advised] = (await v.command("recover")).stdout.match(/--height \d+ --root \w+.*$/m) ?? [];
+        if (advised) say(`go-ahead at ${v.index}: ${(await v.command("recover", ...advised.split(" "))).error ?? advised}`);
+      }
+      return (await Promise.all(net.validators.map((v) => v.ready()))).every(Boolean);
+    });
+  },
   slide: (net, crowd) => movePrices(net, crowd, 0.98, 0.98, 0.98, 0.98),
   gap: (net, crowd) => Promise.all([movePrices(net, crowd, 1.12), sleep(1500).then(() => FAULTS.kill(net))]),
   async stale(net) {
@@ -160,38 +189,38 @@ async function audit(net, crowd) {
         isDeepStrictEqual(books[a][part], other[a][part]) ? [] : `${i + 1}: ${part} of ${a}`,
       ),
     );
-  expect("every node has the same state and history", others.length * addresses.length, others.flatMap(differences));
+  expect("P12: every node has the same state and history", others.length * addresses.length, others.flatMap(differences));
 
   const { insuranceFund, treasury, held, custody } = await net.ask("GetMarkets");
   const [accounts, holdings] = [each("account"), each("vault").flatMap((v) => v.holders)];
   equal(
-    "money is conserved",
+    "P13: money is conserved",
     accounts.length,
     sum([insuranceFund, treasury, held, ...accounts.map((a) => a.equity)]),
     micros(custody),
   );
   expect(
-    "no collateral is negative",
+    "P11: no collateral is negative",
     accounts.length,
     accounts.filter((a) => a.collateral < 0),
   );
   const owed = (await net.ask("GetPay")).seats.map((seat) => seat.owed);
   const apart = [...owed, ...holdings.map((h) => h.depositing), ...each("rewards").map((r) => r.unclaimed)];
-  equal("what is held apart is somebody's", apart.length, sum(apart), sum([held]));
+  equal("P13: what is held apart is somebody's", apart.length, sum(apart), sum([held]));
   const wages = seats.flatMap((seat) => books[seat.payee].transfers);
   equal(
-    "validators get what they are said to be paid",
+    "P292: validators get what they are said to be paid",
     wages.length,
     sum(wages.map((t) => t.amount)),
     sum(seats.map((s) => s.paid)),
   );
-  equal("funding adds up to nothing", each("funding").length, sum(each("funding").map((f) => f.amount)), 0n);
+  equal("P13: funding adds up to nothing", each("funding").length, sum(each("funding").map((f) => f.amount)), 0n);
   const withBuilders = each("fills").filter((f) => f.builderFee);
   const earned = sum(each("rewards").map((r) => r.asBuilder));
-  equal("builders earn what traders paid them", withBuilders.length, earned, sum(withBuilders.map((f) => f.builderFee)));
+  equal("P291: builders earn what traders paid them", withBuilders.length, earned, sum(withBuilders.map((f) => f.builderFee)));
   const lacking = ({ vault, holders }) => micros(vault.equity) - sum(holders.map((h) => h.value));
   expect(
-    "a vault's holdings add up to its equity",
+    "P290: a vault's holdings add up to its equity",
     each("vault").length,
     each("vault").filter((v) => lacking(v) < 0 || lacking(v) > v.holders.length),
   );
@@ -199,7 +228,7 @@ async function audit(net, crowd) {
   const [asked, served] = [deposits.filter((t) => !t.to), deposits.filter((t) => !t.from)];
   const once = (transfers) => [...new Map(transfers.map((t) => [JSON.stringify(t), t.amount])).values()];
   const waiting = sum(holdings.map((h) => h.depositing));
-  equal("each deposit is served once, or waits", asked.length, sum(once(asked)), sum(once(served)) + waiting);
+  equal("P290: each deposit is served once, or waits", asked.length, sum(once(asked)), sum(once(served)) + waiting);
 
   const url = (i) => `http://127.0.0.1:${net.nodes[i % net.nodes.length].port}`;
   for (const program of [binary, oldRelease].filter(Boolean)) {
@@ -211,8 +240,8 @@ async function audit(net, crowd) {
     }
     const fills = ["fills", "--all", "--from", "1", "--network", path.join(net.home, "operators.json"), "--via", url(0)];
     const [error, , complaint] = await runCommand(program, path.join(net.home, "home"), fills);
-    expect(`${program} proves every fill`, each("fills").length, error ? [complaint] : []);
-    expect(`statements by ${program} add up`, accounts.length, failures);
+    expect(`P1: ${program} proves every fill`, each("fills").length, error ? [complaint] : []);
+    expect(`P242: statements by ${program} add up`, accounts.length, failures);
   }
 }
 
