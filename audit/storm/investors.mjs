@@ -21,9 +21,9 @@ export class Investors {
   }
 
   // A leader puts in so much that neither its stake nor the margin ever holds a withdrawal back.
-  open(leader) {
-    const terms = { lock: pick([0, 2e6]), commission: pick([1e5, 5e5]), costLimit: 9e5, lossLimit: 8e5 };
-    const opening = { kind: "open_vault", name: "storm", amount: this.crowd.amount(100_000), ...terms };
+  open(leader, dollars = 100_000, limits = {}) {
+    const terms = { lock: pick([0, 2e6]), commission: pick([1e5, 5e5]), costLimit: 9e5, lossLimit: 8e5, ...limits };
+    const opening = { kind: "open_vault", name: "storm", amount: this.crowd.amount(dollars), ...terms };
     opening.vault = vaultAddress(leader.address, this.send(leader, opening).id);
     this.vaults.push({ ...leader, address: opening.vault, nonce: 0, leader });
     return this.vaults.at(-1);
@@ -33,6 +33,19 @@ export class Investors {
   openBriefly(leader) {
     const vault = this.open(leader);
     for (const ms of [7000, 20_000]) this.crowd.later(ms, () => this.lead(vault, { kind: "distribute", amount: 0n }));
+  }
+
+  // A small vault that trades fast meets a limit within seconds. It goes to and fro, so that its margin never binds.
+  openTight(leader, limits) {
+    const { crowd } = this;
+    const vault = this.open(leader, 1000, limits);
+    let side = 0;
+    const take = () => crowd.send(vault, [crowd.order(PLAIN, (side = 1 - side), IOC, 0.001, between(500, 2000), 10)]);
+    crowd.later(1000, () => crowd.every(500, take));
+    crowd.later(3000, () =>
+      this.send(pick(this.holders), { kind: "vault_deposit", vault: vault.address, amount: crowd.amount(300) }),
+    );
+    return vault;
   }
 
   lead(vault, action) {
@@ -64,6 +77,8 @@ export class Investors {
     const account = `0x${pick([...this.leaders, ...this.holders]).address}`;
     const [method, query] = pick([
       ["GetVault", { vault: `0x${pick(this.vaults).address}` }],
+      ["GetVault", { vault: `0x${pick(this.tight).address}` }],
+      ["GetPay", {}],
       ["GetRewards", { account }],
       ["GetAccount", { account }],
     ]);
@@ -72,6 +87,7 @@ export class Investors {
 
   start() {
     const { crowd, leaders, holders } = this;
+    this.tight = [{ costLimit: 1e4 }, { lossLimit: 1e4 }].map((limits) => this.openTight(leaders[0], limits));
     const traded = this.open(leaders[0]);
     const newest = () => this.vaults.at(-1);
     const configure = () => ({
@@ -90,6 +106,6 @@ export class Investors {
     crowd.every(400, () => this.agree(pick(holders)));
     crowd.every(500, () => this.take(pick(holders)));
     crowd.every(1000, () => this.send(pick([...leaders, ...holders]), { kind: "claim_rewards" }));
-    crowd.every(200, () => this.question());
+    crowd.every(120, () => this.question());
   }
 }

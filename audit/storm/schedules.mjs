@@ -5,20 +5,22 @@ import { DECREES } from "./schedules/decrees.mjs";
 import { DISKS } from "./schedules/disks.mjs";
 import { LIES } from "./schedules/lies.mjs";
 import { LINKS } from "./schedules/links.mjs";
+import { PAY } from "./schedules/pay.mjs";
 import { PROCESSES } from "./schedules/processes.mjs";
 import { ROLLOUT } from "./schedules/rollout.mjs";
 import { SEATS } from "./schedules/seats.mjs";
 
-export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...BACKUPS, ...LIES, ...DECREES, ...SEATS, ...ROLLOUT };
+export const SCHEDULES = { ...PROCESSES, ...LINKS, ...DISKS, ...BACKUPS, ...LIES, ...DECREES, ...PAY, ...SEATS, ...ROLLOUT };
 
 // needs says what the network must have for a run's schedules.
 export function needs(flags) {
   const hasAny = (...names) => flags.schedule.split(",").some((name) => names.includes(name));
   return {
     volumes: flags.volumes || hasAny("power", "flicker", "full", "hang", "eio", "resize"),
-    decrees: hasAny(...Object.keys({ ...DECREES, ...SEATS, ...ROLLOUT })),
+    decrees: hasAny(...Object.keys({ ...DECREES, ...PAY, ...SEATS, ...ROLLOUT })),
+    pay: hasAny(...Object.keys(PAY)),
     signers: hasAny("signers"),
-    liars: hasAny(...Object.keys(LIES)),
+    liars: hasAny("mute", ...Object.keys(LIES)),
     pardons: flags.schedule === "forgery",
   };
 }

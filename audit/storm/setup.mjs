@@ -8,6 +8,7 @@ import { Volume } from "./faults/volume.mjs";
 import { makeNetwork } from "./network.mjs";
 import { needs } from "./schedules.mjs";
 import { NOTICE_BLOCKS } from "./schedules/decrees.mjs";
+import { SECONDS_TO_THE_HOUR } from "./schedules/pay.mjs";
 
 // coldStore makes a folder that all validators share, beyond the reach of their disks' faults, and gives the settings that name it.
 function coldStore(location, localBlocks) {
@@ -23,7 +24,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
   const localBlocks = Number(flags["local-blocks"]);
   const store = `${folder}-store`;
   const port = Number(process.env.STORM_PORT ?? 14100);
-  const { decrees, liars, pardons, signers, volumes } = needs(flags);
+  const { decrees, liars, pardons, pay, signers, volumes } = needs(flags);
   const network = await makeNetwork({
     binary: path.resolve(process.env.HALYARD ?? "bin/halyard"),
     folder,
@@ -45,6 +46,7 @@ export async function setUp(flags, folder, accounts, random, processes) {
       genesis.rules.funding_interval_us = flags.funding ? 10e6 : intervalWithNoPaymentSoon();
       genesis.rules.funding_period_us = flags.funding ? 80e6 : 86_400e6;
       if (decrees) genesis.rules.decree_notice_blocks = NOTICE_BLOCKS;
+      if (pay) genesis.time = new Date(Date.now() - (3600 - SECONDS_TO_THE_HOUR) * 1000).toISOString();
       if (flags.funding) genesis.rules.impact_value = "500";
       const labBinary = path.resolve(process.env.HALYARD_LAB ?? "bin/halyard-lab");
       if (liars) enlist(random.draw(validators, Math.floor((count - 1) / 3)), labBinary, genesis);

@@ -15,6 +15,7 @@ import { fees, ratesOf, volumes, withdrawalFeeAt } from "./checks/fees.mjs";
 import { funds } from "./checks/funds.mjs";
 import { lies } from "./checks/lies.mjs";
 import { LONGEST_CANCEL_ONLY_US } from "./checks/limits.mjs";
+import { Payroll, servedPay } from "./checks/pay.mjs";
 import { lackedQuorum, progress } from "./checks/progress.mjs";
 import { quotes } from "./checks/quotes.mjs";
 import { fetched, forged, receipts, verified } from "./checks/receipts.mjs";
@@ -89,7 +90,7 @@ export function verdict(record) {
   for (const step of [spells, chain, volumes, replay, amendments, quotes]) step(j);
   for (const step of [contents, effects, cancels, receipts, funds, fees, charters, handovers, lies, progress]) step(j);
   for (const step of [accountFeed, answers, bookFeed, indexFeed, exported, fetched, verified, forged]) step(j);
-  for (const step of [servedVaults, servedRewards, misledClients, misledObservers, rollout, claims]) step(j);
+  for (const step of [servedVaults, servedRewards, servedPay, misledClients, misledObservers, rollout, claims]) step(j);
   return { flags: record.flags, bouts: record.bouts, cases, broken, figures, excuses };
 }
 
@@ -243,6 +244,7 @@ function replay(j) {
   };
   const vaults = (j.vaults = new Vaults(j, { accountOf, pay })),
     rewards = (j.rewards = new Rewards(j, { pay })),
+    payroll = (j.payroll = new Payroll(j, { pay })),
     dealings = record.requests.filter((r) => [...VAULTS, ...REWARDS].includes(r.actions[0].kind));
   const cancelsOf = new Map(),
     payments = record.requests.filter((r) => MONEY.includes(r.actions[0].kind) || r.actions[0].kind === "revoke"),
@@ -283,6 +285,7 @@ function replay(j) {
     block.outcomes = outcomes;
     current = { height, time, touched };
     vaults.begin(block, index);
+    payroll.begin(block, body);
     if (header.reset) {
       j.figure("resets");
       for (const o of open) {
@@ -451,6 +454,7 @@ function replay(j) {
         }
         if (!check(6, o?.kind === "place" && o.market === fill.market && o.side === side, "not signed", where)) continue;
         o.fills.push(fill);
+        vaults.noteFill(party, { market: fill.market, change, value, reduces }, where);
         const rate = fill.taker.order || rates[role] > 0n ? rates[role] : 0n; // A withdrawal's maker gets no rebate.
         const isRight = party.fee === share(fill.size * value, rate) + party.builderFee;
         if (party.builderFee) check(291, isRight, "a builder's fee", where);
@@ -495,14 +499,16 @@ function replay(j) {
     };
     let next = 0;
     const applyNext = () => (applyFill(fills[next], next), fills[next++]);
+    vaults.beginTrades();
     while (fills[next]?.taker.order) applyNext();
+    vaults.endTrades(outcomes);
     if (!header.reset && !header.cancelOnly) vaults.serveQueue((vault) => fills[next]?.taker.account === vault && applyNext());
     while (fills[next]) {
       const { sequence } = applyNext();
       j.fail(6, "a fill with no order, and for no withdrawal", `fill ${height}/${sequence}`);
     }
     vaults.end();
-    rewards.end(height);
+    payroll.end(block, rewards.end(height));
     for (const account of touched) save(account, height);
 
     for (const o of outcomes) {

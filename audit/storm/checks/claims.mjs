@@ -44,7 +44,9 @@ const BY_SCHEDULE = {
   forgery: [[47, "a false block is read"]],
   founders: [44, 231, 278, [232, "a client keeps false handovers"]],
   lies: [47],
+  mute: [[292, "a seat that reports prices and casts no vote is at work"]],
   outage: [43],
+  pay: [43],
   power: [97],
   races: [AT_A_VALIDATOR, 46],
   reboot: [97],
@@ -71,6 +73,7 @@ export function claims(j) {
     ...bouts.flatMap((name) => BY_SCHEDULE[name] ?? []),
   ]);
   if (!j.record.flags.funding) claimed.add(290).add(291); // Their first actions come before any fault.
+  if (!j.record.flags.funding && bouts.includes("pay")) claimed.add([292, "other pay"]);
   if (nodes.some((node) => node.observer)) {
     claimed.add(79).add(121);
     if (bouts.includes("races")) claimed.add(AT_AN_OBSERVER);

@@ -1,15 +1,16 @@
 // Builders and referrers, by docs/trading/fees.md, as a part of the replay. Those who pay a builder sign with their own keys, and have margin to spare.
 import { micros } from "../wire.mjs";
 import { floor, share, smallest } from "./arithmetic.mjs";
+import { sharesAt } from "./pay.mjs";
 
 export const REWARDS = ["approve_builder", "register_referrer", "set_referrer", "claim_rewards"];
 const MILLION = 1_000_000n;
-const REFERRERS_SHARE = 100_000n;
 
 export class Rewards {
   dealings = new Map(); // by account
   codes = new Map();
   states = new Map(); // what each account had after each block
+  forValidators = 0n; // of the block at hand
 
   constructor(j, { pay }) {
     Object.assign(this, { j, pay });
@@ -44,16 +45,20 @@ export class Rewards {
     return isStale ? 0n : floor(value * BigInt(this.dealings.get(account)?.approval?.rate ?? 0), MILLION);
   }
 
-  // shareFees follows a fill, each of whose parties has its `builderFee`. A fill for a withdrawal earns no referrer anything.
-  shareFees({ taker, maker }) {
+  // shareFees follows a fill, each of whose parties has its `builderFee`. A fill for a withdrawal earns no referrer or validator anything.
+  shareFees({ taker, maker, height }) {
+    const shares = sharesAt(this.j.record, height);
     const venues = (party) => party.fee - party.builderFee;
     const fees = venues(taker) + venues(maker);
     let left = taker.order ? fees - share(fees, micros(this.j.record.genesis.rules.insurance_share)) : 0n;
+    const wages = left > 0n ? smallest(left, floor(fees * shares.validators, MILLION)) : 0n;
+    this.forValidators += wages;
+    left -= wages;
     for (const party of [taker, maker]) {
       const { approval, referrer } = this.dealings.get(party.account) ?? {};
       if (party.builderFee) this.earn(approval.builder, "asBuilder", party.builderFee);
       if (!referrer || venues(party) <= 0n || left <= 0n) continue;
-      const part = smallest(left, floor(smallest(venues(party), fees) * REFERRERS_SHARE, MILLION));
+      const part = smallest(left, floor(smallest(venues(party), fees) * shares.referrers, MILLION));
       left -= part;
       this.earn(referrer, "asReferrer", part);
     }
@@ -65,8 +70,12 @@ export class Rewards {
     this.j.figure(role === "asBuilder" ? "fees to builders" : "shares to referrers");
   }
 
+  // end gives what the block has set aside for validators.
   end(height) {
+    const { forValidators } = this;
+    this.forValidators = 0n;
     this.states.set(height, new Map([...this.dealings].map(([account, own]) => [account, describe(own)])));
+    return forValidators;
   }
 }
 

@@ -2,8 +2,10 @@
 //
 // The storm's vaults trade only in a market whose index never moves and whose premium is nothing, and have margin to spare.
 // So a share is worth its part of the equity at the index, and only a stale price or a turn at the book makes a request wait longer.
-import { micros } from "../wire.mjs";
+import { REASONS, micros } from "../wire.mjs";
 import { floor, largest, lotValue, smallest } from "./arithmetic.mjs";
+import { marketsAt } from "./charters.mjs";
+import { Limits, MONEY_SLACK, PRICE_SLACK } from "./vault-limits.mjs";
 
 export const VAULTS = ["open_vault", "vault_deposit", "vault_withdrawal", "configure_vault", "distribute"];
 const [MILLION, SECOND, LEAST_HOLDING] = [1_000_000n, 1e6, 5_000_000n];
@@ -65,6 +67,7 @@ export class Vaults {
       opening: a,
       shares,
       holdings,
+      limits: new Limits(a, this.time),
       takesDeposits: true,
       alwaysCloses: false,
       closed: false,
@@ -93,6 +96,55 @@ export class Vaults {
   enqueue(vault, holder, wait) {
     this.queue.push({ due: this.time + wait, vault, holder });
     this.queue.sort((a, b) => a.due - b.due || compare(a.vault.address, b.vault.address) || compare(a.holder, b.holder));
+  }
+
+  beginTrades() {
+    for (const vault of this.open.values()) {
+      vault.limits.begin(this.time, Number(this.equity(vault)), this.price(vault));
+      vault.moments = [];
+      this.noteMoment(vault);
+    }
+  }
+
+  price = (vault) => Number(this.equity(vault)) / (Number(vault.shares) / 1e9);
+
+  // An order may have met the limits at any of a block's moments, which lie between the vault's fills.
+  noteMoment(vault) {
+    vault.moments.push({ lost: vault.limits.lost, sizes: this.accountOf(vault.address).positions.map((p) => p.size) });
+  }
+
+  // noteFill follows the fill of an order, which may be a vault's. Its `value` is one lot's at its price.
+  noteFill({ account, fee }, { market, change, value, reduces }, where) {
+    const vault = this.open.get(account);
+    if (!vault) return;
+    const cost = Number(fee + change * (value - lotValue(this.markets[market], this.index[market])));
+    const passed = vault.limits.passedBy(cost, reduces, -1);
+    for (const limit of ["cost", "loss"]) this.j.check(297, passed !== limit, `a fill beyond a vault's ${limit} limit`, where);
+    vault.limits.lost += cost;
+    this.noteMoment(vault);
+  }
+
+  endTrades(outcomes) {
+    for (const { account, id } of outcomes.filter((o) => REASONS[o.reason] === "vault_limit")) {
+      const [vault, order] = [this.open.get(account), this.j.actions.get(`${account}:${id}`)];
+      const limit = vault && this.limitAgainst(vault, order);
+      this.j.check(297, limit, "an order met a limit that was out of its reach", () => `block ${this.height}: ${account}:${id}`);
+      this.j.figure(`orders that met a vault's ${limit} limit`);
+    }
+    for (const vault of this.open.values()) vault.limits.endFills();
+  }
+
+  // limitAgainst names one that an order could have passed, if all of it had filled at its own price.
+  limitAgainst({ limits, moments }, { market, side, size, price }) {
+    const spec = marketsAt(this.j.record, this.height)[market];
+    const [change, value] = [BigInt(side ? -size : size), lotValue(spec, BigInt(price))];
+    const slippage = Number(change * (value - lotValue(spec, this.index[market])));
+    const cost = slippage + 1.01 * size * Number(value) * Number(spec.taker_fee);
+    const passedAt = ({ lost, sizes }) => {
+      const reduces = side ? sizes[market] >= size : sizes[market] <= -size;
+      return Object.assign(Object.create(limits), { lost }).passedBy(cost, reduces, 1);
+    };
+    return moments.map(passedAt).find(Boolean);
   }
 
   // serveQueue follows a block's trades. `closeNext` applies the block's next fill if it is for a withdrawal from a vault, and returns it.
@@ -198,7 +250,10 @@ export class Vaults {
     const describe = (vault) => {
       const equity = this.equity(vault);
       const holders = [...vault.holdings].map(([holder, h]) => `${holder}: ${floor(h.shares * equity, vault.shares)}, ${h.mark}`);
-      return [vault.address, { terms: termsOf(vault.opening), choices: choicesOf(vault), money: `${equity}; ${holders.sort()}` }];
+      vault.limits.begin(this.time, Number(equity), this.price(vault));
+      const limits = { costRoom: vault.limits.costRoom(true), floor: vault.limits.floor };
+      const money = `${equity}; ${holders.sort()}`;
+      return [vault.address, { terms: termsOf(vault.opening), choices: choicesOf(vault), money, limits }];
     };
     this.states.set(this.height, new Map([...this.open.values()].map(describe)));
   }
@@ -224,5 +279,10 @@ export function servedVaults(j) {
       const where = () => `${j.about(node, sentAt)}, at ${answer.height}: ${got[part]}, not ${want?.[part]}`;
       j.check(290, got[part] === want?.[part], `a vault has other ${part}`, where);
     }
+    const hasRoom = Math.abs(1e6 * vault.costRoom - want?.limits.costRoom) <= 1e6 * vault.equity * MONEY_SLACK + 2;
+    const hasFloor = Math.abs(vault.priceFloor - want?.limits.floor) <= PRICE_SLACK;
+    const where = () =>
+      `${j.about(node, sentAt)}: ${vault.costRoom} and ${vault.priceFloor}, not ${JSON.stringify(want?.limits)}`;
+    j.check(297, hasRoom && hasFloor, "a vault has other room in its limits", where);
   }
 }

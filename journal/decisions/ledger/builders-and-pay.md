@@ -41,7 +41,7 @@ A third that lies can neither take a seat's pay nor shield it. An absent seat's 
 Released clients refuse a report with a new field, so the seats follow the prices as negative ones. That costs a byte or two for each silent seat, and nothing while all vote. With 1,024 markets there is no room, and pay then follows reports alone.
 
 **What it does not catch.** A vote counts if it comes on the seat's own connection, however late, and its signature is not checked for this. A changed program that follows the chain could send a worthless vote every few seconds.
-Counting only votes that were in time would stop that, and would also stop the pay of an honest validator that is far from a close two thirds. No run has had a validator that reports and does not vote: the lab's has one that crashes, and is named 5 s before its report is too old.
+Counting only votes that were in time would stop that, and would also stop the pay of an honest validator that is far from a close two thirds. The storm's schedule `mute` has a validator that reports prices and does not vote, and requires that it earn nothing.
 
 ## Cost
 

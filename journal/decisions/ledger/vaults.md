@@ -63,7 +63,7 @@ The lab's checker has a third model, by the same author. `make planted` has nine
 `workloads/audit/vaults.toml` on 4 validators at scale 0.002, with liars, a crash of all and a reset, had no violation in 4,179 fills, with 80 requests that waited and 217 fills for withdrawals.
 
 The storm has a fourth, in JavaScript, which replays shares, the queue and rewards to the micro. `make planted ARGS=-storm` has it judge the same nine bugs.
-Its vaults trade where the index stands still and have margin to spare, so it knows neither the wait for calm, nor the limits, nor pay.
+Its vaults trade where the index stands still and have margin to spare, so it does not know the wait for calm. It has the two limits in floating point, from the manual's words, and pay to the micro.
 
 ## Wrong guesses
 

@@ -11,17 +11,20 @@ import (
 
 var withStorm = flag.Bool("storm", false, "have the storm judge the chosen bugs, in place of the checker")
 
-// stormFinds has a bug in each action of vaults, builders and referrers, and the storm's rule that it must break.
+// stormFinds has a bug in each action of vaults, builders and referrers, in each of a vault's limits and in pay, and the storm's rule that it must break.
 var stormFinds = map[string]string{
-	"vault-has-no-cost-limit":   "P290 a vault has other terms",
-	"vault-shares-are-cheap":    "P290 a vault has other money",
-	"vault-bears-the-closing":   "P290 a vault has other money",
-	"vault-setting-ignored":     "P290 a vault has other choices",
-	"vault-distributes-at-once": "P290 a vault has other money",
-	"builder-overpaid":          "P291 a builder's fee",
-	"code-taken-twice":          "P291 a second code, or one that is taken",
-	"referrer-set-twice":        "P291 a second referrer, or a false one",
-	"rewards-claimed-twice":     "P291 other rewards",
+	"vault-has-no-cost-limit":      "P290 a vault has other terms",
+	"vault-shares-are-cheap":       "P290 a vault has other money",
+	"vault-bears-the-closing":      "P290 a vault has other money",
+	"vault-setting-ignored":        "P290 a vault has other choices",
+	"vault-distributes-at-once":    "P290 a vault has other money",
+	"vault-ignores-its-cost-limit": "P297 a fill beyond a vault's cost limit",
+	"vault-has-no-loss-limit":      "P297 a fill beyond a vault's loss limit",
+	"pay-ignores-votes":            "P292 other pay",
+	"builder-overpaid":             "P291 a builder's fee",
+	"code-taken-twice":             "P291 a second code, or one that is taken",
+	"referrer-set-twice":           "P291 a second referrer, or a false one",
+	"rewards-claimed-twice":        "P291 other rewards",
 }
 
 // Without -storm, it only checks that each of those bugs exists. CI's own storm is the run with no bug.
@@ -36,7 +39,11 @@ func TestTheStormCatches(t *testing.T) {
 			continue
 		}
 		t.Run(b.name, func(t *testing.T) { // One at a time, since storms share their ports.
-			storm := exec.CommandContext(t.Context(), "node", "audit/storm/storm.mjs", "--schedule", "calm", "--seconds", "15")
+			schedule := "calm"
+			if b.workload == "pay" {
+				schedule = "pay"
+			}
+			storm := exec.CommandContext(t.Context(), "node", "audit/storm/storm.mjs", "--schedule", schedule, "--seconds", "15")
 			storm.Dir, storm.Env = root, append(os.Environ(), "HALYARD="+build(t, "halyard", b))
 			output, _ := storm.CombinedOutput() // It is meant to fail.
 			if !strings.Contains(string(output), "BROKEN: "+rule) {

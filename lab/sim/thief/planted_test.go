@@ -51,6 +51,17 @@ var judges = []judge{
 // Without -plant, it only checks that each bug can still be planted.
 func TestPlantedBugsAreFound(t *testing.T) { findPlanted(t, plantedBugs, judges...) }
 
+// The gang is no validator, and its referee has no floor under a share's price. So these are for the model alone.
+func TestPlantedBugsInPayAndLimitsAreFound(t *testing.T) {
+	const payroll = ledgerFolder + "payroll.go"
+	findPlanted(t, []plantedBug{
+		{"a seat is paid without voting", payroll, "return a.ReportsPrices && a.Votes", "return a.ReportsPrices"},
+		{"a seat is paid without prices", payroll, "return a.ReportsPrices && a.Votes", "return a.Votes"},
+		{"a seat is paid twice", payroll, "w.owed, w.paid = w.owed.Sub(wide.Of(amount)), ", "d.hold(wide.Of(amount))\nd.treasury, w.paid = d.treasury.Sub(wide.Of(amount)), "},
+		{"fills have no loss limit", ledgerFolder + "vaultlimits.go", "case !reduces && v.fallsBelowFloor", "case false && v.fallsBelowFloor"},
+	}, judges[1])
+}
+
 func findPlanted(t *testing.T, bugs []plantedBug, judges ...judge) {
 	root, err := filepath.Abs("../../..")
 	if err != nil {
