@@ -1,0 +1,6 @@
+# Release 0.3.0 on separate machines
+
+## The questions
+
+**First question.** `crowd-and-whale.toml` collapsed in [run 14](a-third-missing-on-uneven-hosts.md#every-run). What begins that, and what keeps it up? Are signature hints, which add a quarter to gossip's bytes, to blame?
+Bytes cost a host's kernel in proportion to its 59 peers, and the collapse needs uneven hosts, so one machine cannot say. Both builds run on the same 60. Those hosts also try the set-up of 150 validators under a light load.
