@@ -93,6 +93,7 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	// after a change to the trading rules. See journal/decisions/testing/lab-variety.md.
 	flags.IntVar(&r.overrides.VarietyTeams, "variety", 0,
 		"mix in so many teams of accounts that use every other order type (default: the file's)")
+	flags.Float64Var(&r.overrides.Backstop, "backstop", 0, "name a backstop with this share of the open interest, in a file that has no decrees (default: none)")
 	// This shows what lies cost a small network. It is off because a few liars could then tell only one lie each. Turn it
 	// on to measure latency under lies. See journal/decisions/consensus/the-rota.md.
 	flags.BoolVar(&r.restLiars, "rest-liars", false, "let liars lose their turns as in a real network, even if they are too few to tell all their lies then")

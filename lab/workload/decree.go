@@ -43,6 +43,11 @@ func (w *Workload) Listings() (likes []int) {
 	return likes
 }
 
+// withBackstop is for a file that has no decrees of its own.
+func withBackstop(text []byte, share float64) []byte {
+	return fmt.Appendf(nil, "decree_notice_blocks = 16\n%s\n[[decree]]\nat_s = 0\nbackstop = %v\n", text, share)
+}
+
 func (w *Workload) readDecrees(t *table) []Decree {
 	defer t.done()
 	market := func(key string) int { return t.integer(key, 0, between(1, float64(w.Markets.Count))) }

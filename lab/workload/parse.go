@@ -26,6 +26,8 @@ type Overrides struct {
 	Validators   int
 	Observers    int
 	VarietyTeams int
+	// Backstop adds a decree that names one at once, with that share of the open interest. It becomes part of the workload's text.
+	Backstop float64
 }
 
 // Load reads and parses a workload file.
@@ -44,6 +46,9 @@ func Load(path string, o Overrides) (*Workload, error) {
 // Parse checks a workload file and draws its population and index paths. The error
 // names every key that is unknown, missing or out of range.
 func Parse(text []byte, o Overrides) (*Workload, error) {
+	if o.Backstop != 0 {
+		text = withBackstop(text, o.Backstop)
+	}
 	var problems []error
 	file := &table{keys: map[string]any{}, problems: &problems}
 	if err := toml.Unmarshal(text, &file.keys); err != nil {

@@ -149,3 +149,14 @@ func TestMistakesAreNamed(t *testing.T) {
 		t.Error("a file with no phase was accepted")
 	}
 }
+
+func TestABackstopThatAFlagAddsIsInTheText(t *testing.T) {
+	added, err := Parse([]byte("scale = 0.001\n[[phase]]\nduration_s = 30"), Overrides{Backstop: 0.02})
+	if err != nil {
+		t.Fatal(err)
+	}
+	again, err := Parse(added.Text, Overrides{})
+	if err != nil || len(again.Decrees) != 1 || again.Decrees[0].Backstop != 0.02 || again.DecreeNotice != 16 {
+		t.Fatalf("read again from a record: %v, in\n%s", err, added.Text)
+	}
+}

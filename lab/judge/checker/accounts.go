@@ -25,6 +25,7 @@ type accounts struct {
 	awaited                      map[unit.Address]int     // how many of those fills each account is party to
 
 	takeovers, workedOff int // fills of the backstop's
+	toll                 toll
 
 	vaults []*vault
 	queue  []turn
@@ -130,6 +131,7 @@ func (l *accounts) apply(b *contents, resting *book) {
 	l.raiseFloors(b.fills)
 	l.creditSeats(b.height)
 	l.countVolume(b.fills)
+	l.countToll(b)
 	l.stripDust(b.fills)
 	for _, a := range poor {
 		a.allowance.emptyAt = l.time

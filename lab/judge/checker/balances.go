@@ -102,6 +102,9 @@ func (l *accounts) finish() {
 		l.measured("%d pools were closed by force, wholly or in part. At most %d were due at once, and none for longer than %v",
 			len(w.closed), w.most, w.longest.Duration())
 	}
+	if t := &l.toll; len(t.winners) > 0 {
+		l.measured("%d winners were deleveraged, with haircuts of %v", len(t.winners), t.haircuts)
+	}
 	if l.takeovers > 0 {
 		l.measured("the backstop took positions over in %d fills, and worked them off in %d", l.takeovers, l.workedOff)
 	}

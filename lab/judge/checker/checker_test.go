@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -29,6 +30,9 @@ func TestGoodRecordKeepsEveryPromise(t *testing.T) {
 	}
 	if want := (Race{Quotes: 4, Filled: 1, Cancelled: 2, Dropped: 1, Agreeing: validators}); !slices.Equal(v.Races, []Race{want}) {
 		t.Errorf("races %+v, want %+v", v.Races, want)
+	}
+	if haircut := s.at(7).Fills[0].Maker.Fee; !slices.Contains(v.Measures, fmt.Sprint("1 winners were deleveraged, with haircuts of ", haircut)) {
+		t.Errorf("a haircut of %v is not among %q", haircut, v.Measures)
 	}
 	if v.Fills != 4 || s.state.Market(0).FundingTotal == 0 {
 		t.Errorf("%d fills, and funding of %v", v.Fills, s.state.Market(0).FundingTotal)
