@@ -21,6 +21,7 @@
 - [What each lie gained, as measured](measurements/lies-as-measured.md)
 - [Performance up to db3998e8](measurements/performance-before-the-rota.md)
 - [Performance on fast disks, before protocol 3](measurements/performance-on-fast-disks.md)
+- [Release 0.3.0 on separate machines](measurements/release-0.3.0.md)
 - [A large venue and a large network, on separate machines](measurements/size-on-separate-machines.md)
 - [The release on separate machines](measurements/the-release-on-separate-machines.md)
 - [Twice the peak, and what still misses](measurements/twice-the-peak.md)
