@@ -72,7 +72,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey, RemoteKey: home.RemoteKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
 		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow, ReloadPeers: home.Reload, DiskUsage: vfs.Default.GetDiskUsage,
-		ACMEFolder: filepath.Join(home.Dir, config.ACMEFolder), Service: service.Connect(ctx, logger),
+		ACMEFolder: filepath.Join(home.Dir, config.ACMEFolder), Service: service.Connect(ctx, logger), Lull: collector.Lull,
 	})
 	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
 		err = missing // It does not matter which part found that out.

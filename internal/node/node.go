@@ -80,6 +80,8 @@ type Config struct {
 	Service    *service.Manager // nil unless systemd has started it
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
 	CPU func() cputime.Reading
+	// Lull, if set, is called when a match has been saved, and the cores are likely to stand idle until the next cut.
+	Lull func()
 	// DiskUsage measures the disks of Dir. If it is nil, the node neither watches them nor keeps a reserve on them.
 	DiskUsage room.Gauge
 	// ReloadPrices, if set, gives the price settings as the operator has last saved them.

@@ -67,6 +67,7 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 	setsLimit := os.Getenv("GOMEMLIMIT") == "" && given > 0
 	if setsPercent {
 		defer debug.SetGCPercent(defaultPercent)
+		go collectInLulls(ctx)
 	}
 	if setsLimit {
 		defer debug.SetMemoryLimit(math.MaxInt64)
@@ -148,7 +149,10 @@ type meter struct {
 	allocated uint64 // in all
 }
 
-const allocatedMetric = "/gc/heap/allocs:bytes"
+const (
+	allocatedMetric = "/gc/heap/allocs:bytes"
+	liveMetric      = "/gc/heap/live:bytes"
+)
 
 // skip leaves what has been allocated since the last reading out of the rate.
 func (m *meter) skip() { m.allocated = value(allocatedMetric) }
@@ -160,7 +164,7 @@ func (m *meter) read() usage {
 	m.allocated = allocated
 
 	// Until the next collection, the bytes to scan count garbage too.
-	if live := value("/gc/heap/live:bytes"); live != m.live {
+	if live := value(liveMetric); live != m.live {
 		m.live = live
 		m.scanned = value("/gc/scan/heap:bytes")
 	}
