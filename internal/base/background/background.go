@@ -109,12 +109,20 @@ func Worked() time.Duration { return time.Duration(allWork.Load()) }
 // Writer returns a writer that pauses before each write to w.
 func Writer(w io.Writer) io.Writer { return &writer{to: w} }
 
+// WriterUnless is Writer for work that others may come to wait for. It does not pause while isUrgent reports true.
+func WriterUnless(w io.Writer, isUrgent func() bool) io.Writer {
+	return &writer{to: w, isUrgent: isUrgent}
+}
+
 type writer struct {
-	to    io.Writer
-	pacer Pacer
+	to       io.Writer
+	isUrgent func() bool // or nil
+	pacer    Pacer
 }
 
 func (w *writer) Write(p []byte) (int, error) {
-	w.pacer.Pause()
+	if w.isUrgent == nil || !w.isUrgent() {
+		w.pacer.Pause()
+	}
 	return w.to.Write(p)
 }

@@ -39,6 +39,26 @@ func TestWorkPausesForAMatchButTakesAtMostFourTimesAsLong(t *testing.T) {
 	}
 }
 
+func TestWorkThatHasBecomeUrgentNoLongerPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isUrgent := false
+		w := &writer{to: io.Discard, isUrgent: func() bool { return isUrgent }, pacer: Pacer{fakeDemand: func() demand { return queueing }}}
+		paused := func() time.Duration {
+			began := time.Now()
+			for range 100 {
+				_, _ = w.Write([]byte{1})
+				time.Sleep(time.Millisecond)
+			}
+			return time.Since(began) - 100*time.Millisecond
+		}
+		before := paused()
+		isUrgent = true
+		if after := paused(); before < 200*time.Millisecond || after != 0 {
+			t.Errorf("100 ms of work paused for %v, and for %v once it was urgent", before, after)
+		}
+	})
+}
+
 func TestWorkOnABusyHostKeepsSomeRestForAMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		now, before := noCoreIdle, Worked()

@@ -284,7 +284,7 @@ func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *cap
 	if newest != nil && newest.book == c.of {
 		bases = newest.files
 	}
-	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, bases)
+	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, bases, r.isCheckpointOverdue)
 	if err == nil {
 		defer draft.Close()
 		_, err = c.WriteDelta(draft, draft.BaseArrivals()...)

@@ -30,8 +30,8 @@ const (
 	// Slow matches make a period at most mostHaste times shorter than that. Checkpoints would only slow a starved host further.
 	mostHaste = 3
 
-	// If a checkpoint takes maxPeriods to write, the book waits for it.
-	maxPeriods = 2
+	// If a checkpoint takes maxPeriods to write, the book waits for it. So from overduePeriods on it no longer gives way to other work.
+	maxPeriods, overduePeriods = 2, 1.25
 
 	// While a book is over farBehind blocks behind, a period may be catchUpStretch times as long. Its cores are full,
 	// so a checkpoint takes 20 s at the design peak, and the book would wait for one after another.
@@ -70,6 +70,8 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 	r.saving.putOff += share - counted
 	r.saving.progress.Store(r.saving.progress.Load() + counted)
 }
+
+func (r *Replica) isCheckpointOverdue() bool { return r.saving.progress.Load() >= overduePeriods }
 
 // awaitSlowDisk keeps the book from getting ever further from its checkpoint.
 func (r *Replica) awaitSlowDisk(ctx context.Context) error {

@@ -34,7 +34,7 @@ func saveWithBase(t *testing.T, s *Store, height unit.Height) {
 	checksum.Write(bookOf(height))
 	anchor := BaseFile{Base{uint64(height), checksum.Sum32()}, fmt.Sprint("/anchor", height)}
 	writeFile(t, s.disk, anchor.Path, bookOf(height))
-	draft, err := s.BeginInBackground(t.Context(), height, state, []BaseFile{anchor})
+	draft, err := s.BeginInBackground(t.Context(), height, state, []BaseFile{anchor}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -147,7 +147,7 @@ func TestDamageToTheBaseIsNoticed(t *testing.T) {
 }
 
 func TestADraftHasNoBaseIfItsFileHasGone(t *testing.T) {
-	draft, err := open(t, vfs.NewMem()).BeginInBackground(t.Context(), 1, state, []BaseFile{{Base{1, 1}, "/gone"}})
+	draft, err := open(t, vfs.NewMem()).BeginInBackground(t.Context(), 1, state, []BaseFile{{Base{1, 1}, "/gone"}}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
