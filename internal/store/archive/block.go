@@ -46,7 +46,7 @@ type Record struct {
 
 	fillTree, withdrawalTree lazy[merkle.Tree]
 	decodedNotes             lazy[decodedNotes]
-	fillsByAccount           lazy[map[unit.Address][]uint32]
+	fillsByAccount           lazy[fillIndex]
 }
 
 // PublishBlock shows a block to readers at once. Only Save makes it durable,
@@ -206,16 +206,8 @@ func (r *Record) WithdrawalTree() merkle.Tree {
 
 // FillsOf lists the sequences of an account's fills, in order.
 func (r *Record) FillsOf(account unit.Address) []uint32 {
-	return r.fillsByAccount.get(func() map[unit.Address][]uint32 {
-		index := map[unit.Address][]uint32{}
-		for i := range r.Fills {
-			maker, taker := r.Fills[i].Maker.Account, r.Fills[i].Taker.Account
-			if index[maker] = append(index[maker], uint32(i)); taker != maker {
-				index[taker] = append(index[taker], uint32(i))
-			}
-		}
-		return index
-	})[account]
+	index := r.fillsByAccount.get(func() fillIndex { return newFillIndex(r.Fills) })
+	return index.sequencesOf(account)
 }
 
 // lazy is a value that its first reader builds for all. A validator that
