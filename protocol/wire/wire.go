@@ -203,15 +203,17 @@ func Int[N ~int64](r *Reader) N {
 // List reads at most limit items. Memory grows with the items actually
 // present, not with the count that the input claims.
 func List[T any, P Item[T]](r *Reader, limit int) []T {
-	const trusted = 256
+	const trusted, growth = 256, 4
 	n := r.Count(limit)
 	if n == 0 {
 		return nil
 	}
 	items := make([]T, 0, min(n, trusted))
 	for i := 0; i < n && r.err == nil; i++ {
-		var zero T
-		items = append(items, zero)
+		if i == cap(items) { // append would copy a long list about five times over
+			items = append(make([]T, 0, min(n, growth*i)), items...)
+		}
+		items = items[:i+1]
 		P(&items[i]).Read(r)
 	}
 	return items

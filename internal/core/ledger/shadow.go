@@ -65,6 +65,11 @@ func appendOpening(b []byte, body *block.Body) []byte {
 	return opening.Append(b)
 }
 
+func hasOpening(body *block.Body, opening []byte) bool {
+	const slack = 64 // for the encoder, which writes whole words
+	return bytes.Equal(opening, appendOpening(make([]byte, 0, len(opening)+slack), body))
+}
+
 // AwaitShadow waits until the shadow, if there is one, has opened the block, so that ExpectFill can prepare it too.
 // It changes nothing but speed.
 func (d *Draft) AwaitShadow() {
@@ -221,7 +226,7 @@ func (d *Draft) awaitAgreement() *Draft {
 	}
 	s.idle.Wait()
 	voter := s.draft
-	hasSameOpening := bytes.Equal(s.opening, appendOpening(nil, &d.body)) && bytes.Equal(s.opening, appendOpening(nil, &voter.body))
+	hasSameOpening := hasOpening(&d.body, s.opening) && hasOpening(&voter.body, s.opening)
 	hasSamePrices := slices.EqualFunc(voter.markets, d.markets, func(a, b market) bool { return a.mark == b.mark && a.stale == b.stale })
 	if s.err != nil || !hasSameOpening || !hasSamePrices || voter.closing != d.closing || len(voter.orders) != len(d.orders) {
 		return nil
@@ -299,7 +304,7 @@ type replayed struct {
 func (p *replayed) covers(b *block.Block) bool {
 	header := p.header
 	header.Statements, header.Book = b.Header.Statements, b.Header.Book
-	return header == b.Header && bytes.Equal(p.opening, appendOpening(nil, &b.Body)) &&
+	return header == b.Header && hasOpening(&b.Body, p.opening) &&
 		sameOrders(p.steps.Orders, b.Body.Orders) && slices.Equal(p.steps.Matches, b.Body.Matches) &&
 		slices.Equal(p.steps.Usage, b.Body.Usage) && p.steps.Digests == b.Body.Digests
 }
