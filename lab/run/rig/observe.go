@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,6 +49,7 @@ type span struct {
 	before, after metrics
 	seconds       float64
 	profiles      map[string][]byte // by kind: cpu and heap
+	samples
 }
 
 // longestProfile is in seconds. The admin port closes a connection that has waited for minutes.
@@ -59,6 +61,12 @@ func (b *bench) observe(ctx context.Context, d time.Duration) (s span, err error
 	if s.before, err = b.metrics(ctx); err != nil {
 		return s, err
 	}
+	stopSampling := b.sample(ctx)
+	defer func() {
+		var samplingErr error
+		s.samples, samplingErr = stopSampling()
+		err = cmp.Or(err, samplingErr)
+	}()
 	s.profiles = map[string][]byte{}
 	seconds := min(max(int(d.Seconds())-1, 1), longestProfile)
 	if s.profiles["cpu"], err = b.get(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", seconds)); err != nil {
@@ -88,8 +96,10 @@ func (s span) String() string {
 	return fmt.Sprintf("  %.0f messages/s, %.0f outcomes/s, %.0f fills/s, %.1f blocks/s, %.0f resting\n",
 		s.rate("halyard_messages_total"), s.rate("halyard_outcomes_total"), s.rate("halyard_fills_total"), s.rate("halyard_blocks_total"),
 		s.after["halyard_book_orders"]) +
-		fmt.Sprintf("  %.2f cores, %.0f MiB, %.0f MB/s allocated\n",
-			s.rate("process_cpu_seconds_total"), s.after["process_resident_memory_bytes"]/(1<<20), s.rate("go_memstats_alloc_bytes_total")/1e6) +
+		fmt.Sprintf("  %.2f cores, at most %.0f MiB, %.0f MB/s allocated, %.1f MB/s written\n",
+			s.rate("process_cpu_seconds_total"), max(s.mostResident, s.after[residentMetric])/(1<<20),
+			s.rate("go_memstats_alloc_bytes_total")/1e6, s.rate("halyard_process_written_bytes_total")/1e6) +
 		fmt.Sprintf("  ms from a batch's stamp: verified %.0f; from the cut: read %.0f, matched %.0f, checked %.0f, committed %.0f\n",
-			s.milliseconds("verified"), s.milliseconds("read"), s.milliseconds("matched"), s.milliseconds("checked"), s.milliseconds("committed"))
+			s.milliseconds("verified"), s.milliseconds("read"), s.milliseconds("matched"), s.milliseconds("checked"), s.milliseconds("committed")) +
+		s.describeMatches()
 }
