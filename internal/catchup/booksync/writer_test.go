@@ -48,7 +48,7 @@ func newHolder(t *testing.T, protocol genesis.Protocol) *holder {
 	state := ledger.New(g)
 	folder, err := OpenFolder(t.TempDir(), cutlogtest.Empty())
 	require.NoError(t, err)
-	publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
+	publish := func(unit.Height, *match.Result) {}
 	h.cfg = Config{
 		Node: peering.Node{
 			Genesis: g, Key: testkit.ValidatorKey(0), Control: h, Orders: h, Head: watch.New(voter.Head{State: state}), Logger: quiet,

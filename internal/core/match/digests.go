@@ -5,6 +5,7 @@ package match
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -108,7 +109,7 @@ func encodeDepth(depth []block.Level) []byte {
 }
 
 // sumUp lists the block's outcomes and its changes of depth, with their encodings, and returns the hashes of those.
-func (r *run) sumUp(result *Result) (statements block.List, digests block.BookDigests) {
+func (r *run) sumUp(result *Result) (digests block.BookDigests) {
 	var hashes []unit.Hash
 	var depth []byte
 	r.crew.Do(
@@ -122,13 +123,14 @@ func (r *run) sumUp(result *Result) (statements block.List, digests block.BookDi
 	r.crew.Do(
 		func() { digests = r.digestsOf(result, depth) },
 		func() {
-			result.EncodedStatements = bytes.Join(r.partsOf(accounts, func(e *encodings) []byte { return e.statements }), nil)
+			list := r.partsOf(accounts, func(e *encodings) []byte { return e.statements })
+			result.EncodedStatements = bytes.Join(slices.Insert(list, 0, wire.AppendUint(nil, r.height)), nil)
 		},
 		func() {
-			statements = block.ListOf(merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] }))
+			result.StatementTree = merkle.BuildIn(hashes, accounts, func(i int) unit.Hash { return hashes[i] })
 		},
 	)
-	return statements, digests
+	return digests
 }
 
 // digestsOf sets a result's EncodedTerms, and returns the hashes of those and of its endings.

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -63,8 +64,9 @@ type Result struct {
 	// Unheeded lists the envelopes with a cancel or a replacement that the block may have left undone. No hash covers it.
 	Unheeded []*envelope.Envelope
 
-	EncodedStatements []byte // as a list
-	EncodedTerms      []byte // what AppendTerms gives for Terms and Depth; nil in protocol 1
+	StatementTree     merkle.Tree // proves Statements
+	EncodedStatements []byte      // the height, and then their list
+	EncodedTerms      []byte      // what AppendTerms gives for Terms and Depth; nil in protocol 1
 }
 
 // Matcher holds the book and matches blocks against it.

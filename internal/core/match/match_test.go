@@ -14,8 +14,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // TestAgreesWithModel plays a million random actions (a fifth of that under
@@ -160,6 +162,8 @@ func (c *comparison) block() {
 	for i := range statements {
 		c.equal("statement", got.Statements[i], statements[i])
 	}
+	c.equal("encoded statements", got.EncodedStatements, wire.AppendList(wire.AppendUint(nil, in.Height), statements))
+	c.equal("their tree", got.StatementTree, merkle.Of(statements))
 	c.equal("body and ledger", []unit.Hash{got.Header.Body, got.Header.Ledger}, []unit.Hash{want.Header.Body, want.Header.Ledger})
 	c.equal("header of the steady matcher", got.Header, c.steady.Run(c.state, in).Header)
 	if c.traffic.signed { // and so was all before it

@@ -170,17 +170,13 @@ func (r *run) finish() *Result {
 	for i := range r.desks {
 		result.Unheeded = r.desks[i].appendUnheeded(result.Unheeded)
 	}
-	var statements block.List
 	// Whichever needs the digests first works them out, so a crew of one does not wait for ever.
-	digests := sync.OnceValue(func() (digests block.BookDigests) {
-		statements, digests = r.sumUp(&result)
-		return digests
-	})
+	digests := sync.OnceValue(func() block.BookDigests { return r.sumUp(&result) })
 	r.crew.Do(func() { result.Result = r.draft.SealWith(digests) }, func() { digests() })
 	if r.isProtocol1() {
 		result.EncodedTerms = nil
 	}
-	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
+	result.Header.Statements, result.Header.Book = block.ListOf(result.StatementTree), r.book.Summary()
 	return &result
 }
 

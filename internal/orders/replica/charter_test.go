@@ -28,7 +28,7 @@ func inputWithDecree(state *ledger.State, height unit.Height) match.Input {
 }
 
 func emptyBookAt(height unit.Height, state *ledger.State) *Replica {
-	publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
+	publish := func(unit.Height, *match.Result) {}
 	r := New(Config{Lanes: noLanes{}, Publish: publish, Logger: slog.New(slog.DiscardHandler)}, height, state)
 	r.startEmpty(height, state)
 	return r

@@ -127,7 +127,8 @@ func (v *validator) restart(height unit.Height) {
 			disk.Since = append([]archive.Step{{Header: result.Header, Cut: result.Body.Cut}}, disk.Since...)
 		}
 	}
-	publish := func(height unit.Height, statements []block.Statement, _ []match.Terms, depth []block.Level) {
+	publish := func(height unit.Height, matched *match.Result) {
+		statements, depth := matched.Statements, matched.Depth
 		v.published = height
 		if len(statements) > 0 {
 			v.lastOutcomes = height

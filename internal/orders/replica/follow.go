@@ -81,7 +81,7 @@ func (r *Replica) MatchingLag() time.Duration {
 func (r *Replica) reset(height unit.Height, after *ledger.State) {
 	r.cfg.Logger.Warn("the book was reset: no resting order survived", "height", height)
 	r.startEmpty(height, after)
-	r.cfg.Publish(height, nil, nil, nil) // Only now has the old book published its last.
+	r.cfg.Publish(height, new(match.Result)) // Only now has the old book published its last.
 }
 
 // Follow applies committed blocks to the book, and keeps it on disk, until ctx ends, the book drifts or the disk fails.
@@ -167,7 +167,7 @@ func (r *Replica) followEmpty(height unit.Height) {
 	depth := r.matcher.PassEmpty(height)
 	r.trials = nil
 	r.Mirrors.PassedEmpty(height)
-	r.cfg.Publish(height, nil, nil, depth)
+	r.cfg.Publish(height, &match.Result{Depth: depth})
 	r.arrive(height, r.state)
 }
 
@@ -233,7 +233,7 @@ func (r *Replica) commit(s step) {
 	r.Mirrors.Committing(r.matcher, s.header.Height)
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
-	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
+	r.cfg.Publish(s.header.Height, trial.Result)
 	r.tellLanes(trial)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {

@@ -45,8 +45,8 @@ type Lanes interface {
 // Config connects a Replica.
 type Config struct {
 	Lanes Lanes
-	// Publish receives what each followed block did to the book, in order.
-	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
+	// Publish receives what each followed block did to the book, in order. For an empty block or a reset, only Depth may be set.
+	Publish func(unit.Height, *match.Result)
 	Disk    *Disk             // nil if the book is not to outlive the process
 	Known   *signature.Memory // or nil; see match.Input
 	Logger  *slog.Logger

@@ -39,7 +39,7 @@ func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID, un
 // stalled is a replica whose book has followed none of the blocks, which came a second apart.
 func stalled(blocks unit.Height) *Replica {
 	state := ledger.New(testkit.Genesis(4, 1))
-	publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
+	publish := func(unit.Height, *match.Result) {}
 	r := New(Config{Lanes: noLanes{}, Publish: publish, Logger: slog.New(slog.DiscardHandler)}, 0, state)
 	for height := range blocks {
 		r.Committed(height+1, 0, nil, state)

@@ -78,7 +78,7 @@ func newNetworkOf(t *testing.T, protocol genesis.Protocol, changes ...func(*gene
 			Genesis:    n.genesis, Self: self, Key: key, Orders: o, Control: c, Cuts: cutlogtest.Empty(),
 		})
 		g.Committed(0, state, nil, 0)
-		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
+		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, *match.Result) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
 		outlook := watch.New(Outlook{})
 		s := New(Config{Genesis: n.genesis, Self: self, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Previewer: v, Outlook: func(unit.Height) Outlook { return outlook.Load() }, Logger: quiet})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -27,13 +28,30 @@ type Book struct {
 	Outcomes
 	Terms []match.Terms // of each outcome, by its sequence
 	Depth []block.Level
+
+	encodedRest []byte // what appendRest gives, or nil
+}
+
+// bookOf keeps the encodings and the tree that a match has made, so that no reader waits for them to be made again.
+func bookOf(h unit.Height, matched *match.Result) *Book {
+	book := &Book{Outcomes: Outcomes{Height: h, Statements: matched.Statements}, Terms: matched.Terms, Depth: matched.Depth}
+	if book.encodedRest = matched.EncodedTerms; matched.EncodedStatements != nil {
+		book.encoded.get(func() []byte { return matched.EncodedStatements })
+		book.tree.get(func() merkle.Tree { return matched.StatementTree })
+	}
+	return book
 }
 
 // PublishBook shows readers what a block did to the book, and has it written
 // in the background. It waits only if the disk is unwrittenBooks behind.
 // Heights may skip or repeat after a recovery; those skipped are not kept.
 func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
-	book := &Book{Outcomes: Outcomes{Height: h, Statements: statements}, Terms: terms, Depth: depth}
+	a.PublishMatched(h, &match.Result{Statements: statements, Terms: terms, Depth: depth})
+}
+
+// PublishMatched is PublishBook for the result of a match. It reads nothing of the ledger's part.
+func (a *Archive) PublishMatched(h unit.Height, matched *match.Result) {
+	book := bookOf(h, matched)
 	a.books.put(h, book)
 	a.writeLater(unwritten{book: book})
 }
@@ -147,6 +165,13 @@ func (b *Book) appendRest(to []byte) []byte {
 	return match.AppendTerms(to, b.Terms, b.Depth)
 }
 
+func (b *Book) restBytes() []byte {
+	if b.encodedRest == nil {
+		return b.appendRest(nil)
+	}
+	return b.encodedRest
+}
+
 func (b *Book) readRest(encoded []byte) error {
 	r := wire.NewReader(encoded)
 	b.Terms = wire.List[match.Terms](r, math.MaxInt32)
@@ -156,7 +181,6 @@ func (b *Book) readRest(encoded []byte) error {
 
 // writeBooks runs from Open to Close.
 func (a *Archive) writeBooks() {
-	var scratch []byte
 	var pruned time.Time
 	started := time.Now()
 	leaps := leapWatch{tolerance: max(a.keepOutcomes/prunesPerKeep, time.Second)}
@@ -171,7 +195,7 @@ func (a *Archive) writeBooks() {
 		err := a.bookStore.write(func(b *batch) {
 			for _, u := range queued {
 				if u.book != nil {
-					scratch = a.putBook(b, u.book, stamp, scratch)
+					a.putBook(b, u.book, stamp)
 				} else if u.fetched != nil {
 					a.putFetchedOnce(b, u.fetched, stamp)
 				}
@@ -234,21 +258,17 @@ func (a *Archive) putFetchedOnce(b *batch, o *Outcomes, now unit.Time) {
 	b.putStowed(partKey(fetchedSpace, o.Height, statementsPart), saved.statements)
 }
 
-// putBook returns scratch, for the next to use.
-func (a *Archive) putBook(b *batch, book *Book, now unit.Time, scratch []byte) []byte {
+func (a *Archive) putBook(b *batch, book *Book, now unit.Time) {
 	h := book.Height
 	b.put(partKey(bookSpace, h, stampPart), wire.AppendInt(nil, now))
 	putEndings(b, h, book.encodeEndings())
 	if saved, ok := a.savedAsWitnessed(h); ok {
 		b.putStowed(partKey(bookSpace, h, statementsPart), saved.statements)
 		b.putStowed(partKey(bookSpace, h, restPart), saved.rest)
-		return scratch
+		return
 	}
-	scratch = book.append(scratch[:0])
-	b.put(partKey(bookSpace, h, statementsPart), scratch)
-	scratch = book.appendRest(scratch[:0])
-	b.put(partKey(bookSpace, h, restPart), scratch)
-	return scratch
+	b.put(partKey(bookSpace, h, statementsPart), book.bytes())
+	b.put(partKey(bookSpace, h, restPart), book.restBytes())
 }
 
 // nextUnwritten waits for one, and takes all that are queued, to share one write. It returns none once the archive is

@@ -23,7 +23,7 @@ func TestOldOutcomesAreDroppedOnceTheClockIsRightAgain(t *testing.T) {
 			r := c.publish()
 			c.save(r.State)
 			book := &Book{Outcomes: Outcomes{Height: 1, Statements: r.Statements}, Terms: r.Terms, Depth: r.Depth}
-			if err := c.bookStore.write(func(b *batch) { c.putBook(b, book, unit.TimeOf(time.Now().Add(off)), nil) }); err != nil {
+			if err := c.bookStore.write(func(b *batch) { c.putBook(b, book, unit.TimeOf(time.Now().Add(off))) }); err != nil {
 				t.Fatal(err)
 			}
 
@@ -81,7 +81,7 @@ func TestAStartWithTheClockAheadOfTheChainDropsNoOutcomes(t *testing.T) {
 		t.Fatalf("the clock is only %v ahead of the test's chain", ahead)
 	}
 	book := &Book{Outcomes: Outcomes{Height: 1, Statements: r.Statements}, Terms: r.Terms, Depth: r.Depth}
-	if err := c.bookStore.write(func(b *batch) { c.putBook(b, book, r.Header.Time, nil) }); err != nil {
+	if err := c.bookStore.write(func(b *batch) { c.putBook(b, book, r.Header.Time) }); err != nil {
 		t.Fatal(err)
 	}
 

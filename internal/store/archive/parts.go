@@ -216,7 +216,7 @@ func (a *Archive) FillTerms(items map[*Record][]byte) error {
 func (a *Archive) fillBooks(books map[*Record]*Book) error {
 	return a.fill(a.bookStore, func(b *batch) {
 		for _, r := range slices.SortedFunc(maps.Keys(books), func(r, s *Record) int { return cmp.Compare(r.Height, s.Height) }) {
-			a.putBook(b, books[r], r.Time, nil)
+			a.putBook(b, books[r], r.Time)
 		}
 	})
 }

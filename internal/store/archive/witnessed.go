@@ -170,15 +170,8 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 	if openBytes >= a.witnessed.limit {
 		return ErrTooManyWitnessed
 	}
-	book := &Book{Outcomes: Outcomes{Height: c.height, Statements: matched.Statements}, Terms: matched.Terms, Depth: matched.Depth}
-	rest := matched.EncodedTerms
-	if rest == nil {
-		rest = book.appendRest(nil)
-	}
-	statements := append(wire.AppendUint(nil, c.height), matched.EncodedStatements...)
-	if matched.EncodedStatements == nil {
-		statements = book.bytes()
-	}
+	book := bookOf(c.height, matched)
+	statements, rest := book.bytes(), book.restBytes()
 	var stowed stowedBook
 	err := a.bookStore.writeAtOnce(func(b *batch) {
 		b.isUrgent = true

@@ -240,7 +240,7 @@ func (c *Chain) Pass(span unit.Time) {
 // Commit makes a block of the lane, and then of what other validators took.
 func (c *Chain) Commit(others ...*envelope.Envelope) *match.Result {
 	r := c.Decide(others...)
-	c.Archive.PublishBook(r.Header.Height, r.Statements, r.Terms, r.Depth)
+	c.Archive.PublishMatched(r.Header.Height, r)
 	return r
 }
 
