@@ -90,6 +90,7 @@
 
 ## matching
 
+- [Around the match](matching/around-the-match.md)
 - [Three million orders on one core](matching/book-layout.md) (replaced)
 - [Cheaper fills](matching/cheaper-fills.md)
 - [An edit waits for its turn, and is no cancel](matching/edits.md)
@@ -115,6 +116,7 @@
 ## operations
 
 - [A shorter manual](operations/a-shorter-manual.md)
+- [Collecting between matches](operations/collecting-between-matches.md)
 - [The collector goes by the memory that is given](operations/collector-by-memory.md)
 - [Decrees, and upgrades that roll](operations/decrees.md)
 - [The first upgrade](operations/first-upgrade.md)
