@@ -36,7 +36,7 @@ export const LAB = {
   dust: "P268",
   live: "P39",
   trading: "P40",
-  recovers: "P42",
+  recovers: "P301",
 };
 
 // BRIEF has the brief's five promises, each with the lab's checks of it, and the bugs in lab/judge/planted that break it.

@@ -23,6 +23,7 @@ const STORMS = {
   disks: ["full,full,hang,eio", "--delay 10"],
   forgery: ["forgery", ""],
   lies: ["forgeries,lies,lies,betrayal,betrayal", "--delay 10"],
+  pay: ["pay,mute", ""],
   "50ms": ["within,blackout,hasty", "--round-trip 1ms"],
   "125ms": ["within,beyond,rolling", "--round-trip 80ms --delay 40"],
 };
