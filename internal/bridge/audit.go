@@ -173,7 +173,7 @@ func unrefunded(ctx context.Context, v *contract.View, numbers []uint64) (list [
 
 func (p *program) takeUp(passedOver []contract.Deposit) {
 	for _, d := range passedOver {
-		p.Log.Error("a batch has passed over a deposit, which takes a threshold of hot keys", "number", d.Number)
+		p.Log.Error("a batch has passed over a deposit, which takes a rollback or a threshold of hot keys", "number", d.Number)
 	}
 	p.deposits.add(passedOver, true)
 }

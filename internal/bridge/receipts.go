@@ -98,27 +98,25 @@ func (s *chainState) posted() uint64 {
 // maxReceipts bounds the withdrawals that wait for a batch in memory. The rest wait on the ledger.
 const maxReceipts = 1 << 17
 
-// followReceipts proves the withdrawals that the next batches need.
+// followReceipts proves the withdrawals that the next batches need. It is also how an idle program hears of a rollback.
 func (p *program) followReceipts(ctx context.Context) error {
 	s := p.chain.Load()
 	if s == nil {
 		return nil
 	}
 	p.receipts.forget(s)
+	var proved []client.Withdrawal
+	var err error
 	if known := len(p.receipts.runFrom(s.posted(), maxReceipts)); known < maxReceipts {
-		proved, err := p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
-		if len(proved) == 0 && p.ledger.config.Verifier.Place().Timelines.Count == 0 {
-			return err
-		}
-		if err := p.acceptTimeline(ctx, s); err != nil { // after the proofs, which may be the first of a new timeline
-			return err
-		}
-		for _, w := range proved {
-			p.receipts.put(w.Number, inBatch(w))
-		}
+		proved, err = p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
+	}
+	if err := p.acceptTimeline(ctx, s); err != nil { // after the proofs, which may be the first of a new timeline
 		return err
 	}
-	return nil
+	for _, w := range proved {
+		p.receipts.put(w.Number, inBatch(w))
+	}
+	return err
 }
 
 // A denial is the validators' word that they have no withdrawal from some number on, given after a state that had it queued.

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -89,4 +90,36 @@ func TestTheBridgePaysOnATimelineOnlyIfItKeptWhatTheContractHasTaken(t *testing.
 	require.True(t, wouldPay(t, c, 3, restarted), "it has accepted that timeline")
 	require.False(t, wouldPay(t, c, 1, givenUp), "a liar has led it back")
 	require.False(t, wouldPay(t, Custodian{}, 1, givenUp, restarted), "a liar has given it a given-up receipt before any other answered")
+}
+
+// A rollingNode is a timelineNode whose operators restart the chain.
+type rollingNode struct {
+	halyardv1connect.UnimplementedExchangeHandler
+	present *atomic.Pointer[timelineNode]
+}
+
+func (n rollingNode) GetWithdrawal(ctx context.Context, r *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
+	return n.present.Load().GetWithdrawal(ctx, r)
+}
+
+func (n rollingNode) GetBlock(ctx context.Context, r *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	return n.present.Load().GetBlock(ctx, r)
+}
+
+// Bug 2723. Until it hears, it would sign a batch of the given-up withdrawals that it has proved.
+func TestTheBridgeHearsOfARollbackThoughNobodyWithdrawsAfterIt(t *testing.T) {
+	node := rollingNode{present: new(atomic.Pointer[timelineNode])}
+	node.present.Store(new(newTimelineNode(3, timeline.List{})))
+	config := client.Config{Genesis: testkit.Genesis(1, 1), Endpoints: []string{serve(t, node)}}
+	config.Genesis.Validators[0].Key = handovertest.Of(0).Members()[0].Key
+	ledger, err := NewLedger(config)
+	require.NoError(t, err)
+	defer ledger.Close()
+	p := &program{Custodian: Custodian{Log: slog.New(slog.DiscardHandler)}, ledger: ledger}
+	p.chain.Store(&chainState{latest: new(contract.View)})
+	t.Log(p.followReceipts(t.Context()))
+	require.Len(t, p.receipts.runFrom(0, maxReceipts), 3)
+
+	node.present.Store(new(newTimelineNode(2, restartedAt15)))
+	require.ErrorIs(t, p.followReceipts(t.Context()), client.ErrRolledBack)
 }
