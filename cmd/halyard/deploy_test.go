@@ -208,6 +208,7 @@ func (u *user) isNotTakenForAnother(admin, initFlags string) {
 	settings.Listen.Admin = admin
 	must(u.t, config.WriteConfig(home, settings))
 	u.fails("status --home "+home, "not_ready: the validator is not running, or does not answer at listen.admin: another node answers")
+	u.fails("recover --home "+home, "not_ready: another node answers") // Bug 2724
 }
 
 func chainOf(t *testing.T, home string) string {

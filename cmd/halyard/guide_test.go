@@ -245,6 +245,7 @@ func followTheCustodyGuide(bank *machine) {
 	address := regexp.MustCompile("0x[0-9a-f]{40}").FindString(bank.do("mkdir attestations; halyard keys new trader"))
 	bank.env = append(bank.env, "NUMBER=1000", "ADDRESS="+address, "USD=100")
 	bank.follow("attest")
+	bank.do(`printf '\357\273\277%s\r\n' "$(cat "attestations/$NAME")" > edited; mv edited "attestations/$NAME"`) // Bug 2726: saved on Windows
 	bank.follow("credit")
 	bank.follow("withdraw")
 	if out := bank.follow("verify"); !strings.Contains(out, "25 USD from "+address) {

@@ -90,6 +90,7 @@ func TestTheRunbook(t *testing.T) {
 	restart(2)
 	require.True(t, isToldOfARollback())
 
+	ana.do(`rm "$DATA_BACKUP"`)
 	ana.follow("copy the data")
 	goOn()
 	each(operators, kill)
@@ -103,6 +104,7 @@ func TestTheRunbook(t *testing.T) {
 	restart(3)
 	require.True(t, isToldOfARollback())
 
+	ana.do(`rm "$DATA_BACKUP"`)
 	ana.follow("copy the data")
 	goOn()
 	each(operators, kill)

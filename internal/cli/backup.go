@@ -18,7 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
-	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
@@ -28,8 +28,8 @@ func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "backup --home DIR FILE", Short: "Back up a node's data, or with --keys its keys and config",
 		Long: `Write a consistent backup of a validator's or an observer's data: its blocks, ledger, resting orders and
-history. The node may be running. The backup is a tar file with no secret in it, and replaces FILE only once
-it is whole and verified. If FILE is -, it goes to standard output.
+history. The node may be running. The backup is a tar file with no secret in it. FILE must be new, and
+appears only once it is whole and verified. If FILE is -, it goes to standard output.
 
 With --keys it has the node's secret keys and its config instead. It never has an operator's key, or the
 record of signatures.`,
@@ -51,7 +51,7 @@ record of signatures.`,
 			if args[0] == "-" {
 				err = write(cmd.OutOrStdout())
 			} else {
-				err = replaceBackup(args[0], keys, write)
+				err = writeNewFile(args[0], write)
 			}
 			if err == nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), done)
@@ -66,31 +66,20 @@ record of signatures.`,
 	return cmd
 }
 
-// replaceBackup follows a link. It refuses to take the place of anything but an empty file or a backup of the same kind.
-func replaceBackup(path string, ofKeys bool, write func(io.Writer) error) error {
+// writeNewFile follows a link, and takes the place of nothing but an empty file. A node that has lost its disk still
+// gives backups, so the last one may be the only copy of what it had.
+func writeNewFile(path string, write func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	switch info, err := os.Stat(path); {
+	switch info, err := os.Lstat(path); {
 	case err != nil:
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%w: %s is no file; name one, or - for standard output", usage.Err, path)
-	case info.Size() > 0 && !isBackup(path, ofKeys):
-		return fmt.Errorf("%w: a backup replaces only another of its kind, and %s is something else; name a new file", usage.Err, path)
+	case info.Size() > 0:
+		return fmt.Errorf("%w: %s exists, and a backup replaces nothing; name a new file, as with the date", usage.Err, path)
 	}
 	return durable.Replace(path, 0o600, write)
-}
-
-// isBackup goes by how a file begins. The plain tars of earlier releases' guides count too.
-func isBackup(path string, ofKeys bool) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	first, err := backup.FirstMember(file)
-	isOfData := strings.HasPrefix(first+"/", "data/")
-	return err == nil && isOfData != ofKeys
 }
 
 func backUpKeys(home *config.Home, w io.Writer) (done string, err error) {
@@ -116,9 +105,16 @@ func backUpData(cmd *cobra.Command, home *config.Home, withoutBook bool, w io.Wr
 	}
 	done = fmt.Sprintf("Backed up and verified %d files, %.1f MiB", len(m.Files), float64(m.Bytes())/(1<<20))
 	if head, isKnown := m.Heads["archive"]; isKnown {
-		return fmt.Sprintf("%s, with every block up to %d.", done, head.Height), nil
+		return fmt.Sprintf("%s, with %s.", done, describeBlocks(head)), nil
 	}
 	return done + ", of a node that is stopped.", nil
+}
+
+func describeBlocks(archive manifest.Head) string {
+	if archive.From > 1 {
+		return fmt.Sprintf("the ledger of block %d, but NOT ALL THE BLOCKS below %d", archive.Height, archive.From)
+	}
+	return fmt.Sprint("every block up to ", archive.Height)
 }
 
 func offlineConfig(home *config.Home) node.Config {
@@ -280,6 +276,9 @@ func describeRestore(out io.Writer, r *node.Restore, isObserver bool) {
 		newest = r.LedgerHeight
 	}
 	line("Blocks", "up to %d survive, with their fills. The validators' signatures prove that block", newest)
+	if r.BlocksFrom > 1 {
+		line("Older blocks", "SOME OR ALL BELOW %d ARE MISSING, since its node had pruned them or not yet fetched them. Keep earlier backups", r.BlocksFrom)
+	}
 	if last := r.Timelines.Last(); r.Timelines.Count > 0 {
 		line("Restarts", "%d so far. The last was at %s, and kept the blocks up to %d", r.Timelines.Count, last.Began.Clock().UTC().Format(time.RFC3339), last.Kept)
 	}

@@ -41,3 +41,16 @@ func TestALockedKeySignsAsBeforeAndShowsItsAddressWithNoPassphrase(t *testing.T)
 	require.Contains(t, halyard(1, sign...), "the passphrase is wrong")
 	require.Equal(t, address, halyard(0, "keys", "show", key))
 }
+
+// Bug 2725.
+func TestAskingToLockABridgeKeyLeavesNoneInTheClear(t *testing.T) {
+	dir := t.TempDir()
+	key, passphrase := filepath.Join(dir, "hot.key"), filepath.Join(dir, "passphrase")
+	t.Setenv("HALYARD_PASSPHRASE_FILE", passphrase)
+	require.NoError(t, os.WriteFile(passphrase, []byte("right\n"), 0o600))
+	output, succeeded := operate(t, "bridge", "key", key)
+	require.True(t, succeeded, output)
+	output, succeeded = operate(t, "bridge", "key", key, "--lock")
+	require.False(t, succeeded, output)
+	require.Contains(t, output, "halyard keys lock")
+}

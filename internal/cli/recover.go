@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/restart"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -48,6 +49,9 @@ was a later block, its confirmed fills are reverted. Follow docs/operating/runbo
 				return forget(cmd.OutOrStdout(), home)
 			}
 			validator := node.Config{Settings: home.Settings(), Dir: home.DataDir()}.Operator()
+			if r, err := health.Fetch(cmd.Context(), validator.Admin); err == nil && (ownStatus{home: dir}).isOfAnotherNode(&r) {
+				return fmt.Errorf("%w: another node answers at listen.admin: %s on %s", errNotReady, r.Name, r.ChainID)
+			}
 			if !goesAhead {
 				report, found, err := validator.Survey(cmd.Context())
 				if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/mailbox"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
@@ -50,7 +51,8 @@ const (
 // Unless withoutBook is set, a running node gives only a backup from which every resting order can be restored.
 func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*manifest.Manifest, error) {
 	data := cfg.data()
-	if data.Place(archiveDir).IsEmpty() {
+	isBlank := archive.HasNoBlock(data.Path(archiveDir)) && (data.Place(engineDir).IsEmpty() || storage.HasNoBlock(data.Path(engineDir)))
+	if data.Place(archiveDir).IsEmpty() || isBlank {
 		return nil, fmt.Errorf("%s has no blocks to back up", data)
 	}
 	if err := data.Check(cfg.label()); err != nil && !errors.Is(err, manifest.ErrNotMigrated) {
@@ -189,6 +191,9 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 		return files.AddFolder(dataMember, n.Dir, allBut(bookDir, engineDir, historyDir, archiveDir+"/ledger", archiveDir+"/outcomes"))
 	}
 
+	if n.voter.Head.Load().Height == 0 {
+		return errors.New("it has no blocks to back up")
+	}
 	defer n.saved.Cuts.Freeze()()
 	label := n.saved.Label()
 	if !withoutBook {
@@ -204,17 +209,27 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 		return err
 	}
 	head := n.voter.Head.Load()
-	m.Heads[archiveDir] = manifest.Head{Height: head.Height, Ledger: head.State.Root().String()}
-	if err := errors.Join(n.saver.SaveThrough(n.archive.Height()), n.saver.SaveThrough(head.Height), n.archive.Checkpoint(keep), addTheRest()); err != nil {
+	if err := errors.Join(n.saver.SaveThrough(n.archive.Height()), n.saver.SaveThrough(head.Height)); err != nil {
 		return err
 	}
+	// Old blocks are fetched and pruned meanwhile. The checkpoint has those that were there both before and after it.
+	fromBefore, beforeErr := n.archive.WholeFrom(false)
+	if err := errors.Join(beforeErr, n.archive.Checkpoint(keep), addTheRest()); err != nil {
+		return err
+	}
+	fromAfter, err := n.archive.WholeFrom(false)
+	if err != nil {
+		return err
+	}
+	reached := manifest.Head{Height: head.Height, Ledger: head.State.Root().String()}
+	m.Heads[archiveDir] = manifest.Head{Height: reached.Height, Ledger: reached.Ledger, From: max(fromBefore, fromAfter)}
 	newest := n.archive.Height()
 	if running.consensus != nil {
 		atMost, err := running.consensus.Checkpoint(keep)
 		if err != nil {
 			return err
 		}
-		newest, m.Heads[engineDir] = max(newest, unit.Height(atMost)), m.Heads[archiveDir]
+		newest, m.Heads[engineDir] = max(newest, unit.Height(atMost)), reached
 	}
 	if withoutBook {
 		return nil

@@ -36,6 +36,8 @@ type Outlook struct {
 	LedgerHeight      unit.Height
 	LedgerFault       error
 	EngineFault       error // nil too if it has no engine
+	// BlocksFrom is the height from which its archive has every block, or 0 if that is not known.
+	BlocksFrom unit.Height
 
 	// Timelines are the restarts that the backup's chain has had. After one, the higher block need not be the later.
 	// IsGivenUp says that the node's newest block rules the backup's out, and IsOwnGivenUp says the reverse.
@@ -115,6 +117,7 @@ func (i *inspection) checkLedger() error {
 	i.archive, i.root, i.LedgerHeight = stored, state.Root(), stored.Height()
 	if _, err = proveLedger(i.commits, stored, i.root); err == nil {
 		i.Height = i.LedgerHeight
+		i.BlocksFrom, _ = stored.WholeFrom(false) // It only serves a warning.
 	}
 	return err
 }

@@ -178,7 +178,7 @@ func restoreInEveryWay(t *testing.T) {
 	isPlain := func(name string) bool { return strings.HasPrefix(name, dataMember+"/") }
 	outlook, err := prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) }))
 	require.NoError(t, err)
-	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, OwnHeight: had, RestingOrders: 1, HasHistory: true}, outlook)
+	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, OwnHeight: had, BlocksFrom: 1, RestingOrders: 1, HasHistory: true}, outlook)
 
 	outlook, err = prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) && !strings.Contains(name, "/cuts/") }))
 	require.NoError(t, err)
@@ -254,4 +254,34 @@ func restoreInEveryWay(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, user, info.Sys().(*syscall.Stat_t).Uid, "the node could not read what root has restored")
 	}
+}
+
+// Bug 2721.
+func TestABackupDoesNotClaimBlocksThatItsNodeLacks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newSimulatedComeback(t)
+		n.start(0)
+		n.setUp("it to listen", func() bool { return n.status(0) != nil })
+		_, err := Backup(t.Context(), n.configs[0], true, io.Discard)
+		require.ErrorContains(t, err, "no blocks to back up", "a running node on an empty disk")
+		n.stop(0)
+		_, err = Backup(t.Context(), n.configs[0], false, io.Discard)
+		require.ErrorContains(t, err, "no blocks to back up", "a stopped one")
+
+		n.configs[3].Settings.KeepBlocks = 16
+		n.start(everyValidator...)
+		n.ready(everyValidator...)
+		n.do(0, "ana", comebackQuote(), "resting")
+		n.setUp("it to prune", func() bool {
+			_, err := comebackAsk(n.apis[3].GetBlock, &pb.GetBlockRequest{Height: 1})
+			return err != nil
+		})
+		for v, lacksSome := range map[int]bool{0: false, 3: true} {
+			r, err := PrepareRestore(t.Context(), n.configs[v], takeBackup(t, n.configs[v]), Whole)
+			require.NoError(t, err)
+			r.Close()
+			require.Equal(t, lacksSome, r.BlocksFrom > 1, "by the restore")
+			require.Equal(t, lacksSome, r.Manifest.Heads[archiveDir].From > 1, "by the backup")
+		}
+	})
 }

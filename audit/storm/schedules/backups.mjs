@@ -1,4 +1,5 @@
 // Schedules that use `halyard backup` and `halyard restore`, as docs/operating/runbook.md has them.
+import fs from "node:fs";
 import path from "node:path";
 import { sleep } from "../network.mjs";
 
@@ -15,6 +16,7 @@ async function run(n, node, words, mustSay = /^/) {
 
 async function backUp(n, donor) {
   const file = path.join(path.dirname(donor.home), "backup.tar");
+  fs.rmSync(file, { force: true });
   n.say(`backup of ${donor.index}`);
   await run(n, donor, ["backup", file]);
   return file;

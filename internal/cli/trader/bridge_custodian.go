@@ -52,6 +52,8 @@ func bridgeKeyCommand() *cobra.Command {
 			if err := write(args[0], config.NewKey()); err != nil {
 				return fmt.Errorf("%w: %w", errKey, err)
 			}
+		} else if cmd.Flags().Changed("lock") {
+			return fmt.Errorf("%w: %s exists, and --lock is for a new key: use halyard keys lock", usage.Err, args[0])
 		}
 		key, err := bridge.ReadWalletKey(args[0])
 		if err != nil {

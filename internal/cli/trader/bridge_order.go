@@ -103,7 +103,7 @@ func (c *crossing) carryOut(ctx context.Context, file *orderFile, signatures []s
 	quorum, digest := contract.Quorum{}, c.contract.OrderDigest(&file.Order)
 	for _, text := range signatures {
 		var sig evm.Data
-		if sig.UnmarshalText([]byte(text)) != nil || !quorum.Add(committee, contract.Signer.ColdKey, digest, sig) {
+		if sig.UnmarshalText([]byte(fromFile(text))) != nil || !quorum.Add(committee, contract.Signer.ColdKey, digest, sig) {
 			return fmt.Errorf("%w: %.20q is no cold key's signature of this order, for this contract", usage.Err, text)
 		}
 	}

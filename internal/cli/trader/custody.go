@@ -293,13 +293,16 @@ func signDeposit(_ context.Context, s *session, args []string) error {
 	return s.report(map[string]string{"attestation": text}, "%s", text)
 }
 
+// fromFile is an argument that came by $(cat FILE), without what an editor on Windows adds.
+func fromFile(word string) string { return strings.TrimSpace(string(textfile.Text([]byte(word)))) }
+
 func sendDeposit(ctx context.Context, s *session, args []string) error {
 	d, err := s.parseDeposit(args)
 	if err != nil {
 		return err
 	}
 	for _, text := range args[3:] {
-		number, digits, _ := strings.Cut(text, ":")
+		number, digits, _ := strings.Cut(fromFile(text), ":")
 		index, badIndex := parseNumber[uint8](number, "")
 		sig, badDigits := hex.DecodeString(digits)
 		if badIndex != nil || badDigits != nil || len(sig) != len(signature.Signature{}) {

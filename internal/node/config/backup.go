@@ -130,8 +130,15 @@ func PrepareKeysRestore(dir string, in io.Reader) (_ *KeysRestore, err error) {
 }
 
 // Install moves the files into the home folder. Any record of signatures there goes first, since it may be an old one.
-func (r *KeysRestore) Install() error {
-	if err := errors.Join(os.RemoveAll(filepath.Join(r.dir, signrecord.FileName)), durable.SyncDir(r.dir)); err != nil {
+// It fails while a validator or a signer is using that record.
+func (r *KeysRestore) Install() (err error) {
+	record := filepath.Join(r.dir, signrecord.FileName)
+	release, err := signrecord.Claim(record)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, release()) }()
+	if err := errors.Join(os.RemoveAll(record), durable.SyncDir(r.dir)); err != nil {
 		return err
 	}
 	for _, name := range r.names {

@@ -68,6 +68,8 @@ func Open(dir string, o Options) (*DB, error) {
 		if files, err = upToDamage(unlocked{files}, dir); err != nil {
 			return nil, err
 		}
+	} else if _, err := files.Stat(files.PathJoin(dir, "LOCK")); o.ReadOnly && errors.Is(err, fs.ErrNotExist) {
+		files = unlocked{files} // Nobody has it open. A lock file that root made would keep the node's own user out.
 	}
 	db := &DB{disk: newDisk(files, check), dir: dir}
 	options := o.forPebble(db.disk)

@@ -113,6 +113,7 @@ type Move struct {
 type Head struct {
 	Height unit.Height `json:"height"`
 	Ledger string      `json:"ledger,omitempty"` // the root after that block
+	From   unit.Height `json:"from,omitempty"`   // An archive has every block from this one on.
 }
 
 // A File is one member of a backup.
