@@ -173,6 +173,7 @@
 - [Bug 1613: one validator's history could hide a refund that a forged batch left out](fixed/bridge/bug-1613-one-history-hides-a-refund.md)
 - [Bug 1680: one slow validator stopped the bridge's batches](fixed/bridge/bug-1680-slow-validator-stops-batches.md)
 - [Bug 1900: batches are sized for gas prices that Ethereum replaces](fixed/bridge/bug-1900-batches-sized-for-old-gas.md)
+- [Bug 2723: an idle bridge did not hear of the first rollback](fixed/bridge/bug-2723-an-idle-bridge-hears-of-no-rollback.md)
 
 ## fixed/clients
 
@@ -420,6 +421,13 @@
 - [Bug 1971: `halyard backup` replaced any file that it was given](fixed/operations/bug-1971-backup-replaces-any-file.md)
 - [Bug 2420: the admin port gave no execution trace of a busy node](fixed/operations/bug-2420-no-execution-trace.md)
 - [Bug 2460: mismatches with the outside, and a status that misled](fixed/operations/bug-2460-mismatches-with-the-outside.md)
+- [Bug 2720: a backup replaced the only good one](fixed/operations/bug-2720-a-backup-replaces-a-better-one.md)
+- [Bug 2721: a backup claimed blocks that it lacked](fixed/operations/bug-2721-a-backup-claims-blocks-that-it-lacks.md)
+- [Bug 2722: a restore of keys removed a running signer's record](fixed/operations/bug-2722-keys-restored-under-a-running-signer.md)
+- [Bug 2724: `halyard recover` reported on another home's node](fixed/operations/bug-2724-recover-on-the-wrong-home.md)
+- [Bug 2725: `bridge key --lock` left a key in the clear](fixed/operations/bug-2725-lock-leaves-a-key-in-the-clear.md)
+- [Bug 2726: a signature that was saved on Windows was called false](fixed/operations/bug-2726-signatures-saved-on-windows.md)
+- [Bug 2727: commands that root ran left files that stopped the node](fixed/operations/bug-2727-root-leaves-files-that-stop-the-node.md)
 
 ## fixed/ordering
 

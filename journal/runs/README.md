@@ -51,6 +51,7 @@
 ## reviews
 
 - [A trader's check of the faster ledger](reviews/a-traders-check-of-the-faster-ledger.md)
+- [An operator's day](reviews/an-operators-day.md)
 - [Attacking it](reviews/attacks.md)
 - [An attempt to break the bridge](reviews/attempt-on-the-bridge.md)
 - [The audit from outside](reviews/audit.md)

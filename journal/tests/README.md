@@ -4,6 +4,7 @@
 
 - [Tests that changed with backups and the log of batches](backups-and-disks.md)
 - [Tests that changed with the bridge's gas, prices and founding](bridge-prices-and-founding.md)
+- [Changed tests of backups](changed-tests-of-backups.md)
 - [Tests that changed as floors were finished](changed-tests-of-floors.md)
 - [Tests that were changed between 4c3007b0 and a55afadd](changed-tests-since-4c3007b0.md)
 - [Tests that were changed between db3998e8 and 4c3007b0](changed-tests-since-db3998e8.md)
