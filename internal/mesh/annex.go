@@ -23,7 +23,7 @@ func newAnnex(m *Mesh) *Mesh {
 	return &Mesh{identity: &id, log: m.log.With("annex", true), ctx: m.ctx, onDemand: true}
 }
 
-// accepting lets in the peers of both meshes, and anyone who brings news.
+// accepting lets in the peers of both meshes, and anyone who brings news or has an enquiry.
 func (m *Mesh) accepting() *tls.Config {
 	config, annex := m.identity.accepting(), m.annex.identity.accepting()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -32,6 +32,9 @@ func (m *Mesh) accepting() *tls.Config {
 		}
 		if news := m.identity.ofNews(); m.news != nil && slices.Contains(hello.SupportedProtos, news.protocol) {
 			return news.withAnyone(), nil
+		}
+		if enquiry := m.identity.ofEnquiries(); m.answerStranger != nil && slices.Contains(hello.SupportedProtos, enquiry.protocol) {
+			return enquiry.withAnyone(), nil
 		}
 		if offered := hello.SupportedProtos; len(offered) == 1 && offered[0] != m.identity.protocol && strings.HasPrefix(offered[0], protocolFamily) {
 			return m.identity.identifying(offered[0]), nil

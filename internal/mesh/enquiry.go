@@ -10,7 +10,7 @@ import (
 
 // An enquiry is one question and its answer, on a connection of its own. It is for a validator that may not know the
 // others' keys yet, because they were seated after its disk was written. So the asker checks no key, and the answer
-// must prove itself. The one that is asked still talks to no stranger.
+// must prove itself. The one that is asked tells a stranger only what HandleStrangers gives.
 
 const (
 	enquirySuffix    = "/enquiry"
@@ -26,14 +26,19 @@ func Enquire(ctx context.Context, cfg Config, address string, question []byte) (
 	if err != nil {
 		return nil, err
 	}
-	id.protocol += enquirySuffix
 	ctx, cancel := context.WithTimeout(ctx, enquiryTime)
 	defer cancel()
-	conn, err := dialUntilDone(ctx, address, id.withAnyone())
+	conn, err := dialUntilDone(ctx, address, id.ofEnquiries().withAnyone())
 	if err != nil {
 		return nil, err
 	}
 	return askOn(conn, question)
+}
+
+func (id *identity) ofEnquiries() *identity {
+	other := *id
+	other.protocol += enquirySuffix
+	return &other
 }
 
 // dialUntilDone returns a connection that is closed when ctx ends.
@@ -61,24 +66,26 @@ func askOn(conn *tls.Conn, question []byte) (answer []byte, err error) {
 // HandleEnquiries must be called before Start.
 func (m *Mesh) HandleEnquiries(answer func(question []byte) []byte) { m.answerEnquiry = answer }
 
+// HandleStrangers is HandleEnquiries for those whose keys are unknown. They all share one peer's ration.
+func (m *Mesh) HandleStrangers(answer func(question []byte) []byte) { m.answerStranger = answer }
+
 func (m *Mesh) serveEnquiry(conn *tls.Conn) error {
-	peer, err := m.identity.holderOf(conn.ConnectionState())
-	if err != nil {
-		return err
+	answer, turn := m.answerStranger, &m.strangerEnquiring
+	if peer, err := m.identity.holderOf(conn.ConnectionState()); err == nil {
+		answer, turn = m.answerEnquiry, &m.inlet(peer).enquiring
 	}
-	in := m.inlet(peer)
-	if m.answerEnquiry == nil || !in.enquiring.TryLock() {
+	if answer == nil || !turn.TryLock() {
 		return errors.New("an enquiry cannot be answered now")
 	}
-	defer time.AfterFunc(enquiryGap, in.enquiring.Unlock)
-	return m.answerOn(conn)
+	defer time.AfterFunc(enquiryGap, turn.Unlock)
+	return answerOn(conn, answer)
 }
 
-func (m *Mesh) answerOn(conn *tls.Conn) error {
+func answerOn(conn *tls.Conn, answer func(question []byte) []byte) error {
 	question, err := io.ReadAll(io.LimitReader(conn, maxQuestionBytes))
 	if err = errors.Join(err, conn.SetDeadline(time.Now().Add(enquiryTime))); err != nil || len(question) == 0 {
 		return err
 	}
-	_, err = conn.Write(m.answerEnquiry(question))
+	_, err = conn.Write(answer(question))
 	return errors.Join(err, conn.CloseWrite())
 }

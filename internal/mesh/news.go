@@ -62,7 +62,7 @@ func (l *link) tell() error {
 	if err != nil {
 		return err
 	}
-	return l.mesh.answerOn(conn)
+	return answerOn(conn, l.mesh.answerEnquiry)
 }
 
 func (id *identity) ofNews() *identity {

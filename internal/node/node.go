@@ -94,6 +94,7 @@ type Config struct {
 	certificate *api.Certificate // nil without TLS
 	coldStore   *coldstore.Store // or nil
 	forecast    *room.Forecast   // nil if the disks are not watched
+	lookout     *engine.Lookout
 }
 
 type node struct {
@@ -167,6 +168,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cmp.Or(cfg.data().Check(cfg.label()), cfg.openColdStore(), cfg.openCertificate()); err != nil {
 		return err
 	}
+	cfg.lookout = new(engine.Lookout)
 	return cfg.whileThereIsRoom(ctx, runLives)
 }
 
@@ -182,7 +184,7 @@ func runLives(ctx context.Context, cfg Config) (ended error) {
 		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), hasJumped: errors.Is(ended, errJump)}
 		ended = n.prepareAndLive(ctx, last, ended)
 		switch last = n; {
-		case ctx.Err() != nil && errors.Is(ended, ctx.Err()), errors.Is(ended, errJump), errors.Is(ended, engine.ErrLogSetAside):
+		case ctx.Err() != nil && errors.Is(ended, ctx.Err()), errors.Is(ended, errJump), errors.Is(ended, engine.ErrLogSetAside), errors.Is(ended, engine.ErrMisled):
 		case n.observer == nil && n.seats != nil && n.seats.IsGivenUp():
 			cfg.Logger.Warn("the file of seats was of blocks that have been given up: starting again without it", "kept_as", seatsFile+seating.GivenUpSuffix)
 			ended = nil

@@ -194,7 +194,8 @@ func (o *observer) run(ctx context.Context) error {
 		return cmp.Or(err, errJump)
 	})
 	group.Go(func() error { return o.follower.SeekSeats(ctx) })
-	group.Go(func() error { return o.upstreams.ShowCommits(ctx, follow.Holdings{Blocks: o.archive, Seats: o.seats}) })
+	held := follow.Holdings{ChainID: o.Genesis.ChainID, Blocks: o.archive, Seats: o.seats}
+	group.Go(func() error { return o.upstreams.ShowCommits(ctx, held) })
 	group.Go(func() error { return o.lanes.Run(ctx) })
 	group.Go(func() error { return o.replica.Follow(ctx) })
 	group.Go(func() error { return o.forwarder.Run(ctx) })

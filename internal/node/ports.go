@@ -38,6 +38,7 @@ func (n *node) listen() (err error) {
 		return err
 	}
 	control.HandleEnquiries(n.seats.Answer)
+	control.HandleStrangers(n.seats.AnswerStranger)
 	control.HandleNews(n.newsListener())
 	n.teller = control
 	n.control, n.annex = control, tapped[mesh.Network](n.Taps.Annex, control.Annex())

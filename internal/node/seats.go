@@ -135,8 +135,8 @@ func (n *node) enquireAt(ctx context.Context, address string) error {
 	}
 	defer n.enquiries.Delete(address)
 	question, hear := n.seats.Question(), n.seats.Learn
-	if doubt := n.seats.Doubt(); doubt != nil && rand.N(enquiriesAtOnce) == 0 { // A peer answers one question at a time.
-		question, hear = doubt, n.seats.Weigh
+	if len(n.seats.Charters().Seatings()) > 0 && rand.N(enquiriesAtOnce) == 0 { // A peer answers one question at a time.
+		question, hear = seating.PresentQuestion(), n.hearPresent
 	}
 	answer, err := mesh.Enquire(ctx, n.meshIdentity("control"), address, question)
 	if err != nil {
@@ -148,6 +148,15 @@ func (n *node) enquireAt(ctx context.Context, address string) error {
 		return nil
 	}
 	return err
+}
+
+// hearPresent takes a peer's newest block, which may show that a change of seats was given up.
+// A newcomer whose own seat was has no other way to hear of that, since no peer knows its key any more.
+func (n *node) hearPresent(answer []byte) error {
+	if running := n.running.Load(); running != nil {
+		running.engine().Heed(seating.HeaderIn(answer))
+	}
+	return n.seats.Weigh(answer)
 }
 
 // noteSeats must come before the head moves past a block, so that no part sees a ledger whose seats are not known.

@@ -19,7 +19,7 @@ func Advise(home string, r *health.Report, found []Finding) string {
 	if l.Timelines.Count > 0 {
 		line("Restarts:", "%d so far. The last kept the blocks up to %d", l.Timelines.Count, l.Timelines.Last().Kept)
 	}
-	highest, flags, hasLaterTimeline := l.Shown, "", false
+	highest, flags, hasLaterTimeline := l.Shown, "", l.ShowsLaterTimeline
 	for _, f := range found {
 		if highest = max(highest, f.Height); f.IsOfLaterTimeline {
 			hasLaterTimeline = true
@@ -35,6 +35,8 @@ func Advise(home string, r *health.Report, found []Finding) string {
 		}
 	}
 	switch {
+	case l.ShowsLaterTimeline:
+		line("Elsewhere:", "the validator has been shown a block of a LATER TIMELINE, by an observer or by this command")
 	case l.Shown > 0:
 		line("Elsewhere:", "the validator has been shown the commit of block %d, by an observer or by this command", l.Shown)
 	case len(found) == 0 && l.InDoubt:

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
@@ -23,7 +24,13 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const theStore = "the cold store"
+const (
+	theStore = "the cold store"
+	// clockSlack is how far behind the chain's time the clock of a node that began a file may have been.
+	clockSlack = time.Minute
+	// The search for a later timeline ends after enoughNewerFiles that have higher blocks, or cannot be read. Those stop a go-ahead too.
+	enoughNewerFiles = 8
+)
 
 // Sources are the places on a validator's side that may hold later blocks than it has.
 type Sources struct {
@@ -61,7 +68,10 @@ func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding)
 		note(searchCopy(folder, r))
 	}
 	if in.Store != nil {
-		note(searchStore(ctx, in, r.Storage))
+		highest, later := searchStore(ctx, in, r.Storage), searchStoreForLaterTimeline(ctx, in, r)
+		highest.Unread, later.Unread = cmp.Or(highest.Unread, later.Unread), nil
+		note(highest)
+		note(later)
 	} else if r.Storage.StoredBytes > 0 {
 		note(Finding{Source: theStore, Unread: errors.New("this validator has moved files to one, but its settings have no store.location")})
 	}
@@ -96,7 +106,7 @@ func searchCopy(folder string, r *health.Report) Finding {
 	return f
 }
 
-// take keeps a commit if it is the highest so far, unless an earlier restart has given its block up.
+// take keeps a commit if it is the furthest so far, unless an earlier restart has given its block up.
 func (f *Finding) take(commit []byte, r *health.Report) error {
 	header, err := handover.ParseHeader(r.ChainID, commit)
 	if err != nil {
@@ -106,9 +116,13 @@ func (f *Finding) take(commit []byte, r *health.Report) error {
 	isGivenUp := place.Timelines.Last().Began < r.Ledger.Timelines.Last().Began && r.Ledger.Timelines.RulesOut(place)
 	isOfOwnChain := slices.ContainsFunc(r.Ledger.Timelines.Starts, func(s timeline.Start) bool { return s.ID == place.Timelines.Newest() })
 	isOfLaterTimeline := place.Timelines.Last().Began > r.Ledger.Timelines.Last().Began && !isOfOwnChain
-	if place.Height > f.Height && !isGivenUp {
-		f.Height, f.Commit = place.Height, commit
-		f.IsOfLaterTimeline = isOfLaterTimeline && place.Timelines.Last().Kept < r.Ledger.Height
+	isOfLaterTimeline = isOfLaterTimeline && place.Timelines.Last().Kept < r.Ledger.Height
+	isFurther := place.Height > f.Height
+	if isOfLaterTimeline != f.IsOfLaterTimeline { // The heights of two timelines do not compare.
+		isFurther = isOfLaterTimeline
+	}
+	if isFurther && !isGivenUp {
+		f.Height, f.Commit, f.IsOfLaterTimeline = place.Height, commit, isOfLaterTimeline
 	}
 	return nil
 }
@@ -158,6 +172,32 @@ func searchStore(ctx context.Context, in Sources, known health.Storage) Finding 
 	}
 	f.Unread = cmp.Or(err, f.Unread)
 	return f
+}
+
+// searchStoreForLaterTimeline reads the files that were begun after the validator's newest block, whatever their heights.
+func searchStoreForLaterTimeline(ctx context.Context, in Sources, r *health.Report) Finding {
+	if r.Ledger.Height == 0 { // Every block is then a higher one.
+		return Finding{}
+	}
+	scratch, err := os.MkdirTemp(in.Scratch, "search-")
+	if err != nil {
+		return Finding{Source: theStore, Unread: err}
+	}
+	f, newer := Finding{Source: theStore}, 0
+	for newest, err := range archive.StoredSince(ctx, scratch, in.Store, r.Ledger.Time.Clock().Add(-clockSlack), in.MovedFiles) {
+		if err == nil {
+			err = f.take(newest.Commit, r)
+		}
+		if f.Unread = cmp.Or(f.Unread, err); f.IsOfLaterTimeline {
+			return f
+		}
+		if err != nil || newest.Height > r.Ledger.Height {
+			if newer++; newer == enoughNewerFiles {
+				break
+			}
+		}
+	}
+	return Finding{Source: theStore, Unread: f.Unread}
 }
 
 // covers returns nil if each source has been read or is given up by name, and each block found there is given up.

@@ -54,8 +54,14 @@ func (v Validator) Give(ctx context.Context, g GoAhead) error {
 	if err != nil {
 		return err
 	}
-	if r.Ledger.Height != g.Height { // The search was for blocks above another.
-		return fmt.Errorf("this validator's newest block is %d, with the root %s", r.Ledger.Height, r.Ledger.Root)
+	// The validator may change before it gets the request, so nothing is sent that the search was not for.
+	switch l := r.Ledger; {
+	case l.Height != g.Height || l.Root != g.Root:
+		return fmt.Errorf("this validator's newest block is %d, with the root %s", l.Height, l.Root)
+	case !l.InDoubt && l.SignedAt > 0:
+		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", l.SignedAt, l.SignedAt-1)
+	case !l.InDoubt:
+		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	}
 	if err := g.covers(found); err != nil {
 		return err
@@ -84,7 +90,7 @@ func (v Validator) Survey(ctx context.Context) (r health.Report, found []Finding
 			_ = v.ask(ctx, Request{Commit: f.Commit, Seats: f.Seats}, nil) // One that it cannot check still stops a go-ahead.
 		}
 	}
-	if since, err := health.Fetch(ctx, v.Admin); err == nil && since.Ledger.Height == r.Ledger.Height {
+	if since, err := health.Fetch(ctx, v.Admin); err == nil && since.Ledger.Height == r.Ledger.Height && since.Ledger.Root == r.Ledger.Root {
 		r = since
 	}
 	return r, found, nil

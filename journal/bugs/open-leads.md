@@ -47,12 +47,7 @@ The project's own testers left these. None has a number yet.
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
 | [A trader's check](../runs/reviews/a-traders-check-of-the-faster-ledger.md#under-faults) | After `ruin`, three wiped validators each took 5.5 s to get a book that came in 50 ms. All three probably offer the empty snapshot of genesis, so `Fetcher.Begin` runs that alone for `aloneFor`, while the one holder's newer snapshot waits. Run the storm with `--schedule ruin --sync-after 16 --delay 10`, past block 256, and time "asking peers" to "recovered the book" | Once, in seed 2522. The cause is by reading |
 | The same | Meanwhile they called about a dozen payments and vaults' actions received that never had an outcome, and the storm's P81 fails if one came through an observer. They probably waited in vain for 5 s. Such a validator could refuse them at once. This may be the cause of the lead from the test of protocol 3 | The same run |
-| [The test of rollbacks](../runs/reviews/rollbacks-by-hand.md) | Replace a seat, roll back to before that, and leave the newcomer running. Start the leaver on its old disk. It sets that aside, takes given-up blocks (probably from the newcomer), and exits with "wrong Block.Header.LastBlockID". The next start sets them aside again | Once |
-| The same | Such a newcomer never hears of the rollback, until a decree seats it again. The runbook has its steps | Seen |
-| The same | A node whose newest block is an opening block never gives it up (`timeline.GivesUp`). Kill one just after a restart's first block, restore the others from the same backup again, and start it. Moving its `data/` away should mend it | By reading |
-| The same | An observer or a cold store with only lower blocks of a later timeline stops no go-ahead (bug 2500) | By reading |
-| The same | After a go-ahead, an idle network refused orders as cancel-only for 4 to 10 s, and the command's first order mostly failed | In most restarts. Not traced |
-| [The review of changed tests](../tests/review-of-recovery-and-speed.md) | A validator that falls into doubt between the report that `halyard recover` reads and its request takes a go-ahead with no search | By reading |
+| [The test of rollbacks](../runs/reviews/rollbacks-by-hand.md) | After a go-ahead, an idle network refused orders as cancel-only for 4 to 10 s, and the command's first order mostly failed | In most restarts. Not traced |
 | The signed restart | In a storm of `ruin` with `--local-blocks`, wiped nodes warned once that the store "does not give store-", with an empty ID, when the history saved a file | Once, not traced |
 | The manifest | A validator of 0.2.0 is no longer supported beside this release, but no handshake refuses it | By reading |
 | Hints for signatures | They add about a quarter to gossip's bytes. `crowd-and-whale.toml` shed on 60 machines with them, and has not run on the same hosts without | One run |

@@ -17,9 +17,20 @@ type Place struct {
 	Timelines List        `json:"timelines"`
 }
 
-// PlaceOf trusts a well-formed header and its hash.
+// PlaceOf trusts a header and its hash. It is safe on a hostile one, which may have no hash.
 func PlaceOf(header *cmt.Header, hash []byte) Place {
-	return Place{unit.Height(header.Height), unit.Hash(hash), unit.TimeOf(header.Time), Of(header)}
+	p := Place{Height: unit.Height(header.Height), Time: unit.TimeOf(header.Time), Timelines: Of(header)}
+	copy(p.Hash[:], hash)
+	return p
+}
+
+// PlaceOfOpening puts an opening block on the timeline that it begins, and dates it by the median of the votes for it.
+// Its header lists only the earlier timelines, and is dated before its restart.
+func PlaceOfOpening(header *cmt.Header, voted unit.Time) Place {
+	p := PlaceOf(header, header.Hash())
+	p.Time, p.Timelines = voted, p.Timelines.After(header)
+	p.Timelines.Starts[len(p.Timelines.Starts)-1].Began = voted
+	return p
 }
 
 // Follows reports whether p is on a later timeline than q. If a restart went back to before an earlier one, neither lists
@@ -28,14 +39,18 @@ func (p Place) Follows(q Place) bool {
 	return p.Timelines.Last().Began > q.Timelines.Last().Began && p.Time > q.Time
 }
 
-// GivesUp reports whether a committed header shows that a node's own newest block is no longer of the chain.
-// An opening block is never given up so, since it is dated before its restart.
+// GivesUp reports whether the committed block at p shows that the one at q is no longer of the chain.
+// If that is an opening block, q must be its PlaceOfOpening.
+func (p Place) GivesUp(q Place) bool {
+	return p.Timelines.Newest() != q.Timelines.Newest() && p.Follows(q) && p.Timelines.RulesOut(q)
+}
+
+// GivesUp is Place.GivesUp for one who has only headers, and so cannot judge an opening block.
 func GivesUp(shown, own *cmt.Header) bool {
-	if Of(shown).Newest() == Of(own).Newest() {
+	if Of(shown).Newest() == Of(own).Newest() { // This spares the hashes.
 		return false
 	}
-	p, q := PlaceOf(shown, shown.Hash()), PlaceOf(own, own.Hash())
-	return !MayOpen(own) && p.Follows(q) && p.Timelines.RulesOut(q)
+	return !MayOpen(own) && PlaceOf(shown, shown.Hash()).GivesUp(PlaceOf(own, own.Hash()))
 }
 
 // RulesOut reports whether the chain that has begun just these timelines cannot have a block.

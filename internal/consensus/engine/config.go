@@ -75,6 +75,10 @@ type Config struct {
 	Charters func() charter.History
 	// Ancestry, if set, has the last word on the blocks that retired keys could have signed.
 	Ancestry Ancestry
+	// IsWitnessed, if set, reports whether seats have changed, and over a third of the newest validators have signed a header.
+	IsWitnessed func(header *types.Header, signed []byte) bool
+	// Lookout, if set, is that of the process's earlier engines.
+	Lookout *Lookout
 	// LastDecided, if set, returns the newest block in the proof of the seats, or 0.
 	LastDecided func() (height unit.Height, hash []byte)
 	contacts    *contacts
@@ -200,6 +204,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.CheckForm == nil {
 		c.CheckForm = func([][]byte) error { return nil }
+	}
+	if c.Lookout == nil {
+		c.Lookout = new(Lookout)
 	}
 	if c.Timelines == nil {
 		c.Timelines = func(int64) bool { return false }

@@ -55,6 +55,8 @@ type fetcherNeeds struct {
 	// load reads a stored block for a peer, and prove verifies one that a peer has sent.
 	load  func(*getBlock) (*sentBlock, error)
 	prove func(*sentBlock) (*proved, error)
+	// checkTimeline refuses one that was given up. That may come to light while the block waits.
+	checkTimeline func(*proved) error
 	// takeCandidate checks and keeps a block that has not been decided.
 	takeCandidate func(height int64, id types.BlockID, encoded []byte) error
 	// ingest has consensus commit a block, and fail stops the engine if it could not.
@@ -178,16 +180,20 @@ func (f *fetcher) refuse(w *wanted, from int, height int64, why error) {
 	f.fault(from)
 }
 
-// believed returns a wanted block if it is here, unless retired keys have signed it or still may have. It needs f.mu.
+// believed returns a wanted block if it is here, unless it was given up, or retired keys have signed it or still may have. It needs f.mu.
 func (f *fetcher) believed(w *wanted) *proved {
-	if w == nil {
+	if w == nil || w.block == nil {
 		return nil
 	}
-	if w.block == nil || f.cfg.Ancestry == nil {
-		return w.block
+	var err error
+	if f.cfg.Ancestry != nil {
+		err = f.cfg.Ancestry.CheckAncestry(unit.Height(w.block.Height), w.block.commit.BlockID.Hash)
 	}
-	switch err := f.cfg.Ancestry.CheckAncestry(unit.Height(w.block.Height), w.block.commit.BlockID.Hash); {
-	case errors.Is(err, handover.ErrUntraced):
+	if err == nil {
+		err = f.checkTimeline(w.block)
+	}
+	switch {
+	case errors.Is(err, handover.ErrUntraced), errors.Is(err, ErrGivenUp):
 		return nil
 	case err != nil:
 		f.refuse(w, w.from, w.block.Height, err)

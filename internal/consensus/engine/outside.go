@@ -6,6 +6,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
 
 // Show takes the Commit of a Decided that anyone holds. A validator that may have gone back to before that block then
@@ -20,9 +21,12 @@ func (e *Engine) Show(commit []byte, signers *Commits) error {
 		return err
 	}
 	return comet.Catch(func() error {
+		shown, own := timeline.PlaceOf(signed.Header, signed.Hash()), e.timeline.Load()
+		switch {
+		case shown.Height <= own.place.Height && shown.GivesUp(own.place):
+			e.poll.showLaterTimeline(signed.Height)
 		// A block is dated after all its ancestors. So one that is not was given up, and the chain has gone on without it.
-		own := e.stores.Blocks.LoadBlockMeta(e.stores.Blocks.Height())
-		if (own == nil || signed.Time.After(own.Header.Time)) && e.checkPresent(signed.Commit.ToProto()) == nil {
+		case signed.Time.After(own.header.Time) && e.checkPresent(signed.Commit.ToProto()) == nil:
 			e.poll.show(signed.Commit, e.self)
 		}
 		return nil
@@ -50,6 +54,12 @@ func (p *statusPoll) show(commit *types.Commit, self int) {
 		p.status.SetDisk(p.guard.Disk())
 	}
 	p.guard.Show(commit.Height, commit.BlockID.Hash)
+}
+
+func (p *statusPoll) showLaterTimeline(height int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.guard.ShowLaterTimeline(height)
 }
 
 // reviewSeats needs p.mu.

@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/halyard-exchange/halyard/protocol/timeline"
+import (
+	"github.com/halyard-exchange/halyard/protocol/timeline"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // Progress is why a validator does or does not vote, for its operator.
 type Progress struct {
@@ -22,10 +25,13 @@ type Progress struct {
 	// GoneAhead lists the validators that have a go-ahead for its newest block. Backing is their power and that of the intact, during a doubt or a restart.
 	GoneAhead []int
 	Backing   int64
-	// Timelines are those that its chain has begun.
+	// Time is that of its newest block, and Timelines are those that its chain has begun.
+	Time      unit.Time
 	Timelines timeline.List
 	// Shown is the height of a later block that an observer holds, if it waits because of that. It is otherwise 0.
 	Shown uint64
+	// ShowsLaterTimeline says that an observer holds a block, which may be lower, of a timeline that gave its newest up.
+	ShowsLaterTimeline bool
 	// SignedAt is the height of its last signature, if it lacks blocks below that. It is otherwise 0.
 	SignedAt uint64
 	// AwaitsPast says that it does not vote yet because of Config.LacksPast.
@@ -38,7 +44,8 @@ type Progress struct {
 // Progress never waits for consensus.
 func (e *Engine) Progress() Progress {
 	progress := e.poll.progress()
-	progress.Timelines = e.timeline.Load().List
+	present := e.timeline.Load()
+	progress.Time, progress.Timelines = present.place.Time, present.List
 	progress.HasKey = e.signer.connected()
 	progress.SignerRefuses = e.signer.refused.Load()
 	return progress

@@ -94,7 +94,7 @@ type Ancestry interface {
 
 // isOutlived reports whether the votes of the engine's validators prove nothing any more. It then only fetches blocks.
 func (e *Engine) isOutlived() bool {
-	return e.cfg.Ancestry != nil && e.cfg.Ancestry.IsOutlived(unit.Height(e.from))
+	return e.hasOutlived(unit.Height(e.from))
 }
 
 // A bench is the validators of a range of heights. It is immutable.

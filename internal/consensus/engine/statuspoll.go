@@ -57,6 +57,7 @@ type statusPoll struct {
 	status   *signguard.SyncStatus
 	peers    []polledPeer // by validator
 	goAheads goAheads
+	believed *cmtproto.Commit // the highest that a peer has shown
 	// awaitsSigner says that the remote signer has yet to show its record. That may hold a lock which no peer has kept,
 	// so no vote of a height in doubt is chosen until then.
 	awaitsSigner bool
@@ -82,10 +83,11 @@ type pollNeeds struct {
 	cast, signAndCast func(cmtproto.Vote)
 	// learn writes into the record what the guard has learnt.
 	learn func(signrecord.Record) error
-	// timeline returns the one that the open height is on. newestHeader and sift are those of timelines.go.
+	// timeline returns the one that the open height is on. The other three are those of givenup.go.
 	timeline     func() timeline.ID
 	newestHeader func(askers timeline.ID) []byte
 	sift         func(*answer) bool
+	recheck      func(believed *cmtproto.Commit)
 	// reviewed is called whenever there may be news of blocks to fetch.
 	reviewed func()
 }
@@ -274,6 +276,7 @@ func (p *statusPoll) hear(from int, a *answer) {
 	p.peers[from].answered = true
 	if a.Commit.GetHeight() > p.status.Proven() {
 		if commit, err := p.checkCommit(a.Commit); err == nil {
+			p.believed = a.Commit
 			p.status.Prove(commit.Height)
 			p.guard.Prove(commit.Height, commit.BlockID.Hash)
 		} else if p.seating.charters != nil {
@@ -395,6 +398,9 @@ func (p *statusPoll) review() {
 	defer p.recording.Unlock()
 	p.mu.Lock()
 	now := time.Now()
+	if p.believed != nil {
+		p.recheck(p.believed)
+	}
 	p.reviewSeats()
 	p.status.Review(now)
 	for peer := range p.peers {
@@ -580,6 +586,7 @@ func (p *statusPoll) progress() Progress {
 	}
 	progress.Unheard = p.guard.Unheard()
 	progress.AllInDoubt, progress.Shown = p.guard.AllInDoubt() && !p.awaitsSigner, uint64(p.guard.Shown())
+	progress.ShowsLaterTimeline = p.guard.ShowsLaterTimeline()
 	if p.guard.Disk() == signguard.Outdated {
 		progress.SignedAt = uint64(p.guard.LastSigned())
 	}

@@ -1,32 +1,19 @@
 package engine
 
-// This file begins a timeline after a restart (package timeline), and keeps out what earlier timelines have left behind.
+// This file begins a timeline after a restart; see package timeline.
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	"github.com/cometbft/cometbft/p2p"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/intake"
-	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-// ErrGivenUp is wrapped by the failure of a node whose newest block the network has given up. It must start again without its data.
-var ErrGivenUp = errors.New("the network has restarted from an earlier block, and has given this node's newest blocks up")
-
-var errOfEarlierTimeline = errors.New("its votes are from before the last restart, so its block was given up")
 
 // opens reports whether a header is that of an opening block.
 func (e *Engine) opens(header *types.Header) bool {
@@ -106,113 +93,11 @@ func (p *statusPoll) noteOpening(height int64, hash []byte) {
 // noteOpened takes the opening block that the open height has decided.
 func (e *Engine) noteOpened(height int64) {
 	made, _ := intake.OpeningDate(e.stores.Blocks.LoadBlock(height).Evidence.Evidence)
+	e.poll.mu.Lock()
+	defer e.poll.mu.Unlock()
+	e.poll.guard.ForgetLaterTimeline()
 	if made.After(e.poll.began) {
 		e.cfg.Logger.Warn("a timeline begins: the chain has been restarted by its operators", "last_block_kept", height-1)
-		e.poll.mu.Lock()
-		defer e.poll.mu.Unlock()
 		e.poll.guard.Opened()
 	}
-}
-
-// A presentTimeline is the one that the open height is on. It is immutable.
-//
-// A vote names no timeline, so those for given-up blocks stay validly signed, at heights that the chain has yet to reach.
-// Only their dates tell. With them one liar could halt the chain, or make honest validators seem to have voted twice.
-type presentTimeline struct {
-	timeline.List
-	opened int64     // the height of its opening block
-	began  time.Time // or zero, for the timeline of the genesis
-}
-
-// followTimeline takes the app's hash after the block of a height.
-func (e *Engine) followTimeline(height int64, appHash []byte) {
-	present := new(presentTimeline)
-	if _, present.List = timeline.Split(appHash); present.Count > 0 {
-		start := present.Last()
-		present.opened, present.began = int64(start.Kept)+1, start.Began.Clock()
-		if start.Began == 0 { // The next header will say.
-			present.began, _ = sm.MedianTime(e.stores.Blocks.LoadSeenCommit(height), e.commits.at(height).validators)
-		}
-	}
-	e.timeline.Store(present)
-}
-
-// gaveUp reports whether something that was signed for a height at that date is of an earlier timeline.
-// It cannot tell while the chain's time is ahead of this validator's clock, as when it has inherited a wrong date.
-func (t *presentTimeline) gaveUp(height int64, signed time.Time) bool {
-	return t.Count > 0 && height > t.opened && intake.Predates(signed, t.began) && !intake.Predates(time.Now(), t.began)
-}
-
-// isGivenUp reports whether a peer's message is a vote or a proposal of an earlier timeline.
-func (e *Engine) isGivenUp(m p2p.Envelope) bool {
-	switch m := m.Message.(type) {
-	case *cmtcons.Vote:
-		return m.Vote != nil && e.timeline.Load().gaveUp(m.Vote.Height, m.Vote.Timestamp)
-	case *cmtcons.Proposal:
-		return e.timeline.Load().gaveUp(m.Proposal.Height, m.Proposal.Timestamp)
-	}
-	return false
-}
-
-// checkPresent refuses the votes, in the form of a commit, of an earlier timeline. It takes old dates on a third of the power, which is more than liars have.
-func (e *Engine) checkPresent(encoded *cmtproto.Commit) error {
-	present := e.timeline.Load()
-	if present.Count == 0 || encoded == nil {
-		return nil
-	}
-	validators := e.commits.at(encoded.Height).validators
-	var earlier int64
-	for i, vote := range encoded.Signatures[:min(len(encoded.Signatures), validators.Size())] {
-		if vote.BlockIdFlag == cmtproto.BlockIDFlagCommit && present.gaveUp(encoded.Height, vote.Timestamp) {
-			earlier += validators.Validators[i].VotingPower
-		}
-	}
-	if 3*earlier >= validators.TotalVotingPower() {
-		return errOfEarlierTimeline
-	}
-	return nil
-}
-
-// sift takes out of a peer's answer what is of an earlier timeline. It reports false if the peer is still on one, or this validator is.
-func (e *Engine) sift(a *answer) (isOfUse bool) {
-	if e.heedHeader(a.Newest) {
-		return false
-	}
-	present := e.timeline.Load()
-	a.Votes = slices.DeleteFunc(a.Votes, func(vote *cmtproto.Vote) bool { return present.gaveUp(vote.Height, vote.Timestamp) })
-	if a.Proposal != nil && present.gaveUp(a.Proposal.Height, a.Proposal.Timestamp) {
-		a.Proposal = nil
-	}
-	return e.checkPresent(a.Commit) == nil && e.checkPresent(a.Lock) == nil
-}
-
-// newestHeader returns the newest SignedHeader for a peer that is on another timeline, and otherwise nil.
-func (e *Engine) newestHeader(askers timeline.ID) []byte {
-	if askers == e.timeline.Load().Newest() {
-		return nil
-	}
-	meta := e.stores.Blocks.LoadBlockMeta(e.stores.Blocks.Height())
-	if meta == nil {
-		return nil
-	}
-	newest, _ := e.decided(&meta.Header, nil) // Without a commit there is nothing to show.
-	return newest.Commit
-}
-
-// heedHeader stops the engine, and reports true, if a peer's SignedHeader shows that the newest block here was given up.
-func (e *Engine) heedHeader(signed []byte) (hasFailed bool) {
-	if len(signed) == 0 {
-		return false
-	}
-	header, err := handover.ParseHeader(e.cfg.ChainID, signed)
-	own := e.stores.Blocks.LoadBlockMeta(e.stores.Blocks.Height())
-	if err != nil || own == nil || !timeline.GivesUp(&header, &own.Header) {
-		return false
-	}
-	isOutlived := e.cfg.Ancestry != nil && e.cfg.Ancestry.IsOutlived(unit.Height(header.Height))
-	if isOutlived || comet.Catch(func() error { _, err := e.commits.checkHeader(signed); return err }) != nil {
-		return false
-	}
-	e.fail(ErrGivenUp)
-	return true
 }

@@ -53,6 +53,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 		timeline:     func() timeline.ID { return e.timeline.Load().Newest() },
 		newestHeader: e.newestHeader,
 		sift:         e.sift,
+		recheck:      e.checkStillProven,
 		reviewed:     func() { e.fetcher.poke() },
 	}
 }
@@ -62,15 +63,11 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 		open:   func() int64 { return e.schedule.position().height },
 		survey: e.poll.survey,
 		load:   e.load,
-		prove: func(sent *sentBlock) (*proved, error) {
-			if err := e.checkPresent(sent.Commit); err != nil {
-				return nil, err
-			}
-			return e.prove(sent)
-		},
+		prove:  e.prove,
 		ingest: e.ingest,
 		fail:   e.fail,
 
+		checkTimeline: e.checkTimelineOf,
 		takeCandidate: func(height int64, id types.BlockID, encoded []byte) error {
 			return e.locks.takeCandidate(height, id, encoded)
 		},

@@ -104,6 +104,8 @@
 // nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it. An intact
 // validator takes no notice, unless the commit has a signature of its own that its record lacks.
 //
+// A lower block counts too, if it is of a later timeline. A go-ahead gives that up only until the process ends.
+//
 // # Rule 10: operators restart the chain by a certificate, which begins a timeline
 //
 // A go-ahead is an operator's word that its validator's newest block is the one to go on from. It makes nobody intact.

@@ -35,10 +35,13 @@ func (g *Guard) GoAhead(height, givenUpTo int64) error {
 		return fmt.Errorf("this validator has signed at height %d, so block %d was decided", g.lastSigned.Height, g.lastSigned.Height-1)
 	case g.Shown() > last:
 		return fmt.Errorf("a copy in data/, the cold store or an observer holds block %d: restore its blocks, or revert blocks %d to %[1]d with --give-up %[1]d", g.Shown(), height+1)
+	case g.ShowsLaterTimeline() && g.laterTimelineAt > givenUpTo:
+		return fmt.Errorf("a copy in data/, the cold store or an observer holds block %d of a later timeline, so this validator's newest blocks were given up: "+
+			"restore that one's, or revert its timeline with --give-up %[1]d", g.laterTimelineAt)
 	case g.Disk() == Intact:
 		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	default:
-		g.undecidedFrom = max(g.undecidedFrom, last+1)
+		g.undecidedFrom, g.givenUpTo = max(g.undecidedFrom, last+1), max(g.givenUpTo, givenUpTo)
 		return nil
 	}
 }

@@ -20,6 +20,9 @@ type outside struct {
 
 	shownHeight int64 // of the highest commit that a stranger has shown
 	shownHash   []byte
+
+	laterTimelineAt int64 // the highest block that a stranger has shown of a timeline which gave this validator's newest up
+	givenUpTo       int64 // as its operator has said since this start
 }
 
 func (g *Guard) listen(now time.Time) {
@@ -36,6 +39,21 @@ func (g *Guard) Show(height int64, hash []byte) {
 	}
 }
 
+// ShowLaterTimeline is Show for a block that is no higher than this validator's newest, and whose timeline has given that up.
+func (g *Guard) ShowLaterTimeline(height int64) {
+	if g.MayHaveForgotten() {
+		g.laterTimelineAt = max(g.laterTimelineAt, height)
+	}
+}
+
+// ForgetLaterTimeline follows any opening block. What was shown may be of an earlier timeline than that one.
+func (g *Guard) ForgetLaterTimeline() { g.laterTimelineAt, g.givenUpTo = 0, 0 }
+
+// ShowsLaterTimeline reports whether the validator waits for a block that was given to ShowLaterTimeline.
+func (g *Guard) ShowsLaterTimeline() bool {
+	return g.Disk() == Doubted && g.laterTimelineAt > g.givenUpTo
+}
+
 // ShowOwn takes this validator's precommit in a commit, before Show. One that its record lacks exposes a rollback that left
 // no other trace. Just after a doubt it may be of a block that was given up, and the chain is too young for its date to tell.
 func (g *Guard) ShowOwn(precommit *cmtproto.Vote) {
@@ -48,17 +66,23 @@ func (g *Guard) ShowOwn(precommit *cmtproto.Vote) {
 func (g *Guard) MayHaveForgotten() bool { return g.forgotTo >= g.open.height }
 
 // KeepShown gives a new guard the commit that was shown to the one before it.
-func (g *Guard) KeepShown(last *Guard) { g.Show(last.shownHeight, last.shownHash) }
+func (g *Guard) KeepShown(last *Guard) {
+	g.Show(last.shownHeight, last.shownHash)
+	g.laterTimelineAt, g.givenUpTo = last.laterTimelineAt, last.givenUpTo
+}
 
 // Shown returns the height of a shown commit against which the validator might sign, or 0 if there is none.
 // A lock on that very block keeps it from doing so, and a go-ahead may have given the block up.
 func (g *Guard) Shown() int64 {
 	lock := g.open.signed.lock
 	isLockedOnIt := g.shownHeight == g.open.height && lock != nil && bytes.Equal(lock.BlockID.Hash, g.shownHash)
-	if g.Disk() != Doubted || g.shownHeight <= max(g.decidedHeight, g.undecidedFrom-1) || isLockedOnIt {
-		return 0
+	switch {
+	case g.Disk() == Doubted && g.shownHeight > max(g.decidedHeight, g.undecidedFrom-1) && !isLockedOnIt:
+		return g.shownHeight
+	case g.ShowsLaterTimeline():
+		return g.laterTimelineAt
 	}
-	return g.shownHeight
+	return 0
 }
 
 // EveryPeerSuffices reports whether the answers of all the validators that this one knows would show where the chain is.

@@ -29,8 +29,14 @@ const maxSeatsBeingRead = 4
 
 // Holdings are what an observer has to show.
 type Holdings struct {
-	Blocks *archive.Archive
-	Seats  *seating.Record
+	ChainID string
+	Blocks  *archive.Archive
+	Seats   *seating.Record
+}
+
+// mayBeNewerThan holds at any height once the chain has been restarted, since an upstream's higher blocks may be given up.
+func (held Holdings) mayBeNewerThan(u *upstream) bool {
+	return u.height.Load() < uint64(held.Blocks.Height()) || held.Blocks.Timelines(held.ChainID).Count > 0
 }
 
 // ShowCommits works until ctx ends. An upstream that is up says that it is current, and so is shown nothing.
@@ -39,7 +45,7 @@ func (ups *Upstreams) ShowCommits(ctx context.Context, held Holdings) error {
 	for _, u := range ups.all {
 		showing.Go(func() error {
 			for watch.Sleep(ctx, showEvery) == nil {
-				if u.standing() == down && u.height.Load() < uint64(held.Blocks.Height()) {
+				if u.standing() == down && held.mayBeNewerThan(u) {
 					u.showNewest(ctx, held)
 				}
 			}

@@ -11,9 +11,11 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // ownHeader returns that of the observer's newest block, or nil.
@@ -26,14 +28,23 @@ func (f *Follower) ownHeader() *cmt.Header {
 	return f.newest
 }
 
+// isGivenUpBy reports whether a header, if it is true, shows that the observer's newest block was given up. It must have one.
+func (f *Follower) isGivenUpBy(shown *cmt.Header) bool {
+	own := f.ownHeader()
+	if !timeline.MayOpen(own) || f.cfg.Head.Load().State.ProtocolAt(unit.Height(own.Height)) < genesis.Protocol4 {
+		return timeline.GivesUp(shown, own)
+	}
+	opening, err := f.cfg.Commits.Prove(f.cfg.Newest(), nil)
+	return err == nil && timeline.PlaceOf(shown, shown.Hash()).GivesUp(timeline.PlaceOfOpening(own, unit.TimeOf(opening.Voted)))
+}
+
 // checkTimeline refuses a proven block that was given up, and stops the Follower if its own newest was.
 func (f *Follower) checkTimeline(b engine.Proven) error {
 	own := f.ownHeader()
 	if own == nil {
 		return nil
 	}
-	isOutlived := f.cfg.Seats != nil && f.cfg.Seats.IsOutlived(unit.Height(b.Height))
-	if timeline.GivesUp(b.Header, own) && !isOutlived {
+	if !f.isOutlived(b) && f.isGivenUpBy(b.Header) {
 		return fatal{engine.ErrGivenUp}
 	}
 	hasRestarted := timeline.MayOpen(own) || timeline.MayOpen(b.Header) || timeline.Of(own).Count+timeline.Of(b.Header).Count > 0
@@ -65,6 +76,18 @@ func (f *Follower) isGivenUp(ctx context.Context, u *upstream) bool {
 	if err != nil || kind == previewFrame {
 		return false
 	}
-	b, err := f.prove(message)
-	return err == nil && f.checkTimeline(b) == fatal{engine.ErrGivenUp}
+	if b, err := f.prove(message); err == nil && !f.isOutlived(b) {
+		return f.isGivenUpBy(b.Header)
+	}
+	// If a change of seats was given up, the chain has other validators than are expected here.
+	b, err := wire.DecodeMessage[Block](message)
+	if err != nil || f.cfg.Seats == nil {
+		return false
+	}
+	header, err := handover.ParseHeader(f.cfg.Genesis.ChainID, b.Commit)
+	return err == nil && f.isGivenUpBy(&header) && f.cfg.Seats.IsWitnessed(&header, b.Commit)
+}
+
+func (f *Follower) isOutlived(b engine.Proven) bool {
+	return f.cfg.Seats != nil && f.cfg.Seats.IsOutlived(unit.Height(b.Height))
 }

@@ -62,7 +62,8 @@ type Ledger struct {
 	Fetched          Progress      `json:"fetched"` // of a recent ledger, in state sync
 	StaleMarkets     int           `json:"stale_markets"`
 
-	Root string `json:"root"` // of the ledger at Height
+	Root string    `json:"root"`              // of the ledger at Height
+	Time unit.Time `json:"time_us,omitempty"` // of that block
 	// Unheard names the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
 	Unheard []string `json:"unheard,omitempty"`
 	// AwaitsDecree says that it is a newcomer, and has yet to learn of its seat.
@@ -73,6 +74,8 @@ type Ledger struct {
 	AwaitsGoAheads bool `json:"awaits_go_aheads,omitempty"`
 	// Shown is the height of a later block that an observer holds, if it waits because of that.
 	Shown unit.Height `json:"shown_height,omitempty"`
+	// ShowsLaterTimeline says that an observer holds a block, which may be lower, of a timeline that gave its newest up.
+	ShowsLaterTimeline bool `json:"shows_later_timeline,omitempty"`
 	// InDoubt says that it may have forgotten what it signed.
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// GoneAhead names the validators that have a go-ahead for its newest block. Backing is their power and that of the
@@ -247,6 +250,8 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it had signed at height %d before a rollback, and the chain is at %d: stop it, and run `halyard recover --forget`", l.SignedAt, l.Height)
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
+	case l.ShowsLaterTimeline:
+		return "a copy in data/, the cold store or an observer holds blocks of a later timeline, so its own newest were given up: run `halyard recover`"
 	case l.Shown > 0:
 		return fmt.Sprintf("a copy in data/, the cold store or an observer holds block %d, so it signs nothing until blocks %d to %[1]d are restored, or given up by a go-ahead: "+
 			"run `halyard recover`. Its newest block is %[3]d, with the root %s", l.Shown, l.Height+1, l.Height, l.Root)

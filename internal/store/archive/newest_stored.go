@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/volume"
@@ -49,6 +51,41 @@ func NewestStored(ctx context.Context, scratch string, from coldstore.Lister, kn
 		newest, err = readReclaimed(scratch, from, height)
 	}
 	return newest, max(reaches, height), cmp.Or(unread, err)
+}
+
+// StoredSince gives the highest block of each file that was begun since that time, the last first. Nothing has checked them.
+// It works in the folder scratch, and removes that. It passes over the known files, which are those of MovedFiles.
+func StoredSince(ctx context.Context, scratch string, from coldstore.Lister, since time.Time, known []string) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		defer os.RemoveAll(scratch)
+		files, err := volume.ListBegunSince(ctx, from, blocksClass, since)
+		if err != nil {
+			yield(nil, err)
+		}
+		for _, file := range files {
+			if slices.Contains(known, file.Name) {
+				continue
+			}
+			if newest, err := highestIn(ctx, scratch, file, from); (newest != nil || err != nil) && !yield(newest, err) {
+				return
+			}
+		}
+	}
+}
+
+// highestIn returns nil for a file that has no block's record.
+func highestIn(ctx context.Context, scratch string, file volume.End, from coldstore.Lister) (*Record, error) {
+	if err := os.RemoveAll(scratch); err != nil {
+		return nil, err
+	}
+	top, damaged, err := reclaim(ctx, scratch, file.Alone(from), false)
+	if err == nil && len(damaged) > 0 {
+		err = fmt.Errorf("its file %s is damaged, and may be of a later timeline", file.Name)
+	}
+	if err != nil || top == 0 {
+		return nil, err
+	}
+	return readReclaimed(scratch, from, top)
 }
 
 func readReclaimed(scratch string, from coldstore.Lister, height unit.Height) (*Record, error) {

@@ -52,7 +52,8 @@
 // Node / How it asks:
 //
 //   - A validator: By an enquiry on the control port, of three peers every 600 ms. It checks no key, since it may know none of
-//     the present ones. The peer answers only a seat that it knows.
+//     the present ones. The peer answers only a seat that it knows. Anyone may ask it for its newest block, by which a newcomer
+//     learns that its seat was given up.
 //   - A validator that knows no live address, or a newcomer before its decree: It is told. Each validator offers news once a
 //     second to every seat that it cannot connect to. That one puts its enquiry on the same connection, though it does not know
 //     the caller's key.

@@ -13,6 +13,8 @@ import (
 	"io/fs"
 	"math"
 
+	cmt "github.com/cometbft/cometbft/types"
+
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -29,6 +31,37 @@ const GivenUpSuffix = ".given-up"
 
 // presentQuestion asks for a present. It claims all progress, so a release that has none to give answers nothing.
 var presentQuestion = wire.AppendUint(nil, uint64(math.MaxUint64))
+
+// PresentQuestion asks anyone for its newest block. The answer is for Weigh and HeaderIn.
+func PresentQuestion() []byte { return presentQuestion }
+
+// AnswerStranger answers only PresentQuestion, with what the public port gives too.
+func (r *Record) AnswerStranger(question []byte) []byte {
+	if !bytes.Equal(question, presentQuestion) {
+		return nil
+	}
+	return r.Answer(question)
+}
+
+// HeaderIn returns the SignedHeader in an answer to PresentQuestion, which nothing has checked, or nil.
+func HeaderIn(answer []byte) []byte {
+	if shown, err := wire.Decode[proof](answer); err == nil {
+		return shown.SignedHeader
+	}
+	return nil
+}
+
+// IsWitnessed reports whether the seats have changed, and over a third of the newest validators have signed a header.
+// That is all the proof that a chain can give which has given the change up.
+func (r *Record) IsWitnessed(header *cmt.Header, signed []byte) bool {
+	return len(r.Charters().Seatings()) > 0 && isWitnessed(r.Charters(), header, signed)
+}
+
+func isWitnessed(charters charter.History, header *cmt.Header, signed []byte) bool {
+	terms := charters.Newest()
+	newest := handover.New(terms.ChainID, handover.Sitting(terms.Validators)).Newest()
+	return newest.CheckWitnessed(terms.ChainID, signed, header.Hash()) == nil
+}
 
 // A present is a node's newest block, and the charters of the ledger before it.
 type present struct {
@@ -125,6 +158,5 @@ func (p *present) refutes(last *decidedBlock, charters charter.History) bool {
 			return false
 		}
 	}
-	newest := handover.New(chainID, handover.Sitting(charters.Newest().Validators)).Newest()
-	return newest.CheckWitnessed(chainID, p.signedHeader, header.Hash()) == nil
+	return isWitnessed(charters, &header, p.signedHeader)
 }

@@ -46,6 +46,9 @@ func newID() (v id) {
 	return v
 }
 
+// begun is in seconds since 1970.
+func (v id) begun() int64 { return int64(binary.BigEndian.Uint32(v[:])) }
+
 func (v id) String() string { return hex.EncodeToString(v[:]) }
 
 func parseID(text string) (v id, ok bool) {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,6 +54,20 @@ func ListEnds(ctx context.Context, store coldstore.Lister, folder string) ([]End
 	rank := func(e End) uint64 { return cmp.Or(e.High, math.MaxUint64) }
 	slices.SortStableFunc(ends, func(a, b End) int { return cmp.Compare(rank(b), rank(a)) })
 	return ends, err
+}
+
+// ListBegunSince lists the volumes of a folder that were begun at that time or later, the last first. It reads no trailer.
+func ListBegunSince(ctx context.Context, store coldstore.Lister, folder string, since time.Time) (ends []End, err error) {
+	sizes, err := store.List(ctx, folder)
+	if err != nil {
+		return nil, fmt.Errorf("listing %s: %w", folder, err)
+	}
+	for _, file := range slices.Backward(slices.Sorted(maps.Keys(sizes))) {
+		if id, isVolume := parseStoredName(file); isVolume && id.begun() >= since.Unix() {
+			ends = append(ends, End{Name: folder + "/" + file, size: sizes[file]})
+		}
+	}
+	return ends, nil
 }
 
 // IsVolume reports whether the file is named as one.

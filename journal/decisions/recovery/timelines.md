@@ -87,7 +87,7 @@ The design was read by someone other than its author, and six things changed or 
 ## What is left
 
 - A go-ahead beside an old copy of the store still reverts blocks (bug 1600). It now begins a timeline.
-- Votes name no timeline. Liars who kept a given-up block's commit can show it before the opening block commits, and that stops whoever takes it.
+- Votes name no timeline. Liars who kept a given-up block's commit can show it before the opening block commits, and that stops whoever takes it until the others have committed that block.
 - If an older locked block replaces the decided one, and 39 intact validators appear before the opening block, no timeline begins. That takes a go-ahead beside a peer that was not off. A client that has proved the decided block then reports a fork, at the next.
 - `ledger/pauses.go` stays for protocol 3, whose roots include the pauses. Protocol 4 adds none.
 - A node's cold store keeps the files of given-up blocks. While they reach above the chain, each later go-ahead needs `--give-up`.

@@ -9,6 +9,6 @@
 
 **The fix.** A copy that is on a later timeline is a finding at any height, and a go-ahead must name it with `--give-up`. A restore prints the backup's last restart, and says when the disk shows that the backup's blocks were given up.
 
-**What is left.** An observer or a cold store that has only lower blocks of a later timeline stops no go-ahead. The runbook has operators compare restarts before heights.
+**What was left** of observers and cold stores is [bug 2660](bug-2660-lower-blocks-of-a-later-timeline.md).
 
 **Test.** `TestAGoAheadOnAGivenUpBackupMustGiveTheLaterTimelineUp`, which was seen to fail without the fix.
