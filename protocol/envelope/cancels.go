@@ -63,6 +63,11 @@ func (e *Envelope) OnlyCancels() bool {
 	return true
 }
 
+// OnlyAccountActions reports whether e has account actions and nothing else. No cancel can overtake those, so they never go stale.
+func (e *Envelope) OnlyAccountActions() bool {
+	return !e.CancelsOnly && !e.hasAction(func(i int) bool { return !e.Actions[i].Kind.IsAccount() })
+}
+
 // WithoutPlacements is e with CancelsOnly set, or e itself if it has nothing to leave out.
 func (e *Envelope) WithoutPlacements() *Envelope {
 	if e.OnlyCancels() {

@@ -227,7 +227,7 @@ func (w *Writer) seal(h Header, c *Contents) Checked {
 //
 // If the ledger has gone where this Writer never did, because it has entered the run
 // of an earlier start or of a twin with the same key, nothing that it has sealed
-// can commit. It then starts again in a later incarnation, and carries the cancels again.
+// can commit. It then starts again in a later incarnation, and carries the cancels and payments again.
 func (w *Writer) Committed(tip block.Tip, credit Work) {
 	w.credit = min(credit, w.limits.mostCredit())
 	if !w.leadsTo(tip) {
@@ -259,9 +259,16 @@ func (w *Writer) leadsTo(tip block.Tip) bool {
 
 // startAfter begins an incarnation after that of tip. The placements that are lost with the old one may be stale by
 // now. Its cancels must not be lost, since this validator would refuse them as copies if they were sent again.
+// Nor must its payments and other account actions.
 func (w *Writer) startAfter(tip block.Tip) {
 	for len(w.uncommitted) > 0 {
-		w.addAgain(w.uncommitted[0].cancels())
+		for _, e := range w.uncommitted[0].envelopes() {
+			if e.HasCancel() {
+				w.Add(e.WithoutPlacements())
+			} else if e.OnlyAccountActions() {
+				w.Add(e)
+			}
+		}
 		w.release()
 	}
 	w.tip = w.runAfter(tip)
