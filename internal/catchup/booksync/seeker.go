@@ -60,7 +60,7 @@ func newSeeker(cfg Config, steps *stepSource, signatures *signatures) *seeker {
 		Config: cfg, fetcher: transfer.NewFetcher(cfg.Node, mesh.KindGet), steps: steps, signatures: signatures, progress: new(progress),
 		checkingLedger: make(chan struct{}, 1), makingBook: make(chan struct{}, 1), refuted: map[transfer.Listing]bool{},
 	}
-	s.fetcher.Unweighed = cfg.isObserver()
+	s.fetcher.Unweighed, s.fetcher.NeedsBook = cfg.isObserver(), true
 	s.copies = newCopySeeker(s)
 	return s
 }

@@ -285,6 +285,23 @@ func TestOnlyWhatAThirdOffersIsFetchedUnlessAllMayRace(t *testing.T) {
 	}
 }
 
+// Bug 2667. All but one have lost their disks, and offer the empty book of the genesis.
+func TestTheSnapshotOfThoseWithNoBookDoesNotHoldUpASurvivors(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := newDonors(t, 1, nil)
+		d.NeedsBook = true
+		for v := range unit.Validator(self) {
+			d.OnOffer(v, &Offer{Listings: []Listing{{}}})
+		}
+		d.offer(512, 0, 1)
+		for range 2 {
+			d.Begin(t.Context(), d.Survey(), true, func(ctx context.Context, _ *Try) error { <-ctx.Done(); return nil })
+		}
+		require.True(t, slices.ContainsFunc(d.Tries(), func(try *Try) bool { return try.Height == 512 }))
+		require.Len(t, d.Tries(), 2)
+	})
+}
+
 func TestAPeerCannotGetChunksForEver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		out := meshtest.Outlet{Sent: map[int]int{}}

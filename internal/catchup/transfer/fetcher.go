@@ -32,6 +32,8 @@ const (
 type Fetcher struct {
 	// Unweighed, if set before Begin, says that the peers are not the validators, and so have no power.
 	Unweighed bool
+	// NeedsBook, likewise, says that only the offer of a donor with a book has weight. One without may lack the batches since.
+	NeedsBook bool
 
 	node    peering.Node
 	getKind mesh.Kind
@@ -155,7 +157,8 @@ func (f *Fetcher) Begin(ctx context.Context, usable Survey, mayRace bool, run fu
 		}
 	}
 	if !f.Unweighed {
-		if best, donor, found := usable.Vouched(); found && f.tries[best] == nil {
+		weighed := usable.Only(func(v unit.Validator, _ Listing) bool { return !f.NeedsBook || usable.Offers[v].HasBook })
+		if best, donor, found := weighed.Vouched(); found && f.tries[best] == nil {
 			f.begin(ctx, &Try{Listing: best, Donor: donor, pace: pace, aloneUntil: time.Now().Add(aloneFor)}, run)
 			return
 		}
