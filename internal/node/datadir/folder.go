@@ -4,7 +4,6 @@ package datadir
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,7 +61,9 @@ func (d Folder) Manifest() (*manifest.Manifest, error) {
 	if err != nil || d.hasRunEarlierRelease() {
 		d.readMarkers(&m)
 	}
-	m.Format = cmp.Or(m.Format, d.withMarkers(m.Label).Format)
+	if marked := d.withMarkers(m.Label).Format; m.Format == 0 || marked > manifest.Format { // A later release writes its marker first.
+		m.Format = marked
+	}
 	if m.Move == nil {
 		m.Copies = slices.DeleteFunc(m.Copies, func(c manifest.Copy) bool { return !d.Has(c.Folder) })
 	}

@@ -223,6 +223,7 @@ func TestDataOfAnotherFormatOrChainIsRefusedAndLeftAlone(t *testing.T) {
 		"another upgrade": {relabel(manifest.Engine, func(l *manifest.Label) { l.Upgrade = "00" }), manifest.ErrOtherUpgrade},
 		"format 3":        {func(d *disk) { d.touch("archive/format-3") }, manifest.ErrOtherFormat},
 		"format 4":        {func(d *disk) { d.touch("archive/format-4", "archive/format-5") }, manifest.ErrNotMigrated},
+		"a newer marker":  {func(d *disk) { d.touch("format-6") }, manifest.ErrOtherFormat},
 		"a newer manifest": {func(d *disk) {
 			later := &manifest.Manifest{Version: manifest.Version + 1, Move: &manifest.Move{Out: Stores, To: "x"}}
 			require.NoError(t, os.WriteFile(d.Path(ManifestFile), manifest.Encode(later), 0o600))

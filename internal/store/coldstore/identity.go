@@ -26,7 +26,7 @@ func (id ID) File() string { return "store-" + string(id) }
 
 var errNotAdopted = errors.New("this node has yet to adopt a store")
 
-// Expect has files saved only to a store that has this ID. Until it is called, none is saved.
+// Expect has files saved only to a store that has this ID. Until it is given one that is not empty, none is saved.
 func (s *Store) Expect(id ID) { s.id.Store(&id) }
 
 // Label leaves an ID's file in whatever store is at the location. Its errors are those of Save.
@@ -48,7 +48,7 @@ func (s *Store) Identify(ctx context.Context) error {
 
 func (s *Store) identify(ctx context.Context) error {
 	id := s.id.Load()
-	if id == nil {
+	if id == nil || *id == "" {
 		return errNotAdopted
 	}
 	hash := sha256.Sum256([]byte(*id))

@@ -32,6 +32,8 @@ func TestNothingIsSavedToAnotherStore(t *testing.T) {
 	dir := t.TempDir()
 	s := coldstore.New(coldstore.Folder(dir), quiet)
 	require.ErrorIs(t, save(t.Context(), s, "a", []byte("some")), coldstore.ErrUnavailable, "before it has adopted any")
+	s.Expect("")
+	require.ErrorContains(t, s.Identify(t.Context()), "has yet to adopt a store")
 	require.NoError(t, s.Label(t.Context(), coldstore.NewID()))
 	id := coldstore.NewID()
 	s.Expect(id)
