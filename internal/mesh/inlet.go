@@ -123,7 +123,8 @@ type inlet struct {
 	turn   chan struct{} // held by the one goroutine that may call handlers
 
 	hasLeft   atomic.Bool
-	enquiring sync.Mutex // held while an enquiry is answered, and for enquiryGap afterwards
+	isRefused atomic.Bool // see Refuse
+	enquiring sync.Mutex  // held while an enquiry is answered, and for enquiryGap afterwards
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // ends the newest connection
@@ -166,7 +167,8 @@ func (in *inlet) serve(ctx context.Context, hangUp context.CancelFunc, conn *tls
 			return err
 		}
 		in.mesh.received.Add(uint64(headerSize + len(f.msg)))
-		if handler := in.mesh.handlers[f.kind]; handler != nil && !f.keepalive {
+		isWanted := !f.keepalive && (f.kind == KindBulletin || !in.isRefused.Load())
+		if handler := in.mesh.handlers[f.kind]; handler != nil && isWanted {
 			handler(in.peer, f.msg)
 		}
 	}

@@ -40,11 +40,28 @@ func (m *Mesh) refuseMismatch(state tls.ConnectionState) error {
 		return err
 	}
 	err = describeMismatch(m.identity.protocol, state.NegotiatedProtocol)
+	m.warnOfRefusal(peer, err)
+	return err
+}
+
+// Refuse drops all of a peer's messages but its bulletins, and logs why now and then. With nil it takes them again.
+// It is for a release whose handshake is that of a later one, and which only its bulletin gives away.
+func (m *Mesh) Refuse(peer int, why error) {
+	if !m.annex.isPeer(peer) { // The annex learns of a seat last.
+		return
+	}
+	m.inlet(peer).isRefused.Store(why != nil)
+	m.annex.inlet(peer).isRefused.Store(why != nil)
+	if why != nil {
+		m.warnOfRefusal(peer, why)
+	}
+}
+
+func (m *Mesh) warnOfRefusal(peer int, why error) {
 	if in := m.inlet(peer); time.Since(in.warned.get()) > mismatchWarningEvery {
 		in.warned.set(time.Now())
-		m.log.Warn("refusing a validator", "validator", peer, "why", err)
+		m.log.Warn("refusing a validator", "validator", peer, "why", why)
 	}
-	return err
 }
 
 func describeMismatch(own, offered string) error {

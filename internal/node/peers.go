@@ -11,6 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node/config"
+	"github.com/halyard-exchange/halyard/internal/serve/census"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -83,6 +85,19 @@ func (p peerPort) connect(peers []peer) error {
 		all[v] = mesh.Peer{Key: each.nodeKey[:], Address: p.address(each.Peer), HasLeft: each.hasLeft}
 	}
 	return p.mesh.SetPeers(all)
+}
+
+var errTooOld = errors.New("it runs 0.2.0, which this release does not work beside: upgrade it")
+
+// checkRelease refuses a peer for as long as it says that it has 0.2.0, whose word on cancels and books means less.
+func (n *node) checkRelease(peer int, b *census.Bulletin) {
+	var why error
+	if b.NewestProtocol == genesis.Protocol2 {
+		why = errTooOld
+	}
+	for _, port := range n.peerPorts {
+		port.mesh.Refuse(peer, why)
+	}
 }
 
 // followPeers works until ctx ends. It keeps the old addresses for as long as the config file is invalid.

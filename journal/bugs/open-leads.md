@@ -45,11 +45,6 @@ The project's own testers left these. None has a number yet.
 | The same | While 19 are down and 20 lag, 2.7% of messages are not accepted, though every crossing order fills | Two runs |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
-| [A trader's check](../runs/reviews/a-traders-check-of-the-faster-ledger.md#under-faults) | After `ruin`, three wiped validators each took 5.5 s to get a book that came in 50 ms. All three probably offer the empty snapshot of genesis, so `Fetcher.Begin` runs that alone for `aloneFor`, while the one holder's newer snapshot waits. Run the storm with `--schedule ruin --sync-after 16 --delay 10`, past block 256, and time "asking peers" to "recovered the book" | Once, in seed 2522. The cause is by reading |
-| The same | Meanwhile they called about a dozen payments and vaults' actions received that never had an outcome, and the storm's P81 fails if one came through an observer. They probably waited in vain for 5 s. Such a validator could refuse them at once. This may be the cause of the lead from the test of protocol 3 | The same run |
-| [The test of rollbacks](../runs/reviews/rollbacks-by-hand.md) | After a go-ahead, an idle network refused orders as cancel-only for 4 to 10 s, and the command's first order mostly failed | In most restarts. Not traced |
-| The signed restart | In a storm of `ruin` with `--local-blocks`, wiped nodes warned once that the store "does not give store-", with an empty ID, when the history saved a file | Once, not traced |
-| The manifest | A validator of 0.2.0 is no longer supported beside this release, but no handshake refuses it | By reading |
 | Hints for signatures | They add about a quarter to gossip's bytes. `crowd-and-whale.toml` shed on 60 machines with them, and has not run on the same hosts without | One run |
 | [New seeds of the adversary](../runs/reviews/seeds-after-the-signed-restart.md) | Of four validators one is gone, and the others restart in turn with no book. One withholds its prevote for saved floors that the cut lacks, and the round then lasts 5.6 s | Seed 600491 on 163a0057. It is like 410192, and later code has changed its course |
 
@@ -60,5 +55,7 @@ These held, some only in part: P2 to P4, P6 to P9, P12, P14, P18 to P20, P22, P3
 No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
 
 One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.
+
+Nor is it one that an idle network refuses orders for up to 10 s after a go-ahead. Blocks are [cancel-only](../../docs/trading/overload.md#cancel-only-blocks) for a quarter of any halt, since no validator can know what cancels are on their way. The refusal now says so.
 
 Nor is it a bug that a cancel which names an order over 10 s ahead gets its whole envelope refused. The guide to cancels says so, the refusal names the action, and the SDKs keep their own such cancels apart (bug 1462).

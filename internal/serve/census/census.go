@@ -40,6 +40,8 @@ type Config struct {
 	Blocks  Blocks
 	// Judge gives this validator's opinion of another.
 	Judge func(unit.Validator) (lied, passedOver bool)
+	// Heard, if set, is given each bulletin of a peer's.
+	Heard func(from int, b *Bulletin)
 }
 
 // Blocks is the committed chain; see package archive.
@@ -84,8 +86,12 @@ func New(cfg Config) *Census {
 	cfg.Control.Handle(mesh.KindBulletin, func(from int, msg []byte) {
 		var b Bulletin
 		r := wire.NewReader(msg) // what is left over is from a later version
-		if b.Read(r); r.Err() == nil {
-			c.hear(unit.Validator(from), b, time.Now())
+		if b.Read(r); r.Err() != nil {
+			return
+		}
+		c.hear(unit.Validator(from), b, time.Now())
+		if cfg.Heard != nil {
+			cfg.Heard(from, &b)
 		}
 	})
 	return c

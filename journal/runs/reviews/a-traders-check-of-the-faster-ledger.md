@@ -34,7 +34,7 @@ The first four checks are that all nodes have the same state and history, that m
 
 **The storm that failed.** All lost their disks, and one was given a backup. Nothing filled for 19.8 s: 8.6 s until the go-aheads gave a block, 5.5 s until the other three had a book, and the rest in cancel-only blocks.
 P40 allows 30 s there, and the storm 15. In those 5.5 s validators with no book called about a dozen payments and vaults' actions received that never had an outcome. P81 caught the one that came through the observer.
-The manual allows a received action to be dropped once it has waited in vain. [Both are leads](../../bugs/open-leads.md). The storm was not changed, or run again.
+The manual allows a received action to be dropped once it has waited in vain. They became bugs [2665](../../bugs/fixed/ordering/bug-2665-received-payments-are-dropped.md) and [2667](../../bugs/fixed/recovery/bug-2667-the-empty-book-goes-first.md). The storm was not changed, or run again.
 
 ## By reading
 

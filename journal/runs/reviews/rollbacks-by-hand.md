@@ -11,7 +11,7 @@ Founding, a lost disk, a power cut of all and the loss of all but one backup eac
 |---|---|---|
 | Founding | Nothing said how to trade on a rehearsal, or that the published folder is `--network` | Mended |
 | A lost disk | A validator with a second mark does not start on a new machine until that folder is made. Its message says so | Mended in the page |
-| After a go-ahead | Orders are refused for 4 to 10 s "until the cancels that are waiting have got through", though none was sent | [A lead](../../bugs/open-leads.md) |
+| After a go-ahead | Orders are refused for 4 to 10 s "until the cancels that are waiting have got through", though none was sent | That is the pause after any halt. The refusal and the runbook say so |
 | `rolled_back` | It names block 50 where `recover` says that 51 was kept | Left: that height may have been decided again |
 | `status` after a rollback | It called given-up history damaged | Mended |
 | `--forget` | It told a lone validator to wait for every operator | Mended |
