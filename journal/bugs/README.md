@@ -240,6 +240,7 @@
 - [Bug 1690: the Go client's `Terms` failed at a node that had jumped](fixed/clients/bug-1690-terms-needs-an-old-block.md)
 - [Bug 1991: the command left out fills from before the first outcome that it was shown](fixed/clients/bug-1991-fills-before-a-hidden-outcome.md)
 - [Bug 2520: a vault's action that no block could take had an unknown outcome](fixed/clients/bug-2520-a-hopeless-vault-action-had-an-unknown-outcome.md)
+- [Bug 2666: one lying node could crash a Go client that knew of a change of seats](fixed/clients/bug-2666-a-header-with-no-hash.md)
 
 ## fixed/consensus
 
@@ -516,6 +517,7 @@
 - [Bug 2230: a validator that had restarted took the orders of a halt](fixed/ordering/bug-2230-a-restart-forgets-a-halt.md)
 - [Bug 2400: one slow block could stop every cancel's receipt](fixed/ordering/bug-2400-one-slow-block-stopped-receipts.md)
 - [Bug 2480: slow clocks could date a block too early for a received cancel](fixed/ordering/bug-2480-slow-clocks-backdate-a-cut.md)
+- [Bug 2665: a healthy validator dropped payments that it had called received](fixed/ordering/bug-2665-received-payments-are-dropped.md)
 
 ## fixed/recovery
 
@@ -629,6 +631,12 @@
 - [Bug 2503: after a rollback across a change of seats, clients never worked again](fixed/recovery/bug-2503-clients-keep-a-given-up-handover.md)
 - [Bug 2504: a validator learnt a given-up handover again, and could then never start](fixed/recovery/bug-2504-a-given-up-handover-comes-back.md)
 - [Bug 2540: liars could have nearly every ledger written](fixed/recovery/bug-2540-liars-have-every-ledger-written.md)
+- [Bug 2660: an observer or a cold store with lower blocks of a later timeline stopped no go-ahead](fixed/recovery/bug-2660-lower-blocks-of-a-later-timeline.md)
+- [Bug 2661: a validator that had just fallen into doubt took a go-ahead with no search](fixed/recovery/bug-2661-a-go-ahead-with-no-search.md)
+- [Bug 2662: a node whose newest block was an opening block never gave it up](fixed/recovery/bug-2662-a-given-up-opening-block.md)
+- [Bug 2663: a validator that fetched the chain took given-up blocks from a peer that still had them](fixed/recovery/bug-2663-given-up-blocks-are-fetched.md)
+- [Bug 2664: nodes that held a given-up change of seats never heard of the rollback](fixed/recovery/bug-2664-a-given-up-seat.md)
+- [Bug 2667: after the loss of every disk, the empty book of the genesis held up the true one for 5 s](fixed/recovery/bug-2667-the-empty-book-goes-first.md)
 
 ## fixed/screen
 
