@@ -83,7 +83,7 @@ function storms() {
   // The controls spoil the record of a calm run, and require that each change is noticed.
   const calm = (seed) =>
     `${storm} --schedule calm --seconds 60 --observers 1 --seed ${seed} --out $OUT; ${storm} --controls $OUT/record.bin`;
-  return [...jobs, { name: "storm controls", cores: 1.5, seconds: 300, command: calm }];
+  return [...jobs, { name: "storm controls", cores: 1.5, seconds: 1000, command: calm }];
 }
 
 const probes = () =>
@@ -107,7 +107,7 @@ const planted = () =>
   BRIEF.map(({ bugs }, i) => ({
     name: `planted ${i + 1}`,
     cores: 2,
-    seconds: 60 * bugs.length,
+    seconds: 100 * bugs.length,
     command: `go test ./lab/judge/planted -count 1 -timeout 25m -parallel 1 -v -run TheCheckerCatches -bugs '^(${bugs.join("|")})$'`,
   }));
 

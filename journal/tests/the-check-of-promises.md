@@ -8,3 +8,4 @@ Status: current.
 | The storm has cases of P92 and P93 when no reset comes | New rules. The old one about resets stands |
 | `--rounds` ends a storm after so many bouts, and gives each 150 s before the run is called hung | Only the new flag has that limit. No limit of a promise changes |
 | Labels of the probes begin with their promises' numbers | Only the words change |
+| The patch of the schedule `rollout` still named protocol 3, so that schedule could not be built all through this release. It names 4, and `TestEveryEditStillApplies` now reads it | It makes a check run that could not |

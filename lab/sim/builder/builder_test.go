@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -25,7 +26,8 @@ func TestEveryEditStillApplies(t *testing.T) {
 	}
 	patches, _ := filepath.Glob("../adversary/testdata/*.patch") // fails only for a bad pattern
 	inFolders, _ := filepath.Glob("../adversary/testdata/*/*.patch")
-	for _, patch := range append(append(patches, inFolders...), "../../../audit/storm/testdata/trusted-snapshot.patch") {
+	ofTheStorm, _ := filepath.Glob("../../../audit/storm/testdata/*.patch")
+	for _, patch := range slices.Concat(patches, inFolders, ofTheStorm) {
 		edits, err := readPatch(patch)
 		if err == nil {
 			err = (sources{}).apply(filepath.Join("..", "..", ".."), edits)
