@@ -24,6 +24,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/devnet/bots"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -137,6 +138,7 @@ type devnet struct {
 	directory config.Directory
 	processes []*process
 	exited    chan *process
+	apis      []string // of the processes
 }
 
 func (d *devnet) run(ctx context.Context) error {
@@ -177,21 +179,37 @@ func (d *devnet) run(ctx context.Context) error {
 	return d.watch(ctx, botsFailed)
 }
 
-// startNodes starts the validators, and then the observers.
+// startNodes starts the validators that have not retired, and then the observers.
 func (d *devnet) startNodes() error {
-	validators := len(d.genesis.Validators)
-	for i := range validators + d.Observers {
+	validators, seats := len(d.genesis.Validators), d.newestSeats()
+	for i, at := range slices.Concat(d.sites.listens, d.sites.observers) {
 		name, home := fmt.Sprint("validator ", i), config.HomeOf(d.Dir, i)
 		if i >= validators {
 			name, home = fmt.Sprint("observer ", i-validators), observerHome(d.Dir, i-validators)
+		} else if seats.IsRetired(unit.Validator(i)) {
+			fmt.Fprintf(d.Out, "A decree has retired %s, so it is not started.\n", name)
+			continue
 		}
 		p, err := startProcess(d.Binary, home, name, validators+d.Observers, d.exited)
 		if err != nil {
 			return err
 		}
-		d.processes = append(d.processes, p)
+		d.processes, d.apis = append(d.processes, p), append(d.apis, "http://"+at.API)
 	}
 	return nil
+}
+
+// newestSeats are those after the last handover that any validator has seen. A leaver may have been down at its own.
+func (d *devnet) newestSeats() genesis.Validators {
+	newest, since := d.genesis.Validators, unit.Height(0)
+	for i := range d.genesis.Validators {
+		seats, err := seating.Open(filepath.Join(config.HomeOf(d.Dir, i), seating.FileName), d.genesis, slog.New(slog.DiscardHandler))
+		if err == nil && seats.Reached() > since {
+			since = seats.Reached()
+			newest = seats.Charters().TermsAt(since).Validators
+		}
+	}
+	return newest
 }
 
 // serve runs the price feed and the faucet.
@@ -238,8 +256,8 @@ func (d *devnet) followTerms(ctx context.Context) func() *genesis.Genesis {
 // this run, so that the first order sent finds everything working.
 func (d *devnet) awaitTrading(ctx context.Context) error {
 	began, deadline := time.Now(), time.After(readyPatience)
-	for i, node := range slices.Concat(d.sites.listens, d.sites.observers) {
-		for !trading(ctx, "http://"+node.API, began) {
+	for i, api := range d.apis {
+		for !d.trading(ctx, api, began) {
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
@@ -255,7 +273,7 @@ func (d *devnet) awaitTrading(ctx context.Context) error {
 	return nil
 }
 
-func trading(ctx context.Context, endpoint string, since time.Time) bool {
+func (d *devnet) trading(ctx context.Context, endpoint string, since time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	exchange := halyardv1connect.NewExchangeClient(http.DefaultClient, endpoint)
@@ -267,7 +285,7 @@ func trading(ctx context.Context, endpoint string, since time.Time) bool {
 	// A network that resumes resets its book, and then refuses IDs up to a floor.
 	current := s.Time > max(since.UnixMicro(), int64(s.IdFloor))
 	atWork := s.Witnessing || s.Observer && s.HasBook
-	return atWork && !s.CatchingUp && current && knowsAll(ctx, exchange) && priced(ctx, exchange)
+	return atWork && !s.CatchingUp && current && d.knowsAll(ctx, exchange) && priced(ctx, exchange)
 }
 
 // priced reports whether every index is fresh. Until then no money can move.
@@ -276,11 +294,13 @@ func priced(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool 
 	return err == nil && !slices.ContainsFunc(response.Msg.Markets, (*halyardv1.Market).GetStale)
 }
 
-// knowsAll reports whether a validator has heard where all the others are. A
+// knowsAll reports whether a validator has heard where all the others that the devnet runs are. A
 // trading screen that it served sooner could not fail over to them.
-func knowsAll(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool {
+func (d *devnet) knowsAll(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool {
 	response, err := exchange.GetNetwork(ctx, connect.NewRequest(&halyardv1.GetNetworkRequest{}))
-	unheard := func(v *halyardv1.NetworkValidator) bool { return v.LastHeard == 0 }
+	unheard := func(v *halyardv1.NetworkValidator) bool {
+		return v.LastHeard == 0 && v.Power > 0 && int(v.Index) < len(d.genesis.Validators)
+	}
 	return err == nil && !slices.ContainsFunc(response.Msg.Validators, unheard)
 }
 
