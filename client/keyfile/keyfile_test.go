@@ -51,10 +51,10 @@ func TestALockedKeyOpensOnlyWithItsPassphrase(t *testing.T) {
 	require.Equal(t, key, got)
 }
 
-// The files were written by geth 1.17 and by the npm package ox.
+// The files were written by geth 1.17, by the npm package ox, and by release 0.3.0 with a low cost.
 func TestOtherProgramsKeystoresOpen(t *testing.T) {
 	t.Setenv(passphraseVariable, fileWith(t, "open sesame\n"))
-	for _, name := range []string{"geth.json", "pbkdf2.json"} {
+	for _, name := range []string{"geth.json", "pbkdf2.json", "halyard-0.3.0.json"} {
 		text, err := os.ReadFile(filepath.Join("testdata", name))
 		require.NoError(t, err)
 		got, err := Read(fileWith(t, string(text)))

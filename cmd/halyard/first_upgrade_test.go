@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -30,13 +29,6 @@ func newUserOfFirstRelease(t *testing.T, fixture string) *user {
 	u := newUser(t, 1)
 	u.unpack("db3998e8/"+fixture, ".")
 	return u
-}
-
-func (u *user) unpack(fixture, folder string) {
-	tar := exec.Command("tar", "--no-same-owner", "-xzf", "testdata/"+fixture+".tar.gz", "-C", u.home, folder)
-	if out, err := tar.CombinedOutput(); err != nil {
-		u.t.Fatalf("%v: %s", err, out)
-	}
 }
 
 // saveOutput runs a command that must succeed, and returns the file that holds its standard output.
@@ -63,38 +55,6 @@ func filesIn(t *testing.T, dir string) map[string]string {
 		return err
 	}))
 	return files
-}
-
-// findsAllAsItWas resumes the devnet, and holds it to its release's answers, queue and receipt.
-func (u *user) findsAllAsItWas() (signal func(syscall.Signal) error) {
-	signal = u.devnet("--no-bots --observers 1")
-	var recorded []answers.Answer
-	must(u.t, json.Unmarshal([]byte(read(u.t, filepath.Join(u.home, "answers.json"))), &recorded))
-	for _, name := range []string{"observer-0", "validator-0", "validator-1", "validator-2", "validator-3"} {
-		home := filepath.Join(u.home, "devnet", name)
-		u.run("status --home %s --wait ready --timeout %v", home, patience)
-		settings, err := config.ReadConfig(home)
-		must(u.t, err)
-		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-			if err = answers.Check("http://"+settings.Listen.API, recorded); err == nil {
-				break // The history may take a moment to follow.
-			}
-		}
-		must(u.t, err)
-		log := read(u.t, filepath.Join(home, "node.log"))
-		if strings.Contains(log, "saved book is of no use") || !settings.IsObserver() && !strings.Contains(log, "read the saved book") {
-			u.t.Errorf("%s did not go on from its own disk", name)
-		}
-	}
-	u.await("the cancel-only blocks to end", func() bool { return u.command("order buy 3 ETH --price 3200 --key dee").Run() == nil })
-	fills := u.fills("dee", 0, 5)
-	for i, maker := range []string{"ben", "cy", "cy", "ana", "ben"} {
-		if fills[i].Maker.Account != u.run("keys show %s", maker) {
-			u.t.Errorf("fill %d is not with %s: %+v", i, maker, fills)
-		}
-	}
-	u.run("receipt verify %s/receipt.json --genesis %[1]s/devnet/genesis.json", u.home)
-	return signal
 }
 
 func (u *user) findsAllUpgraded() (signal func(syscall.Signal) error) {
@@ -133,16 +93,6 @@ func (u *user) tracesItsReceipt() {
 		must(u.t, lineage.Extend(ancestry(lineage.Nearest(height))...))
 	}
 	must(u.t, lineage.Check(height, old.Hash()))
-}
-
-func TestDevnetsThatTheSecondReleaseLeftOpenWhole(t *testing.T) {
-	for _, name := range []string{"stopped", "killed"} {
-		t.Run(name, func(t *testing.T) {
-			u := newUser(t, 1)
-			u.unpack("0.2.0/"+name, ".")
-			u.findsAllAsItWas()
-		})
-	}
 }
 
 func TestADevnetThatTheFirstReleaseLeftByAKillUpgradesItself(t *testing.T) {

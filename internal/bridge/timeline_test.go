@@ -3,6 +3,8 @@ package bridge
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -122,4 +124,12 @@ func TestTheBridgeHearsOfARollbackThoughNobodyWithdrawsAfterIt(t *testing.T) {
 
 	node.present.Store(new(newTimelineNode(2, restartedAt15)))
 	require.ErrorIs(t, p.followReceipts(t.Context()), client.ErrRolledBack)
+}
+
+func TestTheBridgeKnowsTheTimelineThatRelease030Accepted(t *testing.T) {
+	const saved = `{"count":1,"starts":[{"kept":15,"kept_hash":[0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0],"id":"0700000000000000","began":1735689700000000}]}`
+	p := &program{Custodian: Custodian{Folder: t.TempDir()}}
+	require.NoError(t, os.WriteFile(filepath.Join(p.Folder, "timeline.json"), []byte(saved), 0o644))
+	p.loadAccepted()
+	require.Equal(t, restartedAt15, p.accepted)
 }

@@ -68,14 +68,18 @@ func (n *network) startClocks() {
 	n.trade("deadman " + switchDelay + " --key sam")
 }
 
+func record(endpoint, method, field, request string, args ...any) answers.Answer {
+	a := answers.Answer{Method: method, Field: field, Request: fmt.Sprintf(request, args...)}
+	a.Grows = strings.Contains(request, "oldestFirst")
+	await(method, func() error { return a.Record(endpoint) })
+	return a
+}
+
 // recordAnswers asks a node about the belongings and about the past. None of that is pruned within history.keep.
 func (n *network) recordAnswers(endpoint string) (recorded []answers.Answer) {
 	height := (&node{api: endpoint}).status().Height
 	add := func(method, field, request string, args ...any) {
-		a := answers.Answer{Method: method, Field: field, Request: fmt.Sprintf(request, args...)}
-		a.Grows = strings.Contains(request, "oldestFirst")
-		await(method, func() error { return a.Record(endpoint) })
-		recorded = append(recorded, a)
+		recorded = append(recorded, record(endpoint, method, field, request, args...))
 	}
 	for _, trader := range []string{"ana", "ben", "cy", "eve"} {
 		add("GetOpenOrders", "orders", `{"account":%q}`, n.address(trader))

@@ -125,3 +125,15 @@ func BenchmarkSign(b *testing.B) {
 		})
 	}
 }
+
+// A copied record is never trusted, so this can only compare the mark's name and digest with those that would be looked for.
+func TestTheSecondMarkThatRelease030WroteNamesItsRecord(t *testing.T) {
+	d := newTwoDevices(t)
+	record, err := os.ReadFile("testdata/0.3.0/" + FileName)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.path, record, 0o600))
+	f := d.open()
+	mark, err := os.ReadFile(filepath.Join("testdata/0.3.0/second", filepath.Base(f.secondMark)))
+	require.NoError(t, err)
+	require.Equal(t, string(mark), f.found)
+}
