@@ -25,8 +25,9 @@ import (
 )
 
 type recordedChain struct {
-	Genesis []byte
-	Blocks  []recordedBlock
+	Genesis  []byte
+	Founding genesis.Protocol
+	Blocks   []recordedBlock
 }
 
 type recordedBlock struct {
@@ -42,7 +43,7 @@ func TestRecord(t *testing.T) {
 		t.Skip("chains are recorded once, when their protocol is released")
 	}
 	seen := map[string]int{}
-	for seed, name := range []string{"ordinary", "halts", "capped", "crashes", "decrees", "edges"} {
+	for seed, name := range []string{"ordinary", "halts", "capped", "crashes", "decrees", "edges", "vaults", "ruin", "onset"} {
 		var file bytes.Buffer
 		z, _ := gzip.NewWriterLevel(&file, gzip.BestCompression)
 		if err := gob.NewEncoder(z).Encode(recordChain(t, uint64(seed), name, seen)); err != nil {
@@ -64,7 +65,10 @@ func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (c
 	g.Validators = testkit.Genesis(4, 0).Validators
 	g.Rules.FundingInterval, g.Rules.WithdrawalPause = 20*unit.Second, 10*unit.Second
 	testkit.WithOperators(g).Rules.DecreeNotice, g.Rules.MarginNotice = 16, unit.Second
+	var people *investors
 	switch name {
+	case "vaults", "ruin", "onset":
+		people = newInvestors(tr, name)
 	case "ordinary":
 		g.Rules.MaxLifetime = 4000
 	case "edges":
@@ -88,6 +92,7 @@ func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (c
 		t.Fatal(err)
 	}
 	chain.Genesis, _ = g.Marshal()
+	chain.Founding = g.Upgrade.Protocol()
 	m, state := New(g), ledger.New(g)
 	for n := range 220 {
 		tr.advance()
@@ -102,19 +107,22 @@ func recordChain(t *testing.T, seed uint64, name string, seen map[string]int) (c
 		if n == 150 && name != "ordinary" {
 			m, result = New(g), state.Reset(tr.height)
 		} else {
-			var decree []*envelope.Envelope
+			var extra []*envelope.Envelope
 			if name == "decrees" && n%30 == 5 && n < 200 {
 				action := testkit.Enact(testkit.Amend(state.Charters(), tr.amendment(n/30)))
-				decree = append(decree, testkit.Sign(testkit.Key("clerk"), unit.ID(tr.time), action))
+				extra = append(extra, testkit.Sign(testkit.Key("clerk"), unit.ID(tr.time), action))
 			}
-			cut, batches := tr.batches(state, n, decree)
+			if people != nil {
+				extra = people.act(state, n)
+			}
+			cut, batches := tr.batches(state, n, extra)
 			for _, b := range batches {
 				rec.Batches = append(rec.Batches, b.Raw)
 			}
 			s := lane.Merge(batches, len(cut))
 			r := m.Run(state, Input{
 				Height: tr.height, Time: tr.time, Cut: cut,
-				Reports: s.Reports, Envelopes: s.Envelopes, Origins: s.Origins, Work: s.Work, Sound: s.Sound,
+				Reports: s.Reports, Votes: s.Votes, Envelopes: s.Envelopes, Origins: s.Origins, Work: s.Work, Sound: s.Sound,
 			})
 			m.Commit()
 			result = r.Result
@@ -160,9 +168,9 @@ func (t *traffic) amendment(n int) charter.Amendment {
 	}[n]
 }
 
-func (t *traffic) batches(state *ledger.State, n int, decree []*envelope.Envelope) (cut block.Cut, batches []lane.Checked) {
+func (t *traffic) batches(state *ledger.State, n int, extra []*envelope.Envelope) (cut block.Cut, batches []lane.Checked) {
 	cut = slices.Clone(state.NextCut())
-	lanes := [4][]*envelope.Envelope{decree}
+	lanes := [4][]*envelope.Envelope{extra}
 	for range t.IntN(36) {
 		e := t.envelope()
 		if t.oneIn(10) {
@@ -188,6 +196,9 @@ func (t *traffic) batches(state *ledger.State, n int, decree []*envelope.Envelop
 				if n < 180 || n > 204 {
 					c.Report = t.report(i, n)
 				}
+				if n%20 >= 17 && t.oneIn(2) && state.ProtocolAt(t.height) >= genesis.Protocol4 {
+					c.Vote = &block.Snapshot{Height: unit.Height(n / 20 * 20), Chunks: block.List{Root: unit.Hash{byte(n / 20)}, Count: uint32(1 + t.IntN(5)/4)}}
+				}
 			}
 			if t.oneIn(80) {
 				c.Envelopes = append(slices.Clone(c.Envelopes), unsigned(signature.KeyOf(randomKeys[0]), addressOf(0), unit.ID(t.time), t.action(0)))
@@ -207,6 +218,9 @@ func (t *traffic) report(i, n int) *block.Report {
 	p.Load = block.Load{
 		Capacity: unit.Work(t.IntN(50) * 2000), Demand: unit.Work(t.IntN(50) * 1000), CancelDemand: unit.Work(t.IntN(20) * 500),
 		BackedUp: n%50 > 46 || t.oneIn(20), Unsettled: t.oneIn(10),
+	}
+	if n%60 > 40 && i > 0 {
+		p.NameSilent([]unit.Validator{0})
 	}
 	p.Signature = signature.Sign(testkit.ValidatorKey(i), p.Message(testkit.ChainID))
 	return p
