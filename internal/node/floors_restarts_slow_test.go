@@ -146,3 +146,35 @@ func TestTradingResumesInTimeHoweverOftenValidatorsRestartedInTheHalt(t *testing
 		require.Less(t, time.Since(resumed), longestPause+2*time.Second)
 	})
 }
+
+// A proposer that has restarted lacks the old runs, and so passes over them. Here the only cuts are by those that hold them all.
+func TestTradingResumesInTimeThoughEveryProposerHoldsTheOldRuns(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const restarts, longestPause = 60, 10 * time.Second
+		n := newSimulatedComeback(t)
+		rules := &n.configs[0].Genesis.Rules
+		rules.BlockInterval, rules.HaltGap = 250*unit.Millisecond, 5*unit.Second
+		var restartedAreIdle, holdersAreIdle atomic.Bool
+		for v, isIdle := range []*atomic.Bool{&restartedAreIdle, &restartedAreIdle, &holdersAreIdle, &holdersAreIdle} {
+			n.configs[v].Taps.App = func(app engine.App, _ Parts) engine.App { return idleProposer{app, isIdle} }
+		}
+		n.start(n.all()...)
+		n.ready(n.all()...)
+		n.fill(3)
+		restartedAreIdle.Store(true)
+		holdersAreIdle.Store(true)
+		n.stop(0, 1)
+		for run := range 2 * restarts {
+			n.start(run % 2)
+			time.Sleep(2 * time.Second)
+			n.stop(run % 2)
+		}
+		n.start(0, 1)
+		holdersAreIdle.Store(false)
+		n.setUp("a cut", func() bool { return n.trades(3, time.Minute) })
+		resumed := time.Now()
+		n.fill(3)
+		t.Log("the first fill came after", time.Since(resumed))
+		require.Less(t, time.Since(resumed), longestPause+2*time.Second)
+	})
+}

@@ -27,6 +27,7 @@ func simulations() (jobs []job) {
 		"adversary -row=28 -first 7 -seeds 1",
 		"adversary -extra=starved -validators 9 -seeds 4",
 		"adversary -extra=siege -validators 7 -seeds 5",
+		"adversary -extra=siege -validators 7 -first 20 -seeds 1",
 		"adversary -extra=siege -validators 19 -seeds 1",
 		"adversary -extra=oldreports -validators 4 -seeds 1",
 		"adversary -extra=lostpolka -seeds 2",

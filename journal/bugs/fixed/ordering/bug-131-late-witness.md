@@ -61,4 +61,5 @@ A test then showed that the fix was incomplete: only a batch's first copy counte
 From protocol 4, by [floors](../../../decisions/consensus/voting-by-floors.md). No batch's time of arrival is used: a late validator has either given no floor, or insists on it.
 
 The test is the adversary's `-extra=siege -validators 7 -first 5 -seeds 1`, of whole validators. With `-protocol=3`, an order that was signed 1.40 s after the receipt takes the quote.
+[On a55afadd itself](../../../tests/floors-tests-on-a55afadd.md) that seed passes and seed 20 fails, so both are run.
 The expected failure tested the level check, which protocol 3 keeps until its decree, and is deleted.

@@ -16,3 +16,5 @@ The price is that the orders of the runs between are dropped, as are those that 
 
 **Test.** `TestTradingResumesInTimeHoweverOftenValidatorsRestartedInTheHalt` in internal/node allows 12 s, of which the pause is 10. Founded with protocol 3 it takes 15.5 s.
 With only one validator restarted, protocol 3 took 9.9 s, so the estimate above holds only if the restarted are needed for a quorum of reports.
+
+**On a55afadd itself that test passes,** in under 2 s. `TestTradingResumesInTimeThoughEveryProposerHoldsTheOldRuns` [fails there](../../../tests/floors-tests-on-a55afadd.md), with 16.2 s.
