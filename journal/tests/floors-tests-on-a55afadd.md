@@ -33,7 +33,7 @@ A validator that has restarted lacks its lane's old runs, and no witness of a55a
 | Network | a55afadd | Today, protocol 3 | Today, protocol 4 |
 |---|---|---|---|
 | The old test, with a trade before the halt: two of four restart, and a third is down | 1.4 s | | 10.4 s |
-| The same, with the other validator left running | 1.1 s | 16.0 s | |
+| The same, with the parts of the third and the fourth exchanged | 1.1 s | 16.0 s | |
 | Three of seven restart, and a fourth is down | 1.6 s | | |
 | Two of four restart while the other two hold every run, and blocks are empty | 2.5 s | | |
 | The same, and the restarted two offer no cut afterwards. This is the new test | 16.2 s | | 10.5 s |
