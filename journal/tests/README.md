@@ -19,6 +19,7 @@
 - [Tests that the flat book changed](flat-book.md)
 - [Tests that changed with the flat ledger](flat-ledger.md)
 - [Tests that changed as an account's IDs were split in two](floor-of-a-match.md)
+- [The tests of floors, run on a55afadd itself](floors-tests-on-a55afadd.md)
 - [Tests that changed with the ledger's heavy blocks](heavy-blocks.md)
 - [Tests that moved to simulated time](moved-to-simulated-time.md)
 - [Tests that changed with the one snapshot](one-snapshot.md)
