@@ -86,12 +86,13 @@ const FAULTS = {
     await sleep(8000);
     await whileDown(net.validators, async () => {
       net.validators.forEach((v) => v.wipe());
-      for (const v of net.validators) await must(v.command("restore", "--yes", file));
+      await must(net.validators[1].command("restore", "--yes", file));
+      for (const v of net.validators) await must(v.command("recover", "--forget"));
     });
     fs.rmSync(file);
     await until("go-aheads", 90, async () => {
       for (const v of net.validators) {
-        const [advised] = (await v.command("recover")).stdout.match(/--height \d+ --root \w+.*$/m) ?? [];
+        const [advised] = (await v.command("recover")).stdout.match(/--height [1-9]\d* --root .*$/m) ?? []; // the backup's
         if (advised) say(`go-ahead at ${v.index}: ${(await v.command("recover", ...advised.split(" "))).error ?? advised}`);
       }
       return (await Promise.all(net.validators.map((v) => v.ready()))).every(Boolean);
