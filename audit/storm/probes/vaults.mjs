@@ -11,6 +11,7 @@ import { CHAIN, binary, expect, launch, random, say, started, until } from "./ha
 import { Crowd, MARKETS } from "./pooled.mjs";
 
 const BACKSTOP_KEY = Buffer.from("halyard/backstop").toString("hex").padEnd(40, "0");
+const TREASURY = `0x${Buffer.from("halyard/treasury").toString("hex").padEnd(40, "0")}`;
 const oldRelease = process.env.HALYARD_OLD;
 const decree = ({ validators }, changes) => enact({ validators, record: { decrees: [], typists: [] }, say }, changes);
 const sum = (amounts) => amounts.reduce((total, usd) => total + micros(usd || "0"), 0n);
@@ -182,6 +183,8 @@ async function audit(net, crowd) {
   const equal = (promise, cases, got, want) => expect(promise, cases, got === want ? [] : [`${got}, not ${want}`]);
   const tally = (names) => JSON.stringify(names.reduce((counts, name) => ({ ...counts, [name]: (counts[name] ?? 0) + 1 }), {}));
   say(`fills: ${tally(each("fills").map((f) => f.cause))}, transfers: ${tally(each("transfers").map((t) => t.kind))}`);
+  const isBankrupt = ({ address }) => books[`0x${address}`].fills.some((f) => f.haircut < 0);
+  say(`vaults that went bankrupt: ${crowd.vaults.filter(isBankrupt).length}`);
   say(`the backstop's fills: ${tally(books[`0x${crowd.backstop.address}`].fills.map((f) => f.cause))}`);
 
   const differences = (other, i) =>
@@ -208,7 +211,7 @@ async function audit(net, crowd) {
   const owed = (await net.ask("GetPay")).seats.map((seat) => seat.owed);
   const apart = [...owed, ...holdings.map((h) => h.depositing), ...each("rewards").map((r) => r.unclaimed)];
   equal("P13: what is held apart is somebody's", apart.length, sum(apart), sum([held]));
-  const wages = seats.flatMap((seat) => books[seat.payee].transfers);
+  const wages = seats.flatMap((seat) => books[seat.payee].transfers.filter((t) => t.from === TREASURY));
   equal(
     "P292: validators get what they are said to be paid",
     wages.length,
@@ -274,6 +277,9 @@ export async function vaults() {
   await net.send(backstop, [{ kind: "grant", key: BACKSTOP_KEY, until: 2 ** 52 }]);
   for (const leader of crowd.leaders) crowd.openVault(leader, 2000, terms);
   crowd.backstop = backstop;
+  // A payee with no account would wait until it was owed $10.
+  for (const { payee } of (await net.ask("GetPay")).seats)
+    await net.send(crowd.banker, [{ kind: "transfer", to: payee.slice(2), amount: 10e6 }]);
   await decree(net, `--validators-share 20% --backstop 0x${backstop.address} --backstop-cap 15000`);
 
   for (const name of process.env.FAULTS?.split(",") ?? random.draw(Object.keys(FAULTS), Object.keys(FAULTS).length)) {
