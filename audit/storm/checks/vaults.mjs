@@ -88,7 +88,7 @@ export class Vaults {
       )
     )
       return;
-    vault.holdings.set(a.account, Object.assign(holding, { request: a, asked: this.time }));
+    vault.holdings.set(a.account, Object.assign(holding, { request: a, asked: this.time, alwaysCloses: vault.alwaysCloses }));
     if (this.isFlat(vault)) this.serve(vault, a.account);
     else this.enqueue(vault, a.account, this.delay);
   }
@@ -164,7 +164,7 @@ export class Vaults {
     const value = this.equity(vault);
     if (request.kind === "vault_withdrawal") {
       const shares = this.withoutCrumb(vault, holding, ceil(request.amount * vault.shares, value));
-      const mustClose = vault.alwaysCloses && !this.isFlat(vault);
+      const mustClose = holding.alwaysCloses && !this.isFlat(vault);
       if (mustClose && !this.takeTurn(vault, holding)) return false;
       if (mustClose) this.close(vault, shares, closeNext);
       this.redeem(vault, holder, request, shares, value);

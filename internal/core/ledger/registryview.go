@@ -68,7 +68,7 @@ func (s *State) Vault(address unit.Address) (VaultView, bool) {
 		Equity: wide.Max(cross.Equity, wide.Zero).Micros(), SharePrice: asDecimal(v.price(cross.Equity)), Holders: int(v.holders), Depositing: v.depositing,
 		LeaderShare:   unit.Decimal(v.worth(holdingIn(&s.registry, address, v.leader).shares, margin.Million).Int64()),
 		TakesDeposits: v.takesDeposits && !v.closed && v.canMint(cross.Equity), AlwaysCloses: v.alwaysCloses, Closed: v.closed,
-		Distributable: cross.Withdrawable().Micros(),
+		Distributable: s.vaultSpare(a, cross).Micros(),
 		CostRoom:      v.costRoom(s.time, cross.Equity, true).Micros(), PriceFloor: asDecimal(v.floorAt(s.time, cross.Equity)),
 	}, true
 }

@@ -39,13 +39,16 @@ type request struct {
 	closingCost unit.Decimal
 	asked       unit.Time
 	staleSince  unit.Time // when a stale market first held up a withdrawal, or 0
+
+	alwaysCloses bool // the vault's setting when a withdrawal was asked for
 }
 
 func (h *holding) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendInt(h.gained.Append(h.basis.Append(h.shares.Append(b))), h.since), h.lockedUntil)
 	q := &h.request
 	b = wire.AppendInt(wire.AppendUint(wire.AppendUint(b, q.kind), q.id), q.amount)
-	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, q.closingCost), q.asked), q.staleSince)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, q.closingCost), q.asked), q.staleSince)
+	return wire.AppendBool(b, q.alwaysCloses)
 }
 
 func (h *holding) Read(r *wire.Reader) {
@@ -54,6 +57,7 @@ func (h *holding) Read(r *wire.Reader) {
 	q := &h.request
 	q.kind, q.id, q.amount = wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r), wire.Int[unit.Micros](r)
 	q.closingCost, q.asked, q.staleSince = wire.Int[unit.Decimal](r), wire.Int[unit.Time](r), wire.Int[unit.Time](r)
+	q.alwaysCloses = r.Bool()
 }
 
 func (h *holding) isWaiting() bool { return h.request.kind != 0 }
@@ -156,6 +160,14 @@ func (v *vault) sharesToRedeem(h *holding, wanted, value wide.Int) wide.Int {
 	}
 	kept := wide.Max(v.stakeBeside(v.shares.Sub(h.shares), v.depositing-h.depositing(), value), v.sharesWorth(wide.Of(envelope.MinVaultOpening), value))
 	return wide.Max(wide.Min(wanted, h.shares.Sub(kept)), wide.Zero)
+}
+
+// sharesThatStay is h's, less all that a withdrawal which it has waiting asks for.
+func (v *vault) sharesThatStay(h *holding, value wide.Int) wide.Int {
+	if h.request.kind != envelope.VaultWithdraw {
+		return h.shares
+	}
+	return h.shares.Sub(wide.Min(v.sharesWorth(wide.Of(h.request.amount), value), h.shares))
 }
 
 // stakeBeside is how many shares the leader must hold beside so many of others, and so much of deposits that are to come.

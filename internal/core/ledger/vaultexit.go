@@ -55,23 +55,22 @@ func (b *closingRoom) closeFor(t *Trader, r *redemption, q request, isCalm bool)
 	}
 	v.lost = wide.Zero // The leaver bears the cost, so it uses none of the leader's limit.
 	r.cost = wide.Max(before.Equity.Sub(t.cross.Equity), wide.Zero)
-	r.most = payableAfter(before, t.cross, closedAll)
+	r.most = wide.Max(payableAfter(before, t.cross, closedAll), t.spare())
 	if !isCalm && margin.Share(worth, calmMove).Less(swing) {
 		r.most = wide.Zero
 	}
 	return true
 }
 
-// payableAfter is the most that may leave a pool once some of its positions have been closed for a withdrawal. If the book has
+// payableAfter is what the closing of some of a pool's positions lets a withdrawal take. It may be negative. If the book has
 // not taken the whole share, what stays must be as well backed as it was, with its open profit and without.
 func payableAfter(before, after margin.Health, closedAll bool) wide.Int {
-	most := after.Equity.Sub(after.Maintenance)
-	if !closedAll {
-		cover := func(h margin.Health) wide.Int { return h.Equity.Sub(wide.Max(h.Unrealised, wide.Zero)) }
-		inProportion := func(amount wide.Int) wide.Int { return wide.Ceil(amount, after.Maintenance, before.Maintenance) }
-		most = wide.Min(after.Equity.Sub(inProportion(before.Equity)), cover(after).Sub(inProportion(wide.Max(cover(before), wide.Zero))))
+	if closedAll {
+		return after.Equity.Sub(after.Maintenance)
 	}
-	return wide.Max(most, after.Withdrawable())
+	cover := func(h margin.Health) wide.Int { return h.Equity.Sub(wide.Max(h.Unrealised, wide.Zero)) }
+	inProportion := func(amount wide.Int) wide.Int { return wide.Ceil(amount, after.Maintenance, before.Maintenance) }
+	return wide.Min(after.Equity.Sub(inProportion(before.Equity)), cover(after).Sub(inProportion(wide.Max(cover(before), wide.Zero))))
 }
 
 // setExitLimit lets each lot cost, with its fee, at most so many millionths of its value at the index. It goes no further than a liquidation could.

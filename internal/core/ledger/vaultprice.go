@@ -4,6 +4,8 @@ package ledger
 //
 //   - The index trails the true price. So a request is priced only once every report that counts is later than the request,
 //     and cannot be taken back meanwhile.
+//   - A leader that could call a friend's request off, or hold it back, would let it pass only when the index was late in its
+//     favour. So nothing that a leader can change for free decides whether a request that waits is paid, or when.
 //   - An index can be pushed, and come back. So a request waits while it would gain by a recent move. A leader can make that
 //     so for ever. After longestWait a deposit therefore goes back, and a withdrawal sells its share, and so needs no true index.
 //   - Funding is known before it is paid. So what has built up counts against whoever asks.
@@ -50,6 +52,20 @@ func (h *head) vaultValue(a *Account, equity wide.Int, isDeposit bool) wide.Int 
 func (t *Trader) valueFor(isDeposit bool) wide.Int {
 	return t.draft.vaultValue(t.account(), t.equity(), isDeposit)
 }
+
+// vaultSpare is what a vault could pay with no position closed. It goes by the markets' margins, and not by the leader's choice of leverage.
+func (h *head) vaultSpare(a *Account, cross margin.Health) wide.Int {
+	for _, p := range a.positions {
+		if mark := &h.markets[p.Market].mark; p.Leverage != 0 {
+			cross.Exclude(&p, mark)
+			p.Leverage = 0
+			cross.Include(&p, mark)
+		}
+	}
+	return cross.Withdrawable()
+}
+
+func (t *Trader) spare() wide.Int { return t.draft.vaultSpare(t.account(), t.cross) }
 
 // hasFairPrice reports whether a deposit in the vault t, or else a withdrawal, may be priced now.
 func (t *Trader) hasFairPrice(isDeposit bool) bool {

@@ -55,7 +55,8 @@ func (d *Draft) requestDeposit(holder *Trader, id unit.ID, a *envelope.AccountAc
 	case d.crossIsStale(t.account()):
 		return refusal.StalePrices
 	}
-	if stake := t.holding(v.leader).shares; !isLeader && stake.Less(v.stakeBeside(v.shares.Sub(stake), v.depositing+a.Amount, value)) {
+	stake := t.holding(v.leader)
+	if !isLeader && v.sharesThatStay(stake, value).Less(v.stakeBeside(v.shares.Sub(stake.shares), v.depositing+a.Amount, value)) {
 		return refusal.LeaderStake
 	}
 	if h == nil {
@@ -85,7 +86,7 @@ func (d *Draft) requestWithdrawal(holder *Trader, id unit.ID, a *envelope.Accoun
 	case !v.sharesToRedeem(h, v.sharesWorth(wide.Of(a.Amount), value), value).Positive():
 		return refusal.LeaderStake
 	}
-	t.take(h, request{kind: envelope.VaultWithdraw, id: id, amount: a.Amount, closingCost: a.Rate})
+	t.take(h, request{kind: envelope.VaultWithdraw, id: id, amount: a.Amount, closingCost: a.Rate, alwaysCloses: v.alwaysCloses})
 	return refusal.None
 }
 
@@ -127,14 +128,14 @@ func (t *Trader) serve(h *holding, book *closingRoom) bool {
 // withdraw is the part of serve that pays a withdrawal. It reports false if that must wait for the book.
 func (t *Trader) withdraw(h *holding, value wide.Int, book *closingRoom, isFair bool) bool {
 	q, v := h.request, t.vault
-	r := redemption{kind: q.kind, id: q.id, asked: q.amount, most: t.cross.Withdrawable(), writtenOff: t.staleValue()}
+	r := redemption{kind: q.kind, id: q.id, asked: q.amount, most: t.spare(), writtenOff: t.staleValue()}
 	if allowed := wide.Floor(value, wide.Of(q.closingCost), margin.Million); !allowed.Less(r.writtenOff) { // Otherwise it ends unpaid.
 		if r.writtenOff.Positive() {
 			q.closingCost -= unit.Decimal(wide.Ceil(r.writtenOff, margin.Million, value).Int64())
 		}
 		r.value = value.Sub(r.writtenOff)
 		r.shares = v.sharesToRedeem(h, v.sharesWorth(wide.Of(q.amount), r.value), r.value)
-		needsClosing := !isFair || v.alwaysCloses || r.most.Less(v.worth(r.shares, r.value))
+		needsClosing := !isFair || q.alwaysCloses || r.most.Less(v.worth(r.shares, r.value))
 		if needsClosing && !t.account().flat() && !book.closeFor(t, &r, q, isFair) {
 			return false
 		}
@@ -181,7 +182,7 @@ func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) r
 	switch {
 	case t.vault.distributing != 0:
 		return refusal.VaultBusy
-	case a.Amount == 0 && !t.account().flat(), t.cross.Withdrawable().Less(amount):
+	case a.Amount == 0 && !t.account().flat(), t.spare().Less(amount):
 		return refusal.InsufficientFunds
 	case a.Amount > 0:
 		share = unit.Decimal(wide.Floor(amount, margin.Million, t.equity()).Int64())
@@ -203,8 +204,8 @@ func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) r
 }
 
 // distribute goes on with a distribution for up to so many holders, and returns how much of that room it has used.
-// The leader comes last, and so keeps its stake. It may take the last share, so it waits
-// for its own request, and in a closed vault for every other holding to go.
+// The leader comes last, and so keeps its stake. Alone it may take the last share, so it then
+// waits for its own request. In a closed vault it waits for every other holding to go.
 func (t *Trader) distribute(room int) (used int) {
 	v := t.editVault()
 	if !t.hasFairPrice(false) {
@@ -228,7 +229,7 @@ func (t *Trader) distribute(room int) (used int) {
 		}
 	}
 	v.next = afterEveryHolder
-	if leader := t.holding(v.leader); leader.isWaiting() || v.closed && v.holders > 1 {
+	if leader := t.holding(v.leader); v.holders == 1 && leader.isWaiting() || v.closed && v.holders > 1 {
 		t.enqueue(everyHolder, retryAfter)
 	} else {
 		v.distributing = 0
@@ -240,6 +241,6 @@ func (t *Trader) distribute(room int) (used int) {
 func (t *Trader) distributeTo(h *holding, share unit.Decimal) {
 	v, value := t.vault, t.valueFor(false)
 	shares := v.sharesToRedeem(h, wide.Floor(h.shares, wide.Of(share), margin.Million), value)
-	t.redeem(h, redemption{kind: envelope.VaultDistribute, shares: shares, value: value, most: t.cross.Withdrawable()})
+	t.redeem(h, redemption{kind: envelope.VaultDistribute, shares: shares, value: value, most: t.spare()})
 	t.saveHolding(h)
 }

@@ -73,4 +73,4 @@ Its vaults trade where the index stands still and have margin to spare, so it do
 ## What stands in the way
 
 - A vault that is over half in stale markets pays nobody until they return or are settled: [bug 2441](../../bugs/fixed/ledger/bug-2441-a-stale-lot-kept-every-holder-in.md).
-- A leader knows when a friend's request is due, and may trade in that block at an index that happens to be late. It cannot choose the moment, and the two limits bound it.
+- A leader knows when a friend's request is due, and may trade in that block at an index that happens to be late. It can choose the moment only by fills ([bug 2700](../../bugs/fixed/ledger/bug-2700-a-leader-could-time-a-withdrawal.md)), and the two limits bound it.

@@ -60,7 +60,7 @@ func (c *closing) closeForWithdrawal(v *vault, r *redemption, mostCost unit.Deci
 		inProportion := func(amount unit.Micros) unit.Micros { return -scaled(-amount, after.maintenance, before.maintenance) }
 		r.most = min(after.equity-inProportion(before.equity), cover(after)-inProportion(max(0, cover(before))))
 	}
-	r.most = max(r.most, after.withdrawable())
+	r.most = max(r.most, c.vaultSpare(v))
 	var swing unit.Micros
 	for _, p := range v.positions {
 		swing += c.markets[p.market].swing(left[p.market], p.size > 0)

@@ -39,6 +39,7 @@ type stake struct {
 	request     *envelope.Action // that waits for its price
 	asked       unit.Time
 	staleSince  unit.Time // when a stale market first held up its withdrawal, or 0
+	mustClose   bool      // by the setting at the time of its request
 }
 
 // A turn is a place in the queue of all vaults. Its holder is zero for a distribution.
@@ -132,7 +133,8 @@ func (l *accounts) actOnVault(h unit.Height, a *account, action *envelope.Action
 	if !l.expect(Conserved, held.request == nil, h, "%v has two requests in %v", a.address, v.address) {
 		return
 	}
-	if held.request, held.asked, held.staleSince = action, l.time, 0; l.hasPosition(v.account) {
+	held.request, held.asked, held.staleSince, held.mustClose = action, l.time, 0, v.alwaysCloses
+	if l.hasPosition(v.account) {
 		l.enqueue(v, a.address, l.pricingDelay())
 	} else {
 		l.serve(v, a.address, nil)
@@ -152,6 +154,13 @@ func (l *accounts) valueFor(v *vault, isDeposit bool) unit.Micros {
 		value -= unit.Micros(owed.Int64())
 	}
 	return max(value, 0)
+}
+
+// vaultSpare is what would be withdrawable if the leader had chosen no leverage.
+func (l *accounts) vaultSpare(v *vault) unit.Micros {
+	plain := *v.account
+	plain.settings = nil
+	return l.standing(&plain).withdrawable()
 }
 
 func (l *accounts) hasFairPrice(v *vault, isDeposit bool) bool {
@@ -200,8 +209,8 @@ func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 	case !isDeposit:
 		mayCost += unit.Decimal(scaled(-unpriced, unit.Million, max(value, 1)))
 		value -= unpriced
-		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.standing(v.account).withdrawable()}
-		needsClosing := l.hasPosition(v.account) && (!isFair || v.alwaysCloses || r.most < v.worth(r.shares, value))
+		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.vaultSpare(v)}
+		needsClosing := l.hasPosition(v.account) && (!isFair || h.mustClose || r.most < v.worth(r.shares, value))
 		if needsClosing && !c.closeForWithdrawal(v, &r, mayCost, h.asked, isFair) {
 			return false
 		}
@@ -293,7 +302,7 @@ func (l *accounts) redeem(v *vault, holder unit.Address, r redemption) {
 
 func (l *accounts) beginDistribution(h unit.Height, v *vault, amount unit.Micros) {
 	s := l.standing(v.account)
-	mayPay := amount <= s.withdrawable() && (amount > 0 || !l.hasPosition(v.account))
+	mayPay := amount <= l.vaultSpare(v) && (amount > 0 || !l.hasPosition(v.account))
 	if !l.expect(Margin, mayPay && v.distributing == 0, h, "%v may not distribute %v", v.address, amount) {
 		return
 	}
@@ -316,7 +325,7 @@ func (l *accounts) distribute(v *vault) bool {
 	pay := func(holder unit.Address) {
 		value := l.valueFor(v, false)
 		shares := v.mayRedeem(holder, part(v.holdings[holder].shares, bigOf(share), big.NewInt(unit.Million)), value)
-		l.redeem(v, holder, redemption{shares: shares, value: value, most: l.standing(v.account).withdrawable()})
+		l.redeem(v, holder, redemption{shares: shares, value: value, most: l.vaultSpare(v)})
 		l.dropIfEmpty(v, holder)
 	}
 	for _, holder := range slices.SortedFunc(maps.Keys(v.holdings), compareAddresses) {
@@ -324,7 +333,7 @@ func (l *accounts) distribute(v *vault) bool {
 			pay(holder)
 		}
 	}
-	if v.hasPaidOthers = true; v.holdings[v.leader].request != nil || v.closed && len(v.holdings) > 1 {
+	if v.hasPaidOthers = true; len(v.holdings) == 1 && v.holdings[v.leader].request != nil || v.closed && len(v.holdings) > 1 {
 		return false
 	}
 	v.distributing = 0

@@ -79,7 +79,7 @@ function Summary({ vault }: { vault: api.Vault }) {
       </Facts>
       <p className="note">
         The leader cannot withdraw your money. By trading at bad prices with a friend, it could take{" "}
-        {percent(mostTakenInLock(vault), 1)} of it before you can leave, and {percent(vault.costLimit, 1)} more each day, besides
+        {percent(mostTakenInLock(vault), 1)} of it before your lock ends, and {percent(vault.costLimit, 1)} more each day, besides
         what its other fills gain. It can also lose all of it on a leveraged bet.
       </p>
     </section>

@@ -38,6 +38,7 @@ type stake struct {
 	waiting      *envelope.Action
 	asked        unit.Time
 	staleSince   unit.Time // when a stale market first held up its withdrawal, or 0
+	mustClose    bool      // by the setting at the time of its request
 }
 
 // A turn is a place in the queue. Its holder is zero for a distribution.
@@ -195,6 +196,28 @@ func (v *vault) leastStake(deposits, value num) num {
 	return others.add(deposits.mul(v.shares()).div(value).ceil()).div(of(19)).ceil()
 }
 
+// leadersSureShares leaves out those that it has asked to redeem.
+func (v *vault) leadersSureShares(value num) num {
+	s := v.stakes[v.leader]
+	if s.waiting == nil || s.waiting.Kind != envelope.VaultWithdraw {
+		return s.shares
+	}
+	return s.shares.sub(v.sharesFor(s.waiting.Account.Amount, value)).max(zero)
+}
+
+// vaultSpare is what would be withdrawable if the leader had chosen no leverage.
+func (x *exchange) vaultSpare(v *vault) num {
+	a := x.accounts[v.address]
+	s := x.standing(a.cross())
+	s.initial = zero
+	for _, id := range a.cross().held() {
+		if m, size := x.markets[id], a.positions[id].size; !m.IsSettled() {
+			s.initial = s.initial.add(m.initial(size.abs(), 0).max(m.volatility(size)))
+		}
+	}
+	return s.withdrawable()
+}
+
 // redeemable is how many shares a holder gives up that asks for so many.
 func (v *vault) redeemable(holder unit.Address, asked, value num) num {
 	held := v.stakes[holder].shares
@@ -289,14 +312,14 @@ func (x *exchange) request(v *vault, a *account, action *envelope.Action) verdic
 		return "takes no deposits"
 	case x.standing(x.accounts[v.address].cross()).stale:
 		return "stale"
-	case a.address != v.leader && v.stakes[v.leader].shares.less(v.leastStake(v.depositing(unit.Address{}).add(of(amount)), value)):
+	case a.address != v.leader && v.leadersSureShares(value).less(v.leastStake(v.depositing(unit.Address{}).add(of(amount)), value)):
 		return "the leader's stake"
 	default:
 		x.renew(v)
 		a.spend(of(amount))
 		s = cmp.Or(s, new(stake))
 	}
-	s.waiting, s.asked, s.staleSince, v.stakes[a.address] = action, x.time, 0, s
+	s.waiting, s.asked, s.staleSince, s.mustClose, v.stakes[a.address] = action, x.time, 0, v.alwaysClose, s
 	if x.accounts[v.address].flat() {
 		x.serve(v, a.address, nil)
 	} else {
@@ -340,8 +363,8 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 			mayCost, value = mayCost.sub(unpriced.mul(million).div(value).ceil()), value.sub(unpriced)
 		}
 		shares := v.redeemable(holder, v.sharesFor(args.Amount, value), value)
-		cost, most := zero, x.standing(a.cross()).withdrawable()
-		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (isWild || v.alwaysClose || most.less(worth)) {
+		cost, most := zero, x.vaultSpare(v)
+		if worth := shares.mul(value).div(v.shares()).floor(); !a.flat() && (isWild || s.mustClose || most.less(worth)) {
 			if x.renew(v); x.seen.count(v.oldestExit != 0 && v.oldestExit < s.asked, "vault: a withdrawal waits for an older one") {
 				return false
 			}
@@ -409,7 +432,7 @@ func (x *exchange) beginDistribution(v *vault, amount num) verdict {
 	switch {
 	case v.distributing.sign() != 0:
 		return "a distribution goes on"
-	case amount.sign() == 0 && !a.flat() || x.standing(a.cross()).withdrawable().less(amount):
+	case amount.sign() == 0 && !a.flat() || x.vaultSpare(v).less(amount):
 		return "not withdrawable"
 	case amount.sign() > 0:
 		share = amount.mul(million).div(x.equity(a)).floor().div(million)
@@ -440,7 +463,7 @@ func (x *exchange) distribute(v *vault) bool {
 	pay := func(holder unit.Address) {
 		value := x.value(v, false)
 		shares := v.redeemable(holder, v.stakes[holder].shares.mul(share).floor(), value)
-		x.redeem(v, holder, shares, value, zero, x.standing(x.accounts[v.address].cross()).withdrawable())
+		x.redeem(v, holder, shares, value, zero, x.vaultSpare(v))
 		x.tidy(v, holder)
 	}
 	for _, holder := range slices.SortedFunc(maps.Keys(v.stakes), compareAddresses) {
@@ -448,7 +471,7 @@ func (x *exchange) distribute(v *vault) bool {
 			pay(holder)
 		}
 	}
-	if v.leaderIsNext = true; v.stakes[v.leader].waiting != nil || v.shut && len(v.stakes) > 1 {
+	if v.leaderIsNext = true; len(v.stakes) == 1 && v.stakes[v.leader].waiting != nil || v.shut && len(v.stakes) > 1 {
 		return false
 	}
 	v.distributing = zero
@@ -503,7 +526,7 @@ func (f *fills) closeShare(v *vault, share, budget num) (cost, most, swingLeft n
 		kept := after.maintenance.div(before.maintenance)
 		most = after.equity.sub(before.equity.mul(kept).ceil()).min(cover(after).sub(cover(before).max(zero).mul(kept).ceil()))
 	}
-	return before.equity.sub(after.equity).max(zero), most.max(after.withdrawable()), swingLeft
+	return before.equity.sub(after.equity).max(zero), most.max(x.vaultSpare(v)), swingLeft
 }
 
 // closeLots returns those that the book did not take, at a cost of at most that share of their value.
