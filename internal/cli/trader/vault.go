@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,12 +107,17 @@ func (s *session) announceRequest(ctx context.Context, action envelope.Action, w
 		return err
 	}
 	account, err := s.client.Holdings(ctx, s.client.Account())
-	waits := err != nil || slices.ContainsFunc(account.VaultHoldings, func(h *halyardv1.VaultHolding) bool {
-		return h.Vault == action.Account.Address.String() && h.Depositing+h.Withdrawing != ""
-	})
-	const later = " It gets its price in about 15 s, or later if prices are stale or moving fast."
+	held := account.GetVaultHoldings()
+	i := slices.IndexFunc(held, func(h *halyardv1.VaultHolding) bool { return h.Vault == action.Account.Address.String() })
+	var remark string
+	switch {
+	case err != nil || i >= 0 && held[i].Depositing+held[i].Withdrawing != "":
+		remark = " It gets its price in about 15 s, or later if prices are stale or moving fast."
+	case i >= 0 && action.Account.Amount == envelope.AllWithdrawable:
+		remark = fmt.Sprintf(" You still hold %s USD, since a leader keeps its stake until it closes the vault.", cents(held[i].Value))
+	}
 	return doneInPart(s.report(viewOutcome(result), "The vault has taken the %s (height %d).%s `halyard history transfers` shows what was paid.",
-		what, result.Height, when(waits, later)))
+		what, result.Height, remark))
 }
 
 func vaultDepositCommand() *cobra.Command {
@@ -152,10 +158,24 @@ func (f shareFlag) Set(text string) (err error) {
 	return err
 }
 
+// A lockFlag is a duration, or whole days.
+type lockFlag struct{ value *unit.Time }
+
+func (f lockFlag) String() string { return f.value.Duration().String() }
+func (f lockFlag) Type() string   { return "duration" }
+
+func (f lockFlag) Set(text string) error {
+	if days, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
+		text = fmt.Sprint(24*days, "h")
+	}
+	lock, err := time.ParseDuration(text)
+	*f.value = unit.Time(lock / time.Microsecond)
+	return err
+}
+
 func openVaultCommand() *cobra.Command {
 	var description string
 	terms := envelope.UsualVaultTerms
-	lock := terms.Lock.Duration()
 	cmd := define(&cobra.Command{
 		Use: "open NAME USD", Short: "Open a vault that you lead, on terms that never change",
 		Example: `  halyard vault open "Slow and steady" 1000 --commission 15% --cost-limit 2%`, Args: usage.Arguments(2, 2),
@@ -164,7 +184,6 @@ func openVaultCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		terms.Lock = unit.Time(lock / time.Microsecond)
 		result, err := s.perform(ctx, client.OpenVault(args[0], description, amount, terms))
 		if err != nil {
 			return err
@@ -177,7 +196,7 @@ func openVaultCommand() *cobra.Command {
 	})
 	flags := cmd.Flags()
 	flags.StringVar(&description, "description", "", "up to 250 characters of `TEXT`")
-	flags.DurationVar(&lock, "lock", lock, "how long a deposit is locked")
+	flags.Var(lockFlag{&terms.Lock}, "lock", "how long a deposit is locked, such as 12h or 7d")
 	flags.Var(shareFlag{&terms.Commission}, "commission", "your `SHARE` of each depositor's profit")
 	flags.Var(shareFlag{&terms.CostLimit}, "cost-limit", "the `SHARE` of the vault that fills may lose against the index in a day, fees included")
 	flags.Var(shareFlag{&terms.LossLimit}, "loss-limit", "the `SHARE` that it may lose in a day, before it can only reduce positions")
