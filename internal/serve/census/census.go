@@ -23,8 +23,8 @@ const (
 	tellEvery = time.Second
 	// bulletinLife is how long a validator may be silent before it is shown as down.
 	bulletinLife = 3 * time.Second
-	// recentBlocks is how many blocks a View covers. The archive has as many in memory.
-	recentBlocks = 60
+	// recentBlocks is how many blocks a View covers. Every probe and scrape takes one, so it reads none from the disk.
+	recentBlocks = archive.RecentBlocks
 	// rateWindow is how many bulletins' time the rate of outcomes is taken over.
 	rateWindow = 5
 )

@@ -76,7 +76,7 @@ func TestRates(t *testing.T) {
 	}
 	census.hear(1, Bulletin{Clock: unit.TimeOf(now) - unit.Second}, now)
 	view := census.View(now)
-	if view.BlockInterval() != time.Second/2 || view.FillsPerSecond() != 116/29.5 || view.OutcomesPerSecond != 7 || view.ClockAhead.Round(time.Millisecond) != time.Second {
+	if view.BlockInterval() != time.Second/2 || view.FillsPerSecond() != 60/15.5 || view.OutcomesPerSecond != 7 || view.ClockAhead.Round(time.Millisecond) != time.Second {
 		t.Errorf("%v apart, %v fills and %v outcomes a second, %v ahead", view.BlockInterval(), view.FillsPerSecond(), view.OutcomesPerSecond, view.ClockAhead)
 	}
 }

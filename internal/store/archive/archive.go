@@ -43,7 +43,8 @@ const DefaultKeepOutcomes = time.Hour
 
 // Bounds on what is held in memory, in blocks of the usual interval.
 const (
-	recentBlocks   = 32 // beside those that are not yet saved
+	// RecentBlocks are held beside those that are not yet saved. To read an older one decodes all its fills.
+	RecentBlocks   = 32
 	recentBooks    = 8
 	unwrittenBooks = 32 // beyond this PublishBook waits for the disk
 
@@ -178,7 +179,7 @@ func open(dir string, options Options, openStore func(string, kv.Options) (*stor
 	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore, a.logger)); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
-	a.blocks = newShelf(lastBlock, unit.Height(recentBlocks*pace), RereadRecords*pace, a.readBlock)
+	a.blocks = newShelf(lastBlock, unit.Height(RecentBlocks*pace), RereadRecords*pace, a.readBlock)
 	a.books = newShelf(lastBook, unit.Height(recentBooks*pace), RereadRecords*pace, a.readBook)
 	a.fetched = newShelf(lastFetched, unit.Height(recentBooks*pace), RereadRecords*pace, a.readFetched)
 	a.statements = newShelf(math.MaxUint64, 0, RereadRecords*pace, a.readOwnStatements)

@@ -165,7 +165,7 @@ func TestAWithdrawalIsFoundBeforeItsBlockIsSaved(t *testing.T) {
 func TestEverythingSurvivesARestart(t *testing.T) {
 	options := Options{FS: vfs.NewMem()}
 	c := newChain(t, options)
-	const blocks = recentBlocks + 10
+	const blocks = RecentBlocks + 10
 	c.trade(blocks, true)
 	c.idle()
 	root := c.state.Root()
