@@ -53,8 +53,12 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	var lastOld time.Time
+	missedUpTo := f.Archive.Height() // the blocks that were committed before this node was current
 	for ctx.Err() == nil {
 		head := f.Archive.Height()
+		if syncing() {
+			missedUpTo = head
+		}
 		due := f.BookLag() >= grace
 		if err := f.takeWitnessed(head, due); err != nil {
 			return err
@@ -63,6 +67,9 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 		for _, h := range waiting {
 			live := h+f.blocks(liveHeights) > head && !syncing()
 			if (!due && h > f.Archive.BookHeight()) || (!live && time.Since(lastOld) < tick) {
+				continue
+			}
+			if !live && h <= missedUpTo && f.willBeReplayed(h) {
 				continue
 			}
 			r, settled := f.open(h, live)
@@ -76,6 +83,12 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 		f.awaitChange(ctx, head, len(waiting) > 0)
 	}
 	return ctx.Err()
+}
+
+// willBeReplayed reports whether the book is on its way to a height. It replays about as fast as old statements are fetched,
+// so to fetch those too would only take its cores.
+func (f *fetcher) willBeReplayed(h unit.Height) bool {
+	return h > f.Archive.BookHeight() && f.BookAdvances != nil && f.BookAdvances()
 }
 
 // takeWitnessed lets this validator be its own first donor, for the blocks that it witnessed and its book has not followed.

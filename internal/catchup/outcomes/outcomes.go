@@ -34,6 +34,8 @@ type Config struct {
 	Archive        *archive.Archive
 	// BookLag is how long a committed block has been waiting for this validator's book.
 	BookLag func() time.Duration
+	// BookAdvances, if set, reports whether that book is being read from the disk, or has just followed a block.
+	BookAdvances func() bool
 	// PeerBook is the height that a peer claims for its book.
 	PeerBook func(unit.Validator) unit.Height
 	// Fetched, if set, is given the time and the checked statements of each block whose statements came from a peer.

@@ -55,9 +55,10 @@ func commit(a *archive.Archive, h unit.Height, statements []block.Statement) {
 type validator struct {
 	*archive.Archive
 	*Service
-	mesh    *mesh.Mesh
-	bookLag atomic.Int64
-	asked   atomic.Int32 // if it lies
+	mesh                *mesh.Mesh
+	bookLag             atomic.Int64
+	advances, isSyncing atomic.Bool
+	asked               atomic.Int32 // if it lies
 }
 
 // A lie is what a donor sends for a height. Nil is silence.
@@ -72,8 +73,9 @@ func start(t *testing.T, lies ...lie) (all []*validator) {
 		v := &validator{Archive: openArchive(t, vfs.NewMem()), mesh: network.Listen(i)}
 		v.Service = New(Config{
 			Self: unit.Validator(i), Validators: len(network.Keys), Control: v.mesh, Annex: v.mesh.Annex(), Archive: v.Archive,
-			BookLag:  func() time.Duration { return time.Duration(v.bookLag.Load()) },
-			PeerBook: func(unit.Validator) unit.Height { return 1000 }, Logger: slog.New(slog.DiscardHandler),
+			BookLag:      func() time.Duration { return time.Duration(v.bookLag.Load()) },
+			BookAdvances: v.advances.Load,
+			PeerBook:     func(unit.Validator) unit.Height { return 1000 }, Logger: slog.New(slog.DiscardHandler),
 		})
 		if i >= 2 {
 			all[0].fetcher.peer(i).Answered(0)
@@ -89,7 +91,7 @@ func start(t *testing.T, lies ...lie) (all []*validator) {
 	all[0].bookLag.Store(math.MaxInt64)
 	for _, v := range all {
 		v.mesh.Start()
-		running.Go(func() { _ = v.Run(t.Context(), func() bool { return false }) })
+		running.Go(func() { _ = v.Run(t.Context(), v.isSyncing.Load) })
 	}
 	t.Cleanup(running.Wait)
 	for peer := 1; peer < len(all); peer++ {
@@ -161,6 +163,35 @@ func TestNobodyIsAskedWhileTheBookIsCurrent(t *testing.T) {
 	v.serves(t, 1)
 	if all[2].asked.Load() > 0 || all[1].mesh.Annex().Stats() != (mesh.Stats{}) {
 		t.Error("a peer was asked")
+	}
+}
+
+func TestMissedHeightsAreLeftToABookThatAdvancesUntilItStops(t *testing.T) {
+	const missed, last = 3, 3 + liveHeights
+	all := start(t)
+	asker, donor := all[0], all[1]
+	asker.advances.Store(true)
+	asker.isSyncing.Store(true)
+	for h := unit.Height(1); h <= last; h++ {
+		commit(asker.Archive, h, statementsOf(h, 3))
+		donor.follow(h)
+	}
+	meshtest.Eventually(t, "it has seen every block", func() bool {
+		asker.fetcher.mu.Lock()
+		defer asker.fetcher.mu.Unlock()
+		return asker.fetcher.seen == last
+	})
+	asker.isSyncing.Store(false)
+	for h := unit.Height(missed + 1); h <= last; h++ {
+		asker.serves(t, h)
+	}
+	time.Sleep(3 * tick)
+	if asker.HasOutcomes(1) {
+		t.Error("a height was fetched that the book is about to replay")
+	}
+	asker.advances.Store(false)
+	for h := unit.Height(1); h <= missed; h++ {
+		asker.serves(t, h)
 	}
 }
 

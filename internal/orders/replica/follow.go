@@ -53,6 +53,12 @@ func (r *Replica) Lag() time.Duration {
 	return 0
 }
 
+// IsAdvancing reports whether the book is being read from the disk, or has lately reached a new height.
+func (r *Replica) IsAdvancing() bool {
+	at, movedAt := r.Position.Load(), r.movedAt.Load()
+	return at.Restoring || at.HasBook && movedAt != nil && time.Since(*movedAt) < patience
+}
+
 // Backlog is how much trading the book has yet to follow: Lag, or the time between the cuts of the oldest such block
 // and of the newest. That is the longer after a restart, when the blocks of a minute have been committed here in seconds.
 func (r *Replica) Backlog() time.Duration {
@@ -246,6 +252,7 @@ func (r *Replica) commit(s step) {
 // arrive records that the matcher now holds the committed book of that height.
 func (r *Replica) arrive(height unit.Height, state *ledger.State) {
 	r.state = state
+	r.movedAt.Store(new(time.Now()))
 	r.backlog.pass(height)
 	r.serveCaptures(height)
 	r.cfg.Lanes.Followed(height, state.Cut())

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -81,7 +82,8 @@ type Replica struct {
 
 	cfg       Config
 	backlog   *backlog
-	adoptedAt atomic.Uint64 // see AdoptedAt
+	adoptedAt atomic.Uint64             // see AdoptedAt
+	movedAt   atomic.Pointer[time.Time] // when the book last reached a height, or nil
 	saving    saving
 	ahead     readAhead
 	matching  busyGauge

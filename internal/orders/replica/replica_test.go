@@ -208,3 +208,16 @@ func TestABookIsBlankUntilABlockReadsABatch(t *testing.T) {
 		}
 	})
 }
+
+func TestABookAdvancesUntilItHasStoodStillForAWhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := stalled(3)
+		hadStalled := !r.IsAdvancing()
+		if err := r.follow(t.Context(), 1); err != nil || !hadStalled || !r.IsAdvancing() {
+			t.Errorf("it had stalled: %v; after a block it advances: %v; %v", hadStalled, r.IsAdvancing(), err)
+		}
+		if r.lose(2, "a test"); r.IsAdvancing() {
+			t.Error("it advances with no book")
+		}
+	})
+}
