@@ -331,7 +331,10 @@ func (x *Excerpt) Len(scratch []byte) int {
 }
 
 // Read decodes x.
-func (x *Excerpt) Read(r *wire.Reader) {
+func (x *Excerpt) Read(r *wire.Reader) { x.ReadWith(r, nil) }
+
+// ReadWith is Read, but x's Path lies in room if that is long enough.
+func (x *Excerpt) ReadWith(r *wire.Reader, room []unit.Hash) {
 	x.Seal.read(r)
 	if x.Index = wire.Uint[uint8](r); x.Index >= x.Count {
 		r.Fail("action %d of %d", x.Index, x.Count)
@@ -343,7 +346,7 @@ func (x *Excerpt) Read(r *wire.Reader) {
 	}
 	x.Action.Read(r)
 	if siblings := merkle.PathLen(int(x.Index), int(x.Count)); siblings > 0 {
-		x.Path = make([]unit.Hash, siblings)
+		x.Path = take(&room, siblings)
 		for i := range x.Path {
 			r.Fill(x.Path[i][:])
 		}

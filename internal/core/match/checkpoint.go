@@ -51,6 +51,7 @@ func RestoreListing(g *genesis.Genesis, bases []io.Reader, r io.Reader, list fun
 type checkRoom struct {
 	excerpt  envelope.Excerpt
 	evidence wire.Reader
+	path     [8]unit.Hash // enough for 256 actions
 }
 
 var checkRooms = sync.Pool{New: func() any { return new(checkRoom) }}
@@ -59,9 +60,9 @@ var checkRooms = sync.Pool{New: func() any { return new(checkRoom) }}
 func checkRestored(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 	room := checkRooms.Get().(*checkRoom)
 	defer checkRooms.Put(room)
-	*room = checkRoom{evidence: *wire.NewReader(o.Evidence)}
+	room.excerpt, room.evidence = envelope.Excerpt{}, *wire.NewReader(o.Evidence)
 	x := &room.excerpt
-	switch err := readEvidence(&room.evidence, x); {
+	switch err := readEvidence(&room.evidence, x, room.path[:]); {
 	case err != nil:
 		return book.Ends{}, err
 	case x.Account != account || !describes(x, o):

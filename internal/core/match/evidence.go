@@ -91,10 +91,10 @@ func trailerOf(evidence []byte) trailer {
 	}
 }
 
-// readEvidence is the inverse of placement.evidence, for all of r.
-func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
+// readEvidence is the inverse of placement.evidence, for all of r. The room is for x's path, and may be nil.
+func readEvidence(r *wire.Reader, x *envelope.Excerpt, room []unit.Hash) error {
 	var stack [trailerBytes]byte
-	if x.Read(r); r.Err() == nil && !bytes.Equal(r.Rest(), appendTrailer(stack[:0], &x.Action.Order)) {
+	if x.ReadWith(r, room); r.Err() == nil && !bytes.Equal(r.Rest(), appendTrailer(stack[:0], &x.Action.Order)) {
 		r.Fail("the excerpt is not followed by just its trailer")
 	}
 	return r.Err()
@@ -146,7 +146,7 @@ func (r *excerptReader) decode(x *envelope.Excerpt, tag uint16) *envelope.Excerp
 
 // mustDecodeInto reads evidence that this package encoded, or that Restore checked.
 func mustDecodeInto(x *envelope.Excerpt, evidence []byte) *envelope.Excerpt {
-	if err := readEvidence(wire.NewReader(evidence), x); err != nil {
+	if err := readEvidence(wire.NewReader(evidence), x, nil); err != nil {
 		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
 	}
 	return x
