@@ -2,7 +2,7 @@
 
 Status: current. It adds to [the collector's pacing](collector-by-memory.md).
 
-**The longest match in 37 s of the peak takes 62 ms where it took 89, and in a fall 93 where it took 124. The median does not move, and a big crash gains nothing.**
+**The longest match in 37 s of the peak takes 62 ms where it took 89, and in a fall 93 where it took 124. The median does not move, and neither a big crash nor robbed hosts show a gain.**
 
 ## The problem
 
@@ -37,3 +37,13 @@ makes 3 to 5% less garbage, by [other changes](../matching/around-the-match.md).
 
 In the big crash the slowest blocks are those with forced fills, and the heap is still growing, so its memory depends on when the last collection came.
 The rig commits a block at once, so its lulls are quieter than a network's.
+
+**On 60 machines no gain could be shown, and no harm.** In one run of `workloads/audit/sixty.toml` only the odd validators collected in lulls. Each match was divided by its block's median, and then by its host's.
+
+| | Over 1.5 times | 90% | 99% |
+|---|---|---|---|
+| Even validators | 16.1% | 1.95 | 6.0 |
+| Odd | 14.4% | 1.79 | 5.3 |
+| Even and odd in another run, where neither did | 15.4% and 13.7% | 1.75 and 1.70 | 3.8 and 3.8 |
+
+Stolen time makes most of the slow matches there. The times from a polka to a precommit, and from a block to a prevote, were the same for both halves.
