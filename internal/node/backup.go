@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -80,7 +79,7 @@ func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*ma
 // asBackup reads a data folder that no node has open.
 func asBackup(d datadir.Folder, m *manifest.Manifest) (io.ReadCloser, error) {
 	files := backup.NewSet()
-	if err := files.AddFolder(dataMember, string(d), func(name string) bool { return isLeftOut(d, name) }); err != nil {
+	if err := files.AddFolder(dataMember, string(d), isLeftOut); err != nil {
 		files.Close()
 		return nil, err
 	}
@@ -93,13 +92,12 @@ func asBackup(d datadir.Folder, m *manifest.Manifest) (io.ReadCloser, error) {
 }
 
 // isLeftOut reports whether a backup goes without the file or folder of that name. It has no record of signatures, and
-// nothing that has been set aside or is unfinished. Nor has it a lock, which a process loses by closing any copy of it.
-func isLeftOut(d datadir.Folder, name string) bool {
+// nothing that has been set aside, is unfinished or is the operator's.
+// Nor has it a lock, which a process loses by closing any copy of it.
+func isLeftOut(name string) bool {
 	base := path.Base(name)
 	if path.Dir(name) == dataMember && !slices.Contains(datadir.Stores, base) {
-		if info, err := os.Stat(d.Path(base)); err != nil || info.IsDir() {
-			return true
-		}
+		return !datadir.IsOwnFile(base)
 	}
 	isNoData := base == "LOCK" || base == "lost+found" || base == room.ReserveFile || strings.HasPrefix(base, mailbox.Prefix)
 	return isNoData || isRecord(base) || strings.HasPrefix(base, durable.AsidePrefix) || strings.Contains(base, durable.DraftMark)
@@ -180,7 +178,7 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 	}
 	allBut := func(folders ...string) func(string) bool {
 		return func(name string) bool {
-			return isLeftOut(data, name) || slices.Contains(folders, strings.TrimPrefix(name, dataMember+"/"))
+			return isLeftOut(name) || slices.Contains(folders, strings.TrimPrefix(name, dataMember+"/"))
 		}
 	}
 	keep := func(dir, checkpoint string) error {

@@ -285,3 +285,22 @@ func TestABackupDoesNotClaimBlocksThatItsNodeLacks(t *testing.T) {
 		}
 	})
 }
+
+// Bug 2668. An operator has saved a backup of the keys in data/.
+func TestABackupHasNoFileThatAnOperatorLeftInTheDataFolder(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		n.start(0)
+		n.ready(0)
+		n.fill(0)
+		require.NoError(t, os.WriteFile(n.configs[0].data().Path("keys.tar"), []byte("a secret"), 0o600))
+		for range 2 { // of a running node, and then of a stopped one
+			file := takeBackup(t, n.configs[0])
+			written, err := os.ReadFile(file)
+			require.NoError(t, err)
+			require.False(t, bytes.Contains(written, []byte("a secret")))
+			require.True(t, bytes.Contains(written, []byte("data/MANIFEST")))
+			n.stop(0)
+		}
+	})
+}

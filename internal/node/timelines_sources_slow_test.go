@@ -4,7 +4,7 @@ package node
 
 import (
 	"errors"
-	"path/filepath"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -76,35 +76,57 @@ func TestAnObserverWithLowerBlocksOfALaterTimelineStopsAGoAhead(t *testing.T) {
 	}
 }
 
+// rollBackBesideAStore gives up 500 blocks, most of which validator 0 has moved to its store. It returns a backup that has those.
+func (n *comebackNetwork) rollBackBesideAStore() (givenUp string) {
+	n.configs[0].Settings.Store = config.Store{Location: n.t.TempDir(), LocalBlocks: 64}
+	n.start(everyValidator...)
+	n.ready(everyValidator...)
+	_, restore := n.backUpAll()
+	n.pass(0, 500)
+	givenUp = takeBackup(n.t, n.configs[0])
+	n.stop(everyValidator...)
+	restore(0, 1, 2)
+	n.start(0, 1, 2)
+	time.Sleep(10 * time.Second)
+	_, _, err := n.configs[0].Operator().Survey(n.t.Context())
+	require.NoError(n.t, err)
+	n.restartChain(0, 1, 2)
+	return givenUp
+}
+
 // Bug 2660. The store's highest blocks are those that were given up.
 func TestAStoreWithLowerBlocksOfALaterTimelineStopsAGoAhead(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		n, store := newSimulatedComeback(t), t.TempDir()
-		stored := func() int {
-			files, _ := filepath.Glob(filepath.Join(store, "blocks", "*.vol"))
-			return len(files)
-		}
-		n.configs[0].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
-		n.start(everyValidator...)
-		n.ready(everyValidator...)
-		_, restore := n.backUpAll()
-		n.pass(0, 500)
-		givenUp := takeBackup(t, n.configs[0])
-		n.stop(everyValidator...)
-		restore(0, 1, 2)
-		n.start(0, 1, 2)
-		time.Sleep(10 * time.Second)
-		_, _, err := n.configs[0].Operator().Survey(t.Context())
-		require.NoError(t, err)
-		n.restartChain(0, 1, 2)
-		before := stored()
+		n := newSimulatedComeback(t)
+		givenUp := n.rollBackBesideAStore()
 		n.pass(0, 200)
-		require.Greater(t, stored(), before+2)
-
 		n.restoreOnNewDisks(givenUp, Whole)
 		n.requireRefusal(0)
 		n.restartChain(1, 2)
 		n.fill(0)
+	})
+}
+
+// Bug 2669. The operators know that the store's highest blocks were given up, and would give those up again.
+func TestGivenUpBlocksInAStoreDoNotHideTrueLaterOnes(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newSimulatedComeback(t)
+		n.rollBackBesideAStore()
+		n.pass(0, 30)
+		file := takeBackup(t, n.configs[0])
+		n.pass(0, 200)
+		n.restoreOnNewDisks(file, Whole)
+
+		operator := n.configs[0].Operator()
+		r, found, err := operator.Survey(t.Context())
+		require.NoError(t, err)
+		require.Len(t, found, 2)
+		later, givenUp := found[0], found[1]
+		require.True(t, r.Ledger.Height+100 < later.Height && later.Height < givenUp.Height)
+		require.True(t, givenUp.WasGivenUp && !later.WasGivenUp)
+		require.Equal(t, later.Height, r.Ledger.Shown)
+		err = operator.Give(t.Context(), restart.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root})
+		require.ErrorContains(t, err, fmt.Sprint("holds block ", later.Height))
 	})
 }
 

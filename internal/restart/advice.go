@@ -24,6 +24,8 @@ func Advise(home string, r *health.Report, found []Finding) string {
 		if highest = max(highest, f.Height); f.IsOfLaterTimeline {
 			hasLaterTimeline = true
 			line("Elsewhere:", "%s holds block %d of a LATER TIMELINE: the network has given this validator's newest blocks up", f.Source, f.Height)
+		} else if f.WasGivenUp {
+			line("Elsewhere:", "%s holds block %d, which an earlier restart gave up", f.Source, f.Height)
 		} else if f.Height > 0 {
 			line("Elsewhere:", "%s holds block %d", f.Source, f.Height)
 		}

@@ -28,7 +28,7 @@ const (
 	theStore = "the cold store"
 	// clockSlack is how far behind the chain's time the clock of a node that began a file may have been.
 	clockSlack = time.Minute
-	// The search for a later timeline ends after enoughNewerFiles that have higher blocks, or cannot be read. Those stop a go-ahead too.
+	// The search of the newest files ends after enoughNewerFiles that have higher blocks, or cannot be read. Those stop a go-ahead too.
 	enoughNewerFiles = 8
 )
 
@@ -50,6 +50,8 @@ type Finding struct {
 	Commit, Seats []byte
 	// IsOfLaterTimeline says that the validator's own newest block was given up for that one, which may be lower.
 	IsOfLaterTimeline bool
+	// WasGivenUp says that an earlier restart has given that block up. Only a store's is reported, which may hide true ones.
+	WasGivenUp bool
 	// Unread says why it may hold higher blocks still.
 	Unread error
 }
@@ -58,7 +60,7 @@ type Finding struct {
 func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding) {
 	note := func(f Finding) {
 		if f.Height <= r.Ledger.Height && !f.IsOfLaterTimeline {
-			f.Height, f.Commit = 0, nil
+			f.Height, f.Commit, f.WasGivenUp = 0, nil, false
 		}
 		if f.Height > 0 || f.Unread != nil {
 			found = append(found, f)
@@ -68,10 +70,12 @@ func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding)
 		note(searchCopy(folder, r))
 	}
 	if in.Store != nil {
-		highest, later := searchStore(ctx, in, r.Storage), searchStoreForLaterTimeline(ctx, in, r)
-		highest.Unread, later.Unread = cmp.Or(highest.Unread, later.Unread), nil
+		highest, newest := searchStore(ctx, in, r), searchNewestFiles(ctx, in, r)
+		highest.Unread, newest.Unread = cmp.Or(highest.Unread, newest.Unread), nil
+		if newest.IsOfLaterTimeline || highest.WasGivenUp {
+			note(newest)
+		}
 		note(highest)
-		note(later)
 	} else if r.Storage.StoredBytes > 0 {
 		note(Finding{Source: theStore, Unread: errors.New("this validator has moved files to one, but its settings have no store.location")})
 	}
@@ -113,7 +117,6 @@ func (f *Finding) take(commit []byte, r *health.Report) error {
 		return err
 	}
 	place := timeline.PlaceOf(&header, header.Hash())
-	isGivenUp := place.Timelines.Last().Began < r.Ledger.Timelines.Last().Began && r.Ledger.Timelines.RulesOut(place)
 	isOfOwnChain := slices.ContainsFunc(r.Ledger.Timelines.Starts, func(s timeline.Start) bool { return s.ID == place.Timelines.Newest() })
 	isOfLaterTimeline := place.Timelines.Last().Began > r.Ledger.Timelines.Last().Began && !isOfOwnChain
 	isOfLaterTimeline = isOfLaterTimeline && place.Timelines.Last().Kept < r.Ledger.Height
@@ -121,10 +124,14 @@ func (f *Finding) take(commit []byte, r *health.Report) error {
 	if isOfLaterTimeline != f.IsOfLaterTimeline { // The heights of two timelines do not compare.
 		isFurther = isOfLaterTimeline
 	}
-	if isFurther && !isGivenUp {
+	if isFurther && !wasGivenUp(place, r) {
 		f.Height, f.Commit, f.IsOfLaterTimeline = place.Height, commit, isOfLaterTimeline
 	}
 	return nil
+}
+
+func wasGivenUp(place timeline.Place, r *health.Report) bool {
+	return place.Timelines.Last().Began < r.Ledger.Timelines.Last().Began && r.Ledger.Timelines.RulesOut(place)
 }
 
 func newestDecided(dir string) ([]byte, error) {
@@ -150,8 +157,8 @@ func newestArchived(dir string) ([]byte, error) {
 }
 
 // searchStore counts a block that was given up before, too. Its files are mixed with later ones, which it may hide.
-func searchStore(ctx context.Context, in Sources, known health.Storage) Finding {
-	f := Finding{Source: theStore}
+func searchStore(ctx context.Context, in Sources, r *health.Report) Finding {
+	f, known := Finding{Source: theStore}, r.Storage
 	// This comes first, so that a store which is mounted meanwhile is not taken for an empty one.
 	switch hasMark, err := archive.ListsMark(ctx, in.Store); {
 	case err != nil:
@@ -167,15 +174,16 @@ func searchStore(ctx context.Context, in Sources, known health.Storage) Finding 
 	if err == nil {
 		var newest *archive.Record
 		if newest, f.Height, err = archive.NewestStored(ctx, scratch, in.Store, in.MovedFiles...); newest != nil {
-			f.Commit = newest.Commit
+			header, err := handover.ParseHeader(r.ChainID, newest.Commit)
+			f.Commit, f.WasGivenUp = newest.Commit, err == nil && newest.Height == f.Height && wasGivenUp(timeline.PlaceOf(&header, header.Hash()), r)
 		}
 	}
 	f.Unread = cmp.Or(err, f.Unread)
 	return f
 }
 
-// searchStoreForLaterTimeline reads the files that were begun after the validator's newest block, whatever their heights.
-func searchStoreForLaterTimeline(ctx context.Context, in Sources, r *health.Report) Finding {
+// searchNewestFiles reads the store's files that were begun after the validator's newest block. Given-up files may be higher.
+func searchNewestFiles(ctx context.Context, in Sources, r *health.Report) Finding {
 	if r.Ledger.Height == 0 { // Every block is then a higher one.
 		return Finding{}
 	}
@@ -197,7 +205,7 @@ func searchStoreForLaterTimeline(ctx context.Context, in Sources, r *health.Repo
 			}
 		}
 	}
-	return Finding{Source: theStore, Unread: f.Unread}
+	return f
 }
 
 // covers returns nil if each source has been read or is given up by name, and each block found there is given up.
@@ -208,6 +216,8 @@ func (g GoAhead) covers(found []Finding) error {
 			return fmt.Errorf("%s may hold later blocks: %w. To go on without them, move it out of data/", f.Source, f.Unread)
 		case f.IsOfLaterTimeline && f.Height > g.GivenUpTo:
 			return fmt.Errorf("%s holds block %d of a later timeline, so this validator's newest blocks were given up: restore that copy, or revert its timeline with --give-up %[2]d", f.Source, f.Height)
+		case f.WasGivenUp && f.Height > g.GivenUpTo:
+			return fmt.Errorf("%s holds block %d, which an earlier restart gave up. It may hide true blocks: revert any with --give-up %[2]d", f.Source, f.Height)
 		case f.Height > max(g.Height, g.GivenUpTo):
 			return fmt.Errorf("%s holds block %d: restore its blocks, or revert blocks %d to %[2]d with --give-up %[2]d", f.Source, f.Height, g.Height+1)
 		case f.Unread != nil && !g.GivesUpStore:

@@ -5,30 +5,26 @@ The project's own testers left these. None has a number yet.
 | From | Lead | Seen |
 |---|---|---|
 | The check of the record | A second, smaller shrink has the first one's claim to priority, so an overload may hold it back for 4 s | By reading |
-| The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets | Not traced |
+| The test of protocol 3 | 4 of about 3,600 received envelopes never committed, in runs with restarts and resets. [Bug 2665](fixed/ordering/bug-2665-received-payments-are-dropped.md) may be the cause | Not traced |
 | The fix of the clients | A saturated TypeScript client takes 9 to 17 s to recover from an outage. The Go client's retries are not paced | Three runs; by reading |
 | The fix of receipts | The busiest lane at the peak is beyond its quota, and may often answer cancels with `unknown_outcome`. One run of `audit/desks` on a busy machine had 406 | Once |
 | The measure of costs | Among 60 validators on one disk, [the fill's p99 was 1.8 s and more](../runs/measurements/cost-of-the-fixes.md), where 0.2.0 gave 0.7 to 1.1 s. The syncs of bugs 1470 and 1602 may make a busy host hurt more. Time both under the same load on the disk | Two runs of six, those with the busiest host. The other four gave 0.8 to 0.9 s |
 | | A receipt's median p99 at the peak [rose from 0.6 s to over 0.8 s](../runs/measurements/cost-of-the-fixes.md) after 944255f9. Which fix did it is not known | In two series, one on a quiet host |
-| [The last check of the promises](fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md) | A wiped validator with a seat from after the genesis got no block for 9 s, while two others got theirs from the survivor. It chose a ledger of height 32, probably theirs, and waited `landingPatience` for that block before it tried the newest. The logs do not say why no block came | Once, not traced |
-| | The storm's `mayDoubt` excuses a leaver's `catching_up`, but not the `unknown_outcome` that its observer must make of it. With that excused too, the record of seed 503693 passes P51. The storm is unchanged, so `seats` with an observer can fail so again. It also holds P40 to 15 s where the promise allows 30 | Once, traced |
+| [The last check of the promises](fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md) | The storm's `mayDoubt` excuses a leaver's `catching_up`, but not the `unknown_outcome` that its observer must make of it. With that excused too, the record of seed 503693 passes P51. The storm is unchanged, so `seats` with an observer can fail so again. It also holds P40 to 15 s where the promise allows 30 | Once, traced |
 | The second test of the operator's tools | After a halt of 40 days, `ListOrders` took over 4 s | Once |
 | | An observer's or a killed node's `archive/seats` can be ahead of its ledger, as in bug 1204. | By reading |
 | The second check of the record | Takers passed ten received cancels in a split of two validators from two. That fits bug 1164 | Once, not traced |
 | | In an overload 28 received envelopes had no outcome. One may have been a move | Not traced |
-| The second test of the fixes to signing | Six validators rebooted just before a handover, and go-aheads of the wiped leaver and one other gave only one block | Once |
-| | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
-| | Given-up blocks in a cold store may hide true later ones. The eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
+| The second test of the fixes to signing | After a restore from a torn copy, nodes logged that no peer gave the outcomes of the last blocks | Not queried |
+| | Under protocol 3, the eight hashed heights before a change of seats are not scaled for fast blocks | By reading |
 | The fixes to the past | A validator on a restored archive neither serves nor vouches for a receipt that it cannot trace | By reading |
 | | A lone validator's first block after a kill takes 2.2 s, and a new client's first `Send` fails meanwhile with `unreachable`. `TestAReceiptOutlastsItsHeadersAndItsSigners` now waits for new blocks first, so [it no longer shows that](../tests/changed-tests-since-4c3007b0.md#the-review-since-d50411d3). The last release was not tried | Ten runs of ten |
 | The fixes to the bridge | A refund that a forged batch left out while no program ran is found only while validators keep that history | By reading. It is now [a stated bound](../impossible.md) |
 | | A restart in the last 3 s before 100 payments fall due may still lock | By calculation |
 | The fix of [bug 1611](fixed/bridge/bug-1611-batch-before-a-reading.md) | A program that starts after a thief's batch, and can never read the ledger's total, neither claims nor locks. Only the batch's signers guard that payment, for as long as one of them runs | By reading. It is now [a stated bound](../impossible.md) |
 | The third test of the bridge's fixes | After damage to the index, 8 of 24 Hyperliquid lists were still refused 16 s after a cold store had returned | Once, not traced |
-| [The failing runs](../runs/measurements/failing-runs.md#runs-that-failed-during-this-work) | After all lose their checkpoints, rebuilding them from anchors takes over the lab's 15 s on half a core each | Twice, on starved cores |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
-| The test of the last fixes | After restarts while its folder store was not mounted, a node refused blocks whose files were back and sound. Its `location` was the mount point itself | Seen, not traced |
 | The test of the fixes to stores | With one stored file whose reads hang, a wiped validator was not voting after 60 s. The test's own proxy may have caused it | Once |
 | The fourth test of the clients | A validator stayed unready for 90 s after a halt of 6 s, on busy cores. The logs were lost, and 60 more halts did not repeat it | Once |
 | The fixes to cancels | Of 56 restarts of all with a `halt_gap_us` of 0, two stopped trading for 8.9 and 12.7 s, and the rest for at most 6.6 s | Not traced |
@@ -38,7 +34,6 @@ The project's own testers left these. None has a number yet.
 | New seeds of the adversary | Beside three liars, restarted validators' saved floors cost a height three rounds, and [one was not back in 10 s](../runs/reviews/first-check-of-protocol-4.md#new-seeds-of-the-adversary-on-4bc97414) | Seed 410192. It passes now, but the code has changed its course, and the floors' rounds were not traced |
 | The one snapshot | After a crash of all at the peak, [blocks were cancel-only for 16 s](../decisions/recovery/one-snapshot.md#coming-back), while they read cancels that had been sent again | One run on 13 machines |
 | The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
-| The check of protocol 4 | A backup that is written into `data/` is put in the next backup | By hand |
 | [Runs on 60 machines](../runs/measurements/a-third-missing-on-uneven-hosts.md) | In a big crash on robbed hosts, 2,265 useful cancels were never received, and up to 1.6% of fills were stale. One validator took 100 s over a checkpoint, and did not catch up in time | One run |
 | The same | In another big crash 324 of 8.4 million useful cancels were answered `unknown_outcome` and never had an outcome, and the clients of 311 never saw their orders end. They are probably visitors whose orders ended while they were away, which the report now counts as `unwatched`. In a run of `crowd-and-whale`, of 214 such cancels none left a watched order open: 109 orders ended without them, and 105 were unwatched. No path was found by which a validator drops the cancel of an open order | Two runs |
 | The same | Under `crowd-and-whale.toml` one height took four rounds and 6.3 s, and the network then shed a quarter of its load | One run, not traced |

@@ -27,6 +27,14 @@ const (
 // formatMarker is the one marker that stays, in the data folder. Every release reads it, and so refuses what it would misread.
 var formatMarker = fmt.Sprint(formatPrefix, manifest.Format)
 
+const markedStoreFile = "marked-store"
+
+// IsOwnFile reports whether a file of that name, beside the stores, says something of them.
+func IsOwnFile(name string) bool {
+	isMarker := func(prefix string) bool { return strings.HasPrefix(name, prefix) && path.Ext(name) == "" }
+	return name == ManifestFile || name == markedStoreFile || slices.ContainsFunc([]string{formatPrefix, genesisPrefix, upgradePrefix}, isMarker)
+}
+
 func (d Folder) glob(pattern string) []string {
 	names, _ := fs.Glob(os.DirFS(string(d)), pattern) // fails only for a bad pattern
 	return names
@@ -56,7 +64,7 @@ func (d Folder) withMarkers(label manifest.Label) manifest.Label {
 // readMarkers adds to a manifest what it does not list yet.
 func (d Folder) readMarkers(m *manifest.Manifest) {
 	m.Format = d.withMarkers(m.Label).Format
-	if location, err := os.ReadFile(d.Path("marked-store")); err == nil {
+	if location, err := os.ReadFile(d.Path(markedStoreFile)); err == nil {
 		m.MarkedStore = string(location)
 	}
 	folders := slices.Concat(d.glob("damaged-*/"+manifest.Engine), d.glob("*/"+manifest.Archive), d.glob("earlier-*/*-*/"+manifest.Archive))
