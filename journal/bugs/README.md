@@ -639,6 +639,8 @@
 - [Bug 2663: a validator that fetched the chain took given-up blocks from a peer that still had them](fixed/recovery/bug-2663-given-up-blocks-are-fetched.md)
 - [Bug 2664: nodes that held a given-up change of seats never heard of the rollback](fixed/recovery/bug-2664-a-given-up-seat.md)
 - [Bug 2667: after the loss of every disk, the empty book of the genesis held up the true one for 5 s](fixed/recovery/bug-2667-the-empty-book-goes-first.md)
+- [Bug 2668: a backup of the data took in any file that lay in `data/`, even a backup of the keys](fixed/recovery/bug-2668-a-backup-in-a-backup.md)
+- [Bug 2669: given-up blocks in a cold store hid the true later ones from `halyard recover`](fixed/recovery/bug-2669-given-up-files-hide-true-ones.md)
 
 ## fixed/screen
 
