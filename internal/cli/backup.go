@@ -104,10 +104,15 @@ func backUpData(cmd *cobra.Command, home *config.Home, withoutBook bool, w io.Wr
 		return "", err
 	}
 	done = fmt.Sprintf("Backed up and verified %d files, %.1f MiB", len(m.Files), float64(m.Bytes())/(1<<20))
-	if head, isKnown := m.Heads["archive"]; isKnown {
-		return fmt.Sprintf("%s, with %s.", done, describeBlocks(head)), nil
+	if head, isKnown := m.Heads[manifest.Archive]; isKnown {
+		done += fmt.Sprintf(", with %s.", describeBlocks(head))
+	} else {
+		done += ", of a node that is stopped."
 	}
-	return done + ", of a node that is stopped.", nil
+	if m.ColdStore != "" {
+		done += " It only refers to the old blocks that are in the cold store."
+	}
+	return done, nil
 }
 
 func describeBlocks(archive manifest.Head) string {

@@ -45,6 +45,8 @@ func findKey(name string) (path string, err error) {
 		return "", fmt.Errorf("%w: you have no key yet: make one with `halyard keys new NAME`", errKey)
 	case isKeyFile(name):
 		return name, nil
+	case !keyNameSyntax.MatchString(name) && exists(name):
+		return "", fmt.Errorf("%w: the name of a key's file must end in %s: rename %s", errKey, keySuffix, name)
 	case !keyNameSyntax.MatchString(name) || !exists(keyPath(name)):
 		return "", fmt.Errorf("%w: you have no key named %q; `halyard keys list` shows yours", errKey, name)
 	}

@@ -85,11 +85,12 @@ func (d Folder) Update(change func(*manifest.Manifest) error) error {
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	lock, err := os.OpenFile(d.Path("LOCK"), os.O_RDONLY|os.O_CREATE, 0o644) // So root leaves none that the node's user cannot take.
+	lock, err := os.OpenFile(d.Path("LOCK"), os.O_RDONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	_ = lock.Chmod(0o644) // So root leaves none that the node's user cannot take, whatever its umask. Only an owner may do this.
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return &fs.PathError{Op: "lock", Path: string(d), Err: err}
 	}

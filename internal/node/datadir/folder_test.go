@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -336,4 +337,16 @@ func TestAFirstStartThatWasCutShortIsNoUnknownFormat(t *testing.T) {
 	require.NoError(t, d.Update(func(*manifest.Manifest) error { return d.markFormat() }))
 	d.touch("archive/LABEL.draft-1")
 	d.prepare(manifest.Start)
+}
+
+// Bug 2727.
+func TestTheLockThatRootLeavesCanBeTakenWhateverItsUmask(t *testing.T) {
+	d := newDisk(t)
+	defer syscall.Umask(syscall.Umask(0o077))
+	require.NoError(t, d.Update(func(*manifest.Manifest) error { return nil }))
+	for _, name := range []string{"LOCK", ManifestFile} {
+		info, err := os.Stat(d.Path(name))
+		require.NoError(t, err)
+		require.EqualValues(t, 0o644, info.Mode(), name)
+	}
 }
