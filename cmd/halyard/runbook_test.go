@@ -27,7 +27,8 @@ func TestTheRunbookIsShort(t *testing.T) {
 // and at last they all restore one archive.
 func TestTheRunbook(t *testing.T) {
 	g := newGuide(t, 4)
-	organiser := g.machine("organiser", "CUSTODIANS="+signature.KeyOf(config.NewKey()).String())
+	custodian := config.NewKey()
+	organiser := g.machine("organiser", "CUSTODIANS="+signature.KeyOf(custodian).String())
 	var operators []*machine
 	for i, name := range []string{"ana", "ben", "cy", "di"} {
 		m := g.machine(name, fmt.Sprint("PORT=", g.apiPort+i*portsEach), "PRICES="+steadyPrices(t))
@@ -80,6 +81,11 @@ func TestTheRunbook(t *testing.T) {
 
 	ana.follow("copy the data")
 	goOn()
+	must(t, config.WriteKey(trader.path("own.key"), custodian))
+	trader.do(`export HALYARD_KEY=own.key; own=$(halyard keys show)
+		halyard deposit send 1 "$own" 500 "$(halyard deposit sign 1 "$own" 500)"; halyard withdraw 10 bank --out receipt.json`)
+	verify := fmt.Sprintf("HALYARD_HOME=$(mktemp -d -p .) halyard receipt verify receipt.json --via http://127.0.0.1:%d", g.apiPort)
+	trader.do(verify)
 	each(operators, kill)
 	each(operators, func(m *machine) {
 		m.do(`rm -r "$DIR"`)
@@ -89,6 +95,9 @@ func TestTheRunbook(t *testing.T) {
 	each(operators[1:], start)
 	restart(2)
 	require.True(t, isToldOfARollback())
+	out, err := trader.shell(verify)
+	require.Error(t, err, "bug 2728: a custodian who asks a node is told to pay a given-up withdrawal: %s", out)
+	require.Regexp(t, "given up|rolled_back", out)
 
 	ana.do(`rm "$DATA_BACKUP"`)
 	ana.follow("copy the data")

@@ -206,7 +206,8 @@ func receiptCommand() *cobra.Command {
 	verify := define(&cobra.Command{
 		Use: "verify FILE", Short: "Check a receipt against the genesis",
 		Long: `Check a receipt against the genesis. That needs no network, unless an earlier command has seen so many
-of its signers retire that their keys could have forged it. Any node can then tie it to a recent block.`,
+of its signers retire that their keys could have forged it. Any node can then tie it to a recent block.
+With --via, that node must also show that no rollback has given the withdrawal up.`,
 		Example: "  halyard receipt verify withdrawal.json --genesis genesis.json", Args: usage.Arguments(1, 1),
 	}, mayNeedNetwork, verifyReceipt)
 	return usage.Family("receipt", "Fetch and check withdrawal receipts", "", get, verify)
@@ -225,11 +226,17 @@ func verifyReceipt(ctx context.Context, s *session, args []string) error {
 		return err
 	}
 	w, err := s.verifier.Withdrawal(&receipt)
-	if errors.Is(err, client.ErrOutlived) {
-		if s.genesisFlag != "" && s.viaFlag == "" {
-			return fmt.Errorf("%w\nAny node can show whether it is true: give one with --via URL", err)
-		}
+	isOutlived, namesNode := errors.Is(err, client.ErrOutlived), s.viaFlag != ""
+	if isOutlived && s.genesisFlag != "" && !namesNode {
+		return fmt.Errorf("%w\nAny node can show whether it is true: give one with --via URL", err)
+	}
+	if isOutlived || err == nil && namesNode {
 		err = s.online(ctx, false, func(ctx context.Context) (err error) {
+			if namesNode { // Only a recent block shows whether a rollback has given the receipt's up.
+				if _, err := s.client.LastBlock(ctx); err != nil {
+					return err
+				}
+			}
 			w, err = s.client.VerifyReceipt(ctx, &receipt)
 			return err
 		})
