@@ -22,8 +22,8 @@
 //     what has come. Freed: When its handler returns, unless a line below keeps it.
 //   - Messages waiting to be sent. Bound: 16 MiB and one more message, for each connection. Further ones are dropped. Freed: As
 //     the peer reads. All at once if it acknowledges nothing for 15 s.
-//   - An enquiry about seats. Bound: One at a time for each peer, 500 ms apart. The question has 64 bytes, and the answer 32
-//     MiB. A validator has 64 of its own open. Freed: When it is answered, or after 30 s.
+//   - An enquiry about seats. Bound: One at a time for each peer, and for all strangers together, 500 ms apart. The question
+//     has 64 bytes, and the answer 32 MiB. A validator has 64 of its own open. Freed: When it is answered, or after 30 s.
 //   - A stranger's news of seats. Bound: None while the validator is current. Otherwise four at a time, each from another host,
 //     500 ms apart, of 32 MiB. One is checked at a time. Freed: When it is checked, or after 10 s.
 package mesh

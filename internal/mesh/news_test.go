@@ -55,3 +55,28 @@ func TestStrangersGetFewPlacesAndEachHostOnlyOne(t *testing.T) {
 	d.dismiss("a")
 	require.True(t, d.admit("e"))
 }
+
+func TestAStrangersEnquiryGetsOnlyWhatIsMeantForStrangers(t *testing.T) {
+	own, ownKey, _ := ed25519.GenerateKey(nil)
+	peer, peerKey, _ := ed25519.GenerateKey(nil)
+	_, strangerKey, _ := ed25519.GenerateKey(nil)
+	for _, want := range []string{"", "for anyone"} {
+		m, err := Listen(Config{Listen: "127.0.0.1:0", Key: ownKey, Keys: []ed25519.PublicKey{own, peer}, Addresses: []string{"", ""}})
+		require.NoError(t, err)
+		t.Cleanup(func() { m.Close() })
+		m.HandleEnquiries(func([]byte) []byte { return []byte("for peers") })
+		if want != "" {
+			m.HandleStrangers(func([]byte) []byte { return []byte(want) })
+		}
+		m.Start()
+		ask := func(key ed25519.PrivateKey) string {
+			answer, _ := Enquire(t.Context(), Config{Key: key}, m.Addr().String(), []byte("?")) // A refusal is a hang-up.
+			return string(answer)
+		}
+		m.strangerEnquiring.Lock() // Another stranger has just asked.
+		require.Empty(t, ask(strangerKey))
+		require.Equal(t, "for peers", ask(peerKey))
+		m.strangerEnquiring.Unlock()
+		require.Equal(t, want, ask(strangerKey))
+	}
+}

@@ -40,6 +40,7 @@ The project's own testers left these. None has a number yet.
 | The same | While 19 are down and 20 lag, 2.7% of messages are not accepted, though every crossing order fills | Two runs |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
+| The fix of [bug 2667](fixed/recovery/bug-2667-the-empty-book-goes-first.md) | A lane counts as having a book once a snapshot has been read, though its replay may fail. It then takes orders that a reset may void, and does not refuse them | By reading, after a run in which validators with no book took payments |
 | Hints for signatures | They add about a quarter to gossip's bytes. `crowd-and-whale.toml` shed on 60 machines with them, and has not run on the same hosts without | One run |
 | [New seeds of the adversary](../runs/reviews/seeds-after-the-signed-restart.md) | Of four validators one is gone, and the others restart in turn with no book. One withholds its prevote for saved floors that the cut lacks, and the round then lasts 5.6 s | Seed 600491 on 163a0057. It is like 410192, and later code has changed its course |
 

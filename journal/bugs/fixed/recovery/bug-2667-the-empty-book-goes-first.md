@@ -6,4 +6,8 @@
 
 **The fix.** Only a donor that has a book gives its offer weight. The others' are still tried, beside the survivor's.
 
+**On real validators.** The storm ran `--schedule ruin --seed 2522 --observers 1 --sync-after 16 --delay 10 --seconds 200`, changed to wait for block 560, once before the fix and once after, on four busy cores.
+From its first question to its book, one wiped validator took 6.3 and 5.6 s before, and 0.8, 0.9 and 1.1 s after. The first run broke P40 three times, with waits of 18 to 23 s.
+The second passed. Its longest wait was 15.9 s, and three were over 15 s only by the storm's own time over go-aheads. No payment was lost after a restart in it.
+
 **Test.** `TestTheSnapshotOfThoseWithNoBookDoesNotHoldUpASurvivors`, which was seen to fail without the fix.
