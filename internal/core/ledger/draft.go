@@ -87,9 +87,10 @@ type Draft struct {
 	attested     attestedDeposits
 
 	groundwork
-	shadow                   *shadow // nil unless BeginShadow was called
-	leader                   *Draft  // nil, or the shadow's: see followShadow
-	closedBeforeDeleveraging int     // how many of closed
+	shadow                   *shadow    // nil unless BeginShadow was called
+	leader                   *Draft     // nil, or the shadow's: see followShadow
+	committed                *Committed // or nil; see Expect
+	closedBeforeDeleveraging int        // how many of closed
 
 	// These change nothing but speed: see prefetch.go and ExpectTraders.
 	tradersPerShard, ticketsPerShard int
@@ -233,6 +234,9 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 	digests = sync.OnceValue(digests)
 	d.Liquidate(func(*Liquidation) {})
 	if r := d.sealShadow(digests); r != nil {
+		return r
+	}
+	if r := d.sealAsCommitted(digests); r != nil {
 		return r
 	}
 	d.useFilledWallets()

@@ -82,11 +82,14 @@ type survey struct {
 func (d *Draft) BeginSurvey() {
 	_, hasBackstop := d.backstop()
 	mayDeleverage := !d.liquidationsWait() && !hasBackstop
+	willHash := d.committed == nil
 	go func() {
 		if d.rating(); mayDeleverage {
 			d.scoreAhead()
 		}
-		d.uneditedDirectory()
+		if willHash {
+			d.uneditedDirectory()
+		}
 	}()
 }
 

@@ -41,13 +41,15 @@ type Input struct {
 	Shadowed bool
 	// Known, unless it is nil, has the signatures of a shadowed block checked meanwhile too.
 	Known *signature.Memory
+	// Committed, unless it is nil, is what this block is known to have given. That spares sealing it: see ledger.Draft.Expect.
+	Committed *ledger.Committed
 }
 
 // After is the input that counts in a block which follows state: see lane.Span.Under.
 func (in Input) After(state *ledger.State) Input {
 	if in.Under != nil {
 		if judged, differs := in.Under(state.Charters(), state.Charters().At(in.Height)); differs {
-			judged.Shadowed, judged.Known = in.Shadowed, in.Known
+			judged.Shadowed, judged.Known, judged.Committed = in.Shadowed, in.Known, in.Committed
 			return judged
 		}
 	}

@@ -90,6 +90,7 @@ type comparison struct {
 	model   *model
 	matcher *Matcher // is undone and restored, and has several goroutines
 	steady  *Matcher // sees only the blocks that commit, and has one
+	follows bool     // that first matches each of them as one that has committed
 	state   *ledger.State
 	mirror  map[block.Level]unit.Lots // the depth as a subscriber has it, by levels of no size
 	ended   map[subjectOf]bool
@@ -126,7 +127,7 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 	}
 	c := &comparison{
 		T: t, traffic: traffic, model: &model{genesis: g, limits: bounds, people: map[unit.Address]*person{}},
-		matcher: New(g), steady: New(g), state: ledger.New(g),
+		matcher: New(g), steady: New(g), follows: seed%3 == 0, state: ledger.New(g),
 		mirror: map[block.Level]unit.Lots{}, ended: map[subjectOf]bool{}, seen: map[string]int{},
 	}
 	c.model.seen = c.seen
@@ -165,6 +166,13 @@ func (c *comparison) block() {
 	c.equal("encoded statements", got.EncodedStatements, wire.AppendList(wire.AppendUint(nil, in.Height), statements))
 	c.equal("their tree", got.StatementTree, merkle.Of(statements))
 	c.equal("body and ledger", []unit.Hash{got.Header.Body, got.Header.Ledger}, []unit.Hash{want.Header.Body, want.Header.Ledger})
+	if c.follows {
+		late := in
+		late.Shadowed, late.Committed = false, &ledger.Committed{Header: got.Header, State: got.State}
+		followed := c.steady.Run(c.state, late)
+		c.equal("header of a block that has committed", followed.Header, got.Header)
+		c.equal("that was not sealed again", followed.State == got.State, true)
+	}
 	c.equal("header of the steady matcher", got.Header, c.steady.Run(c.state, in).Header)
 	if c.traffic.signed { // and so was all before it
 		_, err := c.state.Check(in.Height, testkit.Certify(c.traffic.genesis, got.Header, got.Body))

@@ -39,6 +39,7 @@ type run struct {
 func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	rules := &m.genesis.Rules
 	draft := state.Begin(in.Height, in.Time, in.Cut)
+	draft.Expect(in.Committed)
 	draft.HashBook(m.hashBook)
 	m.book.Crew = m.crew(len(in.Envelopes))
 	m.book.LargestCrew = m.crew(math.MaxInt32)

@@ -187,7 +187,7 @@ func (r *Replica) replay(ctx context.Context, b *rebuilt, s, next step) (work un
 		return 0, fmt.Errorf("%w: the cut of block %d: %w", ErrDrift, s.header.Height, err)
 	}
 	awaitSaved := r.saveCut(s, b.state.Cut())
-	t := r.try(b.matcher.Run, b.state, InputOf(s.header.Height, s.header.Time, s.cut, span))
+	t := r.try(b.matcher.Run, b.state, s.input(span))
 	switch err := awaitSaved(); {
 	case t.Header != *s.header:
 		return 0, fmt.Errorf("%w: it does not give the header of block %d", ErrDrift, s.header.Height)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -31,6 +33,15 @@ type step struct {
 	header    *block.Header // nil for an empty block
 	cut       block.Cut
 	after     *ledger.State // nil once it is old, or older than the book
+}
+
+// input is that of a block that is not empty.
+func (s step) input(span gossip.Span) match.Input {
+	in := InputOf(s.header.Height, s.header.Time, s.cut, span)
+	if s.after != nil {
+		in.Committed = &ledger.Committed{Header: *s.header, State: s.after}
+	}
+	return in
 }
 
 // backlog is the most recent committed blocks. It has its own lock so that

@@ -550,3 +550,38 @@ func TestASavedBookOfALaterReleaseStopsTheValidatorAndIsKept(t *testing.T) {
 		t.Errorf("the book ended with %v, and the checkpoint is %v", err, store.Label())
 	}
 }
+
+func TestABookThatTakesTheVotersLedgerStillFindsThatItHasDrifted(t *testing.T) {
+	for name, spoil := range map[string]func(*gossip.Span){
+		"nothing":  func(*gossip.Span) {},
+		"the body": func(s *gossip.Span) { s.Reports = nil },
+		"the book": func(s *gossip.Span) { s.Envelopes = nil },
+	} {
+		h := newHistory()
+		h.addOrder(200)
+		span := h.spans[1]
+		spoil(&span)
+		h.spans[1] = span
+		r := New(Config{Lanes: h, Publish: func(unit.Height, *match.Result) {}, Logger: slog.New(slog.DiscardHandler)}, 0, h.states[0])
+		r.Committed(1, 0, h.results[1], h.states[1])
+		err := r.follow(t.Context(), 1)
+		if isSpoilt := name != "nothing"; errors.Is(err, ErrDrift) != isSpoilt || r.Position.Load().At(1) == isSpoilt {
+			t.Errorf("with %s spoilt, the book is at height %d: %v", name, r.Position.Load().Height, err)
+		}
+	}
+}
+
+func TestAWitnessIsNotGivenAMatchThatWasNotSealed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHistory()
+		v := newValidator(t, h, 0)
+		v.cutsSync = make(chan struct{}) // so the block is matched, and the book stays before it
+		v.trade(1)
+		header := h.results[1].Header
+		_, err := v.Try(header.Parent, InputOf(1, header.Time, h.states[1].Cut(), h.spans[1]))
+		require.ErrorIs(t, err, ErrMoved)
+		close(v.cutsSync)
+		synctest.Wait()
+		v.requireBook()
+	})
+}

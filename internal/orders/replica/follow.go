@@ -153,7 +153,7 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	span, err := r.ahead.read(attempt, r.cfg.Lanes, from, s, next)
 	switch {
 	case err == nil:
-		return r.followWith(s, from, InputOf(height, s.header.Time, s.cut, span))
+		return r.followWith(s, from, s.input(span))
 	case attempt.Err() == nil:
 		return fmt.Errorf("reading the cut of committed block %d: %w", height, err)
 	case r.Position.Load().At(height-1) && r.cfg.Lanes.Forgotten(height, r.blank()):

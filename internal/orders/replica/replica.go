@@ -4,7 +4,8 @@
 // The book needs gossip and the ledger does not, so the book may trail. It
 // therefore keeps its own ledger state, at its own height. It repeats the match
 // of every committed block and must arrive at the same header, so a book that
-// drifts is found in the very block where it does.
+// drifts is found in the very block where it does. For a recent block the same body and
+// outcomes are enough, since the voter has worked out the ledger that they give.
 //
 // A validator's book moves only to heights that it could reach again from its own disk; see disk.go.
 // So after a restart it is a book that trails, at the height of its last checkpoint.
@@ -125,7 +126,9 @@ func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	defer r.mu.Unlock()
 	switch at := r.Position.Load(); {
 	case at.At(in.Height-1) && r.state.Root() == parent:
-		if r.isTrying(0, in) {
+		if r.isTrying(0, in) && r.trials[0].isPartial {
+			return nil, ErrMoved // The block has committed, and the book is about to follow it.
+		} else if r.isTrying(0, in) {
 			return r.trials[0].Result, nil
 		}
 		if err := r.state.Charters().CheckProtocol(in.Height); err != nil {

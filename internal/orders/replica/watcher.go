@@ -40,6 +40,7 @@ type trial struct {
 	*match.Result
 	envelopes []*envelope.Envelope
 	took      time.Duration
+	isPartial bool // it was known to have committed, and so may lack what a witness needs
 }
 
 func (t trial) work() (work unit.Work) {
@@ -64,7 +65,7 @@ func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent
 	r.matching.set(true, began)
 	result := run(parent, in)
 	r.matching.set(false, time.Now())
-	return trial{result, in.Envelopes, time.Since(began)}
+	return trial{result, in.Envelopes, time.Since(began), in.Committed != nil}
 }
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.

@@ -2,7 +2,7 @@
 
 Status: current. It follows [the ledger's heavy blocks](../ledger/heavy-blocks.md).
 
-**The match itself is no quicker.** Its profile is flat, so the changes here are to what runs beside it and after it. [Collecting between matches](../operations/collecting-between-matches.md) gained most.
+**A witness's match is no quicker.** Its profile is flat, so the changes here are to what runs beside it and after it. [Collecting between matches](../operations/collecting-between-matches.md) gained most.
 
 ## The problem
 
@@ -15,6 +15,7 @@ A share is of a real validator's processor time before the change. Those savings
 
 | Change | Gain |
 |---|---|
+| A book that follows a recent block takes the voter's ledger: see below | The peak: 72.6 ms of CPU became 64.6, and 24.4 of time 22.4. The big crash: 450 became 376, and 157 became 139 |
 | An account's fills are found through two flat lists, and not a map of slices | Every client's news of a block waits for that. With 45,000 fills, 1.7 ms for 13.8 (`BenchmarkFillsOf`, three runs each in turn) |
 | The archive keeps the encodings and the tree that the match has made | The first reader of a block's outcomes no longer encodes and hashes them while the others wait, nor does a book that trails encode them to write them. Not timed apart |
 | A validator that comes back fetches no old statements while its book advances | They were 9%, and came at ten blocks a second where the book replays twelve |
@@ -22,6 +23,15 @@ A share is of a real validator's processor time before the change. Those savings
 | A long list grows fourfold as it is decoded | With the rows above, the rig makes 3 to 5% less garbage |
 | A restore reads each order's path into the same room | 0.2 s of CPU for 3 million orders, in one pair of runs. **No gain in its time** |
 | A checkpoint stops giving way once it has taken a period and a quarter | See below. Not measured |
+
+## A block that was sealed twice
+
+A validator that is too late to witness a block checks it as a voter, and then matches it for its book. On a crash day those were a sixth of all matches, and an observer's are all so.
+The match sealed the ledger again, only to compare its root and throw it away. But a voter needs only the parent and the body, so the same body proves the same ledger.
+The match now stops at the body, and is still held to the header's statements and book. If the body differs it seals as before, so that the error shows both headers.
+
+The figures are of `BenchmarkFollowCommitted` on four cores of a busy machine, in one run of 90 blocks, each matched both ways in turn.
+It helps only a book that is within 8 blocks, since [older ledgers are not kept](../ledger/heavy-blocks.md#memory).
 
 ## The checkpoint of 100 s
 
