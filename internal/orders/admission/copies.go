@@ -34,7 +34,7 @@ const (
 	// fallsShort says that it has gone without its placements, and that one of its replacements may do nothing then.
 	fallsShort marks = 1 << 12
 	unheeded   marks = 1 << 13 // the first block to take it may have left a cancel undone
-	retried    marks = 1 << 14 // it is a retry, and is held; like the first four, it has a bit above it
+	retried    marks = 1 << 14 // it is a retry with no flag, and is held; like the first four, it has a bit above it
 
 	// An entry keeps its marks in the bits of the fingerprint that its bucket already implies.
 	markBits = copyBuckets - 1

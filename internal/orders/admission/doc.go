@@ -31,9 +31,11 @@
 // # Which cancels go first
 //
 // A validator that is current always takes a cancel of an order that is open or on its way, and passes it on ahead of other
-// envelopes. It does so even while the chain is halted. Only a retry that another validator has passed on already may be held
-// back, until its account's next envelope without a cancel. A node that is behind or cut off takes the cancel too. The answer is unknown_outcome whenever the node cannot tell that
-// the cancel is safe, as when too few validators hold it or too much waits ahead of it.
+// envelopes. It does so even while the chain is halted. Only a retry that is over a second old, and that another validator
+// has passed on already, may be held back until blocks have read past its time. Unless it is flagged as a backup, its account's
+// next envelope without a cancel ends that wait. A node that is behind or cut off takes the cancel too. The answer is
+// unknown_outcome whenever the node cannot tell that the cancel is safe, as when too few validators hold it or too much waits
+// ahead of it.
 //
 // If a busy validator has not seen a cancel's order, it answers unknown_outcome, keeps the cancel, and passes it on when the
 // order appears. It keeps it for 35 s, or about 7 s if it has very many, and through any halt. If the order never appears, the
@@ -140,8 +142,8 @@
 //
 //   - A cancel of an open order is not shed. How: The cancel goes ahead of other envelopes, without the placements beside it if
 //     need be. Test: TestOnlyCancelsOfOpenOrdersPassAFullQueue, TestAHaltedLaneTakesEveryUsefulCancelAndNoOrder.
-//   - A cancel that is called received outlives its validator. How: It is never held for another lane, and its receipt waits
-//     until it is assured. Test: TestACancelIsNeverHeldForAnotherLane, TestACancelIsAssuredOnceMoreHoldItThanCanFail.
+//   - A cancel that is called received outlives its validator. How: Its receipt waits until it is assured, whichever lane
+//     has it. Test: TestACancelIsNeverHeldForAnotherLane, TestACancelIsAssuredOnceMoreHoldItThanCanFail.
 //   - Quotes are not taken after a halt, or while cancels are held up in a third of the lanes. How: Blocks are then
 //     cancel-only, for a bounded time. Test: TestNothingTakesLiquidityAfterAHaltUntilAQuorumHasReported,
 //     TestNobodyCanHoldBlocksCancelOnly.

@@ -30,6 +30,7 @@ func (q *Queue) Outstanding() (cancels []Outstanding) {
 		add(d.waiting)
 	}
 	add(q.ordinary.items...)
+	add(q.retries.backups...)
 	for _, account := range q.retries.accounts {
 		add(q.retries.held[account]...)
 	}

@@ -2,9 +2,11 @@ package admission
 
 // When blocks are slow, so are the receipts of cancels, and their senders try other validators. If each carried its
 // copy, the load would double just when there is least room, and the copy would only queue behind the first.
-// So while this lane's own receipts are late, a retry that another lane already has waits here until blocks have
-// read past the first copy's time. If this lane does better than that one, or blocks are prompt, it is carried at once.
-// So it is when its account sends an envelope without a cancel, which must not pass it.
+// So a retry that another lane already has waits here until blocks have read past the first copy's time.
+// If blocks are prompt, they have done so by the time that it comes.
+//
+// That is all for a retry that is flagged as a backup. The sender of any other may rely on its place in the stream, or want
+// a receipt. So it waits only while this lane's own receipts are late, and until its account sends an envelope without a cancel.
 
 import (
 	"slices"
@@ -23,9 +25,10 @@ const (
 // retries are those with a cancel that wait for another lane.
 type retries struct {
 	shelf
-	held       map[unit.Address][]waiting
-	accounts   []unit.Address // the keys of held, oldest first
-	reviewedAt unit.Time      // the readUntil of the last review
+	backups    []waiting
+	held       map[unit.Address][]waiting // those that are not flagged
+	accounts   []unit.Address             // the keys of held, oldest first
+	reviewedAt unit.Time                  // the readUntil of the last review
 }
 
 // readUntil is the time before which blocks have taken all that was signed, if it was sent to a lane that works.
@@ -35,36 +38,55 @@ func (q *Queue) readUntil() unit.Time {
 
 // isEarlyRetry reports whether it is too soon to tell that the lane which has w has failed it.
 func (q *Queue) isEarlyRetry(w waiting, known marks, now unit.Time) bool {
-	signed := w.SignedAt()
-	return q.terms.ReceiptsAreLate && known.any(heard.of(w.Envelope)) && now-signed > retryAge && signed >= q.readUntil() &&
-		w.EndsOrders() && q.retries.hasRoom(w)
+	isRetry := known.any(heard.of(w.Envelope)) && now-w.SignedAt() > retryAge && w.EndsOrders()
+	return isRetry && q.retryMayWait(w) && q.retries.hasRoom(w)
+}
+
+func (q *Queue) retryMayWait(w waiting) bool {
+	return (w.IsBackup || q.terms.ReceiptsAreLate) && w.SignedAt() >= q.readUntil()
+}
+
+// markOfRetry tells the two kinds apart. Anyone who has seen an envelope can flag it, and must not get its owner's copy held by that.
+func markOfRetry(w waiting) marks {
+	if w.IsBackup {
+		return onStandby
+	}
+	return retried
 }
 
 func (q *Queue) holdRetry(w waiting) {
-	q.retries.add(w)
-	q.copies.advance(w.Envelope, retried)
-	held, isListed := q.retries.held[w.Account]
-	if !isListed {
-		q.retries.accounts = append(q.retries.accounts, w.Account)
-	}
-	q.retries.held[w.Account] = append(held, w)
-}
-
-// reviewRetries drops the retries that have committed, and takes over those that blocks have passed by, or that could now get a receipt.
-func (q *Queue) reviewRetries(now unit.Time) {
-	r, readUntil, isLate := &q.retries, q.readUntil(), q.terms.ReceiptsAreLate
-	if readUntil == r.reviewedAt && isLate {
+	r := &q.retries
+	r.add(w)
+	q.copies.advance(w.Envelope, markOfRetry(w))
+	if w.IsBackup {
+		r.backups = append(r.backups, w)
 		return
 	}
-	r.reviewedAt = readUntil
+	held, isListed := r.held[w.Account]
+	if !isListed {
+		r.accounts = append(r.accounts, w.Account)
+	}
+	r.held[w.Account] = append(held, w)
+}
+
+// reviewRetries drops the retries that have committed, and takes over those that may wait no longer.
+func (q *Queue) reviewRetries(now unit.Time) {
+	r := &q.retries
+	hasEnded := func(w waiting) bool {
+		mustWait := q.retryMayWait(w) && q.IsUncommitted(w.Envelope)
+		if !mustWait {
+			q.endRetry(w, now)
+		}
+		return !mustWait
+	}
+	if readUntil := q.readUntil(); readUntil != r.reviewedAt {
+		r.reviewedAt = readUntil
+		r.backups = slices.DeleteFunc(r.backups, hasEnded)
+	} else if q.terms.ReceiptsAreLate {
+		return
+	}
 	r.accounts = slices.DeleteFunc(r.accounts, func(account unit.Address) bool {
-		r.held[account] = slices.DeleteFunc(r.held[account], func(w waiting) bool {
-			mustWait := isLate && w.SignedAt() >= readUntil && q.IsUncommitted(w.Envelope)
-			if !mustWait {
-				q.endRetry(w, now)
-			}
-			return !mustWait
-		})
+		r.held[account] = slices.DeleteFunc(r.held[account], hasEnded)
 		isDone := len(r.held[account]) == 0
 		if isDone {
 			delete(r.held, account)
@@ -73,7 +95,7 @@ func (q *Queue) reviewRetries(now unit.Time) {
 	})
 }
 
-// releaseRetries ends the wait of all of an account's.
+// releaseRetries ends the wait of those of an account's that are not flagged.
 func (q *Queue) releaseRetries(account unit.Address, now unit.Time) {
 	for _, w := range q.retries.held[account] {
 		q.endRetry(w, now)
@@ -84,7 +106,8 @@ func (q *Queue) releaseRetries(account unit.Address, now unit.Time) {
 // endRetry takes over a retry that was held, unless it has committed.
 func (q *Queue) endRetry(w waiting, now unit.Time) {
 	q.retries.remove(w)
-	q.copies.unmark(w.Envelope, retried|retried.of(w.Envelope))
+	mark := markOfRetry(w)
+	q.copies.unmark(w.Envelope, mark|mark.of(w.Envelope))
 	if q.IsUncommitted(w.Envelope) {
 		q.takeOver(w, now)
 	}

@@ -72,3 +72,61 @@ func TestAHeldRetryStaysAheadOfItsAccountsLaterOrders(t *testing.T) {
 		t.Error("the retry is still held")
 	}
 }
+
+// backUpLater is retryLater for a copy that is flagged, at a lane whose own receipts are prompt.
+func backUpLater(t *testing.T, blocksAreSlow bool) (r *rig, plain, backup *envelope.Envelope) {
+	r = newRoomyRig(t)
+	r.rest(1, 7)
+	plain = r.envelope(1, cancel(7), place)
+	r.hear(plain)
+	r.halted = blocksAreSlow
+	r.wait(1300 * unit.Millisecond)
+	backup = new(*plain)
+	backup.IsBackup = true
+	if err := r.offer(backup); err != nil {
+		t.Fatal(err)
+	}
+	return r, plain, backup
+}
+
+func TestAFlaggedRetryIsNotCarriedThoughItsAccountGoesOnTrading(t *testing.T) {
+	r, _, backup := backUpLater(t, true)
+	later := r.envelope(1, place)
+	if err := r.offer(later); err != nil {
+		t.Fatal(err)
+	}
+	if r.wait(unit.Second); !r.hasCarried(later) || r.hasCarried(backup) {
+		t.Fatalf("the order was carried: %v; the retry: %v", r.hasCarried(later), r.hasCarried(backup))
+	}
+	if r.Standing(backup.Fingerprint) != Pending || r.offer(backup) != errHasIt || len(r.Outstanding()) != 1 {
+		t.Errorf("it has the standing %d, and %d cancels are outstanding", r.Standing(backup.Fingerprint), len(r.Outstanding()))
+	}
+	r.Committed([]*envelope.Envelope{backup})
+	r.halted = false
+	if r.wait(unit.Second); r.hasCarried(backup) || r.Standing(backup.Fingerprint) != Assured || r.retries.shelf != (shelf{}) {
+		t.Errorf("after its commit it has the standing %d; carried: %v", r.Standing(backup.Fingerprint), r.hasCarried(backup))
+	}
+}
+
+func TestAFlaggedRetryIsCarriedOnceBlocksHavePassedTheFirstCopyBy(t *testing.T) {
+	if r, _, backup := backUpLater(t, false); !r.hasCarried(backup) {
+		t.Error("it was held while blocks were prompt")
+	}
+	r, _, backup := backUpLater(t, true)
+	r.Reached(r.now)
+	if r.wait(tick); !r.hasCarried(backup) {
+		t.Error("it was still held after a block had left it out")
+	}
+}
+
+func TestAStrangersFlagDoesNotHoldItsOwnersRetry(t *testing.T) {
+	r, plain, backup := backUpLater(t, true)
+	if err := r.offer(plain); err != nil || !r.hasCarried(plain) {
+		t.Fatalf("the owner's copy got %v; carried: %v", err, r.hasCarried(plain))
+	}
+	before := len(r.carried)
+	r.Reached(r.now)
+	if r.wait(tick); len(r.carried) != before || r.Standing(backup.Fingerprint) != Pending {
+		t.Errorf("%d more were carried, and the standing is %d", len(r.carried)-before, r.Standing(backup.Fingerprint))
+	}
+}

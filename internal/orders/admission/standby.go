@@ -1,10 +1,8 @@
 package admission
 
 // This file holds backups: envelopes whose sender says that another node has them too. A backup is carried only if no
-// other lane gets it into a block. One with a cancel is never held: by the time that the other lane is seen to
-// have failed, a taker may have passed it.
-//
-// Nothing else is ever held, so what other lanes carry cannot delay or reorder an account's other envelopes.
+// other lane gets it into a block. One with a cancel is not held on its sender's word: by the time that the other lane
+// is seen to have failed, a taker may have passed it. retries.go has the exception.
 
 import (
 	"maps"

@@ -32,7 +32,7 @@ func (q *Queue) Standing(f unit.Fingerprint) Standing {
 		return Assured
 	case known.any(fallsShort) && !known.any(carried.ofWhole()):
 		return Doubtful
-	case known.any(queued | carried | retried):
+	case known.any(queued | carried | retried | onStandby):
 		return Pending
 	}
 	return Doubtful
