@@ -40,9 +40,12 @@ func (c *Client) dispatch() {
 
 // An offer is some parcels on their way to one validator.
 type offer struct {
-	to       int // in Client.conns
-	parcels  []*parcel
-	isBackup bool
+	to      int // in Client.conns
+	parcels []*parcel
+}
+
+func (o offer) isBackup() bool {
+	return !slices.ContainsFunc(o.parcels, func(p *parcel) bool { return !p.goesAsBackup })
 }
 
 func (o offer) envelopes() []*envelope.Envelope {
@@ -54,14 +57,17 @@ func (o offer) envelopes() []*envelope.Envelope {
 }
 
 // runs splits an offer wherever envelopes that end orders meet others, since a response waits for all of its receipts.
+// It does so too where backups meet others, since a request has one flag.
 func (o offer) runs() (runs []offer) {
 	for rest := o.parcels; len(rest) > 0; {
-		isOtherKind := func(p *parcel) bool { return p.envelope.EndsOrders() != rest[0].envelope.EndsOrders() }
+		isOtherKind := func(p *parcel) bool {
+			return p.envelope.EndsOrders() != rest[0].envelope.EndsOrders() || p.goesAsBackup != rest[0].goesAsBackup
+		}
 		count := slices.IndexFunc(rest, isOtherKind)
 		if count < 0 {
 			count = len(rest)
 		}
-		runs = append(runs, offer{o.to, rest[:count], o.isBackup})
+		runs = append(runs, offer{o.to, rest[:count]})
 		rest = rest[count:]
 	}
 	return runs
@@ -83,17 +89,17 @@ func (c *Client) takeDue() (offers []offer, next time.Time) {
 		if !p.awaitedBy.IsZero() {
 			silent := p.offeredTo()
 			c.config.Logger.Info("sending again for want of an outcome", "after", c.conns[silent].endpoint)
-			if c.outbox.wasLeftOut(p) {
+			if c.preferred.Load() == int64(silent) && c.outbox.mayLeaveSilent(p, time.Now()) {
 				c.demote(silent, fmt.Errorf("%w: it received an envelope that no block has taken", ErrNoOutcome))
 			}
 		}
+		p.goesAsBackup = c.outbox.isBackup(p)
 		index := c.outbox.choose(p, int(c.preferred.Load()))
 		byValidator[index] = append(byValidator[index], p)
 	}
-	isNeeded := func(p *parcel) bool { return !c.outbox.isBackup(p) }
 	for index, all := range byValidator {
 		for parcels := range slices.Chunk(c.outbox.withEarlierLinks(all, index, time.Now()), maxEnvelopes) {
-			offers = append(offers, offer{index, parcels, !slices.ContainsFunc(parcels, isNeeded)})
+			offers = append(offers, offer{index, parcels})
 		}
 	}
 	return offers, next
@@ -104,7 +110,7 @@ func (c *Client) takeDue() (offers []offer, next time.Time) {
 func (c *Client) begin(o offer) (finish func(context.Context)) {
 	conn := c.conns[o.to]
 	call := func(ctx context.Context) {
-		receipts, err := conn.submit(ctx, o.envelopes(), o.isBackup)
+		receipts, err := conn.submit(ctx, o.envelopes(), o.isBackup())
 		c.answered(o, receipts, err)
 	}
 	s := c.session.Load()
@@ -114,7 +120,7 @@ func (c *Client) begin(o offer) (finish func(context.Context)) {
 	runs := o.runs()
 	requests := make([]*request, len(runs))
 	for i, run := range runs {
-		requests[i] = s.enqueue(run.envelopes(), run.isBackup)
+		requests[i] = s.enqueue(run.envelopes(), run.isBackup())
 	}
 	return func(ctx context.Context) {
 		if s.failsToOpen(ctx) {

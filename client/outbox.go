@@ -50,6 +50,8 @@ type parcel struct {
 	// the same, so "replayed" is good news after that too.
 	turnedAway bool
 	copied     bool // it has gone ahead of a later link of its chain, which is a third cause of that
+
+	goesAsBackup bool // in its newest offer
 }
 
 func (p *parcel) has(is func(*Ticket) bool) bool { return slices.ContainsFunc(p.tickets, is) }
@@ -176,7 +178,12 @@ func (o *outbox) wasLeftOut(p *parcel) bool {
 
 // isBackup reports whether a parcel that is due is most likely still on its way: a validator has received it,
 // and the block that should take it has yet to come. One that such a block has left out must not wait again.
+//
+// Of a cancel that is left to the validator. It holds one back only if it has itself seen it in a lane that blocks have yet to read.
 func (o *outbox) isBackup(p *parcel) bool {
+	if p.mayHaveArrived && p.envelope.EndsOrders() {
+		return true
+	}
 	return !p.awaitedBy.IsZero() && !o.lastCut.Clock().After(p.awaitedBy)
 }
 

@@ -25,6 +25,13 @@ func (o *outbox) mayLeaveBusy(now time.Time) bool {
 	return true
 }
 
+// mayLeaveSilent reports whether to move on from the preferred validator, for want of a parcel's outcome.
+// Unless a block that was cut well after the receipt lacks it, it may only be that blocks are slow.
+func (o *outbox) mayLeaveSilent(p *parcel, now time.Time) bool {
+	blocksArePrompt := o.lastCut.Clock().After(p.awaitedBy.Add(-o.config.Patience / 2))
+	return o.wasLeftOut(p) && (blocksArePrompt || o.mayLeaveBusy(now))
+}
+
 // isInDoubt reports whether the newest offer's validator may well be carrying the parcel's cancels, but could not vouch for them.
 func (p *parcel) isInDoubt() bool {
 	return refusal.CodeOf(p.failure) == refusal.UnknownOutcome && !p.awaitedBy.IsZero()

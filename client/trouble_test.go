@@ -21,7 +21,7 @@ func newRequoter() *requoter {
 	return r
 }
 
-// run returns the offers that were no backups.
+// run returns the offers, but for the backups that a validator would hold: those that are over a second old.
 func (r *requoter) run(cancels int, hasDoubt func(validator int) bool) (offers []offered) {
 	start := r.now
 	for i := range cancels {
@@ -34,7 +34,7 @@ func (r *requoter) run(cancels int, hasDoubt func(validator int) bool) (offers [
 			}
 			for _, p := range due {
 				isBackup, to, verdict := r.isBackup(p), r.choose(p, r.preferred), error(nil)
-				if !isBackup {
+				if !isBackup || r.now.Sub(p.envelope.Nonce.Time().Clock()) <= time.Second {
 					offers = append(offers, offered{p.envelope, to, r.now.Sub(start)})
 				}
 				if hasDoubt(to) {
@@ -95,5 +95,45 @@ func TestAClientDoesNotGoRoundValidatorsThatAllHaveDoubts(t *testing.T) {
 	}
 	if len(offers) != 20 || c.preferred.Load() != promptTries {
 		t.Errorf("20 more cancels made %d offers, and validator %d is preferred", len(offers), c.preferred.Load())
+	}
+}
+
+func TestACancelInDoubtFollowsTheClientAsABackup(t *testing.T) {
+	r := newRehearsal()
+	r.send(Cancel(1))
+	doubted := r.parcels[0]
+	if r.isBackup(doubted) {
+		t.Error("the first offer is a backup")
+	}
+	r.run(time.Second, func(*envelope.Envelope) error { return refusal.Errorf(refusal.UnknownOutcome, "it cannot tell") })
+	r.send(Cancel(2))
+	r.follow(1, r.now)
+	due, _ := r.take(r.now)
+	for _, p := range due {
+		p.goesAsBackup = r.isBackup(p)
+	}
+	runs := offer{1, due}.runs()
+	if len(runs) != 2 || runs[0].parcels[0] != doubted || !runs[0].isBackup() || runs[1].isBackup() {
+		t.Errorf("it and a new cancel go as %+v", runs)
+	}
+}
+
+func TestMovesForWantOfAnOutcomeArePacedOnlyWhileBlocksAreSlow(t *testing.T) {
+	const tries = 8
+	for cutAfter, want := range map[time.Duration]int{-time.Second: 0, DefaultPatience / 4: promptTries, DefaultPatience * 3 / 4: tries} {
+		r := newRehearsal()
+		r.send(Cancel(1))
+		received := r.now
+		r.run(DefaultPatience, receiving)
+		r.noteBlock(unit.TimeOf(received.Add(cutAfter)), r.now)
+		moves := 0
+		for range tries {
+			if r.mayLeaveSilent(r.parcels[0], r.now) {
+				moves++
+			}
+		}
+		if moves != want {
+			t.Errorf("with a cut %v after the receipt, it moved %d times and not %d", cutAfter, moves, want)
+		}
 	}
 }

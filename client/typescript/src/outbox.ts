@@ -1,6 +1,6 @@
 // What to send, when, and to which validator. This computes only: the sender makes the requests.
 
-import type { Action } from "./action.js";
+import { type Action, isCancel, isEdit } from "./action.js";
 import type { Fill } from "./block.js";
 import { blamesRequest, HalyardError, messageOf, Refusal } from "./errors.js";
 import type { Rules } from "./genesis.js";
@@ -78,6 +78,8 @@ export interface OutboxOptions {
 const isUrgent = (p: Parcel) => p.entries.some((entry) => cancels(entry) || replaces(entry));
 const backsOff = (p: Parcel) => p.entries.some(places) && !isUrgent(p);
 const onlyCancels = (p: Parcel) => p.envelope.actions.every((action) => cancels({ action }));
+export const endsOrders = ({ envelope }: Parcel) =>
+  envelope.actions.some((a, i) => isCancel(a) || (a.kind === "place" && a.replaces && !isEdit(envelope.actions, i)));
 const codeOf = (error: unknown) => (error instanceof Refusal ? error.code : "");
 export const saysBusy = (error: unknown) => BUSY.includes(codeOf(error));
 /** Whether the newest offer's validator may well be carrying the parcel's cancels, but could not vouch for them. */
@@ -221,6 +223,14 @@ export class Outbox {
     return true;
   }
 
+  /**
+   * Whether to move on from the preferred validator, for want of a parcel's outcome. Unless a block that was cut well
+   * after the receipt lacks it, it may only be that blocks are slow.
+   */
+  mayLeaveSilent(p: Parcel, now: Time): boolean {
+    return this.wasLeftOut(p) && (this.#lastCut > p.awaitedBy! - this.options.patience / 2 || this.mayLeaveBusy(now));
+  }
+
   /** Makes due the parcels in doubt that the preferred validator has not had. */
   follow(preferred: number, now: Time): void {
     for (const p of this.#parcels) {
@@ -251,8 +261,11 @@ export class Outbox {
   /**
    * Whether a parcel that is due is most likely still on its way: a validator has received it, and the block that should
    * take it has yet to come. One that such a block has left out must not wait again.
+   *
+   * Of a cancel that is left to the validator. It holds one back only if it has itself seen it in a lane that blocks have yet to read.
    */
   isBackup(p: Parcel): boolean {
+    if (p.mayHaveArrived && endsOrders(p)) return true;
     return p.awaitedBy !== undefined && this.#lastCut <= p.awaitedBy;
   }
 

@@ -1,13 +1,13 @@
 // Getting one account's actions into blocks, and hearing what became of them.
 
-import { type Action, isCancel, isEdit, mayWait, type Order } from "./action.js";
+import { type Action, isCancel, mayWait, type Order } from "./action.js";
 import type { Block } from "./block.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError, malformed } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
 import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
-import { Outbox, type Parcel, saysBusy } from "./outbox.js";
+import { endsOrders, Outbox, type Parcel, saysBusy } from "./outbox.js";
 import { checkPayeeOf } from "./payee.js";
 import type { Pool } from "./pool.js";
 import { twapLifetimeMs } from "./twap.js";
@@ -71,18 +71,17 @@ function checkDeadlineOf(action: Action, now: Time): void {
     throw malformed(`a deadline is in microseconds since 1970, and ${action.deadline} is long past; use timeOf(Date.now() + ms)`);
 }
 
-const endsOrders = ({ envelope }: Parcel) =>
-  envelope.actions.some((a, i) => isCancel(a) || (a.kind === "place" && a.replaces && !isEdit(envelope.actions, i)));
-
 /**
  * Cuts parcels into requests. A response waits for all of its receipts, and those of cancels take long.
  * So where requests keep their order, they are also cut wherever envelopes that end orders meet others.
+ * So are they where backups meet others, since a request has one flag.
  */
-function requestsOf(parcels: Parcel[], keepOrder: boolean): Parcel[][] {
+function requestsOf(parcels: Parcel[], keepOrder: boolean, outbox: Outbox): Parcel[][] {
+  const areAlike = (a: Parcel, b: Parcel) => endsOrders(a) === endsOrders(b) && outbox.isBackup(a) === outbox.isBackup(b);
   const requests: Parcel[][] = [];
   for (const parcel of parcels) {
     const last = requests.at(-1);
-    const fits = last && last.length < MAX_ENVELOPES && (!keepOrder || endsOrders(last[0]!) === endsOrders(parcel));
+    const fits = last && last.length < MAX_ENVELOPES && (!keepOrder || areAlike(last[0]!, parcel));
     if (fits) last.push(parcel);
     else requests.push([parcel]);
   }
@@ -256,7 +255,8 @@ export class Sender {
     for (const index of this.#outbox.takeDoubted(pool.conns.indexOf(pool.preferred), now)) pool.demote(pool.conns[index]!);
     const byValidator = new Map<Conn, Parcel[]>();
     for (const parcel of due) {
-      if (this.#outbox.wasLeftOut(parcel)) pool.demote(pool.conns[parcel.tried.at(-1)!]!); // its receipt led to nothing
+      const last = pool.conns[parcel.tried.at(-1) ?? -1];
+      if (last === pool.preferred && this.#outbox.mayLeaveSilent(parcel, now)) pool.demote(last); // its receipt led to nothing
       const conn = pool.conns[this.#outbox.choose(parcel, pool.conns.indexOf(pool.preferred))]!;
       if (!byValidator.has(conn)) byValidator.set(conn, []);
       byValidator.get(conn)!.push(parcel);
@@ -265,7 +265,8 @@ export class Sender {
       const parcels = this.#outbox.withEarlierLinks(due, pool.conns.indexOf(conn), now);
       // Any validator but the session's, such as one that is asked for a second opinion, gets a call of its own.
       const session = this.#session?.conn === conn && !pool.sessionIsBusy ? this.#session : undefined;
-      for (const request of requestsOf(parcels, session?.isOpen ?? false)) void this.#offer(conn, session ?? conn, request);
+      for (const request of requestsOf(parcels, session?.isOpen ?? false, this.#outbox))
+        void this.#offer(conn, session ?? conn, request);
     }
   }
 

@@ -421,7 +421,7 @@ test("a resend is a backup only while the first may be on its way", () => {
   }
 });
 
-/** Cancels ten orders a second while no block comes. It gives the validators that got the offers which were no backups. */
+/** Cancels ten orders a second while no block comes. It gives the validators that got offers, but for backups that they would hold. */
 function requote(cancels: number, hasDoubt: (validator: number) => boolean): number[] {
   const r = new Rehearsal();
   const outbox = new Outbox(r.signer, r.tracker, { rules, validators: 60, patience: 2 * SECOND, staleAfter: 5 * SECOND });
@@ -435,7 +435,7 @@ function requote(cancels: number, hasDoubt: (validator: number) => boolean): num
       if (due.length === 0) break;
       for (const parcel of due) {
         const to = outbox.choose(parcel, preferred);
-        if (!outbox.isBackup(parcel)) offers.push(to);
+        if (!outbox.isBackup(parcel) || r.now - parcel.envelope.nonce <= SECOND) offers.push(to);
         if (hasDoubt(to) && to === preferred && outbox.mayLeaveBusy(r.now)) preferred++;
         outbox.answered(parcel, hasDoubt(to) ? new Refusal({ code: "unknown_outcome" }) : undefined, r.now);
       }
@@ -449,6 +449,33 @@ test("a slow network gets each cancel about once", () => {
     requote(80, () => true),
     [0, 1, 2, ...Array(80).fill(3)],
   );
+});
+
+test("a cancel in doubt follows the client as a backup", () => {
+  const r = new Rehearsal();
+  r.outbox.add(r.signer.sign([{ kind: "cancel", order: 1 }], r.now), r.now);
+  const parcel = r.outbox.take(r.now).due[0]!;
+  assert.equal(r.outbox.isBackup(parcel), false);
+  r.outbox.choose(parcel, 0);
+  r.outbox.answered(parcel, new Refusal({ code: "unknown_outcome" }), r.now);
+  r.outbox.follow(1, r.now);
+  assert.deepEqual(
+    r.outbox.take(r.now).due.map((p) => r.outbox.isBackup(p)),
+    [true],
+  );
+});
+
+test("moves for want of an outcome are paced only while blocks are slow", () => {
+  const movesIf = (cutAfter: number) => {
+    const r = new Rehearsal();
+    r.outbox.add(r.signer.sign([{ kind: "cancel", order: 1 }], r.now), r.now);
+    const parcel = r.outbox.take(r.now).due[0]!;
+    r.outbox.choose(parcel, 0);
+    r.outbox.answered(parcel, undefined, r.now);
+    r.outbox.noteBlock(r.now + cutAfter, r.now + 2 * SECOND);
+    return Array.from({ length: 8 }, () => r.outbox.mayLeaveSilent(parcel, r.now + 2 * SECOND)).filter(Boolean).length;
+  };
+  assert.deepEqual([-SECOND, SECOND / 2, 1.5 * SECOND].map(movesIf), [0, 3, 8]);
 });
 
 test("a cancel in doubt reaches a good validator at once, and a client that has stayed moves later", () => {
