@@ -81,17 +81,18 @@ func (p *Player) noteDoubt(r *request, now time.Time) {
 
 // offerDoubtsElsewhere sends the cancels that have waited long enough to a validator other than the account's.
 func (p *Player) offerDoubtsElsewhere(a *account, now time.Time) {
-	due := a.doubts.takeDue(now, now, now.Add(p.Workload.Clients.Failover))
-	if len(due) == 0 {
-		return
+	for _, r := range a.doubts.takeDue(now, now, now.Add(p.Workload.Clients.Failover)) {
+		p.otherLine(a, now).enqueue(r, true)
 	}
+}
+
+// otherLine is where an account sends what it has waited for in vain, while it stays with its own validator.
+func (p *Player) otherLine(a *account, now time.Time) *line {
 	d := &a.doubts
 	if d.other == nil || d.other.down() || d.other == a.lines[0] || now.Sub(d.drawn) >= p.Workload.Clients.Failover {
 		d.other, d.drawn = p.lineTo(a, p.drawValidators(a, now)[0]), now
 	}
-	for _, r := range due {
-		d.other.enqueue(r, false)
-	}
+	return d.other
 }
 
 // carryDoubts sends them all to the validators that the account has just moved to.
@@ -99,7 +100,7 @@ func (p *Player) carryDoubts(a *account, now time.Time) (resent int) {
 	next := now.Add(p.Workload.Clients.Failover)
 	due := a.doubts.takeDue(next, now, next)
 	for _, r := range due {
-		a.submit(r)
+		p.resend(a, r)
 	}
 	return len(due)
 }

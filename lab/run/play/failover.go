@@ -71,14 +71,52 @@ func (p *Player) tend(a *account, now time.Time) {
 		p.failOver(a, record.ConnectionFailed, now, now)
 	case now.Before(a.excusedUntil), p.isLate():
 	case len(a.takers) > 0 && now.Sub(a.takers[0].since) >= limit:
-		_, cut := p.prover.head()
-		if chainIsSlow := !cut.Clock().After(a.takers[0].since); !chainIsSlow || !p.excuse(a, now) {
-			p.failOver(a, record.TakerUnanswered, a.takers[0].since.Add(limit), now)
-		}
+		p.tendTakers(a, now)
 	case p.reads(a) && now.Sub(a.heard) >= limit:
 		height, _ := p.prover.head()
 		if chainIsSlow := height < a.places[fillFeed].next; !chainIsSlow || !p.excuse(a, now) {
 			p.failOver(a, record.NoBlocks, a.heard.Add(limit), now)
+		}
+	}
+}
+
+// tendTakers follows the shipped clients when an account's oldest taker is overdue. It moves at once if blocks are prompt and
+// lack an order that nobody has refused. Otherwise every validator may be as busy, so its moves are paced.
+func (p *Player) tendTakers(a *account, now time.Time) {
+	limit, oldest := p.Workload.Clients.Failover, a.takers[0]
+	_, cut := p.prover.head()
+	cutAfter := cut.Clock().Sub(oldest.since)
+	wasLeftOut := cutAfter > limit/2 && !oldest.request.refused
+	switch {
+	case cutAfter <= 0 && p.excuse(a, now):
+	case p.Workload.Clients.Restless, wasLeftOut, a.mayLeaveBusy(now):
+		p.failOver(a, record.TakerUnanswered, oldest.since.Add(limit), now)
+	default:
+		p.offerTakersElsewhere(a, now)
+	}
+}
+
+// mayLeaveBusy allows promptMoves at once, and earns one more in each client.SlowPause.
+func (a *account) mayLeaveBusy(now time.Time) bool {
+	const promptMoves = 3
+	if a.movesEarnedAt.Sub(now) > (promptMoves-1)*client.SlowPause {
+		return false
+	}
+	if a.movesEarnedAt.Before(now) {
+		a.movesEarnedAt = now
+	}
+	a.movesEarnedAt = a.movesEarnedAt.Add(client.SlowPause)
+	return true
+}
+
+// offerTakersElsewhere sends the overdue takers alone to another validator, and gives up those that are stale.
+func (p *Player) offerTakersElsewhere(a *account, now time.Time) {
+	for len(a.takers) > 0 && now.Sub(a.takers[0].since) >= p.Workload.Clients.Failover {
+		t := a.takers[0]
+		a.takers = a.takers[1:]
+		if r := t.request; now.Sub(r.sent) < client.DefaultStaleAfter {
+			p.otherLine(a, now).enqueue(r, r.isOnItsWay())
+			a.takers = append(a.takers, waitingTaker{t.id, r, now})
 		}
 	}
 }
@@ -124,7 +162,7 @@ func (p *Player) reconnect(a *account, validators []int, due, now time.Time) (re
 	oldest := due.Add(-p.Workload.Clients.Failover)
 	for _, r := range a.recent {
 		if !r.sent.Before(oldest) || p.preloadAwaits(r) {
-			a.submit(r)
+			p.resend(a, r)
 			resent++
 		}
 	}

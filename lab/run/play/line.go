@@ -167,20 +167,22 @@ func (p *Player) serve(l *line) {
 }
 
 // sortIntoSubmissions keeps orders apart from cancels, whose receipts take long, and from backups. The orders go first,
-// so that no cancel overtakes its own. A cancel is never held, so it needs no flag.
+// so that no cancel overtakes its own.
 func sortIntoSubmissions(waiting []queued) [][]queued {
-	var orders, backups, cancels []queued
+	var orders, backups, cancels, retries []queued
 	for _, e := range waiting {
 		switch {
+		case e.endsOrders && e.isBackup:
+			retries = append(retries, e)
 		case e.endsOrders:
-			cancels = append(cancels, queued{request: e.request})
+			cancels = append(cancels, e)
 		case e.isBackup:
 			backups = append(backups, e)
 		default:
 			orders = append(orders, e)
 		}
 	}
-	return slices.DeleteFunc([][]queued{orders, backups, cancels}, func(batch []queued) bool { return len(batch) == 0 })
+	return slices.DeleteFunc([][]queued{orders, backups, retries, cancels}, func(batch []queued) bool { return len(batch) == 0 })
 }
 
 // submissionGap is the pause between two submissions on a line. A submission every millisecond to

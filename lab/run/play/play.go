@@ -137,9 +137,10 @@ type account struct {
 	places [feeds]place
 	visit  *visit // nil unless it is a visitor, and connected
 
-	left         map[unit.Validator]time.Time // for any reason
-	leftAsSlow   map[unit.Validator]time.Time
-	excusedUntil time.Time // see excuse
+	left          map[unit.Validator]time.Time // for any reason
+	leftAsSlow    map[unit.Validator]time.Time
+	excusedUntil  time.Time // see excuse
+	movesEarnedAt time.Time // see mayLeaveBusy
 }
 
 // New connects every account to its validators.

@@ -198,7 +198,7 @@ func (p *Player) send(d *draft) {
 		p.Record.Add(away)
 	}
 	if !d.goesByBot() {
-		a.submit(r)
+		a.submit(r, false)
 	}
 	if r.source == workload.FromFlood {
 		return
@@ -223,15 +223,25 @@ func (a *account) validator() unit.Validator {
 	return a.lines[0].validator
 }
 
-// submit flags r as a backup on all lines but the first, and on that too if a validator that is still there has received it.
-// That does not go for a taker that is still unanswered, for whose sake the account moves.
-func (a *account) submit(r *request) {
-	isItsTaker := func(t waitingTaker) bool { return t.request == r }
-	isOnItsWay := r.receivedOn != nil && !r.receivedOn.down() && !slices.ContainsFunc(a.takers, isItsTaker)
+// submit flags r as a backup on all lines but the first, whatever it is told.
+func (a *account) submit(r *request, isBackup bool) {
 	for i, l := range a.lines {
-		l.enqueue(r, i > 0 || isOnItsWay)
+		l.enqueue(r, i > 0 || isBackup)
 	}
 }
+
+// resend flags a cancel as a backup, as the shipped clients do. It flags an order if a validator that is still there
+// has received it, unless it is a taker that is still unanswered, for whose sake the account moves.
+func (p *Player) resend(a *account, r *request) {
+	if r.endsOrders {
+		a.submit(r, !p.Workload.Clients.Restless)
+		return
+	}
+	isItsTaker := func(t waitingTaker) bool { return t.request == r }
+	a.submit(r, r.isOnItsWay() && !slices.ContainsFunc(a.takers, isItsTaker))
+}
+
+func (r *request) isOnItsWay() bool { return r.receivedOn != nil && !r.receivedOn.down() }
 
 // refuse handles a validator's refusal of r. The run is open loop, so only the preload
 // tries again; a taker refused for the validator's own reasons stays unanswered.

@@ -28,7 +28,7 @@ func (p *Player) leaveSlow(l *line, batch []*request, receipts []record.Receipt)
 		p.connect(a, p.leave(a, now), now)
 		resends := a.notReceived(batch, receipts)
 		for _, resend := range resends {
-			a.submit(resend)
+			p.resend(a, resend)
 		}
 		for i := range a.takers {
 			if taker := &a.takers[i]; slices.Contains(resends, taker.request) {
