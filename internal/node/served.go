@@ -52,6 +52,12 @@ func (s served) KeepsUp() bool { return s.engine().InTouch() }
 
 func (s served) Confirm(ctx context.Context) (unit.Height, error) { return s.readIndex.Confirm(ctx) }
 
+var _ api.UnhurriedConfirmer = served{}
+
+func (s served) ConfirmUnhurried(ctx context.Context) (unit.Height, error) {
+	return s.readIndex.ConfirmUnhurried(ctx)
+}
+
 // precommitted is that of readindex.Config.
 func (n *node) precommitted() (unit.Height, bool) {
 	running := n.running.Load()

@@ -32,6 +32,21 @@ func (x *exchange) confirmLedger(ctx context.Context) error {
 	return err
 }
 
+// An UnhurriedConfirmer is a Node whose Confirm costs other validators work, and less of it if the caller can wait.
+type UnhurriedConfirmer interface {
+	ConfirmUnhurried(context.Context) (unit.Height, error)
+}
+
+// confirmRefusals is confirmLedger for envelopes that were refused, which is what spam brings.
+func (x *exchange) confirmRefusals(ctx context.Context) error {
+	node, canWait := x.node.(UnhurriedConfirmer)
+	if !canWait || x.node.CatchingUp() {
+		return x.confirmLedger(ctx)
+	}
+	_, err := node.ConfirmUnhurried(ctx)
+	return err
+}
+
 // statusPatience is how long GetStatus waits to be confirmed. It must answer promptly, and can say that it is not.
 const statusPatience = 750 * time.Millisecond
 

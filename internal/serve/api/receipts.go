@@ -12,7 +12,7 @@ import (
 
 func (r ruling) isProvisional() bool { return slices.ContainsFunc(r.verdicts, gate.IsProvisional) }
 
-// review makes a ruling final. unconfirmed is the error of a confirmLedger that began after its submission arrived.
+// review makes a ruling final. unconfirmed is the error of a confirmRefusals that began after its submission arrived.
 func (x *exchange) review(r *ruling, unconfirmed error) {
 	if !r.isProvisional() {
 		return
@@ -82,7 +82,7 @@ func (o *owedReceipts) takeFinal(ctx context.Context) []ruling {
 	confirmed := make(chan error, 1)
 	o.confirmed = confirmed
 	go func() {
-		confirmed <- contain.Panics(func() error { return o.exchange.confirmLedger(ctx) })
+		confirmed <- contain.Panics(func() error { return o.exchange.confirmRefusals(ctx) })
 	}()
 	return final
 }

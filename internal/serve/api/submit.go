@@ -27,7 +27,7 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	}
 	r := x.admit(ctx, s)()[0]
 	if r.isProvisional() {
-		x.review(&r, x.confirmLedger(ctx))
+		x.review(&r, x.confirmRefusals(ctx))
 	}
 	r.assure(ctx)
 	return connect.NewResponse(r.response()), nil

@@ -21,7 +21,8 @@
 //
 // A refusal that a later block could undo does wait: unknown_account, key_not_allowed, insufficient_margin, bad_amount,
 // expiry_too_far, and below_minimum for a TWAP. The node confirms its height and judges the envelope again. If it cannot
-// confirm, or would now take the envelope, it says catching_up.
+// confirm, or would now take the envelope, it says catching_up. A stream of such refusals would keep every validator answering
+// polls, so those that only refusals wait for are six times as far apart: 0.35 s among 60.
 //
 // A validator that is not current still takes cancels. It calls them received if the chain merely seems halted. If it is
 // behind or cut off it answers unknown_outcome, and ends its submit streams after 2 s of that, but not in its first 5 s.

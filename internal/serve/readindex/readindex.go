@@ -25,6 +25,8 @@ const (
 	// Polls begin at least gapPerValidator apart for each validator, and all questions that arrive meanwhile share
 	// the next. So polls cost a validator at most a thousand answers a second, however large the network is.
 	gapPerValidator = time.Millisecond
+	// A poll for which only refusals wait keeps idleGapPerValidator instead. Anyone can ask for those, with no account.
+	idleGapPerValidator = 6 * time.Millisecond
 	// A question that has no read index after askAgainAfter has the silent validators asked again, since messages can be lost.
 	// Each further wait is twice as long, since the answers may only be slow, and more polls would make them slower.
 	askAgainAfter = 250 * time.Millisecond
@@ -71,6 +73,8 @@ type poll struct {
 
 	// A poll for which no question waits only repeats an earlier one, to the validators that have not answered that.
 	isAwaited bool
+	gap       time.Duration // for each validator, from the poll before; 0 until it is asked for
+	hasBegun  chan struct{}
 }
 
 // New must be called before the mesh starts.
@@ -84,7 +88,7 @@ func New(cfg Config) *Poller {
 }
 
 func (p *Poller) newPoll(number uint64) *poll {
-	return &poll{number: number, index: watch.New(unknown)}
+	return &poll{number: number, index: watch.New(unknown), hasBegun: make(chan struct{})}
 }
 
 // seatsAfter lists every known seat with its power in the block after head, and gives the first height of those powers.
@@ -130,9 +134,25 @@ func (p *Poller) watchIndex(asked *poll, head unit.Height) (unit.Height, <-chan 
 
 // Confirm returns a read index, once the ledger has reached it. No higher block was committed before the call.
 func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
-	mine := p.request()
+	return p.confirm(ctx, gapPerValidator)
+}
+
+// ConfirmUnhurried is Confirm for an answer that can wait, if there has just been a poll, until more share the next.
+func (p *Poller) ConfirmUnhurried(ctx context.Context) (unit.Height, error) {
+	return p.confirm(ctx, idleGapPerValidator)
+}
+
+func (p *Poller) confirm(ctx context.Context, gap time.Duration) (unit.Height, error) {
+	mine := p.request(gap)
 	deadline := time.NewTimer(Patience)
 	defer deadline.Stop()
+	select {
+	case <-mine.hasBegun:
+	case <-deadline.C:
+		return 0, ErrUnconfirmed
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 	look := time.NewTicker(askAgainAfter)
 	defer look.Stop()
 	wait := askAgainAfter
@@ -153,7 +173,7 @@ func (p *Poller) Confirm(ctx context.Context) (unit.Height, error) {
 			}
 		case <-again.C:
 			if !p.isFinal(mine) {
-				p.repeat(mine)
+				p.repeat(mine, gap)
 			}
 			wait *= 2
 			again.Reset(wait)
@@ -194,26 +214,31 @@ func (p *Poller) hearsQuorum() bool {
 }
 
 // request returns a poll that will be sent after the call has begun.
-func (p *Poller) request() *poll {
+func (p *Poller) request(gap time.Duration) *poll {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.next.isAwaited = true
-	p.wakeRun()
+	p.wakeRun(gap)
 	return p.next
 }
 
 // repeat has the next poll ask at least the validators that have not answered an earlier one.
 // Those that owe an answer to any poll also owe one to each later poll, so only the newest matters.
-func (p *Poller) repeat(earlier *poll) {
+func (p *Poller) repeat(earlier *poll, gap time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.repeated == nil || p.repeated.number < earlier.number {
 		p.repeated = earlier
 	}
-	p.wakeRun()
+	p.wakeRun(gap)
 }
 
-func (p *Poller) wakeRun() {
+// wakeRun asks for the next poll within that gap. It needs the lock.
+func (p *Poller) wakeRun(gap time.Duration) {
+	if p.next.gap != 0 && p.next.gap <= gap {
+		return
+	}
+	p.next.gap = gap
 	select {
 	case p.wake <- struct{}{}:
 	default:
@@ -222,18 +247,28 @@ func (p *Poller) wakeRun() {
 
 // Run sends the polls that questions wait for, until ctx ends. It sends none while there is no question.
 func (p *Poller) Run(ctx context.Context) error {
+	var last time.Time
+	var due <-chan time.Time
 	for {
 		select {
 		case <-p.wake:
+			if gap, isWanted := p.nextGap(); isWanted {
+				due = time.After(time.Until(last.Add(gap)))
+			}
+		case <-due:
+			p.send(p.begin())
+			last, due = time.Now(), nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		p.send(p.begin())
-		gap := gapPerValidator * time.Duration(p.seats().Sitting()-1)
-		if err := watch.Sleep(ctx, gap); err != nil {
-			return err
-		}
 	}
+}
+
+// nextGap is how long after the last poll the next is to begin, if anything has asked for it.
+func (p *Poller) nextGap() (gap time.Duration, isWanted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.next.gap * time.Duration(p.seats().Sitting()-1), p.next.gap != 0
 }
 
 // begin closes the next poll to further questions. If it only repeats another, owing is the validators that it must ask.
@@ -242,6 +277,7 @@ func (p *Poller) begin() (begun *poll, owing []int) {
 	defer p.mu.Unlock()
 	begun = p.next
 	begun.began = time.Now()
+	close(begun.hasBegun)
 	p.next = p.newPoll(begun.number + 1)
 	p.sent = slices.DeleteFunc(p.sent, func(old *poll) bool { return time.Since(old.began) > Patience })
 	p.sent = append(p.sent, begun)

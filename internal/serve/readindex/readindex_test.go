@@ -2,6 +2,7 @@ package readindex
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -194,6 +195,44 @@ func TestAQuestionIsRefusedSoonAfterTheQuorumIsGivenUp(t *testing.T) {
 		_, err := r.Confirm(t.Context())
 		if silence := time.Since(r.lastHeard); !errors.Is(err, ErrUnconfirmed) || silence > Patience+askAgainAfter {
 			t.Errorf("after %v of silence the answer is %v", silence, err)
+		}
+	})
+}
+
+func TestAStreamOfRefusalsCostsThreePollsASecondAmongSixty(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, slices.Repeat([]uint64{9}, 59)...)
+		var refusals sync.WaitGroup
+		for range 1000 {
+			refusals.Go(func() {
+				began := time.Now()
+				if _, err := r.ConfirmUnhurried(t.Context()); err != nil || time.Since(began) > 360*time.Millisecond+roundTrip {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		refusals.Wait()
+		if polls := r.polls.Load(); polls > 30 {
+			t.Errorf("10 s of refusals made %d polls", polls)
+		}
+	})
+}
+
+func TestAQuestionDoesNotWaitWithRefusals(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, slices.Repeat([]uint64{9}, 59)...)
+		began := time.Now()
+		if _, err := r.ConfirmUnhurried(t.Context()); err != nil || time.Since(began) != roundTrip {
+			t.Errorf("a lone refusal took %v: %v", time.Since(began), err)
+		}
+		var refusal sync.WaitGroup
+		refusal.Go(func() { r.ConfirmUnhurried(t.Context()) })
+		time.Sleep(time.Millisecond)
+		began = time.Now()
+		_, err := r.Confirm(t.Context())
+		if refusal.Wait(); err != nil || time.Since(began) != roundTrip || r.polls.Load() != 2 {
+			t.Errorf("a question and the refusal before it took %v and %d polls: %v", time.Since(began), r.polls.Load()-1, err)
 		}
 	})
 }
