@@ -40,9 +40,9 @@
 //
 // When:
 //
-//   - Usually. The speed is: The budget, less what its fills will cost, where a fill counts as 20 units. At most what would
-//     keep the book matching for 70% of its time, once that is over 25%. But never less than 95% of what blocks have really
-//     carried. The window on 4 cores: 870,000 at the peak, which lasts 5 s; 330,000 with 20,000 fills a second.
+//   - Usually. The speed is: The budget, as far as that would keep the book matching for at most 70% of its time. While the
+//     book matches for under 25%, it is the budget less what its fills will cost, where a fill counts as 20 units. But it is
+//     never less than 95% of what blocks have really carried. The window on 4 cores: 870,000 at the peak, which lasts 5 s.
 //   - This validator's cores have been 95% full for a second, or the last two cuts were over halt_gap_us apart. The speed is:
 //     95% of what blocks have really carried. The window on 4 cores: 320,000 at the peak.
 //

@@ -64,3 +64,27 @@ func TestAHiccupInAnOverloadExcusesNothing(t *testing.T) {
 		}
 	})
 }
+
+// The figures are those of crowd-and-whale.toml on four cores. A round that is declined there makes a block take 1.1 s.
+func TestManyFillsThatTheBookMatchesEasilyLeaveRoomForASlowBlock(t *testing.T) {
+	const work, fills, interval, cutToCommit = 235_000, 16_000, 500 * unit.Millisecond, 800 * unit.Millisecond
+	f := newFlow()
+	f.budget.Total = bounded(Capacity(0, 4, promptly), validators)
+	for range 20 {
+		f.commit(interval, work, fills)
+		f.NoteMatching(45)
+	}
+	if waiting := unit.Work(work).During(cutToCommit + 1500*unit.Millisecond); 8*waiting > 7*f.size() {
+		t.Errorf("the window is %d, and %d waits at the end of a block of 1.5 s", f.size(), waiting)
+	}
+}
+
+func TestDearWorkIsHeldToShortBlocksByTheTimeOfItsMatches(t *testing.T) {
+	f := newFlow()
+	f.crash(func(block int, took unit.Time, rate unit.Work) {
+		f.NoteMatching(int(100 * (took - fixedTime) / took))
+		if took > 1200*unit.Millisecond || block >= 10 && took > unit.Second || rate < dearSpeed*2/3 {
+			t.Errorf("block %d took %v, and held %d a second", block, took.Duration(), rate)
+		}
+	})
+}

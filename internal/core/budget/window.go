@@ -112,16 +112,16 @@ func LeastCutWork(b Budget, backlog unit.Work) unit.Work {
 	return min(backlog/backlogParts, b.BlockWork(), lane.MaxBlockWork)
 }
 
-// expected is the work a second that the budget promises: all of it, less what its fills will cost, as far as the book keeps up.
+// expected is the work a second that the budget promises, as far as the book keeps up. While the book is too idle
+// to show what it can do, that is guessed from the fills.
 func (w *Window) expected(b Budget) unit.Work {
-	expected := b.Total
-	if w.fills > 0 {
-		expected = max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
-	}
 	if matchSpeed, isTelling := w.matchSpeed(); isTelling {
-		expected = min(expected, matchSpeed*busiestPercent/100)
+		return min(b.Total, matchSpeed*busiestPercent/100)
 	}
-	return expected
+	if w.fills > 0 {
+		return max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)
+	}
+	return b.Total
 }
 
 // speed is the work a second that blocks are taken to carry. What they have really carried is not doubted, so

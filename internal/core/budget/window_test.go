@@ -122,16 +122,17 @@ func TestTheWindowOpensWhileBlocksArePromptThoughTheCoresStayFull(t *testing.T) 
 // dearSpeed is that of a matcher which, with the fills of a crash day, can only just do the peak.
 const dearSpeed = peak * 10 / 9
 
+const fixedTime = 250 * unit.Millisecond
+
 // crash commits 60 blocks by such a matcher. Each comes a fixed time after the last match has ended,
 // and holds all that was admitted meanwhile. With no window they would grow to 2.5 s.
 func (f *flow) crash(each func(block int, took unit.Time, rate unit.Work)) {
-	const fixed = 250 * unit.Millisecond
 	f.steady(100, promptly, peak)
-	interval := fixed
+	interval := fixedTime
 	for block := range 60 {
 		rate := f.admits(peak, interval)
 		f.commit(interval, rate, rate*20_000/peak)
-		interval = fixed + unit.Time(rate.During(interval))*unit.Second/unit.Time(dearSpeed)
+		interval = fixedTime + unit.Time(rate.During(interval))*unit.Second/unit.Time(dearSpeed)
 		each(block, interval, rate)
 	}
 }
