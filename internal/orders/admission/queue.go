@@ -292,6 +292,7 @@ func (q *Queue) Tick(now unit.Time) {
 func (q *Queue) SetTerms(terms Terms) {
 	if terms.CutTime != q.terms.CutTime {
 		q.trouble.lastBlock = q.lastTick
+		q.retries.earlierCut = q.terms.CutTime
 	}
 	q.terms = terms
 }

@@ -18,7 +18,8 @@ const (
 	// An envelope is a retry once it is retryAge old. A younger copy was sent to several validators at
 	// once, so that none of them could delay it.
 	retryAge = unit.Second
-	// The book says which envelopes have committed. It is not waited for once it trails the ledger by bookWait.
+	// The book says which envelopes have committed. It is not waited for once it trails the ledger by bookWait, and by
+	// more than one block. Time alone will not do: a book is that far behind for a moment after every slow block.
 	bookWait = unit.Second
 )
 
@@ -29,11 +30,12 @@ type retries struct {
 	held       map[unit.Address][]waiting // those that are not flagged
 	accounts   []unit.Address             // the keys of held, oldest first
 	reviewedAt unit.Time                  // the readUntil of the last review
+	earlierCut unit.Time                  // that of the last block but one
 }
 
-// readUntil is the time before which blocks have taken all that was signed, if it was sent to a lane that works.
+// readUntil is the time before which blocks have taken all that entered a lane that works.
 func (q *Queue) readUntil() unit.Time {
-	return max(q.orders.bookTime, q.terms.CutTime-bookWait) - q.terms.LeftBehind() - commitWait
+	return max(q.orders.bookTime, min(q.terms.CutTime-bookWait, q.retries.earlierCut)) - q.terms.LeftBehind() - commitWait
 }
 
 // isEarlyRetry reports whether it is too soon to tell that the lane which has w has failed it.
@@ -43,7 +45,15 @@ func (q *Queue) isEarlyRetry(w waiting, known marks, now unit.Time) bool {
 }
 
 func (q *Queue) retryMayWait(w waiting) bool {
-	return (w.IsBackup || q.terms.ReceiptsAreLate) && w.SignedAt() >= q.readUntil()
+	return (w.IsBackup || q.terms.ReceiptsAreLate) && q.firstCopyTime(w) >= q.readUntil()
+}
+
+// firstCopyTime is about when the other lane took its copy of w. A cancel from a halt may have waited long for any lane.
+func (q *Queue) firstCopyTime(w waiting) unit.Time {
+	if w.SignedAt() <= max(q.trouble.haltedUntil, q.trouble.firstTick) {
+		return w.since
+	}
+	return w.SignedAt()
 }
 
 // markOfRetry tells the two kinds apart. Anyone who has seen an envelope can flag it, and must not get its owner's copy held by that.

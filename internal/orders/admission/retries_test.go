@@ -45,7 +45,7 @@ func TestARetryIsNotCarriedWhileTheFirstCopyWaitsForSlowBlocks(t *testing.T) {
 func TestAHeldRetryIsCarriedOnceTheOtherLaneIsSeenToFail(t *testing.T) {
 	for name, fail := range map[string]func(*rig){
 		"a block leaves it out":              func(r *rig) { r.Reached(r.now) },
-		"blocks go on, and the book doesn't": func(r *rig) { r.terms.CutTime = r.now + 500*unit.Millisecond },
+		"blocks go on, and the book doesn't": func(r *rig) { r.commitWithoutTheBook(r.now, r.now+500*unit.Millisecond) },
 		"this lane's receipts are prompt":    func(r *rig) { r.terms.ReceiptsAreLate = false },
 	} {
 		r, e := retryLater(t, true)
@@ -128,5 +128,41 @@ func TestAStrangersFlagDoesNotHoldItsOwnersRetry(t *testing.T) {
 	r.Reached(r.now)
 	if r.wait(tick); len(r.carried) != before || r.Standing(backup.Fingerprint) != Pending {
 		t.Errorf("%d more were carried, and the standing is %d", len(r.carried)-before, r.Standing(backup.Fingerprint))
+	}
+}
+
+func (r *rig) commitWithoutTheBook(cuts ...unit.Time) {
+	terms := r.terms
+	for _, terms.CutTime = range cuts {
+		r.SetTerms(terms)
+	}
+}
+
+func TestTheEndOfASlowBlockReleasesNoRetryThatTheBlockHasTaken(t *testing.T) {
+	r, _, backup := backUpLater(t, true)
+	r.wait(2 * unit.Second)
+	r.commitWithoutTheBook(r.now)
+	r.wait(2 * tick)
+	r.Committed([]*envelope.Envelope{backup})
+	r.Reached(r.terms.CutTime)
+	if r.wait(tick); r.hasCarried(backup) || r.retries.shelf != (shelf{}) {
+		t.Errorf("it was carried: %v; %+v bytes are held", r.hasCarried(backup), r.retries.shelf)
+	}
+}
+
+func TestACancelFromAHaltIsNotCarriedAgainWhileItsFirstCopyIsFresh(t *testing.T) {
+	r := newRoomyRig(t)
+	r.rest(1, 7)
+	e := r.envelope(1, cancel(7))
+	e.IsBackup, r.halted = true, true
+	r.wait(2 * haltGap)
+	r.halted = false
+	r.wait(unit.Second)
+	r.hear(e)
+	if err := r.offer(e); err != nil || r.hasCarried(e) {
+		t.Fatalf("it got %v; carried: %v", err, r.hasCarried(e))
+	}
+	if r.wait(2 * unit.Second); !r.hasCarried(e) {
+		t.Error("it is still held, though blocks have passed the first copy by")
 	}
 }
