@@ -1,6 +1,6 @@
 package play
 
-// A cancel that was answered unknown_outcome may go down with its validator. So, as in the shipped clients, it follows
+// A cancel that was answered unknown_outcome, or not at all before its account moved, may go down with its validator. So, as in the shipped clients, it follows
 // its account to each new validator, and goes to one more after each failover_ms, until it is received or has an outcome.
 
 import (
@@ -42,6 +42,9 @@ type doubt struct {
 }
 
 func (d *doubts) add(r *request, resendAt time.Time) {
+	if d.byID[r.cancel.id] == r {
+		return
+	}
 	if d.byID == nil {
 		d.byID = map[unit.ID]*request{}
 	}
@@ -103,4 +106,13 @@ func (p *Player) carryDoubts(a *account, now time.Time) (resent int) {
 		p.resend(a, r)
 	}
 	return len(due)
+}
+
+// doubtUnanswered follows a move. A validator that has stalled or crashed may have lost more than the move sends again.
+func (p *Player) doubtUnanswered(a *account, now time.Time) {
+	for _, r := range a.recent {
+		if r.cancel != (cancel{}) && r.receivedOn == nil && !r.refused {
+			p.noteDoubt(r, now)
+		}
+	}
 }

@@ -470,3 +470,36 @@ func TestALargeRequestIsSplitWithAWarning(t *testing.T) {
 		t.Errorf("the flow sent %d messages", flow)
 	}
 }
+
+func TestACancelThatAStalledValidatorNeverAnsweredIsNotForgotten(t *testing.T) {
+	r := newRig(t, hastyClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		a, now := r.accounts[0], time.Now()
+		lost := &request{account: a, endsOrders: true, cancel: cancel{11, 10}, sent: now.Add(-4 * time.Second)}
+		a.recent, r.progress.Running = []*request{lost}, true
+		r.failOver(a, record.ConnectionFailed, now, now)
+		if r.offerDoubtsElsewhere(a, now.Add(time.Second)); len(lost.queuedOn) != 1 {
+			t.Errorf("it waits on %d lines", len(lost.queuedOn))
+		}
+	})
+}
+
+func TestAnAccountWhoseTakersAreRefusedEverywhereSoonStays(t *testing.T) {
+	r := newRig(t, hastyClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		a, now := r.accounts[0], time.Now()
+		_, cut := r.prover.head()
+		var taker *request
+		for range 5 {
+			taker = &request{account: a, sent: now, refused: true}
+			a.takers = []waitingTaker{{1, taker, cut.Clock().Add(-time.Second)}}
+			r.tendTakers(a, now)
+		}
+		if r.progress.Failovers != 3 || len(taker.queuedOn) != 1 || taker.queuedOn[0] == a.lines[0] {
+			t.Errorf("it moved %d times, and the last taker waits on %v", r.progress.Failovers, taker.queuedOn)
+		}
+		a.takers = nil
+	})
+}
