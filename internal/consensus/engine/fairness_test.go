@@ -4,10 +4,13 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 )
 
 // Validators 0 and 1 object to validator 3's blocks. The other two are f+1 and would do to back one, but not to waive that.
@@ -44,6 +47,34 @@ func TestABlockCommitsOverAnObjectionOnlyWithTheWaiversPrevotes(t *testing.T) {
 			t.Error("a block has committed that two of four object to")
 		}
 	}
+}
+
+// bookless is a validator that could witness no cut.
+type bookless struct{ trusting }
+
+func (bookless) Activity(int) rota.Activity { return rota.Unable }
+
+// With one down, the block needs the objector. Nothing that it is catching up on could change its mind.
+func TestAnObjectorWithNoBookDoesNotDrawARoundOut(t *testing.T) {
+	w := newNetwork(t, 4)
+	w.useRota(1)
+	live := w.rotation()[:3]
+	var hasObjected atomic.Bool
+	objector := &w.configs[live[2]]
+	objector.ProposeTimeout = time.Hour // which is also how long its clock may stop
+	objector.Monitor, objector.Waiver = bookless{}, func(uint64) int64 { return 3 }
+	objector.Fair = func(ctx context.Context, offer Offer) bool {
+		if offer.Proposer == live[2] || hasObjected.Load() {
+			return true
+		}
+		if ctx.Err() == nil {
+			<-ctx.Done()
+			hasObjected.Store(true)
+		}
+		return false
+	}
+	w.start(live...)
+	await(t, "the end of the round with the objection", hasObjected.Load)
 }
 
 func TestALockProofKeepsTheNewestPolkaOfItsHeight(t *testing.T) {

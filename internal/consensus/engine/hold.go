@@ -87,6 +87,12 @@ func (h *hold) hold(held *heldProposal) {
 	}()
 }
 
+// holds reports whether the proposal of that round is being kept back.
+func (h *hold) holds(at position) bool {
+	held := h.held.Load()
+	return held != nil && (position{held.Height, held.Round}) == at
+}
+
 // review is called from the consensus goroutine after every message, since that may have been a prevote.
 func (h *hold) review(state *cstypes.RoundState) {
 	held := h.held.Load()

@@ -92,6 +92,9 @@ func (e *Engine) timeLeft(w *wait) time.Duration {
 	if proposer := e.schedule.proposer(w.at); proposer >= 0 && !e.poll.sittingOut() {
 		doing = e.cfg.Monitor.Activity(proposer)
 	}
+	if doing == rota.Unable && e.unfair.holds(w.at) {
+		doing = rota.Idle // The block is here, and to catch up would not end the objection to it.
+	}
 	overAThirdIsDone := e.seen.powers.OverAThirdWithoutSelf(func(peer int) bool { return e.hasLostHope(peer, w.at) })
 
 	w.mu.Lock()

@@ -48,7 +48,7 @@
 //     idle liar gets none. The proposer allows 8 s for that before it offers an empty block, and twice as much after each empty
 //     block in a row.
 //  3. The clock also stops while the validator could not witness, as when its book trails. That lasts for at most 3 s, and only
-//     until over a third is done waiting.
+//     until over a third is done waiting. It does not hold for one that has the block, and withholds its prevote for its floors.
 //  4. When its clock runs out, a validator only says so, in a notice to all. It still votes for the block if that comes.
 //  5. It gives the round up, and prevotes nil, once a quorum is done waiting or has voted. With 19 down every vote is needed,
 //     and one impatient validator must not fail the round. If a third has prevoted for a block, it allows that one more
