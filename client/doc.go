@@ -78,8 +78,8 @@
 //     at once, and then slows to about one try in 1.6 s. It is signed again every 15 s, which is half of the nonce window, and
 //     whenever a block or a step of the clock would leave it outside that.
 //   - A slow network gets no extra load. The client leaves at most three busy validators at once, and then one in ten seconds.
-//     A cancel that is answered unknown_outcome goes to each validator that the client moves to, and otherwise waits as if it
-//     were received.
+//     So it does for want of an outcome while blocks are slow. A cancel that is answered unknown_outcome goes to each validator
+//     that the client moves to, and otherwise waits as if it were received. Its copies are flagged as backups.
 //   - A cancel of many orders (all, a market, or a client id) reaches every order signed before it. So it is not signed again
 //     if this client has since signed an order that it would reach. It is then sent as it was, and its ticket ends with
 //     no_outcome if no block takes it within the window. The client knows only its own orders: give each process a subaccount.

@@ -181,7 +181,8 @@ type SubmitRequest struct {
 	// one are answered in the order sent.
 	Tag uint64 `protobuf:"varint,2,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Another node has been sent these envelopes. This one holds back those
-	// without a cancel, and carries them only if the other fails to.
+	// without a cancel, and carries them only if the other fails to. While blocks
+	// are slow it does so too with a cancel that it has seen the other pass on.
 	Backup        bool `protobuf:"varint,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

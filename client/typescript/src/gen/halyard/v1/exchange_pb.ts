@@ -94,7 +94,8 @@ export type SubmitRequest = Message<"halyard.v1.SubmitRequest"> & {
 
   /**
    * Another node has been sent these envelopes. This one holds back those
-   * without a cancel, and carries them only if the other fails to.
+   * without a cancel, and carries them only if the other fails to. While blocks
+   * are slow it does so too with a cancel that it has seen the other pass on.
    *
    * @generated from field: bool backup = 3;
    */
