@@ -80,16 +80,18 @@ func (p *Player) tend(a *account, now time.Time) {
 	}
 }
 
-// tendTakers follows the shipped clients when an account's oldest taker is overdue. It moves at once if blocks are prompt and
-// lack an order that nobody has refused. Otherwise every validator may be as busy, so its moves are paced.
+// tendTakers follows the shipped clients when an account's oldest taker is overdue. It moves at once from a validator that does
+// not answer, or whose prompt blocks lack an order that it has received. Otherwise every validator may be as busy, so its moves are paced.
 func (p *Player) tendTakers(a *account, now time.Time) {
 	limit, oldest := p.Workload.Clients.Failover, a.takers[0]
 	_, cut := p.prover.head()
-	cutAfter := cut.Clock().Sub(oldest.since)
-	wasLeftOut := cutAfter > limit/2 && !oldest.request.refused
+	isUnanswered := func(t waitingTaker) bool {
+		return now.Sub(t.since) >= limit && !t.request.refused && t.request.receivedOn == nil
+	}
+	wasLeftOut := !oldest.request.refused && a.places[outcomeFeed].readTo.Clock().Sub(oldest.since) > limit/2
 	switch {
-	case cutAfter <= 0 && p.excuse(a, now):
-	case p.Workload.Clients.Restless, wasLeftOut, a.mayLeaveBusy(now):
+	case !cut.Clock().After(oldest.since) && p.excuse(a, now):
+	case p.Workload.Clients.Restless, wasLeftOut, slices.ContainsFunc(a.takers, isUnanswered), a.mayLeaveBusy(now):
 		p.failOver(a, record.TakerUnanswered, oldest.since.Add(limit), now)
 	default:
 		p.offerTakersElsewhere(a, now)

@@ -56,6 +56,7 @@ type line struct {
 
 	// Guarded by Player.mu.
 	queue         []queued
+	spare         []queued // the backups of orders, which give way to all else
 	subscriptions [feeds][]*subscription // oldest first
 	visits        [feeds][]*subscription // those of visitors
 	subscribed    int                    // how many it has ever had
@@ -119,8 +120,12 @@ func (l *line) dial(_ context.Context, network, address string) (net.Conn, error
 // An account that keeps failing over keeps coming back to the same lines. A request that still waits on one
 // is not queued again, since its own copies would fill the queue, and new requests would never be sent at all.
 func (l *line) enqueue(r *request, isBackup bool) {
-	if len(l.queue) < maxQueued && !slices.Contains(r.queuedOn, l) {
-		l.queue = append(l.queue, queued{r, isBackup})
+	queue := &l.queue
+	if isBackup && !r.endsOrders {
+		queue = &l.spare
+	}
+	if len(*queue) < maxQueued && !slices.Contains(r.queuedOn, l) {
+		*queue = append(*queue, queued{r, isBackup})
 		r.queuedOn = append(r.queuedOn, l)
 	}
 	select {
@@ -213,7 +218,8 @@ func (p *Player) dequeue(l *line) (batch []queued) {
 	for {
 		p.locked(func() {
 			n := min(len(l.queue), maxSubmission)
-			batch, l.queue = l.queue[:n], l.queue[n:]
+			spare := min(len(l.spare), maxSubmission-n)
+			batch, l.queue, l.spare = slices.Concat(l.queue[:n], l.spare[:spare]), l.queue[n:], l.spare[spare:]
 			for _, r := range batch {
 				r.queuedOn = slices.DeleteFunc(r.queuedOn, func(other *line) bool { return other == l })
 			}

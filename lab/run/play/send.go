@@ -232,13 +232,18 @@ func (a *account) submit(r *request, isBackup bool) {
 
 // resend flags a cancel as a backup, as the shipped clients do. It flags an order if a validator that is still there
 // has received it, unless it is a taker that is still unanswered, for whose sake the account moves.
+//
+// The shipped clients do not send a received cancel again for a move, but only if it has no outcome later. That takes a liar.
 func (p *Player) resend(a *account, r *request) {
-	if r.endsOrders {
-		a.submit(r, !p.Workload.Clients.Restless)
-		return
-	}
 	isItsTaker := func(t waitingTaker) bool { return t.request == r }
-	a.submit(r, r.isOnItsWay() && !slices.ContainsFunc(a.takers, isItsTaker))
+	switch {
+	case !r.endsOrders:
+		a.submit(r, r.isOnItsWay() && !slices.ContainsFunc(a.takers, isItsTaker))
+	case p.Workload.Clients.Restless:
+		a.submit(r, false)
+	case !r.isOnItsWay() || slices.Contains(p.liars, int(r.receivedOn.validator)) || slices.ContainsFunc(a.takers, isItsTaker):
+		a.submit(r, true)
+	}
 }
 
 func (r *request) isOnItsWay() bool { return r.receivedOn != nil && !r.receivedOn.down() }
