@@ -125,6 +125,9 @@ func (g *Gossip) chase(from unit.Validator, v view) {
 			want.From = head
 			isForked = false // The answer lengthens the chain, for which there is room.
 		}
+		if want.From = g.inbox.reach(origin, want.From); !want.From.Before(want.To) {
+			continue
+		}
 		isAwaited := now < b.awaitedUntil && slices.Contains(b.awaited, want)
 		if isAwaited || (isForked && !mayAskForForks) || !g.drawsToChase(origin, v) {
 			continue

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -170,6 +171,29 @@ func (in *inbox) find(batch unit.Hash) *delivery {
 		return copies[0]
 	}
 	return nil
+}
+
+// reach is how far a lane will go beyond a tip, once what its origin has pushed has been verified. On a busy host that
+// is most of what seems to be missing. It is the tip itself if much else is queued, since a liar could so put that off.
+func (in *inbox) reach(origin unit.Validator, from block.Tip) block.Tip {
+	const mostBatches = 256
+	q := &in.queues[origin]
+	if len(q.deliveries) == 0 {
+		return from
+	}
+	newest := q.deliveries[len(q.deliveries)-1]
+	var work lane.Work
+	for d, count := newest, 0; d != nil && d.served == nil && d.checked.Origin == origin && count < mostBatches; count++ {
+		work += d.work()
+		parent := d.checked.Parent()
+		if parent == from && q.work <= work+lane.MaxBatchWork {
+			return newest.checked.Tip()
+		}
+		if d = in.find(parent.Hash); d != nil && d.checked.Tip() != parent {
+			break
+		}
+	}
+	return from
 }
 
 // done follows the verdict on a delivery that was taken.

@@ -202,8 +202,12 @@ func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
 	if r.intake.givingWay() && len(r.intake.inbox.queues[origin].deliveries) > 0 {
 		return // what seems to be missing has most likely come
 	}
+	if len(leaders) == 0 {
+		return
+	}
+	reach := r.intake.inbox.reach(origin, head)
 	for _, id := range leaders {
-		if claim := r.peers[id].ripe[origin].tip(); head.Before(claim) && r.now >= r.peers[id].shunnedUntil {
+		if claim := r.peers[id].ripe[origin].tip(); reach.Before(claim) && r.now >= r.peers[id].shunnedUntil {
 			r.ask(key, lane.Want{Origin: origin, From: head, To: claim}, id)
 			return
 		}
