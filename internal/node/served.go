@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
+	"github.com/halyard-exchange/halyard/internal/orders/gossip"
 	"github.com/halyard-exchange/halyard/internal/orders/mirror"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
@@ -71,10 +72,10 @@ func (n *node) precommitted() (unit.Height, bool) {
 func (s shared) BookLag() time.Duration { return s.replica.Lag() }
 
 func (s served) Admits(e *envelope.Envelope) error {
-	if err := s.checkLaneStaysOpen(); err != nil {
-		return err
-	}
-	return s.gossip.Admits(e)
+	lane := s.Lane()
+	lane.Lock()
+	defer lane.Unlock()
+	return lane.Admits(e)
 }
 
 var _ api.Leaver = served{}
@@ -99,18 +100,36 @@ var _ gate.Expecter = served{}
 
 func (s served) Expect(e *envelope.Envelope) { s.gossip.Expect(e) }
 
-var _ gate.Keeper = served{}
+var _ gate.LaneOwner = served{}
 
-func (s served) Keep(e *envelope.Envelope, isBacklog bool) (bool, error) {
-	if err := s.checkLaneStaysOpen(); err != nil {
-		return false, err
-	}
-	return s.gossip.Keep(e, isBacklog)
+func (s served) Lane() gate.HeldLane { return servedLane{s.gossip.Lane(), s.node} }
+
+// servedLane takes nothing once the lane is about to close.
+type servedLane struct {
+	gossip.HeldLane
+	node *node
 }
 
-var _ gate.Appraiser = served{}
+func (l servedLane) Admits(e *envelope.Envelope) error {
+	if err := l.node.checkLaneStaysOpen(); err != nil {
+		return err
+	}
+	return l.HeldLane.Admits(e)
+}
 
-func (s served) Appraise(e *envelope.Envelope) admission.Effect { return s.gossip.Appraise(e) }
+func (l servedLane) Keep(e *envelope.Envelope, isBacklog bool) (bool, error) {
+	if err := l.node.checkLaneStaysOpen(); err != nil {
+		return false, err
+	}
+	return l.HeldLane.Keep(e, isBacklog)
+}
+
+func (l servedLane) Publish(e *envelope.Envelope) error {
+	if err := l.node.checkLaneStaysOpen(); err != nil {
+		return err
+	}
+	return l.HeldLane.Publish(e)
+}
 
 var _ gate.Assurer = served{}
 
@@ -121,10 +140,10 @@ func (s served) Standing(f unit.Fingerprint) (admission.Standing, <-chan struct{
 func (s served) LaneIsLate() bool { return s.gossip.LaneIsLate() }
 
 func (s served) Publish(e *envelope.Envelope) error {
-	if err := s.checkLaneStaysOpen(); err != nil {
-		return err
-	}
-	return s.gossip.Publish(e)
+	lane := s.Lane()
+	lane.Lock()
+	defer lane.Unlock()
+	return lane.Publish(e)
 }
 
 func (s shared) Evidence() *conduct.Evidence { return s.evidence }

@@ -40,9 +40,15 @@ func (a Assurance) IsNeeded() bool { return a.from != nil }
 // Qualify returns the verdict to give the trader: the gate's own once its cancels are assured, and otherwise a doubt.
 // It waits until admission.AssuranceWait after they were taken, or until ctx ends. They are carried in either case.
 func (a Assurance) Qualify(ctx context.Context, verdict error) error {
+	if !a.IsNeeded() {
+		return verdict
+	}
+	return a.qualifyBy(awaitStanding(ctx, a.from.assurer, a.envelope, a.until), verdict)
+}
+
+func (a Assurance) qualifyBy(standing admission.Standing, verdict error) error {
 	switch {
-	case !a.IsNeeded():
-	case awaitStanding(ctx, a.from.assurer, a.envelope, a.until) != admission.Assured:
+	case standing != admission.Assured:
 		return errNotAssured
 	case a.keyIsEnding():
 		return errKeyIsEnding
@@ -75,18 +81,30 @@ func awaitStanding(ctx context.Context, from Assurer, envelope unit.Fingerprint,
 	}
 }
 
-// assuranceOf returns what a candidate's verdict must wait for. If that would be in vain, it changes the verdict instead.
+// assuranceOf returns what a candidate's verdict must wait for.
 func (g *Gate) assuranceOf(c candidate, v view) Assurance {
 	if g.assurer == nil || v.closed || !c.EndsOrders() || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
 		return Assurance{}
 	}
 	a := Assurance{from: g, envelope: c.Fingerprint, account: c.Account, signer: c.Signer}
-	if v.laneIsLate {
-		*c.verdict = a.Qualify(context.Background(), *c.verdict) // Its time is up, so it does not wait.
-		return Assurance{}
+	if !v.laneIsLate { // Otherwise a wait would be in vain, so its time is up.
+		a.until = time.Now().Add(admission.AssuranceWait)
 	}
-	a.until = time.Now().Add(admission.AssuranceWait)
 	return a
+}
+
+// qualifyAtOnce changes the candidates' verdicts, and clears their assurances, when a wait would be in vain.
+func (g *Gate) qualifyAtOnce(candidates []candidate, assurances []Assurance) {
+	standingOf := g.assurer.Standing
+	if g.lane != nil {
+		standingOf = g.lane.Standing
+	}
+	g.atLane(candidates, func(c *candidate) {
+		if a := assurances[c.index]; a.IsNeeded() {
+			standing, _ := standingOf(a.envelope)
+			*c.verdict, assurances[c.index] = a.qualifyBy(standing, *c.verdict), Assurance{}
+		}
+	})
 }
 
 // Standings tells an observer of the cancels that it has forwarded. It waits up to that long while the first is Pending.

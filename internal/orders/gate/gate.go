@@ -47,11 +47,7 @@ type Node interface {
 	Ledger() (*ledger.State, unit.Height)
 	// CatchingUp reports whether that state is too old to judge envelopes by.
 	CatchingUp() bool
-	// Admits returns the refusal that Publish would now give, or nil.
-	Admits(*envelope.Envelope) error
-	// Publish puts a verified envelope into the validator's lane. If it refuses with
-	// refusal.PlacementsShed, it has taken the envelope's cancels.
-	Publish(*envelope.Envelope) error
+	publisher
 }
 
 // Gate is safe for concurrent use.
@@ -65,6 +61,8 @@ type Gate struct {
 
 	recoveries recoveryCores
 	forwarder  Forwarder // nil on a validator
+	lane       HeldLane  // nil on an observer. Its lock comes after mu, and covers every call of the next three.
+	publisher  publisher
 	keeper     Keeper    // nil on an observer
 	appraiser  Appraiser // nil on an observer
 	expecter   Expecter  // nil on an observer
@@ -93,7 +91,8 @@ func New(node Node) *Gate {
 	if rememberer, remembers := node.(Rememberer); remembers {
 		verifier.known = rememberer.GoodSignatures()
 	}
-	return &Gate{
+	g := &Gate{
+		publisher: node,
 		counters:  newCounters(),
 		forwarder: forwarder,
 		keeper:    keeper,
@@ -105,6 +104,11 @@ func New(node Node) *Gate {
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
 		reserve: newReserve(), lateReserve: newReserve(), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
+	if owner, hasLane := node.(LaneOwner); hasLane {
+		g.lane = owner.Lane()
+		g.publisher, g.keeper, g.appraiser = g.lane, g.lane, g.lane
+	}
+	return g
 }
 
 // candidate is an envelope on its way through the gate.
@@ -237,7 +241,7 @@ func (g *Gate) checkRoom(c candidate, state *ledger.State, now unit.Time) error 
 			return err
 		}
 	}
-	return g.node.Admits(c.Envelope)
+	return g.publisher.Admits(c.Envelope)
 }
 
 // stake returns the candidates whose signatures are to be checked.
@@ -257,12 +261,6 @@ func sift(candidates []candidate, check func(candidate) error) []candidate {
 		*c.verdict = check(c)
 	}
 	return slices.DeleteFunc(candidates, candidate.refused)
-}
-
-func (g *Gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return sift(candidates, check)
 }
 
 func (g *Gate) checkNew(c candidate) error {
@@ -286,7 +284,7 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 	if err != nil {
 		return err
 	}
-	err = g.node.Publish(c.Envelope)
+	err = g.publisher.Publish(c.Envelope)
 	if !keptCancels(err) {
 		return err
 	}

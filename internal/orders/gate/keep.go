@@ -37,17 +37,17 @@ func (g *Gate) keep(from *caller, candidates []candidate) []candidate {
 	defer g.mu.Unlock()
 	now := time.Now()
 	rest := candidates[:0]
-	for _, c := range candidates {
+	g.atLane(candidates, func(c *candidate) {
 		kept := false
-		if rand.N(spotCheck) != 0 && g.mayBeKept(c, now) {
+		if rand.N(spotCheck) != 0 && g.mayBeKept(*c, now) {
 			kept, *c.verdict = g.keeper.Keep(c.Envelope, c.isBacklog)
 		}
 		if !kept {
-			rest = append(rest, c)
+			rest = append(rest, *c)
 		} else if c.CancelsOnly {
 			*c.verdict = cmp.Or(*c.verdict, error(admission.ErrPlacementsShed))
 		}
-	}
+	})
 	return rest
 }
 

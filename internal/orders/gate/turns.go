@@ -35,6 +35,9 @@ func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (aw
 		for _, c := range all {
 			assurances[c.index] = g.assuranceOf(c, v)
 		}
+		if v.laneIsLate {
+			g.qualifyAtOnce(all, assurances)
+		}
 		for i, verdict := range verdicts {
 			verdicts[i] = v.qualify(verdict)
 		}

@@ -5,24 +5,14 @@ package gossip
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // dueAtOnce is how many signatures are checked together. A forgery slows only those.
 const dueAtOnce = 256
-
-// Keep takes an envelope whose signature has not been checked, if this validator would not carry it for now.
-// The verdict is then that of Publish. The envelope must have no deposit, since attestations are not checked later.
-func (p *Publisher) Keep(e *envelope.Envelope, isBacklog bool) (kept bool, verdict error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.queue.Keep(e, isBacklog, unit.TimeOf(time.Now()))
-}
 
 func (p *Publisher) checkDueLoop(ctx context.Context) {
 	for p.dueWake.wait(ctx) {

@@ -34,7 +34,11 @@ func TestAKeptForgeryNeverEntersTheLane(t *testing.T) {
 		g.queue.Adopt(admission.NewBook(), now+10*unit.Second, now)
 	})
 	for _, e := range []*envelope.Envelope{forged, good} {
-		if kept, _ := g.Keep(e, false); !kept {
+		lane := g.Lane()
+		lane.Lock()
+		kept, _ := lane.Keep(e, false)
+		lane.Unlock()
+		if !kept {
 			t.Fatal("a cancel of an unseen order was not kept")
 		}
 	}

@@ -82,17 +82,18 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 	return p
 }
 
-// Publish offers a verified envelope to this validator's lane. Package admission says what may become of it.
-func (p *Publisher) Publish(e *envelope.Envelope) (err error) {
-	p.write(func(now unit.Time) { err = p.queue.Offer(e, now) })
-	return err
+// Publish is that of a HeldLane, for one envelope.
+func (p *Publisher) Publish(e *envelope.Envelope) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Lane().Publish(e)
 }
 
-// Admits returns the refusal that Publish would now give e, or nil if it would take some of e.
+// Admits is that of a HeldLane, for one envelope.
 func (p *Publisher) Admits(e *envelope.Envelope) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.queue.Check(e, unit.TimeOf(time.Now()))
+	return p.Lane().Admits(e)
 }
 
 // Expect prepares for Admits. It changes nothing, and takes no lock.
@@ -102,13 +103,6 @@ func (p *Publisher) Expect(e *envelope.Envelope) { p.queue.Expect(e) }
 // or cancels wait because it has spent its credit.
 // If all lanes wait alike the network is slow, and a copy in another lane would only make it slower.
 func (p *Publisher) LaneTrails() bool { return p.trails.Load() || p.isSpent.Load() }
-
-// Appraise says what the cancels of e, which is older than the nonce window, would end.
-func (p *Publisher) Appraise(e *envelope.Envelope) admission.Effect {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.queue.Appraise(e)
-}
 
 // Report signs index prices, by market, into the next batch, together with this validator's load.
 func (p *Publisher) Report(prices []unit.Ticks) {
@@ -145,6 +139,10 @@ func (p *Publisher) Report(prices []unit.Ticks) {
 func (p *Publisher) write(change func(now unit.Time)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.writeLocked(change)
+}
+
+func (p *Publisher) writeLocked(change func(now unit.Time)) {
 	now := unit.TimeOf(time.Now())
 	begun, _ := p.writer.Waiting()
 	change(now)

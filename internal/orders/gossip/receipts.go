@@ -30,12 +30,11 @@ type awaitedBatch struct {
 	sealed time.Time
 }
 
-// Standing is that of the cancels in an envelope. The channel is closed when it may have changed.
+// Standing is that of a HeldLane, for one envelope.
 func (p *Publisher) Standing(f unit.Fingerprint) (admission.Standing, <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	_, changed := p.assurance.news.Watch()
-	return p.queue.Standing(f), changed
+	return p.Lane().Standing(f)
 }
 
 // LaneIsLate reports whether an earlier cancel has waited in vain to be assured, and still waits.

@@ -1,0 +1,62 @@
+package gate
+
+// This file has the gate take the lane's lock once for many envelopes. Blocks and gossip want that lock too, and on a
+// busy host each wait for it takes a turn of the scheduler. With a wait for each envelope, a stream passed a few
+// thousand a second while its cancels queued in the socket.
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// heldAtOnce bounds the envelopes that are judged while the lane's other users wait: about half a millisecond's worth.
+const heldAtOnce = 256
+
+// A HeldLane has a Node's methods of the same names, for a caller that holds its lock.
+type HeldLane interface {
+	sync.Locker
+	publisher
+	Keeper
+	Appraiser
+	Standing(unit.Fingerprint) (admission.Standing, <-chan struct{})
+}
+
+// A LaneOwner is a Node that has a lane of its own.
+type LaneOwner interface{ Lane() HeldLane }
+
+type publisher interface {
+	// Admits returns the refusal that Publish would now give, or nil.
+	Admits(*envelope.Envelope) error
+	// Publish puts a verified envelope into the validator's lane. If it refuses with
+	// refusal.PlacementsShed, it has taken the envelope's cancels.
+	Publish(*envelope.Envelope) error
+}
+
+// atLane calls use for each candidate, with the lane's lock if there is one.
+func (g *Gate) atLane(candidates []candidate, use func(*candidate)) {
+	for part := range slices.Chunk(candidates, heldAtOnce) {
+		g.partAtLane(part, use)
+	}
+}
+
+func (g *Gate) partAtLane(candidates []candidate, use func(*candidate)) {
+	if g.lane != nil {
+		g.lane.Lock()
+		defer g.lane.Unlock()
+	}
+	for i := range candidates {
+		use(&candidates[i])
+	}
+}
+
+// siftLocked is sift with the gate's lock and the lane's.
+func (g *Gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.atLane(candidates, func(c *candidate) { *c.verdict = check(*c) })
+	return slices.DeleteFunc(candidates, candidate.refused)
+}
