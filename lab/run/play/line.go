@@ -56,7 +56,7 @@ type line struct {
 
 	// Guarded by Player.mu.
 	queue         []queued
-	spare         []queued // the backups of orders, which give way to all else
+	spare         []queued               // the backups of orders, which give way to all else
 	subscriptions [feeds][]*subscription // oldest first
 	visits        [feeds][]*subscription // those of visitors
 	subscribed    int                    // how many it has ever had
