@@ -23,6 +23,7 @@ archives:
       - CHANGELOG.md
       - deploy/*.*
       - docs
+      - protocol/spec
       - contracts/out/Bridge.bin
       - { src: out/NOTICES, strip_parent: true }
 
@@ -45,6 +46,7 @@ nfpms:
       - { src: deploy/alertmanager.yml, dst: /usr/share/halyard/ }
       - { src: contracts/out/Bridge.bin, dst: /usr/share/halyard/ }
       - { src: docs, dst: /usr/share/doc/halyard/docs, type: tree }
+      - { src: protocol/spec, dst: /usr/share/doc/halyard/protocol/spec, type: tree }
       - { src: CHANGELOG.md, dst: /usr/share/doc/halyard/ }
       - { src: out/NOTICES, dst: /usr/share/doc/halyard/ }
       - { src: LICENSE, dst: /usr/share/doc/halyard/copyright }
