@@ -227,6 +227,10 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 		if err != nil {
 			return err
 		}
+		label := data.Path(engineDir, datadir.LabelFile) // By this another validator sees that the stores came together.
+		if err := files.Add(member(label), label); err != nil {
+			return err
+		}
 		newest, m.Heads[engineDir] = max(newest, unit.Height(atMost)), reached
 	}
 	if withoutBook {

@@ -117,6 +117,11 @@ func restoreFromABackup(t *testing.T, ofObserver bool, restoredOn []int) {
 		goAheadWhenAsked(t, cfg)
 	}
 	n.ready(everyValidator...)
+	if !ofObserver { // Bug 2729
+		m, err := n.configs[restoredOn[0]].data().Manifest()
+		require.NoError(t, err)
+		require.Empty(t, m.Copies, "a whole backup's archive was set aside, to be copied back block by block")
+	}
 	take := testkit.Place(envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1000, Expiry: 100_000})
 	require.EqualValues(t, quotes*100, n.do(1, "bo", take, "resting").FilledLots)
 }
