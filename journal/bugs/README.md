@@ -431,6 +431,7 @@
 - [Bug 2726: a signature that was saved on Windows was called false](fixed/operations/bug-2726-signatures-saved-on-windows.md)
 - [Bug 2727: commands that root ran left files that stopped the node](fixed/operations/bug-2727-root-leaves-files-that-stop-the-node.md)
 - [Bug 2728: `receipt verify --via` told a custodian to pay a given-up withdrawal](fixed/operations/bug-2728-a-given-up-receipt-verifies.md)
+- [Bug 2729: a whole backup was taken for a foreign archive](fixed/operations/bug-2729-a-whole-backup-is-taken-for-an-archive.md)
 - [Bug 2740: a devnet never resumes once a decree has retired one of its validators](fixed/operations/bug-2740-a-devnet-with-a-retired-seat.md)
 
 ## fixed/ordering
