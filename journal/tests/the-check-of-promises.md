@@ -9,3 +9,4 @@ Status: current.
 | `--rounds` ends a storm after so many bouts, and gives each 150 s before the run is called hung | Only the new flag has that limit. No limit of a promise changes |
 | Labels of the probes begin with their promises' numbers | Only the words change |
 | The patch of the schedule `rollout` still named protocol 3, so that schedule could not be built all through this release. It names 4, and `TestEveryEditStillApplies` now reads it | It makes a check run that could not |
+| The planted bug `liquidation-overdraws` went unnoticed, since protocol 4 closes bankrupt pools by other code, and the bug changed no fill: the exact check `fees` found none wrong. It now removes the same clamp in that code too, and breaks `solvent` 32 times. A first try, with no haircuts, broke `fees` and `conserved` instead | The checker is unchanged |
