@@ -58,9 +58,11 @@ const LAB = {
   sixty: ["audit/sixty", "--validators 60 --scale 0.005", 24, 260],
   "ten-minutes": ["audit/ten-minutes", "", 2.5, 700],
   "changing-network": ["changing-network", "--validators 7 --scale 0.01", 2.5, 680],
-  relapses: ["audit/relapses", "--validators 10 --scale 0.01 --variety 2", 3, 300],
+  relapses: ["audit/relapses", "--validators 10 --scale 0.005 --variety 2", 3.5, 300],
   observers: ["audit/observers", "--validators 10 --scale 0.005", 3.5, 300],
   bankruptcies: ["audit/restarts-in-a-crash", "", 2.5, 150],
+  "bad-chunks": ["audit/bad-chunks", "", 2.5, 230],
+  "old-book": ["audit/old-book", "", 1, 100],
   overload: ["overload", "", 3, 100],
 };
 
@@ -137,7 +139,7 @@ function goTests(promises) {
       isSimulated && `go run ./lab/sim/builder -tests -command ./${folder} -o $HALYARD_SIMULATED_BINARY`,
       `go test ./${folder} -count 1 -vet=off -timeout 25m -parallel 3 -v -run '^(${tests.join("|")})$'`,
     ];
-    const isOfProcesses = /^(cmd\/halyard|internal\/node(\/seats)?|lab\/crossing)$/.test(folder);
+    const isOfProcesses = /^(cmd\/halyard(-lab)?|internal\/node(\/seats)?|lab\/crossing)$/.test(folder);
     return {
       name: `tests ${folder}`,
       cores: isOfProcesses ? 2 : 1,
