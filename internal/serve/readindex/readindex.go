@@ -26,7 +26,8 @@ const (
 	// the next. So polls cost a validator at most a thousand answers a second, however large the network is.
 	gapPerValidator = time.Millisecond
 	// A poll for which only refusals wait keeps idleGapPerValidator instead. Anyone can ask for those, with no account.
-	idleGapPerValidator = 6 * time.Millisecond
+	// That slows no poll beyond longestIdleGap, so that a large network's refusals are still confirmed within Patience.
+	idleGapPerValidator, longestIdleGap = 6 * time.Millisecond, Patience / 4
 	// A question that has no read index after askAgainAfter has the silent validators asked again, since messages can be lost.
 	// Each further wait is twice as long, since the answers may only be slow, and more polls would make them slower.
 	askAgainAfter = 250 * time.Millisecond
@@ -268,7 +269,8 @@ func (p *Poller) Run(ctx context.Context) error {
 func (p *Poller) nextGap() (gap time.Duration, isWanted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.next.gap * time.Duration(p.seats().Sitting()-1), p.next.gap != 0
+	peers := time.Duration(p.seats().Sitting() - 1)
+	return max(peers*gapPerValidator, min(peers*p.next.gap, longestIdleGap)), p.next.gap != 0
 }
 
 // begin closes the next poll to further questions. If it only repeats another, owing is the validators that it must ask.

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -235,4 +236,18 @@ func TestAQuestionDoesNotWaitWithRefusals(t *testing.T) {
 			t.Errorf("a question and the refusal before it took %v and %d polls: %v", time.Since(began), r.polls.Load()-1, err)
 		}
 	})
+}
+
+// Bug 2780.
+func TestAStreamOfRefusalsIsConfirmedInTheLargestNetworks(t *testing.T) {
+	for _, validators := range []int{400, genesis.MaxValidators} {
+		bubble.Test(t, func(t *testing.T) {
+			r := newRig(t, slices.Repeat([]uint64{9}, validators-1)...)
+			for i := range 3 {
+				if _, err := r.ConfirmUnhurried(t.Context()); err != nil {
+					t.Fatalf("refusal %d among %d: %v", i, validators, err)
+				}
+			}
+		})
+	}
 }
