@@ -21,7 +21,7 @@ func newRequoter() *requoter {
 	return r
 }
 
-// run returns the offers, but for the backups that a validator would hold: those that are over a second old.
+// run returns the offers, but for the backups that go only because an outcome is overdue.
 func (r *requoter) run(cancels int, hasDoubt func(validator int) bool) (offers []offered) {
 	start := r.now
 	for i := range cancels {
@@ -33,8 +33,9 @@ func (r *requoter) run(cancels int, hasDoubt func(validator int) bool) (offers [
 				break
 			}
 			for _, p := range due {
+				isOverdue := !p.awaitedBy.IsZero()
 				isBackup, to, verdict := r.isBackup(p), r.choose(p, r.preferred), error(nil)
-				if !isBackup || r.now.Sub(p.envelope.Nonce.Time().Clock()) <= time.Second {
+				if !isBackup || !isOverdue {
 					offers = append(offers, offered{p.envelope, to, r.now.Sub(start)})
 				}
 				if hasDoubt(to) {

@@ -421,7 +421,7 @@ test("a resend is a backup only while the first may be on its way", () => {
   }
 });
 
-/** Cancels ten orders a second while no block comes. It gives the validators that got offers, but for backups that they would hold. */
+/** Cancels ten orders a second while no block comes. It gives the validators that got offers, but for overdue backups. */
 function requote(cancels: number, hasDoubt: (validator: number) => boolean): number[] {
   const r = new Rehearsal();
   const outbox = new Outbox(r.signer, r.tracker, { rules, validators: 60, patience: 2 * SECOND, staleAfter: 5 * SECOND });
@@ -435,7 +435,7 @@ function requote(cancels: number, hasDoubt: (validator: number) => boolean): num
       if (due.length === 0) break;
       for (const parcel of due) {
         const to = outbox.choose(parcel, preferred);
-        if (!outbox.isBackup(parcel) || r.now - parcel.envelope.nonce <= SECOND) offers.push(to);
+        if (!outbox.isBackup(parcel) || parcel.awaitedBy === undefined) offers.push(to);
         if (hasDoubt(to) && to === preferred && outbox.mayLeaveBusy(r.now)) preferred++;
         outbox.answered(parcel, hasDoubt(to) ? new Refusal({ code: "unknown_outcome" }) : undefined, r.now);
       }
