@@ -128,6 +128,7 @@
 - [Bug 1940: in an overload, cancels waited for seconds behind their senders' orders](fixed/api/bug-1940-cancels-behind-their-senders-orders.md)
 - [Bug 1942: an observer called cancels received on the word of an upstream of 0.2.0](fixed/api/bug-1942-an-upstream-of-the-second-release.md)
 - [Bug 2203: a vault's leader could choose its returns](fixed/api/bug-2203-returns-that-a-leader-could-choose.md)
+- [Bug 2780: among over 330 validators, a stream of refusals was answered `catching_up`](fixed/api/bug-2780-refusals-in-a-large-network.md)
 
 ## fixed/bridge
 
