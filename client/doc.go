@@ -125,6 +125,7 @@
 //     at the check: halyard bridge withdraw, and the screen if its wallet is on the bridge's chain.
 //
 // The check of a withdrawal's address needs answers about the present, so it fails in a halt. It holds up only the withdrawals,
-// transfers and new subaccounts of that call, or the whole call if that only moves money. The rest is signed and sent first. If
-// the check then fails, those payments' tickets have the ID 0 and end with its error: they were never signed.
+// transfers, new subaccounts and payments into vaults of that call, or the whole call if that only moves money. The rest is
+// signed and sent first. If the check then fails, those payments' tickets have the ID 0 and end with its error: they were never
+// signed.
 package client

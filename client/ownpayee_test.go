@@ -87,14 +87,14 @@ func TestACancelDoesNotWaitForTheCheckOfAWithdrawalBesideIt(t *testing.T) {
 			}
 			return []*pb.Key{{Address: key.String()}}
 		})
-		actions := []envelope.Action{Withdraw(unit.USD, payee.String()), CancelAll(), Transfer(low, 1)}
+		actions := []envelope.Action{Withdraw(unit.USD, payee.String()), CancelAll(), Transfer(low, 1), DepositInVault(low, 5*unit.USD)}
 		tickets, err := c.Send(ctx, actions...)
 		for i, action := range actions {
 			require.Equal(t, action.Kind, tickets[i].Action.Kind)
 		}
 		if payee == wallet {
 			require.NoError(t, err)
-			require.Len(t, (<-v.received).Actions, 2, "the payments stay together")
+			require.Len(t, (<-v.received).Actions, 3, "the payments stay together")
 			continue
 		}
 		require.ErrorIs(t, err, ErrUnknownOutcome)

@@ -11,6 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+var paymentKinds = []envelope.Kind{envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.OpenVault, envelope.VaultDeposit}
+
 // whichWait tells for each action of a Send whether it waits for the check. Actions that move money stay together and
 // in their order if there are no others. Otherwise only payments wait, since an order may count on a change of its margin.
 func whichWait(actions []envelope.Action) []bool {
@@ -19,8 +21,7 @@ func whichWait(actions []envelope.Action) []bool {
 	})
 	waits := make([]bool, len(actions))
 	for i, a := range actions {
-		isPayment := a.Kind == envelope.Withdraw || a.Kind == envelope.Transfer || a.Kind == envelope.OpenSubaccount
-		waits[i] = onlyMovesMoney || isPayment
+		waits[i] = onlyMovesMoney || slices.Contains(paymentKinds, a.Kind)
 	}
 	return waits
 }

@@ -56,12 +56,13 @@ func TestABuilderAndAReferrerArePaid(t *testing.T) {
 	u.says("rewards validators", `Validators get 0% .* referrers 10%`)
 }
 
-func TestALeaderIsToldWhatItStillHolds(t *testing.T) {
+func TestSlipsAroundAVaultAreTold(t *testing.T) {
 	u, _ := newTraders(t)
 	u.fails("vault open fund 1000 --lock 31d", "bad_request")
 	u.run("vault open locked 1000 --lock 7d")
 	u.says("vault list", ` 168h0m0s `)
 	vault := u.says("vault open fund 1000 --lock 0d", `vault (0x[0-9a-f]{40})`)
 	u.run("vault deposit %s 3000 --key bob", vault)
+	u.fails("withdraw 100 "+vault+" --key bob", "not_for_vault") // Bug 2701
 	u.says("vault withdraw "+vault+" all", `You still hold 157.89 USD`)
 }

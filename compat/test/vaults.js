@@ -59,6 +59,8 @@ export default function vaults() {
     await bot.order(order(false, "0.808", "2500"), { vaultAddress });
     await refused(bot.vaultTransfer({ vaultAddress, isDeposit: false, usd: USD }), hl.ApiRequestError, /not an API wallet/);
     await refused(leader.usdSend({ destination: vaultAddress, amount: "5" }), hl.ApiRequestError, /not_for_vault/);
+    // ccxt's call to leave a vault has the same name, and takes its address in another place.
+    await assert.rejects(connect(builderKey, 1).withdraw("USDC", 50, vaultAddress), /not_for_vault.*leave a vault/);
   });
 
   it("pays each holder its share, less the commission", async () => {

@@ -19,6 +19,7 @@ const (
 
 // ofVaultsAndRewards explains the codes that mean something else for those actions.
 var ofVaultsAndRewards = map[kindAndCode]string{
+	{envelope.Withdraw, refusal.NotForVault}:              "a vault can neither withdraw from the exchange nor be paid outside it; give a wallet's address, or to leave a vault withdraw from that vault",
 	{envelope.OpenVault, refusal.KeyNotAllowed}:           "only a main account may open a vault, with its own key",
 	{envelope.VaultDeposit, refusal.StalePrices}:          "the account or the vault has a position in a market whose index is stale; try again when it is fresh",
 	{envelope.VaultWithdraw, refusal.InsufficientFunds}:   "the account has nothing in that vault; list its holdings",

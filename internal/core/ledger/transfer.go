@@ -79,6 +79,9 @@ func (s *State) DepositCredited(n uint64) bool {
 }
 
 func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
+	if to, err := unit.ParseAddress(a.Destination); err == nil && isVault(d.registry, to) {
+		return refusal.NotForVault // Nobody has its key on any other chain.
+	}
 	amount, fee := a.Amount, d.genesis.WithdrawalFee
 	if amount == envelope.AllWithdrawable {
 		amount = d.allWithdrawable(t, fee)
