@@ -332,6 +332,7 @@
 - [Bug 2440: a vault's withdrawal was shown as a liquidation](fixed/ledger/bug-2440-a-withdrawal-shown-as-a-liquidation.md)
 - [Bug 2441: one lot in a stale market kept every holder in a vault](fixed/ledger/bug-2441-a-stale-lot-kept-every-holder-in.md)
 - [Bug 2700: a vault's leader could call a withdrawal off, or choose its moment](fixed/ledger/bug-2700-a-leader-could-time-a-withdrawal.md)
+- [Bug 2701: a withdrawal to a vault's address was paid](fixed/ledger/bug-2701-a-withdrawal-to-a-vaults-address.md)
 
 ## fixed/matching
 
