@@ -34,7 +34,11 @@ func TestLedgerAgreesWithModelWithABackstop(t *testing.T) {
 				m := &g.Markets[i]
 				m.MaintenanceMargin, m.Tiers = m.InitialMargin, nil
 			}
-			g.Accounts = append(g.Accounts, genesis.Account{Address: saver.address, Collateral: g.Accounts[0].Collateral/2 + 100*unit.USD})
+			room := genesis.MaxMoney - g.Insurance
+			for _, a := range g.Accounts {
+				room -= a.Collateral
+			}
+			g.Accounts = append(g.Accounts, genesis.Account{Address: saver.address, Collateral: min(g.Accounts[0].Collateral/2+100*unit.USD, room)})
 			w := newWorldAt(t, seed, d, testkit.WithOperators(g))
 			w.x.seen, w.hasBackstops = total, true
 			for range blocksPerWorld {
