@@ -36,13 +36,10 @@ The project's own testers left these. None has a number yet.
 | The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
 | [Runs on 60 machines](../runs/measurements/a-third-missing-on-uneven-hosts.md) | In a big crash on robbed hosts, 2,265 useful cancels were never received, and up to 1.6% of fills were stale. One validator took 100 s over a checkpoint, and did not catch up in time | One run |
 | The same | In another big crash 324 of 8.4 million useful cancels were answered `unknown_outcome` and never had an outcome, and the clients of 311 never saw their orders end. They are probably visitors whose orders ended while they were away, which the report now counts as `unwatched`. In a run of `crowd-and-whale`, of 214 such cancels none left a watched order open: 109 orders ended without them, and 105 were unwatched. No path was found by which a validator drops the cancel of an open order | Two runs |
-| The same | Under `crowd-and-whale.toml` one height took four rounds and 6.3 s, and the network then shed a quarter of its load | One run, not traced |
-| The same | While 19 are down and 20 lag, 2.7% of messages are not accepted, though every crossing order fills | Two runs |
+| [An overload](../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) | With `overload-and-halt.toml` at scale 0.3, on four validators that share four cores, 1 to 2.5% of fills are stale, and up to 19% just after. Some cancels take over 7 s, probably in their senders' streams | Three runs of three |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |
 | [The attack on bug 924's proof](../impossible.md) | A stranger who first sees a fresh API wallet in its gossiped approval can spoil it, and a wait on opening transfers would prevent that | By argument |
 | The fix of [bug 2667](fixed/recovery/bug-2667-the-empty-book-goes-first.md) | A lane counts as having a book once a snapshot has been read, though its replay may fail. It then takes orders that a reset may void, and does not refuse them | By reading, after a run in which validators with no book took payments |
-| Hints for signatures | They add about a quarter to gossip's bytes. `crowd-and-whale.toml` shed on 60 machines with them, and has not run on the same hosts without | One run |
-| [New seeds of the adversary](../runs/reviews/seeds-after-the-signed-restart.md) | Of four validators one is gone, and the others restart in turn with no book. One withholds its prevote for saved floors that the cut lacks, and the round then lasts 5.6 s | Seed 600491 on 163a0057. It is like 410192, and later code has changed its course |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.
