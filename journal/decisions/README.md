@@ -155,6 +155,7 @@
 - [How batches spread: straight to everyone, or through relays](ordering/spreading-batches.md)
 - [A stated capacity, and a window](ordering/stated-capacity.md)
 - [Takers at the cap, and liquidations in cancel-only blocks](ordering/takers-and-liquidations-at-the-limit.md)
+- [Trouble that fed itself](ordering/trouble-that-feeds-itself.md)
 - [The window goes by what commits](ordering/window-by-what-commits.md)
 - [One budget of work](ordering/work-budget.md)
 

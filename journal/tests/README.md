@@ -27,6 +27,7 @@
 - [Tests changed with the operators' pages and the units](operators-pages-and-units.md)
 - [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
+- [Tests that changed with the holding of flagged retries](retries-and-the-labs-clients.md)
 - [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
 - [The project's own review of the tests that changed with recovery and speed](review-of-recovery-and-speed.md)
