@@ -72,7 +72,7 @@ export const BRIEF = [
 export const SUITES = { "client/typescript": "test", compat: "test", web: "test -- --workers=2", contracts: "test:contract" };
 
 // The storm counts each of these under the number of another promise, which says the same or more.
-export const COUNTED_AS = { P260: "P250", P261: "P192", P263: "P240", P264: "P242", N113: "P240" };
+export const COUNTED_AS = { P91: "P61", P260: "P250", P261: "P192", P263: "P240", P264: "P242", N113: "P240" };
 
 const SAFE = "P1 P2 P3 P4 P5 P12 P14";
 const BACK = `${SAFE} P28 P36 P43 P45 P92`;
