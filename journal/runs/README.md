@@ -63,6 +63,7 @@
 - [A second reading of the floats, the engine's timelines and the wait for a reset](reviews/floats-timelines-and-the-wait-for-a-reset.md)
 - [A fourth review of the rules of money](reviews/fourth-money-review.md)
 - [A new user's trial](reviews/new-user.md)
+- [The checks of release 0.3.0](reviews/release-0-3-0.md)
 - [Rollbacks and restores, by hand](reviews/rollbacks-by-hand.md)
 - [A second review of lanes and the budget](reviews/second-lanes-review.md)
 - [A second review of the rules of money](reviews/second-money-review.md)
