@@ -45,7 +45,7 @@ A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and 
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.
 These held, some only in part: P2 to P4, P6 to P9, P12, P14, P18 to P20, P22, P31, P33 to P35, P39, P40, P53, P56, P58 to P60, P72, P73, P76, P91, P92, P100, P116, P160, P190, P191, P193, P195 and P231.
 [The latest](../../audit/results.md) is of c7c14bc3.
-No tester has yet run Hyperliquid's Python SDK, another maker's signer, systemd, the packages or a lying observer.
+No tester has yet run another maker's signer, systemd, the packages or a lying observer.
 
 One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.
 

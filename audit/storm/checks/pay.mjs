@@ -6,6 +6,8 @@ const HOUR = 3600e6;
 // A seat is named 5 s after its last vote. The rest is for the reports that name it to reach a block.
 const NAMED_WITHIN_MS = 9000;
 
+export const accountOfKey = (key) => H(hex(key)).subarray(0, 20).toString("hex");
+
 // sharesAt gives the shares of the fees, in millionths, and the founders' payees.
 export const sharesAt = ({ decrees = [] }, height) =>
   decrees.findLast((d) => d.height <= height && d.shares)?.shares ?? { validators: 0n, referrers: 100_000n };
@@ -21,9 +23,7 @@ export class Payroll {
   }
 
   payeeOf(seat, height) {
-    const heirs = this.j.record.decrees.flatMap((d) =>
-      d.seat ? H(hex(d.seat.operator_key)).subarray(0, 20).toString("hex") : [],
-    );
+    const heirs = this.j.record.decrees.flatMap((d) => (d.seat ? accountOfKey(d.seat.operator_key) : []));
     return [...sharesAt(this.j.record, height).payees, ...heirs][seat];
   }
 

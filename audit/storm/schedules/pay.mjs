@@ -1,8 +1,8 @@
 // Schedules in which validators have a share of the fees. The network's first hour ends during the run, and so pays them.
 import fs from "node:fs";
 import path from "node:path";
+import { accountOfKey } from "../checks/pay.mjs";
 import { sleep } from "../network.mjs";
-import { hex, keyFromSeed } from "../wire.mjs";
 import { enact } from "./decrees.mjs";
 
 export const SECONDS_TO_THE_HOUR = 50;
@@ -14,16 +14,15 @@ async function shareFees(n, r) {
     [20, 10],
     [33, 40], // which use up the treasury's part of some fills
   ]);
-  const operatorOf = (v) => {
-    const file = path.join(path.dirname(v.home), "operator-keys", `${path.basename(v.home)}.key`);
-    return keyFromSeed(hex(fs.readFileSync(file, "utf8").trim())).address;
-  };
-  const payees = record.decrees.find((d) => d.shares)?.shares.payees ?? validators.map(operatorOf);
+  const founders = JSON.parse(fs.readFileSync(path.join(path.dirname(validators[0].home), "upgrade.json"))).seats;
+  const earlier = record.decrees.find((d) => d.shares);
+  const payees = earlier?.shares.payees ?? founders.map((seat) => accountOfKey(seat.operator_key));
   const words = [`--validators-share ${toValidators}% --referrers-share ${toReferrers}%`];
   const leader = record.requests.find((request) => request.actions[0].kind === "open_vault")?.account;
-  if (leader && !record.decrees.some((d) => d.shares)) {
-    payees[0] = leader;
-    words.push(`--payee ${record.genesis.validators[0].name}=0x${leader}`);
+  const founder = validators.findLast((v) => !v.seat); // who still sits
+  if (leader && founder && !earlier) {
+    payees[founder.index] = leader;
+    words.push(`--payee ${record.genesis.validators[founder.index].name}=0x${leader}`);
   }
   const shares = { validators: BigInt(toValidators * 1e4), referrers: BigInt(toReferrers * 1e4), payees };
   const height = await enact(n, words.join(" "), { shares });
