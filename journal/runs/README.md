@@ -62,6 +62,7 @@
 - [The first check of protocol 4](reviews/first-check-of-protocol-4.md)
 - [A second reading of the floats, the engine's timelines and the wait for a reset](reviews/floats-timelines-and-the-wait-for-a-reset.md)
 - [A fourth review of the rules of money](reviews/fourth-money-review.md)
+- [The last check of vaults, builders and pay](reviews/last-check-of-vaults-and-pay.md)
 - [A new user's trial](reviews/new-user.md)
 - [The checks of release 0.3.0](reviews/release-0-3-0.md)
 - [Rollbacks and restores, by hand](reviews/rollbacks-by-hand.md)
