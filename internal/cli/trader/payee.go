@@ -80,6 +80,8 @@ func (s *session) checkBridgePayee(ctx context.Context, to unit.Address, isWalle
 		return nil
 	case err != nil:
 		return err
+	case holdings.IsVault:
+		return fmt.Errorf("%w: %v is a vault: to leave it, run `halyard vault withdraw`", usage.Err, to)
 	case holdings.Owner != holdings.Account:
 		return fmt.Errorf("%w: %v is a subaccount, which only a transfer can reach", usage.Err, to)
 	case !isWallet:

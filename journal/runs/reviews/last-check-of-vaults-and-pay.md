@@ -22,9 +22,10 @@ As before, the models had the ledger's own rules, and so could not see that a ru
 | 2,026 deposits and withdrawals by the TypeScript client, the command and `/exchange`, through three resets, two cuts, a pause, a lost disk, a kill of all and a halt of 36 s | Each that was called done was done once, and none that was called refused was done. 208 were left in doubt, and none of those was done |
 | An API wallet that trades two subaccounts and a vault, with a builder. It was replaced or expired in eight rounds, seven of them with a fault | Every node dropped its orders. The builder had the subaccounts' fees to the micro, and none of the vault's |
 | About 50 slips and bad inputs, by the command and by nktkas | Each was refused with its cause, or did no harm, but for bug 2701 |
+| A deposit through the bridge to a vault's address | It was refunded |
 | The Python SDK's four examples, the suites of `compat`, and the screen's four tests of vaults | Passed |
 
-The scripts of the sixth to eighth rows are not committed.
+The scripts of the sixth to ninth rows are not committed.
 
 | What misled | Now |
 |---|---|
@@ -32,13 +33,14 @@ The scripts of the sixth to eighth rows are not committed.
 | `--lock 7d` was refused, though the manual counts locks in days | It is taken |
 | The manual said that a trading key can do nothing but trade. It can name a referrer for good, register a code and claim | Said |
 | The screen bounded what a leader can take "before you can leave". Where nobody quotes, a holder can leave only by taking its share of the positions | The screen says "before your lock ends", and the manual says the rest |
+| `bridge withdraw` to a vault's address called it a subaccount, and advised a transfer | It names `vault withdraw` |
 | `portfolio` leaves out shares in vaults | Said |
 
 ## Planted bugs
 
 | Judge | Caught |
 |---|---|
-| The ledger's model, and the thief | Each found all 18 in the nine actions, before bug 2700 was fixed. The model also found three in pay and one in the loss limit, which are new. The thief knows neither of those |
+| The ledger's model, and the thief | Each found all 18 in the nine actions, before bug 2700 was fixed. The model also found three in pay and one in the loss limit, which are new. The thief knows neither of those. Both found the backstop's four bugs that cost it money |
 | The lab's checker | All 12 in the nine actions, the two limits and pay, and all 4 in the backstop. Its three runs with no bug passed |
 | The storm | The same 12. It has no backstop |
 
@@ -66,4 +68,4 @@ Nothing wrong was found by reading in: shares, commission and the high-water mar
 
 ## Not tried
 
-The bridge's refund of a deposit to a vault, which was only read. A wait for calm in the storm. Pay among more than four validators, or with unequal powers. The screen under faults.
+A wait for calm in the storm. Pay among more than four validators, or with unequal powers. The screen under faults.
