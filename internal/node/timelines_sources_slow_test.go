@@ -100,6 +100,9 @@ func TestAStoreWithLowerBlocksOfALaterTimelineStopsAGoAhead(t *testing.T) {
 		n := newSimulatedComeback(t)
 		givenUp := n.rollBackBesideAStore()
 		n.pass(0, 200)
+		for v := range 3 { // The backup remembers the store, and so each that restores it must name that.
+			n.configs[v].Settings.Store = n.configs[0].Settings.Store
+		}
 		n.restoreOnNewDisks(givenUp, Whole)
 		n.requireRefusal(0)
 		n.restartChain(1, 2)
