@@ -21,6 +21,7 @@ async function runJob(job, base, commit) {
   const facts = { name: job.name, command: job.command, seed: job.seed, commit };
   fs.writeSync(log, `${JSON.stringify(facts)}\n`);
   const env = { ...process.env, TMPDIR: scratch, OUT: path.resolve(base), HALYARD_RUNTIME_DIR: "runtime", CI: "true" };
+  env.GOFLAGS = `${env.GOFLAGS ?? ""} -p=${Math.ceil(job.cores)}`; // or one build would take every core from the jobs beside it
   const child = spawn(...isolated(job.command), { env, stdio: ["ignore", log, log], detached: true });
   groups.add(child.pid);
   const timer = setTimeout(() => signalGroup(child.pid, "SIGTERM"), HUNG_MS);
