@@ -55,6 +55,7 @@
 - [Attacking it](reviews/attacks.md)
 - [An attempt to break the bridge](reviews/attempt-on-the-bridge.md)
 - [The audit from outside](reviews/audit.md)
+- [The check of the promises on c7c14bc3](reviews/check-of-c7c14bc3.md)
 - [A check of the new ordering, admission and storage](reviews/check-of-ordering-and-storage.md)
 - [The earlier checks of the promises](reviews/earlier-checks-of-promises.md)
 - [An independent audit of the promises](reviews/fault-audit.md)
