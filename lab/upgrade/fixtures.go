@@ -100,10 +100,10 @@ func (n *network) runDevnet(killed bool) {
 	n.leaveFoundingPapers(isProtocol4)
 }
 
-// leaveVaultAndRewards returns what a node says of them. The vault holds no position, so time changes none of that.
+// leaveVaultAndRewards returns what a node says of them. The vault has no position and no lock, so time changes none of that.
 func (n *network) leaveVaultAndRewards(endpoint string) []answers.Answer {
 	for _, line := range []string{
-		"vault open fund 1000 --key maker",
+		"vault open fund 1000 --lock 0s --key maker",
 		"rewards register code --key maker",
 		"rewards referrer code --key taker",
 		"rewards approve " + n.address("tom") + " 0.1% --for-key taker --key taker",
