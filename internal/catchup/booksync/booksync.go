@@ -43,6 +43,8 @@ type Config struct {
 	Upstreams int
 	Vote      func(block.Snapshot) // puts a vote in this validator's lane
 	Abstain   func(bool)           // stops this validator witnessing, or lets it go on
+	// NobodyHas reports whether every validator has lately said that its book and its disk end before a block.
+	NobodyHas func(unit.Height) bool
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.

@@ -35,6 +35,8 @@ const (
 const (
 	// slack is the most that it waits with no progress, and what it waits beyond the time that progress has earned.
 	slack = 25 * time.Second
+	// deadEndSlack is the most that it waits with no progress once every validator has said that it lacks the batches.
+	deadEndSlack = 5 * time.Second
 	// A chunk earns chunkTime, and a unit of a block's work workTime, which are about 1 MB/s.
 	// A block also earns blockTime, in which its one honest holder is found among liars.
 	chunkTime, workTime, blockTime = 500 * time.Millisecond, lane.BytesPerWork * time.Microsecond, 2 * time.Second
@@ -78,6 +80,13 @@ func (p *progress) isSpent(due, now time.Time) bool {
 		allowed += earned
 	}
 	return now.Sub(due) >= allowed || min(now.Sub(due), now.Sub(p.last)) >= slack
+}
+
+// hasStalled reports whether a reset has been due, and the search has got no further, for deadEndSlack.
+func (p *progress) hasStalled(due, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(now.Sub(due), now.Sub(p.last)) >= deadEndSlack
 }
 
 func (p *progress) clear() {
@@ -171,7 +180,8 @@ func (c *consenter) consents(head voter.Head, now time.Time) bool {
 		c.due = now
 	}
 	// No offer takes a consent back, or liars could keep one validator after another busy, and no quorum would consent at one time.
-	c.hasConsented = c.hasConsented || !c.mayGetBook() || c.progress.isSpent(c.due, now)
+	c.hasConsented = c.hasConsented || !c.mayGetBook() || c.progress.isSpent(c.due, now) ||
+		c.progress.hasStalled(c.due, now) && c.isAtADeadEnd()
 	return c.hasConsented
 }
 

@@ -113,6 +113,43 @@ func TestLiarsThatKeepBatchesBackPutOffAResetForNoLongerThanAReplay(t *testing.T
 	}
 }
 
+// Bug 2781. A validator on an old disk offers its snapshot, and has the batches up to block 3. The last cut is block 5.
+func TestAResetDoesNotWaitLongForBatchesThatAllSayTheyLack(t *testing.T) {
+	for name, c := range map[string]struct {
+		allEndAt         unit.Height
+		hasLaterSnapshot bool
+		waits            bool
+	}{
+		"all lack them":                {allEndAt: 3},
+		"one is silent":                {waits: true},
+		"one claims them":              {allEndAt: 5, waits: true},
+		"a later snapshot is on offer": {allEndAt: 3, hasLaterSnapshot: true, waits: true},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSiege(t, plan{})
+			s.offer(0, s.trueBook)
+			if s.allEndAt = c.allEndAt; c.hasLaterSnapshot {
+				s.offerWith(0, 5, junk(1), nil).pace = time.Hour
+			}
+			s.batchesTake = func(h unit.Height) time.Duration { return time.Duration(h-3) * time.Hour }
+			took := s.run()
+			s.requireReset(name)
+			require.Equal(t, c.waits, took > slack, "%s: after %v", name, took)
+			require.True(t, c.waits || took < noBooksWait+deadEndSlack+4*peering.AskEvery, "%s: after %v", name, took)
+		})
+	}
+}
+
+func TestBatchesThatNobodyClaimsAreWaitedForWhileTheyCome(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		s.offer(0, s.trueBook)
+		s.allEndAt, s.batchesTake = 3, func(unit.Height) time.Duration { return deadEndSlack - time.Second }
+		s.run()
+		s.requireTrueBook()
+	})
+}
+
 // An empty book needs nobody's word, and its ledger can be checked only once all of it has come.
 func TestJunkDoesNotPutOffAResetForLongerThanATrueLedgerWould(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -53,6 +53,7 @@ type making struct {
 	cancel context.CancelFunc
 	began  time.Time
 	height unit.Height // that the book has reached
+	needs  unit.Height // the newest block that it must replay, or 0
 }
 
 func newSeeker(cfg Config, steps *stepSource, signatures *signatures) *seeker {
@@ -182,6 +183,23 @@ func (s *seeker) mayGetBook() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.offered) < slack || len(s.fetcher.Tries()) > 0
+}
+
+// isAtADeadEnd reports whether the book that is being made needs a block that nobody has, and no later snapshot is on offer.
+// One validator that is silent, or that lies, makes it false.
+func (s *seeker) isAtADeadEnd() bool {
+	var m making
+	s.mu.Lock()
+	if s.making != nil {
+		m = *s.making
+	}
+	s.mu.Unlock()
+	for l := range s.fetcher.Survey().Donors() {
+		if l.Height > m.height {
+			return false
+		}
+	}
+	return m.height < m.needs && s.NobodyHas(m.needs)
 }
 
 // try fetches what this node's own disk lacks of a snapshot, and makes the book of it.
@@ -319,7 +337,10 @@ func take(ctx context.Context, turn chan<- struct{}) error {
 func (s *seeker) makeBook(ctx context.Context, try *transfer.Try, fetched replica.Snapshot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m := &making{try, cancel, time.Now(), fetched.Height}
+	m := &making{try: try, cancel: cancel, began: time.Now(), height: fetched.Height}
+	if since := fetched.Since; len(since) > 0 {
+		m.needs = since[len(since)-1].Header.Height
+	}
 	s.mu.Lock()
 	other := s.making
 	isAhead := other == nil || other.height < m.height

@@ -184,6 +184,8 @@ type siege struct {
 	// batchesTake is how long those of a block take to come, once the book waits for them.
 	batchesTake func(unit.Height) time.Duration
 	waitingFor  sync.Map
+	// allEndAt, unless it is 0, is the last block that any validator claims, and none is silent.
+	allEndAt unit.Height
 }
 
 // A donor offers a snapshot or a copy from some time on, and sends a chunk every pace.
@@ -213,6 +215,7 @@ func newSiege(t *testing.T, p plan) *siege {
 			Genesis: s.genesis, Seats: seats, Key: testkit.ValidatorKey(0), Control: s, Orders: s, Dir: t.TempDir(), Logger: quiet, Head: watch.New(s.head),
 		},
 		Past: s.chain, Txs: noTxs, Vote: func(block.Snapshot) {}, Abstain: func(bool) {},
+		NobodyHas: func(height unit.Height) bool { return s.allEndAt > 0 && height > s.allEndAt },
 	}
 	s.restart()
 	return s

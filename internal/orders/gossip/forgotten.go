@@ -41,6 +41,21 @@ func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 	return g.hasNoBook
 }
 
+// NobodyHas reports whether every validator has lately said that its book, and what it saved before it started, end before a block.
+func (g *Gossip) NobodyHas(height unit.Height) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	validators, now := g.seats(), g.now()
+	for i := range g.peers {
+		p := &g.peers[i]
+		mayHaveIt := p.advertised == 0 || now-p.advertised > advertLife || max(p.book, p.restored) >= height
+		if mayHaveIt && validators[i].Power > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // A census is the voting power behind each thing that adverts say of one block.
 type census struct {
 	audible int64 // could send its batches, if they had them

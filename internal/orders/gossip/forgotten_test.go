@@ -125,3 +125,27 @@ func TestBooksAreGivenUpOnlyAfterLiarsAndTwoLostDisks(t *testing.T) {
 		t.Errorf("with both lost, the books are given up: %v, after %v", givenUp, waited.Duration())
 	}
 }
+
+func TestNobodyHasABlockOnlyIfEveryValidatorHasSaidSo(t *testing.T) {
+	const height, hour = 5, 3600 * unit.Second
+	for name, c := range map[string]struct {
+		last advert
+		age  unit.Time
+		want bool
+	}{
+		"all end before it":       {advert{book: 4, restored: 4}, -hour, true},
+		"a book has followed it":  {advert{oldest: 7, book: 9}, -hour, false},
+		"a disk has it":           {advert{restored: 5}, -hour, false},
+		"one has long been quiet": {advert{}, hour, false},
+	} {
+		g := holdingTwoEach(t, [6]int{})
+		for i := range g.peers {
+			g.peers[i].advertised = g.now() + hour // however slow the machine
+		}
+		last := &g.peers[len(g.peers)-1]
+		last.advert, last.advertised = c.last, g.now()-c.age
+		if got := g.NobodyHas(height); got != c.want {
+			t.Errorf("%s: it says %v", name, got)
+		}
+	}
+}
