@@ -645,6 +645,7 @@
 - [Bug 2667: after the loss of every disk, the empty book of the genesis held up the true one for 5 s](fixed/recovery/bug-2667-the-empty-book-goes-first.md)
 - [Bug 2668: a backup of the data took in any file that lay in `data/`, even a backup of the keys](fixed/recovery/bug-2668-a-backup-in-a-backup.md)
 - [Bug 2669: given-up blocks in a cold store hid the true later ones from `halyard recover`](fixed/recovery/bug-2669-given-up-files-hide-true-ones.md)
+- [Bug 2781: one old disk put off a reset by 25 s](fixed/recovery/bug-2781-an-old-snapshot-puts-off-a-reset.md)
 
 ## fixed/screen
 
