@@ -84,9 +84,10 @@ func TestTheRunbook(t *testing.T) {
 	must(t, config.WriteKey(trader.path("own.key"), custodian))
 	trader.do(`export HALYARD_KEY=own.key; own=$(halyard keys show)
 		halyard deposit send 1 "$own" 500 "$(halyard deposit sign 1 "$own" 500)"; halyard withdraw 10 bank --out receipt.json`)
-	verify := fmt.Sprintf("HALYARD_HOME=$(mktemp -d -p .) halyard receipt verify receipt.json --via http://127.0.0.1:%d", g.apiPort)
-	trader.do(verify)
+	const verify = "HALYARD_HOME=$(mktemp -d -p .) halyard receipt verify receipt.json"
+	require.NotContains(t, trader.do(verify), "warning")
 	each(operators, kill)
+	require.Contains(t, trader.do(verify), "warning: no node")
 	each(operators, func(m *machine) {
 		m.do(`rm -r "$DIR"`)
 		m.follow("restore the keys")
@@ -95,9 +96,11 @@ func TestTheRunbook(t *testing.T) {
 	each(operators[1:], start)
 	restart(2)
 	require.True(t, isToldOfARollback())
-	out, err := trader.shell(verify)
-	require.Error(t, err, "bug 2728: a custodian who asks a node is told to pay a given-up withdrawal: %s", out)
-	require.Regexp(t, "given up|rolled_back", out)
+	for _, command := range []string{verify + fmt.Sprint(" --via http://127.0.0.1:", g.apiPort), verify} {
+		out, err := trader.shell(command)
+		require.Error(t, err, "bug 2728: a custodian who can ask a node is told to pay a given-up withdrawal: %s", out)
+		require.Regexp(t, "given up|rolled_back", out)
+	}
 
 	ana.do(`rm "$DATA_BACKUP"`)
 	ana.follow("copy the data")

@@ -42,6 +42,8 @@ The project's own testers left these. None has a number yet.
 | The fix of [bug 2667](fixed/recovery/bug-2667-the-empty-book-goes-first.md) | A lane counts as having a book once a snapshot has been read, though its replay may fail. It then takes orders that a reset may void, and does not refuse them | By reading, after a run in which validators with no book took payments |
 | [The last check of vaults](../runs/reviews/last-check-of-vaults-and-pay.md#tried-and-left-as-it-is) | After all have lost their data and run `--forget`, and one has a backup, `halyard recover` on the others advises a go-ahead from block 0 until they hear of that one. The runbook says to wait for the backup's height. Whether a quorum that does not wait restarts from genesis was not tried | Twice in two tries, in the first 2 s |
 | The same | Small withdrawals, one to a block, can keep a backstop from selling if its leader has every withdrawal close its share | Once, for under 3 s |
+| [An operator's day](../runs/reviews/an-operators-day.md) | After a power cut of all, `halyard recover` on a newcomer whose seat is pending calls the running validators not heard, and offers a go-ahead that it does not need | Once |
+| The same | A restore by root that is killed while it moves the stores can leave a folder that the node's user cannot enter, until `chown -R` | By reading |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.

@@ -207,7 +207,7 @@ func receiptCommand() *cobra.Command {
 		Use: "verify FILE", Short: "Check a receipt against the genesis",
 		Long: `Check a receipt against the genesis. That needs no network, unless an earlier command has seen so many
 of its signers retire that their keys could have forged it. Any node can then tie it to a recent block.
-With --via, that node must also show that no rollback has given the withdrawal up.`,
+With a network it also asks whether a rollback has given the withdrawal up, and with --via that node must answer.`,
 		Example: "  halyard receipt verify withdrawal.json --genesis genesis.json", Args: usage.Arguments(1, 1),
 	}, mayNeedNetwork, verifyReceipt)
 	return usage.Family("receipt", "Fetch and check withdrawal receipts", "", get, verify)
@@ -226,16 +226,14 @@ func verifyReceipt(ctx context.Context, s *session, args []string) error {
 		return err
 	}
 	w, err := s.verifier.Withdrawal(&receipt)
-	isOutlived, namesNode := errors.Is(err, client.ErrOutlived), s.viaFlag != ""
-	if isOutlived && s.genesisFlag != "" && !namesNode {
+	isOutlived, knowsNodes := errors.Is(err, client.ErrOutlived), s.genesisFlag == "" || s.viaFlag != ""
+	if isOutlived && !knowsNodes {
 		return fmt.Errorf("%w\nAny node can show whether it is true: give one with --via URL", err)
 	}
-	if isOutlived || err == nil && namesNode {
+	if isOutlived || err == nil && knowsNodes {
 		err = s.online(ctx, false, func(ctx context.Context) (err error) {
-			if namesNode { // Only a recent block shows whether a rollback has given the receipt's up.
-				if _, err := s.client.LastBlock(ctx); err != nil {
-					return err
-				}
+			if err := s.lookForRollback(ctx); err != nil {
+				return err
 			}
 			w, err = s.client.VerifyReceipt(ctx, &receipt)
 			return err
@@ -245,6 +243,20 @@ func verifyReceipt(ctx context.Context, s *session, args []string) error {
 		return err
 	}
 	return s.reportWithdrawal(w, args[0], "The validators of "+s.genesis.ChainID+" committed it. Pay each number only once.")
+}
+
+// lookForRollback proves a recent block, which alone shows whether a receipt's has been given up.
+// Unless a node is named, a machine that reaches none goes on without that.
+func (s *session) lookForRollback(ctx context.Context) error {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := s.client.LastBlock(ctx)
+	if err == nil || s.viaFlag != "" || errors.Is(err, client.ErrFork) {
+		return err
+	}
+	fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: no node has shown a recent block, so a rollback may have given this withdrawal up")
+	return nil
 }
 
 func depositCommand() *cobra.Command {

@@ -6,7 +6,7 @@
 
 **Cause.** The command asked the named node only for a receipt whose signers had retired.
 
-**Fix.** With `--via` it proves that node's newest block first, and fails if it cannot. The guide to custody now gives that flag, and says what custodians who work by hand must do after a rollback.
+**Fix.** With `--via` it proves that node's newest block first, and fails if it cannot. With `--network` it asks those nodes, and warns if none answers. The guide to custody now gives that flag, and says what custodians who work by hand must do after a rollback.
 
 **What stays.** With no network nothing can show a rollback, and a node that lies can hide one.
 
