@@ -40,7 +40,7 @@ The scripts of the sixth to ninth rows are not committed.
 
 | Judge | Caught |
 |---|---|
-| The ledger's model, and the thief | Each found all 18 in the nine actions, before bug 2700 was fixed. The model also found three in pay and one in the loss limit, which are new. The thief knows neither of those. Both found the backstop's four bugs that cost it money |
+| The ledger's model, and the thief | Each found all 18 in the nine actions, before and after the two fixes. The model also found three in pay and one in the loss limit, which are new. The thief knows neither of those. Both found the backstop's four bugs that cost it money |
 | The lab's checker | All 12 in the nine actions, the two limits and pay, and all 4 in the backstop. Its three runs with no bug passed |
 | The storm | The same 12. It has no backstop |
 
