@@ -18,6 +18,7 @@ The third column is an attempt to break each proof, by a model that had written 
 | A forged batch is always [stopped](bugs/fixed/bridge/bug-1611-batch-before-a-reading.md), and [its missing refund made](bugs/fixed/bridge/bug-1613-one-history-hides-a-refund.md) | A program that cannot read the ledger sees the same chain in a theft as in a halt. If it locked in both, every restart in a halt would lock the bridge | For the refund this is no proof: the ledger could list refunds for ever. But thieves with a threshold of keys can take everything while no honest program runs, so that would guard nothing | `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof`, `TestARefundThatAFinalBatchLeftOutIsMade` |
 | [Order holds across a failover](bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) | A validator cannot know of an envelope in a lane that is cut off | It holds for today's envelopes only. One that named its predecessor would escape it | See the entry |
 | [One lane's backlog is always waited for](bugs/fixed/ordering/bug-134-one-lanes-backlog.md); [a stop always fires](bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md); [a laggard is never waited for](bugs/fixed/ordering/bug-118-laggards-are-waited-for.md) | See the entries | Only by the earlier review | See that review |
+| [No client ever believes a given-up block](decisions/recovery/timelines.md#what-is-left) | A client that has seen nothing from after a restart reads the same bytes as one whose chain halted at that block, where the proof must count | Asking for a recent block first, as `receipt verify` does when it is given a node. That fails in a halt and with no network, where a proof must still verify | `TestAVerifierJudgesEachBlockByTheTimelines` |
 
 **One argument does not stand as a proof.** [Bug 127](bugs/open/bug-127-starved-hosts.md) says that no protocol protects a cancel which is unread in a socket. That is true only of one socket for cancels and orders alike, which is a choice. So it stays open.
 

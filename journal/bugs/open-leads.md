@@ -44,6 +44,9 @@ The project's own testers left these. None has a number yet.
 | The same | Small withdrawals, one to a block, can keep a backstop from selling if its leader has every withdrawal close its share | Once, for under 3 s |
 | [An operator's day](../runs/reviews/an-operators-day.md) | After a power cut of all, `halyard recover` on a newcomer whose seat is pending calls the running validators not heard, and offers a go-ahead that it does not need | Once |
 | The same | A restore by root that is killed while it moves the stores can leave a folder that the node's user cannot enter, until `chown -R` | By reading |
+| [The review of the release](../tests/review-of-the-release.md) | A retry that is held no longer counts among the cancels that come late. That may be why an overload [now makes fewer blocks cancel-only, and no fewer fills stale](../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) | By reading |
+| The same | An old snapshot still [puts off a reset by 25 s](fixed/recovery/bug-2781-an-old-snapshot-puts-off-a-reset.md) while any validator is silent | One run of a test |
+| The same | All strangers share one turn at an enquiry, and one that never asks holds it for 15 s. It can so keep a newcomer from learning that its seat was given up | By reading |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.

@@ -1,6 +1,6 @@
 # Tests that changed with the holding of flagged retries
 
-Nobody but their author has reviewed these yet. [The decision](../decisions/ordering/trouble-that-feeds-itself.md) says why.
+[The review](review-of-the-release.md) has since made the second row stricter. [The decision](../decisions/ordering/trouble-that-feeds-itself.md) says why.
 
 | Test | What changed | Why it is as strict |
 |---|---|---|

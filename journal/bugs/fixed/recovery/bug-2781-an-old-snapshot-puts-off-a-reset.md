@@ -14,6 +14,9 @@ A reset that is due waits 25 s for a snapshot that makes no progress, since an h
 One validator that is silent, restoring a book with those batches, or lying brings the 25 s back. So liars cannot hasten a reset.
 Not to wait at all was rejected: a validator that has lost its book since it started may hold batches that it does not advertise.
 
+**What is left.** With one of four down, one on an empty disk and no saved book, `TestAnEmptyBookFromAnOldLedgerDoesNotHoldUpTheReset` took 37 s, and its control 6 s. That passes the test's 45 s, and probably not P40's 30.
+To count a silent validator as one that lacks the batches would end that. It would also stop the wait for a holder whose adverts are late, and was not tried.
+
 **On real validators.** `workloads/audit/old-book.toml`, once each, on four busy cores. From the restart to the reset took 30 s before, and 10 s after. The longest wait for a fill is now 14.6 s. With a55afadd the reset took 6.4 s.
 
 **Test.** `TestAResetDoesNotWaitLongForBatchesThatAllSayTheyLack`, which was seen to fail without the fix.
