@@ -67,7 +67,7 @@ func (r *liquidator) liquidate() {
 		r.walker.walk(liquidation{l}, l.Account, l.Market, l.Side)
 		r.walker.applySteps()
 		r.exits.settleExits()
-		if a := r.book.Known(l.Account); a != nil && a.OpenCount() > 0 || r.draft.Trader(l.Account).Equity() == 0 { // as in listDeleveraged
+		if r.needsParty(r.book.Known(l.Account)) || r.draft.Trader(l.Account).Equity() == 0 { // as in listDeleveraged
 			r.trader(l.Account).mayBePoorer = true
 		}
 	})
@@ -78,21 +78,27 @@ func (r *liquidator) liquidate() {
 	}
 }
 
-// takeUpOpeningParties takes up the parties to the block's opening fills that have orders.
+// needsParty reports whether a block must take up a party to a forced fill, given its account in the book or nil. Before
+// protocol 4 it takes up all: that clears a deadline for keys which has outlived its account's orders, and so reaches the digest.
+func (r *liquidator) needsParty(a *book.Account) bool {
+	return !r.hasProtocol4() || a != nil && a.OpenCount() > 0
+}
+
+// takeUpOpeningParties takes up the parties to the block's opening fills that it needs.
 func (r *liquidator) takeUpOpeningParties() {
 	if fills := len(r.draft.OpeningFills()); fills > 0 {
 		r.enlargeCrew(fills)
 		r.byShard(func(d *desk) {
-			r.takeUpParties(d, func(a *book.Account, _ unit.Address, _ bool) bool { return a != nil && a.OpenCount() > 0 })
+			r.takeUpParties(d, func(a *book.Account, _ unit.Address, _ bool) bool { return r.needsParty(a) })
 		})
 	}
 }
 
-// listDeleveraged lists a desk's parties to the fills that no order was behind. The close of a block does
-// nothing to one that has no order, unless it is to be disarmed, and most are such.
+// listDeleveraged lists a desk's parties to the fills that no order was behind. In protocol 4 it passes
+// over one that has no order, unless it is to be disarmed, and most are such.
 func (r *liquidator) listDeleveraged(d *desk) {
 	d.deleveraged = r.takeUpParties(d, func(a *book.Account, address unit.Address, mayBeEmptied bool) bool {
-		return a != nil && a.OpenCount() > 0 || mayBeEmptied && (!r.hasProtocol4() || r.book.HasNotes(address))
+		return r.needsParty(a) || mayBeEmptied && r.book.HasNotes(address)
 	})
 }
 

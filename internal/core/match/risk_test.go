@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -54,6 +55,40 @@ func TestAMassLiquidationMeetsMakersInPriorityAndGivesTheVotersBlock(t *testing.
 	for i := range pools {
 		if view, _ := v.state.View(testkit.Address(fmt.Sprint("long", i))); view.CrossEquity < view.MaintenanceMargin {
 			t.Fatalf("pool %d is still due: %+v", i, view)
+		}
+	}
+}
+
+// Bug 2640. The deadline is in the book's digest, so a released protocol must clear it in the very block in which its release did.
+func TestBeforeProtocol4AForcedFillClearsTheKeyDeadlineOfAPartyWithNoOrders(t *testing.T) {
+	for name, c := range map[string]struct {
+		party  string
+		index  unit.Ticks
+		hasBid bool
+	}{
+		"against a bankrupt pool": {"short", 88_000, false},
+		"deleveraged":             {"short", 91_000, false},
+		"liquidated":              {"long", 91_000, true},
+	} {
+		for protocol, stays := range map[genesis.Protocol]bool{genesis.Protocol3: false, genesis.Protocol4: true} {
+			g := testkit.Genesis(1, 1, "maker")
+			g.Upgrade.Founding = protocol
+			addAccount(g, "long", 100, 100)
+			addAccount(g, "rich", 1000, 100)
+			addAccount(g, "short", 1000, -200) // It keeps some, since a closed position has its account taken up anyway.
+			v := newVenue(t, g)
+			if v.commit(); c.hasBid {
+				v.commit(v.sign("maker", testkit.Place(envelope.Order{Side: unit.Buy, Price: c.index, Size: 100, Expiry: 100})))
+			}
+			party, fills := testkit.Address(c.party), 0
+			v.matcher.LeaveKeyDeadline(party, v.time+3600*unit.Second)
+			v.index = c.index
+			for block := uint32(0); fills == 0 && block <= g.Rules.LiquidationGrace; block++ {
+				fills = len(v.commit().Fills)
+			}
+			if fills == 0 || v.matcher.HasKeyDeadline(party) != stays {
+				t.Errorf("%s under protocol %d: after %d fills, that the deadline stays is %v", name, protocol, fills, !stays)
+			}
 		}
 	}
 }

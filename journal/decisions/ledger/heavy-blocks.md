@@ -40,7 +40,7 @@ Unless a row says otherwise, these are single runs on four cores of a machine wh
 | A waiting account records when its wait began (protocol 4), and a listed pool gets a Trader only when it is reached | With both rows above, a block that lists takes 477 ms of CPU and 154 MB, not 725 and 252 |
 | One closing for the matcher and its shadow, whose parties change in order of address with no Trader | The gap allocates 780 MB, not 960 |
 | Only the shadow deleverages, and a queue is sorted only as far as it is reached | Such a block allocates 300 MB, not 410 |
-| The book takes up only the parties that have orders or nothing left | Closing a block that deleverages: 20 to 10 ms |
+| The book takes up only the parties that have orders or nothing left (now [only in protocol 4](../../bugs/fixed/matching/bug-2640-a-party-with-no-orders-keeps-its-deadline.md)) | Closing a block that deleverages: 20 to 10 ms |
 | The shadow copies the orders, and a fill's note is encoded at once | Not timed apart. By a profile, it takes 1 to 2 ms off the goroutine that trades |
 | The shadow follows liquidations as they are made | It had lagged by 10 to 16 ms in each block with 4,096 of them, and now lags by about 1 |
 | A poor party is readied for sealing as it closes | 24 ms of the gap's sealing became 1 |
