@@ -388,6 +388,7 @@
 - [Bug 1691: beyond the message rate, a cancel of another client ID left a position with no stop](fixed/matching/bug-1691-cancel-by-name-ends-a-stop.md)
 - [Bug 2020: the book could forget IDs that a late request had just used](fixed/matching/bug-2020-ids-below-a-new-hold.md)
 - [Bug 2360: a late request could make a restored book drift](fixed/matching/bug-2360-a-hold-over-an-unnoted-id.md)
+- [Bug 2640: under protocols 1 to 3, the book's digest could differ from the release's](fixed/matching/bug-2640-a-party-with-no-orders-keeps-its-deadline.md)
 
 ## fixed/operations
 
