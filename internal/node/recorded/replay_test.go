@@ -2,6 +2,7 @@ package recorded
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"fmt"
@@ -24,8 +25,9 @@ import (
 )
 
 type recordedChain struct {
-	Genesis []byte
-	Blocks  []recordedBlock // from height 1
+	Genesis  []byte
+	Founding genesis.Protocol // or 0, if it is that of the chain's folder
+	Blocks   []recordedBlock  // from height 1
 }
 
 // A recordedBlock has no body, since the header has its hash. An empty block has nothing.
@@ -45,6 +47,10 @@ func TestRecordedChainsReplayToTheSameHeadersAndCheckpoints(t *testing.T) {
 			replayChains(t, protocol, "ordinary", "halts", "capped", "crashes", "decrees", "edges")
 		})
 	}
+	t.Run("protocol4", func(t *testing.T) {
+		t.Parallel()
+		replayChains(t, genesis.Protocol4, "ordinary", "halts", "capped", "crashes", "decrees", "edges", "vaults", "ruin", "onset")
+	})
 }
 
 func replayChains(t *testing.T, protocol genesis.Protocol, names ...string) {
@@ -86,6 +92,15 @@ func replayChains(t *testing.T, protocol genesis.Protocol, names ...string) {
 			wanted = append(wanted, fmt.Sprintf("term %d", kind))
 		}
 	}
+	if protocol >= genesis.Protocol4 {
+		wanted = append(wanted, "vote", "edit", "builder", "vault's closing", "backstop", "unmatched bankruptcies", "vault_limit")
+		for kind := envelope.OpenVault; kind <= envelope.ClaimRewards; kind++ {
+			wanted = append(wanted, fmt.Sprintf("done %d", kind))
+		}
+		for _, kind := range []charter.Kind{charter.KindProtocol, charter.KindSharing, charter.KindBackstop} {
+			wanted = append(wanted, fmt.Sprintf("term %d", kind))
+		}
+	}
 	for _, what := range wanted {
 		if !seen[what] {
 			t.Errorf("no chain has %q", what)
@@ -124,7 +139,7 @@ func (r *replay) open(name string) []recordedBlock {
 	if r.protocol == genesis.Protocol1 {
 		r.genesis.Upgrade.Height = unit.Height(len(chain.Blocks) + 1)
 	} else {
-		testkit.WithOperators(r.genesis).Upgrade.Founding = r.protocol
+		testkit.WithOperators(r.genesis).Upgrade.Founding = cmp.Or(chain.Founding, r.protocol)
 	}
 	r.voter, r.matcher = voter.New(0, ledger.New(r.genesis)), match.New(r.genesis)
 	return chain.Blocks
@@ -166,7 +181,7 @@ func (r *replay) match(time unit.Time, raw [][]byte) *ledger.Result {
 	span := lane.Merge(batches, len(cut))
 	result := r.matcher.Run(r.state(), match.Input{
 		Height: r.height, Time: time, Cut: cut,
-		Reports: span.Reports, Envelopes: span.Envelopes, Origins: span.Origins, Work: span.Work, Sound: span.Sound,
+		Reports: span.Reports, Votes: span.Votes, Envelopes: span.Envelopes, Origins: span.Origins, Work: span.Work, Sound: span.Sound,
 	})
 	r.matcher.Commit()
 	r.noteContents(span, result)
@@ -177,6 +192,7 @@ func (r *replay) noteContents(span lane.Span, result *match.Result) {
 	for what, has := range map[string]bool{
 		"cancel-only": result.Header.CancelOnly, "void": slices.Contains(span.Sound, false),
 		"impact": len(result.Body.Impacts) > 0, "withdrawal": result.Header.Withdrawals.Count > 0,
+		"vote": len(span.Votes) > 0, "unmatched bankruptcies": len(result.Fills) > len(result.Body.Matches)+block.MaxMatchedBankruptcyFills,
 	} {
 		r.seen[what] = r.seen[what] || has
 	}
@@ -187,13 +203,21 @@ func (r *replay) noteContents(span lane.Span, result *match.Result) {
 	for _, e := range span.Envelopes {
 		if e.Request != nil {
 			r.seen[string(e.Request.Type)] = true
+			r.seen["builder"] = r.seen["builder"] || e.Request.Builder != nil
 		}
+		r.seen["edit"] = r.seen["edit"] || e.HasEdit()
 		for _, a := range e.Actions {
 			r.seen[fmt.Sprintf("action %d", a.Kind)] = true
 		}
 	}
+	for _, x := range result.Body.Actions {
+		r.seen[fmt.Sprintf("done %d", x.Action.Kind)] = true
+	}
+	backstop := charters.TermsAt(r.height).Backstop
 	for _, f := range result.Fills {
 		r.seen[f.Kind.String()] = true
+		r.seen["vault's closing"] = r.seen["vault's closing"] || f.IsForWithdrawal()
+		r.seen["backstop"] = r.seen["backstop"] || backstop != nil && f.Kind == block.Deleverage && f.Maker.Account == backstop.Account
 	}
 	for _, s := range result.Statements {
 		for _, o := range s.Outcomes {
