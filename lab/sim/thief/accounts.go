@@ -59,6 +59,8 @@ type blockAccounts struct {
 	// paidIn is what the block's account actions added to each pool. It is negative if they took money out.
 	paidIn map[pool]unit.Micros
 	legs   []leg
+	// ownFeesBack is what the gang's validators have earned, beyond their share of the fees on trades with others.
+	ownFeesBack unit.Micros
 }
 
 func viewsOf(state *ledger.State) map[unit.Address]ledger.AccountView {

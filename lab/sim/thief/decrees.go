@@ -51,6 +51,9 @@ func (d *decrees) draw() charter.Amendment {
 
 func (d *decrees) forge() *charter.Decree {
 	loot := charter.Amendment{Payouts: charter.Payouts{{To: d.gang.members[0].address, Amount: max(1, d.state.Funds().Treasury)}}}
+	if d.seats != nil && d.oneIn(2) {
+		loot = d.seats.loot()
+	}
 	forged := testkit.Amend(d.state.Charters(), pick(d.dice, loot, d.draw(), charter.Amendment{Custodians: testkit.NewCustodians()}))
 	own := forged.Signatures[0]
 	switch way := d.IntN(4); {

@@ -9,7 +9,8 @@
 //   - Honest traders quote, hold positions, keep stops and leave money idle.
 //   - The gang is a group of accounts with one owner. It plays every kind of action
 //     at random, mostly with itself. Its envelopes go ahead of the honest ones and
-//     past the gate, as they would through a lying validator.
+//     past the gate, as they would through a lying validator. In some games it has
+//     validators too, which shirk and slander the others for their pay.
 //
 // The gang knows no attack. It has only moves, such as "trade with a partner at
 // some price" or "take out all the money that may leave".

@@ -52,6 +52,7 @@ type game struct {
 	decrees  *decrees   // or nil
 	vaults   *vaultPlay // or nil
 	backstop *backstop  // or nil
+	seats    *seats     // or nil
 	referee  *referee
 	report   Report
 }
@@ -97,6 +98,9 @@ func newGame(protocol genesis.Protocol, seed uint64) (*game, error) {
 	g.honest = newHonest(g)
 	g.gang = newGang(g, seed)
 	g.referee = newReferee(g)
+	if hasPay(seed) && protocol >= genesis.Protocol4 {
+		g.seats = newSeats(g)
+	}
 	if seed >= firstSeedWithDecrees && seed != seedOfTheWaitingStop {
 		g.decrees = newDecrees(g)
 	}
@@ -143,6 +147,9 @@ func (g *game) playBlock() error {
 	}
 	if g.backstop != nil {
 		ofHonest = append(ofHonest, g.backstop.play()...)
+	}
+	if g.seats != nil {
+		ofHonest = append(ofHonest, g.seats.play()...)
 	}
 
 	// The referee's trial blocks come first, because each match undoes the one before.

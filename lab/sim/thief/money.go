@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -60,6 +61,9 @@ func (r *referee) checkCrossPools(b *blockAccounts) {
 			explained[account] -= mostMargin + max(l.fee, 0) + max(-l.bargain, 0)
 		}
 	}
+	for _, x := range b.Body.Actions {
+		explained[x.Account] -= r.drawnByLeverage(b, &x)
+	}
 	for account := range r.state.Addresses() {
 		cross := pool{account: account}
 		least := b.opening[cross] + b.paidIn[cross] + explained[account]
@@ -75,6 +79,21 @@ func (r *referee) checkCrossPools(b *blockAccounts) {
 		r.breach(IsolationHolds, "$%v left the cross pool of %v, whose pools were $%v below zero",
 			missing, account, beyondMargin)
 	}
+}
+
+// drawnByLeverage is what an isolated position lacks for a leverage that x sets. From protocol 4 it draws that from the cross pool.
+func (r *referee) drawnByLeverage(b *blockAccounts, x *envelope.Excerpt) unit.Micros {
+	a := x.Action.Account
+	if x.Action.Kind != envelope.SetLeverage || a.Leverage == 0 || r.genesis.Upgrade.Founding < genesis.Protocol4 {
+		return 0
+	}
+	for _, p := range openPositions(b.before[x.Account]) {
+		if isolated := poolOf(x.Account, p.Market, true); p.Isolated && p.Market == a.Market {
+			perLot := r.value(p.Market, b.State.Price(p.Market), 1)/unit.Micros(a.Leverage) + 1
+			return max(perLot*unit.Micros(abs(p.Size))-b.opening[isolated]-min(b.paidIn[isolated], 0), 0)
+		}
+	}
+	return 0
 }
 
 func (r *referee) checkWithdrawals(b *blockAccounts) {
@@ -158,7 +177,7 @@ func (r *referee) checkStaleMarkets(b *blockAccounts) {
 // checkGangsGain works out what the gang took in a block: its gain, less what its net positions
 // made and what it made by trading with the orders of others. Only a bankruptcy may make that positive.
 func (r *referee) checkGangsGain(b *blockAccounts) {
-	taken := r.rewardsEarned(b)
+	taken := r.rewardsEarned(b) + b.ownFeesBack
 	for account := range r.gang.owns {
 		taken += b.after[account].Equity
 	}

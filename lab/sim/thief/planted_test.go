@@ -51,15 +51,29 @@ var judges = []judge{
 // Without -plant, it only checks that each bug can still be planted.
 func TestPlantedBugsAreFound(t *testing.T) { findPlanted(t, plantedBugs, judges...) }
 
-// The gang is no validator, and its referee has no floor under a share's price. So these are for the model alone.
 func TestPlantedBugsInPayAndLimitsAreFound(t *testing.T) {
-	const payroll = ledgerFolder + "payroll.go"
+	const payroll, limits = ledgerFolder + "payroll.go", ledgerFolder + "vaultlimits.go"
+	ofPay := judge{"gang", "./lab/sim/thief", "TestGamesWithPay", `broken in \d+ of \d+ games: a validator gets.*\n.*`}
+	ofLimits := judge{"gang", "./lab/sim/thief", "TestGamesWithPay", `broken in \d+ of \d+ games: a leader takes.*\n.*floor.*`}
 	findPlanted(t, []plantedBug{
 		{"a seat is paid without voting", payroll, "return a.ReportsPrices && a.Votes", "return a.ReportsPrices"},
 		{"a seat is paid without prices", payroll, "return a.ReportsPrices && a.Votes", "return a.Votes"},
 		{"a seat is paid twice", payroll, "w.owed, w.paid = w.owed.Sub(wide.Of(amount)), ", "d.hold(wide.Of(amount))\nd.treasury, w.paid = d.treasury.Sub(wide.Of(amount)), "},
-		{"fills have no loss limit", ledgerFolder + "vaultlimits.go", "case !reduces && v.fallsBelowFloor", "case false && v.fallsBelowFloor"},
-	}, judges[1])
+	}, ofPay, judges[1])
+	findPlanted(t, []plantedBug{
+		{"seats are paid alike", payroll, "wide.Floor(pay, wide.Of(validators[i].Power), total)", "wide.Floor(pay, total, total.Mul(int64(len(validators))))"},
+		{"accusers are counted by heads", payroll, "missedBy[seat] += validators[p.Validator].Power", "missedBy[seat] += validators.Power() / int64(len(validators))"},
+		{"a seat may be named twice", "protocol/block/silent.go", "last < p.Prices[n-1]", "last <= p.Prices[n-1]"},
+		{"a report may be dated far ahead", ledgerFolder + "oracle.go", " && p.Time <= d.time+d.rules.NonceAhead", ""},
+		{"the first seat gets every wage", payroll, "d.charters.PayeeOf(unit.Validator(i), d.charter)", "d.charters.PayeeOf(0, d.charter)"},
+	}, ofPay)
+	findPlanted(t, []plantedBug{
+		{"fills have no loss limit", limits, "case !reduces && v.fallsBelowFloor", "case false && v.fallsBelowFloor"},
+	}, ofLimits, judges[1])
+	findPlanted(t, []plantedBug{
+		{"the floor sinks in an hour", limits, "wide.Product(terms.LossLimit, elapsed)", "wide.Product(terms.LossLimit, min(24*elapsed, day))"},
+		{"the floor follows a share down", limits, "return wide.Max(v.at(now, &v.terms).floor, followed)", "return followed"},
+	}, ofLimits)
 }
 
 func findPlanted(t *testing.T, bugs []plantedBug, judges ...judge) {

@@ -159,7 +159,7 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	order := envelope.Order{Market: market, Side: side, Price: moved(index, direction(side)*0.5), Size: size}
 	p := r.probe(order)
 	filled, average := p.filled, p.average
-	if !p.conclusive {
+	if !p.conclusive || r.freezesAMarket(p.trial) {
 		return
 	}
 	r.report.Seen["probe of an impact price"]++
@@ -167,6 +167,16 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 		r.breach(FundingIsReal, "market %d has an impact price of %d, but %d of %d lots could %v, at %d",
 			market, impactPrice, filled, size, side, average)
 	}
+}
+
+// freezesAMarket reports whether a market that a decree is about to settle has gone stale in a trial, whose prices are then not the last block's.
+func (r *referee) freezesAMarket(trial *match.Result) bool {
+	for market := range unit.Market(len(r.genesis.Markets)) {
+		if trial.State.Stale(market) && !r.state.Stale(market) && r.state.Charters().Newest().Markets[market].IsSettled() {
+			return true
+		}
+	}
+	return false
 }
 
 // A probe is how much of an order would fill in the next block, and at what average price.

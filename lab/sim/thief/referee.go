@@ -33,8 +33,9 @@ const (
 	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
 	OnlyOperatorsDecree   Promise = "no decree is enacted that a quorum of operators has not signed, nor any twice"
 	SharesAreFair         Promise = "nobody gains at the cost of a vault's other holders by coming or going"
-	LeadersAreBounded     Promise = "a leader takes from its vault only what the limit on its fills allows"
+	LeadersAreBounded     Promise = "a leader takes from its vault only what the limits on its fills allow"
 	RewardsAreEarned      Promise = "a builder gets only what was approved, and a referrer only a share of its own traders' fees"
+	PayIsEarned           Promise = "a validator gets its share of the fees while it works, and nobody can add to that or take from it"
 	BackstopIsBounded     Promise = "the backstop takes only what its cap and its margin allow, at the index or better"
 	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
 )
@@ -65,6 +66,10 @@ type referee struct {
 	lastHalt unit.Time
 
 	vaultRecords
+	// floors are under the price of each vault's shares.
+	floors map[unit.Address]floor
+	// heard is the newest report of each seat that a block has carried.
+	heard map[unit.Validator]block.Report
 
 	// Whose resting orders the book has tested for margin since prices last moved.
 	testedAccounts map[unit.Address]bool
@@ -75,7 +80,8 @@ func newReferee(g *game) *referee {
 	return &referee{
 		game: g, prober: g.open("prober", 100_000_000_000*unit.USD),
 		supposedParties: map[unit.Address]bool{},
-		testedAccounts:  map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
+		floors:          map[unit.Address]floor{}, heard: map[unit.Validator]block.Report{},
+		testedAccounts: map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
 		vaultRecords: vaultRecords{map[block.Party]unit.Time{}, map[unit.Address]float64{}, map[unit.Address]unit.Decimal{}, map[[2]unit.Address]profit{}},
 	}
 }
@@ -102,6 +108,9 @@ func (r *referee) prepare(prices []unit.Ticks, ofGang, ofHonest []*envelope.Enve
 func (r *referee) judge(e evidence, result *match.Result) {
 	b := r.keepAccounts(r.views, result)
 	r.count(b)
+	if r.seats != nil {
+		r.checkPay(b) // It comes first, since it enters the wages in b.
+	}
 	r.noteTestedMargins(result)
 	r.noteIndexes(result.State)
 	r.checkCrossPools(b)

@@ -62,6 +62,7 @@ func (r *referee) checkVaults(b *blockAccounts) {
 		vault, _ := r.state.Vault(address)
 		legs := slices.DeleteFunc(slices.Clone(b.legs), func(l leg) bool { return l.pool.account != address })
 		r.checkLeadersCosts(b, &vault, legs)
+		r.checkFloor(b, &vault, legs)
 		r.checkHolders(b, &vault, legs)
 		r.checkPayments(b, &vault)
 	}
@@ -160,7 +161,9 @@ func (r *referee) checkLeadersCosts(b *blockAccounts, vault *ledger.VaultView, l
 	if deposits := b.paidIn[pool{account: vault.Address}]; deposits != 0 {
 		equity += max(deposits, -deposits)
 	}
-	used := max(max(r.costs[vault.Address]-regained, 0)+float64(cost)/float64(equity), 0)
+	// This block's share is of what the earlier ones have left: two losses of a tenth take 19% of a holding.
+	earlier := max(r.costs[vault.Address]-regained, 0)
+	used := max(earlier+(1-earlier)*float64(cost)/float64(equity), 0)
 	if cost < 0 && b.paidIn[pool{account: vault.Address}] != 0 {
 		used = 0 // The equity that the gain was a share of is not known.
 	}
@@ -168,7 +171,7 @@ func (r *referee) checkLeadersCosts(b *blockAccounts, vault *ledger.VaultView, l
 		r.report.Seen["vault near its cost limit"]++
 	}
 	if used > limit*1.0001 {
-		r.breach(LeadersAreBounded, "fills have cost %v a share of %.4f, and its limit is %.4f", vault.Address, used, limit)
+		r.breach(LeadersAreBounded, "fills have cost %v a share of %.6f, and its limit is %.6f", vault.Address, used, limit)
 	}
 }
 

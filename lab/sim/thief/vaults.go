@@ -16,7 +16,7 @@ import (
 const firstSeedWithVaults, seedsWithVaults = 200_000_000, 10_000_000
 
 func hasVaults(seed uint64) bool {
-	return seed >= firstSeedWithVaults && seed < firstSeedWithVaults+seedsWithVaults || seed > seedOfTheWaitingStop
+	return seed >= firstSeedWithVaults && seed < firstSeedWithVaults+seedsWithVaults || seed > seedOfTheWaitingStop || hasPay(seed)
 }
 
 // vaultKinds are the kinds that only these games know.
@@ -53,6 +53,9 @@ func (v *vaultPlay) play() []*envelope.Envelope {
 	for range v.IntN(4) {
 		pick(v.dice, v.tradeVault, v.tradeVault, v.misuseVault, v.dealAsMember, v.dealAsMember, v.dealAsMember)()
 	}
+	if v.seats != nil { // The games of lower seeds do not know this move.
+		v.loseToAFriend()
+	}
 	return v.take()
 }
 
@@ -74,6 +77,23 @@ func (v *vaultPlay) takeNearIndex(vault player) {
 	order.Price = v.weather.index(order.Market)
 	order.Size = v.lotsWorth(order.Market, unit.Micros(float64(v.view(vault).Free)*v.between(0.1, 19)))
 	v.cross(v.someMember(), vault, order)
+}
+
+// loseToAFriend trades at an index that the leader knows to be late. The vault takes the side that the next move is against.
+func (v *vaultPlay) loseToAFriend() {
+	for i, c := range v.weather.markets {
+		market := unit.Market(i)
+		order := envelope.Order{Market: market, Side: unit.Buy, Price: v.weather.index(market)}
+		if len(c.planned) == 0 || c.planned[0] == order.Price {
+			continue
+		}
+		if c.planned[0] < order.Price {
+			order.Side = unit.Sell // the friend's
+		}
+		v.report.Seen["trade at a late index"]++
+		order.Size = v.lotsWorth(market, unit.Micros(float64(max(v.view(v.vault).Equity, 0))*v.between(0.2, 3)))
+		v.cross(v.someMember(), v.vault, order)
+	}
 }
 
 // misuseVault sends any action in the vault's own name.

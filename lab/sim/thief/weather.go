@@ -63,12 +63,15 @@ func (w *weather) advanceBacklog() {
 // reports are every validator's for a block.
 func (w *weather) reports(time unit.Time, prices []unit.Ticks) []block.Report {
 	reports := testkit.Reports(w.genesis, time, prices...)
-	if w.backedUpFor == 0 {
+	if w.seats != nil {
+		reports = w.seats.edit(reports)
+	} else if w.backedUpFor == 0 {
 		return reports
 	}
 	for i := range reports {
-		reports[i].Load.BackedUp = true
-		reports[i].Signature = signature.Sign(testkit.ValidatorKey(i), reports[i].Message(w.genesis.ChainID))
+		p := &reports[i]
+		p.Load.BackedUp = w.backedUpFor > 0
+		p.Signature = signature.Sign(testkit.ValidatorKey(int(p.Validator)), p.Message(w.genesis.ChainID))
 	}
 	return reports
 }
