@@ -9,6 +9,7 @@ import crypto from "node:crypto";
 import fs from "node:fs";
 import path from "node:path";
 import { sleep } from "./network.mjs";
+import { backstop } from "./probes/backstop.mjs";
 import { massBankruptcy } from "./probes/bankruptcy.mjs";
 import { CHANGES } from "./probes/changes.mjs";
 import { DISASTERS } from "./probes/disasters.mjs";
@@ -458,6 +459,7 @@ const CASES = {
   overtaken,
   ordering,
   vaults,
+  backstop,
   "mass-bankruptcy": massBankruptcy,
   founding,
   screen,
