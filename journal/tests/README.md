@@ -43,6 +43,7 @@
 - [Tests that changed with the last test of vaults](the-last-tester-of-vaults.md)
 - [Tests that changed with the manifest and the backfill](the-manifest-and-the-backfill.md)
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)
+- [The thief learns pay and the loss limit, and the storm a backstop](the-thief-learns-pay.md)
 - [Tests that changed when a fresh tester tried vaults and the backstop](the-vaults-tester.md)
 - [Tests that changed with the timing of cuts and the lab's cancels in doubt](timing-and-doubts.md)
 - [Tests that changed with vaults, builders and referrers](vaults-and-builders.md)
