@@ -48,8 +48,9 @@ function lab(run, text) {
     count(run, ["P104"], quotes, total(run, "P2 P8", "violations"));
   const [, validators, scale, fills] = text.match(/^(\d+) validators, scale ([\d.]+), .* (\d+) fills checked/m) ?? [];
   Object.assign(run, { validators: Number(validators), scale: Number(scale), fills: Number(fills) });
+  const report = text.slice(text.indexOf(" fills checked")); // A run on many machines prints its phases before the check too.
   if (/^lab peak\b/.test(run.name) && run.validators >= 60 && run.scale >= 1)
-    for (const [, not] of text.matchAll(/: load (NOT )?sustained$/gm)) count(run, ["P105"], 1, not ? 1 : 0);
+    for (const [, not] of report.matchAll(/: load (NOT )?sustained$/gm)) count(run, ["P105"], 1, not ? 1 : 0);
 }
 
 // A test that was skipped has no result.
