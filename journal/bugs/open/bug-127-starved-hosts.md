@@ -121,3 +121,7 @@ Slow blocks with no fresh reports are each a halt. Letting every second one trad
 
 Seed 159471 ran once more, with a tenth of a core for each validator. No block took over 7.7 s, but no client got a fill for 51 s, so the bug stands.
 About half of the processor time went on reading clients' envelopes and refusing them. Cheaper verification does not touch that.
+
+## At release 0.3.0
+
+The stale fills need no starved host. [Any true overload](../../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) has 0.5 to 2.5% of them, and more in the seconds after it. The README's line now says so.

@@ -113,3 +113,7 @@ Seeds 11 to 26 then passed. The bug stays open, since its expected failure is un
 From protocol 4 [a pause](../../decisions/consensus/voting-by-floors.md#the-pause) follows a halt, whatever the reports say. A gap of 8 s now stops fills for 10 s, where it was 16, and that test passes.
 The failed rounds remain, so a gap of over 12 s still breaks the 15 s. The expected failure is now `TestTwelveWastedRoundsAmongLaggardsStopFillsForAtMostFifteenSeconds`.
 Seeds 11 to 26 of `deserted` on 10 validators pass before and after. Their longest stalls average 5.7 s on a55afadd and 4.3 s with floors, now that caught liars raise none.
+
+## On 60 machines
+
+With 19 liars that did vote, and 20 lagging, one run of `workloads/audit/sixty.toml` at the peak had no fill for 16.7 s (seed 7104, before the release). The release's one run had 5.3 s. The README's line now covers both kinds of liar.

@@ -60,6 +60,17 @@ So scale 0.2 is now barely an overload. **At 0.3 more is accepted, but no fewer 
 
 The whole of `overload-and-halt.toml` ran once at scale 0.2, on a machine that was so busy that the lab was up to 6 s late. So its overload and the 10 s after it are void: they had 3.0% and 1.5% of stale fills. The three later phases had none, 0.098% and none, and no promise broke.
 
+**Counting held retries as late cancels gains nothing.** A review guessed that the spells had shortened because those no longer count. [The patch](held-retries-count-as-late.patch) ran in turn with c5bf699a, on the same overload at scale 0.3, on an otherwise idle machine.
+
+| | c5bf699a | With the patch |
+|---|---|---|
+| Accepted | 25%, 55%, 70% | 45%, 57%, 68% |
+| Stale fills in it | 2.0%, 0.70%, 0.45% | 1.1%, 1.1%, 0.69% |
+| And after it, as counts | 18, 4, 32 | 0, 138, 202 |
+| Cancel-only in it, s | 8.7, 3.4, 0.7 | 4.9, 1.4, none |
+
+So the spells are not gone, and they vary more between runs than between builds. **The first run of c5bf699a had a violation.** Its machine waited 125 s for its host's cores, and no fill came for 15.9 s. The log was not kept, but that is over the 15 s of `trading`, and fits [bug 127](../../bugs/open/bug-127-starved-hosts.md).
+
 ## What was left
 
 - **Hints stay.** The crowd collapsed at the same second with and without them.
