@@ -12,7 +12,7 @@ Pay was also tried on four real validators with powers of 9, 7, 3 and 2: with al
 
 ## Three of the referee's checks were wrong
 
-New seeds broke them, and none has to do with pay. Each now allows more than it did, so somebody else should check it. `TestGamesThatOnceMisledTheReferee` replays the games.
+New seeds broke them, and none has to do with pay. Each now allows more than it did, and [the review](review-of-the-release.md) has checked it. `TestGamesThatOnceMisledTheReferee` replays the games.
 
 | Seed | The breach | Why it was none | Now |
 |---|---|---|---|
