@@ -40,3 +40,18 @@ A validator that has restarted lacks its lane's old runs, and no witness of a55a
 
 So the bug was real, but narrower than its file says. **In the usual case this release is the slower:** protocol 4 pauses for 10 s after any halt of 40 s or more, where a55afadd traded as soon as a quorum had reported.
 Why today's code takes 16 s under protocol 3, where a55afadd takes 1.1, was not traced. It needs dozens of restarts in one halt, and ends with the decree.
+
+## The six bugs that stay open
+
+Each was to get a new bound and its measurement. This is what their files had at the freeze.
+
+| Bug | Bound | Measurement |
+|---|---|---|
+| 67 | Only a block that a quorum had prevoted, for about 0.7 s a liar | **None with floors.** The 0.7 s is from before |
+| 934 | 0.62 s for each silent liar, and as before for the others | Nine in a row, in one simulated seed: 5.57 s, where it was 6.44 |
+| 928 | 3.9 s for the worst order | **None.** It is arithmetic |
+| 742 | A gap of 8 s stops fills for 10 s. One of over 12 s still breaks the promise | 16 seeds on 10 validators: the longest stalls average 4.3 s, where it was 5.7 |
+| 127 | **None that is new** | One run, with no fill for 51 s |
+| 923 | Unchanged, at 22 s | Only the budget's own test |
+
+[The rules are counted](../decisions/ordering/claims-and-floors.md#the-rules-before-and-after) as 27 before and 20 after. That text then adds a rule for the last block of a notice and still says 20, so the count may be 21.

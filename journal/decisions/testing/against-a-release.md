@@ -28,3 +28,5 @@ Seventeen seeds reach 85% of the statements of `book`, `match` and `ledger`.
 On 668e8d0d, which has the flat ledger and book, `make differ ARGS="-first 1000 -seeds 1344"` found no difference in 1,016,820 blocks. It took eight minutes of 32 cores, and none of those seeds had been run before.
 They had 343 million outcomes, 28.6 million trades, 505,152 liquidations, 3.5 million fills by deleveraging, 1,176 decrees, 14,556 blocks of a settlement and 38,052 cancel-only blocks.
 With two bounds of a block lowered on purpose (`steps` and `namesakes`), all of the first eight seeds differed.
+
+Later work on speed changed a digest in about one seed of 130. [The release's checks](../../runs/reviews/release-0-3-0.md#after-the-freeze) found that, and have the runs on the final code. Run many new seeds after any change to the core.
