@@ -47,12 +47,14 @@ The project's own testers left these. None has a number yet.
 | [The review of the release](../tests/review-of-the-release.md) | A retry that is held no longer counts among the cancels that come late. That may be why an overload [now makes fewer blocks cancel-only, and no fewer fills stale](../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) | By reading |
 | The same | An old snapshot still [puts off a reset by 25 s](fixed/recovery/bug-2781-an-old-snapshot-puts-off-a-reset.md) while any validator is silent | One run of a test |
 | The same | All strangers share one turn at an enquiry, and one that never asks holds it for 15 s. It can so keep a newcomer from learning that its seat was given up | By reading |
+| [The seeds of the release](../runs/reviews/seeds-at-the-release.md#seed-631037) | A wiped validator fetched no block in the 5 s after its peers came back, and a cancel that only it had taken lost to a taker | Seed 631037 on four validators |
+| [The tests of floors on a55afadd](../tests/floors-tests-on-a55afadd.md#why-the-test-of-937-passed) | Under protocol 3, after dozens of restarts in one halt, the first fill takes 16 s, where a55afadd took 1.1 | One test, not traced |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.
 A later one, on d50411d3, had ten runs with 114 faults, and its checker caught all 39 planted ones. It found P51, P52 and P117 broken (bugs 1440 to 1442), and did not reach 291 promises.
 These held, some only in part: P2 to P4, P6 to P9, P12, P14, P18 to P20, P22, P31, P33 to P35, P39, P40, P53, P56, P58 to P60, P72, P73, P76, P91, P92, P100, P116, P160, P190, P191, P193, P195 and P231.
-[The latest](../../audit/results.md) is of c7c14bc3.
-No tester has yet run another maker's signer, systemd, the packages or a lying observer.
+[The latest](../../audit/results.md) is of release 0.3.0.
+No tester has yet run another maker's signer, systemd or a lying observer.
 
 One lead proved to be no bug. `candleSnapshot` gives the latest 5,000 even with a `startTime`, as Hyperliquid does, and ccxt counts on that when it sends a `startTime` of 0.
 

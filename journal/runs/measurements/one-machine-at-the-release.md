@@ -42,6 +42,7 @@ The commit is b792e7bc. Four rigs ran at a time.
 - **A million.** The fills were 56,462, 62,983 and 63,359 a second, against 65,000. A message took 6.9, 5.9 and 6.4 µs, its share of the fills included. The first run was at its limit: it made 1.3 blocks a second, and its rate includes a backlog.
 - **Three of the six runs of the peak were not carried, and the cause was not found.** The validators had idle cores and made four blocks a second, so a part of the load seems not to have reached them.
   Those two rigs had the same keys and started together, and the rig sends no batch twice. That is a guess, since the logs were not kept. The peak of `unit-costs.toml`, which started by itself, was carried in all three runs.
+  **Alone, the peak was carried in all three runs** on 2 cores with `memory_mib = 2560`, for 70 s each: on 1.06, 1.06 and 0.95 cores and at most 2,379 MiB, with 26.6 to 26.8 MB/s written. 16bb9f75 ran in turn, and took 1.13, 0.95 and 1.00 cores. That fits the guess, and does not prove it.
 - **Unit costs at the peak,** by `unit-costs.toml` on 8 cores: a message 10.6, 9.0 and 9.8 µs, and a fill 14.5, 17.4 and 14.1, against 4 and 10. Its phases last 15 s, so they count the first checkpoints unevenly.
 - **The crash** has no transfers or faults here, and its jumps are closer than in the file. No run said that it was short of memory.
 
