@@ -72,6 +72,7 @@
 - [A second review of the rules of money](reviews/second-money-review.md)
 - [A second review of the consensus protocol](reviews/second-protocol-review.md)
 - [New seeds of the adversary](reviews/seeds-after-the-signed-restart.md)
+- [New seeds of the adversary, at release 0.3.0](reviews/seeds-at-the-release.md)
 - [A review of our own cryptography](reviews/signature-review.md)
 - [A third review of the rules of money](reviews/third-money-review.md)
 - [A third review of the protocol](reviews/third-protocol-review.md)
