@@ -34,7 +34,8 @@ The project's own testers left these. None has a number yet.
 | New seeds of the adversary | Beside three liars, restarted validators' saved floors cost a height three rounds, and [one was not back in 10 s](../runs/reviews/first-check-of-protocol-4.md#new-seeds-of-the-adversary-on-4bc97414) | Seed 410192. It passes now, but the code has changed its course, and the floors' rounds were not traced |
 | The one snapshot | After a crash of all at the peak, [blocks were cancel-only for 16 s](../decisions/recovery/one-snapshot.md#coming-back), while they read cancels that had been sent again | One run on 13 machines |
 | The measure of protocol 4 | Among 60 on one machine, [the restarts, the lies and the calm were still slower than a55afadd](../decisions/ordering/brief-claims.md#on-60-real-validators) | Three runs, before two of the causes were mended |
-| [Runs on 60 machines](../runs/measurements/a-third-missing-on-uneven-hosts.md) | In a big crash on robbed hosts, 2,265 useful cancels were never received, and up to 1.6% of fills were stale. One validator took 100 s over a checkpoint, and did not catch up in time | One run |
+| [The release's runs](../runs/measurements/release-0.3.0.md) | `half-a-million.toml` was not sustained for 140 s, where an earlier build accepted 97% for 30 s. The collector could not keep up with that record, so the cause is not known | One run |
+| | Beside spam, 1.0% of the crowd's fills are stale, where 0.2 to 0.3% were before copies of cancels were held. After a crash of all, 3% are | Two runs; one |
 | The same | In another big crash 324 of 8.4 million useful cancels were answered `unknown_outcome` and never had an outcome, and the clients of 311 never saw their orders end. They are probably visitors whose orders ended while they were away, which the report now counts as `unwatched`. In a run of `crowd-and-whale`, of 214 such cancels none left a watched order open: 109 orders ended without them, and 105 were unwatched. No path was found by which a validator drops the cancel of an open order | Two runs |
 | [An overload](../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) | With `overload-and-halt.toml` at scale 0.3, on four validators that share four cores, 1 to 2.5% of fills are stale, and up to 19% just after. Some cancels take over 7 s, probably in their senders' streams | Three runs of three |
 | [The flat book](../decisions/matching/flat-book.md) | The block in which a million switches fire takes 398 ms, where it took 249 | Three runs |

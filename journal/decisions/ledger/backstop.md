@@ -54,4 +54,4 @@ They all missed bug 2200, which a tester found: in the block that settled a mark
 
 - It does not shorten the gap's block, since it takes no fill that has a haircut. [That block's costs](crash-in-one-block.md#what-stands-in-the-way) remain, and in single runs on a busy machine the block was a fifth to a half longer. That was not traced.
 - Nothing here shows that depositors would be paid for the risk. That needs many crashes, and calm days between.
-- The table is from the benchmark, which has that crash in one process. `big-crash.toml` itself has run on 60 machines [only with 2%](../../runs/measurements/where-the-time-goes.md), and winners were not compared there.
+- The table is from the benchmark, which has that crash in one process. `big-crash.toml` itself has run on 60 machines [only with 2%](../../runs/measurements/release-0.3.0.md), where 68,599 winners were deleveraged.

@@ -23,7 +23,7 @@ The causes were found in those runs' samples, traces and logs, and with a build 
 
 ## What it gains
 
-**On 60 hosts, one run each,** with a build that had the first, second, third, fifth and seventh rows. **The final code has not run there.** The controls had 55 of the same hosts, which lost half a core each to other guests.
+**On 60 hosts, one run each,** with a build that had the first, second, third, fifth and seventh rows. [The final code's run](../../runs/measurements/release-0.3.0.md) was on other hosts. The controls had 55 of the same hosts, which lost half a core each to other guests.
 The lab's clients differ between the columns too, so this is not the product's gain alone.
 
 | `crowd-and-whale.toml` | Before | Before, without hints | That build |
