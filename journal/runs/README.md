@@ -78,3 +78,19 @@
 - [A third review of the protocol](reviews/third-protocol-review.md)
 - [The first upgrade, tried by hand](reviews/upgrade-by-hand.md)
 - [Vaults, rewards and the backstop under faults](reviews/vaults-under-faults.md)
+
+## results/0.3.0
+
+- [Where the time went](results/0.3.0/big-crash-time.md)
+- [Where the time went](results/0.3.0/comebacks-time.md)
+- [Where the time went](results/0.3.0/crash-day-time.md)
+- [Where the time went](results/0.3.0/crowd-and-whale-time.md)
+- [Where the time went](results/0.3.0/down-and-lagging-time.md)
+- [Where the time went](results/0.3.0/many-validators-time.md)
+- [Where the time went](results/0.3.0/one-city-time.md)
+- [Where the time went](results/0.3.0/peak-on-four-time.md)
+- [Where the time went](results/0.3.0/peak-on-two-cores-time.md)
+- [Where the time went](results/0.3.0/peak-time.md)
+- [Where the time went](results/0.3.0/sixty-time.md)
+- [Where the time went](results/0.3.0/stalling-liars-again-time.md)
+- [Where the time went](results/0.3.0/stalling-liars-time.md)
