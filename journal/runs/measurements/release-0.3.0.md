@@ -121,3 +121,5 @@ Bytes cost a host's kernel in proportion to its 59 peers, and the collapse needs
 
 **Third question.** What does the frozen release measure on the whole workloads of issues 55 to 59 and 62, and does it keep its promises there? Their targets name 30, 60 and 150 validators on separate machines with capped disks.
 The four backstops are compared on seven validators, since what a crash costs the winners does not depend on the number of votes.
+
+**Fourth question.** Are the stalling liars' figures worse because of the hosts, or of the earlier decline and the new window? Both builds run in turn on the same hosts. What is left of the budget pays for 22 of them, and not for 60.
