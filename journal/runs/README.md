@@ -81,16 +81,16 @@
 
 ## results/0.3.0
 
-- [Where the time went](results/0.3.0/big-crash-time.md)
-- [Where the time went](results/0.3.0/comebacks-time.md)
-- [Where the time went](results/0.3.0/crash-day-time.md)
-- [Where the time went](results/0.3.0/crowd-and-whale-time.md)
-- [Where the time went](results/0.3.0/down-and-lagging-time.md)
-- [Where the time went](results/0.3.0/many-validators-time.md)
-- [Where the time went](results/0.3.0/one-city-time.md)
-- [Where the time went](results/0.3.0/peak-on-four-time.md)
-- [Where the time went](results/0.3.0/peak-on-two-cores-time.md)
-- [Where the time went](results/0.3.0/peak-time.md)
-- [Where the time went](results/0.3.0/sixty-time.md)
-- [Where the time went](results/0.3.0/stalling-liars-again-time.md)
-- [Where the time went](results/0.3.0/stalling-liars-time.md)
+- [Where the time went in 0.3.0: big-crash](results/0.3.0/big-crash-time.md)
+- [Where the time went in 0.3.0: comebacks](results/0.3.0/comebacks-time.md)
+- [Where the time went in 0.3.0: crash-day](results/0.3.0/crash-day-time.md)
+- [Where the time went in 0.3.0: crowd-and-whale](results/0.3.0/crowd-and-whale-time.md)
+- [Where the time went in 0.3.0: down-and-lagging](results/0.3.0/down-and-lagging-time.md)
+- [Where the time went in 0.3.0: many-validators](results/0.3.0/many-validators-time.md)
+- [Where the time went in 0.3.0: one-city](results/0.3.0/one-city-time.md)
+- [Where the time went in 0.3.0: peak-on-four](results/0.3.0/peak-on-four-time.md)
+- [Where the time went in 0.3.0: peak-on-two-cores](results/0.3.0/peak-on-two-cores-time.md)
+- [Where the time went in 0.3.0: peak](results/0.3.0/peak-time.md)
+- [Where the time went in 0.3.0: sixty](results/0.3.0/sixty-time.md)
+- [Where the time went in 0.3.0: stalling-liars-again](results/0.3.0/stalling-liars-again-time.md)
+- [Where the time went in 0.3.0: stalling-liars](results/0.3.0/stalling-liars-time.md)

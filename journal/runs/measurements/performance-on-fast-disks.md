@@ -19,7 +19,7 @@ Halyard carries it with 19 validators down and 20 more lagging, under 19 liars, 
 Times are in ms. *Fills* is the share of those that an ideal engine would make, and *gap* is the longest time in which no client got one. "Never" means that over 1% of crossing orders had no fill.
 Cores and MiB are those of the worst validator that no fault touched in that phase. Figures in **bold** miss their target.
 
-[results/](../../../docs/results) has some of the reports, with their seeds. To repeat a run, start this [on every machine](../../../lab/machines.md):
+[results/](../results/fast-disks) has some of the reports, with their seeds. To repeat a run, start this [on every machine](../../../lab/machines.md):
 
 ```sh
 make build

@@ -1,4 +1,4 @@
-# Where the time went
+# Where the time went in 0.3.0: crash-day
 
 60 validators, scale 1, seed 8007. Times are in ms.
 

@@ -1,4 +1,4 @@
-# Where the time went
+# Where the time went in 0.3.0: stalling-liars-again
 
 60 validators, scale 1, seed 8014. Times are in ms.
 
