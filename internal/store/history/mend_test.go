@@ -213,14 +213,16 @@ func TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger(t *testing.T) {
 
 func TestTheGapInUnfilledOrdersOutlastsARestartAndARebuild(t *testing.T) {
 	v := jumpOverHours(t, forever)
+	// The index mends as the blocks come. A step whose blocks lack nothing is no gap, so there may be several.
+	_, before := all(t, v.Orders, ana, Page{Limit: MaxLimit})
 	v.stopAll()
 	v.rebuild()
 	v.boot(forever)
 	v.run().follow().hasEveryOrderThatFilled()
 
 	listed, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
-	if len(gaps) != 1 || gaps[0].Cause != Missed {
-		t.Fatalf("the gaps are %v", gaps)
+	if len(gaps) == 0 || !slices.Equal(gaps, before) || slices.ContainsFunc(gaps, func(g Gap) bool { return g.Cause != Missed }) {
+		t.Fatalf("the gaps are %v, and were %v", gaps, before)
 	}
 	isListed := func(o Order) bool { return slices.Contains(listed, o) }
 	missing := slices.DeleteFunc(v.chain.orders(ana, block.Status.Ends), isListed)
