@@ -213,7 +213,6 @@ func TestOrdersThatFilledComeBackThoughUnfilledOnesAreKeptLonger(t *testing.T) {
 
 func TestTheGapInUnfilledOrdersOutlastsARestartAndARebuild(t *testing.T) {
 	v := jumpOverHours(t, forever)
-	// The index mends as the blocks come. A step whose blocks lack nothing is no gap, so there may be several.
 	_, before := all(t, v.Orders, ana, Page{Limit: MaxLimit})
 	v.stopAll()
 	v.rebuild()
@@ -223,6 +222,15 @@ func TestTheGapInUnfilledOrdersOutlastsARestartAndARebuild(t *testing.T) {
 	listed, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
 	if len(gaps) == 0 || !slices.Equal(gaps, before) || slices.ContainsFunc(gaps, func(g Gap) bool { return g.Cause != Missed }) {
 		t.Fatalf("the gaps are %v, and were %v", gaps, before)
+	}
+	// A hole that was split while its blocks came leaves two gaps, but with no block between them.
+	for i, upper := range gaps[1:] {
+		lower := gaps[i]
+		for h := unit.Height(1); h <= v.chain.height(); h++ {
+			if at := must(v.archive.Block(h)).Time; lower.To+1 >= upper.From || lower.To < at && at < upper.From {
+				t.Fatalf("the gaps %v and %v touch, or have block %d between them", lower, upper, h)
+			}
+		}
 	}
 	isListed := func(o Order) bool { return slices.Contains(listed, o) }
 	missing := slices.DeleteFunc(v.chain.orders(ana, block.Status.Ends), isListed)
