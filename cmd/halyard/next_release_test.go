@@ -12,14 +12,14 @@ import (
 // nextRelease is the edits that make a release with one more protocol, in which takers pay twice the fee.
 // They are laid over the source as it is built, so the real binary has no trace of them.
 var nextRelease = []struct{ file, from, to string }{
-	{"protocol/genesis/newest.go", "const Newest = Protocol4", "const Newest = Protocol4 + 1"},
+	{"protocol/genesis/newest.go", "const Newest = Protocol5", "const Newest = Protocol5 + 1"},
 	{"internal/core/ledger/draft.go", "d.body.Cut = d.cut\n", "d.body.Cut = d.cut\n" + doubleFees},
 	// A charter's first block gives the markets their terms afresh.
 	{"internal/core/ledger/terms.go", "d.rules = &d.genesis.Rules\n", "d.rules = &d.genesis.Rules\n" + doubleFees},
 }
 
 const doubleFees = `
-	for i := 0; d.Protocol() > genesis.Protocol4 && i < len(d.markets); i++ {
+	for i := 0; d.Protocol() > genesis.Protocol5 && i < len(d.markets); i++ {
 		spec := d.genesis.Markets[i]
 		spec.TakerFee *= 2
 		d.markets[i].spec = &spec

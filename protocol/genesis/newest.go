@@ -8,7 +8,7 @@ import (
 )
 
 // Newest is the latest protocol that this binary can execute. It has all the earlier ones too.
-const Newest = Protocol4
+const Newest = Protocol5
 
 // ErrUpgradeNeeded is wrapped by every error that says that the chain needs a later release.
 // Nothing is wrong with the node's data, which that release will open.

@@ -20,6 +20,7 @@ const (
 	Protocol2 Protocol = 2
 	Protocol3 Protocol = 3 // corrects rules of protocol 2, and encodes all that clients read as that does
 	Protocol4 Protocol = 4 // adds floors, timelines and vaults. The clients of protocol 3 read its blocks
+	Protocol5 Protocol = 5 // corrects rules of protocol 4. The clients of protocol 4 read its blocks
 )
 
 // Upgrade says where protocol 1 ends, and what follows it. It is kept beside the genesis, whose file and hash never change.
