@@ -15,11 +15,13 @@ type Place struct {
 	Hash      unit.Hash   `json:"hash"` // of CometBFT's header
 	Time      unit.Time   `json:"time"` // likewise
 	Timelines List        `json:"timelines"`
+	// MayOpen marks what may be an opening block, and is known only by its header. Timelines then lacks the one that it begins.
+	MayOpen bool `json:"may_open,omitempty"`
 }
 
 // PlaceOf trusts a header and its hash. It is safe on a hostile one, which may have no hash.
 func PlaceOf(header *cmt.Header, hash []byte) Place {
-	p := Place{Height: unit.Height(header.Height), Time: unit.TimeOf(header.Time), Timelines: Of(header)}
+	p := Place{Height: unit.Height(header.Height), Time: unit.TimeOf(header.Time), Timelines: Of(header), MayOpen: MayOpen(header)}
 	copy(p.Hash[:], hash)
 	return p
 }
@@ -28,7 +30,7 @@ func PlaceOf(header *cmt.Header, hash []byte) Place {
 // Its header lists only the earlier timelines, and is dated before its restart.
 func PlaceOfOpening(header *cmt.Header, voted unit.Time) Place {
 	p := PlaceOf(header, header.Hash())
-	p.Time, p.Timelines = voted, p.Timelines.After(header)
+	p.Time, p.Timelines, p.MayOpen = voted, p.Timelines.After(header), false
 	p.Timelines.Starts[len(p.Timelines.Starts)-1].Began = voted
 	return p
 }
