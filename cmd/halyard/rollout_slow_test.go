@@ -37,8 +37,8 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	stopTrading := r.trade()
 
 	decree := filepath.Join(r.home, "decree.json")
-	r.fails("decree draft "+decree+" --protocol 6", "bad_request")
-	r.run("decree draft %s --protocol 5", decree)
+	r.fails("decree draft "+decree+" --protocol 7", "bad_request")
+	r.run("decree draft %s --protocol 6", decree)
 	for seat := range 5 {
 		r.fails("decree send "+decree, "bad_signature")
 		r.run("decree sign %s --key %s --genesis %s", decree, config.OperatorKeyOf(r.dir, seat), r.genesisFile())
@@ -70,14 +70,14 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	}
 	t.Logf("\n%s\n%s\n%s", r.run("decree show %s", decree), r.run("decree list"), r.run("status"))
 
-	beginsAt := fmt.Sprintf("protocol 5 begins at height %d", sent.Begins)
+	beginsAt := fmt.Sprintf("protocol 6 begins at height %d", sent.Begins)
 	for _, n := range lacking {
 		n.expectUpgradeNeeded(beginsAt)
 		n.expectLogged("this binary lacks the next protocol")
 		n.start(oldRelease)
 		n.expectUpgradeNeeded(beginsAt)
 	}
-	r.awaitStatus(r.validators[0].dir, "blocks of protocol 5", func(s *health.Report) bool { return s.Ledger.Height > sent.Begins+40 })
+	r.awaitStatus(r.validators[0].dir, "blocks of protocol 6", func(s *health.Report) bool { return s.Ledger.Height > sent.Begins+40 })
 	for _, n := range lacking {
 		n.start(newRelease)
 	}
@@ -88,7 +88,7 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	// The old release also stops on data that is past the height, and on a ledger that it fetches.
 	rolledBack.stop()
 	rolledBack.start(oldRelease)
-	rolledBack.expectUpgradeNeeded("the ledger is of protocol 5")
+	rolledBack.expectUpgradeNeeded("the ledger is of protocol 6")
 	rolledBack.start(newRelease)
 	rolledBack.awaitReady()
 	for _, n := range []*rolloutNode{leftBehind, r.observer} {
@@ -102,7 +102,7 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	}
 
 	tape := stopTrading()
-	t.Logf("%d blocks had fills, and the longest gap between two was %v, before height %d; protocol 5 began at %d",
+	t.Logf("%d blocks had fills, and the longest gap between two was %v, before height %d; protocol 6 began at %d",
 		len(tape.blocks), tape.gap, tape.gapEnd, sent.Begins)
 	if tape.gap > longestGap {
 		t.Errorf("trading stopped for over %v", longestGap)
@@ -110,14 +110,14 @@ func TestANewProtocolIsRolledOutWhileTradingGoesOn(t *testing.T) {
 	tape.checkFees(t, &r.genesis.Markets[0], sent.Begins)
 	for i, v := range r.validators {
 		status := r.awaitStatus(v.dir, "a validator to witness", (*health.Report).Witnessing)
-		if status.Protocol != 5 || status.Network.Liars+status.Network.BooksDiffer+status.Machine.DamagedFolders > 0 {
+		if status.Protocol != 6 || status.Network.Liars+status.Network.BooksDiffer+status.Machine.DamagedFolders > 0 {
 			t.Errorf("at the end, %v", &status)
 		}
 		if orders := r.run("orders alice --via %d", i); orders != resting || !strings.Contains(orders, "64000") {
 			t.Errorf("validator %d has the orders\n%s\nin place of\n%s", i, orders, resting)
 		}
 	}
-	if status := r.run("status --json"); !strings.Contains(status, "\n  \"protocol\": 5,") {
+	if status := r.run("status --json"); !strings.Contains(status, "\n  \"protocol\": 6,") {
 		t.Errorf("the status is %s", status)
 	}
 }
@@ -322,7 +322,7 @@ func (n *rolloutNode) expectLogged(text string) {
 
 func (n *rolloutNode) expectWarnings(begins unit.Height) {
 	n.t.Helper()
-	warning := fmt.Sprint("upgrade_needed: protocol 5 begins at block ", begins)
+	warning := fmt.Sprint("upgrade_needed: protocol 6 begins at block ", begins)
 	n.awaitStatus(n.dir, "a warning", func(s *health.Report) bool { return strings.Contains(s.String(), warning) })
 	settings, err := config.ReadConfig(n.dir)
 	must(n.t, err)
