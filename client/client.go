@@ -79,6 +79,7 @@ type Client struct {
 
 	preferred atomic.Int64                    // index in conns
 	head      atomic.Uint64                   // the greatest height proved so far
+	provedAt  atomic.Pointer[time.Time]       // when that last rose, or lookForRollback last began; or nil
 	charters  atomic.Pointer[charter.History] // the longest proved so far, or nil
 
 	life     context.Context // ends with ErrClosed or ErrFork
@@ -168,7 +169,7 @@ func (c *Client) LastBlock(ctx context.Context) (Block, error) {
 func (c *Client) newestOf(ctx context.Context, fetch func(*Conn, context.Context) (Block, error)) (Block, error) {
 	var newest Block
 	errOld := errors.New("its newest block is old")
-	err := c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
+	err := c.askSinceProved(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
 		b, err := fetch(conn, ctx)
 		if err != nil {
 			return err
@@ -192,7 +193,12 @@ func (c *Client) newestOf(ctx context.Context, fetch func(*Conn, context.Context
 
 func (c *Client) saw(height unit.Height) {
 	for {
-		if old := c.head.Load(); old >= uint64(height) || c.head.CompareAndSwap(old, uint64(height)) {
+		old := c.head.Load()
+		if old >= uint64(height) {
+			return
+		}
+		if c.head.CompareAndSwap(old, uint64(height)) {
+			c.provedAt.Store(new(time.Now()))
 			return
 		}
 	}

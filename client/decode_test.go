@@ -51,6 +51,7 @@ func TestOneAnswerOfALiarCannotTakeGigabytes(t *testing.T) {
 			}
 			defer c.Close()
 
+			c.provedAt.Store(new(time.Now())) // or the query would bring a second answer, with a block
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
 			call(deadline(t), c)

@@ -40,6 +40,7 @@
 //   - [Client.CurrentIndex] gives index prices with proof.
 //   - A change of validators is followed by its handover, and retired keys cannot sign any later block.
 //     [Verifier.Resume] keeps that knowledge from one run to the next.
+//   - A Client that only asks or watches proves the newest block once in each Patience, so it too ends with [ErrRolledBack].
 //   - A block that retired keys could have signed is an ancestor of one that they could not: see [Verifier.Trace].
 //
 // # What is not
@@ -65,7 +66,7 @@
 // block and one after another fails to bring it in time, as on a slow link, each next one gets longer for it, up to 10 minutes.
 //
 // Calls that you give up count together: once they have waited 2 s in all for a validator, with no answer between, later calls
-// go to the next.
+// go to the next. In Go, a connection that had been silent for a second when a call on it was given up is not used again.
 //
 // It also moves as soon as a receipt says that its validator is slow, but leaves each validator for that at most once in 10 s.
 // And it moves past the validators that refused an envelope, once another has taken it or the client has given it up. It does
@@ -82,7 +83,8 @@
 //     that the client moves to, and otherwise waits as if it were received. Its copies are flagged as backups.
 //   - A cancel of many orders (all, a market, or a client id) reaches every order signed before it. So it is not signed again
 //     if this client has since signed an order that it would reach. It is then sent as it was, and its ticket ends with
-//     no_outcome if no block takes it within the window. The client knows only its own orders: give each process a subaccount.
+//     no_outcome if no block takes it within the window. The older orders are cancelled by ID, once it is 15 s old or its
+//     ticket has ended so. The client knows only its own orders: give each process a subaccount.
 //     If the clock is put back, so that its ID would miss an earlier order, the client also cancels that order by its ID. The
 //     ticket ends with no_outcome if that order outlasts the cancel's block. An order whose ID is over 10 s ahead can be
 //     neither placed nor cancelled yet, and does not count. The client cancels it 5 s before a block could take it, if it still
@@ -90,7 +92,8 @@
 //   - Orders back off. After overloaded, placements_shed or rate_limited, all of the client's orders wait for about half a
 //     second, and then for up to about two, and go to one validator at a time. They resume with one envelope, and each receipt
 //     lets one more be on its way. Cancels in the same envelope are signed apart, and do not wait.
-//   - An order goes stale 5 s after you sent it, and the client then stops offering it. A validator may still hold a copy, so
+//   - An order goes stale 5 s after your call, and the client then stops offering it. A call of nothing but new orders fails,
+//     with nothing sent, if it took that long to connect. A validator may still hold a copy, so
 //     only its ticket says that it can no longer trade, which can take 30 s. Cancel it to know sooner.
 //   - A replacement does not back off, since it is also a cancel. If only its cancel is carried out, the new order can still be
 //     placed. If no block takes it within the nonce window, its ticket ends as dropped, with placements_shed. If it goes stale,

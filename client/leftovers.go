@@ -30,7 +30,7 @@ func (o *outbox) reachPostdated(signed []*Ticket, now time.Time) {
 		return
 	}
 	for _, t := range signed {
-		missed := o.tickets.missedBy(t, lowest)
+		missed := o.tickets.meantFor(t, func(order *Ticket) bool { return order.ID >= lowest })
 		t.missed = append(t.missed, missed...)
 		o.withdraw(missed, now)
 		for _, order := range missed {
@@ -39,20 +39,29 @@ func (o *outbox) reachPostdated(signed []*Ticket, now time.Time) {
 	}
 }
 
-// missedBy returns the orders from that ID on that a cancel of many is meant to reach.
-func (k *tracker) missedBy(cancel *Ticket, lowest unit.ID) (missed []*Ticket) {
+// cancelOneByOne takes a cancel that no block has proved, and that will not be signed again. If it is a cancel of many,
+// the orders that it was meant for are cancelled by ID, since those cancels can be signed again through any halt.
+// An order that no block has taken is left out: it is older than the cancel, and so is the first to be too old.
+func (k *tracker) cancelOneByOne(cancel *Ticket) {
+	for _, order := range k.meantFor(cancel, func(order *Ticket) bool { return order.taken || order.doubtful }) {
+		k.leftovers = append(k.leftovers, order.ID)
+	}
+}
+
+// meantFor returns the chosen ones among the open orders that a cancel of many is meant to reach.
+func (k *tracker) meantFor(cancel *Ticket, chosen func(order *Ticket) bool) (orders []*Ticket) {
 	kind := cancel.Action.Kind
 	if !cancel.cancels() || kind == envelope.Cancel || kind == envelope.Shrink {
 		return nil
 	}
 	for _, t := range k.open {
-		isPostdated := t.places() && t.serial < cancel.serial && t.ID >= lowest
+		isEarlier := t.places() && t.serial < cancel.serial
 		isQuote := t.Action.Order.TimeInForce == envelope.PostOnly && !t.mayBeGuard()
-		if isPostdated && reaches(&cancel.Action, &t.Action.Order) && (kind != envelope.Quote || isQuote) {
-			missed = append(missed, t)
+		if isEarlier && chosen(t) && reaches(&cancel.Action, &t.Action.Order) && (kind != envelope.Quote || isQuote) {
+			orders = append(orders, t)
 		}
 	}
-	return missed
+	return orders
 }
 
 // checkMissed takes a ticket that a block has an outcome for. A cancel of many is not done while an order that it missed is open.

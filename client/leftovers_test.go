@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -98,7 +100,7 @@ func TestACancelOfManyAfterTheClockIsPutBackRemovesEarlierOrders(t *testing.T) {
 		c := &Client{outbox: r.outbox, tickets: r.tickets}
 		orders := r.add(must(r.signer.SignAt(r.now.Add(8*time.Second), Place(quote), Place(distantBid))), r.now)
 		r.commit(orders[0].opening(block.Outcome{Status: block.Resting}), orders[1].opening(block.Outcome{Status: block.Resting}))
-		cancel := must(c.post([]*envelope.Envelope{must(r.signer.SignAt(r.now, action))}, signedNow))[0]
+		cancel := must(c.post([]*envelope.Envelope{must(r.signer.SignAt(r.now, action))}, signedNow, time.Now()))[0]
 		r.now = r.parcels[1].due
 		if action.Kind == envelope.Quote {
 			orders = orders[:1]
@@ -161,4 +163,47 @@ func TestAnEditThatIsLostOrWithdrawnLeavesItsOldOrder(t *testing.T) {
 			t.Errorf("the client cancelled the old order; the edit was withdrawn: %v", isWithdrawn)
 		}
 	}
+}
+
+func inDoubt(*envelope.Envelope) error { return refusal.Errorf(refusal.UnknownOutcome, "halted") }
+
+// Bug 3024. The maker quotes again at once, so its cancel of many cannot be signed again. Then every validator loses it.
+func TestTheOrdersOfACancelOfManyThatAHaltOutlastsAreCancelledByID(t *testing.T) {
+	quote := distantBid
+	quote.TimeInForce = envelope.PostOnly
+	for _, cancel := range []envelope.Action{CancelAll(), Quote(0)[0]} {
+		for _, halt := range []time.Duration{20 * time.Second, 3 * time.Minute} {
+			r := newRehearsal()
+			old := r.send(Place(quote))[0]
+			r.commit(old.opening(block.Outcome{Status: block.Resting}))
+			wide := r.send(cancel, Place(quote))[0]
+			var last offered
+			for _, offer := range r.run(halt, inDoubt) {
+				for _, action := range offer.Actions {
+					if action.Kind == cancel.Kind {
+						require.Equal(t, wide.ID, offer.Nonce, "it would reach the later order")
+					} else if action.Kind == envelope.Cancel {
+						require.Equal(t, old.ID, action.Target)
+						last = offer
+					}
+				}
+			}
+			require.NotNil(t, last.Envelope, "no cancel named the old order")
+			require.Less(t, halt-last.at, 2*DefaultPatience)
+			require.Less(t, r.now.Sub(last.Nonce.Time().Clock()), r.config.Genesis.Rules.NonceBehind.Duration())
+		}
+	}
+}
+
+func TestTwoLiarsCannotStopACancelFromBeingSignedAgainInAHalt(t *testing.T) {
+	r := newRehearsal()
+	r.send(Cancel(7))
+	asked := 0
+	offers := r.run(3*time.Minute, func(e *envelope.Envelope) error {
+		if asked++; asked%4 < 2 {
+			return refusal.Errorf(refusal.UnknownAccount, "a lie")
+		}
+		return inDoubt(e)
+	})
+	require.Less(t, r.now.Sub(offers[len(offers)-1].Nonce.Time().Clock()), r.config.Genesis.Rules.NonceBehind.Duration())
 }

@@ -85,15 +85,15 @@ type outbox struct {
 	movesEarnedAt time.Time // when mayLeaveBusy will have earned back all the moves that it has allowed
 }
 
-// add issues an envelope's tickets, and makes it due.
-func (o *outbox) add(e *envelope.Envelope, now time.Time) []*Ticket {
+// add issues an envelope's tickets, and makes it due. Its time runs from the call that asked for it.
+func (o *outbox) add(e *envelope.Envelope, called time.Time) []*Ticket {
 	tickets := o.tickets.issue(e)
-	p := &parcel{envelope: e, tickets: slices.Clone(tickets), due: now}
-	p.deadline = now.Add(o.config.Genesis.Rules.NonceBehind.Duration())
+	p := &parcel{envelope: e, tickets: slices.Clone(tickets), due: called}
+	p.deadline = called.Add(o.config.Genesis.Rules.NonceBehind.Duration())
 	if p.has((*Ticket).places) {
-		p.deadline = now.Add(o.config.StaleAfter)
+		p.deadline = called.Add(o.config.StaleAfter)
 	}
-	if p.backsOff() && now.Before(o.quietUntil) {
+	if p.backsOff() && called.Before(o.quietUntil) {
 		p.holdBack()
 	}
 	o.parcels = append(o.parcels, p)
@@ -282,10 +282,16 @@ func (o *outbox) review(p *parcel, now time.Time) {
 
 func (o *outbox) isRefused(p *parcel) bool { return p.refusals >= min(2, len(o.config.Endpoints)) }
 
-// renumber signs again those of a parcel's cancels that would do no more under fresh IDs.
+// renumber signs again those of a parcel's cancels that would do no more under fresh IDs. The others' orders are cancelled by ID.
 func (o *outbox) renumber(p *parcel, now time.Time) {
 	fresh := o.signer.upcoming(now) + envelope.MaxActions
-	o.resign(p, func(t *Ticket) bool { return !t.first.given() && o.tickets.mayRenumber(t, fresh) }, now)
+	o.resign(p, func(t *Ticket) bool { return !t.first.given() && !t.keepsID && o.tickets.mayRenumber(t, fresh) }, now)
+	for _, t := range p.tickets {
+		if t.cancels() && !t.first.given() && !t.keepsID {
+			t.keepsID = true
+			o.tickets.cancelOneByOne(t)
+		}
+	}
 }
 
 // separateCancels takes the cancels out of an envelope that has other actions too,
@@ -483,6 +489,9 @@ func (o *outbox) busy(p *parcel, code refusal.Code, now time.Time) {
 		o.quietUntil = now.Add(jittered(firstBackoff << min(o.backoffs, backoffDoublings)))
 		o.backoffs++
 		o.narrowing = maxWindow - 1
+	}
+	if code == refusal.UnknownOutcome || code == refusal.PlacementsShed {
+		p.refusals = 0 // This validator has taken the cancels, so those that blamed them were wrong.
 	}
 	if code == refusal.UnknownOutcome { // which a validator says in place of PlacementsShed, if it cannot vouch for the cancel
 		for _, t := range p.tickets {

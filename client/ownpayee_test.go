@@ -18,9 +18,16 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// A blocklessNode gives no blocks.
+type blocklessNode struct{ halyardv1connect.ExchangeClient }
+
+func (blocklessNode) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	return nil, notKept(1)
+}
+
 // A familyNode is far away. It knows an owner of many subaccounts, the last of which has a trading key.
 type familyNode struct {
-	halyardv1connect.ExchangeClient
+	blocklessNode
 	owner, key unit.Address
 }
 

@@ -117,8 +117,14 @@ func (f *presentFollower[M]) readFrom(ctx context.Context, r *rota, yield func(M
 	w := &watchdog{client: f.client, serving: r.index, patience: r.patience(), leads: f.leads && f.client.preferred.Load() == int64(r.index)}
 	w.next.Store(uint64(least))
 	watching.Go(func() { cancel(w.watch(ctx)) })
+	conn := r.conn()
+	rolledBack := f.client.lookForRollback(ctx, conn)
+	watching.Go(func() { cancel(f.client.keepLookingForRollback(ctx, conn)) })
 
-	for message, err := range f.read(ctx, r.conn()) {
+	for message, err := range f.read(ctx, conn) {
+		if err := rolledBack(); err != nil {
+			return err
+		}
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}

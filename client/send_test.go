@@ -1,8 +1,12 @@
 package client
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -62,5 +66,41 @@ func TestAnActionThatNoBlockCouldTakeIsNotSent(t *testing.T) {
 		if tickets, err := c.SendAsync(deadline(t), bad.action); len(tickets) > 0 || refusal.CodeOf(err) != bad.want {
 			t.Errorf("%v gave %d tickets and %v, and not %v", bad.action.Kind, len(tickets), err, bad.want)
 		}
+	}
+}
+
+// A tardyNode gives its newest block only after a while.
+type tardyNode struct {
+	*validator
+	delay time.Duration
+}
+
+func (n tardyNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	time.Sleep(n.delay)
+	n.server.Config.Handler.ServeHTTP(w, r)
+}
+
+// Bug 3050.
+func TestAnOrderGrowsStaleWhileItsCallWaitsToConnect(t *testing.T) {
+	const staleAfter = 50 * time.Millisecond
+	for name, cancels := range map[string][]envelope.Action{"alone": nil, "beside a cancel": {Cancel(7)}} {
+		t.Run(name, func(t *testing.T) {
+			v := (&validator{chain: ordinaryChain()}).start(t)
+			tardy := httptest.NewUnstartedServer(tardyNode{v, 2 * staleAfter})
+			tardy.Config.Protocols = v.server.Config.Protocols
+			tardy.Start()
+			defer tardy.Config.Close()
+			c := must(New(Config{Genesis: v.chain.genesis, Key: traderKey, Endpoints: []string{tardy.URL}, Patience: patient, StaleAfter: staleAfter}))
+			defer c.Close()
+			tickets, err := c.SendAsync(deadline(t), append(cancels, Place(bid))...)
+			if cancels == nil {
+				require.ErrorIs(t, err, ErrUnreachable)
+				require.Empty(t, tickets)
+				return
+			}
+			require.NoError(t, err)
+			require.True(t, (<-v.received).OnlyCancels())
+			require.Error(t, tickets[1].Received(deadline(t)))
+		})
 	}
 }

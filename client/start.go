@@ -5,6 +5,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,17 +16,21 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-func hasCancel(actions []envelope.Action) bool {
-	return slices.ContainsFunc(actions, func(a envelope.Action) bool { return a.Kind.IsCancel() })
-}
-
 // connectToSend is Connect for a Client that has something to send. Every node takes cancels, even in a halt,
-// so nothing but a proved block is needed to send those.
-func (c *Client) connectToSend(ctx context.Context, cancels bool) error {
-	if cancels {
+// so nothing but a proved block is needed to send those. It fails if the wait has left nothing worth sending.
+func (c *Client) connectToSend(ctx context.Context, actions []envelope.Action) error {
+	if slices.ContainsFunc(actions, func(a envelope.Action) bool { return a.Kind.IsCancel() }) {
 		return c.connectFrom(ctx, c.promptBlock)
 	}
-	return c.Connect(ctx)
+	called := time.Now()
+	if err := c.Connect(ctx); err != nil {
+		return err
+	}
+	outlastsStaleness := func(a envelope.Action) bool { return a.Kind != envelope.Place || a.Order.Replaces != 0 }
+	if waited := time.Since(called); waited >= c.config.StaleAfter && !slices.ContainsFunc(actions, outlastsStaleness) {
+		return fmt.Errorf("%w: it took %v to reach a validator, so the orders were stale; nothing was sent", ErrUnreachable, waited.Round(time.Millisecond))
+	}
+	return nil
 }
 
 // promptBlock is LastBlock if that comes soon, as it does past one silent node, and

@@ -73,6 +73,7 @@ type Ticket struct {
 	// owesCancel is set if a replacement has ended before any block read it, and its old order may still be open.
 	owesCancel bool
 	missed     []*Ticket // the earlier orders that a cancel of many has too low an ID for
+	keepsID    bool      // a cancel of many would reach a later order if it were signed again
 	serial     uint64    // rises with each ticket, as IDs do not when the clock is put back
 }
 
@@ -602,6 +603,9 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 }
 
 func (k *tracker) finish(t *Ticket, result Result, err error) {
+	if errors.Is(err, ErrNoOutcome) {
+		k.cancelOneByOne(t)
+	}
 	result.MayHaveCancelled = t.replaces() && result.Reason == refusal.OrderClosed && (t.parted || t.doubtful)
 	t.answer(err)
 	t.first.give(result, err)

@@ -49,6 +49,8 @@ export class Conn {
   streams = 0;
   /** The greatest height that it has proved. */
   height = 0;
+  /** When that last rose, by `performance.now()`. */
+  provedAtMs = -Infinity;
   /** Ends with its pool, if it has one. */
   life?: AbortSignal;
   /** Whether its newest receipts said that it commits blocks later than the others. */
@@ -102,6 +104,7 @@ export class Conn {
       await this.traceFor(error);
       return this.#verifier.run(proofs);
     });
+    if (blocks.at(-1)!.height > this.height) this.provedAtMs = performance.now();
     this.height = Math.max(this.height, blocks.at(-1)!.height);
     this.#verifier.handovers.noteServed(blocks.at(-1)!.height);
     const { height } = blocks[0]!;

@@ -237,6 +237,7 @@ class Follower<B extends { height: number; time?: Time }> {
         spans = 0;
         pool.attempt((signal) => other.block(0, signal), patienceMs, stream.signal).catch(() => {}); // it raises the pool's height
       }
+      if (this.source.unproved) void pool.lookForRollback(serving, stream.signal);
       await sleep(patienceMs, stream.signal);
       if (performance.now() - began < this.#graceMs) continue;
       const mayBeExcused = others.length > 0 && this.next <= due && !this.#isBehind;

@@ -145,11 +145,11 @@ export class Outbox {
     private readonly options: OutboxOptions,
   ) {}
 
-  /** Issues an envelope's tickets, and makes it due. */
-  add(envelope: Envelope, now: Time): Ticket[] {
+  /** Issues an envelope's tickets, and makes it due. Its time runs from the call that asked for it, which has waited so long. */
+  add(envelope: Envelope, now: Time, waited: Time = 0): Ticket[] {
     this.#followClock(now);
     const entries = this.tracker.issue(envelope);
-    const deadline = now + (entries.some(places) ? this.options.staleAfter : this.options.rules.nonceBehind);
+    const deadline = now - waited + (entries.some(places) ? this.options.staleAfter : this.options.rules.nonceBehind);
     const p: Parcel = {
       envelope,
       entries,
@@ -404,6 +404,8 @@ export class Outbox {
       this.#backoffs++;
       this.#window = 1;
     }
+    // This validator has taken the cancels, so those that blamed them were wrong.
+    if (["unknown_outcome", "placements_shed"].includes(codeOf(p.failure))) p.refusals = 0;
     // A validator says this in place of placements_shed, if it cannot vouch for the cancel.
     if (codeOf(p.failure) === "unknown_outcome") for (const entry of p.entries.filter(replaces)) entry.shed = true;
     if (codeOf(p.failure) === "unknown_outcome" && isUrgent(p)) {
@@ -452,10 +454,15 @@ export class Outbox {
     return p.refusals >= Math.min(2, this.options.validators);
   }
 
-  /** Signs again those of a parcel's cancels that would do no more under fresh IDs. */
+  /** Signs again those of a parcel's cancels that would do no more under fresh IDs. The others' orders are cancelled by ID. */
   #renumber(p: Parcel, now: Time): void {
     const fresh = this.signer.upcoming(now) + MAX_ACTIONS;
-    this.#resign(p, (entry) => cancels(entry) && !entry.first.given && this.tracker.mayRenumber(entry, fresh), now);
+    const isUnproved = (entry: Entry) => cancels(entry) && !entry.first.given && !entry.keepsId;
+    this.#resign(p, (entry) => isUnproved(entry) && this.tracker.mayRenumber(entry, fresh), now);
+    for (const entry of p.entries.filter(isUnproved)) {
+      entry.keepsId = true;
+      this.tracker.cancelOneByOne(entry);
+    }
   }
 
   /**

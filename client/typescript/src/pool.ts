@@ -42,6 +42,7 @@ export class Pool {
   /** The session is bringing a large block, behind which receipts would wait. */
   sessionIsBusy = false;
   #preferred: Conn;
+  #lookedAtMs = -Infinity;
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();
   /** When each validator was last left, oldest first. */
@@ -181,10 +182,35 @@ export class Pool {
   }
 
   /**
+   * Proves a validator's newest block, unless a new one has been proved lately. Only a proved block shows a rollback, and an
+   * answer about the present has none. A rollback ends the pool, and any other failure costs only this look.
+   */
+  async lookForRollback(conn: Conn, signal: AbortSignal): Promise<void> {
+    const { patienceMs } = this.options;
+    const [last, now] = [this.#lookedAtMs, performance.now()];
+    if (now - Math.max(last, ...this.conns.map((conn) => conn.provedAtMs)) < patienceMs) return;
+    this.#lookedAtMs = now;
+    await this.attempt((signal) => conn.block(0, signal), patienceMs, signal).catch(() => (this.#lookedAtMs = last));
+  }
+
+  /** Is `#askSinceProved` for an answer that has no proof of the newest block, and so could hide a rollback. */
+  askAboutNow<T>(call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    return this.#askSinceProved(async (conn, signal, proved) => {
+      const look = this.lookForRollback(conn, signal);
+      try {
+        return await call(conn, signal, proved);
+      } finally {
+        await look;
+        this.throwIfEnded();
+      }
+    }, signal);
+  }
+
+  /**
    * Is `ask` for a question about the present. The call is given the greatest height that had been proved when the question
    * was asked, and must throw Behind if the answer is older.
    */
-  async askAboutNow<T>(
+  async #askSinceProved<T>(
     call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>,
     signal?: AbortSignal,
     first?: Conn,
@@ -266,7 +292,7 @@ export class Pool {
   ): Promise<Block> {
     let newest: Block | undefined;
     try {
-      await this.askAboutNow(
+      await this.#askSinceProved(
         async (conn, signal, proved) => {
           const block = await fetch(conn, signal);
           if (block.height < proved) throw new Behind(block.height, proved);

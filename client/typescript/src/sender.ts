@@ -28,6 +28,7 @@ const IMMEDIATE_LIFETIME_MS = 10_000;
 /** After this many blocks with nothing to wait for, the session is closed. */
 const IDLE_BLOCKS = 120;
 
+const cancelsAnything = (action: Action) => isCancel(action) || (action.kind === "place" && Boolean(action.replaces));
 const hasOutcomes = ({ header }: Block) => (header?.statements.count ?? 0) > 0;
 const hasFills = ({ header }: Block) => (header?.fills.count ?? 0) > 0;
 
@@ -140,17 +141,31 @@ export class Sender {
 
   async send(actions: Action[]): Promise<Ticket[]> {
     this.checkForm(actions);
-    const tracking = this.track();
-    if (actions.some(isCancel)) this.#cancelWaits.give();
-    await tracking;
-    this.pool.throwIfEnded();
+    const waited = await this.#trackToSend(actions);
     const now = this.pool.now();
     const batches = splitIntoEnvelopes(actions, MAX_ACTIONS).map((batch) => batch.map((a) => this.#withExpiry(a)));
     this.#outbox.renumberPostdated(now);
     const envelopes = batches.map((batch) => this.signer.signUnique(batch, now));
-    const tickets = envelopes.flatMap((envelope) => this.#outbox.add(envelope, now));
+    const tickets = envelopes.flatMap((envelope) => this.#outbox.add(envelope, now, waited));
     this.#dispatch();
     return tickets;
+  }
+
+  /** Waits for `track`, and gives how long that took. It throws as soon as the wait has left nothing worth sending. */
+  async #trackToSend(actions: Action[]): Promise<Time> {
+    const { rules, staleAfterMs } = this.options;
+    const calledMs = performance.now();
+    const tracking = this.track();
+    if (actions.some(isCancel)) this.#cancelWaits.give();
+    const longestMs = actions.every(({ kind }) => kind === "place") ? staleAfterMs : rules.nonceBehind / 1000;
+    const tooLate = new Verdict<never>();
+    const giveUp = () =>
+      tooLate.fail(new HalyardError("unreachable", `no validator was reached in ${longestMs} ms; nothing was sent`));
+    const timer = actions.some(cancelsAnything) ? undefined : setTimeout(giveUp, longestMs);
+    // Every call waits in the same way, so that they are signed in their order.
+    await Promise.race([tracking, tooLate.promise]).finally(() => clearTimeout(timer));
+    this.pool.throwIfEnded();
+    return Math.floor(1000 * (performance.now() - calledMs));
   }
 
   /** Gives the nonce for a wallet's action, whose ID no other action of this client will have. */

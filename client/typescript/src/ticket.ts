@@ -97,6 +97,8 @@ export interface Entry {
   owesCancel: boolean;
   /** The earlier orders that a cancel of many has too low an ID for. */
   missed: Entry[];
+  /** A cancel of many would reach a later order if it were signed again. */
+  keepsId?: boolean;
   /** Rises with each entry, as IDs do not when the clock is put back. */
   serial: number;
   receipt: Verdict<void>;
@@ -284,17 +286,31 @@ export class Tracker {
 
   /** Has the orders from that ID on that a cancel of many is meant to reach cancelled by ID, and returns them. */
   cancelMissed(cancel: Entry, lowest: ID): Entry[] {
-    const { kind } = cancel.action;
-    if (!cancels(cancel) || kind === "cancel" || kind === "shrink") return [];
-    const missed = [...this.#open.values()].filter((entry) => {
-      const { id, serial, action } = entry;
-      if (action.kind !== "place" || serial > cancel.serial || id < lowest) return false;
-      const isQuote = action.timeInForce === "post_only" && !mayBeGuard(entry);
-      return reaches(cancel.action, action) && (kind !== "quote" || isQuote);
-    });
+    const missed = this.#meantFor(cancel, ({ id }) => id >= lowest);
     cancel.missed = cancel.missed.concat(missed);
     for (const { id } of missed) this.#leftovers.add(id);
     return missed;
+  }
+
+  /**
+   * Takes a cancel that no block has proved, and that will not be signed again. If it is a cancel of many, the orders that it
+   * was meant for are cancelled by ID, since those cancels can be signed again through any halt. An order that no block has
+   * taken is left out: it is older than the cancel, and so is the first to be too old.
+   */
+  cancelOneByOne(cancel: Entry): void {
+    for (const { id } of this.#meantFor(cancel, (order) => order.taken || order.doubtful)) this.#leftovers.add(id);
+  }
+
+  /** The chosen ones among the open orders that a cancel of many is meant to reach. */
+  #meantFor(cancel: Entry, chosen: (order: Entry) => boolean): Entry[] {
+    const { kind } = cancel.action;
+    if (!cancels(cancel) || kind === "cancel" || kind === "shrink") return [];
+    return [...this.#open.values()].filter((entry) => {
+      const { serial, action } = entry;
+      if (action.kind !== "place" || serial > cancel.serial || !chosen(entry)) return false;
+      const isQuote = action.timeInForce === "post_only" && !mayBeGuard(entry);
+      return reaches(cancel.action, action) && (kind !== "quote" || isQuote);
+    });
   }
 
   /** How far ahead of its clock a validator lets a cancel name an order. */
@@ -451,6 +467,7 @@ export class Tracker {
 
   /** Ends one ticket with an error. */
   fail(entry: Entry, error: unknown): void {
+    if (error instanceof HalyardError && error.code === "no_outcome") this.cancelOneByOne(entry);
     entry.receipt.fail(error);
     entry.first.fail(error);
     entry.final.fail(error);

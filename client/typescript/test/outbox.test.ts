@@ -485,3 +485,33 @@ test("a cancel in doubt reaches a good validator at once, and a client that has 
   );
   assert.equal(requote(120, (validator) => validator < 4).at(-1), 4);
 });
+
+const inDoubt = () => new Refusal({ code: "unknown_outcome" });
+
+// Bug 3024. The maker quotes again at once, so its cancel of many cannot be signed again. Then every validator loses it.
+test("the orders of a cancel of many that a halt outlasts are cancelled by ID", () => {
+  const quote: Order = { ...order, timeInForce: "post_only" };
+  for (const many of [{ kind: "cancel_all" }, { kind: "quote", market: 0 }] as Action[]) {
+    for (const seconds of [20, 180]) {
+      const r = new Rehearsal();
+      const envelope = r.signer.sign([quote], r.now);
+      const [old] = r.outbox.add(envelope, r.now);
+      r.commit({ id: old!.id, status: "resting", filled: 0n, envelope: fingerprintOf(envelope.bytes) });
+      const [wide] = r.send(many, quote);
+      const offers = r.run(seconds, inDoubt);
+      const having = (kind: string) => offers.filter(({ envelope }) => envelope.actions.some((action) => action.kind === kind));
+      assert.ok(having(many.kind).every(({ envelope }) => envelope.nonce === wide!.id));
+      const last = having("cancel").at(-1);
+      assert.deepEqual(last?.envelope.actions, [{ kind: "cancel", order: old!.id }]);
+      assert.ok(last.at > (seconds - 4) * SECOND && last.age < rules.nonceBehind);
+    }
+  }
+});
+
+test("two liars cannot stop a cancel from being signed again in a halt", () => {
+  const r = new Rehearsal();
+  r.send(cancel);
+  let asked = 0;
+  const offers = r.run(180, () => (++asked % 4 < 2 ? new Refusal({ code: "unknown_account" }) : inDoubt()));
+  assert.ok(offers.at(-1)!.age < rules.nonceBehind);
+});

@@ -6,6 +6,7 @@ import { Key, type Order, parseGenesis, Refusal } from "../src/index.js";
 import { Pool } from "../src/pool.js";
 import { Sender } from "../src/sender.js";
 import { type Envelope, Signer } from "../src/signer.js";
+import { Verdict } from "../src/wait.js";
 import { vectors } from "./support.js";
 
 const { rules } = parseGenesis(vectors("verdicts").networks.four.genesis);
@@ -86,4 +87,31 @@ test("a switch's deadline in milliseconds is refused, and nothing is sent", asyn
     for (const deadline of [(clock.ms + 5000) * 1000, 0]) await sender.send([{ kind, deadline }]);
     assert.equal(offered.length, 2);
   }
+});
+
+// Bug 3050.
+test("an order grows stale while its call waits for the newest block", async (t) => {
+  const { sender, offered } = senderTo(t, "");
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const tracking = new Verdict<void>();
+  t.mock.method(sender, "track", () => tracking.promise);
+  const [alone, beside] = [sender.send([order]), sender.send([{ kind: "cancel", order: 7 }, order])];
+  t.mock.timers.tick((nowMs = 5000));
+  await assert.rejects(alone, { code: "unreachable", message: /nothing was sent/ });
+  tracking.give();
+  const [cancel, stale] = await beside;
+  await cancel!.receipt;
+  await assert.rejects(stale!.receipt);
+  assert.deepEqual(
+    offered.flatMap(({ actions }) => actions.map(({ kind }) => kind)),
+    ["cancel"],
+  );
+});
+
+test("calls that are not awaited are signed in their order", async (t) => {
+  const { sender } = senderTo(t, "");
+  const [[placed], [cancelled]] = await Promise.all([sender.send([order]), sender.send([{ kind: "cancel_all" }])]);
+  assert.ok(placed!.id < cancelled!.id);
 });

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type HalyardError, RolledBack, Verifier } from "../src/index.js";
-import { inRepository } from "./support.js";
+import { createRouterTransport } from "@connectrpc/connect";
+import { Exchange } from "../src/gen/halyard/v1/exchange_pb.js";
+import { Client, type HalyardError, parseGenesis, RolledBack, Verifier } from "../src/index.js";
+import { inRepository, vectors } from "./support.js";
 
 const { chain_id, validator, cases } = JSON.parse(readFileSync(inRepository("protocol/timeline/testdata/verdicts.json"), "utf8"));
 const NOTHING = new Uint8Array();
@@ -47,4 +49,28 @@ test("a place that was saved as JSON shows a rollback to the next run", async ()
   await verdictOf(first, before);
   next.timelines.place = JSON.parse(JSON.stringify(first.timelines.place));
   assert.equal(await verdictOf(next, after), after.verdict);
+});
+
+// Bug 3007.
+test("a client that only asks is told of a rollback, whether the new chain is lower or not", async (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  for (const name of ["a second rollback to before the first", "a rollback that is seen much later"]) {
+    let [step] = cases[name];
+    const header = () => new Uint8Array(Buffer.from(step.signed_header, "base64"));
+    const transport = createRouterTransport(({ service }) =>
+      service(Exchange, {
+        getBlock: () => ({ block: { proof: { signedHeader: header() } } }),
+        getAccount: () => ({ height: name.includes("later") || step === cases[name][0] ? 12n : 5n }),
+      }),
+    );
+    const validators = [{ name: "only", region: "", key: validator.key, power: BigInt(validator.power) }];
+    const genesis = { ...parseGenesis(vectors("verdicts").networks.four.genesis), chainId: chain_id, validators };
+    const client = new Client({ genesis, endpoints: ["http://127.0.0.1:1"], transport: () => transport });
+    t.after(() => client.close());
+    await client.query.getAccount({});
+    step = cases[name][1];
+    nowMs += 2000;
+    await assert.rejects(client.query.getAccount({}), { code: "rolled_back" });
+  }
 });

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// forgetfulRouter relays to a server. After forget, the connections that it has carry no more answers, and are not closed.
+func forgetfulRouter(t *testing.T, server string) (endpoint string, forget func(), dials *atomic.Int64) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	dials, forgotten := new(atomic.Int64), new(atomic.Int64)
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			far, number := must(net.Dial("tcp", server)), dials.Add(1)
+			context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
+			go io.Copy(far, near)
+			go io.Copy(writerFunc(func(b []byte) (int, error) {
+				if number <= forgotten.Load() {
+					return len(b), nil
+				}
+				return near.Write(b)
+			}), far)
+		}
+	}()
+	return "http://" + listener.Addr().String(), func() { forgotten.Store(dials.Load()) }, dials
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (w writerFunc) Write(b []byte) (int, error) { return w(b) }
+
+// Bug 3063.
+func TestAConnectionThatHasLeftACallUnansweredIsNotUsedAgain(t *testing.T) {
+	chain := ordinaryChain()
+	endpoint, forget, dials := forgetfulRouter(t, (&validator{chain: chain}).start(t).server.Listener.Addr().String())
+	conn := must(NewConn(endpoint, NewVerifier(chain.genesis)))
+	defer conn.Close()
+	for range 3 {
+		must(conn.Block(deadline(t), 0))
+	}
+	require.EqualValues(t, 1, dials.Load())
+
+	forget()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := conn.Block(ctx, 0)
+	require.Error(t, err)
+	_, err = conn.Block(deadline(t), 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, dials.Load())
+}
