@@ -28,7 +28,7 @@ const (
 	FromTransfer
 	FromFlood
 	FromVariety // never in a Stream: see package variety
-	// FromResigning is never in a Stream either. It marks cancels that a shipped client has signed again.
+	// FromResigning is never in a Stream either. It marks cancels that a client has signed again.
 	FromResigning
 )
 

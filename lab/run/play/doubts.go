@@ -1,7 +1,7 @@
 package play
 
-// A cancel that was answered unknown_outcome, or not at all before its account moved, may go down with its validator. So, as in the shipped clients, it follows
-// its account to each new validator, and goes to one more after each failover_ms, until it is received or has an outcome.
+// A cancel is in doubt until a block gives it an outcome. As in the shipped clients, it goes to one more validator after each
+// failover_ms, and follows its account to each new one unless it has been received.
 
 import (
 	"slices"
@@ -11,9 +11,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-// doubtLife is how long a cancel that had no receipt is kept. The shipped clients would then sign it again.
-const doubtLife = 15 * time.Second
 
 // A cancel has its outcome under its own ID if it fails, and otherwise under its target's.
 type cancel struct{ id, target unit.ID }
@@ -27,7 +24,7 @@ func (d *draft) firstCancel() cancel {
 	return cancel{d.nonce + unit.ID(i), d.actions[i].Target}
 }
 
-// doubts are an account's requests whose cancels no validator has vouched for.
+// doubts are an account's requests whose cancels have had no outcome.
 type doubts struct {
 	queue []doubt              // soonest first
 	byID  map[unit.ID]*request // under both IDs of the first cancel, until one has its outcome
@@ -54,18 +51,17 @@ func (d *doubts) add(r *request, resendAt time.Time) {
 
 func (d *doubts) noteOutcome(o *block.Outcome) {
 	if r := d.byID[o.ID]; r != nil && (o.ID == r.cancel.id || o.Status == block.Cancelled) {
-		r.hasOutcome = true
+		r.isSettled = true
 	}
 }
 
 // takeDue returns the requests that are still in doubt and whose time has come, and makes them due again at next.
-func (d *doubts) takeDue(dueBy, now, next time.Time) (due []*request) {
+func (d *doubts) takeDue(dueBy, next time.Time) (due []*request) {
 	for len(d.queue) > 0 && !d.queue[0].resendAt.After(dueBy) {
 		r := d.queue[0].request
 		d.queue = d.queue[1:]
-		if r.hasOutcome || r.receivedOn != nil || now.Sub(r.sent) > doubtLife {
-			delete(d.byID, r.cancel.id)
-			delete(d.byID, r.cancel.target)
+		if r.isSettled {
+			d.forget(r)
 			continue
 		}
 		due = append(due, r)
@@ -76,17 +72,36 @@ func (d *doubts) takeDue(dueBy, now, next time.Time) (due []*request) {
 	return due
 }
 
-func (p *Player) noteDoubt(r *request, now time.Time) {
-	if r.account.bot == nil && !p.Workload.Clients.Restless {
-		r.account.doubts.add(r, now.Add(p.Workload.Clients.Failover))
+// forget leaves an order's entry alone if a later request has cancelled it again.
+func (d *doubts) forget(r *request) {
+	delete(d.byID, r.cancel.id)
+	if d.byID[r.cancel.target] == r {
+		delete(d.byID, r.cancel.target)
+	}
+}
+
+// noteSent begins the doubt over a request's cancels, if it has any.
+func (p *Player) noteSent(r *request) {
+	a := r.account
+	if r.cancel != (cancel{}) && a.bot == nil && !p.Workload.Clients.Restless && p.mayMove(a) && p.reads(a) {
+		a.doubts.add(r, r.sent.Add(p.Workload.Clients.Failover))
 	}
 }
 
 // offerDoubtsElsewhere sends the cancels that have waited long enough to a validator other than the account's.
 func (p *Player) offerDoubtsElsewhere(a *account, now time.Time) {
-	for _, r := range a.doubts.takeDue(now, now, now.Add(p.Workload.Clients.Failover)) {
-		p.otherLine(a, now).enqueue(r, true)
+	for _, r := range a.doubts.takeDue(now, now.Add(p.Workload.Clients.Failover)) {
+		if mayHaveOutcome := r.receivedOn != nil && p.trailsInOutcomes(a); !mayHaveOutcome && !p.signsAgain(r, now) {
+			p.otherLine(a, now).enqueue(r, true)
+		}
 	}
+}
+
+// trailsInOutcomes reports whether an account has yet to hear the outcomes of blocks that others have had for a while.
+// A shipped client would have moved to a validator that has them.
+func (p *Player) trailsInOutcomes(a *account) bool {
+	_, cut := p.prover.head()
+	return (cut - a.places[outcomeFeed].readTo).Duration() > p.Workload.Clients.Failover
 }
 
 // otherLine is where an account sends what it has waited for in vain, while it stays with its own validator.
@@ -98,21 +113,14 @@ func (p *Player) otherLine(a *account, now time.Time) *line {
 	return d.other
 }
 
-// carryDoubts sends them all to the validators that the account has just moved to.
+// carryDoubts sends those that no validator has received to the ones that the account has just moved to.
 func (p *Player) carryDoubts(a *account, now time.Time) (resent int) {
 	next := now.Add(p.Workload.Clients.Failover)
-	due := a.doubts.takeDue(next, now, next)
-	for _, r := range due {
-		p.resend(a, r)
-	}
-	return len(due)
-}
-
-// doubtUnanswered follows a move. A validator that has stalled or crashed may have lost more than the move sends again.
-func (p *Player) doubtUnanswered(a *account, now time.Time) {
-	for _, r := range a.recent {
-		if r.cancel != (cancel{}) && r.receivedOn == nil && !r.refused {
-			p.noteDoubt(r, now)
+	for _, r := range a.doubts.takeDue(next, next) {
+		if !r.isOnItsWay() && !p.signsAgain(r, now) {
+			p.resend(a, r)
+			resent++
 		}
 	}
+	return resent
 }

@@ -151,7 +151,6 @@ func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
 		move.Detail = context.Cause(a.lines[i].ctx).Error()
 	}
 	move.Resent = uint32(p.reconnect(a, p.leave(a, now), due, now) + p.carryDoubts(a, now))
-	p.doubtUnanswered(a, now)
 	move.To = a.lines[0].validator
 	p.Record.Add(move)
 	p.progress.Failovers++

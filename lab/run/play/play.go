@@ -93,6 +93,7 @@ type Player struct {
 	population []*account // by number, less 1
 	bots       []*bot
 	composer   composer
+	resignings resignings
 	signers    []signer
 	prover     *prover
 
@@ -127,6 +128,8 @@ type account struct {
 	played  bool
 	bot     *bot // nil unless its style is shipped
 	signer  int  // its index in Player.signers
+
+	resignings uint32 // so far, by the scheduling goroutine
 
 	// Guarded by Player.mu.
 	lines  []*line   // it reads from the first

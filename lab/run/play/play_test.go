@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/run/network"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/lab/workload/keyring"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -395,9 +396,35 @@ func TestAnOldCancelInDoubtIsSentAgainWhenItsValidatorGoes(t *testing.T) {
 	})
 }
 
+// Bug 3024.
+func TestACancelThatOutlastsItsSignatureIsSignedAgainWithoutItsOrder(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.must(r.Preload(r.Context()))
+	a := r.accounts[0]
+	cancel := envelope.Action{Kind: envelope.Cancel, Target: 10}
+	order := placement(workload.Message{Kind: workload.PostOnly, Market: 1, Price: 1, Size: 1}, 100)
+	r.locked(func() {
+		old := r.doubt(a, 10, time.Now().Add(-time.Minute))
+		old.raw = must(envelope.Sign(r.Genesis.ChainID, keyring.Account(r.Workload.Seed, a.Number), a.address, 11, cancel, order)).Raw
+		r.progress.Running = true
+		r.offerDoubtsElsewhere(a, time.Now().Add(time.Hour))
+	})
+	r.flush()
+	isCancelled := func() bool {
+		return slices.ContainsFunc(a.doubts.queue, func(d doubt) bool {
+			e := must(envelope.Decode(d.raw))
+			return d.source == workload.FromResigning && d.isSettled && len(e.Actions) == 1 && e.Actions[0].Target == 10
+		})
+	}
+	if !r.await(r.Context(), time.Minute, isCancelled) {
+		t.Error("no block carried out a new cancel")
+	}
+}
+
 // doubt has a validator answer unknown_outcome to a cancel of that order.
 func (r *rig) doubt(a *account, target unit.ID, sent time.Time) *request {
 	q := &request{account: a, source: workload.FromFlow, endsOrders: true, cancel: cancel{target + 1, target}, sent: sent}
+	a.doubts.add(q, time.Now().Add(r.Workload.Clients.Failover))
 	r.refuse(q, refusal.UnknownOutcome)
 	return q
 }
@@ -478,8 +505,12 @@ func TestACancelThatAStalledValidatorNeverAnsweredIsNotForgotten(t *testing.T) {
 		a, now := r.accounts[0], time.Now()
 		lost := &request{account: a, endsOrders: true, cancel: cancel{11, 10}, sent: now.Add(-4 * time.Second)}
 		a.recent, r.progress.Running = []*request{lost}, true
+		r.noteSent(lost)
 		r.failOver(a, record.ConnectionFailed, now, now)
-		if r.offerDoubtsElsewhere(a, now.Add(time.Second)); len(lost.queuedOn) != 1 {
+		if !slices.Equal(lost.queuedOn, a.lines) {
+			t.Errorf("after the move it waits on %v", lost.queuedOn)
+		}
+		if r.offerDoubtsElsewhere(a, now.Add(time.Second)); len(lost.queuedOn) != 2 {
 			t.Errorf("it waits on %d lines", len(lost.queuedOn))
 		}
 	})

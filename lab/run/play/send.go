@@ -42,7 +42,7 @@ type request struct {
 
 	// Guarded by Player.mu.
 	refused    bool
-	hasOutcome bool    // noted only while it is in doubt
+	isSettled  bool    // its cancels are sent no more
 	receivedOn *line   // the last on which it was
 	queuedOn   []*line // where it waits to be sent
 }
@@ -115,6 +115,7 @@ func (p *Player) enqueue(d draft, scheduled time.Time) {
 }
 
 func (p *Player) flush() {
+	p.gatherResignings()
 	for i := range p.signers {
 		if s := &p.signers[i]; len(s.gathered) > 0 {
 			s.queue <- s.gathered
@@ -198,9 +199,10 @@ func (p *Player) send(d *draft) {
 		p.Record.Add(away)
 	}
 	if !d.goesByBot() {
-		a.submit(r, false)
+		a.submit(r, r.source == workload.FromResigning)
+		p.noteSent(r)
 	}
-	if r.source == workload.FromFlood {
+	if r.source == workload.FromFlood || r.source == workload.FromResigning {
 		return
 	}
 	if !d.goesByBot() {
@@ -233,7 +235,7 @@ func (a *account) submit(r *request, isBackup bool) {
 // resend flags a cancel as a backup, as the shipped clients do. It flags an order if a validator that is still there
 // has received it, unless it is a taker that is still unanswered, for whose sake the account moves.
 //
-// The shipped clients do not send a received cancel again for a move, but only if it has no outcome later. That takes a liar.
+// The shipped clients do not send a received cancel again for a move, but only if it has no outcome later.
 func (p *Player) resend(a *account, r *request) {
 	isItsTaker := func(t waitingTaker) bool { return t.request == r }
 	switch {
@@ -241,7 +243,7 @@ func (p *Player) resend(a *account, r *request) {
 		a.submit(r, r.isOnItsWay() && !slices.ContainsFunc(a.takers, isItsTaker))
 	case p.Workload.Clients.Restless:
 		a.submit(r, false)
-	case !r.isOnItsWay() || slices.Contains(p.liars, int(r.receivedOn.validator)) || slices.ContainsFunc(a.takers, isItsTaker):
+	case !r.isOnItsWay() || slices.ContainsFunc(a.takers, isItsTaker):
 		a.submit(r, true)
 	}
 }
@@ -257,15 +259,14 @@ func (p *Player) refuse(r *request, code refusal.Code) {
 		return
 	}
 	if !code.Retryable() {
+		blamesItsCancels := r.cancels == r.messages && code != refusal.RateLimited
+		r.isSettled = r.isSettled || blamesItsCancels
 		r.account.takers = slices.DeleteFunc(r.account.takers, func(t waitingTaker) bool { return t.request == r })
 	}
 	if r.refused || r.source == workload.FromFlood {
 		return
 	}
 	r.refused = true
-	if code == refusal.UnknownOutcome && r.endsOrders {
-		p.noteDoubt(r, time.Now())
-	}
 	p.progress.Refused += r.messages
 	if code == refusal.PlacementsShed {
 		p.progress.Refused -= r.cancels // the validator took those
