@@ -19,7 +19,9 @@ import (
 )
 
 // A blocklessNode gives no blocks.
-type blocklessNode struct{ halyardv1connect.ExchangeClient }
+type blocklessNode struct {
+	halyardv1connect.ExchangeClient
+}
 
 func (blocklessNode) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
 	return nil, notKept(1)
