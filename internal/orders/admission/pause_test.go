@@ -278,3 +278,21 @@ func TestALastingOverloadIsNoBurst(t *testing.T) {
 		}
 	}
 }
+
+var postOnly = envelope.Action{Kind: envelope.Place, Order: envelope.Order{TimeInForce: envelope.PostOnly}}
+
+// Liquidations come first after the pause, and must find the makers there.
+func TestMakersQuoteAsWellAsCancelWhileBlocksAreCancelOnly(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	r.terms.CancelOnly = true
+	r.wait(tick)
+	for _, e := range []*envelope.Envelope{r.envelope(1, cancel(7), postOnly), r.envelope(2, postOnly)} {
+		if err := r.offer(e); err != nil || !slices.Contains(r.carried, e) {
+			t.Errorf("a quote got %v, and was not carried whole", err)
+		}
+	}
+	if e := r.envelope(3, postOnly, place); r.offer(e) != errCancelOnly || r.hasCarried(e) {
+		t.Error("an order that could trade was taken")
+	}
+}

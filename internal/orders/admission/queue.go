@@ -45,7 +45,8 @@ var (
 			"only cancels are taken until trading resumes")
 
 	errCancelOnly = refusal.Errorf(refusal.Overloaded,
-		"blocks are cancel-only, for up to 10 s after a halt or while cancels are backed up: send it again in a second")
+		"blocks are cancel-only, for up to 10 s after a halt or while cancels are backed up: "+
+			"only post-only orders are taken, so send it again in a second")
 
 	errHeldUp = refusal.Errorf(refusal.Overloaded,
 		"the order was held up by a halt or an overload, and may have been cancelled since: "+
@@ -256,7 +257,7 @@ func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
 // review returns as much of an envelope as is still worth carrying after its wait, and marks that as carried.
 // It returns nil if that is nothing.
 func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
-	isStale := now-w.since > maxPlacementWait || q.closed(now) != nil
+	isStale := now-w.since > maxPlacementWait || q.closedTo(w.Envelope, now) != nil
 	if isStale && !w.isFinal && !w.OnlyAccountActions() {
 		w.Envelope = w.WithoutPlacements()
 		if !q.isUseful(w.Envelope) {

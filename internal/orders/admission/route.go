@@ -135,7 +135,7 @@ func (q *Queue) debtLimit(w waiting, isUrgent bool) unit.Time {
 
 // whyNoOrders says why the lane would not take the orders of w even if it had room, or returns nil.
 func (q *Queue) whyNoOrders(w waiting, now unit.Time) error {
-	if closed := q.closed(now); closed != nil {
+	if closed := q.closedTo(w.Envelope, now); closed != nil {
 		return closed
 	}
 	if !w.CancelsOnly && q.trouble.heldUpOrders(w, now) {
@@ -205,19 +205,29 @@ func protectsAccount(e *envelope.Envelope) bool {
 	return false
 }
 
-// closed says why the lane takes no placements at all, or returns nil if it takes some.
+// closed says why the lane takes no order that could trade, or returns nil if it takes some.
 func (q *Queue) closed(now unit.Time) error {
 	switch {
 	case q.stalled(now):
 		return errStalled
 	case q.awaitsSilentValidators() && q.gapIsAHalt(now):
 		return errNoQuorum
-	case q.terms.CancelOnly:
-		return errCancelOnly
 	case q.mayAwaitReset(now):
 		return errNoBook
+	case q.terms.CancelOnly:
+		return errCancelOnly
 	}
 	return nil
+}
+
+// closedTo is closed for one envelope. Cancel-only blocks take quotes and payments, and so does the lane.
+// Otherwise the pause would take the makers' cancels alone, and whatever trades first after it would meet an empty book.
+func (q *Queue) closedTo(e *envelope.Envelope, now unit.Time) error {
+	closed := q.closed(now)
+	if closed == errCancelOnly && !e.OnlyCancels() && !mayTakeQuotes(e) {
+		return nil
+	}
+	return closed
 }
 
 // holdsOrders reports whether ordinary envelopes must wait, because they could take quotes whose cancels are stuck.

@@ -48,7 +48,7 @@ func (s *standby) gossipLag(now unit.Time) unit.Time {
 
 // mayHold reports whether w is a backup that can wait for another lane.
 func (q *Queue) mayHold(w waiting, now unit.Time) bool {
-	return w.IsBackup && !w.EndsOrders() && q.standby.hasRoom(w) && q.closed(now) == nil
+	return w.IsBackup && !w.EndsOrders() && q.standby.hasRoom(w) && q.closedTo(w.Envelope, now) == nil
 }
 
 func (q *Queue) hold(w waiting) {
