@@ -24,6 +24,7 @@ BLOCKS ?= 100000
 FIRST_RELEASE = out/db3998e8
 SECOND_RELEASE = out/4c3007b0
 THIRD_RELEASE = out/a55afadd
+FOURTH_RELEASE = out/76b2f28f
 GETH_VERSION = v1.17.12
 
 # What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
@@ -112,8 +113,8 @@ storm-undone: go ## Have validators trust a volume that was rolled back, and req
 	@$(TIDILY) $(BUILD_SIM) -stock -command ./cmd/halyard -patch audit/storm/testdata/trusted-snapshot.patch -o bin/halyard-undone
 	@$(TIDILY) HALYARD=bin/halyard-undone node audit/storm/storm.mjs --schedule rollback --seconds 60 $(ARGS) | grep -B 100 -A 1 '^BROKEN: P4 fork'
 
-upgrade: build $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE) ## Upgrade networks that earlier releases made, under load, and check that nothing is lost; pass flags in ARGS
-	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) -second $(SECOND_RELEASE) -third $(THIRD_RELEASE) $(ARGS)
+upgrade: build $(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE) $(FOURTH_RELEASE) ## Upgrade networks that earlier releases made, under load, and check that nothing is lost; pass flags in ARGS
+	$(GO) run ./lab/upgrade -old $(FIRST_RELEASE) -second $(SECOND_RELEASE) -third $(THIRD_RELEASE) -fourth $(FOURTH_RELEASE) $(ARGS)
 
 soak: build ## Play the peak for an hour to validators with a cold store, and require a level disk and memory; pass flags in ARGS
 	$(GO) run ./lab/soak $(ARGS)
@@ -121,16 +122,17 @@ soak: build ## Play the peak for an hour to validators with a cold store, and re
 tree: build ## Have observers form a tree, kill a tenth, and require blocks to reach all within a second; pass flags in ARGS
 	$(GO) run ./lab/tree $(ARGS)
 
-differ: $(THIRD_RELEASE)-differ/differ ## Require the very blocks that a55afadd makes, from random traffic under protocol 3; pass flags in ARGS
-	@$(TIDILY) $(GO) run ./lab/differ -release $(<D) -jobs $(JOBS) $(ARGS)
+differ: $(THIRD_RELEASE)-differ/differ $(FOURTH_RELEASE)-differ/differ ## Require the very blocks that a55afadd and 76b2f28f make, from random traffic under protocols 3 and 4; pass flags in ARGS
+	@$(TIDILY) for release in $(^D); do echo $$release; $(GO) run ./lab/differ -release $$release -jobs $(JOBS) $(ARGS) || exit 1; done
 
-$(THIRD_RELEASE)-differ/differ: $(wildcard lab/differ/*.go lab/differ/*/*.go)
-	$(TIDILY) git archive --prefix=src/ $(notdir $(THIRD_RELEASE)) | tar -x -C "$$TMPDIR" && cp -r lab/differ "$$TMPDIR/src/lab" && cd "$$TMPDIR/src" && \
-		cp lab/differ/testdata/tape_test.go internal/core/match && $(GO) test -c -o $(CURDIR)/$(@D)/tape ./internal/core/match && \
+$(FOURTH_RELEASE)-differ/differ: LATER_SCENES = lab/differ/testdata/tape_vaults_test.go
+out/%-differ/differ: $(wildcard lab/differ/*.go lab/differ/*/*.go)
+	$(TIDILY) git archive --prefix=src/ $* | tar -x -C "$$TMPDIR" && cp -r lab/differ "$$TMPDIR/src/lab" && cd "$$TMPDIR/src" && \
+		cp lab/differ/testdata/tape_test.go $(LATER_SCENES) internal/core/match && $(GO) test -c -o $(CURDIR)/$(@D)/tape ./internal/core/match && \
 		$(GO) build -buildvcs=false -o $(CURDIR)/$@ ./lab/differ
 
 # Only what is built is kept, since other targets would find the old tests.
-$(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE):
+$(FIRST_RELEASE) $(SECOND_RELEASE) $(THIRD_RELEASE) $(FOURTH_RELEASE):
 	$(TIDILY) git archive --prefix=src/ $(@F) | tar -x -C "$$TMPDIR" && cd "$$TMPDIR/src" && $(MAKE) $(TS_CLIENT) && \
 		$(GO) build -buildvcs=false -o built/bin/ ./cmd/halyard ./examples/maker && \
 		mkdir -p built/client $(CURDIR)/out && mv client/typescript built/client && mv built $(CURDIR)/$@

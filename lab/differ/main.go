@@ -1,4 +1,4 @@
-// Command differ checks that this build makes the very blocks that a release does, under protocol 3.
+// Command differ checks that this build makes the very blocks that a release does, under that release's newest protocol.
 //
 // The release draws random traffic with every kind of action onto a tape (testdata/tape_test.go). This same
 // command, built inside the release, then plays the tape plainly and writes down a hash of all that each block shows.
@@ -27,7 +27,7 @@ var (
 	release = flag.String("release", "", "the folder with the release's builds of this command and of the tape's writer")
 	keep    = flag.String("keep", "", "a folder in which tapes and the release's hashes are kept for later runs")
 	first   = flag.Uint64("first", 0, "the first seed")
-	seeds   = flag.Uint64("seeds", 8, "how many seeds to play; any eight in a row have every scene, and every 32nd has 120,000 accounts")
+	seeds   = flag.Uint64("seeds", 10, "how many seeds to play; any ten in a row have every scene, and every 32nd has 120,000 accounts")
 	jobs    = flag.Int("jobs", 2, "how many seeds to play at once")
 	plain   = flag.Bool("plain", false, "play with no lost votes and no restarts")
 	answer  = flag.String("answer", "", "only print the hashes of this tape")

@@ -18,9 +18,10 @@ var (
 	oldTree    = flag.String("old", "out/db3998e8", "the folder with the first release's bin/halyard, bin/maker and client/typescript, all built")
 	secondTree = flag.String("second", "out/4c3007b0", "the same for the second release, which has protocol 2")
 	thirdTree  = flag.String("third", "out/a55afadd", "the same for the third release, which has protocol 3")
+	fourthTree = flag.String("fourth", "out/76b2f28f", "the same for the fourth release, which has protocol 4")
 	newBinary  = flag.String("new", "bin/halyard", "this release's binary")
 	outDir     = flag.String("out", "out/upgrade", "the folder for each trial's nodes, which is kept if the trial fails")
-	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second,rolling-third,books-third", "those to run; there are also timed and fixtures")
+	chosen     = flag.String("trials", "stopped,killed,founded,rolling,founded-second,rolling-third,books-third,rolling-fourth,founded-fourth", "those to run; there are also timed and fixtures")
 	lateBlocks = flag.Uint64("late", 300, "how many blocks the late validator misses; an hour has 14400")
 	interval   = flag.Duration("interval", 250*time.Millisecond, "the least time between blocks")
 	resting    = flag.Int("resting", 3_000_000, "how many orders rest in the timed trial")
@@ -34,13 +35,15 @@ var trials = map[string]func(*network){
 	"rolling-third":  withRelease(thirdTree, func(n *network) { rollUnderLoad(n, leastValidators+1, genesis.Protocol4) }),
 	"books-third":    withRelease(thirdTree, loseBooksBeside),
 	"founded-second": withRelease(secondTree, tradeOnNewNetwork),
+	"rolling-fourth": withRelease(fourthTree, func(n *network) { rollUnderLoad(n, leastValidators+1, genesis.Protocol5) }),
+	"founded-fourth": withRelease(fourthTree, tradeOnNewNetwork),
 	"timed":          timeLargeUpgrade,
 	"fixtures":       makeFixtures,
 }
 
 func main() {
 	flag.Parse()
-	for _, path := range []*string{oldTree, secondTree, thirdTree, newBinary, outDir} {
+	for _, path := range []*string{oldTree, secondTree, thirdTree, fourthTree, newBinary, outDir} {
 		*path = must(filepath.Abs(*path))
 	}
 	for name := range strings.SplitSeq(*chosen, ",") {
@@ -64,7 +67,7 @@ func run(trial func(*network), dir string) {
 	trial(n)
 }
 
-// withSecondRelease has a trial take that for the old release.
+// withRelease has a trial take that tree for the old release.
 func withRelease(tree *string, trial func(*network)) func(*network) {
 	return func(n *network) {
 		n.oldTree = *tree

@@ -23,6 +23,10 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 	first, all := n.validators[0], append(slices.Clone(n.validators), n.observer)
 	load := n.startLoad()
 	n.leaveBelongings()
+	var vault string
+	if next > genesis.Protocol4 {
+		vault = n.leaveVault()
+	}
 	load.awaitFills(0, 500)
 	recorded := append(n.recordAnswers(first.api), n.recordLoad(first.api)...)
 
@@ -36,14 +40,13 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 		load.awaitFills(v.status().Height, 100)
 		log.Printf("%s runs %s, and %d orders have filled", filepath.Base(v.home), binary, load.filled(0))
 	}
-	third := filepath.Join(*thirdTree, "bin", "halyard")
 	if n.oldTree == *secondTree { // This release talks to no earlier one than the third, but must open the second's home.
 		for _, v := range all[1:] {
-			install(third, v, stopCleanly)
+			install(filepath.Join(*thirdTree, "bin", "halyard"), v, stopCleanly)
 		}
 	} else {
 		install(*newBinary, first, stopCleanly)
-		install(third, first, kill)
+		install(n.oldBinary(), first, kill)
 	}
 	for i, v := range all {
 		install(*newBinary, v, []func(...*node){stopCleanly, kill}[i%2])
@@ -58,6 +61,9 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 	const lead = 40 // blocks, which is well within switchDelay
 	first.awaitHeight(begins - lead)
 	n.startClocks()
+	if vault != "" {
+		n.leaveRequests(vault, begins)
+	}
 	load.awaitFills(begins, 100)
 	log.Printf("protocol %d began at block %d, and at most %d blocks in a row had no fill of the taker's around it", next, begins, load.longestLull(begins-lead))
 	n.checkAnswers(recorded, all...)
@@ -81,6 +87,9 @@ func rollUnderLoad(n *network, validators int, next genesis.Protocol) {
 		load.awaitFills(retired, 100)
 		log.Printf("%s retired at block %d, and at most %d blocks in a row had no fill of the taker's around it", leaver, retired, load.longestLull(retired-lead))
 		n.checkAnswers(recorded, n.validators[:validators-1]...)
+	}
+	if vault != "" {
+		n.checkRequestsWereServed(begins)
 	}
 	n.useBelongings(begins)
 	load.finish()

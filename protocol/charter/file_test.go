@@ -27,9 +27,9 @@ func TestADecreesFile(t *testing.T) {
 		"two decrees":       string(text) + string(text),
 		"too long":          string(text) + strings.Repeat(" ", charter.MaxFileBytes),
 		"a later version":   edited(`"decree": 1`, `"decree": 2`),
-		"an unknown change": edited(`"protocol": 5`, `"protocol": 5, "markets": []`),
-		"a change twice":    edited(`"protocol": 5`, `"protocol": 5, "protocol": 6`),
-		"no change":         edited(`"protocol": 5`, ""),
+		"an unknown change": edited(`"protocol": 6`, `"protocol": 6, "markets": []`),
+		"a change twice":    edited(`"protocol": 6`, `"protocol": 6, "protocol": 7`),
+		"no change":         edited(`"protocol": 6`, ""),
 		"a long hash":       edited(`"genesis": "`, `"genesis": "00`),
 		"one seat twice":    edited(`"seat": 1`, `"seat": 0`),
 	} {

@@ -48,7 +48,7 @@ async function rollout(n, r) {
     await n.ready(90_000);
   };
 
-  await enact(n, "--protocol 5", { protocol: 5 });
+  await enact(n, "--protocol 6", { protocol: 6 });
   await Promise.all(rolledBack.map((v) => install(n, r, v, oldRelease)));
   await awaitExits("as it begins");
   await upgradeAfter(async () => {

@@ -29,6 +29,12 @@ var (
 
 var scenes = []string{"ordinary", "edges", "halts", "capped", "crashes", "decrees", "village", "town"}
 
+// A tapeScript gives the further envelopes of a scene's nth block.
+type tapeScript func(state *ledger.State, n int) []*envelope.Envelope
+
+// laterScenes are those that only a later release can play, by name. Each completes the genesis.
+var laterScenes = map[string]func(*traffic) tapeScript{}
+
 func TestTape(t *testing.T) {
 	head := tape.Head{Scene: scenes[*tapeSeed%uint64(len(scenes))]}
 	if *tapeSeed%32 == 31 {
@@ -36,6 +42,10 @@ func TestTape(t *testing.T) {
 	}
 	tr := newTraffic(*tapeSeed)
 	people, blocks := setScene(tr, &head)
+	var later tapeScript
+	if set := laterScenes[head.Scene]; set != nil {
+		later = set(tr)
+	}
 	if err := tr.genesis.Validate(); err != nil {
 		t.Fatal(err)
 	}
@@ -51,10 +61,10 @@ func TestTape(t *testing.T) {
 	if err := encoder.Encode(&head); err != nil {
 		t.Fatal(err)
 	}
-	m, state := New(tr.genesis), ledger.New(tr.genesis) // only for the charters that decrees amend
+	m, state := New(tr.genesis), ledger.New(tr.genesis) // only for scenes that read the ledger
 	for n := range blocks {
 		tr.advance()
-		b := tape.Block{Height: tr.height, Time: tr.time, Reset: head.Scene != "decrees" && tr.oneIn(400)}
+		b := tape.Block{Height: tr.height, Time: tr.time, Reset: head.Scene != "decrees" && later == nil && tr.oneIn(400)}
 		if !b.Reset {
 			if head.Scene == "crashes" && n%20 == 10 {
 				tr.prices[n/20%2] = tr.prices[n/20%2] * unit.Ticks(100+(8+n%220/6)*(1-n/40%2*2)) / 100
@@ -67,6 +77,9 @@ func TestTape(t *testing.T) {
 			if head.Scene == "decrees" && n%60 == 5 && n/60 < 7 {
 				action := testkit.Enact(testkit.Amend(state.Charters(), tr.amendment(n/60)))
 				envelopes = append(envelopes, testkit.Sign(testkit.Key("clerk"), unit.ID(tr.time), action))
+			}
+			if later != nil {
+				envelopes = append(envelopes, later(state, n)...)
 			}
 			for i, e := range envelopes {
 				if tr.oneIn(40) && e.HasCancel() {
@@ -84,7 +97,7 @@ func TestTape(t *testing.T) {
 				}
 				b.Reports = append(b.Reports, report)
 			}
-			if head.Scene == "decrees" {
+			if head.Scene == "decrees" || later != nil {
 				state = m.Run(state, Input{Height: b.Height, Time: b.Time, Cut: state.NextCut(), Reports: b.Reports, Envelopes: envelopes}).State
 				m.Commit()
 			}
@@ -101,7 +114,7 @@ func setScene(tr *traffic, head *tape.Head) (*populace, int) {
 	tr.signed, tr.desks = true, true
 	g := tr.genesis
 	g.Validators = testkit.Genesis(4, 0).Validators
-	g.Upgrade.Founding = genesis.Protocol3
+	g.Upgrade.Founding = genesis.Newest
 	g.Rules.FundingInterval, g.Rules.WithdrawalPause = 20*unit.Second, 10*unit.Second
 	g.Rules.MaxLifetime = anyOf(tr, unit.Height(40), 4000)
 	testkit.WithOperators(g).Rules.DecreeNotice, g.Rules.MarginNotice = 16, unit.Second
