@@ -16,7 +16,7 @@ import (
 const (
 	// maxElements bounds the nested messages and the items of lists in one answer. An empty one takes two bytes
 	// on the wire and a whole struct in memory, so a bound on bytes is not enough. The largest honest answer is
-	// a block with all the fills that one can hold, each with its two parties and its proof.
+	// a block of 65,536 fills, each with its two parties and its proof. A larger one comes only in pages.
 	maxElements = 300_000
 	// maxErrorBytes bounds the JSON in which a call fails or a stream ends, which expands as much.
 	maxErrorBytes = 64 << 10

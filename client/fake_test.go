@@ -207,6 +207,8 @@ type validator struct {
 	// A session sends blocks in runs of this many, or else singly. It shows each update to tamperUpdate.
 	run          int
 	tamperUpdate func(*pb.SessionUpdate)
+	// A session ends before the block at this height, as one with too many of the account's fills.
+	largeBlock uint64
 	// Unless this is nil, a session heeds tags, and answers a request with a cancel only once it is closed.
 	cancelsAssured chan struct{}
 
@@ -287,6 +289,10 @@ func (v *validator) session(w http.ResponseWriter, r *http.Request) {
 
 	height, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
 	for {
+		if height == v.largeBlock && r.FormValue("max_fills") != "" {
+			send(&pb.SessionUpdate{End: &pb.Refusal{Code: "too_large", KeptFrom: height + 1}})
+			return
+		}
 		update, err := v.update(ctx, height, r.FormValue("account"))
 		if gap, ok := errors.AsType[*NotKeptError](refusalIn(err)); ok {
 			send(&pb.SessionUpdate{End: &pb.Refusal{Code: "not_kept", KeptFrom: uint64(gap.KeptFrom)}})

@@ -28,6 +28,8 @@ const (
 
 	// stallsBeforeDoubt is how many validators in a row must fail to bring a block before the link is suspected.
 	stallsBeforeDoubt = 3
+	// slowestFill is the pace at which a block's fills must come, if the block is to be waited for beyond the patience.
+	slowestFill = time.Millisecond
 	// maxGrace is the longest that one validator gets for one block.
 	maxGrace = 10 * time.Minute
 )
@@ -271,7 +273,9 @@ func (f *follower[B]) readFrom(ctx context.Context, r *rota, yield func(B) bool)
 	w.suspect.Store(r.rounds() > 0)
 	watching.Go(func() { cancel(w.watch(ctx)) })
 
-	for b, err := range f.stream(r.conn(), ctx, f.sub) {
+	sub := f.sub
+	sub.checkedFills = &w.checkedFills
+	for b, err := range f.stream(r.conn(), ctx, sub) {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
@@ -300,14 +304,16 @@ type watchdog struct {
 	first    uint64        // the height at which the stream began
 	grace    time.Duration // for which it waits for that block, whatever else it learns
 
-	next atomic.Uint64 // the height that the stream is to give next
+	next         atomic.Uint64 // the height that the stream is to give next
+	checkedFills atomic.Int64  // in this span
 	// suspect is set if the stream's last block was old when it came, or if every validator has just failed.
 	suspect atomic.Bool
 }
 
 // watch returns when a stream stalls. In each span of patience the stream must give a block, and reach the
 // height that was proved when the span began. It is excused if another validator has no newer block either. The whole
-// chain is slow then, and if every client moved at once they would only add to the validators' work.
+// chain is slow then, and if every client moved at once they would only add to the validators' work. It is also excused
+// while one large block's fills arrive at a fair pace.
 //
 // A validator could also send true blocks ever later. A block's age shows that, but it proves nothing, since the
 // chain may be slow or our clock wrong. So an old block makes us ask another validator for its newest, which the
@@ -317,7 +323,9 @@ func (w *watchdog) watch(ctx context.Context) error {
 	other := w.serving
 	began := time.Now()
 	for spans := rand.N(spansPerOpinion); ctx.Err() == nil; spans++ {
-		due := max(w.next.Load(), c.head.Load())
+		awaited := w.next.Load()
+		due := max(awaited, c.head.Load())
+		w.checkedFills.Store(0)
 		span, cancel := context.WithTimeout(ctx, w.patience)
 		var err error
 		if w.suspect.Load() || spans == spansPerOpinion {
@@ -338,6 +346,7 @@ func (w *watchdog) watch(ctx context.Context) error {
 		case err != nil:
 			return err
 		case w.next.Load() == w.first && time.Since(began) < w.grace:
+		case w.next.Load() == awaited && w.checkedFills.Load() > int64(w.patience/slowestFill):
 		case w.next.Load() <= due && !chainIsSlow:
 			return ErrStalled
 		case w.leads && c.preferred.Load() != int64(w.serving):

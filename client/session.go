@@ -9,15 +9,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coder/websocket"
 
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxBlocksAhead is how many blocks a session may prove before it gives their statements.
-const maxBlocksAhead = 64
+const (
+	// maxBlocksAhead is how many blocks a session may prove before it gives their statements.
+	maxBlocksAhead = 64
+	// maxSessionFills is how many of the account's fills in one block a session may bring. A block with
+	// more is taken from the streams, which have pages, so that no receipt waits behind it.
+	maxSessionFills = 10_000
+)
 
 // socketClient speaks HTTP/1.1 alone, as a WebSocket's handshake must. It keeps no connection of its own.
 var socketClient = &http.Client{Transport: &http.Transport{DisableCompression: true}}
@@ -31,6 +38,8 @@ type session struct {
 	ended  chan struct{}
 	socket *websocket.Conn
 
+	largeBlock atomic.Uint64 // the height that it has refused to bring, if any
+
 	mu        sync.Mutex
 	lastTag   uint64
 	awaited   []*request // those without an answer, oldest first
@@ -38,17 +47,67 @@ type session struct {
 	isWriting bool
 }
 
-// followSession opens a session with a validator, and yields the account's outcomes from sub.From on,
-// until it yields an error. Meanwhile the session carries the Client's envelopes, and brings its fills.
+// followSession yields the account's outcomes at one validator from sub.From on, until it yields an error.
+// Meanwhile its session carries the Client's envelopes, and brings its fills.
 func (c *Client) followSession(conn *Conn, ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
+	return func(yield func(*Outcomes, error) bool) {
+		for {
+			read := c.readSession
+			if last := c.session.Load(); last != nil && last.refuses(sub.From.Height) {
+				read = c.readLargeBlock
+			}
+			for outcomes, err := range read(conn, ctx, sub) {
+				if !yield(outcomes, err) || err != nil {
+					return
+				}
+				sub.From = Cursor{Height: outcomes.Height + 1}
+			}
+		}
+	}
+}
+
+func (s *session) refuses(height unit.Height) bool {
+	return height != 0 && s.largeBlock.Load() == uint64(height)
+}
+
+// readLargeBlock yields one block, which it takes from the streams. Envelopes go by calls meanwhile.
+func (c *Client) readLargeBlock(conn *Conn, ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
+	return func(yield func(*Outcomes, error) bool) {
+		sub.Accounts, sub.Complete = []unit.Address{c.Account()}, true
+		outcomes, err := firstOf(conn.Outcomes(ctx, sub))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		sub.Complete = false
+		fills, err := firstOf(conn.Fills(ctx, sub))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		c.recentFills.add(fills)
+		outcomes.fills = fills.Fills
+		yield(outcomes, nil)
+	}
+}
+
+func firstOf[B any](blocks iter.Seq2[*B, error]) (*B, error) {
+	for b, err := range blocks {
+		return b, err
+	}
+	return nil, errStreamEnded
+}
+
+// readSession opens a session, and yields its outcomes. It ends with no error before a block that is too large for it.
+func (c *Client) readSession(conn *Conn, ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
 	return func(yield func(*Outcomes, error) bool) {
 		ctx, leave := context.WithCancel(ctx)
 		defer leave()
 		s := &session{conn: conn, leave: leave, opened: make(chan struct{}), ended: make(chan struct{})}
 		defer close(s.ended)
 		c.session.Store(s)
-		url := fmt.Sprintf("%s/session?account=%v&from=%d&quiet_ms=%d",
-			strings.TrimRight(conn.endpoint, "/"), c.Account(), sub.From.Height, c.config.Quiet.Milliseconds())
+		url := fmt.Sprintf("%s/session?account=%v&from=%d&quiet_ms=%d&max_fills=%d",
+			strings.TrimRight(conn.endpoint, "/"), c.Account(), sub.From.Height, c.config.Quiet.Milliseconds(), maxSessionFills)
 		if err := s.open(ctx, url); err != nil {
 			yield(nil, err)
 			return
@@ -63,6 +122,9 @@ func (c *Client) followSession(conn *Conn, ctx context.Context, sub Subscription
 				if !yield(outcomes, nil) {
 					return
 				}
+			}
+			if s.refuses(proofs.nextBlock) {
+				return
 			}
 			if err != nil {
 				yield(nil, err)
@@ -95,6 +157,10 @@ func (c *Client) readUpdate(ctx context.Context, s *session, proofs *sessionProo
 	settled, err := proofs.checkStatements(update.Statements)
 	if err == nil && update.End != nil {
 		err = asError(update.End)
+		isOfNextBlock := len(proofs.unsettled) == 0 && update.End.KeptFrom == uint64(proofs.nextBlock)+1
+		if refusal.CodeOf(err) == refusal.TooLarge && isOfNextBlock {
+			s.largeBlock.Store(uint64(proofs.nextBlock))
+		}
 	}
 	return settled, err
 }

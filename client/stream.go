@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -39,6 +40,8 @@ type Subscription struct {
 	// was not measured at the peak. Turn it on if you act on what you do not hear, such as that an order had no fill.
 	// See journal/decisions/clients/client-trust.md.
 	Complete bool
+
+	checkedFills *atomic.Int64 // if set, it counts them as they are proved, long before a large block is whole
 }
 
 // Fills is one block, and those of its fills that were asked for, in order.
@@ -83,6 +86,9 @@ func (c *Conn) Fills(ctx context.Context, sub Subscription) iter.Seq2[*Fills, er
 			fill, err := b.Fill(leaf)
 			if err != nil {
 				return nil, err
+			}
+			if sub.checkedFills != nil {
+				sub.checkedFills.Add(1)
 			}
 			if count++; !fill.Before(sub.From) && (wanted.has(fill.Maker.Account) || wanted.has(fill.Taker.Account)) {
 				result.Fills = append(result.Fills, fill)

@@ -17,12 +17,11 @@
 package halyardv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -98,7 +97,8 @@ type Refusal struct {
 	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The very same request may succeed later, or at another validator.
 	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
-	// With `not_kept`: the next height that this validator does have, or 0.
+	// With `not_kept`: the next height that this validator does have, or 0. At the
+	// end of a session, also with `too_large`: the height after the block at fault.
 	KeptFrom uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
 	// If the refusal tells of the present, as `unknown_account` from GetAccount
 	// does: the height at which it was true. Otherwise 0.
@@ -6369,7 +6369,11 @@ type GetBlockRequest struct {
 	// Leave out the fills and withdrawals.
 	HeaderOnly bool `protobuf:"varint,3,opt,name=header_only,json=headerOnly,proto3" json:"header_only,omitempty"`
 	// Add the block's transactions, which may come to 32 MiB.
-	WithTxs       bool `protobuf:"varint,4,opt,name=with_txs,json=withTxs,proto3" json:"with_txs,omitempty"`
+	WithTxs bool `protobuf:"varint,4,opt,name=with_txs,json=withTxs,proto3" json:"with_txs,omitempty"`
+	// These choose a page of the fills. The limit is at most 5,000. With none, all
+	// are given, and a block of over 65,536 fills is refused with `too_large`.
+	FromSequence  uint32 `protobuf:"varint,5,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6432,15 +6436,32 @@ func (x *GetBlockRequest) GetWithTxs() bool {
 	return false
 }
 
+func (x *GetBlockRequest) GetFromSequence() uint32 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
+}
+
+func (x *GetBlockRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type GetBlockResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Block            *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	Fills            []*Fill                `protobuf:"bytes,2,rep,name=fills,proto3" json:"fills,omitempty"`
-	FillLeaves       []*Leaf                `protobuf:"bytes,3,rep,name=fill_leaves,json=fillLeaves,proto3" json:"fill_leaves,omitempty"`
-	Withdrawals      []*Withdrawal          `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	WithdrawalLeaves []*Leaf                `protobuf:"bytes,5,rep,name=withdrawal_leaves,json=withdrawalLeaves,proto3" json:"withdrawal_leaves,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Block      *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Fills      []*Fill                `protobuf:"bytes,2,rep,name=fills,proto3" json:"fills,omitempty"`
+	FillLeaves []*Leaf                `protobuf:"bytes,3,rep,name=fill_leaves,json=fillLeaves,proto3" json:"fill_leaves,omitempty"`
+	// All of them, on the page from sequence 0.
+	Withdrawals      []*Withdrawal `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	WithdrawalLeaves []*Leaf       `protobuf:"bytes,5,rep,name=withdrawal_leaves,json=withdrawalLeaves,proto3" json:"withdrawal_leaves,omitempty"`
 	// Header, body and certificate; none for an empty block.
-	Txs           [][]byte `protobuf:"bytes,6,rep,name=txs,proto3" json:"txs,omitempty"`
+	Txs [][]byte `protobuf:"bytes,6,rep,name=txs,proto3" json:"txs,omitempty"`
+	// The from_sequence of the next page, or 0 if this is the last.
+	NextSequence  uint32 `protobuf:"varint,7,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6515,6 +6536,13 @@ func (x *GetBlockResponse) GetTxs() [][]byte {
 		return x.Txs
 	}
 	return nil
+}
+
+func (x *GetBlockResponse) GetNextSequence() uint32 {
+	if x != nil {
+		return x.NextSequence
+	}
+	return 0
 }
 
 type GetFillRequest struct {
@@ -10015,13 +10043,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x01(\rR\x06slices\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12\x1a\n" +
 	"\bslippage\x18\x03 \x01(\tR\bslippage\x12\x16\n" +
-	"\x06uneven\x18\x04 \x01(\bR\x06uneven\"\x91\x01\n" +
+	"\x06uneven\x18\x04 \x01(\bR\x06uneven\"\xcc\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.halyard.v1.FormatR\x06format\x12\x1f\n" +
 	"\vheader_only\x18\x03 \x01(\bR\n" +
 	"headerOnly\x12\x19\n" +
-	"\bwith_txs\x18\x04 \x01(\bR\awithTxs\"\xa1\x02\n" +
+	"\bwith_txs\x18\x04 \x01(\bR\awithTxs\x12#\n" +
+	"\rfrom_sequence\x18\x05 \x01(\rR\ffromSequence\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xc6\x02\n" +
 	"\x10GetBlockResponse\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x11.halyard.v1.BlockR\x05block\x12&\n" +
 	"\x05fills\x18\x02 \x03(\v2\x10.halyard.v1.FillR\x05fills\x121\n" +
@@ -10029,7 +10059,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"fillLeaves\x128\n" +
 	"\vwithdrawals\x18\x04 \x03(\v2\x16.halyard.v1.WithdrawalR\vwithdrawals\x12=\n" +
 	"\x11withdrawal_leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x10withdrawalLeaves\x12\x10\n" +
-	"\x03txs\x18\x06 \x03(\fR\x03txs\"\x8e\x01\n" +
+	"\x03txs\x18\x06 \x03(\fR\x03txs\x12#\n" +
+	"\rnext_sequence\x18\a \x01(\rR\fnextSequence\"\x8e\x01\n" +
 	"\x0eGetFillRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x1f\n" +

@@ -9,8 +9,8 @@ import { Exchange } from "./gen/halyard/v1/exchange_pb.js";
 export const MAX_MESSAGE_BYTES = 64 << 20;
 /**
  * Bounds the nested messages and the items of lists in one answer. An empty one takes two bytes on the wire and a whole
- * object in memory, so a bound on bytes is not enough. The largest honest answer is a block with all the fills that one
- * can hold, each with its two parties and its proof.
+ * object in memory, so a bound on bytes is not enough. The largest honest answer is a block of 65,536 fills, each with
+ * its two parties and its proof. A larger one comes only in pages.
  */
 const MAX_ELEMENTS = 300_000;
 /** Bounds the JSON in which a call fails or a stream ends, which expands as much. */

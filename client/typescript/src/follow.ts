@@ -4,6 +4,7 @@ import type { Block } from "./block.js";
 import { type Conn, reasonFor } from "./conn.js";
 import { blamesRequest, isFork, Refusal } from "./errors.js";
 import { type Pool, Rota } from "./pool.js";
+import { checkedFills } from "./stream.js";
 import { type Time, wholeNumber } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
 
@@ -16,6 +17,8 @@ const PRUNING_MARGIN = 16;
 const SPANS_PER_OPINION = 30;
 /** How many validators in a row must fail to bring a block before the link is suspected. */
 const STALLS_BEFORE_DOUBT = 3;
+/** The pace at which a block's fills must come, if the block is to be waited for beyond the patience. */
+const SLOWEST_FILL_MS = 1;
 /** The longest that one validator gets for one block. */
 const MAX_GRACE_MS = 600_000;
 /** Ends the reading of a validator that has done nothing wrong. */
@@ -217,7 +220,8 @@ class Follower<B extends { height: number; time?: Time }> {
   /**
    * Ends a stream that stalls. In each span of patience it must give a block, and reach the height that was proved
    * when the span began. It is excused if another validator has no newer block either. The whole chain is slow then, and
-   * if every client moved at once they would only add to the validators' work.
+   * if every client moved at once they would only add to the validators' work. It is also excused while one large block's
+   * fills arrive at a fair pace.
    *
    * A validator could also send true blocks ever later. A block's age shows that, but it proves nothing, since the chain
    * may be slow or our clock wrong. So an old block makes us ask another validator for its newest, which the stream must
@@ -230,7 +234,9 @@ class Follower<B extends { height: number; time?: Time }> {
     const others = pool.conns.filter((conn) => conn !== serving);
     let opinions = pool.conns.indexOf(serving); // so the first to be asked is the next in the list
     for (let spans = Math.floor(Math.random() * SPANS_PER_OPINION); !stream.signal.aborted; spans++) {
-      const due = Math.max(this.next, pool.height);
+      const awaited = this.next;
+      const due = Math.max(awaited, pool.height);
+      checkedFills.delete(stream.signal);
       if (others.length > 0 && (this.#suspect || spans === SPANS_PER_OPINION)) {
         const other = others[opinions % others.length]!;
         opinions++;
@@ -240,6 +246,7 @@ class Follower<B extends { height: number; time?: Time }> {
       if (this.source.unproved) void pool.lookForRollback(serving, stream.signal);
       await sleep(patienceMs, stream.signal);
       if (performance.now() - began < this.#graceMs) continue;
+      if (this.next === awaited && (checkedFills.get(stream.signal) ?? 0) > patienceMs / SLOWEST_FILL_MS) continue;
       const mayBeExcused = others.length > 0 && this.next <= due && !this.#isBehind;
       const chainIsSlow = mayBeExcused && (await this.#confirmSlowChain(others[opinions++ % others.length]!, stream));
       if (this.next <= due && !chainIsSlow) stream.end(new Error("it is silent, or behind the others"));

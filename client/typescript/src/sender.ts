@@ -351,6 +351,7 @@ export class Sender {
       quietMs,
       openSocket,
       onFills: (block) => this.#hearFills(block),
+      largeBlock: this.#session?.largeBlock,
     });
     return this.#session.read(from, signal);
   }

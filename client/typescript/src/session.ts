@@ -6,12 +6,17 @@ import { badProof, Refusal } from "./errors.js";
 import type { SessionBlock, SubmitResponse } from "./gen/halyard/v1/exchange_pb.js";
 import type { Envelope } from "./signer.js";
 import type { OpenSocket, SessionSocket } from "./socket.js";
-import { Filter, type Fills, gatherAll, gatherFills, gatherOutcomes, type Outcomes } from "./stream.js";
+import { Filter, type Fills, gatherAll, gatherFills, gatherOutcomes, type Outcomes, readFills, readOutcomes } from "./stream.js";
 import type { Address } from "./unit.js";
 import { Scope, unlessAborted, Verdict } from "./wait.js";
 
 /** How many blocks a session may prove before it gives their statements. */
 const MAX_BLOCKS_AHEAD = 64;
+/**
+ * How many of the account's fills in one block a session may bring. A block with more is taken from the streams,
+ * which have pages, so that no receipt waits behind it.
+ */
+const MAX_SESSION_FILLS = 10_000;
 
 export interface SessionOptions {
   account: Address;
@@ -20,6 +25,8 @@ export interface SessionOptions {
   openSocket: OpenSocket;
   /** Hears each block as soon as it is proved, which may be before its outcomes. */
   onFills(block: Fills): void;
+  /** The `largeBlock` of the session before, which then need not be refused again. */
+  largeBlock?: number;
 }
 
 /** One block's outcomes for the account, with its fills in that block. */
@@ -27,9 +34,20 @@ export interface Settled extends Outcomes {
   fills?: Fill[];
 }
 
+/** The first block of a stream, which is then ended. */
+async function firstOf<B>(signal: AbortSignal, read: (signal: AbortSignal) => AsyncIterable<B>): Promise<B> {
+  const life = new Scope([signal]);
+  try {
+    for await (const block of read(life.signal)) return block;
+    throw new Error("the validator ended the stream");
+  } finally {
+    life.end();
+  }
+}
+
 export class Session {
   /** Gives undefined if the session could not be opened. */
-  readonly #socket = new Verdict<SessionSocket | undefined>();
+  #socket = new Verdict<SessionSocket | undefined>();
   /** One for each request without a receipt, by its tag, oldest first. */
   readonly #awaited = new Map<bigint, Verdict<SubmitResponse>>();
   #lastTag = 0n;
@@ -37,18 +55,44 @@ export class Session {
   readonly #unsettled: Fills[] = [];
   #life?: Scope;
   #ended = false;
+  /** The last height that a validator has refused to bring on a socket. */
+  largeBlock?: number;
 
   constructor(
     readonly conn: Conn,
     private readonly options: SessionOptions,
-  ) {}
+  ) {
+    this.largeBlock = options.largeBlock;
+  }
 
-  /** Opens the session, and yields the account's outcomes from a height on. Call it once. */
+  /** Yields the account's outcomes from a height on. Call it once. */
   async *read(from: number, signal: AbortSignal): AsyncGenerator<Settled> {
+    if (from !== this.largeBlock) yield* this.#readSocket(from, signal);
+    else this.#close();
+    for (let height = from; this.largeBlock !== undefined && this.largeBlock >= height;) {
+      height = this.largeBlock + 1;
+      yield await this.#readLargeBlock(this.largeBlock, signal);
+      [this.#socket, this.#ended] = [new Verdict(), false];
+      yield* this.#readSocket(height, signal);
+    }
+  }
+
+  /** Takes one block from the streams. Envelopes go by calls meanwhile. */
+  async #readLargeBlock(height: number, signal: AbortSignal): Promise<Settled> {
+    const own = [this.options.account];
+    const outcomes = await firstOf(signal, (signal) => readOutcomes(this.conn, height, new Filter(own, [], true), signal));
+    const filled = await firstOf(signal, (brief) => readFills(this.conn, height, new Filter(own), brief, signal));
+    const fills = [...filled.fills]; // a listener may change what it is given
+    this.options.onFills(filled);
+    return { ...outcomes, fills };
+  }
+
+  /** Opens a socket, and yields its outcomes. It returns at a `largeBlock`. */
+  async *#readSocket(from: number, signal: AbortSignal): AsyncGenerator<Settled> {
     const { account, quietMs, openSocket } = this.options;
     const host = this.conn.endpoint.replace(/^http/, "ws").replace(/\/+$/, "");
     const ownStatement = new Filter([account], [], true);
-    const url = `${host}/session?account=${account}&from=${from}&quiet_ms=${Math.ceil(quietMs)}`;
+    const url = `${host}/session?account=${account}&from=${from}&quiet_ms=${Math.ceil(quietMs)}&max_fills=${MAX_SESSION_FILLS}`;
     this.#life = new Scope([signal]);
     try {
       const socket = await openSocket(url, this.#life.signal);
@@ -64,14 +108,23 @@ export class Session {
           if (!block) throw badProof("statements came for a block that had not");
           yield { ...(await gatherAll(block, leaves, gatherOutcomes(block, ownStatement))), fills: block.fills };
         }
-        if (end) throw new Refusal(end);
+        if (!end) continue;
+        const isOfNextBlock = this.#unsettled.length === 0 && end.keptFrom === BigInt(nextBlock + 1);
+        if (end.code !== "too_large" || !isOfNextBlock) throw new Refusal(end);
+        this.largeBlock = nextBlock;
+        return;
       }
     } finally {
       this.#life.end();
-      this.#ended = true;
-      this.#socket.give(undefined);
-      for (const answer of this.#awaited.values()) answer.fail(new Error("the session ended before its answer"));
+      this.#close();
     }
+  }
+
+  #close(): void {
+    this.#ended = true;
+    this.#socket.give(undefined);
+    for (const answer of this.#awaited.values()) answer.fail(new Error("the session ended before its answer"));
+    this.#awaited.clear();
   }
 
   /** Whether a request would leave at once. */

@@ -80,10 +80,21 @@ export async function* readPrices(conn: Conn, height: number, signal: AbortSigna
   }
 }
 
-export function readFills(conn: Conn, from: number, filter: Filter, signal: AbortSignal): AsyncGenerator<Fills> {
+/** How many fills the stream with a signal has proved. It shows progress long before a large block is whole. */
+export const checkedFills = new WeakMap<AbortSignal, number>();
+
+/** Its fills count as those of the stream `within`. */
+export function readFills(conn: Conn, from: number, filter: Filter, signal: AbortSignal, within = signal): AsyncGenerator<Fills> {
   // Fills are not sorted, so the only proof that none is hidden is to count them all.
   const request = { from: { height: BigInt(from) }, format: Format.PROVED, ...(filter.complete ? {} : filter.names) };
-  return readPages(conn, from, conn.api.streamFills(request, { signal }), (block) => gatherFills(block, filter));
+  return readPages(conn, from, conn.api.streamFills(request, { signal }), (block) => {
+    const gatherer = gatherFills(block, filter);
+    const add = (leaf: Leaf) => {
+      gatherer.add(leaf);
+      checkedFills.set(within, (checkedFills.get(within) ?? 0) + 1);
+    };
+    return { ...gatherer, add };
+  });
 }
 
 export function readOutcomes(conn: Conn, from: number, filter: Filter, signal: AbortSignal): AsyncGenerator<Outcomes> {

@@ -3,6 +3,7 @@ import { test, type TestContext } from "node:test";
 import type { Conn } from "../src/conn.js";
 import { follow, type Source } from "../src/follow.js";
 import { Pool } from "../src/pool.js";
+import { checkedFills } from "../src/stream.js";
 import { sleep } from "../src/wait.js";
 
 const HEAD = 10;
@@ -47,6 +48,23 @@ test("a feed leaves a validator that gave a false height and fell silent", async
   };
   for await (const { height } of following(t, source, 0)) if (height === HEAD) return;
   assert.fail("the honest validator was never heard");
+});
+
+test("a validator is not left while a large block's fills come at a fair pace", async (t) => {
+  let attempts = 0;
+  const source: Heights = {
+    async *read(_, height, signal) {
+      attempts++;
+      for (let waits = 0; waits < 10 * PATIENCE_MS; waits++) {
+        checkedFills.set(signal, 1000);
+        await sleep(1, signal);
+        signal.throwIfAborted();
+      }
+      yield { height };
+    },
+  };
+  assert.deepEqual((await following(t, source, 5).next()).value, { height: 5 });
+  assert.equal(attempts, 1);
 });
 
 test("a block that takes far longer than the patience arrives", async (t) => {

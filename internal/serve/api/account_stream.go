@@ -34,20 +34,20 @@ func (x *exchange) StreamAccount(ctx context.Context, request *connect.Request[p
 	call := prolong(ctx, x.stallTimeout)
 	call.release(call.claim())
 	for !x.node.CatchingUp() {
-		update := new(pb.AccountUpdate)
-		if !x.renders.run(ctx, func() { update.Account, err = x.account(address) }) {
-			return ctx.Err()
-		}
-		if err == nil {
-			update.Rate, err = x.rate(address)
-		}
+		var shown unit.Height
+		err := sendRendered(ctx, x, call, stream, func() (*pb.AccountUpdate, error) {
+			account, err := x.account(address)
+			if err != nil {
+				return nil, err
+			}
+			shown = unit.Height(account.Height)
+			rate, err := x.rate(address)
+			return &pb.AccountUpdate{Account: account, Rate: rate}, err
+		})
 		if err != nil {
 			return err
 		}
-		if err := sendCharged(call, stream, update); err != nil {
-			return err
-		}
-		if err := x.archive.AwaitBlock(ctx, unit.Height(update.Account.Height)+1); err != nil {
+		if err := x.archive.AwaitBlock(ctx, shown+1); err != nil {
 			return err
 		}
 	}

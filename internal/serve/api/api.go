@@ -104,9 +104,10 @@ type exchange struct {
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
+	answers                              *Bound // see lease.go
 	followed, orderFeeds, accountStreams *Bound
-	queries, searches, replays, renders  *turns
-	storeReads                           *turns
+	queries, searches, replays, renders  *Turns
+	storeReads                           *Turns
 	sharedReplays                        sharedTurns
 	stallTimeout, maxPause               time.Duration
 	messageTimeout, replayWait           time.Duration
@@ -121,9 +122,10 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 	x := &exchange{
 		node: node, archive: archive, genesis: g, gate: gate.New(node), waker: newWaker(archive),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
+		answers:         NewBound(maxAnswerBytes),
 		followed:        NewBound(maxFollowed), orderFeeds: NewBound(maxOrderFeeds), accountStreams: NewBound(maxAccountStreams),
-		queries: newTurns(maxQueries), searches: newTurns(maxSearches),
-		replays: newTurns(maxReplays), renders: newTurns(maxRenders), storeReads: newTurns(maxStoreReads),
+		queries: NewTurns(maxQueries), searches: NewTurns(maxSearches),
+		replays: NewTurns(maxReplays), renders: NewTurns(maxRenders), storeReads: NewTurns(maxStoreReads),
 		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout, replayWait: replayWait,
 		maxBacklog: gate.MaxBacklog,
 	}
@@ -143,7 +145,7 @@ func (x *exchange) handler(logger *slog.Logger, interceptors ...connect.Intercep
 	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger), connect.WithInterceptors(interceptors...)))
 	mux.Handle("GET "+sessionPath, x.sessionHandler(logger, interceptors))
 	port := &Port{exchange: x, calls: mux, all: http.NewServeMux()}
-	port.all.Handle("/", allowBrowsers(metered(maxCalls, maxHeldBytes, mux)))
+	port.all.Handle("/", allowBrowsers(metered(maxCalls, maxHeldBytes, x.answers, mux)))
 	return port
 }
 
@@ -157,7 +159,7 @@ func AdminHandler(node Node) http.Handler {
 	mux.HandleFunc("/debug/pprof/", inPieces(pprof.Index))
 	mux.HandleFunc("/debug/pprof/profile", inPieces(pprof.Profile))
 	mux.HandleFunc("/debug/pprof/trace", inPieces(pprof.Trace))
-	return metered(maxAudits, 0, mux)
+	return metered(maxAudits, 0, NewBound(0), mux)
 }
 
 func handlerOptions(logger *slog.Logger) connect.HandlerOption {

@@ -4,6 +4,7 @@ package api
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -83,10 +84,14 @@ func BenchmarkOutcomeFormats(b *testing.B) {
 	h.add(peakOutcomes-peakAccounts, peakAccounts)
 	for format := range pb.Format(len(pb.Format_name)) {
 		b.Run(format.String(), func(b *testing.B) {
-			s, size := must(newExchange(h, h.Archive).subscribe(b.Context(), nil, nil, format)), 0
+			x, size := newExchange(h, h.Archive), 0
+			ctx, answer := withLease(b.Context(), x.answers, math.MaxInt64)
+			s := must(x.subscribe(ctx, nil, nil, format))
 			for b.Loop() {
-				for page := range must(s.outcomePages(cursor{height: 1})) {
+				for at := (cursor{height: 1}); at.height == 1; answer.release() {
+					page := must(s.outcomePage(at))
 					size += len(must(proto.Marshal(page)))
+					at = placeInHeight(page, at, true)
 				}
 			}
 			b.ReportMetric(float64(size/b.N), "B/block")
@@ -136,9 +141,11 @@ func BenchmarkOldOutcomes(b *testing.B) {
 	if err := h.Archive.SyncBooks(); err != nil {
 		b.Fatal(err)
 	}
-	s := must(newExchange(h, h.Archive).subscribe(b.Context(), names(2), nil, pb.Format_FORMAT_PROVED))
+	x := newExchange(h, h.Archive)
+	ctx, _ := withLease(b.Context(), x.answers, math.MaxInt64)
+	s := must(x.subscribe(ctx, names(2), nil, pb.Format_FORMAT_PROVED))
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		must(firstPage(s.outcomePages, cursor{height: unit.Height(1 + i%old)}))
+		must(s.outcomePage(cursor{height: unit.Height(1 + i%old)}))
 	}
 }

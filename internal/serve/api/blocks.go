@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -22,12 +21,19 @@ const (
 	// A list ends once it has listBytes, or has searched for listTime.
 	listBytes = 1 << 20
 	listTime  = 250 * time.Millisecond
+
+	// maxBlockPage bounds the limit of GetBlock, and maxWholeFills the blocks that it gives with no limit.
+	maxBlockPage  = 5000
+	maxWholeFills = block.MaxMatches
 )
 
 func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
 	render, err := newRenderer(x.charters, request.Msg.Format)
 	if err != nil {
 		return nil, err
+	}
+	if request.Msg.Limit > maxBlockPage {
+		return nil, refusal.Errorf(refusal.BadRequest, "a page of %d fills; ask for at most %d", request.Msg.Limit, maxBlockPage)
 	}
 	if request.Msg.Height == 0 { // which means the newest
 		if _, err := x.confirmCurrent(ctx); err != nil {
@@ -42,14 +48,36 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 		}
 		response := &pb.GetBlockResponse{Block: render.block(record)}
 		if !request.Msg.HeaderOnly {
-			response.Fills, response.FillLeaves = render.fills(record, filter{}.fills(record, 0))
-			response.Withdrawals, response.WithdrawalLeaves = render.withdrawals(record, 0, len(record.Withdrawals))
+			if err := addContents(ctx, response, render, record, request.Msg); err != nil {
+				return nil, err
+			}
 		}
 		if request.Msg.WithTxs {
 			response.Txs, err = x.node.Txs(height)
 		}
 		return response, err
 	})
+}
+
+// addContents gives the page of a block's fills that was asked for. The first page has its withdrawals too.
+func addContents(ctx context.Context, response *pb.GetBlockResponse, render renderer, record *archive.Record, asked *pb.GetBlockRequest) error {
+	if asked.Limit == 0 && len(record.Fills) > maxWholeFills {
+		const text = "block %d has %d fills, and one answer holds %d; set limit and from_sequence, or use ListFills"
+		return refusal.Errorf(refusal.TooLarge, text, record.Height, len(record.Fills), maxWholeFills)
+	}
+	limit := cmp.Or(int(asked.Limit), maxWholeFills)
+	sequences, next := cut(cursor{}, filter{}.fills(record, asked.FromSequence, limit+1), limit)
+	withdrawals := 0
+	if asked.FromSequence == 0 {
+		withdrawals = len(record.Withdrawals)
+	}
+	if err := leaseOf(ctx).reserve(render.fillsBytes(record, len(sequences)+withdrawals)); err != nil {
+		return err
+	}
+	response.NextSequence = next.sequence
+	response.Fills, response.FillLeaves = render.fills(record, sequences)
+	response.Withdrawals, response.WithdrawalLeaves = render.withdrawals(record, 0, withdrawals)
+	return nil
 }
 
 func (x *exchange) committed(ctx context.Context, height unit.Height) (*archive.Record, error) {
@@ -132,7 +160,7 @@ func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.Fi
 		if err := x.checkMayRead(ctx, span.start.height); err != nil {
 			return nil, err
 		}
-		l, err := list(span, s.fillPages, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
+		l, err := list(span, s.fillPage, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
 		return &pb.ListFillsResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
 	})
 }
@@ -150,7 +178,7 @@ func (x *exchange) ListOutcomes(ctx context.Context, request *connect.Request[pb
 		if err := x.checkMayRead(ctx, span.start.height); err != nil {
 			return nil, err
 		}
-		l, err := list(span, s.outcomePages, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
+		l, err := list(span, s.outcomePage, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
 		return &pb.ListOutcomesResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
 	})
 }
@@ -186,38 +214,30 @@ func (x *exchange) spanFrom(ctx context.Context, from *pb.Cursor, await func(con
 	return s, await(ctx, s.start.height)
 }
 
-type page interface {
-	proto.Message
-	GetNext() *pb.Cursor
-}
-
 // listing is a run of pages with no gap before next.
-type listing[P page] struct {
+type listing[P any] struct {
 	pages []P
 	next  cursor
 }
 
 // list reads the pages that a stream would send without waiting, and keeps the
 // useful ones. It stops before a gap; a call that starts in one is refused.
-func list[P page](s span, pagesAt func(cursor) (iter.Seq[P], error), useful func(P) bool) (listing[P], error) {
-	l, size := listing[P]{next: s.start}, 0
-	for deadline := time.Now().Add(listTime); l.next == s.start || time.Now().Before(deadline); {
-		pages, err := pagesAt(l.next)
+func list[P any](s span, pageAt func(cursor) (P, error), useful func(P) bool) (listing[P], error) {
+	l, size := listing[P]{next: s.start}, int64(0)
+	isFirst := true // of its height
+	for deadline := time.Now().Add(listTime); l.next == s.start || size < listBytes && time.Now().Before(deadline); {
+		page, err := pageAt(l.next)
 		_, notKept := errors.AsType[*archive.NotKeptError](err)
 		switch {
-		case errors.Is(err, archive.ErrNotYet), notKept && l.next != s.start:
+		case errors.Is(err, archive.ErrNotYet), (notKept || lacksRoom(err)) && l.next != s.start:
 			return l, nil
 		case err != nil:
 			return l, err
 		}
-		for page := range pages {
-			l.next = cursor{unit.Height(page.GetNext().Height), page.GetNext().Sequence}
-			if useful(page) {
-				l.pages, size = append(l.pages, page), size+proto.Size(page)
-			}
-			if size >= listBytes {
-				return l, nil
-			}
+		next := placeInHeight(page, l.next, isFirst)
+		l.next, isFirst = next, next.height != l.next.height
+		if useful(page) {
+			l.pages, size = append(l.pages, page), size+sizeOf(page)
 		}
 	}
 	return l, nil

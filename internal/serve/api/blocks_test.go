@@ -54,8 +54,8 @@ func TestStreamsOfOutcomesAndDepthDecodeNoOldBlockOutOfTurn(t *testing.T) {
 	inLine := func() (tasks int) {
 		x.replays.mu.Lock()
 		defer x.replays.mu.Unlock()
-		for _, l := range x.replays.lines {
-			tasks += l.tasks
+		for _, l := range x.replays.byAddress {
+			tasks += l.length
 		}
 		return tasks
 	}

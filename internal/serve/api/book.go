@@ -74,6 +74,9 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 	}
 	return queryBook(ctx, x, func(ctx context.Context) (*pb.GetOpenOrdersResponse, error) {
 		orders, height, err := x.node.OpenOrders(account)
+		if err := Reserve(ctx, min(len(orders), int(limit))); err != nil {
+			return nil, err
+		}
 		page := &pb.GetOpenOrdersResponse{Height: uint64(height)}
 		for i := range orders {
 			o := &orders[i]

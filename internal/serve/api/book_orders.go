@@ -17,8 +17,9 @@ import (
 
 const (
 	// maxOrderFeeds bounds the order-by-order subscriptions of both APIs together.
-	maxOrderFeeds = 1024
-	ordersPerPage = 2000
+	maxOrderFeeds  = 1024
+	ordersPerPage  = 2000
+	bookOrderBytes = 160
 )
 
 var errTooManyOrderFeeds = refusal.Errorf(refusal.Overloaded,
@@ -64,11 +65,13 @@ func (x *exchange) StreamBookOrders(ctx context.Context, request *connect.Reques
 	call := prolong(ctx, x.stallTimeout)
 	call.release(call.claim())
 	for orders := range snapshot.Pages(ordersPerPage) {
-		var page *pb.BookOrdersPage
-		if !x.renders.run(ctx, func() { page = snapshotPage(m, snapshot.Height, orders) }) {
-			return ctx.Err()
+		build := func() (*pb.BookOrdersPage, error) {
+			if err := call.answer.reserve(len(orders) * bookOrderBytes); err != nil {
+				return nil, err
+			}
+			return snapshotPage(m, snapshot.Height, orders), nil
 		}
-		if err := cmp.Or(sendCharged(call, stream, page), updates.Err()); err != nil {
+		if err := cmp.Or(sendRendered(ctx, x, call, stream, build), updates.Err()); err != nil {
 			return err
 		}
 	}
@@ -78,7 +81,7 @@ func (x *exchange) StreamBookOrders(ctx context.Context, request *connect.Reques
 			return err
 		}
 		for _, page := range mirror.Render(update, func() []*pb.BookOrdersPage { return updatePages(m, update) }) {
-			if err := sendCharged(call, stream, page); err != nil {
+			if err := sendRendered(ctx, x, call, stream, func() (*pb.BookOrdersPage, error) { return page, nil }); err != nil {
 				return err
 			}
 		}

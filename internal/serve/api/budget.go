@@ -18,7 +18,7 @@ import (
 
 // A bound on each message is not enough: thousands of callers who each stop
 // halfway through a large one would take the validator's memory, and with it
-// its vote. So the bytes that calls hold come out of one budget, which is a Bound.
+// its vote. So the bytes of requests come out of one budget, which is a Bound. Answers have another: see lease.go.
 const (
 	maxConnections = 1 << 13
 	maxUpgrades    = 3 << 12 // beside those
@@ -88,8 +88,8 @@ func keepCounting(open *atomic.Int64) (done func()) {
 	return func() { open.Add(-1) }
 }
 
-// metered runs each call on a meter of its own, within the given bounds.
-func metered(calls, bytes int64, next http.Handler) http.Handler {
+// metered runs each call on a meter and a lease of its own, within the given bounds.
+func metered(calls, bytes int64, answers *Bound, next http.Handler) http.Handler {
 	slots, budget, refuser := semaphore.NewWeighted(calls), NewBound(bytes), connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !slots.TryAcquire(1) {
@@ -99,7 +99,10 @@ func metered(calls, bytes int64, next http.Handler) http.Handler {
 		defer slots.Release(1)
 		m := &meter{ResponseWriter: w, ReadCloser: r.Body, controller: http.NewResponseController(w), budget: budget.ShareOf(r.Context())}
 		defer func() { m.hold(-m.held) }()
-		r = r.WithContext(context.WithValue(r.Context(), meterKey{}, m))
+		ctx, answer := withLease(r.Context(), answers, freeBytes/2)
+		defer answer.release()
+		m.answer = answer
+		r = r.WithContext(context.WithValue(ctx, meterKey{}, m))
 		r.Body = m
 		if next.ServeHTTP(m, r); m.cutShort {
 			panic(http.ErrAbortHandler) // how net/http is told not to end a response as if it were whole
@@ -111,12 +114,13 @@ type meterKey struct{}
 
 // meter is one call's request body and response writer. It holds bytes from
 // when they are read until the call releases them or ends, and while they are
-// being written. One goroutine may read while another writes.
+// being written, unless the call's lease has those. One goroutine may read while another writes.
 type meter struct {
 	http.ResponseWriter
 	io.ReadCloser
 	controller *http.ResponseController
 	budget     Share
+	answer     *lease // the writer's
 
 	unclaimed   int64 // the reader's: read since the last claim
 	cutShort    bool  // the writer's: part of the response was left out
@@ -181,8 +185,8 @@ func (m *meter) Read(p []byte) (int, error) {
 
 func (m *meter) Write(p []byte) (int, error) {
 	size := int64(len(p))
-	if size <= freeBytes {
-		size = 0 // so that a call whose request broke the budget can be told so
+	if size <= freeBytes || m.answer.held > 0 {
+		size = 0 // A call whose request broke the budget can still be told so.
 	}
 	if m.cutShort = m.cutShort || !m.hold(size); m.cutShort {
 		return 0, errBusy

@@ -19,7 +19,7 @@ import (
 func withBounds(calls, bytes int64, after func()) func(*exchange, *http.Server) {
 	return func(x *exchange, server *http.Server) {
 		_, handler := halyardv1connect.NewExchangeHandler(x, handlerOptions(slog.New(slog.DiscardHandler)))
-		server.Handler = then(metered(calls, bytes, handler), after)
+		server.Handler = then(metered(calls, bytes, NewBound(bytes), handler), after)
 	}
 }
 

@@ -59,6 +59,14 @@ type refusalAt struct {
 
 func (r *refusalAt) Unwrap() error { return r.error }
 
+// refusalBefore is a refusal of one block, with the height from which the client can go on.
+type refusalBefore struct {
+	error
+	next unit.Height
+}
+
+func (r *refusalBefore) Unwrap() error { return r.error }
+
 // refusalMessage is what a client is told of err, or nil if err is no refusal.
 func refusalMessage(err error) *pb.Refusal {
 	refuse := func(code refusal.Code, detail string) *pb.Refusal {
@@ -68,6 +76,9 @@ func refusalMessage(err error) *pb.Refusal {
 		message := refuse(e.Code, e.Detail)
 		if at, ok := errors.AsType[*refusalAt](err); ok {
 			message.Height = uint64(at.height)
+		}
+		if before, ok := errors.AsType[*refusalBefore](err); ok {
+			message.KeptFrom = uint64(before.next)
 		}
 		return message
 	}

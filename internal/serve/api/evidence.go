@@ -19,14 +19,16 @@ func (x *exchange) ListLies(context.Context, *connect.Request[pb.ListLiesRequest
 	return connect.NewResponse(response), nil
 }
 
-func (x *exchange) GetEvidence(_ context.Context, request *connect.Request[pb.GetEvidenceRequest]) (*connect.Response[pb.GetEvidenceResponse], error) {
-	evidence := x.node.Evidence()
-	for _, c := range evidence.Charges() {
-		if uint32(c.Validator) == request.Msg.Validator && c.Kind.String() == request.Msg.Kind {
-			if lie, err := evidence.Proof(c.Validator, c.Kind); err == nil {
-				return connect.NewResponse(&pb.GetEvidenceResponse{Proof: lie.Proof}), nil
+func (x *exchange) GetEvidence(ctx context.Context, request *connect.Request[pb.GetEvidenceRequest]) (*connect.Response[pb.GetEvidenceResponse], error) {
+	return query(ctx, x, func(context.Context) (*pb.GetEvidenceResponse, error) { // A proof may hold a whole block.
+		evidence := x.node.Evidence()
+		for _, c := range evidence.Charges() {
+			if uint32(c.Validator) == request.Msg.Validator && c.Kind.String() == request.Msg.Kind {
+				if lie, err := evidence.Proof(c.Validator, c.Kind); err == nil {
+					return &pb.GetEvidenceResponse{Proof: lie.Proof}, nil
+				}
 			}
 		}
-	}
-	return nil, refusal.Errorf(refusal.NotKept, "this validator holds no such evidence; ListLies says what it has")
+		return nil, refusal.Errorf(refusal.NotKept, "this validator holds no such evidence; ListLies says what it has")
+	})
 }

@@ -76,27 +76,31 @@ func (f filter) wantsMarket(m unit.Market) bool   { return len(f.markets) == 0 |
 // narrow reports whether looking up each account beats looking at n items.
 func (f filter) narrow(n int) bool { return len(f.accounts) > 0 && len(f.accounts) < n/4 }
 
-// fills lists the sequences that match, from a first on.
-func (f filter) fills(r *archive.Record, first uint32) (sequences []uint32) {
-	consider := func(sequence uint32) {
-		fill := &r.Fills[sequence]
-		if sequence >= first && f.wantsMarket(fill.Market) && (f.wantsAccount(fill.Maker.Account) || f.wantsAccount(fill.Taker.Account)) {
-			sequences = append(sequences, sequence)
-		}
-	}
+// fills lists the sequences that match, from a first on, and at most limit of them.
+func (f filter) fills(r *archive.Record, first uint32, limit int) (sequences []uint32) {
 	if !f.narrow(len(r.Fills)) {
-		for i := range r.Fills {
-			consider(uint32(i))
+		for i := int(first); i < len(r.Fills) && len(sequences) < limit; i++ {
+			fill := &r.Fills[i]
+			if f.wantsMarket(fill.Market) && (f.wantsAccount(fill.Maker.Account) || f.wantsAccount(fill.Taker.Account)) {
+				sequences = append(sequences, uint32(i))
+			}
 		}
 		return sequences
 	}
 	for account := range f.accounts {
-		for _, sequence := range r.FillsOf(account) {
-			consider(sequence)
+		enough := len(sequences) + limit
+		for sequence := range r.FillsFrom(account, first) {
+			if len(sequences) == enough {
+				break
+			}
+			if f.wantsMarket(r.Fills[sequence].Market) {
+				sequences = append(sequences, sequence)
+			}
 		}
 	}
 	slices.Sort(sequences)
-	return slices.Compact(sequences)
+	sequences = slices.Compact(sequences)
+	return sequences[:min(len(sequences), limit)]
 }
 
 // statements lists the indexes of those that match and reach the sequence first.
@@ -127,13 +131,13 @@ func (f filter) statements(all *block.Listing, first uint32) (indexes []int) {
 	return slices.Compact(indexes)
 }
 
-// depth lists the sequences of the changes that match, from a first on.
-func (f filter) depth(all []block.Level, first uint32) (sequences []uint32) {
-	for rest := all[min(first, uint32(len(all))):]; len(rest) > 0; {
+// depth lists the sequences of the changes that match, from a first on, and at most limit of them.
+func (f filter) depth(all []block.Level, first uint32, limit int) (sequences []uint32) {
+	for rest := all[min(first, uint32(len(all))):]; len(rest) > 0 && len(sequences) < limit; {
 		market, start := rest[0].Market, len(all)-len(rest)
 		count := sort.Search(len(rest), func(i int) bool { return rest[i].Market != market })
 		if f.wantsMarket(market) {
-			for i := range count {
+			for i := range min(count, limit-len(sequences)) {
 				sequences = append(sequences, uint32(start+i))
 			}
 		}

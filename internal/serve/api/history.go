@@ -48,6 +48,9 @@ func listHistory[Subject, Item, Message any](ctx context.Context, subject Subjec
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := Reserve(ctx, len(l.Items)); err != nil {
+		return nil, nil, err
+	}
 	messages := make([]*Message, len(l.Items))
 	for i := range l.Items {
 		messages[i] = describe(&l.Items[i])

@@ -1,9 +1,6 @@
 package api
 
 import (
-	"iter"
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -15,6 +12,7 @@ const (
 	depthChangesPerPage = 8192
 	outcomePageBytes    = 512 << 10 // a page ends once it has this much
 	decodedOutcomeBytes = 160       // at most
+	depthChangeBytes    = 64
 )
 
 // cursor is a place in a stream: the first item still to be sent.
@@ -29,41 +27,38 @@ func (c cursor) message() *pb.Cursor {
 	return &pb.Cursor{Height: uint64(c.height), Sequence: c.sequence}
 }
 
-// subscription is what one call wants of each block. Each of its ...Pages
-// methods gives one page or more, of the rest of the height at a cursor. A page
-// is built only when it is asked for.
+// subscription is what one call wants of each block. Each of its ...Page methods gives the page that begins
+// at a cursor, and reserves the size of its items before it makes them. A page keeps nothing of its block.
 type subscription struct {
 	archive *archive.Archive
 	filter  filter
 	render  renderer
+	lease   *lease
 }
 
-func (s subscription) blockPages(at cursor) (iter.Seq[*pb.Block], error) {
+func (s subscription) blockPage(at cursor) (*pb.Block, error) {
 	record, err := s.archive.Block(at.height)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Values([]*pb.Block{s.render.block(record)}), nil
+	return s.render.block(record), nil
 }
 
-func (s subscription) fillPages(at cursor) (iter.Seq[*pb.FillsPage], error) {
+func (s subscription) fillPage(at cursor) (*pb.FillsPage, error) {
 	record, err := s.archive.Block(at.height)
 	if err != nil {
 		return nil, err
 	}
-	return func(yield func(*pb.FillsPage) bool) {
-		header := s.render.block(record)
-		for sequences, next := range split(at, s.filter.fills(record, at.sequence), fillsPerPage) {
-			page := &pb.FillsPage{Height: uint64(at.height), Next: next.message(), Block: header}
-			page.Fills, page.Leaves = s.render.fills(record, sequences)
-			if header = nil; !yield(page) {
-				return
-			}
-		}
-	}, nil
+	sequences, next := cut(at, s.filter.fills(record, at.sequence, fillsPerPage+1), fillsPerPage)
+	if err := s.lease.reserve(s.render.fillsBytes(record, len(sequences))); err != nil {
+		return nil, err
+	}
+	page := &pb.FillsPage{Height: uint64(at.height), Next: next.message(), Block: s.render.block(record)}
+	page.Fills, page.Leaves = s.render.fills(record, sequences)
+	return page, nil
 }
 
-func (s subscription) depthPages(at cursor) (iter.Seq[*pb.DepthPage], error) {
+func (s subscription) depthPage(at cursor) (*pb.DepthPage, error) {
 	record, book, err := s.book(at.height)
 	if err != nil {
 		return nil, err
@@ -74,33 +69,26 @@ func (s subscription) depthPages(at cursor) (iter.Seq[*pb.DepthPage], error) {
 			return nil, err
 		}
 	}
-	return func(yield func(*pb.DepthPage) bool) {
-		header := s.render.block(record)
-		for sequences, next := range split(at, s.filter.depth(depth, at.sequence), depthChangesPerPage) {
-			page := &pb.DepthPage{Height: uint64(at.height), Next: next.message(), Block: header, Incomplete: !known}
-			for _, sequence := range sequences {
-				page.Changes = append(page.Changes, s.render.depthChange(sequence, &depth[sequence]))
-			}
-			if header = nil; !yield(page) {
-				return
-			}
-		}
-	}, nil
-}
-
-// split cuts a height's sequences into one run or more, each with the cursor after it.
-func split(at cursor, sequences []uint32, size int) iter.Seq2[[]uint32, cursor] {
-	return func(yield func([]uint32, cursor) bool) {
-		for ; len(sequences) > size; sequences = sequences[size:] {
-			if !yield(sequences[:size], cursor{at.height, sequences[size]}) {
-				return
-			}
-		}
-		yield(sequences, at.nextHeight())
+	sequences, next := cut(at, s.filter.depth(depth, at.sequence, depthChangesPerPage+1), depthChangesPerPage)
+	if err := s.lease.reserve(len(sequences) * depthChangeBytes); err != nil {
+		return nil, err
 	}
+	page := &pb.DepthPage{Height: uint64(at.height), Next: next.message(), Block: s.render.block(record), Incomplete: !known}
+	for _, sequence := range sequences {
+		page.Changes = append(page.Changes, s.render.depthChange(sequence, &depth[sequence]))
+	}
+	return page, nil
 }
 
-func (s subscription) outcomePages(at cursor) (iter.Seq[*pb.OutcomesPage], error) {
+// cut gives the first of a height's sequences, and the cursor after those.
+func cut(at cursor, sequences []uint32, size int) ([]uint32, cursor) {
+	if len(sequences) > size {
+		return sequences[:size], cursor{at.height, sequences[size]}
+	}
+	return sequences, at.nextHeight()
+}
+
+func (s subscription) outcomePage(at cursor) (*pb.OutcomesPage, error) {
 	record, err := s.archive.Block(at.height)
 	if err != nil {
 		return nil, err
@@ -109,44 +97,60 @@ func (s subscription) outcomePages(at cursor) (iter.Seq[*pb.OutcomesPage], error
 	if err != nil {
 		return nil, err
 	}
-	return func(yield func(*pb.OutcomesPage) bool) {
-		header, rest := s.render.block(record), s.filter.statements(outcomes.Listing, at.sequence)
-		for next := at; next.height == at.height; header = nil {
-			page := &pb.OutcomesPage{Height: uint64(at.height), Block: header}
-			rest, next = s.addOutcomes(page, outcomes, rest, next)
-			if page.Next = next.message(); !yield(page) {
-				return
-			}
-		}
-	}, nil
+	parts, size, next := s.planOutcomes(outcomes, at)
+	if err := s.lease.reserve(size); err != nil {
+		return nil, err
+	}
+	page := &pb.OutcomesPage{Height: uint64(at.height), Next: next.message(), Block: s.render.block(record)}
+	for _, part := range parts {
+		s.addOutcomes(page, outcomes, part)
+	}
+	return page, nil
 }
 
-// addOutcomes fills a page from the statements at the given indexes. It returns
-// those not finished, and the cursor after the page.
-func (s subscription) addOutcomes(page *pb.OutcomesPage, outcomes archive.Listing, indexes []int, at cursor) ([]int, cursor) {
-	for size := 0; len(indexes) > 0; indexes = indexes[1:] {
-		if at.sequence = max(at.sequence, outcomes.First(indexes[0])); size >= outcomePageBytes {
-			return indexes, at
+// A statementPart is one of a page's statements, and the sequences of the outcomes that the page has in readable form.
+type statementPart struct {
+	index    int
+	from, to uint32
+}
+
+// planOutcomes gives what the page at a cursor holds, about its size, and the cursor after it.
+func (s subscription) planOutcomes(outcomes archive.Listing, at cursor) (parts []statementPart, size int, next cursor) {
+	for _, index := range s.filter.statements(outcomes.Listing, at.sequence) {
+		from := max(at.sequence, outcomes.First(index))
+		if size >= outcomePageBytes {
+			return parts, size, cursor{at.height, from}
 		}
-		if s.render.leaves {
-			leaf := s.render.statement(outcomes, indexes[0])
-			page.Leaves = append(page.Leaves, leaf)
-			size += len(leaf.Item) + len(leaf.Path)
+		part := statementPart{index, from, from}
+		if s.render.decoded && s.filter.wantsAccount(outcomes.Account(index)) {
+			part.to = outcomes.Reach(index)
 		}
-		if !s.render.decoded || !s.filter.wantsAccount(outcomes.Account(indexes[0])) {
-			continue
+		if s.render.leaves { // A leaf's outcomes stay with it.
+			size += s.render.statementBytes(outcomes, index)
+		} else if room := uint32((outcomePageBytes - size + decodedOutcomeBytes - 1) / decodedOutcomeBytes); part.to-from > room {
+			part.to = from + room
+			return append(parts, part), outcomePageBytes, cursor{at.height, part.to}
 		}
-		account := outcomes.Account(indexes[0]).String()
-		for o := range outcomes.Outcomes(indexes[0], at.sequence) {
-			if size >= outcomePageBytes && !s.render.leaves { // a leaf's outcomes stay with it
-				return indexes, at
-			}
-			page.Outcomes = append(page.Outcomes, outcome(at.height, at.sequence, account, o))
-			size += decodedOutcomeBytes
-			at.sequence++
+		parts = append(parts, part)
+		size += int(part.to-from) * decodedOutcomeBytes
+	}
+	return parts, size, at.nextHeight()
+}
+
+func (s subscription) addOutcomes(page *pb.OutcomesPage, outcomes archive.Listing, part statementPart) {
+	if s.render.leaves {
+		page.Leaves = append(page.Leaves, s.render.statement(outcomes, part.index))
+	}
+	if part.from == part.to {
+		return
+	}
+	account, sequence := outcomes.Account(part.index).String(), part.from
+	for o := range outcomes.Outcomes(part.index, part.from) {
+		page.Outcomes = append(page.Outcomes, outcome(unit.Height(page.Height), sequence, account, o))
+		if sequence++; sequence == part.to {
+			break
 		}
 	}
-	return nil, at.nextHeight()
 }
 
 func (s subscription) book(h unit.Height) (*archive.Record, *archive.Book, error) {

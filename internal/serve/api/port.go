@@ -68,22 +68,49 @@ func (p *Port) RateLeft(state *ledger.State, account unit.Address) gate.RateLeft
 	return left
 }
 
-// Render runs a stream's costly work when its turn comes. It reports false if ctx ends first.
+// Render runs a small piece of a stream's work when its turn comes. It reports false if ctx ends first.
 func (p *Port) Render(ctx context.Context, work func()) bool {
 	return p.exchange.renders.run(ctx, work)
 }
 
-// Query runs a costly read when its turn comes, or refuses as overloaded. read must use the context that it is
-// given, and may be run twice: see readInTurn.
+// Query runs a costly read, of which little is kept, when its turn comes, or refuses as overloaded.
+// read must use the context that it is given, and may be run more than once.
 func (p *Port) Query(ctx context.Context, read func(context.Context) error) error {
-	_, err := query(ctx, p.exchange, func(ctx context.Context) (*struct{}, error) { return nil, read(ctx) })
-	return err
+	ctx, release := p.Lease(ctx)
+	defer release()
+	return p.exchange.answer(ctx, p.exchange.queries, read)
 }
 
-// Search is Query for a search for one order. However many of those wait, they hold up no other query.
-func (p *Port) Search(ctx context.Context, read func(context.Context) error) error {
-	_, err := readInTurn(ctx, p.exchange, p.exchange.searches, func(ctx context.Context) (*struct{}, error) { return nil, read(ctx) })
-	return err
+// Lease gives the context for one Answer or Search on a connection that has been taken over. The answer's memory is
+// held until release. A call that Handle serves has such a context already, and holds the memory until it ends.
+func (p *Port) Lease(ctx context.Context) (_ context.Context, release func()) {
+	ctx, answer := withLease(ctx, p.exchange.answers, freeBytes/2)
+	return ctx, answer.release
+}
+
+// Answer is Query for a read whose text is to be sent. A read that may make much must first call Reserve.
+func (p *Port) Answer(ctx context.Context, read func(context.Context) ([]byte, error)) ([]byte, error) {
+	return p.answerAmong(ctx, p.exchange.queries, read)
+}
+
+// Search is Answer for a search for one order. However many of those wait, they hold up no other query.
+func (p *Port) Search(ctx context.Context, read func(context.Context) ([]byte, error)) ([]byte, error) {
+	return p.answerAmong(ctx, p.exchange.searches, read)
+}
+
+func (p *Port) answerAmong(ctx context.Context, among *Turns, read func(context.Context) ([]byte, error)) (text []byte, err error) {
+	err = p.exchange.answer(ctx, among, func(ctx context.Context) error {
+		built, err := read(ctx)
+		if err != nil {
+			return err
+		}
+		if err := leaseOf(ctx).cover(int64(len(built))); err != nil {
+			return err
+		}
+		text = built
+		return nil
+	})
+	return text, err
 }
 
 // Admit passes through the gate an envelope whose signer is learnt only by

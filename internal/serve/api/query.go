@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -23,27 +24,52 @@ func query[R any](ctx context.Context, x *exchange, read func(context.Context) (
 	return readInTurn(ctx, x, x.queries, read)
 }
 
-// readInTurn never waits for the cold store in a turn that answers about the present need. If read turns out
-// to need the store, it is run again among the store's own turns. So it must use the context that it is given.
-func readInTurn[R any](ctx context.Context, x *exchange, among *turns, read func(context.Context) (*R, error)) (*connect.Response[R], error) {
-	local, neededStore := coldstore.Forbid(ctx)
-	response, err := readOnce(local, among, read)
-	if neededStore() {
-		response, err = readOnce(ctx, x.storeReads, read)
-	}
+// readInTurn builds a response on its call's lease.
+func readInTurn[R any](ctx context.Context, x *exchange, among *Turns, read func(context.Context) (*R, error)) (*connect.Response[R], error) {
+	var response *R
+	err := x.answer(ctx, among, func(ctx context.Context) error {
+		built, err := read(ctx)
+		if err != nil {
+			return err
+		}
+		// A read that has reserved too little is counted here, before it leaves its turn.
+		if err := leaseOf(ctx).cover(sizeOf(built)); err != nil {
+			return err
+		}
+		response = built
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(response), nil
 }
 
-func readOnce[R any](ctx context.Context, among *turns, read func(context.Context) (*R, error)) (response *R, err error) {
+func sizeOf(message any) int64 { return int64(proto.Size(message.(proto.Message))) }
+
+// answer runs a query's read in its turn, and again if it had to wait for room.
+//
+// It never waits for the cold store in a turn that answers about the present need. If read turns out
+// to need the store, it is run again among the store's own turns. So it must use the context that it is given.
+func (x *exchange) answer(ctx context.Context, among *Turns, read func(context.Context) error) error {
+	return leaseOf(ctx).build(ctx, queryWait, func() error {
+		local, neededStore := coldstore.Forbid(ctx)
+		err := readOnce(local, among, read)
+		if neededStore() {
+			leaseOf(ctx).size = 0
+			err = readOnce(ctx, x.storeReads, read)
+		}
+		return err
+	})
+}
+
+func readOnce(ctx context.Context, among *Turns, read func(context.Context) error) (err error) {
 	wait, cancel := context.WithTimeout(ctx, queryWait)
 	defer cancel()
-	if !among.run(wait, func() { response, err = read(ctx) }) {
-		return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
+	if !among.run(wait, leaseOf(ctx).inTurnOf(among, func() { err = read(ctx) })) {
+		return cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
 	}
-	return response, err
+	return err
 }
 
 // checkMayRead must come before a query reads blocks from a height on.
@@ -96,9 +122,10 @@ func milestones() (all []*pb.Milestone) {
 }
 
 func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {
-	if _, err := x.confirmCurrent(ctx); err != nil {
-		return nil, err
-	}
+	return queryNow(ctx, x, func(context.Context) (*pb.GetMarketsResponse, error) { return x.describeMarkets(), nil })
+}
+
+func (x *exchange) describeMarkets() *pb.GetMarketsResponse {
 	state, height := x.node.Ledger()
 	funds, newest := state.Funds(), state.Charters().Newest()
 	response := &pb.GetMarketsResponse{
@@ -126,7 +153,7 @@ func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMark
 			Settled: m.IsSettled(), SettlementPrice: settlementPrice(&newest.Markets[i]), ScheduledMargins: describeScheduled(&newest.Markets[i], state.MarginsTime()),
 		})
 	}
-	return connect.NewResponse(response), nil
+	return response
 }
 
 func describeTiers(m *genesis.Market) (tiers []*pb.MarginTier) {

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/hex"
+	"math/bits"
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
@@ -77,6 +78,34 @@ func (r renderer) leaf(index int, item []byte, tree func() merkle.Tree) *pb.Leaf
 		}
 	}
 	return leaf
+}
+
+// maxFillBytes is the encoding of a fill with large numbers.
+const maxFillBytes = 96
+
+// pathBytes bounds a leaf's path in a list of that length, with the leaf's other fields.
+func (r renderer) pathBytes(length int) int {
+	const fieldBytes = 16
+	if !r.proofs {
+		return fieldBytes
+	}
+	return fieldBytes + bits.Len(uint(length))*len(unit.Hash{})
+}
+
+// fillsBytes is about the size of what fills makes of so many of a block's.
+func (r renderer) fillsBytes(record *archive.Record, count int) (bytes int) {
+	if r.decoded {
+		bytes += count * itemBytes
+	}
+	if r.leaves {
+		bytes += count * (maxFillBytes + r.pathBytes(len(record.Fills)))
+	}
+	return bytes
+}
+
+// statementBytes is about the size of what statement makes.
+func (r renderer) statementBytes(all archive.Listing, index int) int {
+	return len(all.Item(index)) + r.pathBytes(all.Len())
 }
 
 func (r renderer) fills(record *archive.Record, sequences []uint32) (fills []*pb.Fill, leaves []*pb.Leaf) {

@@ -22,7 +22,7 @@ import (
 const (
 	// recentHeights is how many of the newest blocks the archive holds in memory, with their outcomes.
 	recentHeights = 8
-	// fewAccounts is how many a filter may name and still cost next to nothing in a block that is in memory.
+	// fewAccounts is how many a filter may name and still take next to no time to search a block that is in memory.
 	fewAccounts = 64
 	// stretchHeights is such that the archive keeps a stretch decoded for the whole of its turn.
 	stretchHeights = archive.RereadRecords / maxReplays
@@ -42,37 +42,56 @@ func (x *exchange) isStored(height unit.Height) bool {
 	return x.archive.HasStore() && x.isOld(height) && height <= x.archive.StoredUpTo()
 }
 
-// inTurn runs a stream's or a session's read from a height on, in its turn if it is costly. The read should stop
-// before the height end. It may be run by another goroutine, but not after inTurn has returned.
-func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func(end unit.Height)) error {
-	isCheap := len(f.accounts) > 0 && len(f.accounts) <= fewAccounts
-	if !x.isOld(height) {
-		if isCheap {
-			read(height + maxBlocksAhead)
-		} else if !x.renders.run(ctx, func() { read(height + 1) }) {
+// inTurn builds a stream's or a session's next messages from a height on, on its call's lease. The read should stop
+// before the height end. It may be run again, or by another goroutine, but not after inTurn has returned.
+//
+// A few accounts' part of a new block needs no turn, unless it turns out to be large.
+func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func(end unit.Height) error) error {
+	isNarrow := len(f.accounts) > 0 && len(f.accounts) <= fewAccounts
+	switch {
+	case x.isOld(height):
+		return leaseOf(ctx).build(ctx, roomWait, func() error { return x.replay(ctx, height, isNarrow, read) })
+	case !isNarrow:
+		return x.render(ctx, func() error { return read(height + 1) })
+	}
+	if err := read(height + maxBlocksAhead); !lacksRoom(err) {
+		return err
+	}
+	return x.render(ctx, func() error { return read(height + maxBlocksAhead) })
+}
+
+// render builds a stream's message of what is in memory, in its turn and on its call's lease.
+func (x *exchange) render(ctx context.Context, build func() error) error {
+	answer := leaseOf(ctx)
+	return answer.build(ctx, roomWait, func() (err error) {
+		if !x.renders.run(ctx, answer.inTurnOf(x.renders, func() { err = build() })) {
 			return context.Cause(ctx)
 		}
-		return nil
-	}
+		return err
+	})
+}
 
+// replay reads the rest of an old block's stretch, in its turn.
+func (x *exchange) replay(ctx context.Context, height unit.Height, isNarrow bool, read func(end unit.Height) error) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, x.replayWait, errNoReplay)
 	defer cancel()
 	stretch := x.genesis.Rules.Blocks(stretchHeights)
 	end := height - height%stretch + stretch
-	task := func() { read(end) }
+	among, isShared := x.replays, isNarrow
+	if x.isStored(height) {
+		among, isShared = x.storeReads, false
+	}
+	task := leaseOf(ctx).inTurnOf(among, func() { err = read(end) })
 	var hasRun bool
-	switch {
-	case x.isStored(height):
-		hasRun = x.storeReads.run(ctx, task)
-	case isCheap:
-		hasRun = x.sharedReplays.run(ctx, x.replays, end, task)
-	default:
-		hasRun = x.replays.run(ctx, task)
+	if isShared {
+		hasRun = x.sharedReplays.run(ctx, among, end, task)
+	} else {
+		hasRun = among.run(ctx, task)
 	}
 	if !hasRun {
 		return context.Cause(ctx)
 	}
-	return nil
+	return err
 }
 
 // sharedTurns holds the cheap tasks that wait for a turn, by the end of their stretch. Its zero value is ready for use.
@@ -99,7 +118,7 @@ func (t *sharedTask) runUnlessClaimed() {
 }
 
 // run runs task in its own turn, or in any earlier turn of a task of the same stretch. It reports false if ctx ends first.
-func (s *sharedTurns) run(ctx context.Context, among *turns, stretch unit.Height, task func()) bool {
+func (s *sharedTurns) run(ctx context.Context, among *Turns, stretch unit.Height, task func()) bool {
 	ctx, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	own := &sharedTask{task: task, stopWaiting: stopWaiting, ended: make(chan bool, 1)}

@@ -50,7 +50,7 @@ func TestSessionsThatResumeTogetherDecodeEachBlockOnce(t *testing.T) {
 
 func TestOneTurnServesAllWhoWaitForItsStretch(t *testing.T) {
 	var shared sharedTurns
-	among, waiter := newTurns(2), callFrom(t, "192.0.2.1")
+	among, waiter := NewTurns(2), callFrom(t, "192.0.2.1")
 	among.run(waiter, func() { // so that address gets no other turn
 		ended := make(chan bool)
 		go func() { ended <- shared.run(waiter, among, 16, func() {}) }()
@@ -64,7 +64,7 @@ func TestOneTurnServesAllWhoWaitForItsStretch(t *testing.T) {
 }
 
 func TestAReplayThatGetsNoTurnIsEnded(t *testing.T) {
-	v := start(t, func(x *exchange, _ *http.Server) { x.replays, x.replayWait = newTurns(0), time.Millisecond })
+	v := start(t, func(x *exchange, _ *http.Server) { x.replays, x.replayWait = NewTurns(0), time.Millisecond })
 	for range 1 + recentHeights {
 		v.Apply(nil)
 	}

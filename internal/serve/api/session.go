@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -28,6 +29,10 @@ const (
 	updateBytes   = 512 << 10
 	// maxBlocksAhead bounds how far a session's blocks run ahead of its statements, as the client must keep them.
 	maxBlocksAhead = 64
+	// maxSessionFills is as many of an account's fills in one block as fit in the 64 MiB that clients read.
+	maxSessionFills = 90_000
+	// headerBytes is about the size of a block's proof without its commit.
+	headerBytes = 1 << 10
 )
 
 // A session is all that one account's client needs, over one connection: it takes envelopes, and gives their
@@ -36,6 +41,7 @@ type session struct {
 	subscription
 	account   unit.Address
 	quiet     time.Duration
+	maxFills  uint64 // as the client chose it, or 0
 	handovers *handover.History
 
 	nextBlock     unit.Height
@@ -58,9 +64,14 @@ func (x *exchange) newSession(ctx context.Context, query url.Values) (*session, 
 	if err != nil {
 		return nil, err
 	}
+	maxFills, err := parseNumber(query, "max_fills")
+	if err != nil {
+		return nil, err
+	}
 
-	s := &session{handovers: x.node.Handovers(), account: account, quiet: defaultQuiet, nextBlock: unit.Height(from)}
-	s.archive = x.archive
+	s := &session{maxFills: maxFills, handovers: x.node.Handovers(), account: account, quiet: defaultQuiet, nextBlock: unit.Height(from)}
+	s.archive, s.lease = x.archive, leaseOf(ctx)
+	s.lease.free = freeBytes // There are far fewer sessions than calls, and each update has a commit.
 	s.filter = filter{accounts: map[unit.Address]bool{account: true}, complete: true}
 	s.render = renderer{charters: x.charters, leaves: true, proofs: true}
 	if from == 0 {
@@ -125,21 +136,33 @@ func (x *exchange) sendUpdates(ctx context.Context, s *session, conn connect.Str
 		var update *pb.SessionUpdate
 		var more bool
 		var failure error
-		read := func(end unit.Height) { update, more, failure = s.nextUpdate(end) }
+		read := func(end unit.Height) error {
+			update, more, failure = s.nextUpdate(end)
+			if !lacksRoom(failure) {
+				return nil
+			}
+			if isEmpty(update) {
+				return failure
+			}
+			more, failure = true, nil
+			return nil
+		}
 		if err := x.inTurn(ctx, s.nextStatement, s.filter, read); err != nil {
 			return err
 		}
-		if len(update.Blocks) > 0 || len(update.Statements) > 0 {
+		if !isEmpty(update) {
 			if err := conn.Send(update); err != nil {
 				return err
 			}
 		}
+		s.lease.release()
 		if failure != nil {
 			return failure
 		}
 		if len(update.Statements) > 0 {
 			quietUntil = time.Now().Add(s.quiet)
 		}
+		update = nil // It is no longer counted.
 		if more && ctx.Err() == nil {
 			continue
 		}
@@ -157,6 +180,10 @@ func (x *exchange) sendUpdates(ctx context.Context, s *session, conn connect.Str
 	}
 }
 
+func isEmpty(update *pb.SessionUpdate) bool {
+	return len(update.Blocks) == 0 && len(update.Statements) == 0
+}
+
 // nextUpdate takes what the archive has from the session's cursors on, below the height end, and reports whether it may have more.
 // An update that comes with an error holds what came before the error.
 func (s *session) nextUpdate(end unit.Height) (update *pb.SessionUpdate, more bool, err error) {
@@ -169,10 +196,46 @@ func (s *session) nextUpdate(end unit.Height) (update *pb.SessionUpdate, more bo
 	moreStatements, statementErr := s.addStatements(update, end)
 	blocksHaveRoom := s.nextBlock-s.nextStatement < maxBlocksAhead
 	more = moreStatements || (moreBlocks && blocksHaveRoom)
-	if statementErr != nil {
-		return update, more, statementErr
+	if errors.Is(blockErr, errTooManyFills) {
+		blockErr = nil
+		if s.nextStatement == s.nextBlock { // The client must first have all that came before.
+			blockErr = s.refuseBlock()
+		}
 	}
-	return update, more, blockErr
+	return update, more, cmp.Or(statementErr, blockErr)
+}
+
+var errTooManyFills = errors.New("the account has too many fills in the block")
+
+func (s *session) mostFills() int {
+	return int(min(cmp.Or(s.maxFills, maxSessionFills), maxSessionFills))
+}
+
+// fillsIn lists the account's fills. Even to count many of them takes a turn.
+func (s *session) fillsIn(record *archive.Record) ([]uint32, error) {
+	const fewFills = freeBytes / maxFillBytes
+	sequences := s.filter.fills(record, 0, fewFills+1)
+	if len(sequences) > fewFills {
+		if s.lease.turn == nil {
+			return nil, noRoom(0)
+		}
+		sequences = s.filter.fills(record, 0, s.mostFills()+1)
+	}
+	if len(sequences) > s.mostFills() {
+		return nil, errTooManyFills
+	}
+	return sequences, nil
+}
+
+// refuseBlock ends the session at a block that its client must take from the streams, which have pages.
+// A client that names no max_fills may know only one way past a block, which is to be told that it is not kept.
+func (s *session) refuseBlock() error {
+	code := refusal.TooLarge
+	if s.maxFills == 0 {
+		code = refusal.NotKept
+	}
+	const text = "the account has over %d fills in block %d: take that block from StreamFills and StreamOutcomes, and go on from the next"
+	return &refusalBefore{refusal.Errorf(code, text, s.mostFills(), s.nextBlock), s.nextBlock + 1}
 }
 
 func (s *session) addBlocks(update *pb.SessionUpdate, end unit.Height) (more bool, err error) {
@@ -188,6 +251,19 @@ func (s *session) addBlocks(update *pb.SessionUpdate, end unit.Height) (more boo
 		if err != nil {
 			return false, err
 		}
+		sequences, err := s.fillsIn(record)
+		if err != nil {
+			return false, err
+		}
+		fillsBytes, proofBytes := s.render.fillsBytes(record, len(sequences)), headerBytes
+		if len(update.Blocks) == 0 {
+			proofBytes += len(record.Commit)
+		} else if fillsBytes > updateBytes { // A large block goes alone.
+			break
+		}
+		if err := s.lease.reserve(proofBytes + fillsBytes); err != nil {
+			return true, err
+		}
 		if n := len(update.Blocks); n > 0 {
 			previous := update.Blocks[n-1].Proof
 			previous.SignedHeader = handover.WithoutCommit(previous.SignedHeader) // a slice of the archive's own bytes
@@ -196,9 +272,9 @@ func (s *session) addBlocks(update *pb.SessionUpdate, end unit.Height) (more boo
 			update.Handovers = append(update.Handovers, s.handovers.From(s.nextBlock - 1)[0].Proto())
 		}
 		b := &pb.SessionBlock{Proof: s.render.proof(record)}
-		_, b.Fills = s.render.fills(record, record.FillsOf(s.account))
+		_, b.Fills = s.render.fills(record, sequences)
 		update.Blocks = append(update.Blocks, b)
-		size += sizeOf(b.Fills)
+		size += fillsBytes
 		s.nextBlock++
 	}
 	return true, nil
@@ -221,12 +297,22 @@ func (s *session) addStatements(update *pb.SessionUpdate, end unit.Height) (more
 			return false, err
 		}
 		s.waitingSince = time.Time{}
+		indexes, bytes := s.filter.statements(outcomes.Listing, 0), 0
+		for _, index := range indexes {
+			bytes += s.render.statementBytes(outcomes, index)
+		}
+		if bytes > updateBytes && !isEmpty(update) { // A large statement goes alone.
+			return true, nil
+		}
+		if err := s.lease.reserve(bytes); err != nil {
+			return true, err
+		}
 		statement := new(pb.SessionStatement)
-		for _, index := range s.filter.statements(outcomes.Listing, 0) {
+		for _, index := range indexes {
 			statement.Leaves = append(statement.Leaves, s.render.statement(outcomes, index))
 		}
 		update.Statements = append(update.Statements, statement)
-		size += sizeOf(statement.Leaves)
+		size += bytes
 	}
 	return false, nil
 }
@@ -240,11 +326,4 @@ func (s *session) waitForOutcomes() error {
 		return errNoOutcomes
 	}
 	return nil
-}
-
-func sizeOf(leaves []*pb.Leaf) (bytes int) {
-	for _, leaf := range leaves {
-		bytes += len(leaf.Item) + len(leaf.Path)
-	}
-	return bytes
 }

@@ -6,8 +6,6 @@ import (
 	"context"
 	"net/netip"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // shares is how many addresses it takes to use up a Bound.
@@ -26,9 +24,12 @@ func visitorOf(ctx context.Context) netip.Addr {
 type Bound struct {
 	total int64
 
-	mu   sync.Mutex
-	used int64
-	held map[netip.Addr]int64 // only those with any
+	waiting lines // so that a release wakes only one caller of each address
+
+	mu       sync.Mutex
+	used     int64
+	held     map[netip.Addr]int64 // only those with any
+	released chan struct{}        // is closed at the next release; nil if nobody waits
 }
 
 // NewBound returns one of which nothing is held.
@@ -43,26 +44,81 @@ type Share struct {
 // ShareOf is the part of the address that made a call.
 func (b *Bound) ShareOf(ctx context.Context) Share { return Share{b, visitorOf(ctx)} }
 
-// TryAcquire takes n if there is room. An address that holds nothing may take more
-// than its eighth in one piece, or else nobody could be sent the largest block.
-func (s Share) TryAcquire(n int64) bool {
+// TryAcquire takes n if there is room. An address that holds nothing may take more than its eighth in one piece,
+// or else nobody could be sent the largest block. Such pieces leave a quarter of the whole to the others.
+func (s Share) TryAcquire(n int64) bool { return s.tryGrow(0, n) }
+
+// tryGrow is TryAcquire for more of a piece that is held already.
+func (s Share) tryGrow(piece, more int64) bool {
+	s.bound.mu.Lock()
+	defer s.bound.mu.Unlock()
+	return s.grow(piece, more)
+}
+
+// grow needs the bound's lock.
+func (s Share) grow(piece, more int64) bool {
+	b := s.bound
+	held, room := b.held[s.who], b.total
+	if s.who.IsValid() && held+more > b.total/shares {
+		room -= b.total / 4
+		if held > piece {
+			room = 0
+		}
+	}
+	if more > 0 && b.used+more > room {
+		return false
+	}
+	b.add(s.who, more)
+	return true
+}
+
+// acquire waits until it can take n. It reports false if ctx ends first.
+func (s Share) acquire(ctx context.Context, n int64) bool {
+	if n > s.bound.total {
+		return false
+	}
+	leave, ok := s.bound.waiting.reachFront(ctx, s.who)
+	if !ok {
+		return false
+	}
+	defer leave()
+	for {
+		released := s.acquireOrWatch(n)
+		if released == nil {
+			return true
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// acquireOrWatch takes n and returns nil, or else returns a channel that the next release closes.
+func (s Share) acquireOrWatch(n int64) <-chan struct{} {
 	b := s.bound
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	held := b.held[s.who]
-	overShare := s.who.IsValid() && held > 0 && held+n > b.total/shares
-	if n > 0 && (overShare || b.used+n > b.total) {
-		return false
+	if s.grow(0, n) {
+		return nil
 	}
-	b.add(s.who, n)
-	return true
+	if b.released == nil {
+		b.released = make(chan struct{})
+	}
+	return b.released
 }
 
 // Release gives back n of what was taken.
 func (s Share) Release(n int64) {
-	s.bound.mu.Lock()
-	defer s.bound.mu.Unlock()
-	s.bound.add(s.who, -n)
+	b := s.bound
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(s.who, -n)
+	if b.released != nil {
+		close(b.released)
+		b.released = nil
+	}
 }
 
 // add needs b.mu.
@@ -71,60 +127,5 @@ func (b *Bound) add(who netip.Addr, n int64) {
 	b.held[who] += n
 	if b.held[who] == 0 {
 		delete(b.held, who)
-	}
-}
-
-// turns lets a few costly tasks run at once, and one for each address. An address's other tasks wait
-// in a line of its own, so addresses are served in rotation however many tasks each of them has.
-type turns struct {
-	running *semaphore.Weighted
-
-	mu    sync.Mutex
-	lines map[netip.Addr]*line // only those with a task
-}
-
-type line struct {
-	front *semaphore.Weighted // is held by the task that runs, or is next to
-	tasks int
-}
-
-func newTurns(atOnce int64) *turns {
-	return &turns{running: semaphore.NewWeighted(atOnce), lines: map[netip.Addr]*line{}}
-}
-
-// run runs task when its turn comes. It reports false if ctx ends first.
-func (t *turns) run(ctx context.Context, task func()) bool {
-	if who := visitorOf(ctx); who.IsValid() {
-		front := t.join(who)
-		defer t.leave(who)
-		if front.Acquire(ctx, 1) != nil {
-			return false
-		}
-		defer front.Release(1)
-	}
-	if t.running.Acquire(ctx, 1) != nil {
-		return false
-	}
-	defer t.running.Release(1)
-	task()
-	return true
-}
-
-func (t *turns) join(who netip.Addr) *semaphore.Weighted {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.lines[who] == nil {
-		t.lines[who] = &line{front: semaphore.NewWeighted(1)}
-	}
-	t.lines[who].tasks++
-	return t.lines[who].front
-}
-
-func (t *turns) leave(who netip.Addr) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.lines[who].tasks--
-	if t.lines[who].tasks == 0 {
-		delete(t.lines, who)
 	}
 }

@@ -35,13 +35,17 @@ func TestOneAddressReadsOldBlocksOneAtATime(t *testing.T) {
 		v.Apply(nil)
 	}
 	oneAccount := filter{accounts: map[unit.Address]bool{{1}: true}}
+	runs := func(caller context.Context, height unit.Height, read func()) bool {
+		ctx, _ := withLease(caller, x.answers, 0)
+		return x.inTurn(ctx, height, oneAccount, func(unit.Height) error { read(); return nil }) == nil
+	}
 	greedy := callFrom(t, "192.0.2.1")
-	x.inTurn(greedy, 1, oneAccount, func(unit.Height) {
+	equal(t, "its first read runs", runs(greedy, 1, func() {
 		brief, cancel := context.WithTimeout(greedy, 50*time.Millisecond)
 		defer cancel()
-		equal(t, "its second read of an old block runs", x.inTurn(brief, 1, oneAccount, func(unit.Height) {}) == nil, false)
-		equal(t, "its read of the newest block runs", x.inTurn(greedy, v.Archive.Height(), oneAccount, func(unit.Height) {}) == nil, true)
-		equal(t, "another's read of an old block runs", x.inTurn(callFrom(t, "192.0.2.2"), 1, oneAccount, func(unit.Height) {}) == nil, true)
-	})
-	equal(t, "lines remembered", len(x.replays.lines), 0)
+		equal(t, "its second read of an old block runs", runs(brief, 1, func() {}), false)
+		equal(t, "its read of the newest block runs", runs(greedy, v.Archive.Height(), func() {}), true)
+		equal(t, "another's read of an old block runs", runs(callFrom(t, "192.0.2.2"), 1, func() {}), true)
+	}), true)
+	equal(t, "lines remembered", len(x.replays.byAddress), 0)
 }

@@ -121,8 +121,9 @@ func (s *socket) Send(message any) error {
 	if cap(data) <= maxPooledBytes {
 		*buffer = data
 	}
-	if size := int64(len(data)); size > freeBytes {
-		size += memoryOf(message.(proto.Message))
+	// Blocks and statements are on the session's lease.
+	if size := int64(len(data)); size > freeBytes && len(message.(*pb.SessionUpdate).Receipts) > 0 {
+		size *= copiesOfAnswer - 1
 		if !s.meter.hold(size) {
 			return errBusy
 		}

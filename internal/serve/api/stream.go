@@ -1,14 +1,11 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -21,7 +18,7 @@ func (x *exchange) StreamBlocks(ctx context.Context, request *connect.Request[pb
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, s.blockPages)
+	return follow(ctx, x, stream, s, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, s.blockPage)
 }
 
 func (x *exchange) StreamFills(ctx context.Context, request *connect.Request[pb.FillsRequest], stream *connect.ServerStream[pb.FillsPage]) error {
@@ -29,7 +26,7 @@ func (x *exchange) StreamFills(ctx context.Context, request *connect.Request[pb.
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBlock, s.fillPages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBlock, s.fillPage)
 }
 
 func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest], stream *connect.ServerStream[pb.OutcomesPage]) error {
@@ -37,7 +34,7 @@ func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.awaitOutcomes, s.outcomePages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitOutcomes, s.outcomePage)
 }
 
 func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.DepthRequest], stream *connect.ServerStream[pb.DepthPage]) error {
@@ -45,15 +42,18 @@ func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.awaitDepth, s.depthPages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitDepth, s.depthPage)
 }
 
 func (x *exchange) StreamIndex(ctx context.Context, request *connect.Request[pb.StreamIndexRequest], stream *connect.ServerStream[pb.GetIndexResponse]) error {
-	pagesAt := func(at cursor) (iter.Seq[*pb.GetIndexResponse], error) {
+	pageAt := func(at cursor) (*pb.GetIndexResponse, error) {
 		record, err := x.archive.Block(at.height)
-		return func(yield func(*pb.GetIndexResponse) bool) { yield(x.describeIndex(record)) }, err
+		if err != nil {
+			return nil, err
+		}
+		return x.describeIndex(record), nil
 	}
-	return follow(ctx, x, stream, subscription{}, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, pagesAt)
+	return follow(ctx, x, stream, subscription{}, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, pageAt)
 }
 
 // maxBookLag is how long after a commit a subscriber is kept waiting for the book.
@@ -118,7 +118,7 @@ func (x *exchange) awaitOutcomes(ctx context.Context, height unit.Height) error 
 }
 
 func (x *exchange) subscribe(ctx context.Context, accounts, markets []string, format pb.Format) (s subscription, err error) {
-	s.archive = x.archive
+	s.archive, s.lease = x.archive, leaseOf(ctx)
 	if s.filter, err = x.parseFilter(ctx, accounts, markets); err == nil {
 		s.render, err = newRenderer(x.charters, format)
 	}
@@ -136,7 +136,7 @@ func (x *exchange) subscribeToOutcomes(ctx context.Context, request *pb.Outcomes
 // be lost or repeated, and all that a subscriber holds is its cursor and the pages of one turn.
 func follow[P any](
 	ctx context.Context, x *exchange, stream *connect.ServerStream[P], s subscription, from *pb.Cursor,
-	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
+	await func(context.Context, unit.Height) error, pageAt func(cursor) (*P, error),
 ) error {
 	accounts := int64(len(s.filter.accounts))
 	followed := x.followed.ShareOf(ctx)
@@ -159,13 +159,13 @@ func follow[P any](
 	if err := send[P](call, stream, nil); err != nil {
 		return err
 	}
-	r := &pageReader[P]{pagesAt: pagesAt, at: at, isFirst: true}
+	r := &pageReader[P]{pageAt: pageAt, lease: call.answer, at: at, isFirst: true}
 	for {
 		pages, err := r.await(ctx, x, s.filter, await)
 		if err != nil {
 			return err
 		}
-		if err := sendCharged(call, stream, pages...); err != nil {
+		if err := sendLeased(call, stream, pages...); err != nil {
 			return err
 		}
 	}
@@ -173,7 +173,8 @@ func follow[P any](
 
 // A pageReader is a stream's place in the archive.
 type pageReader[P any] struct {
-	pagesAt func(cursor) (iter.Seq[*P], error)
+	pageAt  func(cursor) (*P, error)
+	lease   *lease
 	at      cursor
 	isFirst bool // The stream has had no page of that height.
 }
@@ -182,10 +183,11 @@ type pageReader[P any] struct {
 // To wait for a block's outcomes is to read the block, out of turn. So for an old one it waits only if it must.
 func (r *pageReader[P]) await(ctx context.Context, x *exchange, f filter, await func(context.Context, unit.Height) error) ([]*P, error) {
 	read := func() (pages []*P, err error) {
-		noTurn := x.inTurn(ctx, r.at.height, f, func(end unit.Height) {
+		err = x.inTurn(ctx, r.at.height, f, func(end unit.Height) (err error) {
 			pages, err = r.read(func(h unit.Height) bool { return h < end && x.isOld(h) })
+			return err
 		})
-		return pages, cmp.Or(noTurn, err)
+		return pages, err
 	}
 	if x.isOld(r.at.height) {
 		pages, err := read()
@@ -202,7 +204,11 @@ func (r *pageReader[P]) await(ctx context.Context, x *exchange, f filter, await 
 // read makes one page, and more for as long as they are small, come quickly, and are of heights that the turn covers.
 func (r *pageReader[P]) read(isCovered func(unit.Height) bool) (pages []*P, _ error) {
 	for size, began := int64(0), time.Now(); ; {
-		page, err := firstPage(r.pagesAt, r.at)
+		page, err := r.pageAt(r.at)
+		if err == nil {
+			size += sizeOf(page)
+			err = r.lease.cover(size)
+		}
 		if err != nil && len(pages) > 0 {
 			return pages, nil // The next read meets the error.
 		} else if err != nil {
@@ -211,23 +217,10 @@ func (r *pageReader[P]) read(isCovered func(unit.Height) bool) (pages []*P, _ er
 		next := placeInHeight(page, r.at, r.isFirst)
 		r.at, r.isFirst = next, next.height != r.at.height
 		pages = append(pages, page)
-		size += memoryOf(any(page).(proto.Message))
-		if size >= freeBytes/2 || time.Since(began) >= listTime || !isCovered(next.height) {
+		if size >= r.lease.free/2 || time.Since(began) >= listTime || !isCovered(next.height) {
 			return pages, nil
 		}
 	}
-}
-
-// firstPage keeps nothing of the block, which takes far more memory than a page, and a send may wait long.
-func firstPage[P any](pagesAt func(cursor) (iter.Seq[*P], error), at cursor) (first *P, err error) {
-	pages, err := pagesAt(at)
-	if err != nil {
-		return nil, err
-	}
-	for first = range pages {
-		break
-	}
-	return first, nil
 }
 
 // placeInHeight takes the block's description off a page unless it is the first of its height, and returns the cursor after the page.
@@ -250,18 +243,28 @@ func placeInHeight(page any, at cursor, isFirst bool) cursor {
 	return cursor{unit.Height(next.Height), next.Sequence}
 }
 
-// memoryOf is about what a message takes as Go values. Its encoding is charged apart, as it is written.
-func memoryOf(message proto.Message) int64 { return 2 * int64(proto.Size(message)) }
-
-// sendCharged charges pages to the budget of bytes for as long as their sends wait.
-func sendCharged[P any](call longCall, stream *connect.ServerStream[P], pages ...*P) error {
-	var size int64
-	for _, page := range pages {
-		size += memoryOf(any(page).(proto.Message))
-	}
-	if !call.hold(size) {
-		return errBusy
-	}
-	defer call.release(size)
+// sendLeased sends the pages that the call's lease holds, and then releases that.
+func sendLeased[P any](call longCall, stream *connect.ServerStream[P], pages ...*P) error {
+	defer call.answer.release()
 	return sendAll(call, stream, pages)
+}
+
+// sendRendered builds and sends one message of what is in memory. A message that is made once for all subscribers is counted for each.
+func sendRendered[P any](ctx context.Context, x *exchange, call longCall, stream *connect.ServerStream[P], build func() (*P, error)) error {
+	var message *P
+	err := x.render(ctx, func() error {
+		built, err := build()
+		if err != nil {
+			return err
+		}
+		if err := call.answer.cover(sizeOf(built)); err != nil {
+			return err
+		}
+		message = built
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return sendLeased(call, stream, message)
 }

@@ -84,7 +84,8 @@ type seen struct {
 }
 
 type anyPage interface {
-	page
+	proto.Message
+	GetNext() *pb.Cursor
 	GetHeight() uint64
 	GetBlock() *pb.Block
 }

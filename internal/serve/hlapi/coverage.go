@@ -4,10 +4,12 @@ package hlapi
 // through checkCovered, and is either whole or refused.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -96,8 +98,13 @@ type pagedEvent interface {
 // maxRecordsRead bounds the work of making one page of entries.
 const maxRecordsRead = 100_000
 
-var errTooManyRecords = refusal.Errorf(refusal.NotKept,
-	"this list would have to be made from over %d records of history; the native API has pages", maxRecordsRead)
+// tooManyRecords refuses a list that would have to be made from over maxRecordsRead. Its client must be able to get
+// past them, so it names the millisecond at which the reading stopped.
+func tooManyRecords(at unit.Time) error {
+	const text = "this list would have to be made from over %d records of history, up to the time %d. " +
+		"Ask with an endTime of %d, and with a startTime of %d; the native API has that millisecond in pages"
+	return refusal.Errorf(refusal.NotKept, text, maxRecordsRead, millis(at), millis(at)-1, millis(at)+1)
+}
 
 // entriesOf is the source of a list that leaves out or joins some of history's records. A page's limit counts
 // entries and not records, so that a short page means that there are no more, and its last entry is whole.
@@ -131,8 +138,9 @@ func entriesOf[S any, R pagedEvent, E any](read source[S, R], add func([]E, R) [
 			}
 			recordsRead += page.Limit
 			page.After, page.Limit = records.Next, history.MaxLimit
+			api.GiveWay(ctx)
 		}
-		return history.List[E]{}, errTooManyRecords
+		return history.List[E]{}, tooManyRecords(lastTaken.Where().Time)
 	}
 }
 
@@ -157,7 +165,10 @@ func gapsBeforeCut(gaps []history.Gap, cut unit.Time, oldestFirst bool) []histor
 // latest lists the newest events, newest first.
 func latest[S any, T event](ctx context.Context, read source[S, T], subject S, limit int, r request) ([]T, error) {
 	list, err := whole(ctx, read, subject, history.Page{Limit: limit}, r.confirmed)
-	return list.Items, err
+	if err := cmp.Or(err, api.Reserve(ctx, len(list.Items))); err != nil {
+		return nil, err
+	}
+	return list.Items, nil
 }
 
 // inSpan lists a request's span, oldest first unless it is reversed. If that has too many events,
@@ -165,10 +176,13 @@ func latest[S any, T event](ctx context.Context, read source[S, T], subject S, l
 func inSpan[S any, T event](ctx context.Context, read source[S, T], subject S, r request) ([]T, error) {
 	fromOldest := r.Start != nil && !r.Reversed
 	events, err := fromOneEnd(ctx, read, subject, r, fromOldest)
+	if err != nil {
+		return nil, err
+	}
 	if !fromOldest && !r.Reversed {
 		slices.Reverse(events)
 	}
-	return events, err
+	return events, nil
 }
 
 // fromOneEnd lists events from the oldest of a request's span on, or from its newest back.
@@ -185,7 +199,7 @@ func fromOneEnd[S any, T event](ctx context.Context, read source[S, T], subject 
 	for page := r.page(maxListed, fromOldest); ; {
 		page.AsksPeers = true
 		list, err := read(ctx, subject, page)
-		if err != nil {
+		if err := cmp.Or(err, api.Reserve(ctx, len(list.Items))); err != nil {
 			return nil, err
 		}
 		for _, next := range list.Items {
@@ -193,12 +207,16 @@ func fromOneEnd[S any, T event](ctx context.Context, read source[S, T], subject 
 				list.Gaps = gapsBeforeCut(list.Gaps, events[len(events)-1].Where().Time, fromOldest)
 				return events, checkCovered(list, r.confirmed)
 			}
+			if len(events) == maxRecordsRead {
+				return nil, tooManyRecords(next.Where().Time)
+			}
 			events = append(events, next)
 		}
 		if err := checkCovered(list, r.confirmed); err != nil || list.Next == nil {
 			return events, err
 		}
-		page.After = list.Next
+		page.After, page.Limit = list.Next, history.MaxLimit-1 // entriesOf reads one more
+		api.GiveWay(ctx)
 	}
 }
 

@@ -3,11 +3,11 @@ package hlapi
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -45,9 +45,9 @@ func TestAccountStatesBeyondABlocksBudgetHoldUpNoEventsAndStillCome(t *testing.T
 }
 
 func TestSnapshotsOfABookTakeTurns(t *testing.T) {
-	v := newChain(t).serve(func(s *Server) { s.feed.snapshots = make(chan struct{}, 1) })
-	endTurn, err := v.server.feed.awaitSnapshotTurn(t.Context(), time.Hour)
-	require.NoError(t, err)
+	v := newChain(t).serve(func(s *Server) { s.feed.snapshots = api.NewTurns(1) })
+	endTurn, ok := v.server.feed.snapshots.Begin(t.Context())
+	require.True(t, ok)
 	waiting := v.dial().say(`{"method":"subscribe","subscription":%s}`, ordersOfM0)
 	waiting.say(ping).next().has("channel", "pong")
 	order := v.rest(ana, sell(3, 1001))
@@ -57,7 +57,7 @@ func TestSnapshotsOfABookTakeTurns(t *testing.T) {
 	waiting.next().has("data.Snapshot.levels.1.0.oid", order.Nonce) // No update has queued behind it meanwhile.
 	v.dial().subscribe(ordersOfM0).next().has("channel", "l4Book")
 
-	_, err = v.server.feed.awaitSnapshotTurn(t.Context(), time.Millisecond) // a reader that never finishes
+	_, err := v.server.feed.awaitSnapshotTurn(t.Context()) // a reader that never finishes
 	require.NoError(t, err)
 	v.dial().subscribe(ordersOfM0).next().has("channel", "l4Book")
 }

@@ -173,7 +173,7 @@
 //     One with a startTime has the first 2,000, and then runs to the end of that millisecond. Go on from the time of its last
 //     entry, or from the millisecond after. With reversed, it has the latest 2,000 of the span, newest first. An aggregated
 //     fill is one entry, and is never cut. A list or snapshot that would have to be made from over 100,000 fills or ended
-//     orders fails with not_kept.
+//     orders fails with not_kept, and the refusal names the times from which to go on.
 //   - An endTime that has passed is answered once the node has a later block, so nothing can be added to that span afterwards.
 //     One that is over half a second ahead means the present.
 //

@@ -2,8 +2,9 @@ package hlapi
 
 import (
 	"context"
-	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -26,6 +27,24 @@ func countdown(newest, gap unit.Time) source[struct{}, history.Place] {
 	}
 }
 
+func TestAListRefusesAMillisecondOfTooManyRecordsAndNamesTheNext(t *testing.T) {
+	const at = 5000 * unit.Millisecond
+	read := 0
+	oneLargeBlock := func(_ context.Context, _ struct{}, page history.Page) (list history.List[history.Place], _ error) {
+		for ; read < 3*maxRecordsRead && len(list.Items) < page.Limit; read++ {
+			list.Items = append(list.Items, history.Place{Time: at, Sequence: uint32(read)})
+		}
+		if read < 3*maxRecordsRead {
+			list.Next = list.Items[len(list.Items)-1].Cursor()
+		}
+		return list, nil
+	}
+	_, err := inSpan(t.Context(), oneLargeBlock, struct{}{}, request{query: &query{span: span{Start: new(uint64(1))}}})
+	require.Equal(t, refusal.NotKept, refusal.CodeOf(err))
+	require.ErrorContains(t, err, "startTime of 5001")
+	require.LessOrEqual(t, read, maxRecordsRead+history.MaxLimit)
+}
+
 func TestAFilteredListIsWholeOrRefused(t *testing.T) {
 	latestTwo := func(newest, gap, every unit.Time) ([]history.Place, error) {
 		passes := func(p *history.Place) bool { return p.Time%every == 0 }
@@ -37,7 +56,7 @@ func TestAFilteredListIsWholeOrRefused(t *testing.T) {
 	if list, err := latestTwo(1000, 950, 100); refusal.CodeOf(err) != refusal.NotKept {
 		t.Errorf("with a gap in its second page of records, the list is %v, %v", list, err)
 	}
-	if list, err := latestTwo(2*maxRecordsRead, 0, 2*maxRecordsRead); !errors.Is(err, errTooManyRecords) {
+	if list, err := latestTwo(2*maxRecordsRead, 0, 2*maxRecordsRead); refusal.CodeOf(err) != refusal.NotKept {
 		t.Errorf("with too many records to read, the list is %v, %v", list, err)
 	}
 }

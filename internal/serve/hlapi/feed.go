@@ -52,7 +52,7 @@ type feed struct {
 
 	statesBudget time.Duration  // for accounts' states in each block, with their encoding
 	overflow     chan *audience // those that were left over: see overflow.go
-	snapshots    chan struct{}  // has a token for each snapshot of l4Book that is being written
+	snapshots    *api.Turns     // of l4Book, while they are being written
 
 	mu        sync.Mutex
 	audiences map[topic]*audience
@@ -83,7 +83,7 @@ func newFeed(s *Server) *feed {
 	return &feed{
 		Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{},
 		places: api.NewBound(maxSubscriptions), topicPlaces: api.NewBound(maxTopics), sharedBytes: semaphore.NewWeighted(maxSharedBytes),
-		overflow: make(chan *audience, maxTopics), snapshots: make(chan struct{}, cores.Count()),
+		overflow: make(chan *audience, maxTopics), snapshots: api.NewTurns(int64(cores.Count())),
 	}
 }
 
@@ -96,7 +96,9 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	if err != nil {
 		return err
 	}
-	state, shown, err := f.prepare(ctx, t, confirmed)
+	answer, release := f.Port.Lease(ctx)
+	defer release() // by when the outbox has the first message
+	state, shown, err := f.prepare(answer, t, confirmed)
 	if err != nil {
 		return err
 	}
@@ -112,7 +114,7 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	}
 	var gap error // It costs the subscriber its snapshot, and not what follows.
 	if c.backlog != nil {
-		state, err = f.backlog(ctx, t, upTo)
+		state, err = f.backlog(answer, t, upTo)
 		if isGap(err) {
 			state, gap = nil, err
 		} else if err != nil {
@@ -121,7 +123,7 @@ func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
 	}
 	var first []letter
 	if state != nil {
-		first = append(first, letter{text: message(c.name, state), state: shown})
+		first = append(first, letter{text: state, state: shown})
 	}
 	if t.kind == l4Book {
 		snapshot, err := k.relayOrders(ctx, t)
@@ -166,8 +168,8 @@ func (f *feed) joinAndHold(k *socket, asked *change) (after unit.Height, isRepea
 }
 
 // prepare refuses a subscription if this validator's book is behind.
-// It returns the topic's state, if it has one, as of the confirmed height or later.
-func (f *feed) prepare(ctx context.Context, t topic, height unit.Height) (state any, _ *shownState, _ error) {
+// It returns the message with the topic's state, if it has one, as of the confirmed height or later.
+func (f *feed) prepare(ctx context.Context, t topic, height unit.Height) (state []byte, _ *shownState, _ error) {
 	c := channels[t.kind]
 	if c.state != nil {
 		if err := f.Port.AwaitBook(ctx, height); err != nil {
@@ -189,25 +191,27 @@ func (f *feed) prepare(ctx context.Context, t topic, height unit.Height) (state 
 	if err != nil {
 		return nil, nil, gate.ErrCatchingUp
 	}
-	err = f.Port.Query(ctx, func(ctx context.Context) (err error) {
-		state, err = c.state(f.presenter, p, t)
-		return err
-	})
+	state, err = f.Port.Answer(ctx, func(context.Context) ([]byte, error) { return c.messageOf(c.state(f.presenter, p, t)) })
 	return state, &shownState{t, height, confirmed.Time}, err
 }
 
 // backlog is the snapshot of a channel of events: the latest up to a height.
-func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (snapshot any, err error) {
+func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) ([]byte, error) {
 	patience, cancel := context.WithTimeout(ctx, f.times.trail)
 	defer cancel()
 	if f.History.Await(patience, upTo) != nil {
 		return nil, errNoHistory
 	}
-	err = f.Port.Query(ctx, func(ctx context.Context) (err error) {
-		snapshot, err = channels[t.kind].backlog(f.presenter, ctx, t, upTo)
-		return err
-	})
-	return snapshot, err
+	c := channels[t.kind]
+	return f.Port.Answer(ctx, func(ctx context.Context) ([]byte, error) { return c.messageOf(c.backlog(f.presenter, ctx, t, upTo)) })
+}
+
+// messageOf is nil if there is nothing to say.
+func (c *channel) messageOf(data any, err error) ([]byte, error) {
+	if data == nil || err != nil {
+		return nil, err
+	}
+	return message(c.name, data), nil
 }
 
 func (f *feed) join(k *socket, t topic) error {

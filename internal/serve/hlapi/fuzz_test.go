@@ -30,7 +30,9 @@ func FuzzInfo(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"type":"userFillsByTime","user":"%v","startTime":18446744073709551615,"endTime":1}`, ana.Address()))
 	f.Add(fmt.Appendf(nil, `{"type":"orderStatus","user":"%v","oid":18446744073709551615}`, ana.Address()))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		reply, err := v.server.info(t.Context(), body)
+		ctx, release := v.server.Port.Lease(t.Context())
+		defer release()
+		reply, err := v.server.info(ctx, body)
 		if (err == nil && !json.Valid(reply)) || (err != nil && refusal.CodeOf(err) == refusal.None) {
 			t.Errorf("neither JSON nor a refusal: %s, %v", reply, err)
 		}

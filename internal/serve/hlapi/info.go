@@ -141,7 +141,8 @@ func (s *Server) info(ctx context.Context, body []byte) (json.RawMessage, error)
 	return s.ask(ctx, &q)
 }
 
-func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err error) {
+// ask needs a context with a lease: see api.Port.Lease.
+func (s *Server) ask(ctx context.Context, q *query) (json.RawMessage, error) {
 	how, err := replyTo(q.Type)
 	if err != nil {
 		return nil, err
@@ -167,23 +168,21 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 			return nil, err
 		}
 	}
-	answer := func(ctx context.Context) (err error) {
+	answer := func(ctx context.Context) (_ []byte, err error) {
 		if r.present, err = s.now(); err != nil {
-			return err
+			return nil, err
 		}
 		data, err := how.answer(s.presenter, ctx, r)
-		if err == nil {
-			text = encode(data)
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return encode(data), nil
 	}
 	switch {
 	case q.Type == "orderStatus":
-		err = s.Port.Search(ctx, answer)
+		return s.Port.Search(ctx, answer)
 	case how.costly:
-		err = s.Port.Query(ctx, answer)
-	default:
-		err = answer(ctx)
+		return s.Port.Answer(ctx, answer)
 	}
-	return text, err
+	return answer(ctx)
 }

@@ -22,8 +22,9 @@ const (
 	l4Book = "l4Book"
 	// ordersPerFrame is how much of a snapshot is encoded at once.
 	ordersPerFrame = 200
-	// longestSnapshotTurn is how long a slow reader keeps others waiting for their snapshots.
+	// A snapshot's turn ends after longestSnapshotTurn, or once its reader has kept it waiting for snapshotStall at a time.
 	longestSnapshotTurn = 2 * time.Second
+	snapshotStall       = 100 * time.Millisecond
 )
 
 type l4Order struct {
@@ -101,43 +102,59 @@ func (k *socket) relayOrders(ctx context.Context, t topic) (letter, error) {
 	k.feed.mu.Lock()
 	k.relays[t] = stop
 	k.feed.mu.Unlock()
-	endTurn, err := k.feed.awaitSnapshotTurn(ctx, longestSnapshotTurn)
+	turn, err := k.feed.awaitSnapshotTurn(ctx)
 	if err != nil {
 		return letter{}, err
 	}
 	snapshot, updates, err := k.Port.FollowOrders(ctx, t.market)
 	if err != nil {
-		endTurn()
+		turn.end()
 		return letter{}, err
 	}
 	record, err := k.blockOf(snapshot.Height)
 	if err != nil {
-		endTurn()
+		turn.end()
 		return letter{}, errNoBook
 	}
 	r := &orderRelay{k, t, ctx, updates}
 	k.relaying.Go(k.contained(r.run))
+	turn.stall.Reset(snapshotStall) // The socket's writer may be stuck on an earlier message.
 	return letter{write: func(w io.Writer) error {
-		defer endTurn()
-		return r.writeSnapshot(w, snapshot, k.timeOf(record))
+		defer turn.end()
+		turn.stall.Stop()
+		return r.writeSnapshot(turn.watch(w), snapshot, k.timeOf(record))
 	}}, nil
 }
 
 // awaitSnapshotTurn lets only a few snapshots be written at once, and each is taken when its turn comes. If a crowd's
 // were written side by side, all would finish late, behind more updates than a socket may have queued.
-func (f *feed) awaitSnapshotTurn(ctx context.Context, longest time.Duration) (end func(), _ error) {
-	select {
-	case f.snapshots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (f *feed) awaitSnapshotTurn(ctx context.Context) (snapshotTurn, error) {
+	end, ok := f.snapshots.Begin(ctx)
+	if !ok {
+		return snapshotTurn{}, ctx.Err()
 	}
-	end = sync.OnceFunc(func() { <-f.snapshots })
-	time.AfterFunc(longest, end)
-	return end, nil
+	end = sync.OnceFunc(end)
+	time.AfterFunc(longestSnapshotTurn, end)
+	return snapshotTurn{end: end, stall: time.AfterFunc(longestSnapshotTurn, end)}, nil
+}
+
+// A snapshotTurn only paces a snapshot, which is written to its end even if the turn ends first.
+type snapshotTurn struct {
+	end   func()
+	stall *time.Timer // calls end
+}
+
+// watch ends the turn if a write to w takes too long.
+func (t snapshotTurn) watch(w io.Writer) func([]byte) (int, error) {
+	return func(p []byte) (int, error) {
+		t.stall.Reset(snapshotStall)
+		defer t.stall.Stop()
+		return w.Write(p)
+	}
 }
 
 // writeSnapshot encodes as it goes, since the message may be far larger than an outbox.
-func (r *orderRelay) writeSnapshot(w io.Writer, snapshot *mirror.Snapshot, at unit.Time) error {
+func (r *orderRelay) writeSnapshot(write func([]byte) (int, error), snapshot *mirror.Snapshot, at unit.Time) error {
 	k, market := r.socket, r.topic.market
 	text := fmt.Appendf(nil, `{"channel":%q,"data":{"Snapshot":{"coin":%s,"time":%d,"height":%d,"levels":[[`,
 		l4Book, encode(k.coin(market)), millis(at), snapshot.Height)
@@ -152,7 +169,7 @@ func (r *orderRelay) writeSnapshot(w io.Writer, snapshot *mirror.Snapshot, at un
 				separator = ","
 			}
 		})
-		_, err := w.Write(text)
+		_, err := write(text)
 		if err := cmp.Or(err, k.life.Err()); err != nil {
 			return err
 		}
@@ -161,7 +178,7 @@ func (r *orderRelay) writeSnapshot(w io.Writer, snapshot *mirror.Snapshot, at un
 	if side == unit.Buy {
 		text = append(text, "],["...)
 	}
-	_, err := w.Write(append(text, "]]}}}"...))
+	_, err := write(append(text, "]]}}}"...))
 	return err
 }
 

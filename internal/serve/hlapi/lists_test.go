@@ -86,7 +86,7 @@ func TestASnapshotShowsNothingThatItsEventsWillBring(t *testing.T) {
 	v.rest(ana, cancel(shortLived.ID(0)), cancel(shortTWAP.ID(0)), cancel(oldTWAP.ID(0)))
 
 	snapshotOf := func(kind string) reading {
-		return reading{t: t, text: encode(must(v.server.feed.backlog(t.Context(), topic{kind: kind, user: ana.Address()}, upTo)))}
+		return reading{t: t, text: encode(must(channels[kind].backlog(v.server.presenter, t.Context(), topic{kind: kind, user: ana.Address()}, upTo)))}
 	}
 	snapshotOf("userHistoricalOrders").
 		has("orderHistory.#", 1, "orderHistory.0.order.oid", old.ID(0), "orderHistory.0.status", "open", "orderHistory.0.order.sz", 2)
@@ -123,7 +123,7 @@ func TestASnapshotIsAsItWouldHaveBeenAtItsBlockOrIsRefused(t *testing.T) {
 			v.commit()
 			_, upTo := v.Ledger()
 			snapshotOf := func(kind string) (any, error) {
-				return v.server.feed.backlog(t.Context(), topic{kind: kind, user: ana.Address()}, upTo)
+				return channels[kind].backlog(v.server.presenter, t.Context(), topic{kind: kind, user: ana.Address()}, upTo)
 			}
 			want := string(encode(must(snapshotOf("userHistoricalOrders"))))
 			c.later(v, orders)

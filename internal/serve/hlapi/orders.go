@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -164,20 +166,29 @@ func fromBook(o *match.OpenOrder) openOrder {
 	return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order), Cut: o.Cut}, bracket: o.Bracket}
 }
 
-func (s *presenter) openOrders(_ context.Context, r request) (any, error) {
-	open, err := s.open(r.user)
+// openToList is open for a query that lists them all.
+func (s *presenter) openToList(ctx context.Context, user unit.Address) ([]openOrder, error) {
+	open, err := s.open(user)
+	if err := cmp.Or(err, api.Reserve(ctx, len(open))); err != nil {
+		return nil, err
+	}
+	return open, nil
+}
+
+func (s *presenter) openOrders(ctx context.Context, r request) (any, error) {
+	open, err := s.openToList(ctx, r.user)
 	return each(open, func(o *openOrder) briefOrder { return brief(s.describeOpen(o)) }), err
 }
 
-func (s *presenter) frontendOpenOrders(_ context.Context, r request) (any, error) {
-	open, err := s.open(r.user)
+func (s *presenter) frontendOpenOrders(ctx context.Context, r request) (any, error) {
+	open, err := s.openToList(ctx, r.user)
 	return each(open, s.describeOpen), err
 }
 
 // historicalOrders lists the open orders and then the last to end. It reads
 // them in that order, so that one which ends meanwhile is not lost.
 func (s *presenter) historicalOrders(ctx context.Context, r request) (any, error) {
-	open, err := s.open(r.user)
+	open, err := s.openToList(ctx, r.user)
 	if err != nil {
 		return nil, err
 	}

@@ -83,6 +83,8 @@ func (k *socket) gaps() (gapped []topic, getsNews bool) {
 
 // canServe reports whether a subscription would now get its snapshot.
 func (f *feed) canServe(ctx context.Context, t topic) bool {
+	ctx, release := f.Port.Lease(ctx)
+	defer release()
 	confirmed, err := f.Port.ConfirmCurrent(ctx)
 	if err == nil {
 		_, _, err = f.prepare(ctx, t, confirmed)

@@ -348,6 +348,8 @@ func (k *socket) postInfo(ctx context.Context, c *command) {
 	}
 	k.work.Go(k.contained(func() {
 		defer k.waiting.refund(weight)
+		ctx, release := k.Port.Lease(ctx)
+		defer release() // by when the outbox has the answer
 		if reply, err := k.askInTurn(ctx, payload); err != nil {
 			k.answer(id, "error", k.failureOf(err).Response)
 		} else {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -206,8 +208,15 @@ func (r *Record) WithdrawalTree() merkle.Tree {
 
 // FillsOf lists the sequences of an account's fills, in order.
 func (r *Record) FillsOf(account unit.Address) []uint32 {
-	index := r.fillsByAccount.get(func() fillIndex { return newFillIndex(r.Fills) })
-	return index.sequencesOf(account)
+	return slices.Collect(r.FillsFrom(account, 0))
+}
+
+// FillsFrom yields those from a sequence on. If that fill is the account's, it takes no time to pass the earlier ones.
+func (r *Record) FillsFrom(account unit.Address, first uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		index := r.fillsByAccount.get(func() fillIndex { return newFillIndex(r.Fills) })
+		index.visit(account, first, yield)
+	}
 }
 
 // lazy is a value that its first reader builds for all. A validator that

@@ -46,13 +46,27 @@ func (x *fillIndex) chainOf(account *unit.Address) *party {
 	return &x.first[maphash.Bytes(fillSeed, account[:])&uint64(len(x.first)-1)]
 }
 
-// sequencesOf lists a fill once, even if the account is on both of its sides.
-func (x *fillIndex) sequencesOf(account unit.Address) (sequences []uint32) {
-	for p := *x.chainOf(&account); p != 0; p = x.next[p] {
-		isListed := len(sequences) > 0 && sequences[len(sequences)-1] == p.sequence()
-		if !isListed && x.account(p).Is(&account) {
-			sequences = append(sequences, p.sequence())
+// visit gives a fill once, even if the account is on both of its sides.
+func (x *fillIndex) visit(account unit.Address, first uint32, yield func(sequence uint32) bool) {
+	for p := x.start(&account, first); p != 0; p = x.next[p] {
+		if p.sequence() < first || !x.account(p).Is(&account) {
+			continue
+		}
+		if !yield(p.sequence()) {
+			return
+		}
+		first = p.sequence() + 1
+	}
+}
+
+// start is a party in the account's chain that none of its fills from a sequence on comes before.
+func (x *fillIndex) start(account *unit.Address, first uint32) party {
+	if int(first) < len(x.fills) {
+		for p := party(2*first + 1); p.sequence() == first; p++ {
+			if x.account(p).Is(account) {
+				return p
+			}
 		}
 	}
-	return sequences
+	return *x.chainOf(account)
 }

@@ -12,12 +12,15 @@ const PAGE_OF_FILLS = 100;
 
 export function BlockPage({ height }: { height: number }) {
   const { client, genesis } = useSession();
-  const [shown, setShown] = useState(PAGE_OF_FILLS);
+  const [first, setFirst] = useState(0);
   const proved = usePoll(ONCE, (client, options) => client.block(height, options), [height]);
-  const claimed = usePoll(ONCE, (client, options) => client.query.getBlock({ height: BigInt(height) }, options), [height]);
+  const page = { height: BigInt(height), fromSequence: first, limit: PAGE_OF_FILLS };
+  const claimed = usePoll(ONCE, (client, options) => client.query.getBlock(page, options), [height, first]);
   const charters = usePoll(ONCE, (client, options) => client.charters(options), []);
   const block = proved.data;
   const header = block?.header;
+  // An earlier release knows no pages, and gives every fill.
+  const isOnPage = ({ sequence }: { sequence: number }) => sequence >= first && sequence < first + PAGE_OF_FILLS;
   return (
     <main className="page">
       <h1>
@@ -62,7 +65,7 @@ export function BlockPage({ height }: { height: number }) {
           </h2>
           <Table
             what="fills"
-            answer={narrow(claimed, ({ fills }) => fills.slice(0, shown))}
+            answer={narrow(claimed, ({ fills }) => fills.filter(isOnPage))}
             empty="The validator lists none, though the block has some."
             headings={["<Fill", "<Market", "<Kind", "<Taker's side", "Price", "Size", "Taker", "Maker"]}
           >
@@ -81,7 +84,10 @@ export function BlockPage({ height }: { height: number }) {
               </tr>
             )}
           </Table>
-          {header.fills.count > shown && <button onClick={() => setShown(shown + PAGE_OF_FILLS)}>Show more</button>}
+          {first > 0 && <button onClick={() => setFirst(first - PAGE_OF_FILLS)}>Earlier fills</button>}
+          {header.fills.count > first + PAGE_OF_FILLS && (
+            <button onClick={() => setFirst(first + PAGE_OF_FILLS)}>Later fills</button>
+          )}
         </section>
       )}
     </main>
