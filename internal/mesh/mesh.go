@@ -61,11 +61,11 @@ type Mesh struct {
 	annex    *Mesh // nil in an annex
 	onDemand bool  // it is an annex
 
-	answerEnquiry     func(question []byte) []byte
-	answerStranger    func(question []byte) []byte
-	strangerEnquiring sync.Mutex
-	news              *newsDesk // nil if it takes none
-	busyUntil         instant   // see noteTick
+	answerEnquiry  func(question []byte) []byte
+	answerStranger func(question []byte) []byte
+	strangers      strangerLine
+	news           *newsDesk // nil if it takes none
+	busyUntil      instant   // see noteTick
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

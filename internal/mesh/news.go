@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"strings"
 	"sync"
 	"time"
@@ -62,7 +61,11 @@ func (l *link) tell() error {
 	if err != nil {
 		return err
 	}
-	return answerOn(conn, l.mesh.answerEnquiry)
+	question, err := readQuestion(conn)
+	if err != nil {
+		return err
+	}
+	return writeAnswer(conn, l.mesh.answerEnquiry(question))
 }
 
 func (id *identity) ofNews() *identity {
@@ -81,7 +84,7 @@ type newsDesk struct {
 }
 
 func (d *newsDesk) serve(conn *tls.Conn) error {
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // Those that have none count as one.
+	host := hostOf(conn)
 	question := d.Question()
 	if question == nil || !d.admit(host) {
 		return errors.New("no news is wanted now")

@@ -73,10 +73,10 @@ func TestAStrangersEnquiryGetsOnlyWhatIsMeantForStrangers(t *testing.T) {
 			answer, _ := Enquire(t.Context(), Config{Key: key}, m.Addr().String(), []byte("?")) // A refusal is a hang-up.
 			return string(answer)
 		}
-		m.strangerEnquiring.Lock() // Another stranger has just asked.
+		m.strangers.join("127.0.0.1") // Another stranger at that host is being answered.
 		require.Empty(t, ask(strangerKey))
 		require.Equal(t, "for peers", ask(peerKey))
-		m.strangerEnquiring.Unlock()
+		m.strangers.leave("127.0.0.1")
 		require.Equal(t, want, ask(strangerKey))
 	}
 }

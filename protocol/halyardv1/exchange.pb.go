@@ -4832,8 +4832,14 @@ type GetVaultResponse struct {
 	Vault   *Vault                 `protobuf:"bytes,2,opt,name=vault,proto3" json:"vault,omitempty"`
 	Holders []*VaultHolding        `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	Next    string                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
-	// Oldest first, as far back as this node has valued it.
-	Returns       []*VaultReturn `protobuf:"bytes,5,rep,name=returns,proto3" json:"returns,omitempty"`
+	// These three come only with_returns. The returns are this node's own samples,
+	// oldest first. The older they are, the fewer it keeps.
+	Returns []*VaultReturn `protobuf:"bytes,5,rep,name=returns,proto3" json:"returns,omitempty"`
+	// The deepest fall of a share from an earlier high, in all samples that it has taken.
+	WorstDrawdown string `protobuf:"bytes,6,opt,name=worst_drawdown,json=worstDrawdown,proto3" json:"worst_drawdown,omitempty"`
+	// For how many microseconds of the vault's life it has taken none, as when it was down
+	// or had yet to join. Unless this is 0, the worst drawdown may have been deeper.
+	Unseen        int64 `protobuf:"varint,7,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4901,6 +4907,20 @@ func (x *GetVaultResponse) GetReturns() []*VaultReturn {
 		return x.Returns
 	}
 	return nil
+}
+
+func (x *GetVaultResponse) GetWorstDrawdown() string {
+	if x != nil {
+		return x.WorstDrawdown
+	}
+	return ""
+}
+
+func (x *GetVaultResponse) GetUnseen() int64 {
+	if x != nil {
+		return x.Unseen
+	}
+	return 0
 }
 
 // A share of something is a decimal: "0.1" is a tenth.
@@ -9897,13 +9917,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05vault\x18\x01 \x01(\tR\x05vault\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
-	"\fwith_returns\x18\x04 \x01(\bR\vwithReturns\"\xce\x01\n" +
+	"\fwith_returns\x18\x04 \x01(\bR\vwithReturns\"\x8d\x02\n" +
 	"\x10GetVaultResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
 	"\x05vault\x18\x02 \x01(\v2\x11.halyard.v1.VaultR\x05vault\x122\n" +
 	"\aholders\x18\x03 \x03(\v2\x18.halyard.v1.VaultHoldingR\aholders\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x121\n" +
-	"\areturns\x18\x05 \x03(\v2\x17.halyard.v1.VaultReturnR\areturns\"\x91\x04\n" +
+	"\areturns\x18\x05 \x03(\v2\x17.halyard.v1.VaultReturnR\areturns\x12%\n" +
+	"\x0eworst_drawdown\x18\x06 \x01(\tR\rworstDrawdown\x12\x16\n" +
+	"\x06unseen\x18\a \x01(\x03R\x06unseen\"\x91\x04\n" +
 	"\x05Vault\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

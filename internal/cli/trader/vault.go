@@ -62,17 +62,31 @@ func showVaultCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		v, drawdown := r.GetVault(), unit.Decimal(0)
-		for _, point := range r.Returns {
-			fall, _ := parseShare(point.Drawdown)
-			drawdown = max(drawdown, fall)
-		}
+		v := r.GetVault()
+		drawdown, lack := worstDrawdown(r)
 		terms := newTable("EQUITY", "SHARE PRICE", "WORST DRAWDOWN", "LEADER HOLDS", "LOCK", "COMMISSION", "COST LIMIT", "LOSS LIMIT")
-		terms.add(cents(v.GetEquity()), v.GetSharePrice(), percent(drawdown.String()), percent(v.GetLeaderShare()), unit.Time(v.GetLock()).Duration(),
+		terms.add(cents(v.GetEquity()), v.GetSharePrice(), drawdown, percent(v.GetLeaderShare()), unit.Time(v.GetLock()).Duration(),
 			percent(v.GetCommission()), percent(v.GetCostLimit()), percent(v.GetLossLimit()))
 		heading := Printable(fmt.Sprintf("%q, led by %s: %q", v.GetName(), v.GetLeader(), v.GetDescription()))
-		return s.report(r, "%s\n\n%s\n\n%s%s", heading, terms.or(""), holdingsTable("HOLDER", r.Holders).or(""), when(r.Next != "", "\nThere are more holders."))
+		return s.report(r, "%s\n\n%s%s\n\n%s%s", heading, terms.or(""), lack, holdingsTable("HOLDER", r.Holders).or(""), when(r.Next != "", "\nThere are more holders."))
 	})
+}
+
+// worstDrawdown gives the figure, and a line that says what it lacks, if anything.
+func worstDrawdown(r *halyardv1.GetVaultResponse) (figure, lack string) {
+	switch {
+	case r.Unseen > 0:
+		const text = "\nThis node has no prices for %v of the vault's life, so the worst drawdown may have been deeper. Ask another with --via."
+		return "at least " + percent(r.WorstDrawdown), fmt.Sprintf(text, unit.Time(r.Unseen).Duration().Round(time.Second))
+	case r.WorstDrawdown != "":
+		return percent(r.WorstDrawdown), ""
+	}
+	var worst unit.Decimal
+	for _, point := range r.Returns {
+		fall, _ := parseShare(point.Drawdown)
+		worst = max(worst, fall)
+	}
+	return "at least " + percent(worst.String()), "\nThis node runs an earlier release, which does not say whether its record is whole."
 }
 
 // holdingsTable has a first column of each HOLDER, or else of each vault.

@@ -182,6 +182,7 @@ func TestBadQueriesGetStableCodes(t *testing.T) {
 	v.Behind.Store(true)
 	equal(t, "depth with no book", connect.CodeOf(failure(t, c.GetDepth, &pb.GetDepthRequest{Market: "M0"})), connect.CodeUnavailable)
 	equal(t, "old prices", refusalIn(failure(t, c.GetMarkets, &pb.GetMarketsRequest{})).GetCode(), "catching_up")
+	equal(t, "a receipt that it lacks", refusalIn(failure(t, c.GetWithdrawal, &pb.GetWithdrawalRequest{Number: 1})).GetCode(), "catching_up")
 	equal(t, "the newest block", refusalIn(failure(t, c.GetBlock, &pb.GetBlockRequest{})).GetCode(), "catching_up")
 	equal(t, "an account that may exist by now", refusalIn(failure(t, c.GetAccount, &pb.GetAccountRequest{Account: account(1).String()})).GetCode(), "catching_up")
 }

@@ -114,15 +114,28 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 	})
 }
 
+// GetWithdrawal gives any receipt that the node has. It denies one only at a confirmed height.
 func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
+	response, err := x.getWithdrawal(ctx, request)
+	if !errors.Is(err, archive.ErrNoWithdrawal) {
+		return response, err
+	}
+	height, err := x.confirmCurrent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if response, err = x.getWithdrawal(ctx, request); errors.Is(err, archive.ErrNoWithdrawal) {
+		return nil, &refusalAt{refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", height), height}
+	}
+	return response, err
+}
+
+func (x *exchange) getWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
 	return query(ctx, x, func(ctx context.Context) (*pb.GetWithdrawalResponse, error) {
-		height := x.archive.Height()
 		mayLackIt := x.archive.MayLackReceipt(request.Msg.Number)
 		record, index, err := x.findWithdrawal(request.Msg)
 		if errors.Is(err, archive.ErrNoWithdrawal) && mayLackIt {
 			return nil, refusal.Errorf(refusal.CatchingUp, "this node has missed some receipts, and has not got them since; ask another")
-		} else if errors.Is(err, archive.ErrNoWithdrawal) {
-			return nil, &refusalAt{refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", height), height}
 		} else if err != nil {
 			return nil, err
 		}

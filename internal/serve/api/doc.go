@@ -13,7 +13,7 @@
 // Ask by ID if you can, since an ID tells when the order was signed and a client id does not. By client id:
 //
 //   - It gives the newest open order, or else the last to end. It gives a replacement that expired or was dropped before it
-//     could meet the book only if no other order has that client id.
+//     could meet the book only if no other order has that client id. It gives an entry before the exits that share its client id.
 //   - For an unknown client id, any gap at all could hide the order. For a known one, any gap since that order ended could hide
 //     a later one. That includes unfilled_pruned, so after an hour the call refuses, and gives the ID to ask by.
 //   - It refuses rather than search through more than some 100 million of an account's orders. Such searches take turns apart

@@ -69,12 +69,22 @@ func (x *exchange) GetVault(ctx context.Context, request *connect.Request[pb.Get
 		if !request.Msg.WithReturns {
 			return response, nil
 		}
-		valuations, err := x.node.History().Valuations(ctx, address)
-		for _, r := range history.ReturnsOf(valuations) {
-			response.Returns = append(response.Returns, &pb.VaultReturn{Time: int64(r.Time), Growth: r.Growth.String(), Drawdown: r.Drawdown.String()})
-		}
-		return response, err
+		return response, x.addReturns(ctx, response, address)
 	})
+}
+
+func (x *exchange) addReturns(ctx context.Context, response *pb.GetVaultResponse, vault unit.Address) error {
+	valuations, err := x.node.History().Valuations(ctx, vault)
+	if err != nil {
+		return err
+	}
+	drawdown, err := x.node.History().Drawdown(vault)
+	for _, r := range history.ReturnsOf(valuations) {
+		response.Returns = append(response.Returns, &pb.VaultReturn{Time: int64(r.Time), Growth: r.Growth.String(), Drawdown: r.Drawdown.String()})
+		drawdown.Worst = max(drawdown.Worst, r.Drawdown) // An earlier release may have taken that sample.
+	}
+	response.WorstDrawdown, response.Unseen = drawdown.Worst.String(), int64(drawdown.Unseen)
+	return err
 }
 
 func describeVault(v *ledger.VaultView) *pb.Vault {

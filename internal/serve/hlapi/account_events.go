@@ -35,7 +35,7 @@ func (s *presenter) transferEvents(h *happenings, t topic) ([]any, error) {
 }
 
 func (s *presenter) transferBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	transfers, err := backlogOf(ctx, s.History.Transfers, t.user, upTo)
+	transfers, err := backlogOf(ctx, s.payments(), t.user, upTo)
 	return snapshot(ledgerUpdatesField, t, each(transfers, describeTransfer)), err
 }
 

@@ -49,13 +49,14 @@ func (s *describer) describeGroup(group *fillGroup) fill {
 		return s.describeFill(&fills[0])
 	}
 	sum := slices.MinFunc(fills, func(f, g history.Fill) int { return int(f.Sequence) - int(g.Sequence) })
-	sum.Size, sum.Fee, sum.ClosedPnL = 0, 0, 0
+	sum.Size, sum.Fee, sum.BuilderFee, sum.ClosedPnL = 0, 0, 0, 0
 	m := s.spec(sum.Market)
 	var value wide.Int
 	for i := range fills {
 		f := &fills[i]
 		sum.Size += f.Size
 		sum.Fee += f.Fee
+		sum.BuilderFee += f.BuilderFee
 		sum.ClosedPnL += f.ClosedPnL
 		value = value.Add(valueOf(m, f.Price, f.Size))
 	}

@@ -180,6 +180,9 @@ func (s *presenter) happeningsOf(ctx context.Context, height unit.Height) (h *ha
 		h.trades[t.Market] = append(h.trades[t.Market], t)
 	}
 	for _, t := range h.block.Transfers() {
+		if !isPayment(&t) {
+			continue
+		}
 		h.transfers[t.From] = append(h.transfers[t.From], t)
 		h.transfers[t.To] = append(h.transfers[t.To], t)
 	}

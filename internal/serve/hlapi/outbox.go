@@ -29,7 +29,8 @@ type letter struct {
 	// write, if set, takes the place of text for a message that is too large to be held.
 	write func(io.Writer) error
 	// edition, if set, pays for the text.
-	edition *edition
+	edition       *edition
+	answersAction bool // see last_words.go
 	// farewell, if set, makes this no message, but the socket's end for that reason.
 	farewell error
 }

@@ -281,8 +281,15 @@ func (s *presenter) userFunding(ctx context.Context, r request) (any, error) {
 }
 
 func (s *presenter) ledgerUpdates(ctx context.Context, r request) (any, error) {
-	transfers, err := inSpan(ctx, s.History.Transfers, r.user, r)
+	transfers, err := inSpan(ctx, s.payments(), r.user, r)
 	return each(transfers, describeTransfer), err
+}
+
+// isPayment is false of the issue of shares for a deposit that has waited, which Hyperliquid's clients would take for a second deposit.
+func isPayment(t *history.Transfer) bool { return !t.IssuesShares() }
+
+func (s *presenter) payments() source[unit.Address, history.Transfer] {
+	return only(s.History.Transfers, isPayment)
 }
 
 func describeTransfer(t *history.Transfer) object {

@@ -62,6 +62,8 @@ type socket struct {
 	posts      *semaphore.Weighted
 	unanswered atomic.Int64 // the posted actions that wait for their answers, and keep it from being idle
 	work       sync.WaitGroup
+	handling   sync.Mutex // is held by the reader while it handles a message
+	lastWords  lastWords
 	// endSoon starts the one timer that a refused subscription sets.
 	endSoon sync.Once
 	// retrying starts retryGaps.
@@ -118,6 +120,7 @@ func (k *socket) serve(ctx context.Context) {
 	k.conn.SetReadLimit(maxRequestBytes)
 	k.work.Go(k.contained(func() { k.end(k.read(ctx)) }))
 	k.contained(func() { k.end(k.write(ctx)) })()
+	k.sayLastWords()
 	k.outbox.close()
 	if e, ok := errors.AsType[*refusal.Error](context.Cause(ctx)); ok {
 		const maxReason = 123 // that a close frame can carry
@@ -148,6 +151,7 @@ func (k *socket) contained(work func()) func() {
 // queue adds a message for the writer's next turn.
 func (k *socket) queue(l letter) {
 	if !k.outbox.put(l) {
+		k.lastWords.keep(l)
 		k.end(errSlowReader)
 	}
 }
@@ -189,7 +193,9 @@ func (k *socket) write(ctx context.Context) error {
 
 func (k *socket) writeAll(ctx context.Context, letters []letter) error {
 	newest := newestStates(letters)
-	for _, l := range letters {
+	defer func() { k.lastWords.keep(letters...) }()
+	for ; len(letters) > 0; letters = letters[1:] {
+		l := letters[0]
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -272,8 +278,11 @@ type command struct {
 
 // handle returns the limit that the message counts against, or nil for an action that the gate took.
 func (k *socket) handle(ctx context.Context, text []byte) *rate.Limiter {
+	k.handling.Lock()
+	defer k.handling.Unlock()
 	var c command
 	switch err := decode(text, &c); {
+	case ctx.Err() != nil: // It could not be answered.
 	case err != nil:
 		k.complain(k.failureOf(err).Response, nil)
 	case c.Method == "ping":
@@ -378,10 +387,12 @@ func (k *socket) answer(id json.RawMessage, kind string, payload any) {
 		Type    string `json:"type"`
 		Payload any    `json:"payload"`
 	}
-	k.send(message("post", struct {
+	text := message("post", struct {
 		ID       json.RawMessage `json:"id"`
 		Response response        `json:"response"`
-	}{id, response{kind, payload}}))
+	}{id, response{kind, payload}})
+	k.queue(letter{text: text, answersAction: kind == "action"})
+	signal(k.outbox.ready)
 }
 
 func message(channel string, data any) []byte {

@@ -23,7 +23,7 @@ func describeVaultMovement(t *ledger.Transfer) object {
 		return object{"type": "vaultCreate", "vault": t.To, "usdc": amount, "fee": "0.0"}
 	case t.Kind == envelope.VaultDistribute:
 		return object{"type": "vaultDistribution", "vault": t.From, "usdc": amount}
-	case t.Kind == envelope.VaultDeposit && t.To == unit.Address{}, t.IssuesShares():
+	case t.Kind == envelope.VaultDeposit && t.To == unit.Address{}:
 		return object{"type": "vaultDeposit", "vault": other, "usdc": amount}
 	case t.Kind == envelope.VaultDeposit && !t.IsRefund:
 		return object{"type": "vaultDeposit", "vault": t.To, "usdc": amount}

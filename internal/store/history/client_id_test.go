@@ -158,3 +158,28 @@ func TestAnOrderIsFoundByItsIDHoweverLongItLived(t *testing.T) {
 		}
 	}
 }
+
+func TestExitsDoNotHideTheEntryWhoseNameTheyShare(t *testing.T) {
+	c := newChain(t, 1, minute)
+	v := c.validator(forever).run()
+	shared, other := unit.ClientID{7}, unit.ClientID{8}
+	enter := func(entryName, exitName unit.ClientID) unit.ID {
+		c.act(unit.Second, "ben", testkit.Place(envelope.Order{Side: unit.Sell, Price: c.price, Size: 100, Expiry: 1000}))
+		exit := func(trigger envelope.Trigger, at unit.Ticks) envelope.Order {
+			return envelope.Order{Trigger: trigger, TriggerPrice: at, Price: at, Expiry: 1000, ClientID: exitName}
+		}
+		entry := envelope.Order{Side: unit.Buy, Price: c.price, Size: 100, Expiry: 1000, ClientID: entryName}
+		return c.actFor(ana, envelope.Bracket(entry, exit(envelope.Stop, c.price-5000), exit(envelope.TakeProfit, c.price+5000))...)
+	}
+	expect := func(when string, id unit.ID, status block.Status) {
+		t.Helper()
+		if o, _, err := v.follow().OrderByClientID(t.Context(), ana, shared); o.ID != id || o.Status != status {
+			t.Errorf("%s: found %+v, %v; want order %d, %v", when, o, err, id, status)
+		}
+	}
+	entry := enter(shared, shared)
+	expect("while the exits are armed", entry, block.Filled)
+	c.actFor(ana, envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: shared}})
+	expect("once they are cancelled", entry, block.Filled)
+	expect("when a later entry's exits have the name to themselves", enter(other, shared)+2, block.Armed)
+}

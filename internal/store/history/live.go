@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -137,6 +138,16 @@ func (x *Index) Updates(ctx context.Context, h unit.Height) (*Updates, error) {
 		return nil, err
 	}
 	return &Updates{Height: h, Time: r.Time, Reset: r.Header.Reset, index: x, book: book}, nil
+}
+
+// AccountsWith lists those of which an order or an action had that reason in the block.
+func (u *Updates) AccountsWith(reason refusal.Code) (accounts []unit.Address) {
+	for _, s := range u.book.Statements {
+		if slices.ContainsFunc(s.Outcomes, func(o block.Outcome) bool { return o.Reason == reason }) {
+			accounts = append(accounts, s.Account)
+		}
+	}
+	return accounts
 }
 
 // Orders lists each time that one of an account's orders was armed, came to rest

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -73,16 +74,39 @@ func (x *Index) windowOf(first unit.ID, count int) window {
 //
 // A maker keeps one name across replacements. So a replacement that never met the book is given only if no
 // other order has the name: it would otherwise hide the order that filled just before it.
+// Nor do exits hide their entry, whose name some clients give them too.
 func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name unit.ClientID) (Order, bool, error) {
 	if name == (unit.ClientID{}) {
 		return Order{}, false, nil
 	}
+	last, found, err := x.lastNamed(ctx, account, name, func(*Order) bool { return true })
+	if !found || last.Link != envelope.EntryExit {
+		return last, found, err
+	}
+	// An entry is signed just before its exits. An exit that has replaced another has no such neighbour.
+	const mostExits = 2
+	isEntry := func(o *Order) bool { return o.Link == envelope.Entry }
+	before, _ := x.OrdersWithIDs(ctx, account, last.ID-mostExits, mostExits) // The search by name has any doubt that matters.
+	before = slices.DeleteFunc(before, func(o Order) bool { return !isEntry(&o) })
+	if len(before) > 0 && slices.MaxFunc(before, func(o, p Order) int { return cmp.Compare(o.ID, p.ID) }).ClientID != name {
+		return last, true, nil
+	}
+	entry, found, err := x.lastNamed(ctx, account, name, func(o *Order) bool { return o.Link != envelope.EntryExit })
+	if found && !isEntry(&entry) || !found && (err == nil || errors.Is(err, ErrForgotten)) {
+		return last, true, nil
+	}
+	return entry, found, err
+}
+
+// lastNamed is OrderByClientID among the orders that count, with no regard for brackets.
+func (x *Index) lastNamed(ctx context.Context, account unit.Address, name unit.ClientID, counts func(*Order) bool) (Order, bool, error) {
 	newestFirst := window{to: endOfTime, name: name}
-	last, found, err := x.find(ctx, account, newestFirst, func(o *Order) bool { return o.ClientID == name })
+	isNamed := func(o *Order) bool { return o.ClientID == name && counts(o) }
+	last, found, err := x.find(ctx, account, newestFirst, isNamed)
 	if !found || !last.IsVoidReplacement {
 		return last, found, err
 	}
-	placed, found, err := x.find(ctx, account, newestFirst, func(o *Order) bool { return o.ClientID == name && !o.IsVoidReplacement })
+	placed, found, err := x.find(ctx, account, newestFirst, func(o *Order) bool { return isNamed(o) && !o.IsVoidReplacement })
 	if !found && (err == nil || errors.Is(err, ErrForgotten)) {
 		return last, true, nil
 	}

@@ -1,9 +1,6 @@
 package history
 
-import (
-	"github.com/halyard-exchange/halyard/internal/core/wide"
-	"github.com/halyard-exchange/halyard/protocol/unit"
-)
+import "github.com/halyard-exchange/halyard/protocol/unit"
 
 // A Return says how a vault's holders have done up to some time.
 type Return struct {
@@ -19,8 +16,7 @@ func ReturnsOf(valuations []Valuation) (returns []Return) {
 	for i := range valuations {
 		if v := &valuations[i]; v.IsVault {
 			highest = max(highest, v.SharePrice)
-			drawdown := wide.Floor(wide.Of(highest-v.SharePrice), wide.Of[int64](unit.Million), wide.Of(highest))
-			returns = append(returns, Return{Time: v.Time, Growth: v.SharePrice, Drawdown: unit.Decimal(drawdown.Int64())})
+			returns = append(returns, Return{Time: v.Time, Growth: v.SharePrice, Drawdown: fallOf(v.SharePrice, highest)})
 		}
 	}
 	return returns

@@ -261,6 +261,9 @@ func (s *sampler) store(
 	for _, account := range accounts {
 		v, err := value(account)
 		v.notePrice(state, account)
+		if err == nil && v.IsVault {
+			err = s.putDrawdown(b, state, height, account)
+		}
 		if err = cmp.Or(err, putValuation(b, account, &v)); err != nil {
 			return err
 		}

@@ -119,12 +119,15 @@ function Returns({ address }: { address: Address }) {
   const answer = usePoll(SLOW, (client, options) => vaultAt(client, address, true, options), [address]);
   const returns = answer.data?.returns;
   const points = useMemo(() => returns?.map(({ time, growth }) => ({ micros: time, value: Number(growth) - 1 })), [returns]);
-  const worst = returns?.reduce((worst, { drawdown }) => Math.max(worst, Number(drawdown)), 0);
+  const worst = returns?.reduce((worst, { drawdown }) => Math.max(worst, Number(drawdown)), Number(answer.data?.worstDrawdown));
+  // An earlier release gives no worstDrawdown, and does not say what it has missed.
+  const isWhole = answer.data?.unseen === 0n && answer.data.worstDrawdown !== "";
+  const lack = "This node has no prices for part of the vault's life, so the fall may have been deeper";
   return (
     <section className="card" aria-label="Return over time">
       <Facts layout="strip">
-        <Fact label="Worst drawdown" hint="The deepest fall from a high, in the history that this validator has">
-          {returns?.length ? percent(worst!) : "–"}
+        <Fact label="Worst drawdown" hint={isWhole ? "The deepest fall from a high" : lack}>
+          {returns?.length ? `${isWhole ? "" : "at least "}${percent(worst!)}` : "–"}
         </Fact>
       </Facts>
       <TimeChart points={points} format={percent} step={0.0001} />
