@@ -54,7 +54,7 @@ type Log struct {
 	lentLimit   int // maxLentBytes, likewise
 	segmentSize int // segmentBytes, except in tests
 
-	writing    sync.Mutex // held while a record is written; it is taken before mu
+	writing    fairLock // held while a record is written; it is taken before mu
 	buffer     *bufio.Writer
 	packed     []byte   // scratch for lay
 	out        vfs.File // the file of the current segment, or nil
@@ -108,7 +108,8 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 
 func newLog(disk vfs.FS, dir string) *Log {
 	return &Log{
-		disk: disk, dir: dir, openLimit: maxOpenBytes, lentLimit: maxLentBytes, segmentSize: segmentBytes,
+		writing: make(fairLock, 1),
+		disk:    disk, dir: dir, openLimit: maxOpenBytes, lentLimit: maxLentBytes, segmentSize: segmentBytes,
 		buffer: bufio.NewWriterSize(nil, bufferBytes),
 		places: placeIndex{}, checkpoint: math.MaxUint64, snapshot: math.MaxUint64, awaited: math.MaxUint64,
 	}
