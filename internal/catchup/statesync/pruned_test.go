@@ -192,3 +192,33 @@ func TestAnEmptyDiskDoesNotKeepAHaltedChainWaiting(t *testing.T) {
 		time.Sleep(time.Second) // for the messages that are on their way
 	})
 }
+
+// A goingChain commits four blocks a second.
+type goingChain struct {
+	hopefulChain
+	began time.Time
+}
+
+func (c goingChain) Behind() (uint64, bool) {
+	return haltedAt + uint64(4*time.Since(c.began)/time.Second), false
+}
+
+// Such a validator may have taken cancels during a halt, and can carry none until it has a ledger.
+func TestAValidatorDoesNotWaitForABlockThatNobodyHasWhileTheChainGoesOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := testkit.Genesis(4, 1, "ana")
+		all, state := newLedgerNetwork(t, g), ledger.New(g)
+		seeker, donor := all[0], all[1]
+		defer donor.shelf.Stock()
+		donor.onWant(seeker.Self, &transfer.Want{})
+		donor.restock(donor.prepare(Snapshot{haltedAt, state}, true))
+
+		const within = 2 * time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		if _, err := seeker.Seek(ctx, goingChain{hopefulChain{haltedChain{state.Root()}, true}, time.Now()}, 4*haltedAt); err != nil {
+			t.Errorf("it has not jumped after %v: %v", within, err)
+		}
+		time.Sleep(time.Second) // for the messages that are on their way
+	})
+}

@@ -22,8 +22,6 @@ const (
 	// haltedAfter is how long a head must stand for the chain to count as halted.
 	// The head itself is then offered: those who restarted have no earlier ledger.
 	haltedAfter = 3 * time.Second
-	// emptyHaltedAfter takes its place for an asker with no block at all, to which a needless jump costs nothing.
-	emptyHaltedAfter = time.Second
 	// freshOffersAfter is how long it takes for peers to hear a want, write out a ledger, and offer it.
 	// Until then they offer only what they wrote for earlier askers, whose blocks they may have pruned since.
 	freshOffersAfter = 3 * peering.AskEvery / 2
@@ -162,7 +160,7 @@ func (l *Service) lands(ctx context.Context, chain Chain, need *jumpNeed, to Sna
 		return false
 	}
 	// A jump costs the book in memory, so it is made only if the blocks have not come meanwhile.
-	behind, stranded := l.behind(chain, need)
+	behind, stranded := l.behind(chain)
 	if !stranded && behind <= need.farBehind/2 {
 		l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", to.Height)
 		return false
@@ -170,14 +168,11 @@ func (l *Service) lands(ctx context.Context, chain Chain, need *jumpNeed, to Sna
 	return true
 }
 
-// behind is chain.Behind, which waits some seconds for the next block in case it is on its way. A validator with no orders
-// to lose waits less if every peer says that it lacks that block, and the chain has halted and may be waiting for it.
-func (l *Service) behind(chain Chain, need *jumpNeed) (blocks uint64, stranded bool) {
+// behind is chain.Behind, which waits some seconds for the next block in case it is on its way. A validator with no orders to lose
+// does not, if every peer says that it lacks that block. The chain may need it, or it may hold cancels that a pause is waiting for.
+func (l *Service) behind(chain Chain) (blocks uint64, stranded bool) {
 	blocks, stranded = chain.Behind()
-	now := time.Now()
-	need.noteTop(l.Head.Load().Height+unit.Height(blocks), now)
-	hasHalted := need.hasHalted(now) || l.Head.Load().Height == 0 && now.Sub(need.topSince) >= emptyHaltedAfter
-	waitsInVain := blocks > 0 && hasHalted && chain.NextBlockIsGone()
+	waitsInVain := blocks > 0 && chain.NextBlockIsGone()
 	return blocks, stranded || waitsInVain && !l.mayHaveOrders()
 }
 
@@ -187,7 +182,7 @@ func (l *Service) mayHaveOrders() bool {
 }
 
 func (l *Service) targets(chain Chain, need *jumpNeed) (targets, bool) {
-	behind, stranded := l.behind(chain, need)
+	behind, stranded := l.behind(chain)
 	// A book is not worth waiting for once every peer has pruned the block that it needs next.
 	hasOrders := l.mayHaveOrders() && !chain.NextBlockIsGone()
 	head := l.Head.Load().Height
