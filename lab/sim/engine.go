@@ -241,14 +241,16 @@ func (e *engine) awaitProposal(r *round, proposer *machine) bool {
 	arrived := func() bool {
 		return r.proposal != nil && proposer.side == e.side && isFair() && e.mayVoteFor(r.proposal) && isSafe()
 	}
-	wait := rota.Wait{Timeout: e.turn(r.number).Timeout, MaxUnable: e.settings.ProposeTimeout.Duration}
+	wait := rota.Wait{Least: e.rota().Timeout(int32(r.number)), Most: e.timeoutLimit(r.number), MaxUnable: e.settings.ProposeTimeout.Duration}
 	validators := e.genesis.Validators
 	done := func() int64 { return e.world.power(func(m *machine) bool { return r.done[m.id] && m.side == e.side }) }
 	for e.chain.round == r && !arrived() {
-		if wait.Left(3*done() > validators.Power()) == 0 {
+		wait.Match = e.Monitor.MatchTime(int(proposer.id), uint64(r.height))
+		isDone := wait.Left(3*done() > validators.Power()) == 0
+		if isDone {
 			r.done[e.id] = true
 		}
-		quorumIsDone := r.done[e.id] && done() >= validators.Quorum()
+		quorumIsDone := isDone && done() >= validators.Quorum()
 		if quorumIsDone {
 			time.Sleep(e.latency(dice.OneOf(e.machines...))) // The last notice is on its way.
 		}

@@ -76,6 +76,24 @@ func (vs Validators) Sitting() (count int) {
 	return count
 }
 
+// MostSeatsWithin is the most sitting validators that have no more than so much power together.
+func (vs Validators) MostSeatsWithin(power int64) (seats int) {
+	powers := make([]int64, len(vs))
+	for i := range vs {
+		powers[i] = vs[i].Power
+	}
+	slices.Sort(powers)
+	for _, own := range powers {
+		if power -= own; own > 0 && power >= 0 {
+			seats++
+		}
+	}
+	return seats
+}
+
+// MostFaulty is the most seats that faulty validators can hold. With unequal powers that may be nearly all of them.
+func (vs Validators) MostFaulty() int { return vs.MostSeatsWithin(vs.OneHonest() - 1) }
+
 // PowerOf is 0 for a seat that is not listed.
 func (vs Validators) PowerOf(v unit.Validator) int64 {
 	if int(v) >= len(vs) {

@@ -107,7 +107,7 @@ func storedAppHash(s *storage.Stores, height int64, root [32]byte) ([]byte, erro
 
 // openSchedule begins the schedule at the height after a state.
 func (e *Engine) openSchedule(state sm.State) error {
-	e.schedule = newSchedule(state, e.roster)
+	e.schedule = newSchedule(state, e.roster, e.cfg.Validators)
 	if e.cfg.Rota == nil {
 		return nil
 	}

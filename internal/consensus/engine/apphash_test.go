@@ -93,7 +93,7 @@ func TestAValidatorThatCannotWitnessLeavesItsTurnUnlessManyHaveFailed(t *testing
 	}
 	w.start(w.all()...)
 	w.reach(1, w.all()...)
-	if d, _ := w.apps[0].block(1); d.Round < rota.LikelyLiars {
+	if d, _ := w.apps[0].block(1); d.Round < 4 {
 		t.Errorf("the first block came in round %d", d.Round)
 	}
 }

@@ -104,7 +104,7 @@ func (d *direct) maxParts() int {
 }
 
 // maxEarlyVotes is the room for votes that come in a burst, as those of a forwarded polka do.
-func (d *direct) maxEarlyVotes() int { return 2 * (int(spareRounds(len(d.links))) + 1) }
+func (d *direct) maxEarlyVotes() int { return 2 * (int(spareRounds(d.engine.cfg.Validators)) + 1) }
 
 func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 	channels := d.Reactor.GetChannels()

@@ -95,7 +95,7 @@ func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]me
 	for self := range n {
 		cfg := testConfig("", self, make([]string, n)).withDefaults()
 		state := firstState(t, cfg)
-		e := &Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators)), signer: new(signer)}
+		e := &Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators), cfg.Validators), signer: new(signer)}
 		e.seen = newSeenVotes(make([]types.Address, n), cfg.peerPowers(self))
 		e.poll = newStatusPoll(cfg, self, 0, signrecord.Record{}, pollNeeds{})
 		e.blocks = e.newBlockIntake()

@@ -78,7 +78,7 @@ func (e *Engine) takeIn(envelope p2p.Envelope) error {
 }
 
 func (e *Engine) takeInVote(vote *types.Vote, from p2p.ID) error {
-	lastNearRound := e.schedule.position().round + 1 + spareRounds(len(e.cfg.Validators))
+	lastNearRound := e.schedule.position().round + 1 + e.schedule.spareRounds
 	admitted, err := e.votes.Admit(intake.Arrival{
 		Vote:          vote,
 		From:          e.addresses[e.indexes[from]],

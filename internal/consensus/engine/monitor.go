@@ -17,8 +17,8 @@ import (
 type Monitor interface {
 	// Activity is called repeatedly while a proposer's block is awaited. It decides whether the clock runs.
 	Activity(proposer int) rota.Activity
-	// LastMatch is how long the app took to match the last cut.
-	LastMatch() time.Duration
+	// MatchTime is how long the app has spent so far on a proposer's first cut for a height.
+	MatchTime(proposer int, height uint64) time.Duration
 	// Expect names the turn whose block is awaited from now on. Heights that have no rota are left out.
 	Expect(Turn)
 	// Declines reports whether this validator would rather leave its turn to the next proposer.
@@ -31,9 +31,10 @@ type Monitor interface {
 
 // A Turn is one round of a height, with that height's rota.
 type Turn struct {
-	Rota    *rota.Rota
-	Height  uint64
-	Round   int32
+	Rota   *rota.Rota
+	Height uint64
+	Round  int32
+	// Timeout is how long a proposer that names no cut is waited for.
 	Timeout time.Duration
 	// Excused counts the height's earlier rounds whose proposers were down, mute or declined. No cut was to blame for those.
 	Excused int
@@ -44,12 +45,12 @@ type Turn struct {
 // trusting is the Monitor of a Config that has none.
 type trusting struct{}
 
-func (trusting) Activity(int) rota.Activity { return rota.Idle }
-func (trusting) LastMatch() time.Duration   { return 0 }
-func (trusting) Expect(Turn)                {}
-func (trusting) Declines() bool             { return false }
-func (trusting) NextUp()                    {}
-func (trusting) Caught(conduct.Lie)         {}
+func (trusting) Activity(int) rota.Activity          { return rota.Idle }
+func (trusting) MatchTime(int, uint64) time.Duration { return 0 }
+func (trusting) Expect(Turn)                         {}
+func (trusting) Declines() bool                      { return false }
+func (trusting) NextUp()                             {}
+func (trusting) Caught(conduct.Lie)                  {}
 
 // reportInvalid blames the round's proposer, whose signature CometBFT has checked,
 // for a block that the app rejects, and gives up the round. An honest proposer only

@@ -7,6 +7,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // A position is a round of a height.
@@ -27,6 +28,8 @@ func (p position) after(q position) bool {
 type schedule struct {
 	moved chan struct{} // signalled when a position is reached, even again
 
+	spareRounds int32 // see the function of that name
+
 	mu sync.Mutex
 	at position
 
@@ -40,8 +43,10 @@ type schedule struct {
 	roster   roster
 }
 
-func newSchedule(state sm.State, r roster) *schedule {
+func newSchedule(state sm.State, r roster, seats []Validator) *schedule {
 	return &schedule{
+		spareRounds: spareRounds(seats),
+
 		moved:    make(chan struct{}, 1),
 		at:       position{height: state.LastBlockHeight + 1},
 		rotation: state.Validators.Copy(),
@@ -101,14 +106,20 @@ const lookahead = 4
 
 // spareRounds is more rounds than faulty proposers can fail at one height, so a peer is seldom further ahead than that.
 // In any later round a validator trusts no guess about the proposer, since guesses may be what keeps the height open.
-func spareRounds(validators int) int32 { return int32(2 * validators / 3) }
+func spareRounds(seats []Validator) int32 {
+	powers := make(genesis.Validators, len(seats))
+	for i := range seats {
+		powers[i].Power = seats[i].Power
+	}
+	return int32(max(2*len(seats)/3, powers.MostFaulty()))
+}
 
 // proposer returns the proposer at p, or -1 if p is past, far ahead or not settled yet.
 func (s *schedule) proposer(p position) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isNearHeight := s.at.height <= p.height && p.height <= s.at.height+lookahead
-	isNearRound := 0 <= p.round && p.round <= max(s.at.round, spareRounds(len(s.roster)))+lookahead
+	isNearRound := 0 <= p.round && p.round <= max(s.at.round, s.spareRounds)+lookahead
 	if !isNearHeight || !isNearRound {
 		return -1
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
@@ -31,6 +32,8 @@ type signer struct {
 	record   *signrecord.File
 
 	precommitted atomic.Int64 // the highest height at which it has precommitted a block in this run
+
+	prevoteTook, precommitTook atomic.Int64 // the last of each, as a time.Duration
 
 	remote  RemoteSigner    // nil if the key is here
 	missed  []cmtproto.Vote // the last that remote was asked for and did not sign
@@ -100,6 +103,7 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.voted.Store(&position{vote.Height, vote.Round})
 	notePolka(vote)
+	began := time.Now()
 	if err := s.beforeVote(vote); err != nil {
 		return err
 	}
@@ -111,9 +115,19 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := s.sign(vote); err != nil {
 		return err
 	}
+	if took := int64(time.Since(began)); vote.Type == cmtproto.PrevoteType {
+		s.prevoteTook.Store(took)
+	} else {
+		s.precommitTook.Store(took)
+	}
 	s.afterVote(vote)
 	noteVote(vote)
 	return nil
+}
+
+// signingTime is how long the last prevote and the last precommit took, with their syncs.
+func (s *signer) signingTime() time.Duration {
+	return time.Duration(s.prevoteTook.Load() + s.precommitTook.Load())
 }
 
 func (s *signer) sign(vote *cmtproto.Vote) error {

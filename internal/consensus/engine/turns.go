@@ -46,16 +46,17 @@ type wait struct {
 	nudged chan struct{} // signalled when it is worth deciding again before the next poll
 	nudges []atomic.Bool // by peer: it has done so
 
-	mu     sync.Mutex
-	clock  rota.Wait
-	ticked time.Time
-	extra  *rota.Wait // runs from when a quorum was first done
+	mu            sync.Mutex
+	clock         rota.Wait
+	began, ticked time.Time
+	extra         *rota.Wait // runs from when a quorum was first done
 }
 
 func (e *Engine) newWait(at position) *wait {
+	now := time.Now()
 	return &wait{
 		at: at, nudged: make(chan struct{}, 1), nudges: make([]atomic.Bool, len(e.addresses)),
-		clock: rota.Wait{Timeout: e.timeout(at), MaxUnable: e.cfg.ProposeTimeout}, ticked: time.Now(),
+		clock: e.clockFor(at), began: now, ticked: now,
 	}
 }
 
@@ -70,20 +71,36 @@ func (w *wait) nudge(peer int) {
 	}
 }
 
-// timeout is the rota's, but no more than the configured one. That limit grows with the round, as Tendermint needs.
-//
-// The first two turns after a fresh cut also get the time of this validator's last match. A host that is half as fast is
-// late by that much, and to fail its round would cost every book another match, of a larger cut.
-func (e *Engine) timeout(at position) time.Duration {
+// clockFor returns the clock of a round as it begins. The configured limit grows with the round, as Tendermint needs.
+func (e *Engine) clockFor(at position) rota.Wait {
 	limit := e.cfg.consensus().Propose(at.round)
-	switch r := e.schedule.rotaOf(at.height); {
-	case r == nil:
-		return limit
-	case r.IsUntroubled(0) && at.round <= 1:
-		return min(r.Timeout(at.round)+e.cfg.Monitor.LastMatch(), limit)
-	default:
-		return min(r.Timeout(at.round), limit)
+	clock := rota.Wait{Least: limit, Most: limit, MaxUnable: e.cfg.ProposeTimeout}
+	if r := e.schedule.rotaOf(at.height); r != nil {
+		clock.Least = r.Timeout(at.round)
 	}
+	clock.Signing = e.signer.signingTime()
+	clock.Match = e.matchTime(at)
+	return clock
+}
+
+// matchTime is how long this validator has spent on the cut of the proposer at p.
+func (e *Engine) matchTime(p position) time.Duration {
+	proposer := e.schedule.proposer(p)
+	if proposer < 0 {
+		return 0
+	}
+	return e.cfg.Monitor.MatchTime(proposer, uint64(p.height))
+}
+
+// quorumHasReached reports whether a quorum is known to have left the round before p.
+//
+// This validator can be ahead of them only by skip.go. Over a third of the honest power has then prevoted nil, and the
+// rest follow with no timeout. So liars can make this take three crossings of the network, and no more.
+func (e *Engine) quorumHasReached(p position) bool {
+	before := position{p.height, p.round - 1}
+	return p.round == 0 || e.seen.powers.Quorum(func(peer int) bool {
+		return e.seen.isCounted(peer, votingStep{before, cmtproto.PrecommitType}) || e.seen.votedAfter(peer, votingStep{before, cmtproto.PrevoteType})
+	})
 }
 
 // timeLeft brings a wait's clock up to date, and reads it.
@@ -96,10 +113,14 @@ func (e *Engine) timeLeft(w *wait) time.Duration {
 		doing = rota.Idle // The block is here, and to catch up would not end the objection to it.
 	}
 	overAThirdIsDone := e.seen.powers.OverAThirdWithoutSelf(func(peer int) bool { return e.hasLostHope(peer, w.at) })
+	match, isAhead := e.matchTime(w.at), !e.quorumHasReached(w.at)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
+	if w.clock.Match = match; isAhead {
+		w.clock.Crossing = now.Sub(w.began) + proposalPoll
+	}
 	w.clock.Pass(now.Sub(w.ticked), doing)
 	if w.extra != nil {
 		w.extra.Pass(now.Sub(w.ticked), doing)
@@ -116,13 +137,13 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		if proposer < 0 {
 			return // The height has been decided.
 		}
-		nextLook := proposalPoll
-		if left := e.timeLeft(w); left > 0 {
+		nextLook, left := proposalPoll, e.timeLeft(w)
+		if left > 0 {
 			nextLook = min(nextLook, max(left, time.Millisecond))
 		} else if e.done.advance(w.at) {
 			e.direct.sendNotice(w.at)
 		}
-		if why := e.reasonToGiveUp(w, proposer); why != noReason {
+		if why := e.reasonToGiveUp(w, proposer, left); why != noReason {
 			e.cfg.Logger.Info("giving up on a proposer", "proposer", proposer, "reason", why, "height", w.at.height, "round", w.at.round)
 			if why == unreachable || why == mute || why == shunned || why == declined {
 				e.excused.note(w.at)
@@ -138,9 +159,9 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	}
 }
 
-func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
+func (e *Engine) reasonToGiveUp(w *wait, proposer int, left time.Duration) reason {
 	at := w.at
-	mayGuess := proposer != e.self && at.round <= spareRounds(len(e.addresses))
+	mayGuess := proposer != e.self && at.round <= e.schedule.spareRounds
 	isGone := proposer != e.self && e.cfg.Absent(proposer) && e.direct.links[proposer].connected() == nil
 	switch {
 	case e.signer.declinedAt(at), e.seen.gaveUp(proposer, at), mayGuess && e.poll.sitsOut(proposer, at.height):
@@ -153,7 +174,7 @@ func (e *Engine) reasonToGiveUp(w *wait, proposer int) reason {
 		return shunned
 	case e.blocks.Spoiled(at.height, at.round):
 		return spoiled
-	case e.isOverdue(w):
+	case left == 0 && e.isOverdue(w):
 		return overdue
 	case e.isDeserted(at):
 		return deserted
@@ -174,7 +195,7 @@ func (e *Engine) isShunned(peer int) bool {
 }
 
 func (e *Engine) mayPassOver(peer int, at position) bool {
-	return e.cfg.Rota.covers(at.height) && peer != e.self && at.round <= spareRounds(len(e.addresses))
+	return e.cfg.Rota.covers(at.height) && peer != e.self && at.round <= e.schedule.spareRounds
 }
 
 // isOverdue reports whether a quorum is done waiting.
@@ -197,7 +218,8 @@ func (w *wait) extraLeft() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.extra == nil {
-		w.extra = &rota.Wait{Timeout: w.clock.Timeout, MaxUnable: w.clock.MaxUnable}
+		timeout := w.clock.Timeout()
+		w.extra = &rota.Wait{Least: timeout, Most: timeout, MaxUnable: w.clock.MaxUnable}
 	}
 	return w.extra.Left(false)
 }
@@ -234,17 +256,19 @@ func (e *Engine) quorumIsDone(p position) bool {
 //
 // A liar can cause that by sending its block to some validators just in time, and its accomplices then never vote.
 // But every honest validator prevotes by about the end of the timeout, so there is little use in waiting long past that.
+// Liars can also cause it in an honest turn, with early nil votes. So the limit allows for slower disks and matches.
 func (e *Engine) voteTimeout(at position, votes *types.VoteSet) time.Duration {
 	if noBlockCanWin(e.validators, votes) {
 		return 0
 	}
-	grace := e.timeout(at) / 3
+	clock := e.clockFor(at)
+	grace := clock.Timeout() / 3
 	if w := e.waiting.Load(); w != nil && w.at == at {
 		grace += e.timeLeft(w)
 	} else {
-		grace += e.timeout(at) // The block was here before its round began.
+		grace += clock.Left(false) // The block was here before its round began.
 	}
-	return min(grace, e.cfg.consensus().Prevote(at.round))
+	return min(grace, e.cfg.consensus().Prevote(at.round)+clock.Signing+clock.Match)
 }
 
 // noBlockCanWin reports whether so many of a step's votes are for nil that the rest are no quorum.
@@ -295,8 +319,9 @@ func (e *Engine) expectNextRound(p position) {
 
 func (e *Engine) announceTurn(p position) {
 	if r := e.schedule.rotaOf(p.height); r != nil {
+		clock := e.clockFor(p)
 		e.cfg.Monitor.Expect(Turn{
-			Rota: r, Height: uint64(p.height), Round: p.round, Timeout: e.timeout(p),
+			Rota: r, Height: uint64(p.height), Round: p.round, Timeout: clock.Timeout(),
 			Excused: e.excused.count(p.height), Voters: e.seen.voters(e.self, p.height),
 		})
 	}

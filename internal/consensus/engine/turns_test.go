@@ -445,10 +445,10 @@ func TestVotesTakeASecondWayWhenAllAreNeeded(t *testing.T) {
 	await(t, "both kinds of vote to be echoed", func() bool { return prevote.Load() && precommit.Load() })
 }
 
-// slowMatcher is a validator whose last match took a minute.
+// slowMatcher is a validator that has spent a minute on each proposer's cut.
 type slowMatcher struct{ trusting }
 
-func (slowMatcher) LastMatch() time.Duration { return time.Minute }
+func (slowMatcher) MatchTime(int, uint64) time.Duration { return time.Minute }
 
 func TestAProposerMayBeLateByTheTimeOfAMatch(t *testing.T) {
 	w := newNetwork(t, 4)

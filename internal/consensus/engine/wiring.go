@@ -76,7 +76,7 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 
 func (e *Engine) newLocks() *locks {
 	return &locks{
-		self: e.self, spareRounds: spareRounds(len(e.cfg.Validators)), rules: e.rules(),
+		self: e.self, spareRounds: e.schedule.spareRounds, rules: e.rules(),
 		state: e.state, schedule: e.schedule, candidates: e.candidates,
 
 		guardsLock:    e.poll.guardsLock,

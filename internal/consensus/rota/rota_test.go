@@ -72,6 +72,12 @@ func only(those []int, p play) func(int) play {
 	}
 }
 
+// clock is a validator's as a round begins, with the engine's default limits.
+func (c *chain) clock(round int32) *Wait {
+	const limit = 3 * time.Second
+	return &Wait{Least: c.Timeout(round), Most: limit + time.Duration(round)*250*time.Millisecond, MaxUnable: limit}
+}
+
 // commit plays one height, and returns its maker and how many rounds failed first.
 func (c *chain) commit(plays func(v int) play) (maker, failed int) {
 	b := Block{Height: c.height, Time: c.now}
@@ -291,7 +297,7 @@ func TestNineteenLiarsInARowStopTradingForUnderFifteenSeconds(t *testing.T) {
 	}
 }
 
-// Liars that seem unready bring the doubling of the timeout forward for the others, and so does an honest turn that they spoil.
+// An honest turn that liars spoil brings the doubling of the timeout forward. Liars that seem unready must not.
 func TestLiarsCannotLengthenARowByPlayingDeadOrSpoilingATurn(t *testing.T) {
 	for name, waste := range map[string]play{"no block": {fails: true}, "an empty block": {isEmpty: true}, "a stale cut": {readsNothing: true}} {
 		for dead := range 19 {
@@ -350,13 +356,14 @@ func TestASlowHonestNetworkOfAnySizeSoonGetsTwentySeconds(t *testing.T) {
 }
 
 func TestTheTimeoutDoublesOnlyOnceLiarsCannotExplainTheFailures(t *testing.T) {
-	for _, test := range []struct{ unready, liars int }{{0, 19}, {10, 9}, {19, LikelyLiars}, {39, LikelyLiars}} {
+	const liars = 19
+	for _, unready := range []int{0, 10, 19, 39} {
 		c := sixty(t)
-		c.lagging = c.network.Draw[:test.unready]
+		c.lagging = c.network.Draw[:unready]
 		c.commit(allPrompt)
-		usual, last := c.Timeout(0), int32(test.liars)
-		if c.Timeout(last) != usual || c.Timeout(last+1) != 2*usual || c.Timeout(last+2) != 4*usual || c.Timeout(1<<30) < usual {
-			t.Errorf("with %d unready, it does not double after round %d", test.unready, last)
+		usual := c.Timeout(0)
+		if c.Timeout(liars) != usual || c.Timeout(liars+1) != 2*usual || c.Timeout(liars+2) != 4*usual || c.Timeout(1<<30) < usual {
+			t.Errorf("with %d unready, it does not double after round %d", unready, liars)
 		}
 	}
 }

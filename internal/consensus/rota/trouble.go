@@ -5,11 +5,13 @@ package rota
 import (
 	"slices"
 	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 const (
-	// LikelyLiars is how many turns in a row may fail before anything but their proposers is suspected.
-	LikelyLiars = 4
+	// fewTurns in a row may be declined in any network, however small.
+	fewTurns = 4
 	// maxDoublings only keeps the timeout from overflowing. The engine has a lower limit of its own.
 	maxDoublings = 16
 )
@@ -17,22 +19,31 @@ const (
 // Failed is how many turns have failed since the last block with a cut, once the open height has come to a round.
 func (r *Rota) Failed(round int32) int { return r.failed + int(round) }
 
-// MayDecline reports whether a proposer that cannot witness may leave a round to the next. A third of the validators
-// may have just begun to lag. After more failed turns than that nobody may be any better placed, and a proposer must
-// offer at least an empty block.
-func (r *Rota) MayDecline(round int32) bool {
-	return r.Failed(round) < max(LikelyLiars, len(r.order)/3)
+// wasters lists those who have wasted a turn since the last fresh cut, once the open height has come to a round.
+func (r *Rota) wasters(round int32) (wasters genesis.Validators) {
+	failedHere := r.order[:min(int(round), len(r.order))]
+	for _, v := range r.those(func(v int) bool { return r.seats[v].hasWasted || slices.Contains(failedHere, v) }) {
+		wasters = append(wasters, genesis.Validator{Power: r.power(v)})
+	}
+	return wasters
 }
 
-// Timeout is how long a validator waits for the block of a round, before it says that it is done waiting.
+// MayDecline reports whether a proposer that cannot witness may leave a round to the next. A third of the power
+// may have just begun to lag. Once that much has failed nobody may be any better placed, and a proposer must
+// offer at least an empty block.
+func (r *Rota) MayDecline(round int32) bool {
+	return r.Failed(round) < fewTurns || r.wasters(round).Power() < r.network.Validators.OneHonest()
+}
+
+// Timeout is the least that a validator waits for the block of a round. Its own Measures may call for more.
 //
-// It is half of par. It doubles with each failed turn that liars cannot account for, since the fault is then the
-// timeout's. The more validators are unready, the fewer of the rest can be lying.
+// It is half of par. Tendermint needs a timeout that grows in the end, whatever the measures have missed. So once more
+// power has wasted turns than liars can have, it doubles with each failed turn that they cannot account for.
 func (r *Rota) Timeout(round int32) time.Duration {
-	mostFaulty := (len(r.order) - 1) / 3
-	unready := len(r.order) - len(r.those(r.isReady))
-	liars := max(mostFaulty-unready, min(mostFaulty, LikelyLiars))
-	doublings := min(max(r.Failed(round)-liars, 0), maxDoublings)
+	wasters, doublings := r.wasters(round), 0
+	if mostFaulty := r.network.Validators.OneHonest() - 1; wasters.Power() > mostFaulty {
+		doublings = min(max(r.Failed(round)-wasters.MostSeatsWithin(mostFaulty), 0), maxDoublings)
+	}
 	return (r.par() / 2).Duration() << doublings
 }
 
@@ -42,8 +53,7 @@ func (r *Rota) QuorumIsReady() bool { return r.powerOf(r.isReady) >= r.network.V
 // MayBeUnderAttack reports whether turns have been wasted since the last fresh cut, and liars may be all that is
 // wrong. They cannot be if a third of the power is unready, or more than that has wasted turns.
 func (r *Rota) MayBeUnderAttack(round int32) bool {
-	failedHere := r.order[:min(int(round), len(r.order))]
-	wasteful := r.powerOf(func(v int) bool { return r.seats[v].hasWasted || slices.Contains(failedHere, v) })
+	wasteful := r.wasters(round).Power()
 	return wasteful > 0 && wasteful <= r.network.Validators.OneHonest() && r.QuorumIsReady()
 }
 

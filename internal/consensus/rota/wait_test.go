@@ -6,7 +6,7 @@ import (
 )
 
 func TestAValidatorsOwnWorkDoesNotCountAgainstTheProposer(t *testing.T) {
-	w := Wait{Timeout: 350 * time.Millisecond, MaxUnable: 3 * time.Second}
+	w := Wait{Least: 350 * time.Millisecond, Most: 3 * time.Second, MaxUnable: 3 * time.Second}
 	w.Pass(100*time.Millisecond, Idle)
 	w.Pass(time.Minute, Matching)
 	if w.Left(false) != 250*time.Millisecond || w.Left(true) != 250*time.Millisecond {
@@ -21,5 +21,15 @@ func TestAValidatorsOwnWorkDoesNotCountAgainstTheProposer(t *testing.T) {
 	}
 	if w.Pass(250*time.Millisecond, Unable); w.Left(false) != 0 {
 		t.Error("it would wait for ever if nobody could witness")
+	}
+}
+
+func TestOnlyTheTimeForAMatchMayExceedTheOperatorsLimit(t *testing.T) {
+	w := Wait{Least: 350 * time.Millisecond, Most: 3 * time.Second, Measures: Measures{Signing: time.Minute}}
+	if w.Pass(3*time.Second, Idle); w.Left(false) != 0 {
+		t.Errorf("a slow disk leaves %v on the clock", w.Left(false))
+	}
+	if w.Match = 5 * time.Second; w.Left(false) != 5*time.Second {
+		t.Errorf("a late cut that took 5 s to match leaves %v on the clock", w.Left(false))
 	}
 }

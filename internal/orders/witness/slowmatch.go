@@ -47,6 +47,11 @@ func (d *desk) matchTime(height unit.Height) time.Duration {
 	}
 }
 
+// MatchTime is how long this validator has spent on a proposer's first cut for that height, up to the proposer's own limit.
+func (s *Service) MatchTime(proposer unit.Validator, height unit.Height) time.Duration {
+	return min(s.desks[proposer].matchTime(height), s.matchLimit())
+}
+
 // IsMatching reports whether this validator is matching a proposer's first cut. Its limit is twice the proposer's own,
 // so that the others are still waiting when the proposer gives up and offers an empty block.
 func (s *Service) IsMatching(proposer unit.Validator) bool {

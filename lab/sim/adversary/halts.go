@@ -60,3 +60,35 @@ func (w *world) runHalts() {
 	}
 	w.judge.compareBooks()
 }
+
+// runWiped has a validator come back with an empty disk while all others are down, and take a cancel that nobody else has.
+// The others have pruned the first blocks, so it must fetch a ledger before the pause after the halt is over.
+func (w *world) runWiped() {
+	const outage = 13300 * time.Millisecond
+	w.settings.KeepBlocks = fewestKept
+	w.begin()
+	usual := w.judge.measurePace()
+	for w.judge.Height() < 2*fewestKept {
+		time.Sleep(time.Second)
+	}
+	machines := dice.Shuffled(w.machines)
+	wiped, others := machines[0], machines[1:]
+	quote := w.traders.Quote()
+	w.submit(others[0], quote)
+	time.Sleep(quoteEvery)
+
+	wiped.crash()
+	wiped.loseDisk(true, false)
+	wiped.start()
+	for _, m := range others {
+		w.crash(m, false)
+		time.AfterFunc(outage, m.start)
+	}
+	time.Sleep(time.Second)
+	if !w.sendCancel(wiped, quote.Nonce, w.traders.CancelQuote(quote)) {
+		w.fail("%v has refused a cancel in a halt", wiped)
+	}
+	w.judge.receipts[quote.Nonce] = append(w.judge.receipts[quote.Nonce], receipt{unit.TimeOf(time.Now()), wiped.process})
+	time.Sleep(outage + 5*time.Second)
+	w.judge.requireRecovery(usual)
+}

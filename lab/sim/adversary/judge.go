@@ -66,6 +66,8 @@ type judge struct {
 	opened, kept    unit.Height
 	hasHadOperators bool
 
+	mostTurnsLost int // by honest validators in one height
+
 	usualStart *process // a restart from before the first lie
 }
 
@@ -131,6 +133,7 @@ func sameBlock(a, b cmtproto.BlockID) bool {
 // extend checks a new block.
 func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	j.note("round %d decides height %d", d.Round, d.Height)
+	j.noteLostTurns(d.Height, d.Round)
 	b := j.Commit(d.Txs, unit.Validator(d.Proposer))
 	j.blockIDs = append(j.blockIDs, id)
 	j.lastBlock = time.Now()

@@ -27,6 +27,9 @@ func (w *world) sync(file *os.File) {
 		defer w.syncFolder(file.Name())()
 	}
 	time.Sleep(dice.Between(500*time.Microsecond, 2*time.Millisecond))
+	if w.syncTime > 0 {
+		time.Sleep(dice.Between(w.syncTime*3/4, w.syncTime*5/4))
+	}
 	if err == nil { // The caller is told if the file is closed.
 		w.synced[inodeOf(info)] = info.Size()
 	}

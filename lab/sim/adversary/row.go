@@ -130,7 +130,7 @@ func (w *world) honestTips() (tips []block.Tip) {
 // Liars could not arrange that, since the rounds go by lots, but the promise of trading holds for the worst draw.
 func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 	r := rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1)
-	mostLiars := (len(w.machines) - 1) / 3 // A count, where f is a power.
+	mostLiars := w.genesis.Validators.MostFaulty()
 	for h := 1; len(proposers) < mostLiars; h++ {
 		rounds := 1
 		if h == height && waste == staggered {
@@ -160,7 +160,9 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	case r.waste == framing:
 		isPrecommit := m.Vote() != nil && m.Vote().Type == cmtproto.PrecommitType // Without those they would lose their turns.
 		return !r.isLiarsTurn() && m.Kind != forge.Notice && !isPrecommit
-	case m.Kind == forge.Vote, m.Kind == forge.Notice, r.waste == idle, r.waste == staggered && liar == r.first:
+	case r.waste == drawAhead:
+		return m.Kind != forge.Vote && m.Kind != forge.Notice || !slices.Contains(r.few, to)
+	case m.Kind == forge.Vote, m.Kind == forge.Notice, r.waste == idle, r.waste == heavyCut, r.waste == staggered && liar == r.first:
 		return true
 	}
 	return (r.waste == split || r.waste == malinger) && !slices.Contains(r.few, to)
@@ -200,7 +202,7 @@ func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs []
 	a.note("%v has a timeout of %v", a.liar, a.parts.Turn().Timeout)
 	a.sendAt = due.Add(a.parts.Turn().Timeout - margin)
 	restoreClock()
-	if a.waste == lateCut || a.waste == postdated {
+	if a.waste == lateCut || a.waste == postdated || a.waste == heavyCut {
 		txs = a.App.Propose(ctx, height, round) // Its censor chooses the cut.
 	}
 	defer useClock(nil)()

@@ -39,13 +39,14 @@ type world struct {
 	observers     []*machine
 	processes     map[*uint64]*process // by meter
 	plot          *plot
-	turn          engine.Turn // the latest that any validator has come to
-	drip          *drip       // or nil
-	row           *row        // or nil
-	slowness      slowness    // or nil
-	siege         *siege      // or nil
-	polka         *lonePolka  // or nil
-	relics        *relics     // or nil
+	turn          engine.Turn   // the latest that any validator has come to
+	drip          *drip         // or nil
+	row           *row          // or nil
+	slowness      slowness      // or nil
+	siege         *siege        // or nil
+	polka         *lonePolka    // or nil
+	relics        *relics       // or nil
+	syncTime      time.Duration // or 0 while disks are quick
 	laggards      []*machine
 	lateVoter     *machine        // or nil
 	reportAge     time.Duration   // of price reports as they are sent
@@ -125,6 +126,9 @@ func drawGenesis(validators int) *genesis.Genesis {
 			g.Validators[v].Power = dice.Between[int64](2, 5)
 		}
 	}
+	if *uneven {
+		drawUnevenPowers(g.Validators)
+	}
 	return g
 }
 
@@ -156,6 +160,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
+	"onset": (*world).runOnset, "slowdisks": (*world).runLiesOnSlowDisks, "stretch": (*world).runStretch, "wiped": (*world).runWiped,
 	"stores": (*world).runStores, "refusers": (*world).runRefusers,
 	"siege": (*world).runSiege, "overdrawn": (*world).runOverdrawn, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
 	"busy": (*world).runBusyLane, "backlog": (*world).runBacklog, "lostpolka": (*world).runLostPolka, "snapshots": (*world).runFalseSnapshots,

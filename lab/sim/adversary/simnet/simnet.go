@@ -49,6 +49,9 @@ type Host struct {
 	silenced []*conn
 }
 
+// MoveTo gives the host another distance, for all that is sent from now on.
+func (h *Host) MoveTo(distance time.Duration) { h.distance = distance }
+
 // NewHost adds a host. A byte takes the sum of both ends' distances to arrive.
 func (n *Network) NewHost(ip netip.Addr, distance time.Duration) *Host {
 	if n.listeners == nil {
