@@ -80,9 +80,11 @@ func (d *donor) Serve(ctx context.Context) error {
 		}
 		s := Snapshot{head.Height, head.State}
 		halted := time.Since(since) >= haltedAfter
-		if !halted {
-			s.Height -= s.Height % ledgerPeriod
-			s.State = d.Replica.LedgerAt(s.Height)
+		usual := head.Height - head.Height%ledgerPeriod
+		state := d.Replica.LedgerAt(usual)
+		hasOnlyItsHead := state == nil && len(d.shelf.Files()) == 0 // as in the first blocks after a restart
+		if !halted && !hasOnlyItsHead {
+			s = Snapshot{usual, state}
 		}
 		d.restock(d.prepare(s, halted))
 	}
