@@ -156,9 +156,10 @@ type modeChain struct {
 	reports []*block.Report
 	blocks  unit.Height
 
-	byReports bool      // as before there were pauses
-	unsettled int       // how many validators say so
-	reportAge unit.Time // of all reports, at their cut
+	byReports     bool      // as before there were pauses
+	heedsBacklogs bool      // as from protocol 5
+	unsettled     int       // how many validators say so
+	reportAge     unit.Time // of all reports, at their cut
 }
 
 func newModeChain() *modeChain {
@@ -178,9 +179,9 @@ func (c *modeChain) block(after unit.Time, reporting, backedUp int) bool {
 		carried = append(carried, *c.reports[v])
 	}
 	c.blocks++
-	step := Step{Terms: &g, Height: c.blocks, Last: last, Now: c.now, Reports: c.reports, Carried: carried}
+	step := Step{Terms: &g, Height: c.blocks, Last: last, Now: c.now, Reports: c.reports, Carried: carried, HeedsBacklogs: c.heedsBacklogs}
 	if c.byReports {
-		c.Mode = c.NextByReports(step, nil)
+		c.Mode = c.NextByReports(step)
 	} else {
 		c.Mode = c.Next(step)
 	}

@@ -63,9 +63,12 @@ func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.re
 type Step struct {
 	Terms     *genesis.Genesis
 	Height    unit.Height
-	Last, Now unit.Time       // the times of the two cuts
-	Reports   []*block.Report // each validator's recent one, or nil
-	Carried   []block.Report  // those that are in this block
+	Last, Now unit.Time        // the times of the two cuts
+	Reports   []*block.Report  // each validator's recent one, or nil
+	Carried   []block.Report   // those that are in this block
+	Read      []unit.Validator // those of whose lanes it reads anything
+	// HeedsBacklogs is set from protocol 5 on, in which a pause waits for the cancels of any one lane.
+	HeedsBacklogs bool
 }
 
 func (s Step) gap() unit.Time     { return s.Now - s.Last }
@@ -90,7 +93,7 @@ func (s Step) powerReporting(says func(*block.Report) bool) (power int64) {
 
 func isBackedUp(report *block.Report) bool { return report.Load.BackedUp }
 
-// Next is the mode of the next block with a cut. A halt begins a pause, whose length depends on the gap alone.
+// Next is the mode of the next block with a cut. A halt begins a pause, whose least length depends on the gap alone.
 //
 // Voters do not hold a cancel-only block to their floors. So if floors ever refuse every cut, the gap grows until
 // blocks are cancel-only, and those read what the floors ask for. The rule for a long stall sees to that in any network.
@@ -100,12 +103,20 @@ func (m Mode) Next(s Step) Mode {
 		m.pausedUntil = max(m.pausedUntil, s.Now+min(max(s.gap()/pauseShare, shortestPause), longestPause))
 	}
 	isLongStall := m.height != 0 && s.Height > m.height+stalledBlocks && s.gap() > longestSlowGap
-	if m.resumed != 0 { // The last halt came under the rules before pauses, and was not over.
+	if m.resumed != 0 && m.height == 0 { // The last halt came under the rules before pauses, and was not over.
 		m.pausedUntil = max(m.pausedUntil, m.resumed+longestPause)
 	}
 	isPaused := s.Now < m.pausedUntil || isLongStall
 	m.height = s.Height
-	m.resumption = resumption{}
+	if isHalt {
+		m.resumed = s.Now
+	}
+	if s.HeedsBacklogs && m.resumed != 0 && m.awaitsBacklog(s) {
+		isPaused = true
+	}
+	if !s.HeedsBacklogs || !isPaused {
+		m.resumption = resumption{}
+	}
 	m.settle(s, isHalt, isPaused, isPaused)
 	return m
 }

@@ -27,7 +27,7 @@ func (c *modeChain) untilTrading(t *testing.T, reporting, backedUp int) unit.Tim
 }
 
 // Bugs 742 and 937: neither stale reports nor a lane that drains slowly can prolong it.
-func TestAPauseDependsOnTheGapAlone(t *testing.T) {
+func TestAPauseOfProtocol4DependsOnTheGapAlone(t *testing.T) {
 	for gap, pause := range map[unit.Time]unit.Time{5: 0, 8: 2, 20: 5, 40: 10, 3600: 10} {
 		for _, reporting := range []int{0, validators} {
 			c := newPausingChain()
@@ -36,6 +36,33 @@ func TestAPauseDependsOnTheGapAlone(t *testing.T) {
 			if got := c.untilTrading(t, reporting, faulty); got != pause*unit.Second {
 				t.Errorf("after a gap of %d s with %d reporting, the pause was %v", gap, reporting, got.Duration())
 			}
+		}
+	}
+}
+
+func TestAPauseWaitsUpToTenSecondsForTheCancelsOfOneLane(t *testing.T) {
+	for name, test := range map[string]struct {
+		unsettled           int
+		gap, backlog, pause unit.Time
+	}{
+		"no backlog":               {unsettled: validators, gap: 8, pause: 2},
+		"a backlog":                {unsettled: validators, gap: 8, backlog: 6, pause: 6},
+		"one that never ends":      {unsettled: validators, gap: 8, backlog: 3600, pause: 10},
+		"after a long halt":        {unsettled: validators, gap: 3600, backlog: 3600, pause: 10},
+		"liars have made the halt": {unsettled: faulty, gap: 8, backlog: 3600, pause: 2},
+	} {
+		c := newPausingChain()
+		c.heedsBacklogs, c.unsettled = true, test.unsettled
+		c.block(test.gap*unit.Second, validators, 1)
+		resumed := c.now
+		for c.unsettled = 0; c.CancelOnly && c.now+interval < resumed+test.backlog*unit.Second; {
+			c.block(interval, validators, 1)
+		}
+		if c.untilTrading(t, validators, 0); c.now-resumed != test.pause*unit.Second {
+			t.Errorf("%s: the pause was %v", name, (c.now - resumed).Duration())
+		}
+		if c.block(interval, validators, 1) {
+			t.Errorf("%s: one lane began the pause again", name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package budget
 
-// This file has the rule by which protocols 1 to 3 end the cancel-only blocks after a halt. Their blocks are replayed by it.
+// This file has the wait for the cancels that a halt has left in some lane. It also has the rule by which protocols 1 to 3,
+// which have no pause, end the cancel-only blocks after a halt. Their blocks are replayed by it.
 
 import (
 	"slices"
@@ -16,7 +17,7 @@ const (
 
 	// loneBacklogTime is how long after a halt blocks wait for lanes that are backed up, if those are under
 	// a third. One of them may be a liar's, so that is less than maxSpell.
-	loneBacklogTime = 10 * unit.Second
+	loneBacklogTime = longestPause
 )
 
 // A resumption is the wait for the validators' reports after a halt. It is zero at other times.
@@ -27,21 +28,26 @@ type resumption struct {
 	quorumWasLost bool
 }
 
-// NextByReports is Next for the protocols that have no pause. Read lists the validators of whose lanes the block reads anything.
-func (m Mode) NextByReports(s Step, read []unit.Validator) Mode {
+// awaitsBacklog reports whether trading must still wait for some lane's cancels. Liars can feign a backlog, and can make a gap
+// with their turns. But they are too few to say that a quorum was lost, so they can prolong only a halt that they did not make.
+func (r *resumption) awaitsBacklog(s Step) bool {
+	if s.powerReporting(func(p *block.Report) bool { return p.Load.Unsettled }) >= s.Terms.Validators.OneHonest() {
+		r.quorumWasLost = true
+	}
+	hasBacklog := s.powerReporting(isBackedUp) > 0 || r.readsSealedBacklog(s.Reports, s.Read)
+	return r.quorumWasLost && hasBacklog && s.Now-r.resumed < loneBacklogTime
+}
+
+// NextByReports is Next for the protocols that have no pause.
+func (m Mode) NextByReports(s Step) Mode {
 	isHalt := m.noteGap(s)
 	if isHalt {
 		m.resumed = s.Now
 	}
-	validators := s.Terms.Validators
-	if s.powerReporting(func(r *block.Report) bool { return r.Load.Unsettled }) >= validators.OneHonest() {
-		m.quorumWasLost = true
-	}
-	hasBacklog := s.powerReporting(isBackedUp) > 0 || m.readsSealedBacklog(s.Reports, read)
-	awaitsBacklog := m.quorumWasLost && hasBacklog && s.Now-m.resumed < loneBacklogTime
+	awaitsBacklog := m.awaitsBacklog(s)
 	heardSinceHalt := s.powerReporting(func(r *block.Report) bool { return r.Time >= m.resumed+resumeGrace })
-	// Liars are too few to withhold a quorum's word, or to say that a quorum was lost.
-	isOver := heardSinceHalt >= validators.Quorum() && !awaitsBacklog
+	// Liars are too few to withhold a quorum's word.
+	isOver := heardSinceHalt >= s.Terms.Validators.Quorum() && !awaitsBacklog
 	if isOver || s.Now-m.resumed > maxSpell {
 		m.resumption = resumption{}
 	}

@@ -48,7 +48,16 @@ func (d *Draft) SlicesWait() bool {
 	return power < d.genesis.Validators.OneHonest()
 }
 
-// ReopeningLimit is the worst price at which a trigger or a slice of that side may trade while the book reopens.
+// ForcedLimit is the worst price at which an order that nobody has just sent may trade in this block, given its own limit.
+// While the book reopens, the best bid may be a stranger's that stands far from the index.
+func (h *head) ForcedLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
+	if limit := h.ReopeningLimit(market, side); h.Reopening() && side.Accepts(own, limit) {
+		return limit
+	}
+	return own
+}
+
+// ReopeningLimit is the worst price at which such an order may trade while the book reopens.
 // It is half the maintenance margin from the index, so that the margin rule lets any pool that is not due reduce there.
 func (h *head) ReopeningLimit(market unit.Market, side unit.Side) unit.Ticks {
 	m := &h.markets[market]
@@ -74,12 +83,13 @@ func (d *Draft) recentReports() []*block.Report {
 func (d *Draft) chooseMode() {
 	step := budget.Step{
 		Terms: d.charters.WithAllSeats(d.charter), Height: d.height, Last: d.parent.time, Now: d.time,
-		Reports: d.recentReports(), Carried: d.body.Reports,
+		Reports: d.recentReports(), Carried: d.body.Reports, Read: d.lanesRead(),
+		HeedsBacklogs: d.protocol >= genesis.Protocol5,
 	}
 	if d.hasFloors() {
 		d.mode = d.mode.Next(step)
 	} else {
-		d.mode = d.mode.NextByReports(step, d.lanesRead())
+		d.mode = d.mode.NextByReports(step)
 	}
 }
 

@@ -171,7 +171,15 @@ func (l *Liquidation) setLimit() {
 	if l.Side == unit.Sell {
 		reach = -reach
 	}
-	l.Limit = m.index + reach
+	l.limitTo(m.index + reach)
+}
+
+// limitTo sets the limit, but no further from the index than a forced order may go. The grace runs on meanwhile,
+// so a pool that finds no bid so near is closed no later than at other times.
+func (l *Liquidation) limitTo(own unit.Ticks) {
+	if l.Limit = own; l.trader.draft.protocol >= genesis.Protocol5 {
+		l.Limit = l.trader.draft.ForcedLimit(l.Market, l.Side, own)
+	}
 }
 
 // spareEquity is what a liquidation may cost the pool by its prices. The maker may be the owner's

@@ -80,7 +80,7 @@ func (l *Liquidation) setExitLimit(rate wide.Int) {
 	// A buyer pays its fee on a price above the index, by at most the band.
 	fee := s.takerFee() + unit.Decimal(margin.Share(wide.Of(s.takerFee()), m.spec.Band).Int64())
 	slippage := min(unit.Decimal(wide.Min(rate, margin.Million).Int64())-fee, m.spec.MaintenanceMargin-fee, m.spec.Band)
-	l.Limit = m.index + unit.Ticks(l.Side.Signed(unit.Lots(m.shareOfIndex(slippage))))
+	l.limitTo(m.index + unit.Ticks(l.Side.Signed(unit.Lots(m.shareOfIndex(slippage)))))
 }
 
 // fillExit is the rest of FillOrder for a withdrawal. The vault pays a taker's fee, and no charge for a liquidation.

@@ -52,7 +52,7 @@ func (r *frame) noteInheritedHold(p *placement, h book.Handle) {
 	r.inheritedDueTimes[r.book.Arrival(h)] = p.dueSince
 }
 
-// heldLimit is the limit of a trigger or a slice that is held, or 0 if its own is near enough to the index.
+// heldLimit is the limit of a trigger that is held, or 0 if its own is near enough to the index.
 func (r *triggerer) heldLimit(market unit.Market, side unit.Side, own unit.Ticks) unit.Ticks {
 	limit := r.draft.ReopeningLimit(market, side)
 	if side.Accepts(limit, own) {

@@ -1,8 +1,6 @@
 package match
 
 import (
-	"cmp"
-
 	"github.com/halyard-exchange/halyard/internal/core/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -80,10 +78,7 @@ func (r *triggerer) takeSlice(h book.Handle, p *placement) (served bool) {
 func (r *triggerer) tradeSlice(p *placement) (filled unit.Lots, reason refusal.Code) {
 	o := &p.order
 	size := sliceSize(o, p.id, p.filled, r.time)
-	limit := o.SliceLimit(r.draft.Price(o.Market))
-	if r.draft.Reopening() {
-		limit = cmp.Or(r.heldLimit(o.Market, o.Side, limit), limit)
-	}
+	limit := r.draft.ForcedLimit(o.Market, o.Side, o.SliceLimit(r.draft.Price(o.Market)))
 	switch {
 	case r.draft.Stale(o.Market):
 		return p.filled, refusal.StalePrices

@@ -24,6 +24,8 @@ type accounts struct {
 	planned                      []*handover              // the fills of a settlement that are still to come
 	awaited                      map[unit.Address]int     // how many of those fills each account is party to
 
+	staysNearIndex bool // the book is reopening, in a protocol that then limits every forced order
+
 	takeovers, workedOff int // fills of the backstop's
 	toll                 toll
 

@@ -182,6 +182,9 @@ func (l *accounts) limit(pool *account, m *market, side unit.Side) unit.Ticks {
 	if spare < s.maintenance {
 		reach = scaled(reach, spare, s.maintenance)
 	}
+	if l.staysNearIndex {
+		reach = min(reach, m.reach(m.MaintenanceMargin)/2)
+	}
 	return m.index + unit.Ticks(side.Signed(1))*min(reach, m.reach(m.Band))
 }
 

@@ -101,8 +101,9 @@ func (r *replay) apply(b *contents) {
 	if b.Block != nil {
 		r.checkBody(b)
 		r.orders.apply(b)
-		r.money.apply(b, r.orders.book)
 		reopening := r.cancelOnly.followReopening(&b.Header, r.Genesis.Rules.HaltGap)
+		r.money.staysNearIndex = reopening && r.money.charters.ProtocolAt(b.height) >= genesis.Protocol5
+		r.money.apply(b, r.orders.book)
 		r.followHolds(b, reopening)
 		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor)
 		r.checkTerms(b, reopening)
