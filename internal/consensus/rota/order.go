@@ -62,7 +62,7 @@ func (r *Rota) eligible() []bool {
 
 // drawOpener moves the openers up by one height, and adds the next eligible validator of the draw.
 // The strongest has a turn in every lap of the draw, and the others in proportion to their power.
-func (r *Rota) drawOpener() {
+func (r *Rota) drawOpener(staggers bool) {
 	eligible := r.eligible()
 	var strongest int64
 	for v := range eligible {
@@ -72,9 +72,14 @@ func (r *Rota) drawOpener() {
 	}
 	places := uint64(len(r.network.Draw))
 	for {
-		lap, v := r.drawn/places, r.network.Draw[r.drawn%places]
+		lap, place := r.drawn/places, r.drawn%places
+		v := r.network.Draw[place]
 		r.drawn++
-		if eligible[v] && hasTurnInLap(lap, uint64(r.power(v)), uint64(strongest)) {
+		var offset uint64
+		if staggers {
+			offset = r.powerBefore(place)
+		}
+		if eligible[v] && hasTurnInLap(lap, offset, uint64(r.power(v)), uint64(strongest)) {
 			copy(r.openers[:], r.openers[1:])
 			r.openers[Lookahead-1] = v
 			return
@@ -90,17 +95,26 @@ func (r *Rota) replaceRetired() {
 	openers := r.openers
 	for i, v := range openers {
 		if r.power(v) == 0 {
-			r.drawOpener()
+			r.drawOpener(false)
 			openers[i] = r.openers[Lookahead-1]
 		}
 	}
 	r.openers = openers
 }
 
-// hasTurnInLap is true in power out of every strongest laps, evenly spread.
-func hasTurnInLap(lap, power, strongest uint64) bool {
+// powerBefore is that of the validators who come before a place in the draw.
+func (r *Rota) powerBefore(place uint64) (power uint64) {
+	for _, v := range r.network.Draw[:place] {
+		power += uint64(r.power(v))
+	}
+	return power
+}
+
+// hasTurnInLap is true in power out of every strongest laps, evenly spread. With no offset, all validators of one power
+// have their turns in the same laps, and so many small liars have theirs in a row.
+func hasTurnInLap(lap, offset, power, strongest uint64) bool {
 	high, low := bits.Mul64(lap, power)
-	return bits.Rem64(high, low, strongest) < power
+	return (bits.Rem64(high, low, strongest)+offset)%strongest < power
 }
 
 // The ranks in which validators have the rounds of a height.

@@ -94,6 +94,8 @@ type Ledger struct {
 	CutTime  unit.Time       // of the last block that had a cut
 	Earliest unit.Time       // the least time that the next cut may have
 	Reports  []*block.Report // each validator's latest, or nil
+	// Staggers is set from protocol 5 on. It spreads the turns of small validators over the laps of the draw.
+	Staggers bool
 }
 
 // First returns the rota of the first height that has one. Everyone is ready, and nobody rests.
@@ -101,7 +103,7 @@ func First(network Network, height unit.Height) *Rota {
 	r := &Rota{network: network, seats: make([]seat, len(network.Validators)), last: turn{maker: nobody}}
 	r.noteReadiness(nil)
 	for range Lookahead {
-		r.drawOpener()
+		r.drawOpener(false)
 	}
 	r.order = r.drawRounds(height)
 	return r
@@ -127,7 +129,7 @@ func (r *Rota) After(b Block) *Rota {
 	if !b.IsEmpty {
 		next.noteCut(b, round, due)
 	}
-	next.drawOpener()
+	next.drawOpener(b.Staggers)
 	next.order = next.drawRounds(b.Height + 1)
 	return &next
 }

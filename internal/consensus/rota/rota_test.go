@@ -155,6 +155,32 @@ func TestTurnsGoByPower(t *testing.T) {
 	}
 }
 
+// The sixteen have 29% of the power, and are neighbours in the draw.
+func TestSmallValidatorsDoNotAllHaveTheirTurnsInOneLap(t *testing.T) {
+	const large, rounds = 4, 10
+	c := newChain(t, slices.Repeat([]int64{1}, 20)...)
+	for _, v := range c.network.Draw[:large] {
+		c.network.Validators[v].Power = 10
+	}
+	c.ledger.Staggers = true
+	c.Rota = First(c.network, 1)
+	made, inARow := make([]int64, len(c.seats)), 0
+	for range rounds * c.network.Validators.Power() {
+		maker, _ := c.commit(allPrompt)
+		made[maker]++
+		if inARow++; c.power(maker) > 1 {
+			inARow = 0
+		} else if inARow > 2 {
+			t.Fatalf("%d small validators have turns in a row", inARow)
+		}
+	}
+	for v := range made {
+		if made[v] != rounds*c.power(v) {
+			t.Errorf("validator %d has a power of %d, and made %d blocks", v, c.power(v), made[v])
+		}
+	}
+}
+
 func TestAnOpenerIsNeverChangedOnceItIsNamed(t *testing.T) {
 	c := sixty(t)
 	for range 200 {

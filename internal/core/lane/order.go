@@ -20,6 +20,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
+	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -34,31 +36,69 @@ type draw struct {
 	seed  unit.Hash
 }
 
+// Weights say how much each lane's first stamp counts towards the start of a block's first slot.
+type Weights struct {
+	powers []int64 // by lane, or nil if each counts for 1
+	enough int64   // more than liars can have
+}
+
+// WeightsUnder are those of a charter. Before protocol 5 they count seats, of which small liars may have over a third.
+func WeightsUnder(charters charter.History, n charter.Number) Weights {
+	validators := charters.Terms(n).Validators
+	isEven := validators.Power() == validators.Largest()*int64(validators.Sitting()) && validators.Sitting() == len(validators)
+	if isEven || charters.Protocol(n) < genesis.Protocol5 {
+		return evenWeights(validators.Sitting())
+	}
+	w := Weights{powers: make([]int64, len(validators)), enough: validators.OneHonest()}
+	for v := range validators {
+		w.powers[v] = validators[v].Power
+	}
+	return w
+}
+
+func evenWeights(sitting int) Weights { return Weights{enough: int64((sitting-1)/3 + 1)} }
+
+func (w Weights) equal(other Weights) bool {
+	return w.enough == other.enough && slices.Equal(w.powers, other.powers)
+}
+
+func (w Weights) of(origin unit.Validator) int64 {
+	switch {
+	case w.powers == nil:
+		return 1
+	case int(origin) < len(w.powers):
+		return w.powers[origin]
+	}
+	return 0
+}
+
 // newDraw takes a block's batches by origin and then by number.
 //
 // The lots depend on every lane's last batch, so an origin cannot know its own when it seals one. The start is no
 // earlier than some honest lane's first stamp, so liars cannot have a slot to themselves.
-func newDraw(batches []Checked, sitting int) draw {
+func newDraw(batches []Checked, weights Weights) draw {
 	var d draw
-	var firstStamps []unit.Time
+	var firsts []*Batch
 	var tips []byte
 	for i, c := range batches {
 		if i == 0 || batches[i-1].Origin != c.Origin {
-			firstStamps = append(firstStamps, c.Stamp)
+			firsts = append(firsts, c.Batch)
 		}
 		if i == len(batches)-1 || batches[i+1].Origin != c.Origin {
 			tips = append(tips, c.Hash[:]...)
 		}
 	}
-	if len(firstStamps) > 0 {
-		slices.Sort(firstStamps)
-		d.start = firstStamps[min(mostLiars(sitting), len(firstStamps)-1)]
+	slices.SortFunc(firsts, func(a, b *Batch) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	var reached int64
+	for _, first := range firsts {
+		d.start = first.Stamp
+		if reached += weights.of(first.Origin); reached >= weights.enough {
+			break
+		}
 	}
 	d.seed = unit.Sum(tips)
 	return d
 }
-
-func mostLiars(sitting int) int { return (sitting - 1) / 3 }
 
 // slot is safe on any stamps: the difference of two cannot overflow as an unsigned number.
 func (d draw) slot(stamp unit.Time) uint64 {

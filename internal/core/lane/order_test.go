@@ -8,7 +8,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -24,6 +26,10 @@ type sealed struct {
 // mergeOrder gives the places in the list of a block's batches, in the order in which it takes them.
 // The list is by origin. Each block has other hashes.
 func mergeOrder(t *testing.T, block, lanes int, list []sealed) (order []int) {
+	return orderIn(t, merge(block, lanes, list), list)
+}
+
+func merge(block, lanes int, list []sealed) lane.Span {
 	var batches []lane.Checked
 	for i, s := range list {
 		e := &envelope.Envelope{Seal: envelope.Seal{Account: unit.Address{byte(s.account)}, Nonce: unit.ID(i)}}
@@ -32,7 +38,10 @@ func mergeOrder(t *testing.T, block, lanes int, list []sealed) (order []int) {
 		}, new(lane.Contents))
 		batches = append(batches, lane.Checked{Batch: b, Verdict: lane.Sound, Contents: &lane.Contents{Envelopes: []*envelope.Envelope{e}}})
 	}
-	span := lane.Merge(batches, lanes)
+	return lane.Merge(batches, lanes)
+}
+
+func orderIn(t *testing.T, span lane.Span, list []sealed) (order []int) {
 	for i, e := range span.Envelopes {
 		if span.Origins[i] != list[e.Nonce].origin {
 			t.Fatalf("an envelope of lane %d is put down to lane %d", list[e.Nonce].origin, span.Origins[i])
@@ -57,6 +66,31 @@ func TestNoStampBuysFirstPlaceInABlock(t *testing.T) {
 		}
 		if first > 2*blocks/lanes {
 			t.Errorf("with the stamp %d, one lane of %d was first in %d blocks of %d", stamp, lanes, first, blocks)
+		}
+	}
+}
+
+// The two liars have 6% of the power, and two seats of five.
+func TestManySmallLiarsCannotHaveASlotToThemselves(t *testing.T) {
+	const blocks = 200
+	g := testkit.Genesis(5, 1)
+	list := []sealed{{0, blockBegan - unit.Second, 0}, {1, blockBegan - unit.Second, 1}}
+	g.Validators[0].Power, g.Validators[1].Power = 1, 1
+	for honest := 2; honest < len(g.Validators); honest++ {
+		g.Validators[honest].Power = 10
+		list = append(list, sealed{unit.Validator(honest), blockBegan, honest})
+	}
+	for protocol, areAlwaysFirst := range map[genesis.Protocol]bool{genesis.Protocol4: true, genesis.Protocol5: false} {
+		g.Upgrade.Founding = protocol
+		charters, first := charter.Founding(g), 0
+		for block := range blocks {
+			span, _ := merge(block, len(list), list).Under(charters, charters.At(1))
+			if orderIn(t, span, list)[0] < 2 {
+				first++
+			}
+		}
+		if areAlwaysFirst && first < blocks || !areAlwaysFirst && first > blocks/2 {
+			t.Errorf("in protocol %d a liar was first in %d blocks of %d", protocol, first, blocks)
 		}
 	}
 }

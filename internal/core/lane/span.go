@@ -24,7 +24,7 @@ type Span struct {
 	Oldest    charter.Number       // of those that the batches name, unless they are void
 
 	batches []Checked // as Merge was given them
-	sitting int       // how many validators their order allows for
+	weights Weights   // by which they were ordered
 }
 
 // Under is the span of a block that charter n governs, and reports whether that differs from s.
@@ -34,8 +34,8 @@ type Span struct {
 func (s Span) Under(charters charter.History, n charter.Number) (Span, bool) {
 	isEarly := func(c Checked) bool { return c.Contents != nil && c.Contents.Charter > n }
 	isDecidable := func(c Checked) bool { return c.Undecided && c.Charter() <= n }
-	sitting := charters.Terms(n).Validators.Sitting()
-	isMisordered := mostLiars(sitting) != mostLiars(s.sitting)
+	weights := WeightsUnder(charters, n)
+	isMisordered := !weights.equal(s.weights)
 	if !slices.ContainsFunc(s.batches, func(c Checked) bool { return isMisordered || isEarly(c) || isDecidable(c) }) {
 		return s, false
 	}
@@ -49,16 +49,16 @@ func (s Span) Under(charters charter.History, n charter.Number) (Span, bool) {
 		}
 	}
 	Verify(charters, nil, decidable)
-	return MergeAmong(batches, len(s.Work), sitting), true
+	return MergeAmong(batches, len(s.Work), weights), true
 }
 
 // Merge makes a span of the batches that a Walk found, and keeps them. It touches no Store, so
 // it needs no lock.
-func Merge(batches []Checked, lanes int) Span { return MergeAmong(batches, lanes, lanes) }
+func Merge(batches []Checked, lanes int) Span { return MergeAmong(batches, lanes, evenWeights(lanes)) }
 
-// MergeAmong is Merge where only so many of the lanes are those of sitting validators. Under corrects a wrong guess.
-func MergeAmong(batches []Checked, lanes, sitting int) Span {
-	span := Span{sitting: sitting, Work: make([]Work, lanes), Sound: slices.Repeat([]bool{true}, lanes), Oldest: math.MaxUint32}
+// MergeAmong is Merge where the lanes need not all have the same weight. Under corrects a wrong guess.
+func MergeAmong(batches []Checked, lanes int, weights Weights) Span {
+	span := Span{weights: weights, Work: make([]Work, lanes), Sound: slices.Repeat([]bool{true}, lanes), Oldest: math.MaxUint32}
 	decodeMissing(batches)
 	isVoid := func(c Checked) bool { return c.Contents == nil }
 	for _, c := range batches {
@@ -82,7 +82,7 @@ func MergeAmong(batches []Checked, lanes, sitting int) Span {
 			span.Reports = append(span.Reports, *report)
 		}
 	}
-	draw := newDraw(batches, sitting)
+	draw := newDraw(batches, weights)
 	slices.SortFunc(batches, func(a, b Checked) int {
 		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Number, b.Number))
 	})

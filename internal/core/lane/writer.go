@@ -61,6 +61,7 @@ type Writer struct {
 
 	tip   block.Tip
 	stamp unit.Time
+	read  unit.Time // the stamp of the newest batch that has committed
 
 	report      *block.Report
 	vote        *block.Snapshot
@@ -238,10 +239,14 @@ func (w *Writer) Committed(tip block.Tip, credit Work) {
 		if passed := w.uncommitted[0]; passed.Incarnation < tip.Incarnation { // See leaveClockedRun.
 			w.addAgain(passed.envelopes())
 		}
+		w.read = w.uncommitted[0].at
 		w.release()
 	}
 	w.leaveClockedRun(tip)
 }
+
+// LastRead is the stamp of the newest of this Writer's batches that has committed, or 0.
+func (w *Writer) LastRead() unit.Time { return w.read }
 
 func (w *Writer) addAgain(envelopes []*envelope.Envelope) {
 	for _, e := range envelopes {

@@ -171,7 +171,7 @@ func (g *Gossip) isMissing(origin unit.Validator, tip block.Tip) bool {
 }
 
 // drawsToChase decides by lot whether to ask one more of the peers that have what is missing of a lane. That makes
-// for a few copies from honest peers, even if a third of all validators claim to have it and do not.
+// for a few copies from honest peers, even if all who may be liars claim to have it and do not.
 func (g *Gossip) drawsToChase(origin unit.Validator, v view) bool {
 	claims := 0
 	for i := range g.peers {
@@ -179,7 +179,7 @@ func (g *Gossip) drawsToChase(origin unit.Validator, v view) bool {
 			claims++
 		}
 	}
-	return rand.IntN(max(claims-g.seats().Sitting()/3, 1)) < reminders
+	return rand.IntN(max(claims-g.seats().MostFaulty(), 1)) < reminders
 }
 
 // wantUpTo asks for a peer's branch from its start, or from where this validator's own ends if the peer's goes further.

@@ -268,7 +268,8 @@ func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Valid
 	}
 	batches, err := r.walk.Batches()
 	g.mu.Unlock()
-	return lane.MergeAmong(batches, len(to), g.seats().Sitting()), err
+	known := g.charters.Load()
+	return lane.MergeAmong(batches, len(to), lane.WeightsUnder(known.History, known.next)), err
 }
 
 // Judge, after a Read of the same cuts, returns ErrNotLevel if to leaves out

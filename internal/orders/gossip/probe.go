@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,7 +26,7 @@ type probe struct {
 }
 
 // A prober measures how long answers take. Only probes count, and their peers
-// are drawn at random, so liars supply no more than their share of the samples.
+// are drawn by power, so liars supply no more than their share of the samples.
 type prober struct {
 	open          [openProbes]probe
 	samples       [latencySamples]unit.Time
@@ -53,17 +54,27 @@ func (p *prober) note(answered probe, now unit.Time) {
 }
 
 func (g *puller) probe(tick int) {
-	n := len(g.seats())
-	if tick%probeTicks != 0 || n == 1 {
+	seats := g.seats()
+	if tick%probeTicks != 0 || seats.Power() == seats.PowerOf(g.cfg.Self) {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p, next := &g.repair.prober, probe{unit.Validator((int(g.cfg.Self) + 1 + rand.IntN(n-1)) % n), g.now()}
-	if g.seats()[next.peer].Power == 0 {
-		return
-	}
+	p, next := &g.repair.prober, probe{drawPeer(seats, g.cfg.Self), g.now()}
 	p.open[p.sent%openProbes] = next
 	p.sent++
 	g.cfg.Control.Send(int(next.peer), mesh.KindPull, (&pull{sent: next.sent}).Append(nil))
+}
+
+// drawPeer draws a validator other than self, in proportion to its power. There must be one that has any.
+func drawPeer(seats genesis.Validators, self unit.Validator) unit.Validator {
+	left := rand.Int64N(seats.Power() - seats.PowerOf(self))
+	for v := unit.Validator(0); ; v++ {
+		if v == self {
+			continue
+		}
+		if left -= seats[v].Power; left < 0 {
+			return v
+		}
+	}
 }

@@ -26,6 +26,21 @@ func TestLiarsCannotMakeAnswersCountAsSlow(t *testing.T) {
 	}
 }
 
+func TestManySmallLiarsSupplyNoMoreThanTheirShareOfTheProbes(t *testing.T) {
+	const large, probes = 4, 3000
+	g, network := recorded(20)
+	for v := range large {
+		g.seats()[v].Power = 10 * g.seats()[large].Power
+	}
+	for range probes {
+		g.probe(0)
+	}
+	toSmall := len(slices.DeleteFunc(network.sent, func(m message) bool { return m.to < large }))
+	if toSmall == 0 || toSmall > probes/2 {
+		t.Errorf("sixteen with 29%% of the power got %d probes of %d", toSmall, probes)
+	}
+}
+
 func TestWhileAnswersAreSlowNoLaneIsBlamedOrChased(t *testing.T) {
 	const size, late = 7, 6
 	for _, areSlow := range []bool{false, true} {

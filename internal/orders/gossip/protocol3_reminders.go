@@ -48,7 +48,7 @@ func (g *server) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Wan
 }
 
 // honestHolders estimates how many honest validators hold b, counting this one,
-// if a third of all validators claim to and do not.
+// if all who may be liars claim to and do not.
 func (g *server) honestHolders(b *lane.Batch) int {
 	claims := 0
 	for i := range g.peers {
@@ -56,5 +56,5 @@ func (g *server) honestHolders(b *lane.Batch) int {
 			claims++
 		}
 	}
-	return max(claims-g.seats().Sitting()/3, 1)
+	return max(claims-g.seats().MostFaulty(), 1)
 }

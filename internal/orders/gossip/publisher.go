@@ -43,16 +43,17 @@ type Publisher struct {
 	shortLog     *rate.Limiter // of the lines that say that the lane is short of room
 	directUpload *rate.Limiter // in bytes
 
-	mu      sync.Mutex
-	writer  *lane.Writer
-	queue   *admission.Queue
-	terms   admission.Terms
-	load    block.Load
-	budget  budget.Budget
-	window  budget.Window
-	backlog lane.Work     // of all lanes
-	relayed []*lane.Batch // those that may not have committed, and have gone only through relays
-	cutCame time.Time     // when the last block with a cut did
+	mu        sync.Mutex
+	writer    *lane.Writer
+	queue     *admission.Queue
+	terms     admission.Terms
+	load      block.Load
+	budget    budget.Budget
+	window    budget.Window
+	backlog   lane.Work     // of all lanes
+	relayed   []*lane.Batch // those that may not have committed, and have gone only through relays
+	clockLead unit.Time     // see clock.go
+	cutCame   time.Time     // when the last block with a cut did
 
 	assurance assurance
 	protocol3
@@ -118,11 +119,11 @@ func (p *Publisher) Report(prices []unit.Ticks) {
 		if !p.charters.Load().floorsBind() { // Blocks were smaller then.
 			p.load.Capacity = min(p.load.Capacity, lane.MaxBlockWork.PerSecond(p.cfg.Genesis.Rules.BlockInterval))
 		}
-		p.load.SetUnready(isUnready)
+		p.load.SetUnready(isUnready || p.clockLead > 0) // Nobody would witness a cut that its clock had dated.
 		if p.cfg.Strain != nil {
 			p.load.SetStrain(p.cfg.Strain())
 		}
-		p.writer.Report(prices, p.load, now, silent...)
+		p.writer.Report(prices, p.load, now-p.clockLead, silent...)
 		isShort := p.load.Demand > p.queue.Rate() || p.load.BackedUp || p.terms.CancelOnly
 		if isShort && p.shortLog.Allow() {
 			p.cfg.Logger.Info("this lane is short of room",
@@ -186,7 +187,12 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 	}
 	p.write(func(now unit.Time) {
 		p.followCharter(state.Charters(), height+1)
+		readBefore := p.writer.LastRead()
 		p.writer.Committed(tip, share.Credit)
+		read := p.writer.LastRead()
+		if wasPutBack := p.clockLead > 0 && now < read; read != readBefore || wasPutBack {
+			p.clockLead = clockLead(read, state.Time(), now)
+		}
 		p.reviewRestarts(tip)
 		p.budget = state.Budget()
 		p.window.Committed(state.Time(), work, fills, state.CancelOnly())

@@ -324,7 +324,7 @@ func (l *Lanes) merge(in *input) lane.Span {
 	if len(doubted) > 0 {
 		lane.Verify(charters, nil, doubted) // Span.Under verifies those of later charters.
 	}
-	return lane.MergeAmong(checked, len(in.to), charters.Newest().Validators.Sitting())
+	return lane.MergeAmong(checked, len(in.to), lane.WeightsUnder(charters, charters.Last()))
 }
 
 // Read waits for the batches between two committed cuts. It and the methods below are replica.Lanes.

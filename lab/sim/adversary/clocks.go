@@ -54,3 +54,24 @@ func (w *world) runWrongClocks() {
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
 }
+
+// runFastClock has f validators down, and the clock of one more ahead by up to the 15 s that the guarantees allow.
+// An index then needs that one's reports, and orders must still fill.
+func (w *world) runFastClock() {
+	w.corrupt(false)
+	w.begin()
+	go w.reportOften()
+	usual := w.judge.measurePace()
+	for _, m := range w.liars() {
+		m.crash()
+	}
+	fast := dice.OneOf(w.honest()...)
+	fast.ahead = dice.Between(5500*time.Millisecond, 15*time.Second)
+	w.note("the clock of %v is %v ahead", fast, fast.ahead)
+	time.Sleep(w.genesis.Rules.ReportLife.Duration() + 2*time.Second)
+	if _, fills := w.judge.watch(10 * time.Second); fills == 0 {
+		w.fail("trading: nothing fills while one clock is %v ahead", fast.ahead)
+	}
+	fast.ahead = 0
+	w.judge.requireRecovery(usual)
+}

@@ -33,7 +33,9 @@ func (w *world) reportOften() {
 	for range time.Tick(w.settings.Prices.Interval.Duration) {
 		for _, m := range w.machines {
 			if parts := m.running(); parts != nil && !m.malingers() {
+				restore := useClock(m.clockError)
 				parts.Gossip.Report(w.traders.Prices())
+				restore()
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -130,6 +131,7 @@ func (w *world) honestTips() (tips []block.Tip) {
 // Liars could not arrange that, since the rounds go by lots, but the promise of trading holds for the worst draw.
 func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 	r := rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1)
+	ledger := rota.Ledger{Staggers: w.genesis.Upgrade.Protocol() >= genesis.Protocol5}
 	mostLiars := w.genesis.Validators.MostFaulty()
 	for h := 1; len(proposers) < mostLiars; h++ {
 		rounds := 1
@@ -143,7 +145,7 @@ func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 				proposers = append(proposers, v)
 			}
 		}
-		r = r.After(rota.Block{Height: unit.Height(h), Maker: r.Proposer(int32(rounds - 1)), IsEmpty: h >= height})
+		r = r.After(rota.Block{Height: unit.Height(h), Maker: r.Proposer(int32(rounds - 1)), IsEmpty: h >= height, Ledger: ledger})
 	}
 	return proposers
 }

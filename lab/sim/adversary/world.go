@@ -160,7 +160,8 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"onset": (*world).runOnset, "slowdisks": (*world).runLiesOnSlowDisks, "stretch": (*world).runStretch, "wiped": (*world).runWiped,
+	"fastclock": (*world).runFastClock,
+	"onset":     (*world).runOnset, "slowdisks": (*world).runLiesOnSlowDisks, "stretch": (*world).runStretch, "wiped": (*world).runWiped,
 	"stores": (*world).runStores, "refusers": (*world).runRefusers,
 	"siege": (*world).runSiege, "overdrawn": (*world).runOverdrawn, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
 	"busy": (*world).runBusyLane, "backlog": (*world).runBacklog, "lostpolka": (*world).runLostPolka, "snapshots": (*world).runFalseSnapshots,
