@@ -32,15 +32,17 @@ func (e *Engine) echo(step votingStep) {
 	}
 }
 
-// needsEveryVoter reports whether a quarter of the validators are mute, so that a quorum needs nearly all the others.
-func (e *Engine) needsEveryVoter() bool {
-	mutes := 0
-	for _, v := range e.direct.indexes {
-		if e.isMute(v) {
-			mutes++
+// needsEveryVoter reports whether a quarter of the power is mute, so that a quorum needs nearly all the others.
+func (e *Engine) needsEveryVoter() bool { return needsEveryVoter(e.cfg.Validators, e.isMute) }
+
+func needsEveryVoter(seats []Validator, isMute func(peer int) bool) bool {
+	var mutes, all int64
+	for v, seat := range seats {
+		if all += seat.Power; seat.Power > 0 && isMute(v) {
+			mutes += seat.Power
 		}
 	}
-	return 4*mutes >= len(e.direct.indexes)+1
+	return 4*mutes >= all
 }
 
 // neighbour is the next voter of this validator's region, or else the next of any region.

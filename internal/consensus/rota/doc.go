@@ -21,7 +21,8 @@
 //     the reports of the freshest third. So validators that are down or lag lose their turns without failing one. If under a
 //     third is ready, all count as ready.
 //  2. Round 0 goes to the next ready validator that is not resting, in the order of the genesis's draw and in proportion to
-//     voting power. It is fixed two heights ahead, so that the proposer can take its cut early.
+//     voting power. From protocol 5 the turns of small validators are spread over the laps of the draw. Round 0 is fixed two
+//     heights ahead, so that the proposer can take its cut early.
 //  3. Later rounds go by lots that differ at each height. The resting come after the others, then those that have just wasted a
 //     turn, and last the unready. Rests do not count here while most validators rest for a failed turn.
 //  4. A failed turn earns a strike. A turn has failed if it gave an empty block, or if a later proposer made the height's
@@ -40,16 +41,17 @@
 //
 // # One timeout
 //
-//  1. The timeout is half of par, so at least 350 ms. It doubles with each failed turn since the last cut beyond the 19 that
-//     liars could fail. Each unready validator takes one from that number, down to 4. The first two turns after a fresh cut
-//     also get the time of the waiting validator's last match, so that a slow host need not fail a large block. The timeout
-//     never exceeds propose_timeout (3 s), plus 250 ms a round.
-//  2. A validator's clock stops while it matches the round's first cut. So a large block gets the time that it needs, and an
-//     idle liar gets none. The proposer allows 8 s for that before it offers an empty block, and twice as much after each empty
-//     block in a row.
+//  1. The timeout is half of par, so at least 350 ms. A validator waits longer if it has itself needed longer to sign two votes
+//     and to hear a quorum leave the round before (wait.go). So one lost round shows it how slow the disks and links are, and
+//     liars cannot feign that. Once over a third of the power has wasted turns since the last fresh cut, the 350 ms double with
+//     each further failure. The timeout never exceeds propose_timeout (3 s), plus 250 ms a round.
+//  2. A validator's clock stops while it matches the round's first cut, and then has that much more time on it. So a large
+//     block gets the time that it needs, and an idle liar gets none. The proposer allows 8 s for its own match before it offers
+//     an empty block, and twice as much after each empty block in a row.
 //  3. The clock also stops while the validator could not witness, as when its book trails. That lasts for at most 3 s, and only
 //     until over a third is done waiting. It does not hold for one that has the block, and withholds its prevote for its floors.
-//  4. When its clock runs out, a validator only says so, in a notice to all. It still votes for the block if that comes.
+//  4. When its clock runs out, a validator only says so, in a notice to all. It still votes for the block if that comes,
+//     and waits again if the cut does.
 //  5. It gives the round up, and prevotes nil, once a quorum is done waiting or has voted. With 19 down every vote is needed,
 //     and one impatient validator must not fail the round. If a third has prevoted for a block, it allows that one more
 //     timeout, on a clock that stops in the same way. After a wasted turn it does so only if it has the block or its sketch.
@@ -74,7 +76,7 @@
 // A malformed block is evidence against its proposer even if it comes after its round was given up, as long as the height is
 // open.
 //
-// While a quarter of the validators are mute, nearly every other vote is needed. Each validator then echoes every quorum that
+// While a quarter of the power is mute, nearly every other vote is needed. Each validator then echoes every quorum that
 // it completes to one neighbour in its region, so that one late packet does not hold up a block (engine/echo.go).
 //
 // # Where the rota is kept

@@ -75,7 +75,8 @@
 // A block is cancel-only / Until:
 //
 //   - After a halt: when its cut comes more than halt_gap_us (5 s; at least two block intervals, or 0 for never) after the
-//     last: A quarter of the gap has passed: at least 1.25 s, and at most 10 s.
+//     last: A quarter of the gap has passed: at least 1.25 s, and at most 10 s. From protocol 5, if a third of the power has
+//     been unsettled meanwhile, also until no lane has cancels backed up or still unread, within the same 10 s.
 //   - Its cut comes over 20 s after the last, with three or more empty blocks between them, whatever halt_gap_us is: The next
 //     block.
 //   - While a third of the voting power reports that cancels are waiting for room in their lanes, that they are overloaded and

@@ -354,6 +354,9 @@
 //	lots      = min(the maker's size, needed)
 //	charge    = min(lots × f, the pool's equity after the fill)
 //
+// From protocol 5, while the book reopens after a halt, reach is at most floor(floor(index × maintenance_margin) / 2). So it is
+// for a vault's closing and the backstop's sales. The grace runs on meanwhile.
+//
 // needed is the whole position if fewer lots will not do, or if the |size| × m of what stayed would be under min_margin.
 //
 // At the limit, a lot loses no more than its share of the pool's spare equity, since the maker may be a friend. So a

@@ -37,6 +37,8 @@ type Need interface {
 	Lags() bool
 	// IsHeldUp reports whether cuts have stopped, or wait for laggards.
 	IsHeldUp() bool
+	// PowerOf is a peer's voting power.
+	PowerOf(peer int) int64
 }
 
 // Orders is the orders mesh, with its detours. Messages may overtake each other as one begins or ends.
@@ -81,7 +83,7 @@ func (o *Orders) onRequest(from unit.Validator, r *request) {
 func (o *Orders) Run(ctx context.Context, need Need) error {
 	o.lastReachedMost = time.Now()
 	for round, detours := uint64(1), 0; ; round++ {
-		o.watchOwnWay()
+		o.watchOwnWay(need)
 		lags := need.Lags()
 		before := detours
 		detours = o.ask(round, lags, lags && need.IsHeldUp())
@@ -100,14 +102,14 @@ func (o *Orders) Run(ctx context.Context, need Need) error {
 	}
 }
 
-// watchOwnWay finds whether, for over two rounds, the usual way has reached under half of the peers that can be reached.
-func (o *Orders) watchOwnWay() {
-	reachable, reached := 0, 0
+// watchOwnWay finds whether, for over two rounds, the usual way has reached under half of the power that can be reached.
+func (o *Orders) watchOwnWay(need Need) {
+	var reachable, reached int64
 	for id := range o.peers {
 		if o.control.Connected(id) {
-			reachable++
+			reachable += need.PowerOf(id)
 			if o.Network.Connected(id) {
-				reached++
+				reached += need.PowerOf(id)
 			}
 		}
 	}

@@ -59,8 +59,9 @@ type pair struct {
 	received               atomic.Int64
 }
 
-func (p *pair) Lags() bool     { return p.lags.Load() }
-func (p *pair) IsHeldUp() bool { return p.isHeldUp.Load() }
+func (p *pair) Lags() bool        { return p.lags.Load() }
+func (p *pair) PowerOf(int) int64 { return 1 }
+func (p *pair) IsHeldUp() bool    { return p.isHeldUp.Load() }
 
 func withPair(t *testing.T, test func(*testing.T, *pair)) {
 	bubble.Test(t, func(t *testing.T) {
@@ -151,5 +152,29 @@ func TestOrdersGoTheUsualWayIfADetourFails(t *testing.T) {
 				require.Equal(t, before+1, p.orders[sender].sent.Load())
 			})
 		})
+	}
+}
+
+// A crowd has two peers with a power of 10, and then five with 1. It is connected to the first so many.
+type crowd struct {
+	mesh.Network
+	Need
+	connected int
+}
+
+func (c crowd) Connected(peer int) bool { return peer < c.connected }
+
+func (crowd) PowerOf(peer int) int64 {
+	if peer < 2 {
+		return 10
+	}
+	return 1
+}
+
+func TestSmallLiarsCannotMakeAValidatorDoubtItsOwnWay(t *testing.T) {
+	for reached, isCutOff := range map[int]bool{1: true, 2: false} {
+		o := &Orders{Network: crowd{connected: reached}, control: crowd{connected: 7}, logger: slog.New(slog.DiscardHandler)}
+		o.watchOwnWay(crowd{})
+		require.Equal(t, isCutOff, o.isCutOff.Load(), "with %d reached", reached)
 	}
 }

@@ -36,3 +36,6 @@ func (p *Publisher) IsHeldUp() bool {
 	leftBehind := unread != 0 && p.terms.CutTime-unread > budget.FreshReportAge
 	return leftBehind || time.Since(p.cutCame) > heldUpAfter
 }
+
+// PowerOf is a validator's voting power, or 0 if it has no seat.
+func (g *holdings) PowerOf(peer int) int64 { return g.seats().PowerOf(unit.Validator(peer)) }

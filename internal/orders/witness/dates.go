@@ -43,8 +43,9 @@ func (s *Service) AwaitDate(ctx context.Context, cut unit.Time, height unit.Heig
 // IsOutdated reports whether a cut of that time is too old to begin a vote, given the round's timeout.
 // Liars could otherwise keep a witnessed cut, which lacks every later cancel, and propose it only if prices moved their way.
 //
-// An honest cut is at most cutLife old when its turn begins, and its block then comes within the timeout and its match.
+// An honest cut is at most cutLife old when its turn begins, and its block then comes within the timeout, the match, and
+// the time that a rota.Wait adds for that match.
 func (s *Service) IsOutdated(cut unit.Time, height unit.Height, timeout time.Duration) bool {
 	excess := time.Since(cut.Clock()) - cutLife - timeout
-	return !slices.ContainsFunc(s.seatedDesks(), func(d *desk) bool { return excess <= d.matchTime(height) })
+	return !slices.ContainsFunc(s.seatedDesks(), func(d *desk) bool { return excess <= d.matchTime(height)+s.MatchTime(d.proposer, height) })
 }

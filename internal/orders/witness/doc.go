@@ -24,8 +24,8 @@
 //
 // When / The proposer:
 //
-//   - It is not ready, or has waited so long for its book that its own match would miss the timeout, and fewer than 20 turns
-//     of any kind have failed: Declines, and the next round begins at once.
+//   - It is not ready, or has waited so long for its book that its own match would miss the timeout, and under a third of
+//     the power has wasted turns: Declines, and the next round begins at once.
 //   - It is still matching the cut of a proposer that has just crashed or declined, and need not be careful: Names that cut
 //     again, so that no book matches twice.
 //   - After two, four or more failed turns, an even number: Takes only the base, and what has spread of the runs that no block

@@ -62,15 +62,16 @@ func (w *world) slowDisks() (undo func()) {
 	return func() { w.syncTime = 0 }
 }
 
-// slowMatches has some hosts take nearly twice as long as others.
+// slowMatches has a proposer take nearly twice as long as its witnesses, since it also makes and sends the block.
 func (w *world) slowMatches() (undo func()) {
-	quickest := dice.Between(time.Second, 2*time.Second)
-	w.note("every match takes at least %v", quickest)
-	costs := map[*machine]time.Duration{}
-	for _, m := range w.machines {
-		costs[m] = dice.Between(quickest, quickest*19/10)
+	usual := dice.Between(time.Second, 4*time.Second)
+	w.note("every match takes %v", usual)
+	w.slowness = func(m *machine, _ *ledger.State) time.Duration {
+		if w.turn.Rota.Proposer(w.turn.Round) == int(m.id) {
+			return usual * 19 / 10
+		}
+		return usual
 	}
-	w.slowness = func(m *machine, _ *ledger.State) time.Duration { return costs[m] }
 	return func() { w.slowness = nil }
 }
 
