@@ -157,7 +157,7 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 		return true
 	case r.deserts && len(r.laggards) > 0 && !to.liar && m.Vote() != nil && m.Vote().Round > 0:
 		return true
-	case to.liar || r.waste == falsify || !slices.Contains(forge.ConsensusKinds, m.Kind):
+	case to.liar || r.waste == falsify || r.waste == dawdle || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
 	case r.waste == framing:
 		isPrecommit := m.Vote() != nil && m.Vote().Type == cmtproto.PrecommitType // Without those they would lose their turns.

@@ -3,6 +3,7 @@ package main
 import (
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/lab/sim/adversary/forge"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
@@ -82,4 +83,36 @@ func (w *world) awaitJumpsOverPrunedBlocks() {
 		return m.amnesiac && parts != nil && parts.Replica.Position.Load().Book.Orders > 0
 	}
 	poll(time.Minute, func() bool { return len(w.those(waits)) == 0 })
+}
+
+// runReplay cuts the power of all. Each book then takes so long to replay its blocks that no cut can be witnessed for 12 s.
+// Blocks need no witness, and must not wait for that.
+func (w *world) runReplay() {
+	const replayTakes, blockWithin = 12 * time.Second, 10 * time.Second
+	for _, m := range w.machines {
+		m.distance = 200 * time.Millisecond // so that a declined round takes as long as on hosts that are busy replaying
+	}
+	w.begin()
+	go w.reportOften()
+	time.Sleep(20 * time.Second)
+	lastCut, cut := w.judge.Top().State.Time(), time.Now()
+	w.slowness = func(_ *machine, parent *ledger.State) time.Duration {
+		if parent.Time() < lastCut {
+			return time.Until(cut.Add(replayTakes))
+		}
+		return 0
+	}
+	for _, m := range w.machines {
+		m.cutPower()
+		m.start()
+	}
+	open := w.judge.Height() + 1 // Its block may have been on its way.
+	if !poll(rebuildWithin, func() bool { return w.judge.Height() > open }) || time.Since(cut) > blockWithin {
+		w.fail("live: after a power cut of all, no block came for %v", time.Since(cut))
+	}
+	w.counts["milliseconds of stall after a power cut of all"] = int(time.Since(cut).Milliseconds())
+	if !poll(rebuildWithin, func() bool { return w.judge.lastOpen.After(cut.Add(replayTakes)) }) {
+		w.fail("trading: no order can fill %v after a power cut of all", rebuildWithin)
+	}
+	w.counts["milliseconds of stall in trading after a power cut of all"] = int(time.Since(cut).Milliseconds())
 }

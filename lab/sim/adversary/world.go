@@ -160,8 +160,8 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"fastclock": (*world).runFastClock,
-	"onset":     (*world).runOnset, "slowdisks": (*world).runLiesOnSlowDisks, "stretch": (*world).runStretch, "wiped": (*world).runWiped,
+	"fastclock": (*world).runFastClock, "replay": (*world).runReplay, "struck": (*world).runStruck, "uncaught": (*world).runUncaught,
+	"onset": (*world).runOnset, "slowdisks": (*world).runLiesOnSlowDisks, "stretch": (*world).runStretch, "wiped": (*world).runWiped,
 	"stores": (*world).runStores, "refusers": (*world).runRefusers,
 	"siege": (*world).runSiege, "overdrawn": (*world).runOverdrawn, "latevoter": (*world).runLateVoter, "oldreports": (*world).runOldReports,
 	"busy": (*world).runBusyLane, "backlog": (*world).runBacklog, "lostpolka": (*world).runLostPolka, "snapshots": (*world).runFalseSnapshots,
@@ -202,6 +202,9 @@ func hasHalts(seed uint64) bool {
 func (w *world) run(play func(*world)) seeds.Result {
 	go garbage.Collect(awaitIdle)
 	play(w)
+	if gaps := w.judge.LongGaps(); *noHalts && len(gaps) > 0 {
+		w.fail("trading: there was a halt of %v", (gaps[0].To - gaps[0].From).Duration())
+	}
 	w.counts["simulated seconds"] = int(w.age().Seconds())
 	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
 	return seeds.Result{Trace: hex.EncodeToString(w.trace.Sum(nil)), Counts: w.counts}
