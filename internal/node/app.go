@@ -73,18 +73,20 @@ func (a *app) givesUpOnCuts(height unit.Height, round int32) bool {
 	return a.lacksWitnesses() || seemToFail || int(round) >= a.sitting().Sitting()+spareRounds
 }
 
-// lacksWitnesses reports whether so few validators claim a book that no cut could be backed. Liars cannot make that so,
+// lacksWitnesses reports whether so few validators claim a current book that no cut could be backed. Liars cannot make that so,
 // since the honest books would be enough without theirs. It waits for a stall, in which every peer's advert has come.
-func (a *app) lacksWitnesses() bool {
+func (n *node) lacksWitnesses() bool {
 	const stall = 3 * time.Second
-	head, sitting := a.voter.Head.Load(), a.sitting()
-	isNewNetwork := head.State.Time() == unit.TimeOf(a.Genesis.Time) && head.Height < rota.Lookahead // whose books are at height 0
-	if isNewNetwork || min(time.Since(head.State.Time().Clock()), time.Since(a.started)) < stall {
+	const mayTrail = 4 // blocks; a book that is merely slow to match is never so far behind the last cut
+	head, sitting := n.voter.Head.Load(), n.sitting()
+	isNewNetwork := head.State.Time() == unit.TimeOf(n.Genesis.Time) && head.Height < rota.Lookahead // whose books are at height 0
+	if isNewNetwork || min(time.Since(head.State.Time().Clock()), time.Since(n.started)) < stall {
 		return false
 	}
 	var power int64
+	lastCut := head.Height - unit.Height(head.Idle)
 	for v := range unit.Validator(len(sitting)) {
-		if v == a.self || a.gossip.BookHeight(v) > 0 {
+		if book := n.gossip.BookHeight(v); v == n.self || book > 0 && book+mayTrail >= lastCut {
 			power += sitting[v].Power
 		}
 	}

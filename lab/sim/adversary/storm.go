@@ -89,12 +89,9 @@ func (w *world) awaitJumpsOverPrunedBlocks() {
 // Blocks need no witness, and must not wait for that.
 func (w *world) runReplay() {
 	const replayTakes, blockWithin = 12 * time.Second, 10 * time.Second
-	for _, m := range w.machines {
-		m.distance = 200 * time.Millisecond // so that a declined round takes as long as on hosts that are busy replaying
-	}
 	w.begin()
 	go w.reportOften()
-	time.Sleep(20 * time.Second)
+	time.Sleep(10 * time.Second)
 	lastCut, cut := w.judge.Top().State.Time(), time.Now()
 	w.slowness = func(_ *machine, parent *ledger.State) time.Duration {
 		if parent.Time() < lastCut {
@@ -104,6 +101,7 @@ func (w *world) runReplay() {
 	}
 	for _, m := range w.machines {
 		m.cutPower()
+		m.distance = 200 * time.Millisecond // so that a declined round takes as long as on hosts that are busy replaying
 		m.start()
 	}
 	open := w.judge.Height() + 1 // Its block may have been on its way.
