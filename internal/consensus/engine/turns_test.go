@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -446,19 +447,32 @@ func TestVotesTakeASecondWayWhenAllAreNeeded(t *testing.T) {
 }
 
 // slowMatcher is a validator that has spent a minute on each proposer's cut.
-type slowMatcher struct{ trusting }
+type slowMatcher struct {
+	trusting
+	declines bool
+}
+
+func (m slowMatcher) Declines() bool { return m.declines }
 
 func (slowMatcher) MatchTime(int, uint64) time.Duration { return time.Minute }
 
-func TestAProposerMayBeLateByTheTimeOfAMatch(t *testing.T) {
-	w := newNetwork(t, 4)
-	w.useRota(1)
-	for v := range w.configs {
-		w.configs[v].Monitor, w.configs[v].ProposeTimeout = slowMatcher{}, time.Hour
+func TestAProposerMayBeLateByTheTimeOfAMatchInAnyRound(t *testing.T) {
+	for _, round := range []int32{0, 2} {
+		t.Run(fmt.Sprint("round ", round), func(t *testing.T) {
+			w := newNetwork(t, 4)
+			w.useRota(1)
+			late := rota.First(w.configs[0].Rota.Network, 1).Proposer(round)
+			for v := range w.configs {
+				w.configs[v].Monitor, w.configs[v].ProposeTimeout = slowMatcher{declines: round > 0 && v != late}, time.Hour
+			}
+			w.apps[late].onPropose = func(int32) { time.Sleep(2 * time.Second) }
+			w.start(w.all()...)
+			w.reach(1, w.all()...)
+			if d, _ := w.apps[late].block(1); d.Round != round {
+				t.Errorf("the proposer of round %d lost its turn to that of round %d", round, d.Round)
+			}
+		})
 	}
-	w.apps[w.rotation()[0]].onPropose = func(int32) { time.Sleep(time.Second) }
-	w.start(w.all()...)
-	w.requireFirstRounds(1, w.all())
 }
 
 func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {

@@ -69,8 +69,8 @@ func (w *world) runFastClock() {
 	fast.ahead = dice.Between(5500*time.Millisecond, 15*time.Second)
 	w.note("the clock of %v is %v ahead", fast, fast.ahead)
 	time.Sleep(w.genesis.Rules.ReportLife.Duration() + 2*time.Second)
-	if _, fills := w.judge.watch(10 * time.Second); fills == 0 {
-		w.fail("trading: nothing fills while one clock is %v ahead", fast.ahead)
+	if _, fills := w.judge.watch(10 * time.Second); fills == 0 || w.judge.Top().State.Stale(0) {
+		w.fail("trading: there is no price, or no fill, while one clock is %v ahead", fast.ahead)
 	}
 	fast.ahead = 0
 	w.judge.requireRecovery(usual)
