@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -147,4 +148,15 @@ func (h History) Describe(n Number) []string {
 		return []string{fmt.Sprintf("Protocol %d begins, and the operators' keys are named.", h.Protocol(n))}
 	}
 	return h[n].Changes.Describe(h.Terms(n - 1))
+}
+
+// Payees lists the addresses that a pays, or names for a seat's pay.
+func (a *Amendment) Payees() (all []unit.Address) {
+	for _, p := range a.Payouts {
+		all = append(all, p.To)
+	}
+	for _, p := range a.Sharing.Payees {
+		all = append(all, p.To)
+	}
+	return all
 }

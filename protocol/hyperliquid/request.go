@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/payee"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -48,6 +49,11 @@ func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Addres
 	}
 	if len(domains) == 0 {
 		return nil, refusal.Errorf(refusal.BadSignature, "this network's genesis accepts no EIP-712 signatures")
+	}
+	if _, notAddress := unit.ParseAddress(m.Destination); m.Type == eip712.USDSend && notAddress == nil { // The ledger judges the address, but only its text has a checksum.
+		if _, err := payee.Parse(m.Destination); err != nil {
+			return nil, err
+		}
 	}
 	var first unit.Address
 	for i, domain := range domains {

@@ -68,11 +68,13 @@ func TestADecreeIsHeldToTheIndexAndTheTreasury(t *testing.T) {
 	}
 }
 
-func TestADecreeMayPayNoAPIWallet(t *testing.T) {
-	for role, want := range map[string]refusal.Code{`"agent"`: refusal.KeyNotAllowed, `"missing"`: refusal.None, `"missing","heldBy":"0x01"`: refusal.KeyNotAllowed} {
+func TestADecreeMayPayNoAPIWalletOrVault(t *testing.T) {
+	for role, want := range map[string]refusal.Code{
+		`"agent"`: refusal.KeyNotAllowed, `"missing"`: refusal.None, `"missing","heldBy":"0x01"`: refusal.KeyNotAllowed, `"vault"`: refusal.NotForVault,
+	} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"role":%s}`, role) }))
 		defer node.Close()
-		refused, err := findWallet(t.Context(), node.URL, charter.Payouts{{To: testkit.Address("bot")}})
+		refused, err := findBadPayee(t.Context(), node.URL, []unit.Address{testkit.Address("bot")})
 		require.NoError(t, err)
 		require.Equal(t, want, refusal.CodeOf(refused))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/payee"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -21,19 +22,24 @@ import (
 // ledgersRefusal is why a block would now refuse a decree that the charters admit, or nil. The terms are those that it amends.
 func (s *session) ledgersRefusal(ctx context.Context, d *charter.Decree, terms *genesis.Genesis) (refused, err error) {
 	a, err := d.Changes.Amendment()
-	if err != nil || len(a.Payouts)+len(a.Settlements) == 0 {
+	if err != nil || len(a.Payees())+len(a.Settlements) == 0 {
 		return nil, err
+	}
+	for _, to := range a.Payees() {
+		if refused = payee.Check(to); refused != nil {
+			return refused, nil
+		}
 	}
 	markets, err := s.client.Markets(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if refused = checkAgainstMarkets(a, terms, markets); refused != nil || len(a.Payouts) == 0 {
+	if refused = checkAgainstMarkets(a, terms, markets); refused != nil || len(a.Payees()) == 0 {
 		return refused, nil
 	}
 	for _, node := range s.statusOfAll(ctx) {
 		if node.status != nil {
-			if refused, err = findWallet(ctx, node.Endpoint, a.Payouts); err == nil {
+			if refused, err = findBadPayee(ctx, node.Endpoint, a.Payees()); err == nil {
 				break
 			}
 		}
@@ -41,10 +47,10 @@ func (s *session) ledgersRefusal(ctx context.Context, d *charter.Decree, terms *
 	return refused, err
 }
 
-// findWallet refuses a payout to an API wallet. Only Hyperliquid's API says whether an address is one.
-func findWallet(ctx context.Context, endpoint string, payouts charter.Payouts) (refused, err error) {
-	for _, p := range payouts {
-		body := strings.NewReader(fmt.Sprintf(`{"type":"userRole","user":%q}`, p.To))
+// findBadPayee refuses a vault or an API wallet. Only Hyperliquid's API says whether an address is a wallet.
+func findBadPayee(ctx context.Context, endpoint string, payees []unit.Address) (refused, err error) {
+	for _, to := range payees {
+		body := strings.NewReader(fmt.Sprintf(`{"type":"userRole","user":%q}`, to))
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(endpoint, "/")+"/info", body)
 		if err != nil {
 			return nil, err
@@ -58,9 +64,11 @@ func findWallet(ctx context.Context, endpoint string, payouts charter.Payouts) (
 		err = errors.Join(json.NewDecoder(io.LimitReader(response.Body, 4096)).Decode(&answer), response.Body.Close())
 		switch {
 		case err != nil || answer.Role == "":
-			return nil, fmt.Errorf("%s does not say whether %v is an API wallet: %s", endpoint, p.To, response.Status)
+			return nil, fmt.Errorf("%s does not say whether %v is an API wallet: %s", endpoint, to, response.Status)
+		case answer.Role == "vault":
+			return refusal.Errorf(refusal.NotForVault, "%v is a vault, which takes money only for shares: pay its leader's account instead", to), nil
 		case answer.Role == "agent" || answer.HeldBy != "":
-			return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet, which cannot spend a payout", p.To), nil
+			return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet, which cannot spend a payout", to), nil
 		}
 	}
 	return nil, nil

@@ -89,6 +89,11 @@ func (d *Draft) perform(x *envelope.Excerpt) refusal.Code {
 	if x.Action.Kind.NeedsProtocol4() {
 		return d.performLater(t, x)
 	}
+	if d.protocol >= genesis.Protocol5 {
+		if err := d.payees().checkPayment(x.Account, &x.Action); err != nil {
+			return refusal.CodeOf(err)
+		}
+	}
 	switch x.Action.Kind {
 	case envelope.Deposit:
 		return d.deposit(a)

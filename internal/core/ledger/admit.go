@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -133,7 +134,7 @@ func (s *State) admitAction(e *envelope.Envelope, a *envelope.Action, height uni
 	case envelope.Decree:
 		return s.admitDecree(a.Account.Decree, height, now)
 	case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount:
-		return a.CheckAmount()
+		return cmp.Or(a.CheckAmount(), s.payees().checkPayment(e.Account, a))
 	case envelope.Deposit:
 		if err := a.CheckAmount(); err != nil {
 			return err

@@ -93,7 +93,7 @@ func (s *State) admitDecree(decree *charter.Decree, height unit.Height, now unit
 	if err := s.checkContents(decree, &s.wallets, height, now); err != nil {
 		return err
 	}
-	if err := s.checkDecreeSignatures(decree); err != nil {
+	if err := cmp.Or(s.payees().checkDecree(decree), s.checkDecreeSignatures(decree)); err != nil {
 		return err
 	}
 	if t, _ := decree.Changes.Find(charter.KindProtocol); t.Protocol() > genesis.Newest {
@@ -138,6 +138,9 @@ func (d *Draft) Enactable(decree *charter.Decree) bool { return d.checkDecree(de
 
 func (d *Draft) checkDecree(decree *charter.Decree) refusal.Code {
 	if err := d.checkContents(decree, d.wallets, d.height, d.time); err != nil {
+		return refusal.CodeOf(err)
+	}
+	if err := d.payees().checkDecree(decree); err != nil && d.protocol >= genesis.Protocol5 {
 		return refusal.CodeOf(err)
 	}
 	if !d.body.HasRoomForDecree() {

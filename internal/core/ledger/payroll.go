@@ -113,9 +113,12 @@ func (d *Draft) payValidators() {
 	seats := wagesIn(d.registry)
 	for i := range seats {
 		w, payee := &seats[i], d.charters.PayeeOf(unit.Validator(i), d.charter)
-		_, isWallet := holderOf(payee, d.wallets)
 		amount := w.owed.Micros()
-		if payee == (unit.Address{}) || isWallet || isVault(d.registry, payee) || !d.mayReceive(payee, amount) {
+		if !d.takesPay(payee) || !d.mayReceive(payee, amount) {
+			if isRetired := d.genesis.Validators[i].Power == 0; isRetired && amount > 0 && d.protocol >= genesis.Protocol5 {
+				d.forfeit(w)
+				d.saveWages(seats)
+			}
 			continue
 		}
 		d.hold(wide.Of(-amount))
@@ -124,4 +127,20 @@ func (d *Draft) payValidators() {
 		d.noteTransfer(Transfer{Kind: envelope.Transfer, From: genesis.TreasuryAddress, To: payee, Amount: amount})
 		d.saveWages(seats)
 	}
+}
+
+func (d *Draft) takesPay(payee unit.Address) bool {
+	if d.protocol >= genesis.Protocol5 {
+		return d.payees().checkPaidByTreasury(payee) == nil
+	}
+	_, isWallet := holderOf(payee, d.wallets)
+	return payee != unit.Address{} && !isWallet && !isVault(d.registry, payee)
+}
+
+// forfeit gives the treasury what a retired seat is owed and cannot be paid. No decree can name another payee for such a seat,
+// but one can pay its operator from the treasury.
+func (d *Draft) forfeit(w *wages) {
+	d.hold(w.owed.Neg())
+	d.treasury = d.treasury.Add(w.owed)
+	w.owed, w.forgone = wide.Zero, w.forgone.Add(w.owed)
 }

@@ -18,16 +18,19 @@ import (
 type section byte
 
 const (
-	vaultSection     section = iota // vault
-	profileSection                  // vault
-	sharesSection                   // vault, holder
-	holderSection                   // holder, vault
-	queueSection                    // time, vault, holder
-	affiliateSection                // account
-	codeSection                     // referral code
-	payrollSection                  // nothing
-	heldSection                     // nothing
-	tabSection                      // nothing
+	vaultSection      section = iota // vault
+	profileSection                   // vault
+	sharesSection                    // vault, holder
+	holderSection                    // holder, vault
+	queueSection                     // time, vault, holder
+	affiliateSection                 // account
+	codeSection                      // referral code
+	payrollSection                   // nothing
+	heldSection                      // nothing
+	tabSection                       // nothing
+	endedSection                     // vault
+	endedPlaceSection                // a number below endedVaultsKept
+	endedCountSection                // nothing
 )
 
 // registryKeyLength is that of the longest key. The others are padded with zeros.

@@ -24,7 +24,7 @@ import (
 // TestScripts runs testdata; -rewrite records it again. Amounts are in dollars
 // and sizes in contracts. ana/1 is ana's first subaccount. The commands are
 //
-//	genesis [insurance=USD] [maker_fee=RATE] [grace=BLOCKS]
+//	genesis [insurance=USD] [maker_fee=RATE] [grace=BLOCKS] [protocol=NUMBER]
 //	        [cap=USD] [insurance_per_day=USD] [tier=USD:INITIAL:MAINTENANCE] [withdrawal_floor=USD]
 //	  NAME USD [long|short SIZE MARKET]...
 //	block
@@ -132,6 +132,9 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 func (s *script) genesis(t *testing.T, args []string, lines [][]string) {
 	g := testkit.WithOperators(testkit.Genesis(4, 3))
 	g.Rules.DecreeNotice = 16
+	if number := option(args, "protocol"); number != "" {
+		g.Upgrade.Founding = genesis.Protocol(integer(number))
+	}
 	g.Insurance = usd(cmp.Or(option(args, "insurance"), "0"))
 	if rate := option(args, "maker_fee"); rate != "" {
 		g.Markets[0].MakerFee = unit.Decimal(usd(rate))

@@ -35,6 +35,9 @@ func rate(s string) unit.Decimal { return unit.Decimal(usd(s)) }
 
 // laterAddress knows the names of vaults and of Ethereum keys.
 func (s *script) laterAddress(name string) (unit.Address, bool) {
+	if address, err := unit.ParseAddress(name); err == nil {
+		return address, true
+	}
 	if !strings.Contains(name, ":") {
 		return testkit.Wallet(name).Address(), strings.HasPrefix(name, "0x")
 	}

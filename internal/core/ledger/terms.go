@@ -141,8 +141,9 @@ func (d *Draft) payOut() {
 	for d.paid < d.charter {
 		d.paid++
 		for _, p := range d.charters.Payouts(d.paid) {
-			if _, isWallet := holderOf(p.To, d.wallets); isWallet {
-				continue // It has become one since the decree committed, and could not spend the money.
+			_, isWallet := holderOf(p.To, d.wallets)
+			if isWallet || d.protocol >= genesis.Protocol5 && d.payees().checkPaidByTreasury(p.To) != nil {
+				continue // The payee has changed since the decree committed, and could not spend the money.
 			}
 			d.treasury = d.treasury.Sub(wide.Of(p.Amount))
 			d.pay(p.To, p.Amount)

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -180,6 +181,9 @@ func (t *Trader) dissolve() {
 	d := t.draft
 	d.registry.Delete(vaultSection.key(t.address[:]))
 	d.registry.Delete(profileSection.key(t.address[:]))
+	if d.protocol >= genesis.Protocol5 {
+		d.noteEnded(t.address)
+	}
 	t.setKeys(nil)
 	t.vault, t.edit().owner = nil, unit.Address{}
 	d.emptied = append(d.emptied, t)

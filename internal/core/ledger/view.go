@@ -80,9 +80,11 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 	}
 	v.Volume = s.volumeOf(cmp.Or(a.owner, address)).total(s.time)
 	v.FeeTier = s.genesis.FeeTiers.Reached(v.Volume)
-	v.MayTransfer = s.largestPayment(a, standing, 0, math.MaxInt64)
-	if !v.WithdrawalsSuspended {
-		v.MayWithdraw = s.largestPayment(a, standing, s.genesis.WithdrawalFee, s.withdrawalRoom())
+	if mayPay := !a.isSubaccount() || !s.IsVault(address); mayPay {
+		v.MayTransfer = s.largestPayment(a, standing, 0, math.MaxInt64)
+		if !v.WithdrawalsSuspended {
+			v.MayWithdraw = s.largestPayment(a, standing, s.genesis.WithdrawalFee, s.withdrawalRoom())
+		}
 	}
 	for i := range a.positions {
 		p := &a.positions[i]
