@@ -12,7 +12,7 @@ const [MILLION, SECOND, LEAST_HOLDING] = [1_000_000n, 1e6, 5_000_000n];
 const [UNCHANGED, YES] = [0, 2];
 const ceil = (a, b) => -floor(-a, b);
 const EVERY_HOLDER = "";
-const compare = (a, b) => (a < b ? -1 : Number(a > b));
+const [LEAST_VAULT, CLOSINGS_IN_A_BLOCK] = [100_000_000n, 4];
 
 export class Vaults {
   open = new Map(); // by address
@@ -54,7 +54,7 @@ export class Vaults {
       return;
     }
     if (!allowed(!vault.distributing && (a.amount > 0n || this.isFlat(vault)), "a distribution that must be refused")) return;
-    vault.distributing = a.amount ? floor(a.amount * MILLION, this.equity(vault)) : MILLION;
+    vault.distributing = a;
     vault.closed = !a.amount;
     this.enqueue(vault, EVERY_HOLDER, vault.closed ? 0 : this.delay);
   }
@@ -95,7 +95,7 @@ export class Vaults {
 
   enqueue(vault, holder, wait) {
     this.queue.push({ due: this.time + wait, vault, holder });
-    this.queue.sort((a, b) => a.due - b.due || compare(a.vault.address, b.vault.address) || compare(a.holder, b.holder));
+    this.queue.sort((a, b) => a.due - b.due); // Those that are due together keep their order.
   }
 
   beginTrades() {
@@ -149,7 +149,8 @@ export class Vaults {
 
   // serveQueue follows a block's trades. `closeNext` applies the block's next fill if it is for a withdrawal from a vault, and returns it.
   serveQueue(closeNext) {
-    while (this.queue[0]?.due <= this.time) {
+    const closings = () => [...this.open.values()].filter((vault) => vault.closedIn === this.height).length;
+    while (this.queue[0]?.due <= this.time && closings() < CLOSINGS_IN_A_BLOCK) {
       const { vault, holder } = this.queue.shift();
       const isServed =
         !this.isStale(vault) && (holder === EVERY_HOLDER ? this.distribute(vault) : this.serve(vault, holder, closeNext));
@@ -163,11 +164,13 @@ export class Vaults {
     const { request } = holding;
     const value = this.equity(vault);
     if (request.kind === "vault_withdrawal") {
-      const shares = this.withoutCrumb(vault, holding, ceil(request.amount * vault.shares, value));
+      let shares = this.withoutCrumb(vault, holding, ceil(request.amount * vault.shares, value));
       const mustClose = holding.alwaysCloses && !this.isFlat(vault);
       if (mustClose && !this.takeTurn(vault, holding)) return false;
-      if (mustClose) this.close(vault, shares, closeNext);
-      this.redeem(vault, holder, request, shares, value);
+      let writtenOff = 0n;
+      if (mustClose) ({ shares, writtenOff } = this.close(vault, shares, request, closeNext));
+      const cost = largest(0n, value - this.equity(vault)) + writtenOff;
+      this.redeem(vault, holder, request, { shares, worth: floor(shares * value, vault.shares), cost }, [vault.shares, value]);
       if (vault.oldestExit === holding.asked) vault.oldestExit = undefined;
     } else if (vault.closed) this.pay({ ...request, to: holder });
     else {
@@ -191,30 +194,37 @@ export class Vaults {
     return !isTaken;
   }
 
-  close(vault, shares, closeNext) {
-    const { size } = this.accountOf(vault.address).positions.find((p) => p.size);
-    let left = ceil(largest(size, -size) * shares, vault.shares);
+  // close gives the shares that the fills stand for. A speck of a position limits nothing, and what is left of it is written off.
+  close(vault, shares, { closingCost }, closeNext) {
+    const { positions } = this.accountOf(vault.address);
+    const market = positions.findIndex((p) => p.size);
+    const { size } = positions[market];
+    const [held, lot] = [largest(size, -size), lotValue(this.markets[market], this.index[market])];
+    const wanted = ceil(held * shares, vault.shares);
+    const mayCost = floor(floor(shares * this.equity(vault), vault.shares) * BigInt(closingCost), MILLION);
+    let left = wanted;
     for (let fill; (fill = closeNext(vault.address)); this.j.figure("fills for withdrawals")) {
       left -= fill.size;
       const isItsShare = left >= 0n && fill.kind === 0 && fill.takerSide === Number(size > 0n);
       this.j.check(290, isItsShare, "a withdrawal closed more than its share", () => `fill ${this.height}/${fill.sequence}`);
     }
+    if (2n * wanted * lot <= mayCost && shares < vault.shares) return { shares, writtenOff: left * lot };
+    return { shares: smallest(shares, floor((wanted - left) * vault.shares, held)), writtenOff: 0n };
   }
 
   withoutCrumb(vault, { shares }, wanted) {
     return floor((shares - wanted) * this.equity(vault), vault.shares) < LEAST_HOLDING ? shares : wanted;
   }
 
-  // redeem takes the vault's value before any closing, whose cost the leaver bears.
-  redeem(vault, holder, { kind, id }, shares, value) {
+  // redeem pays for shares at the price that `all` of them had at `value`. The leaver bears the cost of any closing.
+  redeem(vault, holder, { kind, id }, { shares, worth, cost = 0n }, [all, value]) {
     if (!shares) return;
     const holding = vault.holdings.get(holder);
-    const worth = floor(shares * value, vault.shares);
-    const cash = largest(0n, worth - largest(0n, value - this.equity(vault)));
+    const cash = largest(0n, worth - cost);
     const returned = smallest(worth, ceil(holding.mark * shares, holding.shares));
     const { account: leader, commission: rate } = vault.opening;
     const commission = holder === leader ? 0n : smallest(cash, floor((worth - returned) * BigInt(rate), MILLION));
-    this.give(vault, vault.holdings.get(leader), floor(commission * vault.shares, value));
+    this.give(vault, vault.holdings.get(leader), floor(commission * all, value));
     this.give(vault, holding, -shares);
     holding.mark -= returned;
     this.pay({ kind, id, amount: cash - commission, to: holder }, vault.address);
@@ -231,13 +241,20 @@ export class Vaults {
     if (!vault.holdings.size) this.open.delete(vault.address);
   }
 
-  // The leader comes last. A vault that is closed has no position, and so no request that waits.
+  // A vault that stays open redeems one fraction of every holding, and the leader's first.
+  // One that is closed has no position, and so no request that waits. It pays the leader last.
   distribute(vault) {
     const leader = vault.opening.account;
-    for (const holder of [...[...vault.holdings.keys()].filter((h) => h !== leader).sort(), leader]) {
-      const holding = vault.holdings.get(holder);
-      const shares = this.withoutCrumb(vault, holding, floor(holding.shares * vault.distributing, MILLION));
-      this.redeem(vault, holder, { kind: "vault_distribution", id: 0 }, shares, this.equity(vault));
+    const others = [...vault.holdings.keys()].filter((h) => h !== leader).sort();
+    let [all, value] = [vault.shares, this.equity(vault)];
+    const cash = largest(0n, smallest(vault.distributing.amount, value - LEAST_VAULT));
+    for (const holder of vault.closed ? [...others, leader] : [leader, ...others]) {
+      const held = vault.holdings.get(holder).shares;
+      if (vault.closed) [all, value] = [vault.shares, this.equity(vault)];
+      const part = vault.closed
+        ? { shares: held, worth: floor(held * value, all) }
+        : { shares: floor(held * ceil(cash * all, value), all), worth: floor(held * cash, all) };
+      this.redeem(vault, holder, { kind: "vault_distribution", id: 0 }, part, [all, value]);
       this.tidy(vault, holder);
     }
     vault.distributing = undefined;

@@ -137,10 +137,23 @@ func (c *chain) sweep(m unit.Market, side unit.Side, limit unit.Ticks, take func
 }
 
 func (c *chain) seal() *ledger.Result {
+	before := map[*order]unit.Lots{} // of the makers that tentative offers have met
 	c.draft.Liquidate(func(l *ledger.Liquidation) {
 		// Each fill sets a new limit, so Fill is left to refuse the makers beyond it.
 		anyPrice := map[unit.Side]unit.Ticks{unit.Buy: math.MaxInt64, unit.Sell: 0}[l.Side]
-		c.sweep(l.Market, l.Side, anyPrice, func(maker *order) (unit.Lots, refusal.Code) { return l.Fill(&maker.Excerpt, maker.left) })
+		c.sweep(l.Market, l.Side, anyPrice, func(maker *order) (unit.Lots, refusal.Code) {
+			if l.IsTentative {
+				before[maker] = maker.left
+			}
+			return l.Fill(&maker.Excerpt, maker.left)
+		})
+	}, func(stand bool) {
+		for maker, left := range before {
+			if !stand {
+				maker.left = left
+			}
+		}
+		clear(before)
 	})
 	c.book = slices.DeleteFunc(c.book, func(o *order) bool { return o.left == 0 })
 	return c.draft.Seal()

@@ -176,7 +176,7 @@ func (d *Draft) replayMatches(known steps, more func() (steps, bool)) (err error
 				err = fmt.Errorf("match %d liquidates %d lots where the rules allow %d", at, m.Size, size)
 			}
 		}
-	})
+	}, nil)
 	return err
 }
 

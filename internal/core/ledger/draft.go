@@ -82,6 +82,7 @@ type Draft struct {
 	dealings
 	editedVaults []*Trader      // see sealVaults
 	paidVaults   []unit.Address // see TakePaidVaults
+	turnsGiven   uint64         // see enqueue
 
 	attestations int // in the body's deposits
 	attested     attestedDeposits
@@ -232,7 +233,7 @@ func (d *Draft) SealWith(digests func() block.BookDigests) *Result {
 		digests = noDigests
 	}
 	digests = sync.OnceValue(digests)
-	d.Liquidate(func(*Liquidation) {})
+	d.Liquidate(func(*Liquidation) {}, nil)
 	if r := d.sealShadow(digests); r != nil {
 		return r
 	}

@@ -61,7 +61,7 @@ func (t *Trader) hasMoneyElsewhere() bool {
 	return t.vault != nil || held > 0 || !earnedBy(d.registry, t.address).unclaimed().Less(wide.Of(d.rules.DustBelow()))
 }
 
-// heldIn is the money that is in no account and no fund: deposits that wait for a vault's price, unclaimed rewards, and pay that is owed.
+// heldIn is the money that is in no account and no fund: deposits that wait for a vault's price, distributions under way, unclaimed rewards, and pay that is owed.
 func heldIn(r registry) wide.Int {
 	if e, found := r.Get(heldSection.key()); found {
 		return wide.Read(wire.NewReader(e))
@@ -86,7 +86,7 @@ func (s *State) auditRegistry() error {
 		if err != nil {
 			return fmt.Errorf("vault %v %w", unit.Address(key), err)
 		}
-		held, waiting = held.Add(wide.Of(v.depositing)), waiting+requests
+		held, waiting = held.Add(wide.Of(v.depositing)).Add(v.payout.cashLeft), waiting+requests
 	}
 	for range queueSection.entries(&s.registry, nil, nil) {
 		waiting--
@@ -137,7 +137,7 @@ func (s *State) auditVault(address unit.Address, v *vault) (requests int, err er
 		return 0, fmt.Errorf("lacks an account of %v with only a cross pool", v.leader)
 	case stake == nil || !stake.shares.Positive():
 		return 0, fmt.Errorf("has no shares of its leader")
-	case sum.shares != v.shares || sum.holders != v.holders || sum.depositing != v.depositing:
+	case sum.shares != v.shares.Add(v.payout.sharesLeft) || sum.holders != v.holders || sum.depositing != v.depositing:
 		return 0, fmt.Errorf("is %+v, and its holdings come to %+v", v, sum)
 	}
 	return requests, nil

@@ -39,7 +39,10 @@ func (d *Draft) liquidationShare() (pools, fills int) {
 //
 // The ledger alone decides who, in which order, how much and at what limit. A
 // voter repeats those decisions, so the proposer has no say in them.
-func (d *Draft) Liquidate(sweep func(*Liquidation)) {
+//
+// The book must not change for an offer that IsTentative. After one or more of those, settle says whether all their fills stand.
+// It may be nil for a book that has no state to change.
+func (d *Draft) Liquidate(sweep func(*Liquidation), settle func(stand bool)) {
 	if d.liquidated {
 		return
 	}
@@ -47,13 +50,13 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	d.endTrading()
 	_, share := d.liquidationShare()
 	end := min(len(d.body.Matches)+share, block.MaxMatches)
-	d.liquidateIntoBook(sweep)
+	d.liquidateIntoBook(sweep, settle)
 	if d.closedBeforeDeleveraging = len(d.closed); !d.liquidationsWait() {
 		d.deleverage(end)
 	}
 }
 
-func (d *Draft) liquidateIntoBook(sweep func(*Liquidation)) {
+func (d *Draft) liquidateIntoBook(sweep func(*Liquidation), settle func(stand bool)) {
 	confirm, endOffers := d.offerLiquidations()
 	defer endOffers()
 	if d.liquidationsWait() {
@@ -61,7 +64,14 @@ func (d *Draft) liquidateIntoBook(sweep func(*Liquidation)) {
 	}
 	offer := func(l *Liquidation) {
 		l.trader.wasOffered = true
-		sweep(l)
+		if sweep(l); !l.IsTentative {
+			confirm()
+		}
+	}
+	settleAndConfirm := func(stand bool) {
+		if settle != nil {
+			settle(stand)
+		}
 		confirm()
 	}
 	// Half the room is kept for deleveraging.
@@ -79,7 +89,7 @@ func (d *Draft) liquidateIntoBook(sweep func(*Liquidation)) {
 			}
 		}
 	}
-	d.serveVaults(offer, end)
+	d.serveVaults(&closingRoom{sweep: offer, settle: settleAndConfirm, end: end})
 	d.workOff(offer, end)
 }
 
@@ -141,6 +151,8 @@ type Liquidation struct {
 	Market  unit.Market
 	Side    unit.Side  // on which the account trades
 	Limit   unit.Ticks // the worst price that it takes; each fill sets it anew
+
+	IsTentative bool // its fills may yet be rolled back
 
 	trader *Trader
 	end    int // the block's count of matches at which to stop

@@ -91,7 +91,7 @@ func (c *crowd) block(index unit.Ticks, book bool) (r *ledger.Result, making, ch
 		for ; l.Wants() && len(bids[l.Market]) > 0; bids[l.Market] = bids[l.Market][1:] {
 			l.Fill(bids[l.Market][0], 50)
 		}
-	})
+	}, nil)
 	r = d.Seal()
 	making = time.Since(began)
 

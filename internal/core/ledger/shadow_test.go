@@ -214,7 +214,7 @@ func TestADraftSeesWhatItsShadowHasClosedByForce(t *testing.T) {
 		for n := range pairs {
 			early = append(early, d.Trader(addressOf(n)))
 		}
-		d.Liquidate(func(*Liquidation) {})
+		d.Liquidate(func(*Liquidation) {}, nil)
 		if opening := len(d.OpeningFills()); opening < pairs/5 || len(d.fills)-opening < pairs/5 || shadowed != (d.leader != nil) {
 			t.Fatalf("%d of %d fills open the block, and its leader is %p", opening, len(d.fills), d.leader)
 		}

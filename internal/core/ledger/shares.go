@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -122,13 +123,32 @@ func (v *vault) canMint(value wide.Int) bool {
 	return value.Positive() && !v.shares.Less(value) && !value.Mul(mostSharesPerMicro).Less(v.shares)
 }
 
-// giveBack returns the deposit that h has waiting.
-func (t *Trader) giveBack(h *holding) {
-	d, q := t.draft, h.request
-	t.editVault().depositing -= q.amount
-	d.hold(wide.Of(-q.amount))
-	d.pay(h.holder, q.amount)
-	d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Amount: q.amount, Destination: t.address.String(), IsRefund: true})
+// giveBack returns so much of the deposit that h has waiting.
+func (t *Trader) giveBack(h *holding, amount unit.Micros) {
+	if amount == 0 {
+		return
+	}
+	d, q := t.draft, &h.request
+	q.amount -= amount
+	t.editVault().depositing -= amount
+	d.hold(wide.Of(-amount))
+	d.pay(h.holder, amount)
+	d.noteTransfer(Transfer{Kind: envelope.VaultDeposit, ID: q.id, To: h.holder, Amount: amount, Destination: t.address.String(), IsRefund: true})
+}
+
+// excessOf is the part of h's deposit that would take the leader below its stake, since the vault has shrunk while it waited.
+// The rest is taken. If all went back, a leader could call off a friend's deposit with a loss of one micro.
+func (t *Trader) excessOf(h *holding, value wide.Int) unit.Micros {
+	v, amount := t.vault, h.request.amount
+	if t.draft.protocol < genesis.Protocol5 || h.holder == v.leader {
+		return 0
+	}
+	mostShares := wide.Floor(t.holding(v.leader).shares, margin.Million, wide.Of(envelope.LeaderStake))
+	room := v.worth(mostShares.Sub(v.shares), value).Micros()
+	if room < envelope.MinVaultDeposit {
+		return amount
+	}
+	return max(amount-room, 0)
 }
 
 // mint gives h shares for its request, whose money has been held.
@@ -192,7 +212,7 @@ type redemption struct {
 	writtenOff wide.Int // what value leaves out for stale positions
 }
 
-// redeem pays h for as many of those shares as r.most allows. The leader's commission stays in the vault, as shares.
+// redeem pays h for as many of those shares as r.most allows.
 func (t *Trader) redeem(h *holding, r redemption) {
 	d, v := t.draft, t.editVault()
 	shares, gross := r.shares, v.worth(r.shares, r.value)
@@ -207,6 +227,13 @@ func (t *Trader) redeem(h *holding, r redemption) {
 		}
 		return
 	}
+	r.shares = shares
+	t.payHolder(h, r, gross, v.shares)
+}
+
+// payHolder takes r's shares, which are worth gross, and of which all were worth r.value. The leader's commission stays in the vault, as shares.
+func (t *Trader) payHolder(h *holding, r redemption, gross, all wide.Int) {
+	d, v, shares := t.draft, t.vault, r.shares
 	cash := wide.Max(gross.Sub(r.cost), wide.Zero)
 	allCosts := r.cost.Add(v.worth(shares, r.writtenOff))
 	returned := wide.Min(gross, wide.Ceil(h.basis, shares, h.shares))
@@ -215,7 +242,7 @@ func (t *Trader) redeem(h *holding, r redemption) {
 		commission = wide.Min(wide.Floor(gross.Sub(returned), wide.Of(v.terms.Commission), margin.Million), cash)
 	}
 	if commission.Positive() {
-		leader, earned := t.holding(v.leader), wide.Floor(commission, v.shares, r.value)
+		leader, earned := t.holding(v.leader), wide.Floor(commission, all, r.value)
 		leader.shares, v.shares = leader.shares.Add(earned), v.shares.Add(earned)
 		t.saveHolding(leader)
 	}

@@ -119,8 +119,7 @@ func (d *Draft) TradeOrders(maker, taker Order, size unit.Lots) (makerCode, take
 	}
 
 	if d.marked { // nobody can roll back to before the first Mark
-		before := [2]stake{resting.trader.stake(t.Market), arriving.trader.stake(t.Market)}
-		d.undo = grow.Append(d.undo, tradeUndo{before, d.funds, len(d.orders), len(d.closed), d.orderBytes})
+		d.noteUndo(resting.trader, arriving.trader, t.Market)
 	}
 	d.noteBuilderFee(&resting, false)
 	d.noteBuilderFee(&arriving, true)
@@ -350,7 +349,12 @@ type tradeUndo struct {
 	orderBytes int
 }
 
-// Mark returns the present point, for a fill-or-kill order to roll back to.
+// noteUndo comes before either side of a fill is stored.
+func (d *Draft) noteUndo(maker, taker *Trader, m unit.Market) {
+	d.undo = grow.Append(d.undo, tradeUndo{[2]stake{maker.stake(m), taker.stake(m)}, d.funds, len(d.orders), len(d.closed), d.orderBytes})
+}
+
+// Mark returns the present point, for a fill-or-kill order or a withdrawal from a vault to roll back to.
 func (d *Draft) Mark() Mark {
 	d.marked = true
 	return Mark(len(d.undo))
@@ -366,7 +370,9 @@ func (d *Draft) Rollback(mark Mark) {
 		u.stakes[0].store()
 		u.stakes[1].store()
 		d.records[match.Maker].filled -= match.Size
-		d.records[match.Taker].filled -= match.Size
+		if match.Kind == block.Trade {
+			d.records[match.Taker].filled -= match.Size
+		}
 		for added := u.orders; added < len(d.records); added++ {
 			d.records[added].index = notInBlock
 			d.requests.remove(d.orders[added].Request)

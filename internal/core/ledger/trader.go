@@ -398,11 +398,19 @@ func (s *stake) store() {
 	}
 }
 
-// noteForced is for a fill with no order of t's. None of those is ever rolled back.
+// noteForced is for a fill with no order of t's.
 func (t *Trader) noteForced() {
 	if !t.wasForced {
 		r := t.draft.rosterOf(&t.address)
 		r.forced, t.wasForced = grow.Append(r.forced, t), true
+	}
+}
+
+// restoreForced follows the rollback of such fills, if no other Trader has had one since.
+func (t *Trader) restoreForced(wasForced bool) {
+	if t.wasForced && !wasForced {
+		r := t.draft.rosterOf(&t.address)
+		r.forced, t.wasForced = r.forced[:len(r.forced)-1], false
 	}
 }
 

@@ -28,9 +28,11 @@ type vault struct {
 	alwaysCloses  bool // a withdrawal closes its share of the positions even if the margin could be spared
 	closed        bool // it trades no more, and ends once its holders have been paid
 
-	// While a distribution goes on, it is to redeem that share of each holding from the address next on.
+	// While a distribution goes on, it has yet to pay the holders from the address next on.
+	// Its share of the vault, as that was when it was asked for, is then above 0.
 	distributing unit.Decimal
 	next         unit.Address
+	payout       payout
 
 	// oldestExit is when the oldest withdrawal was asked for that has had to wait for the book, or 0. No later one goes before it.
 	oldestExit unit.Time
@@ -44,7 +46,7 @@ func (v *vault) Append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendUint(b, v.holders), v.depositing)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, v.takesDeposits), v.alwaysCloses), v.closed)
 	b = append(wire.AppendInt(b, v.distributing), v.next[:]...)
-	return v.limits.append(wire.AppendInt(b, v.oldestExit))
+	return v.payout.append(v.limits.append(wire.AppendInt(b, v.oldestExit)))
 }
 
 func (v *vault) Read(r *wire.Reader) {
@@ -56,6 +58,7 @@ func (v *vault) Read(r *wire.Reader) {
 	r.Fill(v.next[:])
 	v.oldestExit = wire.Int[unit.Time](r)
 	v.limits.read(r)
+	v.payout.read(r)
 }
 
 // A profile is the part of a vault that no rule reads. It is apart so that a fill need not hash it again.

@@ -3,9 +3,8 @@ package ledger
 // This file takes requests to vaults, and serves them when they have a fair price. One queue, in order of time, holds those of all vaults.
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
@@ -25,11 +24,17 @@ const (
 // everyHolder stands in the queue for the holders of a distribution.
 var everyHolder unit.Address
 
-// afterEveryHolder is where a distribution stands once only the leader is left.
-var afterEveryHolder = unit.Address(bytes.Repeat([]byte{0xff}, len(unit.Address{})))
-
+// enqueue gives a holder of the vault t a turn. Turns that are due together go in the order in which they were given.
+// In protocol 4 they went by address, and the key named the vault and the holder.
 func (t *Trader) enqueue(holder unit.Address, wait unit.Time) {
-	t.draft.registry.Set(queueSection.key(numberKey(uint64(t.draft.time+wait)), t.address[:], holder[:]), entry{1})
+	d := t.draft
+	due := numberKey(uint64(d.time + wait))
+	if d.protocol < genesis.Protocol5 {
+		d.registry.Set(queueSection.key(due, t.address[:], holder[:]), entry{1})
+		return
+	}
+	d.turnsGiven++
+	d.registry.Set(queueSection.key(due, numberKey(uint64(d.height)), numberKey(d.turnsGiven)), slices.Concat(t.address[:], holder[:]))
 }
 
 func (d *Draft) requestDeposit(holder *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
@@ -93,7 +98,7 @@ func (d *Draft) requestWithdrawal(holder *Trader, id unit.ID, a *envelope.Accoun
 // take serves a request at once if the vault has no position, and otherwise queues it.
 func (t *Trader) take(h *holding, q request) {
 	q.asked = t.draft.time
-	if h.request = q; t.account().flat() {
+	if h.request = q; t.account().flat() && !t.vault.payout.hasBegun() {
 		t.serve(h, nil)
 		return
 	}
@@ -104,6 +109,9 @@ func (t *Trader) take(h *holding, q request) {
 // serve carries out h's request, and reports whether it could. The book is nil if the request has not waited, since the vault has no position.
 func (t *Trader) serve(h *holding, book *closingRoom) bool {
 	q, v := &h.request, t.vault
+	if v.payout.hasBegun() {
+		return false
+	}
 	isDeposit := q.kind == envelope.VaultDeposit
 	if !isDeposit && q.staleSince == 0 && t.staleValue().Positive() {
 		q.staleSince = t.draft.time
@@ -114,9 +122,11 @@ func (t *Trader) serve(h *holding, book *closingRoom) bool {
 	case !isFair && mayWait, !isDeposit && t.isFrozen():
 		return false
 	case isDeposit && (!isFair || v.closed || !v.canMint(value)):
-		t.giveBack(h)
+		t.giveBack(h, q.amount)
 	case isDeposit:
-		t.mint(h, value, book != nil)
+		if t.giveBack(h, t.excessOf(h, value)); q.amount > 0 {
+			t.mint(h, value, book != nil)
+		}
 	case !t.withdraw(h, value, book, isFair):
 		return false
 	}
@@ -148,15 +158,12 @@ func (t *Trader) withdraw(h *holding, value wide.Int, book *closingRoom, isFair 
 }
 
 // serveVaults gives the requests that are due their turn. It comes after the liquidations, and may use the room for fills that they have left.
-func (d *Draft) serveVaults(sweep func(*Liquidation), end int) {
-	book := &closingRoom{sweep: sweep, end: end}
-	for room := maxServed; room > 0; {
-		key, isDue := d.firstInQueue()
-		if !isDue {
+func (d *Draft) serveVaults(book *closingRoom) {
+	for room := maxServed; room > 0 && (len(book.used) < maxClosings || d.protocol < genesis.Protocol5); {
+		t, holder := d.takeTurn()
+		if t == nil {
 			return
 		}
-		d.registry.Delete(queueSection.key(key))
-		t, holder := d.Trader(unit.Address(key[8:])), unit.Address(key[8+len(unit.Address{}):])
 		if holder == everyHolder {
 			room -= t.distribute(room)
 		} else if room--; !t.serve(t.holding(holder), book) {
@@ -165,82 +172,18 @@ func (d *Draft) serveVaults(sweep func(*Liquidation), end int) {
 	}
 }
 
-func (d *Draft) firstInQueue() (key []byte, isDue bool) {
-	for key := range queueSection.entries(d.registry, nil, nil) {
-		return key, unit.Time(binary.BigEndian.Uint64(key)) <= d.time
+// takeTurn removes the first from the queue. It returns no vault if none is due.
+func (d *Draft) takeTurn() (vault *Trader, holder unit.Address) {
+	var key, parties []byte
+	for key, parties = range queueSection.entries(d.registry, nil, nil) {
+		break
 	}
-	return nil, false
-}
-
-// requestDistribution has the same share of every holding redeemed, locked or not. It closes no position.
-func (d *Draft) requestDistribution(leader *Trader, a *envelope.AccountAction) refusal.Code {
-	t, code := d.ledVault(leader, a.Address)
-	if code != refusal.None {
-		return code
+	if key == nil || unit.Time(binary.BigEndian.Uint64(key)) > d.time {
+		return nil, holder
 	}
-	amount, share := wide.Of(a.Amount), unit.Decimal(unit.Million)
-	switch {
-	case t.vault.distributing != 0:
-		return refusal.VaultBusy
-	case a.Amount == 0 && !t.account().flat(), t.spare().Less(amount):
-		return refusal.InsufficientFunds
-	case a.Amount > 0:
-		share = unit.Decimal(wide.Floor(amount, margin.Million, t.equity()).Int64())
+	if len(parties) == 1 { // Protocol 4 gave it.
+		parties = key[8:]
 	}
-	if share == 0 {
-		return refusal.BadAmount
-	}
-	v := t.editVault()
-	v.distributing, v.next, v.closed = share, unit.Address{}, share == unit.Million
-	if v.closed {
-		t.setKeys(nil)
-	}
-	if v.closed && t.account().flat() {
-		t.enqueue(everyHolder, 0)
-	} else { // Even if it has no position yet: its leader could open one in this block, and have a commission on a late index.
-		t.enqueue(everyHolder, d.pricingDelay())
-	}
-	return refusal.None
-}
-
-// distribute goes on with a distribution for up to so many holders, and returns how much of that room it has used.
-// The leader comes last, and so keeps its stake. Alone it may take the last share, so it then
-// waits for its own request. In a closed vault it waits for every other holding to go.
-func (t *Trader) distribute(room int) (used int) {
-	v := t.editVault()
-	if !t.hasFairPrice(false) {
-		t.enqueue(everyHolder, retryAfter)
-		return 1
-	}
-	share := v.distributing
-	var holders []unit.Address
-	for key := range sharesSection.entries(t.draft.registry, t.address[:], v.next[:]) {
-		if holders = append(holders, unit.Address(key)); len(holders) > room {
-			break
-		}
-	}
-	for i, holder := range holders {
-		if v.next = holder; i == room {
-			t.enqueue(everyHolder, 1)
-			return room
-		}
-		if holder != v.leader {
-			t.distributeTo(t.holding(holder), share)
-		}
-	}
-	v.next = afterEveryHolder
-	if leader := t.holding(v.leader); v.holders == 1 && leader.isWaiting() || v.closed && v.holders > 1 {
-		t.enqueue(everyHolder, retryAfter)
-	} else {
-		v.distributing = 0
-		t.distributeTo(leader, share)
-	}
-	return cmp.Or(len(holders), 1)
-}
-
-func (t *Trader) distributeTo(h *holding, share unit.Decimal) {
-	v, value := t.vault, t.valueFor(false)
-	shares := v.sharesToRedeem(h, wide.Floor(h.shares, wide.Of(share), margin.Million), value)
-	t.redeem(h, redemption{kind: envelope.VaultDistribute, shares: shares, value: value, most: t.spare()})
-	t.saveHolding(h)
+	d.registry.Delete(queueSection.key(key))
+	return d.Trader(unit.Address(parties)), unit.Address(parties[len(holder):])
 }

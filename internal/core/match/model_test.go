@@ -254,7 +254,7 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 		}
 	}
 	m.evicted = 0
-	m.draft.Liquidate(m.liquidate)
+	m.draft.Liquidate(m.liquidate, nil) // It has no vaults, and so no tentative offers.
 	m.settleExits()
 	m.closeBlock()
 	m.settleExits()

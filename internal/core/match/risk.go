@@ -60,16 +60,31 @@ func (r *liquidator) liquidate() {
 	end := r.walker.evicted + r.room.evictions
 	trades := len(r.draft.Fills())
 	r.forecaster.fetchMakersForLiquidations()
+	var tentative []step // of the walks that the ledger has yet to settle
+	var taker unit.Address
+	apply := func() {
+		r.walker.applySteps()
+		r.exits.settleExits()
+		if r.needsParty(r.book.Known(taker)) || r.draft.Trader(taker).Equity() == 0 { // as in listDeleveraged
+			r.trader(taker).mayBePoorer = true
+		}
+	}
 	r.draft.Liquidate(func(l *ledger.Liquidation) {
 		if r.walker.evicted >= end || r.stranded(l.Market, l.Side.Opposite()) {
 			return
 		}
 		r.walker.walk(liquidation{l}, l.Account, l.Market, l.Side)
-		r.walker.applySteps()
-		r.exits.settleExits()
-		if r.needsParty(r.book.Known(l.Account)) || r.draft.Trader(l.Account).Equity() == 0 { // as in listDeleveraged
-			r.trader(l.Account).mayBePoorer = true
+		if taker = l.Account; l.IsTentative {
+			tentative = append(tentative, r.walker.steps...)
+		} else {
+			apply()
 		}
+	}, func(stand bool) {
+		if stand && len(tentative) > 0 { // All at once, since a fill in one market can pull its maker's quotes from another.
+			r.walker.steps = append(r.walker.steps[:0], tentative...)
+			apply()
+		}
+		tentative = tentative[:0]
 	})
 	r.notePaidVaults()
 	if forced := len(r.draft.OpeningFills()) + len(r.draft.Fills()) - trades; forced > 0 {

@@ -29,10 +29,12 @@ type accounts struct {
 	takeovers, workedOff int // fills of the backstop's
 	toll                 toll
 
-	vaults []*vault
-	queue  []turn
-	codes  map[string]*account
-	apart  unit.Micros // deposits that wait for a vault's price, unclaimed rewards, and pay that is owed
+	vaults   []*vault
+	queue    []turn
+	turns    int         // that protocol 5 has given
+	vaultsAt unit.Height // the block that last had to do with vaults
+	codes    map[string]*account
+	apart    unit.Micros // deposits that wait for a vault's price, unclaimed rewards, and pay that is owed
 	payroll
 
 	paid charter.Number // the last whose payouts have been made

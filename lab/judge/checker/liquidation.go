@@ -29,9 +29,10 @@ type closing struct {
 	resting *book             // as the block leaves it, or nil
 	listed  map[*account]bool // due after the trades
 	// The accounts whose positions were taken by force, and those that took them.
-	closed, took map[*account]bool
-	liquidations int
-	offers       map[*account][]positionOffer // of the closed accounts
+	closed, took      map[*account]bool
+	liquidations      int
+	withdrawalsClosed int                          // those from vaults that have had their turn at the book
+	offers            map[*account][]positionOffer // of the closed accounts
 
 	backstop          backstop
 	hasPassedBackstop bool // some pool has had its turn with it

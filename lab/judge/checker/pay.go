@@ -5,6 +5,7 @@ package checker
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -53,7 +54,8 @@ func (l *accounts) isAtWork(h unit.Height, seat unit.Validator) bool {
 	return hasPrices && 2*missedBy <= seats.Power()
 }
 
-// paySeats pays what is owed in the first block of an hour. Too little to open the payee's account goes on waiting.
+// paySeats pays what is owed in the first block of an hour. Too little to open the payee's account goes on waiting,
+// unless the seat has retired: from protocol 5 the treasury then gets it.
 func (l *accounts) paySeats(h unit.Height, beginsHour bool) {
 	for seat := unit.Validator(0); beginsHour && int(seat) < len(l.reports); seat++ {
 		if amount := l.owed[seat]; amount > 0 {
@@ -61,6 +63,8 @@ func (l *accounts) paySeats(h unit.Height, beginsHour bool) {
 			if amount >= l.rules.MinDeposit || l.totalEquity(payee) > 0 {
 				l.pay(payee, amount)
 				l.apart, l.owed[seat] = l.apart-amount, 0
+			} else if l.charters.ProtocolAt(h) >= genesis.Protocol5 && l.charters.TermsAt(h).Validators[seat].Power == 0 {
+				l.apart, l.treasury, l.owed[seat] = l.apart-amount, l.treasury+amount, 0
 			}
 		}
 	}

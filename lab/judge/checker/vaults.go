@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -23,7 +24,8 @@ type vault struct {
 	refusesDeposits           bool
 	alwaysCloses, closed      bool
 	distributing              unit.Decimal
-	hasPaidOthers             bool // in that distribution
+	hasPaidOthers             bool        // in that distribution
+	amount                    unit.Micros // that it asks for, if protocol 5 took it
 	opened                    unit.Time
 	highest, costs            unit.Micros // its highest equity, and what its orders have lost against the index beyond their gains
 	floors                    []priceFloor
@@ -47,14 +49,20 @@ type turn struct {
 	due    unit.Time
 	vault  *vault
 	holder unit.Address
+	number int // in the order in which protocol 5 gave them; 0 before
 }
+
+func (l *accounts) hasProtocol5() bool { return l.charters.ProtocolAt(l.vaultsAt) >= genesis.Protocol5 }
 
 func compareAddresses(a, b unit.Address) int { return bytes.Compare(a[:], b[:]) }
 
 func (l *accounts) enqueue(v *vault, holder unit.Address, wait unit.Time) {
-	l.queue = append(l.queue, turn{l.time + wait, v, holder})
+	if l.hasProtocol5() {
+		l.turns++
+	}
+	l.queue = append(l.queue, turn{l.time + wait, v, holder, l.turns})
 	slices.SortFunc(l.queue, func(a, b turn) int {
-		return cmp.Or(cmp.Compare(a.due, b.due), compareAddresses(a.vault.address, b.vault.address), compareAddresses(a.holder, b.holder))
+		return cmp.Or(cmp.Compare(a.due, b.due), a.number-b.number, compareAddresses(a.vault.address, b.vault.address), compareAddresses(a.holder, b.holder))
 	})
 }
 
@@ -104,6 +112,7 @@ func (l *accounts) openVault(h unit.Height, leader *account, x *envelope.Excerpt
 func (l *accounts) actOnVault(h unit.Height, a *account, action *envelope.Action) {
 	args := action.Account
 	v := l.account(args.Address).vault
+	l.vaultsAt = h
 	isOfLeader := action.Kind == envelope.ConfigureVault || action.Kind == envelope.VaultDistribute
 	if !l.expect(Keys, v != nil && (!isOfLeader || v.leader == a.address && !v.closed), h, "%v took an action of kind %d on %v", a.address, action.Kind, args.Address) {
 		return
@@ -211,7 +220,7 @@ func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 		value -= unpriced
 		r := redemption{shares: v.mayRedeem(holder, v.sharesWorth(amount, value), value), value: value, most: l.vaultSpare(v)}
 		needsClosing := l.hasPosition(v.account) && (!isFair || h.mustClose || r.most < v.worth(r.shares, value))
-		if needsClosing && !c.closeForWithdrawal(v, &r, mayCost, h.asked, isFair) {
+		if needsClosing && !c.closeForWithdrawal(v, &r, mayCost, h, isFair) {
 			return false
 		}
 		l.redeem(v, holder, r)
@@ -219,6 +228,22 @@ func (l *accounts) serve(v *vault, holder unit.Address, c *closing) bool {
 		l.apart -= amount
 		l.pay(l.account(holder), amount)
 	default:
+		if leader := v.holdings[v.leader]; l.hasProtocol5() && h != leader { // What would dilute the leader goes back.
+			most := part(leader.shares, big.NewInt(unit.Million), bigOf(envelope.LeaderStake))
+			taken := amount
+			if room := part(most.Sub(most, v.shares), bigOf(value), v.shares); room.Cmp(bigOf(envelope.MinVaultDeposit)) < 0 {
+				taken = 0
+			} else if room.Cmp(bigOf(amount)) < 0 {
+				taken = unit.Micros(room.Int64())
+			}
+			if taken < amount {
+				l.apart -= amount - taken
+				l.pay(l.account(holder), amount-taken)
+			}
+			if amount = taken; amount == 0 {
+				break
+			}
+		}
 		v.give(h, part(bigOf(amount), v.shares, bigOf(value)))
 		h.mark, h.lockedUntil = h.mark+amount, l.time+v.Lock
 		v.balance, l.apart = v.balance+amount, l.apart-amount
@@ -278,7 +303,7 @@ type redemption struct {
 }
 
 func (l *accounts) redeem(v *vault, holder unit.Address, r redemption) {
-	h, shares, gross := v.holdings[holder], r.shares, v.worth(r.shares, r.value)
+	shares, gross := r.shares, v.worth(r.shares, r.value)
 	if shares.Cmp(v.shares) == 0 && !l.hasPosition(v.account) {
 		gross = v.balance + r.cost
 	} else if r.most+r.cost < gross {
@@ -287,10 +312,17 @@ func (l *accounts) redeem(v *vault, holder unit.Address, r redemption) {
 	if shares.Sign() == 0 || shares.Cmp(v.shares) == 0 && l.hasPosition(v.account) {
 		return
 	}
+	r.shares = shares
+	l.payHolder(v, holder, r, gross, v.shares)
+}
+
+// payHolder redeems r's shares for gross. All the vault's shares were worth r.value.
+func (l *accounts) payHolder(v *vault, holder unit.Address, r redemption, gross unit.Micros, all *big.Int) {
+	h, shares := v.holdings[holder], r.shares
 	returned := min(gross, unit.Micros(partRoundedUp(bigOf(h.mark), shares, h.shares).Int64()))
 	paid := max(0, gross-r.cost)
 	if commission := min(scaled(gross-returned, v.Commission, unit.Million), paid); holder != v.leader && commission > 0 {
-		v.give(v.holdings[v.leader], part(bigOf(commission), v.shares, bigOf(r.value)))
+		v.give(v.holdings[v.leader], part(bigOf(commission), all, bigOf(r.value)))
 		paid -= commission
 		l.Effects[CommissionPaid]++
 	}
@@ -309,6 +341,9 @@ func (l *accounts) beginDistribution(h unit.Height, v *vault, amount unit.Micros
 	if v.distributing, v.hasPaidOthers = unit.Million, false; amount > 0 {
 		v.distributing = unit.Decimal(scaled(amount, unit.Micros(unit.Million), s.equity))
 	}
+	if v.amount = 0; l.hasProtocol5() {
+		v.amount = amount
+	}
 	if v.closed = v.distributing == unit.Million; v.closed {
 		l.enqueue(v, unit.Address{}, 0)
 	} else {
@@ -320,6 +355,10 @@ func (l *accounts) beginDistribution(h unit.Height, v *vault, amount unit.Micros
 func (l *accounts) distribute(v *vault) bool {
 	if !l.hasFairPrice(v, false) {
 		return false
+	}
+	if l.hasProtocol5() && !v.closed && !v.hasPaidOthers {
+		l.payOneFraction(v)
+		return true
 	}
 	share := v.distributing
 	pay := func(holder unit.Address) {
@@ -340,6 +379,26 @@ func (l *accounts) distribute(v *vault) bool {
 	pay(v.leader)
 	l.Effects[Distributed]++
 	return true
+}
+
+// payOneFraction is a distribution that leaves the vault open, from protocol 5.
+func (l *accounts) payOneFraction(v *vault) {
+	all, value := v.shares, l.valueFor(v, false)
+	cash := min(cmp.Or(v.amount, scaled(value, v.distributing, unit.Million)), l.vaultSpare(v), value-envelope.MinVaultOpening)
+	redeemed, before := v.sharesWorth(cash, value), map[unit.Address]*big.Int{}
+	for holder, h := range v.holdings {
+		before[holder] = h.shares
+	}
+	// The leader is first, since the others' commissions add to its shares.
+	for _, holder := range slices.Insert(slices.Collect(maps.Keys(before)), 0, v.leader) {
+		if held := before[holder]; held != nil && held.Sign() > 0 && cash > 0 {
+			r := redemption{shares: part(held, redeemed, all), value: value}
+			l.payHolder(v, holder, r, unit.Micros(part(held, bigOf(cash), all).Int64()), all)
+		}
+		delete(before, holder)
+	}
+	v.distributing = 0
+	l.Effects[Distributed]++
 }
 
 func (l *accounts) compareHoldings(h unit.Height, a *account, served *halyardv1.GetAccountResponse) {

@@ -114,6 +114,8 @@ func (x *exchange) perform(a *account, e *envelope.Excerpt, receipts *[]block.Wi
 		return x.actOnVault(a, &e.Action)
 	case kind == envelope.Withdraw:
 		return x.withdraw(a, e, receipts)
+	case kind == envelope.Transfer && slices.Contains(x.endedVaults, args.Address):
+		return "the vault has ended"
 	case kind == envelope.Transfer:
 		return x.transfer(a, args.Address, of(args.Amount))
 	case kind == envelope.OpenSubaccount:

@@ -56,6 +56,7 @@ type exchange struct {
 
 	vaults                          map[unit.Address]*vault
 	queue                           []turn
+	endedVaults                     []unit.Address
 	dealings                        map[unit.Address]*dealings
 	seats                           []seat
 	referrersShare, validatorsShare unit.Decimal

@@ -22,8 +22,8 @@ type vault struct {
 	stakes                     map[unit.Address]*stake
 	refuses, alwaysClose, shut bool
 
-	distributing num  // a share, or 0
-	leaderIsNext bool // the distribution has paid all others
+	distributing bool
+	amount       num // that the distribution asks for
 
 	oldestExit unit.Time // when the oldest withdrawal that has lost a turn was asked for, or 0
 
@@ -222,7 +222,7 @@ func (x *exchange) vaultSpare(v *vault) num {
 func (v *vault) redeemable(holder unit.Address, asked, value num) num {
 	held := v.stakes[holder].shares
 	asked = asked.min(held)
-	isAlone := len(v.stakes) == 1 && v.distributing.sign() == 0
+	isAlone := len(v.stakes) == 1 && !v.distributing
 	switch leavesCrumb := held.sub(asked).mul(value).div(v.shares()).floor().less(of(5 * unit.USD)); {
 	case leavesCrumb && (holder != v.leader || isAlone):
 		return held
@@ -350,6 +350,15 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 		x.receive(holder, amount)
 	case isDeposit:
 		x.renew(v)
+		room := v.stakes[v.leader].shares.mul(of(20)).sub(v.shares()).mul(value).div(v.shares()).floor()
+		if x.seen.count(holder != v.leader && room.less(amount), "vault: a deposit would dilute the leader") {
+			if room.less(of(5 * unit.USD)) {
+				x.receive(holder, amount)
+				break
+			}
+			x.receive(holder, amount.sub(room))
+			amount = room
+		}
 		s.shares = s.shares.add(amount.mul(v.shares()).div(value).floor())
 		s.mark, s.lockedUntil = s.mark.add(amount), x.time+v.Lock
 		a.cross().credit(amount)
@@ -372,10 +381,19 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 				v.oldestExit = s.asked
 				return false
 			}
-			var swing num
-			cost, most, swing = f.closeShare(v, shares.div(v.shares()), worth.mul(mayCost))
-			if isWild && worth.div(of(200)).ceil().less(swing) {
+			if isWild || s.mustClose {
 				most = zero
+			}
+			closed, closingCost := f.closeShare(v, shares, value, mayCost)
+			switch closedWorth := closed.mul(value).div(v.shares()).floor(); {
+			case closed.sign() == 0 && most.sign() == 0:
+				shares = zero
+			case closed.sign() == 0:
+			case closed.less(shares) && !most.less(closedWorth), closedWorth.mul(mayCost).div(million).ceil().less(closingCost):
+				f.failf("a withdrawal closed %v of %v for %v, and %v was spare", closedWorth, worth, closingCost, most)
+			default:
+				x.seen.count(closed.less(shares), "vault: a withdrawal closes a lesser fraction")
+				shares, cost, most = closed, closingCost, closedWorth
 			}
 		}
 		x.redeem(v, holder, shares, value, cost, most)
@@ -390,7 +408,7 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 
 func (x *exchange) redeem(v *vault, holder unit.Address, shares, value, cost, most num) {
 	x.renew(v)
-	s, a, all := v.stakes[holder], x.accounts[v.address], v.shares()
+	a, all := x.accounts[v.address], v.shares()
 	worth := shares.mul(value).div(all).floor()
 	if shares.cmp(all) == 0 && a.flat() {
 		worth = x.equity(a).add(cost)
@@ -401,10 +419,15 @@ func (x *exchange) redeem(v *vault, holder unit.Address, shares, value, cost, mo
 	if shares.sign() == 0 || shares.cmp(all) == 0 && !a.flat() {
 		return
 	}
+	x.payHolder(v, holder, shares, worth, cost, all.div(value.max(one)))
+}
+
+func (x *exchange) payHolder(v *vault, holder unit.Address, shares, worth, cost, sharesPerMicro num) {
+	s, a := v.stakes[holder], x.accounts[v.address]
 	paid, returned := worth.sub(cost).max(zero), worth.min(s.mark.mul(shares).div(s.shares).ceil())
 	if commission := worth.sub(returned).mul(rate(v.Commission)).floor().min(paid); holder != v.leader && commission.sign() > 0 {
 		x.seen.count(true, "vault: a commission")
-		v.stakes[v.leader].shares = v.stakes[v.leader].shares.add(commission.mul(all).div(value).floor())
+		v.stakes[v.leader].shares = v.stakes[v.leader].shares.add(commission.mul(sharesPerMicro).floor())
 		paid = paid.sub(commission)
 	}
 	s.shares, s.mark = s.shares.sub(shares), s.mark.sub(returned)
@@ -422,6 +445,7 @@ func (x *exchange) tidy(v *vault, holder unit.Address) {
 	x.renew(v)
 	if a := x.accounts[v.address]; x.seen.count(len(v.stakes) == 0, "vault: ends") {
 		delete(x.vaults, v.address)
+		x.endedVaults = append(x.endedVaults, v.address)
 		clear(a.keys)
 		a.owner, a.emptied = a.address, true
 	}
@@ -430,7 +454,7 @@ func (x *exchange) tidy(v *vault, holder unit.Address) {
 func (x *exchange) beginDistribution(v *vault, amount num) verdict {
 	a, share := x.accounts[v.address], one
 	switch {
-	case v.distributing.sign() != 0:
+	case v.distributing:
 		return "a distribution goes on"
 	case amount.sign() == 0 && !a.flat() || x.vaultSpare(v).less(amount):
 		return "not withdrawable"
@@ -441,7 +465,7 @@ func (x *exchange) beginDistribution(v *vault, amount num) verdict {
 		return "too little"
 	}
 	x.renew(v)
-	if v.distributing, v.leaderIsNext, v.shut = share, false, share.cmp(one) == 0; v.shut {
+	if v.distributing, v.amount, v.shut = true, amount, share.cmp(one) == 0; v.shut {
 		clear(a.keys)
 	}
 	due := x.time
@@ -459,22 +483,36 @@ func (x *exchange) distribute(v *vault) bool {
 	if x.renew(v); !x.mayPrice(v, false) {
 		return false
 	}
-	share := v.distributing
-	pay := func(holder unit.Address) {
-		value := x.value(v, false)
-		shares := v.redeemable(holder, v.stakes[holder].shares.mul(share).floor(), value)
-		x.redeem(v, holder, shares, value, zero, x.vaultSpare(v))
-		x.tidy(v, holder)
+	others := slices.DeleteFunc(slices.SortedFunc(maps.Keys(v.stakes), compareAddresses), func(a unit.Address) bool { return a == v.leader })
+	x.seen.count(len(others) > 0, "vault: a distribution pays a holder")
+	if v.shut {
+		return x.payAll(v, others)
 	}
-	for _, holder := range slices.SortedFunc(maps.Keys(v.stakes), compareAddresses) {
-		if x.seen.count(holder != v.leader && !v.leaderIsNext, "vault: a distribution pays a holder") {
-			pay(holder)
+	all, value := v.shares(), x.value(v, false)
+	cash := v.amount.min(x.vaultSpare(v)).min(value.sub(of(100 * unit.USD)))
+	for _, holder := range append([]unit.Address{v.leader}, others...) {
+		if held := v.stakes[holder].shares; cash.sign() > 0 && held.sign() > 0 {
+			shares := held.mul(cash.mul(all).div(value).ceil()).div(all).floor()
+			x.payHolder(v, holder, shares, held.mul(cash).div(all).floor(), zero, all.div(value))
 		}
 	}
-	if v.leaderIsNext = true; len(v.stakes) == 1 && v.stakes[v.leader].waiting != nil || v.shut && len(v.stakes) > 1 {
+	v.distributing = false
+	return true
+}
+
+// payAll reports whether a vault that closes has paid its leader too, who comes last.
+func (x *exchange) payAll(v *vault, others []unit.Address) bool {
+	pay := func(holder unit.Address) {
+		x.redeem(v, holder, v.stakes[holder].shares, x.value(v, false), zero, x.vaultSpare(v))
+		x.tidy(v, holder)
+	}
+	for _, holder := range others {
+		pay(holder)
+	}
+	if len(v.stakes) > 1 || v.stakes[v.leader].waiting != nil {
 		return false
 	}
-	v.distributing = zero
+	v.distributing = false
 	pay(v.leader)
 	return true
 }
@@ -482,59 +520,88 @@ func (x *exchange) distribute(v *vault) bool {
 func (f *fills) serveVaults() {
 	x := f.x
 	f.closedFor = map[*vault]bool{}
-	slices.SortFunc(x.queue, func(a, b turn) int {
-		return cmp.Or(cmp.Compare(a.due, b.due), compareAddresses(a.vault, b.vault), compareAddresses(a.holder, b.holder))
-	})
-	var later []turn
-	for _, t := range x.queue {
-		switch v := x.vaults[t.vault]; {
-		case t.due > x.time:
-			later = append(later, t)
-		case t.holder == unit.Address{} && !x.distribute(v), t.holder != unit.Address{} && !x.serve(v, t.holder, f):
-			later = append(later, turn{x.time + unit.Second, t.vault, t.holder})
+	slices.SortStableFunc(x.queue, func(a, b turn) int { return cmp.Compare(a.due, b.due) })
+	for len(x.queue) > 0 && x.queue[0].due <= x.time && len(f.closedFor) < 4 {
+		t := x.queue[0]
+		x.queue = x.queue[1:]
+		v, isDistribution := x.vaults[t.vault], t.holder == unit.Address{}
+		if isDistribution && !x.distribute(v) || !isDistribution && !x.serve(v, t.holder, f) {
+			x.queue = append(x.queue, turn{x.time + unit.Second, t.vault, t.holder})
+			slices.SortStableFunc(x.queue, func(a, b turn) int { return cmp.Compare(a.due, b.due) })
 		}
 	}
-	x.queue = later
 }
 
-// closeShare follows a share of each of a vault's positions into the book, as liquidate does. The budget is in millionths of a micro.
-func (f *fills) closeShare(v *vault, share, budget num) (cost, most, swingLeft num) {
-	x := f.x
+// closeShare follows a withdrawal's fills into the book, as liquidate does. It returns the shares that those stand for, and what they cost.
+func (f *fills) closeShare(v *vault, wanted, value, mayCost num) (shares, cost num) {
+	x, a, all := f.x, f.x.accounts[v.address], v.shares()
 	x.renew(v)
 	f.closedFor[v] = true
-	a := x.accounts[v.address]
-	before, lots, notional, closedAll := x.standing(a.cross()), map[unit.Market]num{}, zero, true
-	for _, id := range a.cross().held() {
-		if !x.markets[id].stale {
-			lots[id] = a.positions[id].size.abs().mul(share).ceil()
-			notional = notional.add(lots[id].mul(x.markets[id].v))
+	markets := slices.DeleteFunc(a.cross().held(), func(id unit.Market) bool { return x.markets[id].stale || wanted.sign() == 0 })
+	held, sold := map[unit.Market]num{}, map[unit.Market]num{}
+	for _, id := range markets {
+		held[id], f.offered[a] = a.positions[id].size.abs(), true
+	}
+	for _, fill := range f.made.Fills[f.next:] {
+		if fill.IsForWithdrawal() && fill.Taker.Account == a.address {
+			sold[fill.Market] = sold[fill.Market].add(of(fill.Size))
 		}
 	}
-	for _, id := range a.cross().held() {
-		if lots[id].sign() > 0 {
-			f.offered[a] = true
-			heldSide := a.positions[id].closingSide().Opposite()
-			left := f.closeLots(a, id, lots[id], budget.div(notional).floor().div(million))
-			closedAll, swingLeft = closedAll && left.sign() == 0, swingLeft.add(x.markets[id].swing(signed(heldSide, left)))
+	lots := func(id unit.Market, shares num) num { return held[id].mul(shares).div(all).ceil() }
+	worthOf := func(id unit.Market) num { return lots(id, wanted).mul(x.markets[id].v) }
+
+	budget := wanted.mul(value).div(all).floor().mul(mayCost) // in millionths of a micro
+	var notional, specks num
+	var limiting []unit.Market
+	shares = wanted
+	for _, id := range slices.SortedStableFunc(slices.Values(markets), func(a, b unit.Market) int { return worthOf(a).cmp(worthOf(b)) }) {
+		if notional = notional.add(worthOf(id)); wanted.less(all) && !budget.div(million).div(of(2)).less(notional) {
+			specks = notional
+		} else {
+			shares, limiting = shares.min(sold[id].mul(all).div(held[id]).floor()), append(limiting, id)
 		}
 	}
+	perLot := budget.div(notional.max(one)).floor().sub(specks.mul(million).div(notional.max(one)).ceil()).div(million)
+	fillsWhole := func(id unit.Market) bool { return f.oneOrderTakes(a, id, lots(id, wanted), perLot) }
+	if shares.less(wanted) && !slices.ContainsFunc(limiting, func(id unit.Market) bool { return !fillsWhole(id) }) {
+		f.failf("a withdrawal from %v closed less than the book would take", a.address)
+	}
+	before, unsold := x.equity(a), zero
+	for _, id := range markets {
+		unsold = unsold.add(f.closeLots(a, id, lots(id, shares), perLot).mul(x.markets[id].v))
+	}
+	x.seen.count(unsold.sign() > 0, "vault: a withdrawal writes off a speck")
 	v.lost = zero
-	after := x.standing(a.cross())
-	most = after.equity.sub(after.maintenance)
-	if !closedAll {
-		cover := func(s standing) num { return s.equity.sub(s.unrealised.max(zero)) }
-		kept := after.maintenance.div(before.maintenance)
-		most = after.equity.sub(before.equity.mul(kept).ceil()).min(cover(after).sub(cover(before).max(zero).mul(kept).ceil()))
+	return shares, before.sub(x.equity(a)).max(zero).add(unsold)
+}
+
+// exitReach is how far from the index a lot may close, if it may cost that share of its value.
+func (x *exchange) exitReach(a *account, id unit.Market, most num) num {
+	m := x.markets[id]
+	takers := of(x.takerRate(m, x.volume(a.address)))
+	highestFee := takers.add(takers.mul(rate(m.Band)).ceil()).div(million)
+	return of(m.index).mul(most.min(rate(m.MaintenanceMargin)).sub(highestFee).min(rate(m.Band))).floor()
+}
+
+// oneOrderTakes reports whether the only order within reach could take so many of a vault's lots.
+func (f *fills) oneOrderTakes(a *account, id unit.Market, lots, most num) bool {
+	x, m, side := f.x, f.x.markets[id], a.positions[id].closingSide()
+	makers := slices.DeleteFunc(slices.Clone(f.resting(id)), func(maker *envelope.Excerpt) bool {
+		o := &maker.Action.Order
+		return o.Side == side || x.exitReach(a, id, most).less(signed(side, of(o.Price).sub(of(m.index))))
+	})
+	if len(makers) != 1 || makers[0].Action.Order.ReduceOnly || makers[0].Account == a.address || x.accounts[makers[0].Account] == nil {
+		return false
 	}
-	return before.equity.sub(after.equity).max(zero), most.max(x.vaultSpare(v)), swingLeft
+	price := makers[0].Action.Order.Price
+	_, v := x.side(makers[0], lots.lots(), price, m.fee(lots.lots(), price, max(0, x.makerRate(m, makers[0].Account))))
+	return v == allowed
 }
 
 // closeLots returns those that the book did not take, at a cost of at most that share of their value.
 func (f *fills) closeLots(a *account, id unit.Market, left, most num) num {
 	x, m, side := f.x, f.x.markets[id], a.positions[id].closingSide()
-	takers := x.takerRate(m, x.volume(a.address))
-	highestFee := of(takers).add(of(takers).mul(rate(m.Band)).ceil()).div(million)
-	reach := of(m.index).mul(most.min(rate(m.MaintenanceMargin)).sub(highestFee).min(rate(m.Band))).floor()
+	takers, reach := x.takerRate(m, x.volume(a.address)), x.exitReach(a, id, most)
 	offer := func(maker *envelope.Excerpt) (func() block.Fill, verdict) {
 		o, lots := &maker.Action.Order, of(x.left(maker)).min(left)
 		switch {
