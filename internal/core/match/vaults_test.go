@@ -104,3 +104,48 @@ func TestAVaultWithMoreHoldersThanABlockServesPaysEachOnce(t *testing.T) {
 	require.False(t, exists)
 	require.Equal(t, 601*1_000_000*unit.USD, v.equity(append(holders, "ana")...))
 }
+
+// A real book must be left as it was by the fills that are tried and rolled back, and a voter must come to the same fraction.
+func TestAWithdrawalClosesWhatTheThinnestMarketTakes(t *testing.T) {
+	g := testkit.Genesis(4, 2)
+	for _, name := range []string{"ana", "ben", "mm"} {
+		addAccount(g, name, 10_000_000, 0)
+	}
+	v := newVenue(t, g)
+	order := func(m unit.Market, side unit.Side, lots unit.Lots) envelope.Action {
+		return testkit.Place(envelope.Order{Market: m, Side: side, Price: v.index, Size: lots, Expiry: v.height + 1000})
+	}
+	vault := v.openVault()
+	v.commit(v.sign("ben", vaultAction(envelope.VaultDeposit, vault, 10_000)), v.sign("mm", order(0, unit.Sell, 18_000), order(1, unit.Buy, 18_000)))
+	v.commit(testkit.SignFor(testkit.Key("ana"), vault, unit.ID(v.time), order(0, unit.Buy, 18_000), order(1, unit.Sell, 18_000)))
+	sizes := func() (lots []unit.Lots) {
+		view, _ := v.state.View(vault)
+		for _, p := range view.Positions {
+			lots = append(lots, p.Size)
+		}
+		return lots
+	}
+	leave := func() {
+		withdrawal := vaultAction(envelope.VaultWithdraw, vault, 10_000)
+		withdrawal.Account.Rate = envelope.UsualClosingCost
+		v.commit(v.sign("ben", withdrawal))
+		v.idleFor(16 * unit.Second)
+	}
+	stays, _ := v.state.Holding(vault, testkit.Address("ana"))
+
+	v.commit(v.sign("mm", slices.Repeat([]envelope.Action{order(0, unit.Buy, 100)}, 100)...))
+	leave() // Only the spare margin is paid.
+	require.Equal(t, []unit.Lots{18_000, -18_000}, sizes())
+	require.Len(t, v.matcher.OpenOrders(testkit.Address("mm")), 100)
+
+	v.commit(v.sign("mm", order(1, unit.Sell, 2_550)))
+	before, _ := v.state.Vault(vault)
+	leave()
+	require.Equal(t, []unit.Lots{15_450, -15_450}, sizes())
+	bids, asks := v.matcher.Depth(0, 10)
+	require.Equal(t, []unit.Lots{7_450, 0}, []unit.Lots{bids[0].Size, unit.Lots(len(asks))})
+	after, _ := v.state.Vault(vault)
+	require.InDelta(t, float64(before.Equity)*15_450/18_000, float64(after.Equity), 2)
+	stayed, _ := v.state.Holding(vault, testkit.Address("ana"))
+	require.InDelta(t, float64(stays.Value), float64(stayed.Value), 2)
+}

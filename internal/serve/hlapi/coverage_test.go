@@ -23,7 +23,7 @@ func TestAListFromTimeZeroIsWholeOrFails(t *testing.T) {
 
 	// The same chain at a validator that stayed up, which applies a withdrawal.
 	peer := newChain(t)
-	withdrawal := envelope.Action{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: 500 * unit.USD, Destination: "0xdest"}}
+	withdrawal := envelope.Action{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: 500 * unit.USD, Destination: "bank"}}
 	peer.rest(ana, withdrawal)
 	peer.serve().about(ana, "userNonFundingLedgerUpdates", `,"startTime":0`).has("#", 1, "0.delta.usdc", 500)
 

@@ -65,6 +65,7 @@ func (r *referee) checkVaults(b *blockAccounts) {
 		r.checkFloor(b, &vault, legs)
 		r.checkHolders(b, &vault, legs)
 		r.checkPayments(b, &vault)
+		r.checkFractions(b, &vault, legs)
 	}
 }
 

@@ -55,6 +55,9 @@ func (v *vaultPlay) play() []*envelope.Envelope {
 	}
 	if v.seats != nil { // The games of lower seeds do not know this move.
 		v.loseToAFriend()
+		if v.oneIn(20) {
+			v.loseDownToTheFloor()
+		}
 	}
 	return v.take()
 }
@@ -94,6 +97,18 @@ func (v *vaultPlay) loseToAFriend() {
 		order.Size = v.lotsWorth(market, unit.Micros(float64(max(v.view(v.vault).Equity, 0))*v.between(0.2, 3)))
 		v.cross(v.someMember(), v.vault, order)
 	}
+}
+
+// loseDownToTheFloor has the vault buy from a friend at 1% over the index, about as much as the loss limit allows.
+func (v *vaultPlay) loseDownToTheFloor() {
+	vault, _ := v.state.Vault(v.vault.address)
+	if vault.SharePrice <= vault.PriceFloor {
+		return
+	}
+	room := float64(vault.Equity) * (1 - float64(vault.PriceFloor)/float64(vault.SharePrice))
+	market := unit.Market(v.IntN(len(v.weather.markets)))
+	size := v.lotsWorth(market, unit.Micros(100*room*v.between(0.8, 1.1)))
+	v.cross(v.someMember(), v.vault, envelope.Order{Market: market, Side: unit.Sell, Price: moved(v.weather.index(market), 0.01), Size: size})
 }
 
 // misuseVault sends any action in the vault's own name.
