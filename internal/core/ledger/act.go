@@ -20,7 +20,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if !x.Action.Kind.IsAccount() || x.Action.Account == nil {
 		return refusal.Malformed
 	}
-	if code := d.checkID(&x.Seal, x.ID(), d.time, true); code != refusal.None {
+	if code := d.checkID(&x.Seal, x.ID(), d.time, true, d.MayBeLate); code != refusal.None {
 		return code
 	}
 	if x.Lapsed(d.time) {

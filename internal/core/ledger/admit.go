@@ -21,7 +21,7 @@ import (
 // Its other actions get their answers from a block.
 func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
 	s = s.AsOf(height + 1)
-	if last := e.ID(len(e.Actions) - 1); s.checkID(&e.Seal, last, now, false) == refusal.NonceTooNew {
+	if last := e.ID(len(e.Actions) - 1); s.checkID(&e.Seal, last, now, false, s.MayBeLate) == refusal.NonceTooNew {
 		return s.explainID(refusal.NonceTooNew, e, last, now)
 	}
 	if e.IsSalted() && s.ProtocolAt(height+1) < genesis.Protocol3 {
@@ -58,10 +58,10 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 			actsAtAnyAge = actsAtAnyAge || !kind.SetsSafeguard()
 		}
 	}
-	if code := s.checkID(&e.Seal, e.Nonce, now, true); code != refusal.None && !actsAtAnyAge {
+	if code := s.checkID(&e.Seal, e.Nonce, now, true, s.MayBeLate); code != refusal.None && !actsAtAnyAge {
 		return s.explainID(code, e, e.Nonce, now)
 	}
-	if !hasCancel && account != nil && e.Nonce < account.since && s.MayBeLate(&e.Seal) {
+	if !hasCancel && account != nil && e.Nonce < account.since && s.isKeptLong(&e.Seal) {
 		return refusal.Errorf(refusal.NonceTooOld, "the nonce is from before the account was opened: sign again with the time as the nonce")
 	}
 	if hasCancel {
@@ -122,9 +122,9 @@ func (s *State) admitTargets(e *envelope.Envelope, now unit.Time) error {
 func (s *State) admitAction(e *envelope.Envelope, a *envelope.Action, height unit.Height, now unit.Time) error {
 	switch a.Kind {
 	case envelope.Place:
-		o := s.withLatestExpiry(&e.Seal, &a.Order)
+		o := s.withLatestExpiry(&e.Seal, &a.Order, s.MayBeLate)
 		if code := s.checkForm(o, height, now); code != refusal.None {
-			return &refusal.Error{Code: code, Detail: s.explainForm(code, o, height, now)}
+			return &refusal.Error{Code: code, Detail: s.explainForm(code, o, height, now) + s.SlowNoncesHint(&e.Seal, now)}
 		}
 		if a.Order.IsTWAP() && s.slicesAreTooSmall(&a.Order) {
 			const text = "each of a TWAP's %d slices must be at least a lot and, unless it is reduce-only, worth %v: " +
@@ -201,8 +201,8 @@ func (s *State) explainID(code refusal.Code, e *envelope.Envelope, id unit.ID, n
 	if code == refusal.BookReset {
 		return refusal.Errorf(code, "the book was reset: sign again with a nonce above %d", s.floor)
 	}
-	return refusal.Errorf(code, "nonce %d is not from %d to %d: use the time in microseconds, and check your clock",
-		id, now-s.Window(&e.Seal), now+rules.NonceAhead)
+	return refusal.Errorf(code, "nonce %d is not from %d to %d: use the time in microseconds, and check your clock%s",
+		id, now-s.Window(&e.Seal), now+rules.NonceAhead, s.SlowNoncesHint(&e.Seal, now))
 }
 
 func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.Height, now unit.Time) string {

@@ -22,10 +22,10 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 
 // CheckSignedOrder is CheckOrder with the window of the order's seal.
 func (d *Draft) CheckSignedOrder(t *Trader, seal *envelope.Seal, id unit.ID, o *envelope.Order) refusal.Code {
-	if code := d.checkID(seal, id, d.time, o.Trigger == envelope.NoTrigger); code != refusal.None {
+	if code := d.checkID(seal, id, d.time, o.Trigger == envelope.NoTrigger, d.MayBeLate); code != refusal.None {
 		return code
 	}
-	if id < t.fields().since && d.MayBeLate(seal) { // It could rest, and never fill.
+	if id < t.fields().since && d.isKeptLong(seal) { // It could rest, and never fill.
 		return refusal.NonceTooOld
 	}
 	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.HasTriggerPrice() {
@@ -92,11 +92,11 @@ func (d *Draft) BeyondBand(m unit.Market, side unit.Side, price unit.Ticks) bool
 
 // checkID says whether an action with this ID can be in force at that time. One
 // that is only now arriving must also be recent.
-func (h *head) checkID(seal *envelope.Seal, id unit.ID, now unit.Time, arriving bool) refusal.Code {
+func (h *head) checkID(seal *envelope.Seal, id unit.ID, now unit.Time, arriving bool, mayBeLate lateness) refusal.Code {
 	switch rules := &h.genesis.Rules; {
 	case id > unit.MaxID || id.Time() > now+rules.NonceAhead:
 		return refusal.NonceTooNew
-	case arriving && id.Time() < now-rules.NonceBehind && id.Time() < now-h.Window(seal):
+	case arriving && id.Time() < now-rules.NonceBehind && (id.Time() < now-h.LongWindow() || !mayBeLate(seal)):
 		return refusal.NonceTooOld
 	case id <= h.floor:
 		return refusal.BookReset

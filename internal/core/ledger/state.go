@@ -204,7 +204,7 @@ func (s *State) Account(address unit.Address) (*Account, bool) { return s.direct
 // actedKey starts with the ID, so that the records to forget come first. A revocation
 // has a record apart, or the key that it revokes could use its ID first.
 func (h *head) actedKey(x *envelope.Excerpt) []byte {
-	if h.MayBeLate(&x.Seal) { // It sorts as if it were newer, and so is kept for longer.
+	if h.isKeptLong(&x.Seal) { // It sorts as if it were newer, and so is kept for longer.
 		const ofLateRequest = 2 // where other keys have a bool
 		return append(append(numberKey(uint64(x.ID().Time()+genesis.CounterLag)), x.Account[:]...), ofLateRequest)
 	}

@@ -207,10 +207,10 @@ func (d *Draft) checkLive(t *Trader, x *envelope.Excerpt, arriving bool) refusal
 	case !t.Heeds(&x.Seal):
 		return refusal.KeyNotAllowed
 	}
-	if code := d.checkID(&x.Seal, x.ID(), d.time, arriving); code != refusal.None {
+	if code := d.checkID(&x.Seal, x.ID(), d.time, arriving, d.MayBeLate); code != refusal.None {
 		return code
 	}
-	if code := d.checkForm(d.withLatestExpiry(&x.Seal, o), d.height, d.time); code != refusal.None {
+	if code := d.checkForm(d.withLatestExpiry(&x.Seal, o, d.MayBeLate), d.height, d.time); code != refusal.None {
 		return code
 	}
 	if o.HasTriggerPrice() && !d.markets[o.Market].mayHaveTriggered(o, x.ID().Time()-d.rules.NonceAhead) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -32,7 +33,13 @@ type binding struct {
 
 	slot      envelope.Slot // none for a wallet that protocol 1 approved
 	slotSince unit.ID       // the start of the first millisecond for which it has that slot
+
+	// slowSince is when it asked for slow nonces, or 0 if that was before protocol 5. Its bot may have given up on what it signed earlier.
+	slowSince unit.ID
 }
+
+// hasSlowSince marks a binding's record that has that field.
+const hasSlowSince = 1 << 7
 
 func (w binding) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(append(b, w.account[:]...), w.since)
@@ -40,7 +47,13 @@ func (w binding) AppendTo(b []byte) []byte {
 	if w.used {
 		slotAndUse |= 1
 	}
+	if w.slowSince != 0 {
+		slotAndUse |= hasSlowSince
+	}
 	b = wire.AppendUint(wire.AppendInt(b, w.retired), slotAndUse)
+	if w.slowSince != 0 {
+		b = wire.AppendUint(b, w.slowSince)
+	}
 	if w.slot != envelope.NoSlot {
 		b = wire.AppendUint(b, w.slotSince)
 	}
@@ -50,7 +63,13 @@ func (w binding) AppendTo(b []byte) []byte {
 func readBinding(r *wire.Reader) (w binding) {
 	r.Fill(w.account[:])
 	w.since, w.retired = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
-	slotAndUse := wire.UpTo[uint8](r, envelope.Slots<<1|1)
+	slotAndUse := wire.Uint[uint8](r)
+	if slotAndUse&hasSlowSince != 0 {
+		slotAndUse, w.slowSince = slotAndUse&^hasSlowSince, wire.Uint[unit.ID](r)
+	}
+	if slotAndUse>>1 > envelope.Slots {
+		r.Fail("there is no slot %d", slotAndUse>>1)
+	}
 	w.slot, w.used = envelope.Slot(slotAndUse>>1), slotAndUse&1 != 0
 	if w.slot != envelope.NoSlot {
 		w.slotSince = wire.Uint[unit.ID](r)
@@ -214,11 +233,15 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		return refusal.InsufficientFunds
 	}
 	isShared := d.protocol >= genesis.Protocol4 && !t.account().isSubaccount()
+	since := id - id%unit.ID(unit.Millisecond)
+	if d.protocol >= genesis.Protocol5 && eip712.AsksForSlowNonces(a.Name) && !asksForSlowNonces(t.account().keys, a.Address) {
+		w.slowSince = since
+	}
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name, isShared}))
 	if inForce {
+		d.wallets.Set(a.Address[:], w)
 		return refusal.None
 	}
-	since := id - id%unit.ID(unit.Millisecond)
 	if bound && w.retired == d.time {
 		since = w.since // it was removed in this block, so the book still has its orders, and they must be able to fill
 	}

@@ -39,7 +39,7 @@ func (r *idKeeper) claim(t *trader, e *envelope.Envelope, id unit.ID) claim {
 	switch {
 	case id > r.newest:
 		return early
-	case id < r.book.Horizon() && !r.draft.MayBeLate(&e.Seal) && !endsOrdersAtAnyAge(e.Actions[id-e.Nonce].Kind):
+	case id < r.book.Horizon() && !r.mayBeLate(t, e) && !endsOrdersAtAnyAge(e.Actions[id-e.Nonce].Kind):
 		return stale
 	}
 	return r.claimTarget(t, id)

@@ -1,14 +1,17 @@
 package match
 
-// A request to trade may be far older than the nonce window, since its wallet may count its nonces: see ledger/late.go.
-// Such a request is treated as any other if its ID is not below its account's horizon. This file moves that horizon.
+// A request to trade may be far older than the nonce window, if its wallet has said that it counts its nonces: see ledger/late.go.
+// Such a request is treated as any other if its ID is below neither its wallet's hold nor its account's horizon, which is
+// the lowest of the holds. This file moves those. In protocol 4 every wallet has a hold, and only the horizon counts.
 //
-//   - Each request that a block reads raises its wallet's hold to a little below its nonce. So a counter is always ahead
-//     of its account's horizon, and a request that was held back is too old once its wallet has gone on without it.
+//   - Each such request that a block reads raises its wallet's hold to a little below its nonce. So a counter is always ahead
+//     of its hold, and a request that was held back is too old once its wallet has gone on without it.
+//   - The approval of such a wallet gives it its first hold.
 //   - A wallet with no hold gets one if the account has used and cancelled nothing from that nonce on.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -32,6 +35,11 @@ func (r *frame) isForgotten(t *trader, id unit.ID) bool {
 	return id < r.book.Horizon() && id < r.horizonOf(t)
 }
 
+// mayBeLate reports whether an envelope may be from before the nonce window, as far as its signer goes.
+func (r *frame) mayBeLate(t *trader, e *envelope.Envelope) bool {
+	return r.draft.MayBeLate(&e.Seal) && (r.draft.Protocol() < genesis.Protocol5 || e.Nonce >= r.book.HoldOf(t.Account, e.Signer))
+}
+
 // reachBack lowers the horizons that the block's requests are below, where the book has forgotten nothing in between.
 // It comes before the block uses any ID.
 func (r *idKeeper) reachBack() {
@@ -43,7 +51,7 @@ func (r *idKeeper) reachBack() {
 		if t == nil || !r.isForgotten(t, e.Nonce) {
 			continue
 		}
-		oldest := unit.ID(max(r.time-r.draft.Window(&e.Seal), 0))
+		oldest := unit.ID(max(r.time-r.draft.LongWindow(), 0))
 		if known := max(oldest, r.book.Active(t.Account)+1, r.draft.Floor()+1, r.draft.FirstLateID()); e.Nonce >= known {
 			r.book.Hold(t.Account, e.Signer, max(r.holdFor(e.Nonce), known))
 			t.horizon = 0
@@ -90,12 +98,24 @@ func (r *idKeeper) noteRead(t *trader, e posting) posting {
 	if e.Request == nil || e.Nonce > r.newest || r.isForgotten(t, e.Nonce) {
 		return e
 	}
+	if r.draft.Protocol() >= genesis.Protocol5 && !r.draft.MayBeLate(&e.Seal) {
+		r.noteApproval(t, e.Envelope)
+		return e
+	}
 	t.desk.nonces = append(t.desk.nonces, walletNonce{t, e.Signer, e.Nonce})
 	mayHaveExpired := e.Request.Type.Places() && unit.Time(e.Request.Nonce)*unit.Millisecond+envelope.ImmediateLifetime < r.time
 	if mayHaveExpired && e.Nonce >= r.book.HoldOf(t.Account, e.Signer) {
 		e.extendedBy = r.draft
 	}
 	return e
+}
+
+// noteApproval gives a first hold to a wallet with slow nonces that e has approved. Its bot may start at once, and trade much later.
+func (r *idKeeper) noteApproval(t *trader, e *envelope.Envelope) {
+	a := &e.Actions[0]
+	if a.Kind == envelope.GrantKey && t.funds != nil && t.funds.HasSlowWallet(a.Account.Address) && r.book.HoldOf(t.Account, a.Account.Address) == 0 {
+		t.desk.nonces = append(t.desk.nonces, walletNonce{t, a.Account.Address, e.Nonce})
+	}
 }
 
 // moveHorizons ends a block for one desk's accounts.

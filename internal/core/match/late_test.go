@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -34,6 +35,20 @@ func (b *countingBot) sign(actions ...envelope.Action) *envelope.Envelope {
 	e, err := e.InSlot(b.v.state.SlotOf(e.Signer, account))
 	require.NoError(b.v.t, err)
 	return e
+}
+
+func approveAs(key, name string) envelope.Action {
+	return envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet(key), Name: name}}
+}
+
+// withLateWindow runs a test with a signer of eve's that has the long window: her own key in protocol 4, and then a wallet that asks.
+func withLateWindow(t *testing.T, test func(t *testing.T, v walletVenue, counter string)) {
+	t.Run("protocol 4", func(t *testing.T) { test(t, newGovernedVenue(t, genesis.Protocol4), "eve") })
+	t.Run("newest", func(t *testing.T) {
+		v := newWalletVenue(t)
+		v.commit(v.request("eve", approveAs("counter", eip712.SlowNonces)))
+		test(t, v, "counter")
+	})
 }
 
 // pass makes a block each second, so that no halt is seen, and then restores the book from its checkpoint.
@@ -76,50 +91,52 @@ func (v walletVenue) approveScreen() (sign func(...envelope.Action) *envelope.En
 var nativeBid = testkit.Place(envelope.Order{Price: 98_000, Size: 10, Expiry: 100_000})
 
 func TestACountersRequestsAreTakenOnceThroughTwoOfItsCycles(t *testing.T) {
-	v := newWalletVenue(t)
-	screen := v.approveScreen()
-	v.commit(v.request("eve", approve("second")), v.request("mal", testkit.Place(envelope.Order{Price: 99_000, Size: 10_000})))
-	bots := []*countingBot{v.startBot("eve")}
-	var sent []*envelope.Envelope
-	want := func(what string, e *envelope.Envelope, outcome string) *envelope.Envelope {
-		t.Helper()
-		v.want(what, e, outcome)
-		sent = append(sent, e)
-		return e
-	}
-	for round := range 18 {
-		if round == 3 {
-			bots = append(bots, v.startBot("second"))
+	withLateWindow(t, func(t *testing.T, v walletVenue, counter string) {
+		screen := v.approveScreen()
+		v.commit(v.request("eve", approveAs("second", "2 "+eip712.SlowNonces)), v.request("mal", testkit.Place(envelope.Order{Price: 99_000, Size: 10_000})))
+		bots := []*countingBot{v.startBot(counter)}
+		var sent []*envelope.Envelope
+		want := func(what string, e *envelope.Envelope, outcome string) *envelope.Envelope {
+			t.Helper()
+			v.want(what, e, outcome)
+			sent = append(sent, e)
+			return e
 		}
-		for i, bot := range bots {
-			order := want("an order", bot.sign(bidNamed(byte(2*round+i+1))), "resting")
-			want("an IOC", bot.sign(testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 99_000, Size: 10})), "filled")
-			modification := bidNamed(byte(2*round + i + 1))
-			modification.Order.Replaces = order.Nonce
-			want("a modification", bot.sign(modification), "resting")
-			want("a cancel by cloid", bot.sign(cancelNamed(byte(2*round+i+1))), "done")
-		}
-		want("a leverage", bots[0].sign(envelope.Action{Kind: envelope.SetLeverage, Account: &envelope.AccountAction{Leverage: 2}}), "done")
-		v.commit(screen(nativeBid))
-		v.pass(37)
+		for round := range 18 {
+			if round == 3 {
+				bots = append(bots, v.startBot("second"))
+			}
+			for i, bot := range bots {
+				order := want("an order", bot.sign(bidNamed(byte(2*round+i+1))), "resting")
+				want("an IOC", bot.sign(testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 99_000, Size: 10})), "filled")
+				modification := bidNamed(byte(2*round + i + 1))
+				modification.Order.Replaces = order.Nonce
+				want("a modification", bot.sign(modification), "resting")
+				want("a cancel by cloid", bot.sign(cancelNamed(byte(2*round+i+1))), "done")
+			}
+			want("a leverage", bots[0].sign(envelope.Action{Kind: envelope.SetLeverage, Account: &envelope.AccountAction{Leverage: 2}}), "done")
+			v.commit(screen(nativeBid))
+			v.pass(37)
 
-		replayed := v.commitPastTheGate(sent...)
-		require.Empty(t, replayed.Statements, "replays in round %d", round)
-		require.Len(t, v.matcher.OpenOrders(wallet("eve")), round+1)
-	}
+			replayed := v.commitPastTheGate(sent...)
+			require.Empty(t, replayed.Statements, "replays in round %d", round)
+			require.Len(t, v.matcher.OpenOrders(wallet("eve")), round+1)
+		}
+	})
 }
 
 func TestAWalletsFirstRequestMayBeLate(t *testing.T) {
-	v := newWalletVenue(t)
-	bot := v.startBot("eve")
-	tooOld := bot.sign(bid)
-	v.pass(299)
-	order := bot.sign(bid)
-	v.want("the order", order, "resting")
-	v.pass(32)
-	require.Equal(t, refusal.NonceTooOld, refusal.CodeOf(v.state.Admit(tooOld, v.height, v.time)))
-	v.wantIgnored("an order from beyond the window", tooOld)
-	v.wantIgnored("a replay", order)
+	withLateWindow(t, func(t *testing.T, v walletVenue, counter string) {
+		bot := v.startBot(counter)
+		tooOld := bot.sign(bid)
+		v.pass(299)
+		order := bot.sign(bid)
+		v.want("the order", order, "resting")
+		v.pass(32)
+		require.Equal(t, refusal.NonceTooOld, refusal.CodeOf(v.state.Admit(tooOld, v.height, v.time)))
+		v.wantIgnored("an order from beyond the window", tooOld)
+		v.wantIgnored("a replay", order)
+	})
 }
 
 // In each case a lying validator holds an order back for minutes, and something has ended it meanwhile.
@@ -133,11 +150,13 @@ func TestWhatEndsAnOrderOnItsWayOutlastsItsWindow(t *testing.T) {
 	stories := map[string]func(s scene){
 		"its wallet's cancel":          func(s scene) { s.commit(s.bot.sign(cancelOf(s.held))) },
 		"its wallet's cancel by cloid": func(s scene) { s.commit(s.bot.sign(cancelNamed(1))) },
-		"its wallet's noop":            func(s scene) { s.commit(s.requestAt(s.held.Nonce.Time(), "eve", "eve", noop)) },
-		"another key's cancel":         func(s scene) { s.commit(s.screen(cancelOf(s.held))) },
-		"a cancel by cloid":            func(s scene) { s.commit(s.screen(cancelNamed(1))) },
-		"a cancel of all":              func(s scene) { s.commit(s.screen(envelope.Action{Kind: envelope.CancelAll})) },
-		"a cancel of its market":       func(s scene) { s.commit(s.screen(envelope.Action{Kind: envelope.CancelMarket})) },
+		"its wallet's noop": func(s scene) {
+			s.commit((&countingBot{s.walletVenue, s.bot.name, s.held.Nonce.Time() / unit.Millisecond * unit.Millisecond}).sign(noop))
+		},
+		"another key's cancel":   func(s scene) { s.commit(s.screen(cancelOf(s.held))) },
+		"a cancel by cloid":      func(s scene) { s.commit(s.screen(cancelNamed(1))) },
+		"a cancel of all":        func(s scene) { s.commit(s.screen(envelope.Action{Kind: envelope.CancelAll})) },
+		"a cancel of its market": func(s scene) { s.commit(s.screen(envelope.Action{Kind: envelope.CancelMarket})) },
 		"a native cancel that is late": func(s scene) {
 			late := s.screen(cancelNamed(1))
 			s.pass(40)
@@ -153,11 +172,10 @@ func TestWhatEndsAnOrderOnItsWayOutlastsItsWindow(t *testing.T) {
 	}
 	for name, story := range stories {
 		for _, hasHold := range []bool{true, false} {
-			t.Run(name, func(t *testing.T) {
-				v := newWalletVenue(t)
+			withLateWindow(t, func(t *testing.T, v walletVenue, counter string) {
 				screen := v.approveScreen()
 				v.pass(340)
-				bot := v.startBot("eve")
+				bot := v.startBot(counter)
 				if hasHold {
 					v.commit(bot.sign(cancelNamed(9)))
 				}
@@ -165,15 +183,15 @@ func TestWhatEndsAnOrderOnItsWayOutlastsItsWindow(t *testing.T) {
 				v.pass(1)
 				story(scene{v, bot, screen, held})
 				v.pass(200)
-				require.NotEqual(t, "resting", v.outcome(v.commitPastTheGate(held), held))
-				require.Empty(t, v.matcher.OpenOrders(wallet("eve")))
+				require.NotEqual(t, "resting", v.outcome(v.commitPastTheGate(held), held), name)
+				require.Empty(t, v.matcher.OpenOrders(wallet("eve")), name)
 			})
 		}
 	}
 }
 
 func TestAWalletThatGoesOnLeavesItsHeldOrdersTheirShortLives(t *testing.T) {
-	v := newWalletVenue(t)
+	v := newGovernedVenue(t, genesis.Protocol4)
 	v.commit(v.request("mal", bid))
 	ioc := v.request("eve", sale)
 	v.pass(1)
@@ -188,7 +206,7 @@ func TestAWalletThatGoesOnLeavesItsHeldOrdersTheirShortLives(t *testing.T) {
 }
 
 func TestExpiresAfterBoundsALateIOC(t *testing.T) {
-	v := newWalletVenue(t)
+	v := newGovernedVenue(t, genesis.Protocol4)
 	v.commit(v.request("mal", bid))
 	signedAt := v.time
 	v.pass(100)
@@ -202,18 +220,19 @@ func TestExpiresAfterBoundsALateIOC(t *testing.T) {
 }
 
 func TestPaymentsAndNativeEnvelopesKeepTheirWindow(t *testing.T) {
-	v := newWalletVenue(t)
-	screen := v.approveScreen()
-	bot := v.startBot("eve")
-	v.commit(bot.sign(cancelNamed(9)))
-	margin := envelope.Action{Kind: envelope.MoveMargin, Account: &envelope.AccountAction{Amount: unit.USD}}
-	late := []*envelope.Envelope{bot.sign(pay("mal")), bot.sign(approve("bot")), bot.sign(margin), screen(nativeBid)}
-	v.pass(31)
-	for _, e := range late {
-		require.Equal(t, refusal.NonceTooOld, refusal.CodeOf(v.state.Admit(e, v.height, v.time)))
-		v.wantIgnored("a late action", e)
-	}
-	v.want("the bot's order", bot.sign(bid), "resting")
+	withLateWindow(t, func(t *testing.T, v walletVenue, counter string) {
+		screen := v.approveScreen()
+		bot := v.startBot(counter)
+		v.commit(bot.sign(cancelNamed(9)))
+		margin := envelope.Action{Kind: envelope.MoveMargin, Account: &envelope.AccountAction{Amount: unit.USD}}
+		late := []*envelope.Envelope{v.request("eve", pay("mal")), v.request("eve", approve("bot")), bot.sign(margin), screen(nativeBid)}
+		v.pass(31)
+		for _, e := range late {
+			require.Equal(t, refusal.NonceTooOld, refusal.CodeOf(v.state.Admit(e, v.height, v.time)))
+			v.wantIgnored("a late action", e)
+		}
+		v.want("the bot's order", bot.sign(bid), "resting")
+	})
 }
 
 func TestWhatProtocol3TookIsNotTakenAgainUnderProtocol4(t *testing.T) {
@@ -233,7 +252,7 @@ func TestWhatProtocol3TookIsNotTakenAgainUnderProtocol4(t *testing.T) {
 
 // Lying witnesses could otherwise fill the order twice, since its own deadline is 10 s after its nonce.
 func TestAVoterRemembersAnIOCForItsWholeWindow(t *testing.T) {
-	v := newWalletVenue(t)
+	v := newGovernedVenue(t, genesis.Protocol4)
 	quote := v.request("mal", testkit.Place(envelope.Order{Price: 99_000, Size: 1000}))
 	v.commit(quote)
 	ioc := v.request("eve", sale)
@@ -256,4 +275,60 @@ func TestWhatAKeySignedAsAWalletDoesNotCountForAnAccountThatItOpensLater(t *test
 	v.wantIgnored("the order as its own", v.requestAt(signedAt, "bot", "bot", bid))
 	leverage := envelope.Action{Kind: envelope.SetLeverage, Account: &envelope.AccountAction{Leverage: 2}}
 	v.wantIgnored("a leverage as its own", v.requestAt(signedAt+unit.Millisecond, "bot", "bot", leverage))
+}
+
+// Another signer, which has asked for slow nonces, has a hold far back all the while.
+func TestAnOrderIsDeadInHalfAMinuteUnlessItsOwnWalletLags(t *testing.T) {
+	for _, name := range []string{"bot", "nonce:slower", "goes on " + eip712.SlowNonces} {
+		v := newWalletVenue(t)
+		v.commit(v.request("eve", approveAs("idle", eip712.SlowNonces)), v.request("mal", bid))
+		v.commit(v.request("eve", approveAs("bot", name)))
+		idle := v.startBot("idle")
+		v.commit(idle.sign(cancelNamed(9)))
+		bot := v.startBot("bot")
+		ioc, limit := bot.sign(sale), bot.sign(bid)
+		asks := eip712.AsksForSlowNonces(name)
+		if v.pass(10); asks {
+			v.commit(v.startBot("bot").sign(cancelNamed(9)))
+		}
+		v.pass(1)
+		require.Equal(t, "expired", v.outcome(v.commitPastTheGate(ioc), ioc), name)
+		v.pass(20)
+		v.wantIgnored("an order of 31 s ago, by "+name, limit)
+		if !asks {
+			require.ErrorContains(t, v.state.Admit(limit, v.height, v.time), eip712.SlowNonces)
+		}
+		v.want("the idle wallet's order", idle.sign(bid), "resting")
+	}
+}
+
+func TestAWalletThatAsksLaterRevivesNoDeadOrder(t *testing.T) {
+	v := newWalletVenue(t)
+	v.commit(v.request("eve", approveAs("idle", "idle "+eip712.SlowNonces)))
+	v.commit(v.request("eve", approveAs("bot", "bot")))
+	dead := v.startBot("bot").sign(bid)
+	v.pass(40)
+	v.commit(v.request("eve", approveAs("bot", eip712.SlowNonces)))
+	bot := v.startBot("bot")
+	v.wantIgnored("an order that was dead", dead)
+	require.Equal(t, refusal.NonceTooOld, refusal.CodeOf(v.state.Admit(dead, v.height, v.time)))
+	v.pass(100)
+	v.want("an order that was signed since", bot.sign(bid), "resting")
+}
+
+func TestAWalletThatHasAskedUnderProtocol4CountsOnIntoProtocol5(t *testing.T) {
+	v := newGovernedVenue(t, genesis.Protocol4)
+	v.commit(v.request("eve", approveAs("bot", eip712.SlowNonces)))
+	bot, owner := v.startBot("bot"), v.startBot("eve")
+	v.pass(100)
+	first, held := bot.sign(bid), owner.sign(bidNamed(1))
+	v.want("its order", first, "resting")
+	v.commit(v.sign("clerk", testkit.Enact(testkit.Amend(v.state.Charters(), charter.Amendment{Protocol: genesis.Protocol5}))))
+	charters := v.state.Charters()
+	v.height = charters[charters.Last()].Height
+	v.pass(1)
+	v.want("its next order", bot.sign(bid), "resting")
+	v.wantIgnored("a replay", first)
+	v.wantIgnored("an order of a key that has not asked", held)
+	require.Len(t, v.matcher.OpenOrders(wallet("eve")), 2)
 }

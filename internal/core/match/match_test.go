@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -42,7 +43,10 @@ func TestAgreesWithModel(t *testing.T) {
 				c := newComparison(t, seed, seed >= seeds)
 				actions := actions
 				if seed >= seeds+walletSeeds+haltSeeds {
-					c.traffic.addCounters()
+					if c.traffic.addCounters(); seed%4 < 2 {
+						c.traffic.genesis.Upgrade.Founding = genesis.Protocol4
+						c.state = ledger.New(c.traffic.genesis)
+					}
 				} else if seed >= seeds+walletSeeds {
 					c.traffic.genesis.Rules.HaltGap = 2 * unit.Second
 					actions = allActions // In fewer, no stop both fills in part and waits for quotes.

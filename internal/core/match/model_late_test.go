@@ -22,7 +22,8 @@ func (t *traffic) addCounters() {
 
 // count gives m the next nonce of its signer's counter, if that has one.
 func (t *traffic) count(m *eip712.Message, owner int, by signer) {
-	if t.counters == nil || owner%2 == 1 && by.address == randomWallets[owner].address {
+	ownerCounts := owner%2 == 0 && t.genesis.Upgrade.Protocol() < genesis.Protocol5 // Only an API wallet can ask for slow nonces.
+	if t.counters == nil || !ownerCounts && by.address == randomWallets[owner].address {
 		return
 	}
 	if t.counters[by.address]++; t.counters[by.address]+uint64(counterReset/unit.Millisecond) < m.Nonce {
@@ -56,7 +57,13 @@ func (m *model) mayBeLate(x *signed) bool {
 		eip712.Order, eip712.Modify, eip712.BatchModify, eip712.Cancel, eip712.CancelByCloid,
 		eip712.TWAPCancel, eip712.ScheduleCancel, eip712.Noop, eip712.UpdateLeverage,
 	}
-	return m.draft.Protocol() >= genesis.Protocol4 && x.Request != nil && slices.Contains(late, x.Request.Type)
+	isToTrade := m.draft.Protocol() >= genesis.Protocol4 && x.Request != nil && slices.Contains(late, x.Request.Type)
+	return isToTrade && (m.draft.Protocol() == genesis.Protocol4 || m.draft.MayBeLate(&x.Seal)) // The ledger knows who has asked.
+}
+
+// isLeftBehind reports whether a request's own wallet has gone on without it.
+func (m *model) isLeftBehind(x *signed) bool {
+	return m.draft.Protocol() >= genesis.Protocol5 && x.Nonce < m.person(x.Account).holds[x.Signer]
 }
 
 func (m *model) horizonOf(a unit.Address) unit.ID {
@@ -72,12 +79,12 @@ func (m *model) horizonOf(a unit.Address) unit.ID {
 // longForgotten is far enough below a horizon that the model can forget too.
 func (m *model) longForgotten(a unit.Address) unit.ID { return m.horizonOf(a) - unit.ID(counterReset) }
 
-func (m *model) hold(x *signed, least unit.ID) {
+func (m *model) hold(x *signed, wallet unit.Address, least unit.ID) {
 	p := m.person(x.Account)
 	if p.holds == nil {
 		p.holds = map[unit.Address]unit.ID{}
 	}
-	p.holds[x.Signer] = max(p.holds[x.Signer], x.Nonce-x.Nonce%m.grain()-m.grain(), least)
+	p.holds[wallet] = max(p.holds[wallet], x.Nonce-x.Nonce%m.grain()-m.grain(), least)
 }
 
 func (m *model) reachBack(actions []*modelOrder) {
@@ -85,7 +92,7 @@ func (m *model) reachBack(actions []*modelOrder) {
 		x := &o.x
 		known := max(m.oldestLate(), m.person(x.Account).active+1, m.draft.Floor()+1)
 		if m.mayBeLate(x) && m.authorised(x) && known <= x.Nonce && x.Nonce < m.horizonOf(x.Account) {
-			m.hold(x, known)
+			m.hold(x, x.Signer, known)
 			m.seen["reached back"]++
 		}
 	}
@@ -114,16 +121,26 @@ func (m *model) noteActive(a unit.Address, id unit.ID) {
 
 // moveHorizons takes the actions whose signers the block has heeded.
 func (m *model) moveHorizons(heeded []*modelOrder) {
-	before := map[unit.Address]unit.ID{}
+	before, hadHold := map[unit.Address]unit.ID{}, map[[2]unit.Address]bool{}
 	for _, o := range heeded {
 		before[o.x.Account] = m.horizonOf(o.x.Account)
+		for wallet, hold := range m.person(o.x.Account).holds {
+			hadHold[[2]unit.Address{o.x.Account, wallet}] = hold >= m.oldestLate()
+		}
 	}
 	rules := &m.genesis.Rules
 	for _, o := range heeded {
 		x := &o.x
 		m.noteActive(x.Account, min(max(x.ID(), x.Action.Target, x.Action.Order.Replaces), unit.ID(m.Time+3*rules.NonceAhead)))
-		if x.Request != nil && m.draft.Protocol() >= genesis.Protocol4 && before[x.Account] <= x.Nonce && x.Nonce.Time() <= m.Time+rules.NonceAhead {
-			m.hold(x, before[x.Account])
+		switch {
+		case x.Request == nil || x.Nonce < before[x.Account] || x.Nonce.Time() > m.Time+rules.NonceAhead:
+		case m.draft.Protocol() == genesis.Protocol4 || m.mayBeLate(x):
+			m.hold(x, x.Signer, before[x.Account])
+		case m.draft.Protocol() >= genesis.Protocol5 && x.Action.Kind == envelope.GrantKey:
+			wallet, funds := x.Action.Account.Address, m.draft.Trader(x.Account)
+			if funds != nil && funds.HasSlowWallet(wallet) && !hadHold[[2]unit.Address{x.Account, wallet}] {
+				m.hold(x, wallet, before[x.Account])
+			}
 		}
 	}
 }

@@ -351,7 +351,7 @@ func (m *model) claim(x *signed) claim {
 	switch {
 	case x.ID().Time() > m.Time+m.genesis.Rules.NonceAhead:
 		return early
-	case x.ID() < m.horizon && !endsOrders && !m.mayBeLate(x):
+	case x.ID() < m.horizon && !endsOrders && (!m.mayBeLate(x) || m.isLeftBehind(x)):
 		return stale
 	}
 	c := m.claimTarget(x.Account, x.ID())

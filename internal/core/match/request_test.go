@@ -64,7 +64,7 @@ func (t *traffic) request() *envelope.Envelope {
 		}
 		if !m.Type.ByOwner() {
 			t.vary(m)
-			if t.oneIn(6) {
+			if t.oneIn(6) || t.counters != nil && t.genesis.Upgrade.Protocol() >= genesis.Protocol5 && t.oneIn(2) {
 				by = randomWallets[walletAccounts+(owner+t.IntN(8)/7)%walletAccounts]
 			}
 		}
@@ -93,7 +93,11 @@ func (t *traffic) request() *envelope.Envelope {
 func (t *traffic) requestActions(owner int) []envelope.Action {
 	if t.oneIn(40) {
 		wallet := randomWallets[walletAccounts+t.IntN(2)*owner].address // the first is fought over
-		return []envelope.Action{{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet}}}
+		approval := &envelope.AccountAction{Address: wallet}
+		if t.counters != nil && t.genesis.Upgrade.Protocol() >= genesis.Protocol5 && !t.oneIn(10) {
+			approval.Name = eip712.SlowNonces
+		}
+		return []envelope.Action{{Kind: envelope.GrantKey, Account: approval}}
 	}
 	if t.oneIn(10) {
 		return []envelope.Action{{Kind: envelope.Noop}}

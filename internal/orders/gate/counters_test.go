@@ -27,6 +27,7 @@ func withWalletRig(t *testing.T, test func(*walletRig)) {
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(testkit.Start)) // The bubble begins in 2000, when no nonce was valid.
 		g := traders()
+		g.Upgrade.Founding = genesis.Protocol4 // in which an account's own key has the long window, as later only a wallet that asks does
 		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Wallet("bot").Address(), Collateral: 1000 * unit.USD})
 		r := &walletRig{validator: &validator{state: ledger.New(g)}, t: t}
 		r.gate = New(r)

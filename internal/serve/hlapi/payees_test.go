@@ -11,7 +11,9 @@ import (
 
 func TestTheTableOfPayees(t *testing.T) {
 	var domain string
-	v := newChain(t, func(g *genesis.Genesis) { g.EIP712, domain = genesis.OwnDomains(g.ChainID), genesis.OwnDomain(g.ChainID) }).serve()
+	v := newChain(t, func(g *genesis.Genesis) {
+		g.EIP712, domain = genesis.OwnDomains(g.ChainID), genesis.OwnDomain(g.ChainID)
+	}).serve()
 	for _, row := range payees.Table(t) {
 		for kind, isGood := range map[eip712.Type]bool{eip712.USDSend: row.IsPayee, eip712.Withdraw: row.IsDestination} {
 			payment := &eip712.Message{Type: kind, Domain: domain, ChainID: 1, Nonce: uint64(v.nonce.Add(1)), Destination: row.Text, Amount: "20"}

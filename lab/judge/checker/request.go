@@ -75,9 +75,10 @@ func deadline(r *genesis.Rules, id unit.ID, expiresAfter unit.Time, o *envelope.
 // counterLag is how much older than the nonce window a request may be, from protocol 4.
 const counterLag = 300 * unit.Second
 
-// lastExpiry is the latest that any block can give an order. A request's IOC order may fill for as long as it may arrive.
+// lastExpiry is the latest that any block can give an order. In protocol 4 a request's IOC order may fill for as long as it
+// may arrive. Later that takes a wallet which asks for slow nonces, and the lab has none.
 func (o *order) lastExpiry(g *genesis.Genesis) unit.Height {
-	if !o.isRequestsIOC || g.Upgrade.Protocol() < genesis.Protocol4 {
+	if !o.isRequestsIOC || g.Upgrade.Protocol() != genesis.Protocol4 {
 		return o.expiry
 	}
 	return unit.Height(unit.Time(o.id-o.id%1000) + min(g.Rules.NonceBehind+counterLag, requestLifetime(&g.Rules)))
