@@ -63,9 +63,21 @@ func (e *Envelope) OnlyCancels() bool {
 	return true
 }
 
-// OnlyAccountActions reports whether e has account actions and nothing else. No cancel can overtake those, so they never go stale.
-func (e *Envelope) OnlyAccountActions() bool {
-	return !e.CancelsOnly && !e.hasAction(func(i int) bool { return !e.Actions[i].Kind.IsAccount() })
+// HasAccountAction reports whether a block would be asked for a payment, a revocation or another account action of e.
+func (e *Envelope) HasAccountAction() bool {
+	return !e.CancelsOnly && e.hasAction(func(i int) bool { return e.Actions[i].Kind.IsAccount() })
+}
+
+// Essentials is the least of e that has all its cancels and account actions, or nil if it has none.
+// Those never go stale, so they are carried again when a lane has lost them.
+func (e *Envelope) Essentials() *Envelope {
+	switch {
+	case e.HasAccountAction():
+		return e
+	case e.HasCancel():
+		return e.WithoutPlacements()
+	}
+	return nil
 }
 
 // WithoutPlacements is e with CancelsOnly set, or e itself if it has nothing to leave out.

@@ -267,44 +267,35 @@ func (w *Writer) leadsTo(tip block.Tip) bool {
 // Nor must its payments and other account actions.
 func (w *Writer) startAfter(tip block.Tip) {
 	for len(w.uncommitted) > 0 {
-		for _, e := range w.uncommitted[0].envelopes() {
-			if e.HasCancel() {
-				w.Add(e.WithoutPlacements())
-			} else if e.OnlyAccountActions() {
-				w.Add(e)
-			}
-		}
+		w.addAgain(essentialsOf(w.uncommitted[0].envelopes()))
 		w.release()
 	}
 	w.tip = w.runAfter(tip)
 }
 
-// CancelsAfter lists the cancels that the Writer has taken, and that a ledger with that tip may not have read.
-func (w *Writer) CancelsAfter(tip block.Tip) (cancels []*envelope.Envelope) {
+// EssentialsAfter lists the cancels and account actions that the Writer has taken, and that a ledger with that tip may not have read.
+func (w *Writer) EssentialsAfter(tip block.Tip) (essentials []*envelope.Envelope) {
 	isLost := !w.leadsTo(tip)
 	for _, b := range w.uncommitted {
 		if isLost || tip.Before(b.Tip()) {
-			cancels = append(cancels, b.cancels()...)
+			essentials = append(essentials, essentialsOf(b.envelopes())...)
 		}
 	}
-	return append(cancels, cancelsOf(w.waiting)...)
+	return append(essentials, essentialsOf(w.waiting)...)
 }
-
-func (b sealed) cancels() []*envelope.Envelope { return cancelsOf(b.envelopes()) }
 
 func (b sealed) envelopes() []*envelope.Envelope {
 	envelopes, _ := b.Unverified() // Only a test's Sealer makes a malformed batch.
 	return envelopes
 }
 
-// cancelsOf lists the envelopes that have cancels, without their placements.
-func cancelsOf(envelopes []*envelope.Envelope) (cancels []*envelope.Envelope) {
+func essentialsOf(envelopes []*envelope.Envelope) (essentials []*envelope.Envelope) {
 	for _, e := range envelopes {
-		if e.HasCancel() {
-			cancels = append(cancels, e.WithoutPlacements())
+		if part := e.Essentials(); part != nil {
+			essentials = append(essentials, part)
 		}
 	}
-	return cancels
+	return essentials
 }
 
 // release forgets the oldest uncommitted batch.

@@ -123,8 +123,9 @@ func (a *allowance) chargeOverhead(amount cost) {
 	a.released += amount
 }
 
-// isSolvent reports whether all that has entered the lane is paid for, so that a placement may follow it.
-func (a *allowance) isSolvent() bool { return a.released <= a.earned }
+// hasPaid reports whether a placement may go: all that has entered the lane is paid for, or all that was admitted before it.
+// Urgent envelopes that came later go ahead of it, but must not keep it waiting for their debt as well.
+func (a *allowance) hasPaid(before cost) bool { return min(a.released, before) <= a.earned }
 
 // A cancelBucket paces urgent envelopes, so that one funded account cannot put the whole of the
 // lane's credit ahead of other accounts' cancels.

@@ -27,7 +27,8 @@ const (
 	carried   marks = 1 << 4 // this lane carries it
 	onStandby marks = 1 << 6 // it is a backup, and is held
 
-	keptEarly marks = 1 << 9 // its cancels are kept until their orders appear
+	awaitsBlock marks = 1 << 8 // it has an account action, and has been let in whole
+	keptEarly   marks = 1 << 9 // its cancels are kept until their orders appear
 
 	queued  marks = 1 << 10 // its cancels have been let in, and wait for their turn unless they are carried
 	assured marks = 1 << 11 // its cancels are Assured

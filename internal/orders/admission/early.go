@@ -1,8 +1,9 @@
 package admission
 
 import (
-	"sort"
+	"slices"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -15,54 +16,112 @@ const (
 	lateOrderTime   = 35 * unit.Second
 	spareShelfBytes = maxShelfBytes / 4
 
-	// lookInterval is how often the orders of early cancels are looked for, if there is any news of orders.
-	// Most orders that come at all come soon. So those of cancels that are older than youngTime are looked for
-	// only every fullLookInterval, unless cancel-only blocks suggest that orders have been held up.
-	lookInterval     = 150 * unit.Millisecond
-	youngTime        = 3 * unit.Second
+	// lookInterval is how often the lane looks again at the cancels whose orders are open, but have been claimed.
+	lookInterval = 150 * unit.Millisecond
+	// fullLookInterval is how often it looks at them all, while it may be missing orders.
 	fullLookInterval = 800 * unit.Millisecond
 )
 
-// earlyCancels keeps the cancels for which the lane has no room, and whose orders are nowhere to be seen.
+// earlyCancels keeps the cancels for which the lane has no room, and that have no priority.
 //
-// Most of them name orders that were shed, and come to nothing. But an order may still be waiting
-// at another validator, or be in a batch that this one has not read yet.
+// Most of them name orders that were shed, and come to nothing. But an order may still be waiting at another validator,
+// or be in a batch that this one has not read yet. So each sleeps under the key of its order, which wakes it.
+// It costs nothing meanwhile, however many there are.
 type earlyCancels struct {
 	shelf
-	// cancels has an entry for each cancel, oldest first. They lie side by side in
-	// memory, so that looking for their orders does not have to read the envelopes.
-	cancels                []earlyCancel
-	lastLook, lastFullLook look
+	envelopes fifo[*keptEnvelope] // oldest first
+
+	asleep  map[key]*earlyCancel // the first of each key's list
+	woken   []*earlyCancel       // since the last tick
+	watched []*earlyCancel       // those whose orders may be open
+	newest  map[slot]*earlyCancel
+
+	lastLook, lastFullLook unit.Time
+	forgottenUntil         unit.Time // that of the summary at the last full look
 }
 
-// A look is one search for the orders of early cancels.
-type look struct {
-	at   unit.Time
-	news uint64 // see openOrders.news
+func newEarlyCancels() earlyCancels {
+	return earlyCancels{asleep: map[key]*earlyCancel{}, newest: map[slot]*earlyCancel{}}
 }
 
-func (l look) isDue(next look, interval unit.Time) bool {
-	return next.news != l.news && next.at-l.at >= interval
-}
-
-// toLookAt returns the cancels whose orders should be looked for in that look.
-func (c *earlyCancels) toLookAt(next look, cancelOnly bool) []earlyCancel {
-	switch {
-	case c.lastFullLook.isDue(next, fullLookInterval), cancelOnly && c.lastFullLook.isDue(next, 2*lookInterval):
-		c.lastFullLook = next
-		c.lastLook = next
-		return c.cancels
-	case c.lastLook.isDue(next, lookInterval):
-		c.lastLook = next
-		firstYoung := sort.Search(len(c.cancels), func(i int) bool { return next.at-c.cancels[i].in.since < youngTime })
-		return c.cancels[firstYoung:]
-	}
-	return nil
+// A keptEnvelope has a nil Envelope once it has left.
+type keptEnvelope struct {
+	waiting
+	cancels []earlyCancel
+	needed  int // how many of those have not been overtaken
 }
 
 type earlyCancel struct {
 	target
-	in *waiting // shared by the cancels of one envelope; its Envelope is nil once it has left
+	in             *keptEnvelope
+	previous, next *earlyCancel // under the same key
+	isAsleep       bool
+	isGone         bool
+}
+
+// A slot is kept by one wide cancel or setting, since a newer one of the same signer does all that an older one would.
+type slot struct {
+	scope  key
+	signer unit.Address
+}
+
+// slot reports false if another cancel cannot stand for this one, or this one for another.
+func (c *earlyCancel) slot() (_ slot, hasOne bool) {
+	return slot{c.claim, c.in.Signer}, c.isWide() && !c.mayFail && !c.in.unchecked && c.kind != envelope.Noop
+}
+
+func (e *earlyCancels) sleep(c *earlyCancel) {
+	c.isAsleep, c.previous, c.next = true, nil, e.asleep[c.orders]
+	if c.next != nil {
+		c.next.previous = c
+	}
+	e.asleep[c.orders] = c
+}
+
+// wake follows the appearance of an order with that key.
+func (e *earlyCancels) wake(k key) {
+	first := e.asleep[k]
+	if first == nil {
+		return
+	}
+	delete(e.asleep, k)
+	from := len(e.woken)
+	for c := first; c != nil; c = c.next {
+		c.isAsleep = false
+		e.woken = append(e.woken, c)
+	}
+	slices.Reverse(e.woken[from:]) // so that the oldest goes first
+}
+
+func (e *earlyCancels) wakeAll() {
+	for k := range e.asleep {
+		e.wake(k)
+	}
+}
+
+// forget takes one cancel out of the table.
+func (e *earlyCancels) forget(c *earlyCancel) {
+	if c.isGone {
+		return
+	}
+	c.isGone = true
+	c.in.needed--
+	if s, hasOne := c.slot(); hasOne && e.newest[s] == c {
+		delete(e.newest, s)
+	}
+	switch {
+	case !c.isAsleep:
+		return
+	case c.previous != nil:
+		c.previous.next = c.next
+	case c.next != nil:
+		e.asleep[c.orders] = c.next
+	default:
+		delete(e.asleep, c.orders)
+	}
+	if c.next != nil {
+		c.next.previous = c.previous
+	}
 }
 
 // keepEarly keeps the cancels of an envelope that the lane will not carry, if it has any and there is room.
@@ -70,63 +129,120 @@ func (q *Queue) keepEarly(w waiting, now unit.Time) {
 	if !w.HasCancel() || !q.early.hasRoom(w) {
 		return
 	}
-	before := q.copies.mark(w.Envelope, keptEarly)
-	if before.any(keptEarly) {
+	if before := q.copies.mark(w.Envelope, keptEarly); before.any(keptEarly) {
 		return
 	}
-	kept := &waiting{Envelope: w.WithoutPlacements(), since: now, unchecked: w.unchecked}
-	q.early.add(*kept)
+	kept := &keptEnvelope{waiting: waiting{Envelope: w.WithoutPlacements(), since: now, unchecked: w.unchecked}}
 	for t := range q.orders.targetsOf(kept.Envelope) {
-		q.early.cancels = append(q.early.cancels, earlyCancel{t, kept})
+		kept.cancels = append(kept.cancels, earlyCancel{target: t, in: kept})
+	}
+	kept.needed = len(kept.cancels)
+	q.early.add(kept.waiting)
+	q.early.envelopes.push(kept)
+	cancels := kept.cancels
+	for i := range cancels {
+		if c := &cancels[i]; !c.isGone && q.takeSlot(c) {
+			q.file(c)
+		}
+	}
+}
+
+// takeSlot reports false if a newer cancel has it. The older of the two is let go.
+func (q *Queue) takeSlot(c *earlyCancel) bool {
+	s, hasOne := c.slot()
+	if !hasOne {
+		return true
+	}
+	older := q.early.newest[s]
+	if older != nil && older.id > c.id {
+		older = c
+	} else {
+		q.early.newest[s] = c
+	}
+	if older != nil {
+		if q.early.forget(older); older.in.needed == 0 {
+			q.release(older.in)
+		}
+	}
+	return older != c
+}
+
+// file has a cancel watched if it may become urgent with no news of its order, and otherwise puts it to sleep.
+func (q *Queue) file(c *earlyCancel) {
+	if q.orders.mayBeOpen(c.target) || c.isSafeguard() && q.setsSafeguard(c.in.Envelope) {
+		q.early.watched = append(q.early.watched, c)
+	} else {
+		q.early.sleep(c)
 	}
 }
 
 // release takes an envelope out of the early cancels.
-func (q *Queue) release(kept *waiting) waiting {
-	w := *kept
-	kept.Envelope = nil
+func (q *Queue) release(kept *keptEnvelope) waiting {
+	for i := range kept.cancels {
+		q.early.forget(&kept.cancels[i])
+	}
+	w := kept.waiting
+	kept.Envelope, kept.cancels = nil, nil
 	q.early.remove(w)
 	q.copies.unmark(w.Envelope, keptEarly)
 	return w
 }
 
-// reviewEarly takes up the early cancels whose orders have appeared, and forgets those that have waited long enough.
+// reviewEarly takes up the early cancels that have become urgent, and forgets those that have waited long enough.
 func (q *Queue) reviewEarly(now unit.Time) {
-	c := &q.early
-	var appeared []waiting
-	for _, cancel := range c.toLookAt(look{now, q.orders.news}, q.terms.CancelOnly) {
-		if cancel.in.Envelope == nil {
-			continue
-		}
-		if q.orders.isUrgent(cancel.target) || cancel.isSafeguard() && q.coversSafeguard(cancel.in.Envelope, now) {
-			appeared = append(appeared, q.release(cancel.in))
+	e := &q.early
+	if e.forgottenUntil != q.orders.forgottenUntil && now-e.lastFullLook >= fullLookInterval {
+		e.forgottenUntil, e.lastFullLook = q.orders.forgottenUntil, now
+		e.wakeAll()
+	}
+	due := e.woken
+	e.woken = nil
+	if now-e.lastLook >= lookInterval {
+		due, e.watched, e.lastLook = append(e.watched, due...), nil, now
+	}
+	for _, c := range due {
+		switch {
+		case c.isGone:
+		case q.orders.isUrgent(c.target), c.isSafeguard() && q.coversSafeguard(c.in.Envelope, now):
+			q.takeUp(q.release(c.in), now)
+		default:
+			q.file(c)
 		}
 	}
-	for _, w := range q.newestSettingsFirst(appeared) {
-		q.takeUp(w, now)
-	}
+	q.expireEarly(now)
+}
 
+func (q *Queue) expireEarly(now unit.Time) {
+	e := &q.early
 	knownUntil := q.orders.knownUntil(q.terms.CutTime)
-	forgetBefore := knownUntil - earlyTime
-	if q.trouble.haltedUntil >= forgetBefore {
-		return // Their orders may have been out of reach until the halt ended.
+	keptFor := func() unit.Time {
+		if e.checked+e.unchecked < spareShelfBytes {
+			return lateOrderTime
+		}
+		return earlyTime
 	}
-	appeared = nil
-	for len(c.cancels) > 0 && c.cancels[0].in.since < forgetBefore {
-		hasRoomToSpare := c.checked+c.unchecked < spareShelfBytes
-		if hasRoomToSpare && c.cancels[0].in.since >= knownUntil-lateOrderTime {
+	ordersMayBeOutOfReach := q.trouble.haltedUntil >= knownUntil-earlyTime
+	var appeared []waiting
+	for !e.envelopes.empty() {
+		oldest := e.envelopes.front()
+		if oldest.Envelope != nil && (ordersMayBeOutOfReach || oldest.since >= knownUntil-keptFor()) {
 			break
 		}
-		if kept := c.cancels[0].in; kept.Envelope != nil {
-			w := q.release(kept)
-			if q.isUrgent(w.Envelope) { // Its order has come since the last look.
-				appeared = append(appeared, w)
-			}
+		if e.envelopes.pop(); oldest.Envelope == nil {
+			continue
 		}
-		c.cancels[0] = earlyCancel{}
-		c.cancels = c.cancels[1:]
+		if w := q.release(oldest); q.isUrgent(w.Envelope) { // Its order has come since the last look.
+			appeared = append(appeared, w)
+		}
 	}
 	for _, w := range appeared {
 		q.takeUp(w, now)
 	}
+	// Those that have left from the middle take no room on the shelf, so they must not pile up in a halt.
+	if len(e.envelopes.items) > 2*(e.checked+e.unchecked)/leastEnvelopeBytes+spareIDs {
+		e.envelopes.items = slices.DeleteFunc(e.envelopes.items, func(k *keptEnvelope) bool { return k.Envelope == nil })
+	}
 }
+
+// leastEnvelopeBytes is that of a signature, which every envelope has.
+const leastEnvelopeBytes = 64

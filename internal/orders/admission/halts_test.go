@@ -105,9 +105,9 @@ func (r *rig) haltWithRoom(room unit.Work) {
 	r.wait(2 * haltGap)
 }
 
-// spendTrust has an account renew its dead-man switch until its wide cancels are no longer taken on trust.
-func (r *rig) spendTrust(from int) {
-	for range 3 * spareWideCancels {
+// renewOften has an account renew its dead-man switch many times.
+func (r *rig) renewOften(from int) {
+	for range 24 {
 		r.wait(2 * tick)
 		_ = r.offer(r.envelope(from, envelope.Action{Kind: envelope.CancelAfter}))
 	}
@@ -129,7 +129,7 @@ func TestACancelIsUrgentAfterOthersThatMayLeaveItsOrderOpen(t *testing.T) {
 		before func(*rig)
 		last   envelope.Action
 	}{
-		{"renewals of the dead-man switch", func(r *rig) { r.spendTrust(1) }, cancelAll},
+		{"renewals of the dead-man switch", func(r *rig) { r.renewOften(1) }, cancelAll},
 		{"cancels of other markets", func(r *rig) {
 			for market := range unit.Market(39) {
 				_ = r.offer(r.envelope(1, cancelMarket(1+market)))
@@ -159,15 +159,14 @@ func TestAHaltedLaneCarriesAnyCancelOfAnOpenOrderWhileItHasCreditToSpare(t *test
 		r.hear(r.envelope(2, place))
 		r.haltWithRoom(room)
 		_ = r.offer(r.lapsing(1, cancel(7)))
-		r.spendTrust(2)
+		r.renewOften(2)
 
-		for what, e := range map[string]*envelope.Envelope{
-			"a second cancel that can lapse":       r.lapsing(1, cancel(7)),
-			"a cancel of an order in another lane": r.envelope(2, cancelAll, place),
-		} {
-			if _ = r.offer(e); r.hasCarried(e) != isCarried {
-				t.Errorf("with a room of %d, %s was carried: %t", room, what, !isCarried)
-			}
+		second, ofHeard := r.lapsing(1, cancel(7)), r.envelope(2, cancelAll, place)
+		if _ = r.offer(second); r.hasCarried(second) != isCarried {
+			t.Errorf("with a room of %d, a second cancel that can lapse was carried: %t", room, !isCarried)
+		}
+		if _ = r.offer(ofHeard); !r.hasCarried(ofHeard) {
+			t.Errorf("with a room of %d, a cancel of an order in another lane was not carried", room)
 		}
 		idle := r.envelope(1, cancel(8))
 		if _ = r.offer(idle); r.hasCarried(idle) {
@@ -189,7 +188,7 @@ func TestOneOpenOrderMakesFewWideCancelsUrgent(t *testing.T) {
 		r.wait(2 * tick)
 		_ = r.offer(r.envelope(1, cancelAll))
 	}
-	if most := spareWideCancels + 2; len(r.carried) > most {
+	if most := 1; len(r.carried) > most {
 		t.Errorf("%d were carried; want at most %d", len(r.carried), most)
 	}
 }
@@ -458,4 +457,22 @@ func TestAnOldOrderFromBeforeTheStartIsRefused(t *testing.T) {
 	ofASlowClock := r.envelope(3, place)
 	r.wait(10 * unit.Second)
 	require.NoError(t, r.offer(ofASlowClock))
+}
+
+// The gate dates a counter's request by its reading.
+func TestARequestThatMayHaveLainInAFrozenValidatorsSocketIsNotTakenToBeNew(t *testing.T) {
+	r := newRig(t)
+	counted := unit.ID(r.now)
+	offerNext := func() error {
+		counted += 3
+		e := r.envelope(1, place)
+		e.Nonce, e.Signed = counted, r.now
+		return r.offer(e)
+	}
+	r.now += 20 * unit.Second
+	r.Tick(r.now)
+	r.wait(tick)
+	require.Equal(t, errHeldUp, offerNext())
+	r.wait(thawTime)
+	require.NoError(t, offerNext())
 }

@@ -5,6 +5,8 @@ package admission
 // carry it.
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -35,11 +37,19 @@ func (s *shelf) remove(w waiting) { *s.countFor(w) -= len(w.Raw) }
 func (q *Queue) Keep(e *envelope.Envelope, isBacklog bool, now unit.Time) (kept bool, verdict error) {
 	w := waiting{Envelope: e, since: now, unchecked: true, isBacklog: isBacklog}
 	way, verdict := q.route(w, now)
-	if way != early {
+	if way != early || endsAccountsOrders(e) {
 		return false, nil
 	}
 	q.enter(w, way, now)
 	return true, verdict
+}
+
+// endsAccountsOrders reports whether e has a cancel that names no order or client ID.
+// Only its account's newest is kept, so a forgery must not be taken for that.
+func endsAccountsOrders(e *envelope.Envelope) bool {
+	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool {
+		return a.Kind.IsCancel() && a.Kind != envelope.Cancel && a.Kind != envelope.Shrink && a.Kind != envelope.CancelByClientID
+	})
 }
 
 // Due is an envelope that was kept unchecked, and that the lane should now carry.
@@ -61,7 +71,7 @@ func (q *Queue) Resume(d Due, now unit.Time) {
 	q.takeUp(d.waiting, now)
 }
 
-// takeUp decides afresh on an envelope that was kept. Its sender has had an answer already.
+// takeUp decides afresh on an envelope that was kept.
 func (q *Queue) takeUp(w waiting, now unit.Time) {
 	way, _ := q.routeOwn(w, now)
 	if w.unchecked && way.entersTheLane() {

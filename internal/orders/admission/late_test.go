@@ -142,7 +142,7 @@ func TestReplaysOfWideCancelsAreNoBacklog(t *testing.T) {
 func TestReplaysDoNotUseUpThePriorityOfAnAccountsWideCancels(t *testing.T) {
 	r := newRig(t)
 	var replays []*envelope.Envelope
-	for range 2 * spareWideCancels {
+	for range 16 {
 		replays = append(replays, r.envelope(1, cancelAll))
 		r.wait(unit.Second)
 	}

@@ -41,6 +41,7 @@ func (h *idHeap) add(id unit.ID) {
 type marketOrders struct {
 	market unit.Market
 	ids    idHeap
+	newest unit.ID // of all that it has had
 }
 
 // accountOrders is the orders of one account. Most accounts never send a wide cancel, and each heap is a
@@ -91,6 +92,7 @@ func (a *accountOrders) filed() []marketOrders {
 			a.markets = append(a.markets, marketOrders{market: listed.market()})
 		}
 		a.markets[i].ids.add(listed.id())
+		a.markets[i].newest = max(a.markets[i].newest, listed.id())
 	}
 	a.unfiled = nil
 	return a.markets
@@ -179,6 +181,7 @@ func (o *openOrders) stillOpen(account key, orders []listedOrder) []listedOrder 
 // openName notes an order that has just opened under a client ID.
 func (o *openOrders) openName(account, name key, id unit.ID) {
 	o.count(name, 1)
+	o.appeared(name)
 	first, isInUse := o.named[name]
 	if !isInUse {
 		o.named[name] = id

@@ -26,12 +26,6 @@ const (
 
 	// An order's ID is its trader's time, which may be clockSlack ahead of the validator's.
 	clockSlack = unit.Second
-
-	// A wide cancel names no single order, so it may end none although its account has some open.
-	// An account may have spareWideCancels more of them on trust than it has open orders.
-	// Each order that ends gives one back, and so does each forgiveInterval.
-	spareWideCancels = 8
-	forgiveInterval  = 5 * unit.Second
 )
 
 // seed keeps the keys secret. All summaries share it, so that a key means the same after a change of book.
@@ -71,12 +65,14 @@ type openOrders struct {
 	// heardKeys is how many keys each lane has added since the cut of the time heardSince.
 	heardKeys  map[unit.Validator]int
 	heardSince unit.Time
-	// news counts the changes that may have made an early cancel urgent.
-	news uint64
 
-	// onTrust is how many wide cancels of each account were given priority, less those given back.
-	onTrust    map[key]int32
-	forgivenAt unit.Time
+	// See claims.go.
+	heard         heardOrders
+	wideClaims    map[key]wideClaim
+	claimsExpired unit.Time // in seconds
+
+	// appeared is told the keys of orders that may just have become open.
+	appeared func(key)
 
 	newcomer accountOrders // room for an account that may yet have no order
 	pending  []key         // room for the keys that one call works on
@@ -95,23 +91,23 @@ type key uint64
 type target struct {
 	account key
 	orders  key
-	claim   key     // equal for cancels that would end the same orders
+	claim   key     // equal for cancels of the same order, or for wide ones of the same scope
 	order   unit.ID // or 0 if the cancel names no single order
 
-	// scope is like claim, but equal for wide cancels whenever they were signed.
-	scope key
 	// These say which orders a wide cancel reaches: those of its kind and market that are below its own ID.
 	id     unit.ID
 	signed unit.Time
 	kind   envelope.Kind
 	market unit.Market
+
+	mayFail bool // It is a replacement, or may lapse.
 }
 
 func newOpenOrders(nonceBehind unit.Time) *openOrders {
 	return &openOrders{
 		keys: newKeySet(), guards: newKeySet(), counts: map[key]int32{}, nonceBehind: nonceBehind,
 		accounts: map[key]*accountOrders{}, named: map[key]unit.ID{}, namesakes: map[key]*idHeap{},
-		onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{},
+		heardKeys: map[unit.Validator]int{}, heard: newHeardOrders(), wideClaims: map[key]wideClaim{}, appeared: func(key) {},
 		blockSigners: newBlockSigners(),
 	}
 }
@@ -154,14 +150,11 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 	byID := func(id unit.ID) target {
 		return target{account: account, orders: orderKey(account, id), claim: ^orderKey(claimant, id), order: id}
 	}
-	// A cancel that names no single order also reaches the orders that were signed since the last
-	// one like it. So each kind of such cancel can be urgent again after a tenth of a second.
 	wide := func(orders key, kind envelope.Kind, market unit.Market) target {
 		scope := key(maphash.Comparable(seed, [4]uint64{uint64(claimant), uint64(orders), uint64(kind), uint64(market)}))
-		moment := unit.ID(e.Nonce.Time() / (100 * unit.Millisecond))
 		return target{
-			account: account, orders: orders, claim: orderKey(scope, moment),
-			scope: scope, id: e.ID(i), signed: e.SignedAt(), kind: kind, market: market,
+			account: account, orders: orders, claim: scope,
+			id: e.ID(i), signed: e.SignedAt(), kind: kind, market: market, mayFail: claimant != account,
 		}
 	}
 	if name, named := e.ReplacedName(i); named {
@@ -209,8 +202,10 @@ func (o *openOrders) hasAllOrdersBefore(signed unit.Time) bool {
 }
 
 // isRemembered reports whether an order of t has lately been heard of, or its single order is in the book.
-func (o *openOrders) isRemembered(t target) bool {
-	return o.keys.has(t.orders) || o.replaced != nil && o.replaced.has(t.orders)
+func (o *openOrders) isRemembered(t target) bool { return o.remembers(t.orders) }
+
+func (o *openOrders) remembers(k key) bool {
+	return o.keys.has(k) || o.replaced != nil && o.replaced.has(k)
 }
 
 // mayHaveMissed reports whether the orders of t might be open without this validator knowing.
@@ -233,59 +228,11 @@ func (o *openOrders) knowsNothing() bool { return !o.hasBook && o.fetchedTime ==
 
 func (t target) isWide() bool { return t.order == 0 }
 
-// mayClaim reports whether a cancel may be given priority. It may not if this lane has lately
-// given that to an equal cancel, or to many wide ones of the same account that ended nothing.
-// But the first in its scope to reach an order in the book needs no trust.
-func (o *openOrders) mayClaim(t target) bool {
-	if t.isWide() && !o.keys.has(t.scope) && o.hasOlderOrder(t) {
-		return true
-	}
-	if t.isWide() && o.hasBook && o.onTrust[t.account] >= o.accounts[t.account].count()+spareWideCancels {
-		return false
-	}
-	return !o.keys.has(t.claim)
-}
-
-// isUrgent reports whether a cancel would end an open order that no earlier urgent one has.
-func (o *openOrders) isUrgent(t target) bool { return o.mayBeOpen(t) && o.mayClaim(t) }
-
-// giveBack lowers the count of an account's wide cancels that were taken on trust.
-func (o *openOrders) giveBack(account key, cancels int32) {
-	if left := o.onTrust[account] - cancels; left > 0 {
-		o.onTrust[account] = left
-	} else {
-		delete(o.onTrust, account)
-	}
-}
-
-// forgive gives one wide cancel back to every account, if it is time to.
-func (o *openOrders) forgive(now unit.Time) {
-	if now-o.forgivenAt < forgiveInterval {
-		return
-	}
-	o.forgivenAt = now
-	o.news++
-	for account := range o.onTrust {
-		o.giveBack(account, 1)
-	}
-}
-
-func (o *openOrders) claim(t target, now unit.Time) {
-	o.keys.put(t.claim, leaseUntil(now+inFlightTime))
-	if t.isWide() {
-		o.onTrust[t.account]++
-	}
-	if t.isWide() && o.hasOlderOrder(t) {
-		o.keys.put(t.scope, leaseUntil(now+inFlightTime))
-	}
-}
-
 // hearFrom is hear for another validator's lane, which may be a liar's. The orders count as heard at most
 // lateOrderTime after their batch's stamp, or a clock that is an hour ahead would keep an hour of orders in memory.
 func (o *openOrders) hearFrom(origin unit.Validator, stamp unit.Time, envelopes []*envelope.Envelope, now unit.Time) {
 	if o.heardKeys[origin] >= maxHeardKeys {
 		o.forgottenUntil = max(o.forgottenUntil, now)
-		o.news++
 		return
 	}
 	o.hear(min(now, min(stamp, now)+lateOrderTime), envelopes...)
@@ -301,12 +248,10 @@ func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 			o.pending = o.appendKeys(o.pending, e, until)
 		}
 	}
-	if len(o.pending) > 0 {
-		o.news++
-	}
 	o.fetchPending()
 	for _, k := range o.pending {
 		o.keys.put(k, until)
+		o.appeared(k)
 	}
 }
 
@@ -317,31 +262,37 @@ func (o *openOrders) fetchPending() {
 	}
 }
 
-// appendKeys appends every key under which a cancel could name the orders of e. It notes the guards among them.
+// appendKeys appends every key under which a cancel could name the orders of e. It lists the orders, and notes the guards.
 func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope, until lease) []key {
 	account := o.accountKey(e.Account)
-	before := len(keys)
+	var listed *heardList
 	for i := range e.Actions {
 		a := &e.Actions[i]
 		mayStayOpen := a.Order.TimeInForce.Rests() || a.Order.Trigger != envelope.NoTrigger
 		if a.Kind != envelope.Place || !mayStayOpen {
 			continue
 		}
+		if listed == nil {
+			listed = o.heard.listOf(account)
+		}
+		listed.add(e.ID(i), a.Order.Market)
 		first := len(keys)
 		keys = append(keys, orderKey(account, e.ID(i)))
 		if a.Order.ClientID != (unit.ClientID{}) {
-			keys = append(keys, o.nameKey(account, a.Order.ClientID))
+			name := o.nameKey(account, a.Order.ClientID)
+			keys = append(keys, name)
+			o.heard.listOf(name).add(e.ID(i), 0)
 		}
 		o.hearGuard(account, e, i, keys[first:], until)
 	}
-	if len(keys) > before {
+	if listed != nil {
 		keys = append(keys, account)
 	}
 	return keys
 }
 
 // expire forgets what was heard long enough before the book's time, or the ledger's.
-func (o *openOrders) expire(ledgerTime unit.Time) {
+func (o *openOrders) expire(ledgerTime, now unit.Time) {
 	if ledgerTime != o.heardSince {
 		o.heardSince = ledgerTime
 		clear(o.heardKeys)
@@ -349,6 +300,8 @@ func (o *openOrders) expire(ledgerTime unit.Time) {
 	knownUntil := o.knownUntil(ledgerTime)
 	o.keys.expire(knownUntil)
 	o.guards.expire(knownUntil)
+	o.heard.expire(knownUntil, now)
+	o.expireClaims(knownUntil)
 	if knownUntil > max(o.bookTime, o.fetchedTime) {
 		// No outcomes have come for maxBookLag, so what was heard of orders is being lost.
 		o.forgottenUntil = max(o.forgottenUntil, ledgerTime)
@@ -376,6 +329,8 @@ func (o *openOrders) open(a *accountOrders, order key, id unit.ID, name unit.Cli
 	}
 	if wasOpen := o.keys.put(order, l); !wasOpen {
 		a.open++
+		o.appeared(order)
+		o.appeared(a.key)
 		if name != (unit.ClientID{}) {
 			o.openName(a.key, o.nameKey(a.key, name), id)
 		}
@@ -437,7 +392,6 @@ func (q *Queue) Fetched(cutTime unit.Time, statements []block.Statement, now uni
 // those of each of the block's outcomes, by its sequence, or is nil if they are not known.
 func (q *Queue) Followed(statements []block.Statement, terms []match.Terms) {
 	o := q.orders
-	o.news++
 	o.pending = o.pending[:0]
 	for i := range statements {
 		account := o.accountKey(statements[i].Account)
@@ -473,12 +427,10 @@ func (o *openOrders) follow(statement *block.Statement, terms []match.Terms, nex
 		o.newcomer = accountOrders{key: account}
 		a = &o.newcomer
 	}
-	var ended int32
 	for i := range statement.Outcomes {
 		switch outcome, order := &statement.Outcomes[i], next(); {
 		case outcome.Status.Ends():
 			o.end(a, order, outcome.ClientID)
-			ended++
 		case outcome.Status == block.Done || outcome.Status == block.Refused:
 		case terms == nil:
 			o.noteGuard(order, o.guards.has(order) || !o.keys.has(order))
@@ -497,7 +449,6 @@ func (o *openOrders) follow(statement *block.Statement, terms []match.Terms, nex
 	case wasKnown:
 		o.prune(a)
 	}
-	o.giveBack(account, ended)
 }
 
 // A Book is a summary of a whole book, for a validator that has just got one.
@@ -542,8 +493,9 @@ func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
 	if old.knowsNothing() {
 		o.forgottenUntil = now
 	}
-	o.news = old.news + 1
-	o.expire(q.terms.CutTime)
+	o.heard, o.appeared = old.heard, old.appeared
+	o.expire(q.terms.CutTime, now)
 	q.orders = o
+	q.early.wakeAll()
 	q.forgetSkipped(cutTime)
 }

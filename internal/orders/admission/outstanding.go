@@ -1,25 +1,24 @@
 package admission
 
-// This file passes cancels from one Queue to the next, when a validator restarts, or starts its parts again after a state sync.
+// This file passes cancels and account actions from one Queue to the next, when a validator restarts, or starts its parts again after a state sync.
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Outstanding is the cancels of an envelope that a validator has taken, and that it does not know to have committed.
+// Outstanding is what must not be lost of an envelope that a validator has taken, and that it does not know to have committed.
 type Outstanding struct {
 	*envelope.Envelope
 	unchecked bool
 }
 
-// Outstanding lists every cancel that the Queue has, those first that are likeliest to end an order.
-// It leaves out the placements, which would be stale.
+// Outstanding lists every cancel and account action that the Queue has, the urgent ones first.
 func (q *Queue) Outstanding() (cancels []Outstanding) {
 	add := func(list ...waiting) {
 		for _, w := range list {
-			if w.HasCancel() {
-				cancels = append(cancels, Outstanding{w.WithoutPlacements(), w.unchecked})
+			if e := w.Essentials(); e != nil {
+				cancels = append(cancels, Outstanding{e, w.unchecked})
 			}
 		}
 	}
@@ -34,17 +33,20 @@ func (q *Queue) Outstanding() (cancels []Outstanding) {
 	for _, account := range q.retries.accounts {
 		add(q.retries.held[account]...)
 	}
-	for i, c := range q.early.cancels {
-		beginsEnvelope := i == 0 || c.in != q.early.cancels[i-1].in
-		if beginsEnvelope && c.in.Envelope != nil {
-			add(*c.in)
+	for _, kept := range q.early.envelopes.items {
+		if kept.Envelope != nil {
+			add(kept.waiting)
 		}
 	}
 	return cancels
 }
 
-// Inherit takes over a cancel from an earlier Queue. Its sender has had an answer already.
+// Inherit takes over from an earlier Queue. It is too late to refuse.
 func (q *Queue) Inherit(c Outstanding, now unit.Time) {
+	if c.HasAccountAction() {
+		q.CarryAgain([]*envelope.Envelope{c.Envelope}, now)
+		return
+	}
 	q.takeUp(waiting{Envelope: c.Envelope, since: now, unchecked: c.unchecked, isOwed: true}, now)
 }
 
@@ -66,7 +68,7 @@ func (q *Queue) CancelsOf(envelopes []*envelope.Envelope) (cancels []*envelope.E
 func (q *Queue) CarryAgain(cancels []*envelope.Envelope, now unit.Time) {
 	for _, e := range cancels {
 		if !q.copies.marksOf(e).any((committed | carried).of(e)) {
-			q.copies.mark(e, queued)
+			q.markQueued(e)
 			q.orders.hear(now, e)
 			q.urgent.push(waiting{Envelope: e, isFinal: true}, now)
 		}

@@ -22,3 +22,47 @@ func TestAPaymentThatWasTakenIsCarriedHoweverLongItWaits(t *testing.T) {
 	require.True(t, r.hasCarried(payment))
 	require.False(t, r.hasCarried(order))
 }
+
+// Bug 3025. The hold of a backup would end in cancel-only blocks, and an order that waits out a halt is dropped.
+func TestAPaymentIsNeitherHeldAsABackupNorDroppedWithAnOrder(t *testing.T) {
+	r := newRig(t)
+	backup := r.backup(transfer)
+	require.NoError(t, r.offer(backup))
+	require.True(t, r.hasCarried(backup))
+
+	mixed := r.envelope(1, transfer, take)
+	require.NoError(t, r.Offer(mixed, r.now))
+	r.now += 2 * maxPlacementWait
+	r.wait(tick)
+	require.Contains(t, r.carried, mixed)
+
+	r.HeardQuorum(r.now, r.now)
+	r.halt()
+	r.wait(2 * unit.Second)
+	require.Equal(t, errNoQuorum, r.offer(r.envelope(1, transfer, take)), "its order would have to wait")
+}
+
+func TestAPaymentPassesOtherAccountsCancelsButNotItsOwnOrders(t *testing.T) {
+	r := newRig(t)
+	order, behindIt := r.envelope(1, place), r.envelope(1, transfer)
+	require.NoError(t, r.Offer(order, r.now))
+	require.NoError(t, r.Offer(behindIt, r.now))
+	for id := range unit.ID(10_000) {
+		r.rest(3, id+1)
+		require.NoError(t, r.Offer(r.envelope(3, cancel(id+1)), r.now))
+	}
+	revocation := r.envelope(2, envelope.Action{Kind: envelope.RevokeKey, Account: new(envelope.AccountAction)})
+	require.NoError(t, r.offer(revocation))
+	require.True(t, r.hasCarried(revocation))
+	require.False(t, r.hasCarried(behindIt))
+	r.wait(maxPlacementWait + unit.Second)
+	require.True(t, r.hasCarried(behindIt))
+}
+
+func TestAnAccountActionOutlivesAStateSync(t *testing.T) {
+	r := newRig(t)
+	e := r.envelope(1, cancelAll, envelope.Action{Kind: envelope.RevokeKey, Account: new(envelope.AccountAction)})
+	require.NoError(t, r.Offer(e, r.now))
+	r.jump()
+	require.Equal(t, []*envelope.Envelope{e}, r.carried)
+}

@@ -105,11 +105,12 @@ type Queue struct {
 	copies     *copies
 
 	urgent   turns
-	ordinary fifo[waiting]
+	ordinary inOrder
 	early    earlyCancels
 	standby  standby
 	retries  retries
 	due      []Due
+	fates    fates
 
 	premature prematureCancels
 }
@@ -118,17 +119,19 @@ type Queue struct {
 type waiting struct {
 	*envelope.Envelope
 	since     unit.Time // when it came
+	behind    cost      // all that the allowance had been charged by then
 	unchecked bool      // Its signature has not been checked, so it may only be kept.
 	isBacklog bool      // It is refused room as in an overload.
 	letDown   bool      // It was held, and the other lane failed.
 	isOwed    bool      // An earlier Queue took it, and may have had it called received.
-	isFinal   bool      // A lane has carried it before, and nothing more of it may be shed.
+	isFinal   bool      // Nothing more of it may be shed.
+	isAwaited bool      // It has more than cancels, and its Fate is not settled.
 }
 
 // New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
 // HaltGap and nonceBehind are those of the genesis.
 func New(haltGap, nonceBehind unit.Time) *Queue {
-	return &Queue{
+	q := &Queue{
 		haltGap:    haltGap,
 		trouble:    trouble{cameLate: map[unit.Address]bool{}},
 		allowance:  newAllowance(),
@@ -139,13 +142,18 @@ func New(haltGap, nonceBehind unit.Time) *Queue {
 		urgent:     newTurns(),
 		standby:    standby{lags: map[unit.Validator]unit.Time{}},
 		retries:    retries{held: map[unit.Address][]waiting{}},
+		ordinary:   inOrder{byAccount: map[unit.Address]int{}},
+		early:      newEarlyCancels(),
+		fates:      newFates(),
 	}
+	q.orders.appeared = q.early.wake
+	return q
 }
 
 // Check returns the verdict that Offer would now give e, or nil if Offer would take some
 // of it. It spares the caller the check of a signature.
 func (q *Queue) Check(e *envelope.Envelope, now unit.Time) error {
-	way, verdict := q.route(waiting{Envelope: e, since: now}, now)
+	way, verdict := q.route(waiting{Envelope: q.dated(e, now), since: now}, now)
 	if way == refused {
 		q.noteOffered(e)
 	}
@@ -160,8 +168,12 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	if !e.HasCancel() {
 		q.releaseRetries(e.Account, now)
 	}
+	e = q.dated(e, now)
 	w := waiting{Envelope: e, since: now}
 	way, verdict := q.route(w, now)
+	if way.takesAll() {
+		q.await(&w)
+	}
 	if way.entersTheLane() && q.Appraise(e) != EndsNothing {
 		q.trouble.noteUsefulCancel(e, now)
 	}
@@ -194,6 +206,9 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	if !w.letDown || way.entersTheLane() {
 		q.noteOffered(w.Envelope)
 	}
+	if !way.takesAll() {
+		q.drop(&w)
+	}
 	switch way {
 	case refused:
 		return
@@ -202,7 +217,7 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 		return
 	case inTwoParts:
 		q.enter(w, ordinary, now)
-		w.Envelope = w.WithoutPlacements()
+		w.Envelope, w.isAwaited = w.WithoutPlacements(), false
 	case urgentCancelsOnly, ordinaryCancelsOnly:
 		w.Envelope = w.WithoutPlacements()
 	}
@@ -212,20 +227,30 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	if w.HasCancel() {
 		q.demand.cancels += costOf(w.Envelope)
 	}
-	if w.EndsOrders() {
-		if before := q.copies.mark(w.Envelope, queued); before.any(fallsShort) && !w.CancelsOnly {
-			q.copies.unmark(w.Envelope, fallsShort)
-		}
+	if before := q.markQueued(w.Envelope); before.any(fallsShort) && !w.CancelsOnly {
+		q.copies.unmark(w.Envelope, fallsShort)
 	}
 	q.orders.hear(now, w.Envelope)
-	if !way.isUrgent() {
-		q.allowance.take(w.Envelope)
-		q.window.take(w.Envelope)
-		q.ordinary.push(w)
+	if way.isUrgent() {
+		q.allowance.takeUrgent(w.Envelope)
+		q.window.takeUrgent(w.Envelope)
+		q.urgent.push(w, now)
 		return
 	}
-	q.allowance.takeUrgent(w.Envelope)
-	q.window.takeUrgent(w.Envelope)
+	w.behind = q.allowance.taken
+	q.allowance.take(w.Envelope)
+	q.window.take(w.Envelope)
+	if takesTurns(w.Envelope) && !q.ordinary.hasAccount(w.Account) {
+		q.giveTurn(w, now)
+	} else {
+		q.ordinary.push(w)
+	}
+}
+
+// giveTurn lets an ordinary envelope take its turn among the cancels, so that no pile of those can hold it up.
+func (q *Queue) giveTurn(w waiting, now unit.Time) {
+	w.isFinal = true
+	q.allowance.release(w.Envelope)
 	q.urgent.push(w, now)
 }
 
@@ -243,7 +268,7 @@ func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
 			return e
 		}
 	}
-	for !q.ordinary.empty() && !q.holdsOrders(now) && fits(q.ordinary.front()) && q.allowance.isSolvent() {
+	for !q.ordinary.empty() && !q.holdsOrders(now) && fits(q.ordinary.front()) && q.allowance.hasPaid(q.ordinary.front().behind) {
 		w := q.ordinary.pop()
 		if e := q.review(w, now); e != nil {
 			q.allowance.release(e)
@@ -258,14 +283,10 @@ func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
 // It returns nil if that is nothing.
 func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	isStale := now-w.since > maxPlacementWait || q.closedTo(w.Envelope, now) != nil
-	if isStale && !w.isFinal && !w.OnlyAccountActions() {
-		w.Envelope = w.WithoutPlacements()
-		if !q.isUseful(w.Envelope) {
-			q.copies.unmark(w.Envelope, queued)
-			q.keepEarly(w, now)
-			return nil
-		}
+	if isStale && !q.shedStale(&w, now) {
+		return nil
 	}
+	q.settle(&w)
 	known := q.copies.marksOf(w.Envelope)
 	if known.any((committed | carried).of(w.Envelope)) {
 		return nil
@@ -274,15 +295,42 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	return w.Envelope
 }
 
+// shedStale drops the orders of an envelope that has waited in vain, and reports whether any of it is still to be carried.
+// One with an account action stays whole.
+func (q *Queue) shedStale(w *waiting, now unit.Time) bool {
+	if w.isFinal || w.HasAccountAction() {
+		return true
+	}
+	q.drop(w)
+	w.Envelope = w.WithoutPlacements()
+	if q.isUseful(w.Envelope) {
+		return true
+	}
+	q.copies.unmark(w.Envelope, queued)
+	q.keepEarly(*w, now)
+	return false
+}
+
+// reviewOrdinary ends the wait of the ordinary envelopes that have had maxPlacementWait of it.
+func (q *Queue) reviewOrdinary(now unit.Time) {
+	for !q.ordinary.empty() && now-q.ordinary.front().since > maxPlacementWait {
+		if w := q.ordinary.pop(); q.shedStale(&w, now) {
+			q.giveTurn(w, now)
+		} else {
+			q.allowance.refund(w.Envelope)
+		}
+	}
+}
+
 // Tick does what depends on the passing of time. Call it several times a second.
 func (q *Queue) Tick(now unit.Time) {
 	q.followClock(now)
-	q.orders.expire(q.terms.CutTime)
-	q.orders.forgive(now)
+	q.orders.expire(q.terms.CutTime, now)
 	q.pace.update(q.terms, now)
 	q.earn(now)
 	q.reviewPatience(now)
 	q.noteTrouble(now)
+	q.reviewOrdinary(now)
 	q.reviewHeld(now)
 	q.reviewRetries(now)
 	q.reviewEarly(now)

@@ -120,5 +120,7 @@ func (q *Queue) endRetry(w waiting, now unit.Time) {
 	q.copies.unmark(w.Envelope, mark|mark.of(w.Envelope))
 	if q.IsUncommitted(w.Envelope) {
 		q.takeOver(w, now)
+	} else {
+		q.settle(&w)
 	}
 }

@@ -12,6 +12,7 @@ func (q *Queue) followClock(now unit.Time) {
 	if now < q.lastTick {
 		q.rewind(now)
 	}
+	q.noteDeafness(now)
 	q.lastTick = now
 	q.trouble.firstTick = cmp.Or(q.trouble.firstTick, now)
 }
@@ -32,7 +33,8 @@ func (q *Queue) rewind(now unit.Time) {
 	t := &q.trouble
 	limit(&t.until, &t.cancelOnlyUntil, &t.haltedUntil, &t.quorumHeard, &t.silentUntil, &t.lastHaltCancel)
 	limit(&t.firstTick, &t.lastBlock, &t.outOfTouchUntil, &t.lastOutOfTouchCancel, &t.lastStuckCancel)
-	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.forgivenAt)
+	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.heard.lastEnding, &t.deafSince, &t.deafUntil)
+	clear(q.orders.wideClaims)
 
 	limit(&q.patience.lastClear, &q.patience.lastFull)
 
@@ -48,9 +50,9 @@ func (q *Queue) rewind(now unit.Time) {
 		limit(&q.due[i].since)
 	}
 
-	limit(&q.early.lastLook.at, &q.early.lastFullLook.at)
-	for _, c := range q.early.cancels {
-		limit(&c.in.since)
+	limit(&q.early.lastLook, &q.early.lastFullLook)
+	for _, kept := range q.early.envelopes.items {
+		limit(&kept.since)
 	}
 
 	s := &q.standby

@@ -40,6 +40,11 @@ const (
 
 func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly || r == inTwoParts }
 
+// takesAll reports whether the Queue then has all that it was offered.
+func (r route) takesAll() bool {
+	return r == ordinary || r == urgent || r == inTwoParts || r == held || r == heldRetry
+}
+
 func (r route) entersTheLane() bool { return r == ordinary || r == ordinaryCancelsOnly || r.isUrgent() }
 
 // route decides on an envelope that has just come, and gives the answer for its sender.
@@ -54,6 +59,7 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 		return redundant, errCommitted
 	case known.any(has.of(w.Envelope)), w.IsBackup && known.any(onStandby.of(w.Envelope)):
 		return redundant, errHasIt
+	case w.HasAccountAction(): // It is never left to another lane.
 	case q.isEarlyRetry(w, known, now):
 		return heldRetry, nil
 	case q.mayHold(w, now):
@@ -106,16 +112,25 @@ func (q *Queue) whyNotWhole(w waiting, isUrgent bool, now unit.Time) error {
 	if whyNoOrders != nil && !protectsAccount(w.Envelope) {
 		return whyNoOrders
 	}
-	if w.isBacklog || !q.admits(w.Account, q.debtLimit(w, isUrgent)) {
+	if w.HasAccountAction() && mayTakeQuotes(w.Envelope) && q.holdsOrders(now) {
+		return errNoQuorum // Its orders could not be dropped, however long the silence lasted.
+	}
+	if w.isBacklog || !q.admits(w.Envelope, q.debtLimit(w, isUrgent)) {
 		return ErrNoRoom
 	}
 	return nil
 }
 
-// admits reports whether both the budget and the window let an account add to a debt that is payable within limit.
-// In a burst they are not asked.
-func (q *Queue) admits(account unit.Address, limit unit.Time) bool {
-	return q.hasRoomForBurst() || q.allowance.admits(account, limit) && q.window.admits(account, limit)
+// admits reports whether both the budget and the window let e's account add to a debt that is payable within limit,
+// and the urgent envelopes that e must wait for will have gone by then. In a burst they are not asked.
+func (q *Queue) admits(e *envelope.Envelope, limit unit.Time) bool {
+	if q.hasRoomForBurst() {
+		return true
+	}
+	if !takesTurns(e) && q.urgent.cost > costOfWork(cancelBoost*q.terms.Rate.During(limit)) {
+		return false
+	}
+	return q.allowance.admits(e.Account, limit) && q.window.admits(e.Account, limit)
 }
 
 // debtLimit ranks the kinds of envelope. As the lane's debt grows, those with the lowest limit are refused first.
@@ -174,7 +189,7 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 // hasSpareRoomFor reports whether the lane can carry cancels of w that have no priority, and keep its reserve for those that do.
 // An earlier cancel may have claimed their order and yet fail to end it, so they are better carried than kept.
 func (q *Queue) hasSpareRoomFor(w waiting) bool {
-	return q.hasReserve() && !q.Overloaded() && q.admits(w.Account, idleCancelDebt)
+	return q.hasReserve() && !q.Overloaded() && q.admits(w.Envelope, idleCancelDebt)
 }
 
 // hasReserve reports whether the lane still has all the credit that it keeps for cancels of open orders.
@@ -233,6 +248,13 @@ func (q *Queue) closedTo(e *envelope.Envelope, now unit.Time) error {
 // holdsOrders reports whether ordinary envelopes must wait, because they could take quotes whose cancels are stuck.
 func (q *Queue) holdsOrders(now unit.Time) bool {
 	return q.awaitsSilentValidators() && q.trouble.socketsMayHoldCancels(now) && q.closed(now) == nil
+}
+
+// takesTurns reports whether e has account actions and no order. It then waits only for its account's earlier envelopes, and for its turn.
+func takesTurns(e *envelope.Envelope) bool { return e.HasAccountAction() && !placesOrders(e) }
+
+func placesOrders(e *envelope.Envelope) bool {
+	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Place })
 }
 
 func mayTakeQuotes(e *envelope.Envelope) bool {

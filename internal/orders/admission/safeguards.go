@@ -5,9 +5,6 @@ package admission
 // unprotected. So settings go ahead like urgent cancels, on an allowance of their own.
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -63,18 +60,4 @@ func (q *Queue) chargePriority(e *envelope.Envelope, now unit.Time) {
 			q.orders.claim(t, now)
 		}
 	}
-}
-
-// newestSettingsFirst reorders envelopes that leave the shelf. A setting makes earlier ones void, and there may be room for only one.
-func (q *Queue) newestSettingsFirst(list []waiting) []waiting {
-	var others, settings []waiting
-	for _, w := range list {
-		if q.setsSafeguard(w.Envelope) {
-			settings = append(settings, w)
-		} else {
-			others = append(others, w)
-		}
-	}
-	slices.SortStableFunc(settings, func(a, b waiting) int { return cmp.Compare(b.Nonce, a.Nonce) })
-	return append(others, settings...)
 }

@@ -36,9 +36,9 @@ func TestEveryRenewalPassesInALastingOverload(t *testing.T) {
 	}
 	require.True(t, r.Overloaded())
 
-	r.hear(r.envelope(1, place))
+	r.hear(r.envelope(1, envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: 1}}))
 	wide := r.envelope(1, envelope.Action{Kind: envelope.CancelMarket, Order: envelope.Order{Market: 1}})
-	require.NoError(t, r.offer(wide), "the renewals have used up the trust in the account's cancels")
+	require.NoError(t, r.offer(wide), "the renewals have used up the priority of the account's cancels")
 }
 
 func TestAnAccountWithNoOrderSetsItsProtectionInCancelOnlyBlocks(t *testing.T) {
@@ -73,7 +73,7 @@ func TestAFloodOfRenewalsLeavesRoomForOrdersAndForOthersRenewals(t *testing.T) {
 	require.LessOrEqual(t, carried.work()/seconds, rate)
 }
 
-func TestTheNewestRenewalLeavesTheShelfFirst(t *testing.T) {
+func TestOnlyTheNewestRenewalLeavesTheShelf(t *testing.T) {
 	r := newRig(t)
 	r.halt()
 	r.wait(2 * haltGap)
@@ -83,5 +83,5 @@ func TestTheNewestRenewalLeavesTheShelfFirst(t *testing.T) {
 	r.halted, r.terms.CancelOnly = false, true
 	r.Followed(nil, nil)
 	r.wait(unit.Second)
-	require.Equal(t, []*envelope.Envelope{newer, older}, r.carried)
+	require.Equal(t, []*envelope.Envelope{newer}, r.carried)
 }

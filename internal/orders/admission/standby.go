@@ -115,11 +115,7 @@ func (q *Queue) reviewHeld(now unit.Time) {
 			continue
 		}
 		q.endHold(w)
-		// When the network is full, the other lane has most likely shed the envelope, as this one would.
-		wasShed := q.pace.networkIsFull(q.terms) && !protectsAccount(w.Envelope)
-		if !wasShed {
-			q.takeOver(w, now)
-		}
+		q.takeOver(w, now)
 	}
 
 	for !s.uncommitted.empty() {
@@ -129,7 +125,9 @@ func (q *Queue) reviewHeld(now unit.Time) {
 			break
 		}
 		q.endHold(s.uncommitted.pop())
-		if !hasCommitted {
+		if hasCommitted {
+			q.settle(&w)
+		} else {
 			q.takeOver(w, now)
 		}
 	}
@@ -153,6 +151,7 @@ func (q *Queue) forgetSkipped(cutTime unit.Time) {
 		wasCarried := w.since < cutTime && q.copies.marksOf(w.Envelope).any(heard.of(w.Envelope))
 		if wasCarried {
 			q.endHold(w)
+			q.settle(&w)
 		}
 		return wasCarried
 	}

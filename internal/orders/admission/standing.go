@@ -11,7 +11,7 @@ import (
 // round the world and back, and the wait for adverts. The shipped clients wait 2 s for an answer.
 const AssuranceWait = 1250 * time.Millisecond
 
-// A Standing says whether a trader may rely on a node for the cancels of an envelope. Observers are sent these numbers.
+// A Standing says whether a trader may rely on a node for the cancels and account actions of an envelope. Observers are sent these numbers.
 type Standing uint8
 
 const (
@@ -23,12 +23,29 @@ const (
 	Assured
 )
 
+// MustBeAssured reports whether e is called received only once its Standing is Assured. A late block may find a payment
+// too old, so an account action is assured only by its block. The sender of a decree watches the ledger, and there may be no book.
+func MustBeAssured(e *envelope.Envelope) bool {
+	return e.EndsOrders() || e.HasAccountAction() && e.Decree() == nil
+}
+
+// markQueued notes an envelope that has been let in, if it has a Standing.
+func (q *Queue) markQueued(e *envelope.Envelope) (before marks) {
+	switch {
+	case e.HasAccountAction():
+		return q.copies.mark(e, queued|awaitsBlock)
+	case e.EndsOrders():
+		return q.copies.mark(e, queued)
+	}
+	return 0
+}
+
 // Standing is that of the envelope with a fingerprint.
 func (q *Queue) Standing(f unit.Fingerprint) Standing {
 	switch known := q.copies.marksUnder(f); {
 	case known.any(unheeded):
 		return Doubtful
-	case known.any(assured | committed.ofWhole()):
+	case known.any(committed.ofWhole()), known.any(assured) && !known.any(awaitsBlock):
 		return Assured
 	case known.any(fallsShort) && !known.any(carried.ofWhole()):
 		return Doubtful

@@ -46,6 +46,9 @@ const (
 
 	// A validator's sockets may hold a backlog for backlogTime after an overload or a halt.
 	backlogTime = 5 * unit.Second
+
+	// A validator that has had no tick for maxTroubleAge was frozen. It has read what came meanwhile within thawTime.
+	thawTime = 2 * unit.Second
 )
 
 // trouble remembers the lane's last halt or overload. What traders sent meanwhile may wait in the
@@ -57,6 +60,8 @@ type trouble struct {
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
 	haltedUntil unit.Time
+	// deafSince and deafUntil bound the last time in which the validator was frozen, and read no socket.
+	deafSince, deafUntil unit.Time
 	// firstTick is when the validator started.
 	firstTick unit.Time
 	// lastBlock is when this validator learnt of the newest block with a cut.
@@ -187,7 +192,26 @@ func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
 	if !fromTrouble && !fromCancelOnly && now-w.since <= maxPlacementWait {
 		return false
 	}
-	return slices.ContainsFunc(w.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Place })
+	return placesOrders(w.Envelope)
+}
+
+func (q *Queue) noteDeafness(now unit.Time) {
+	if q.lastTick != 0 && now-q.lastTick > maxTroubleAge {
+		q.trouble.deafSince, q.trouble.deafUntil = q.lastTick, now
+	}
+}
+
+// dated corrects the date of a request that the gate has dated by its reading, if it may have lain in a socket since a freeze.
+func (q *Queue) dated(e *envelope.Envelope, now unit.Time) *envelope.Envelope {
+	if e.Signed == 0 {
+		return e
+	}
+	if q.noteDeafness(now); now-q.trouble.deafUntil > thawTime {
+		return e
+	}
+	dated := *e
+	dated.Signed = min(e.Signed, q.trouble.deafSince)
+	return &dated
 }
 
 // noteUsefulCancel follows the coming of an envelope that cancels an open order.

@@ -6,7 +6,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// turns is a queue in which accounts take turns, one envelope at a time.
+// turnWork is what each turn pays for: about one cancel. After a larger envelope, its account sits out some turns.
+const turnWork unit.Work = 4
+
+// turns is a queue in which accounts take turns by work.
 type turns struct {
 	order     fifo[*line]
 	byAccount map[unit.Address]*line
@@ -20,6 +23,7 @@ type turns struct {
 type line struct {
 	fifo[waiting]
 	wantsTurnSince unit.Time
+	owes           cost // for its last envelope
 }
 
 func newTurns() turns { return turns{byAccount: map[unit.Address]*line{}} }
@@ -51,8 +55,13 @@ func (t *turns) pop(now unit.Time) waiting {
 	if l.empty() {
 		delete(t.byAccount, w.Account)
 	} else {
-		l.wantsTurnSince = now
+		l.wantsTurnSince, l.owes = now, costOf(w.Envelope)
 		t.order.push(l)
+	}
+	for !t.empty() && t.order.front().owes > costOfWork(turnWork) {
+		debtor := t.order.pop()
+		debtor.owes -= costOfWork(turnWork)
+		t.order.push(debtor)
 	}
 	return w
 }
@@ -67,6 +76,33 @@ func (t *turns) oldest() unit.Time {
 		oldest = min(oldest, l.front().since)
 	}
 	return oldest
+}
+
+// inOrder is a queue that keeps the order in which envelopes came.
+type inOrder struct {
+	fifo[waiting]
+	byAccount map[unit.Address]int
+}
+
+func (o *inOrder) hasAccount(account unit.Address) bool { return o.byAccount[account] > 0 }
+
+func (o *inOrder) push(w waiting) {
+	o.fifo.push(w)
+	o.byAccount[w.Account]++
+}
+
+func (o *inOrder) pop() waiting {
+	w := o.fifo.pop()
+	countDown(o.byAccount, w.Account)
+	return w
+}
+
+func countDown[K comparable](counts map[K]int, k K) {
+	if left := counts[k] - 1; left > 0 {
+		counts[k] = left
+	} else {
+		delete(counts, k)
+	}
 }
 
 // A fifo is a queue whose first item in is the first out.

@@ -1,9 +1,13 @@
 package gate
 
-// This file keeps a cancel from being called received on the word of one process.
+// This file keeps a cancel or a payment from being called received on the word of one process,
+// and an order while the lane may still drop it.
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
@@ -12,7 +16,8 @@ import (
 )
 
 var errNotAssured = refusal.Errorf(refusal.UnknownOutcome,
-	"this node has taken the cancels, but cannot tell that a block will carry them all out in time, so send the same bytes to another too")
+	"this node has taken the cancels or account actions, but cannot tell that a block will carry them all out in time, "+
+		"so send the same bytes to another too")
 
 var errKeyIsEnding = refusal.Errorf(refusal.UnknownOutcome,
 	"this node has taken the cancels, but their key has been revoked or is about to expire, so a block may not heed them; cancel with another key too")
@@ -31,19 +36,76 @@ type Assurance struct {
 	envelope unit.Fingerprint
 	until    time.Time
 
-	account, signer unit.Address
+	awaitsStanding, awaitsEntry bool
+
+	account, signer unit.Address // if it has a cancel
 }
 
-// IsNeeded reports whether the verdict says that cancels were taken.
+// IsNeeded reports whether the verdict says more than the node can yet vouch for.
 func (a Assurance) IsNeeded() bool { return a.from != nil }
 
-// Qualify returns the verdict to give the trader: the gate's own once its cancels are assured, and otherwise a doubt.
-// It waits until admission.AssuranceWait after they were taken, or until ctx ends. They are carried in either case.
+// Qualify returns the verdict to give the trader: the gate's own once the envelope is assured and in a lane, and otherwise a doubt
+// or the news of its drop. It waits until admission.AssuranceWait after the envelope was taken, or until ctx ends.
 func (a Assurance) Qualify(ctx context.Context, verdict error) error {
-	if !a.IsNeeded() {
+	if a.awaitsStanding {
+		verdict = a.qualifyBy(awaitStanding(ctx, a.from.assurer, a.envelope, a.until), verdict)
+	}
+	if !a.awaitsEntry || !nodeHasCancels(verdict) {
 		return verdict
 	}
-	return a.qualifyBy(awaitStanding(ctx, a.from.assurer, a.envelope, a.until), verdict)
+	ctx, cancel := context.WithDeadline(ctx, a.until)
+	defer cancel()
+	fate := a.from.awaitEntry(ctx, a.envelope)
+	if fate != nil && a.awaitsStanding {
+		return admission.ErrPlacementsShed // The cancels are safe.
+	}
+	return cmp.Or(fate, verdict)
+}
+
+// awaitEntry returns an envelope's fate once it no longer waits for the lane, or ctx has ended.
+func (g *Gate) awaitEntry(ctx context.Context, envelope unit.Fingerprint) error {
+	for g.lane != nil {
+		g.lane.Lock()
+		changed, fate := g.lane.Fate(envelope)
+		g.lane.Unlock()
+		if !errors.Is(fate, admission.ErrWaiting) || ctx.Err() != nil {
+			return fate
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// wasDropped reports whether the lane has let go of an envelope that it took. It needs the lane's lock.
+func (g *Gate) wasDropped(c candidate) bool {
+	if g.lane == nil {
+		return false
+	}
+	_, fate := g.lane.Fate(c.Fingerprint)
+	return fate != nil && !errors.Is(fate, admission.ErrWaiting)
+}
+
+// noteWaitingOrders has the verdicts wait for the envelopes that were taken whole, and are in no lane yet.
+func (g *Gate) noteWaitingOrders(candidates []candidate, assurances []Assurance) {
+	isWhole := func(c candidate) bool {
+		return !c.OnlyCancels() && (*c.verdict == nil || refusal.CodeOf(*c.verdict) == refusal.Replayed)
+	}
+	if g.lane == nil || !slices.ContainsFunc(candidates, isWhole) {
+		return
+	}
+	until := time.Now().Add(admission.AssuranceWait)
+	g.atLane(candidates, func(c *candidate) {
+		if !isWhole(*c) || c.HasAccountAction() { // That is never dropped.
+			return
+		}
+		if _, fate := g.lane.Fate(c.Fingerprint); fate != nil {
+			a := &assurances[c.index]
+			a.from, a.envelope, a.until, a.awaitsEntry = g, c.Fingerprint, until, true
+		}
+	})
 }
 
 func (a Assurance) qualifyBy(standing admission.Standing, verdict error) error {
@@ -83,10 +145,13 @@ func awaitStanding(ctx context.Context, from Assurer, envelope unit.Fingerprint,
 
 // assuranceOf returns what a candidate's verdict must wait for.
 func (g *Gate) assuranceOf(c candidate, v view) Assurance {
-	if g.assurer == nil || v.closed || !c.EndsOrders() || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
+	if g.assurer == nil || v.closed || !admission.MustBeAssured(c.Envelope) || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
 		return Assurance{}
 	}
-	a := Assurance{from: g, envelope: c.Fingerprint, account: c.Account, signer: c.Signer}
+	a := Assurance{from: g, envelope: c.Fingerprint, awaitsStanding: true}
+	if c.EndsOrders() {
+		a.account, a.signer = c.Account, c.Signer
+	}
 	if !v.laneIsLate { // Otherwise a wait would be in vain, so its time is up.
 		a.until = time.Now().Add(admission.AssuranceWait)
 	}

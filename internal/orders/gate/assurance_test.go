@@ -132,3 +132,14 @@ func TestASettingThatNoBlockWouldHeedIsRefused(t *testing.T) {
 	setting, cancel := v.sign("ana", envelope.Action{Kind: envelope.CancelAfter}), v.sign("ana", cancelAll)
 	equal(t, "an old setting, and a cancel as old", receipts(t, New(v), setting.Raw, cancel.Raw), "nonce_too_old received")
 }
+
+// Bug 3908. A crash would lose it.
+func TestAPaymentIsNotCalledReceivedUntilItIsAssured(t *testing.T) {
+	payment := envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: testkit.Address("poor"), Amount: unit.USD}}
+	for standing, want := range map[admission.Standing]string{admission.Pending: "unknown_outcome", admission.Assured: "received"} {
+		bubble.Test(t, func(t *testing.T) {
+			v := newAssuringValidator(standing)
+			equal(t, "its receipt", receipts(t, New(v), v.sign("ana", payment).Raw), want)
+		})
+	}
+}

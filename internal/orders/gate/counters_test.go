@@ -69,16 +69,15 @@ func TestACounterThatTheGateHasNotSeenBeginIsSoonTakenToBeNew(t *testing.T) {
 	}
 }
 
-func TestAnOrderThatWasHeldUpIsNotTakenToBeNew(t *testing.T) {
+// Bug 3052. One counter serves several wallets.
+func TestACountersRequestIsTakenToBeNewWhateverItsStep(t *testing.T) {
 	withWalletRig(t, func(r *walletRig) {
-		began := unit.TimeOf(time.Now())
-		r.send(began, walletsBuy)
-		time.Sleep(40 * time.Second)
-		r.send(began+50*unit.Millisecond, walletsBuy)
-		r.send(began+51*unit.Millisecond, walletsBuy)
-		require.Len(r.t, r.lane, 3)
-		for _, e := range r.lane {
-			require.Less(r.t, e.SignedAt(), began+unit.Second)
+		nonce := unit.TimeOf(time.Now())
+		for i := range 10 {
+			require.Equal(r.t, refusal.None, r.send(nonce, walletsBuy))
+			require.InDelta(r.t, int64(unit.TimeOf(time.Now())), int64(r.lane[i].SignedAt()), float64(unit.Millisecond))
+			nonce += 3 * unit.Millisecond
+			time.Sleep(time.Second)
 		}
 	})
 }

@@ -234,25 +234,52 @@ func keptCancels(verdict error) bool {
 // checkRoom refuses what publish would, were the signature good, and so spares
 // an overloaded validator the check. It changes nothing.
 func (g *Gate) checkRoom(c candidate, state *ledger.State, now unit.Time) error {
-	c, _, _ = g.counters.date(c, state, now)
+	c = g.counters.date(c, state, now)
 	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
 		var err error
-		if c, err = allowance.fit(g.credit(c), time.Now()); err != nil {
+		if c, _, err = g.fit(g.credit(c), allowance, time.Now()); err != nil {
 			return err
 		}
 	}
 	return g.publisher.Admits(c.Envelope)
 }
 
-// stake returns the candidates whose signatures are to be checked.
-func (g *Gate) stake(ctx context.Context, from *caller, candidates []candidate) []candidate {
-	for i := range candidates {
-		c := &candidates[i]
-		if c.doubted = !from.stake(); c.doubted && !g.checksOnDoubt(ctx, 1, c.HasCancel()) {
+// fit returns as much of c as the allowance covers. If that is nothing, an open order pays for its own cancel,
+// so that a trader who has spent its rate can still withdraw. It needs both locks.
+func (g *Gate) fit(c candidate, a *allowance, now time.Time) (_ candidate, ordersPay bool, _ error) {
+	covered, err := a.fit(c, now)
+	if err == nil || g.lane == nil || !g.lane.OrdersWouldPay(c.Envelope) {
+		return covered, false, err
+	}
+	c.cancelsPaid = true
+	c, err = a.fit(c, now)
+	return c, true, err
+}
+
+// stake returns the first candidates whose signatures are to be checked, and the rest. Those wait for the
+// credit that the first will earn. A candidate is refused only if no earlier one can earn it any.
+func (g *Gate) stake(ctx context.Context, from *caller, candidates []candidate) (staked, rest []candidate) {
+	for i, c := range candidates {
+		c.doubted = !from.stake()
+		switch {
+		case !c.doubted, g.checksOnDoubt(ctx, 1, c.HasCancel()):
+			staked = append(staked, c)
+		case len(staked) > 0:
+			return staked, candidates[i:]
+		default:
 			*c.verdict = errDoubted
 		}
 	}
-	return slices.DeleteFunc(candidates, candidate.refused)
+	return staked, nil
+}
+
+// settle follows the verdict on a candidate that was staked, and that took so much if it was doubted.
+// The doubt bounds the checks that are wasted, so it gets back what an envelope that was taken has cost it.
+func (g *Gate) settle(from *caller, c candidate, doubt int) {
+	from.settle(c)
+	if c.doubted && keptCancels(*c.verdict) {
+		g.doubt.AllowN(time.Now(), -doubt)
+	}
 }
 
 // sift gives each candidate check's verdict, and returns those that pass.
@@ -264,7 +291,7 @@ func sift(candidates []candidate, check func(candidate) error) []candidate {
 }
 
 func (g *Gate) checkNew(c candidate) error {
-	if g.recent.has(c.fingerprint) {
+	if g.recent.has(c.fingerprint) && !g.wasDropped(c) {
 		return errReplayed
 	}
 	return nil
@@ -280,13 +307,16 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 	if replaysSpendIt && !c.cancelsPaid && !allowance.coversCancels(c, now) {
 		c.cancelsPaid = g.lateReserve.pays(ctx, max(c.cancels, 1), now)
 	}
-	c, err := allowance.fit(c, now)
+	c, ordersPay, err := g.fit(c, allowance, now)
 	if err != nil {
 		return err
 	}
 	err = g.publisher.Publish(c.Envelope)
 	if !keptCancels(err) {
 		return err
+	}
+	if ordersPay {
+		g.lane.ChargeOrders(c.Envelope)
 	}
 	if err != nil || c.CancelsOnly {
 		// The envelope is not remembered, so that it can be sent again for the sake of the rest.

@@ -132,9 +132,8 @@ func testForgeriesShutOutOnlyTheirOwnConnection(t *testing.T) {
 	forger, honest := connection(t), connection(t)
 	equal(t, "forgeries", send(forger, 4, true), "bad_signature bad_signature bad_signature overloaded")
 	equal(t, "more", send(forger, 1, true), "overloaded")
-	equal(t, "a newcomer", send(honest, 2, false), "received overloaded")
-	equal(t, "which earns credit", send(honest, 2, false), "received received")
-	equal(t, "and more", send(honest, 4, false), "received received received received")
+	equal(t, "a newcomer", send(honest, 2, false), "received received")
+	equal(t, "which has earned three checks", send(honest, 4, true), "bad_signature bad_signature bad_signature overloaded")
 }
 
 func TestCancelsAreShedLastWhenSignaturesQueue(t *testing.T) {

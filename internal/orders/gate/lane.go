@@ -23,6 +23,12 @@ type HeldLane interface {
 	Keeper
 	Appraiser
 	Standing(unit.Fingerprint) (admission.Standing, <-chan struct{})
+	// Fate is nil once an envelope that Publish took whole is in a lane, and otherwise what to tell its sender.
+	Fate(unit.Fingerprint) (changed <-chan struct{}, fate error)
+	// OrdersWouldPay reports whether an envelope cancels an open order that has not lately paid for a cancel.
+	OrdersWouldPay(*envelope.Envelope) bool
+	// ChargeOrders notes that the orders which an envelope cancels have paid for it.
+	ChargeOrders(*envelope.Envelope)
 }
 
 // A LaneOwner is a Node that has a lane of its own.

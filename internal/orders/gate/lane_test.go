@@ -2,9 +2,15 @@ package gate
 
 import (
 	"testing"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -43,6 +49,20 @@ func (v *lockingValidator) Standing(f unit.Fingerprint) (admission.Standing, <-c
 	return v.held().queue.Standing(f), nil
 }
 
+func (v *lockingValidator) Fate(f unit.Fingerprint) (<-chan struct{}, error) {
+	changed := make(chan struct{})
+	time.AfterFunc(50*time.Millisecond, func() { close(changed) })
+	return changed, v.held().queue.Fate(f)
+}
+
+func (v *lockingValidator) OrdersWouldPay(e *envelope.Envelope) bool {
+	return v.held().queue.OrdersWouldPay(e)
+}
+
+func (v *lockingValidator) ChargeOrders(e *envelope.Envelope) {
+	v.held().queue.ChargeOrders(e, clock())
+}
+
 func TestManyEnvelopesWaitForTheLanesLockTogether(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		v := &lockingValidator{queuedValidator: newQueuedValidator()}
@@ -62,5 +82,48 @@ func TestManyEnvelopesWaitForTheLanesLockTogether(t *testing.T) {
 		g.AdmitRecovered(from, func() (*envelope.Envelope, error) { return v.sign("ana", buy), nil })
 		equal(t, "envelopes in the lane after a wallet's", len(v.lane), 102)
 		equal(t, "calls without the lock", v.unlocked, 0)
+	})
+}
+
+// Bug 3041. A quorum is silent, so the lane holds orders back.
+func TestAnOrderIsCalledReceivedOnlyOnceItIsInALane(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := &lockingValidator{queuedValidator: newQueuedValidator()}
+		v.queue = admission.New(5*unit.Second, v.state.Genesis().Rules.NonceBehind)
+		v.queue.Adopt(admission.NewBook(), clock(), clock())
+		v.queue.SetTerms(admission.Terms{Rate: 100_000, Total: 100_000, CutTime: clock()})
+		v.queue.HeardQuorum(clock(), clock())
+		time.Sleep(2 * time.Second)
+		g, order := New(v), v.sign("ana", buy)
+		equal(t, "an order that waits, and its copy", receipts(t, g, order.Raw, order.Raw), "unknown_outcome unknown_outcome")
+
+		ruling := g.AdmitRecovered(trusted(t), func() (*envelope.Envelope, error) { return v.sign("ana", buy), nil })
+		equal(t, "a wallet's order", ruling.Await(), nil)
+		time.Sleep(6 * time.Second)
+		v.queue.Tick(clock())
+		equal(t, "its end", ruling.AwaitEntry(t.Context()), error(admission.ErrDropped))
+		equal(t, "a copy of the dropped order", receipts(t, g, order.Raw), "overloaded")
+		equal(t, "envelopes in the lane", len(v.lane), 0)
+	})
+}
+
+// Bug 3031.
+func TestAnOpenOrderPaysForOneCancelWhenTheAccountsRateIsSpent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := &lockingValidator{queuedValidator: newQueuedValidator()}
+		g, from := New(v), trusted(t)
+		resting := []block.Outcome{{ID: 7, Status: block.Resting}}
+		v.queue.Followed([]block.Statement{{Account: testkit.Address("poor"), Outcomes: resting}}, []match.Terms{{}})
+		admit(from, g, v.sign("poor", cancelOf(8)).Raw)
+		spent, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
+		spent.cancels = rate.NewLimiter(0, 0)
+
+		send := func(a envelope.Action) string { return admit(from, g, v.sign("poor", a).Raw) }
+		equal(t, "a cancel of no order", send(cancelOf(8)), "rate_limited")
+		for _, a := range []envelope.Action{cancelOf(7), cancelAll} {
+			equal(t, "a cancel of the open order", send(a), "unknown_outcome") // It is taken, but this lane is late.
+			equal(t, "another like it", send(a), "rate_limited")
+		}
+		equal(t, "cancels in the lane", len(v.lane), 3)
 	})
 }

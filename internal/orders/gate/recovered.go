@@ -51,6 +51,9 @@ type Ruling struct {
 	// IsAssured waits for the envelope's cancels, if it has any, and reports whether its sender may be told to rely on
 	// them before a block has. It may be called once Await has returned nil.
 	IsAssured func(context.Context) bool
+	// AwaitEntry waits for an envelope that was taken to enter a lane, and then returns nil. If its orders are
+	// dropped first, or the context ends, it returns what to tell the sender.
+	AwaitEntry func(context.Context) error
 }
 
 // AdmitRecovered is Admit with the signature first. No cheap check can come
@@ -68,7 +71,7 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 	passed = sift(passed, func(c candidate) error { return v.check(c, now) })
 	g.siftLocked(passed, func(c candidate) error { return g.publish(ctx, c, v) })
 	if keptCancels(verdict) {
-		callerOf(ctx).settle(c)
+		g.settle(callerOf(ctx), c, recoveryDoubt)
 	}
 	awaitUpstream := g.forward([]candidate{c})
 	return Ruling{
@@ -83,6 +86,7 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 			assurance := g.assuranceOf(c, v)
 			return assurance.Qualify(ctx, verdict) == nil
 		},
+		AwaitEntry: func(ctx context.Context) error { return g.awaitEntry(ctx, c.Fingerprint) },
 	}
 }
 

@@ -45,7 +45,7 @@ func TestForgeriesFromAnotherAddressStopNoCancel(t *testing.T) {
 		equal(t, "its next cancel", recoverOne(maker, g, v.sign("ana", cancelAll)), refusal.None)
 
 		got := admit(connectionFrom(t, "192.0.2.3"), g, v.sign("ana", cancelAll).Raw, v.sign("ana", cancelAll).Raw, v.sign("ana", buy).Raw)
-		equal(t, "two cancels and an order on a new connection", got, "received received overloaded")
+		equal(t, "two cancels and an order on a new connection", got, "received received received")
 	})
 }
 
@@ -75,4 +75,30 @@ func TestACancelIsRecoveredWhilePlacementsHaveEveryCore(t *testing.T) {
 		equal(t, "an order", recoverOne(from, g, v.sign("ana", buy)), refusal.Overloaded)
 		equal(t, "a cancel", recoverOne(ForCancels(from), g, v.sign("ana", cancelAll)), refusal.None)
 	})
+}
+
+// Bug 3026. Other new connections have all of the doubt staked.
+func TestANewConnectionEarnsItsChecksWithinOneRequest(t *testing.T) {
+	v := newValidator(traders())
+	g := New(v)
+	g.doubt = rate.NewLimiter(0, 0)
+	var cancels [][]byte
+	for range 400 {
+		cancels = append(cancels, v.sign("ana", cancelAll).Raw)
+	}
+	admit(connection(t), g, cancels...)
+	equal(t, "cancels in the lane", len(v.lane), 400)
+}
+
+func TestGoodSignaturesUseUpNoDoubt(t *testing.T) {
+	v := newValidator(traders())
+	g := New(v)
+	g.doubt = rate.NewLimiter(1e-9, recoveryDoubt)
+	for range 10 {
+		from := connection(t)
+		callerOf(from).earned.Store(-1) // Another call has staked its one credit.
+		equal(t, "a cancel", admit(from, g, v.sign("ana", cancelAll).Raw), "received")
+		callerOf(from).earned.Store(-1)
+		equal(t, "a wallet's", g.AdmitRecovered(from, func() (*envelope.Envelope, error) { return v.sign("ana", cancelAll), nil }).Await(), nil)
+	}
 }

@@ -25,7 +25,11 @@ func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (aw
 			all = append(all, decoded...)
 			turn = append(turn, g.screen(ctx, decoded, v)...)
 		}
-		forwards = append(forwards, g.checkAndPublish(ctx, turn, v))
+		for len(turn) > 0 {
+			var staked []candidate
+			staked, turn = g.stake(ctx, callerOf(ctx), turn)
+			forwards = append(forwards, g.checkAndPublish(ctx, staked, v))
+		}
 	}
 	return func() Verdicts {
 		for _, awaitUpstreams := range forwards {
@@ -38,6 +42,7 @@ func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (aw
 		if v.laneIsLate {
 			g.qualifyAtOnce(all, assurances)
 		}
+		g.noteWaitingOrders(all, assurances)
 		for i, verdict := range verdicts {
 			verdicts[i] = v.qualify(verdict)
 		}
@@ -98,14 +103,12 @@ func (g *Gate) screen(ctx context.Context, candidates []candidate, v view) []can
 }
 
 // checkAndPublish checks the signatures of one turn, and for a deposit or a decree its custodians' or operators' too.
-func (g *Gate) checkAndPublish(ctx context.Context, candidates []candidate, v view) (awaitUpstreams func()) {
-	from := callerOf(ctx)
-	staked := g.stake(ctx, from, candidates)
-	candidates = g.verifier.sift(slices.Clone(staked))
+func (g *Gate) checkAndPublish(ctx context.Context, staked []candidate, v view) (awaitUpstreams func()) {
+	candidates := g.verifier.sift(slices.Clone(staked))
 	candidates = v.siftByLedger(candidates, true)
 	g.siftLocked(candidates, func(c candidate) error { return g.publish(ctx, c, v) })
 	for _, c := range staked {
-		from.settle(c)
+		g.settle(callerOf(ctx), c, 1)
 	}
 	return g.forward(staked)
 }

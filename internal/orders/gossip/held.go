@@ -46,3 +46,19 @@ func (l HeldLane) Standing(f unit.Fingerprint) (admission.Standing, <-chan struc
 	_, changed := l.p.assurance.news.Watch()
 	return l.p.queue.Standing(f), changed
 }
+
+// Fate is that of an envelope which Publish took whole. The channel is closed when it may have changed.
+func (l HeldLane) Fate(f unit.Fingerprint) (changed <-chan struct{}, fate error) {
+	if fate = l.p.queue.Fate(f); fate != nil {
+		_, changed = l.p.assurance.news.Watch()
+	}
+	return changed, fate
+}
+
+// OrdersWouldPay reports whether e cancels an open order that has not lately paid for a cancel.
+func (l HeldLane) OrdersWouldPay(e *envelope.Envelope) bool { return l.p.queue.OrdersWouldPay(e) }
+
+// ChargeOrders notes that the orders which e cancels have paid for it.
+func (l HeldLane) ChargeOrders(e *envelope.Envelope) {
+	l.p.queue.ChargeOrders(e, unit.TimeOf(time.Now()))
+}

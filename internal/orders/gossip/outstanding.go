@@ -1,6 +1,6 @@
 package gossip
 
-// A state sync replaces a running validator's Publisher. This file passes on the cancels that the old one had taken,
+// A state sync replaces a running validator's Publisher. This file passes on the cancels and account actions that the old one had taken,
 // since their senders may have been told that they were received. To carry one that has committed meanwhile does no harm.
 
 import (
@@ -9,12 +9,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Outstanding lists the cancels that a Publisher which has stopped had taken, and that may not have committed.
+// Outstanding lists those that a Publisher which has stopped had taken, and that may not have committed.
 // Committed is the cut of a block that it has not been told of, or nil.
 func (p *Publisher) Outstanding(committed block.Cut) (cancels []admission.Outstanding) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, e := range p.writer.CancelsAfter(p.ownTip(committed)) {
+	for _, e := range p.writer.EssentialsAfter(p.ownTip(committed)) {
 		cancels = append(cancels, admission.Outstanding{Envelope: e})
 	}
 	return append(cancels, p.queue.Outstanding()...)

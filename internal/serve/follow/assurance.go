@@ -1,6 +1,6 @@
 package follow
 
-// This file finds out when an observer may call a cancel received: once an upstream that has taken it says that it is
+// This file finds out when an observer may call a cancel or a payment received: once an upstream that has taken it says that it is
 // assured, or the observer has seen a block take it. It asks apart from the orders, which must not wait for the answer.
 
 import (
@@ -75,7 +75,7 @@ func (a *assurances) sent(u *upstream, lot []*parcel, all verdicts) {
 	defer a.mu.Unlock()
 	q := &a.inquiries[u.index]
 	for i, p := range lot {
-		if !p.EndsOrders() || !hasIt(all[i]) {
+		if !admission.MustBeAssured(p.Envelope) || !hasIt(all[i]) {
 			continue
 		}
 		if !a.standings.Contains(p.Fingerprint) {
@@ -104,7 +104,7 @@ func (a *assurances) took(envelopes []*envelope.Envelope) {
 	for _, e := range envelopes {
 		// Only an upstream can tell whether a block carries out a replacement that has been split.
 		isSplit := e.CancelsOnly && e.HasReplacement()
-		if e.EndsOrders() && !isSplit {
+		if admission.MustBeAssured(e) && !isSplit {
 			cancels = append(cancels, e.Fingerprint)
 		}
 	}

@@ -126,13 +126,13 @@ func (s *Server) actOn(ctx context.Context, r *hyperliquid.Request, early earlin
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then a rival is not acknowledged too
 			return s.acknowledge(e)
 		}
-		return s.await(wait, t)
+		return s.awaitUnlessDropped(wait, t, ruling.AwaitEntry)
 	}, ruling.Own
 }
 
 // ruled is a verdict that is already final.
 func ruled(verdict error) gate.Ruling {
-	return gate.Ruling{Own: verdict, Await: func() error { return verdict }}
+	return gate.Ruling{Own: verdict, Await: func() error { return verdict }, AwaitEntry: func(context.Context) error { return nil }}
 }
 
 // admit returns the envelope, if it got that far, even with an error. A cancel that
@@ -177,7 +177,7 @@ func (s *Server) admit(
 		}
 		return e.WithoutPlacements(), nil
 	})
-	return e, t, gate.Ruling{Own: ruling.Own, IsAssured: ruling.IsAssured, Await: func() error {
+	return e, t, gate.Ruling{Own: ruling.Own, IsAssured: ruling.IsAssured, AwaitEntry: ruling.AwaitEntry, Await: func() error {
 		err := ruling.Await()
 		if err != nil && !inDoubt(err) && t != nil {
 			s.answers.withdraw(t)

@@ -59,6 +59,20 @@ func (s *Server) waitFor(ctx context.Context, t *ticket) ending {
 	}
 }
 
+// awaitUnlessDropped is await, but answers at once if this validator drops the request's orders.
+// A stock client sends a wallet's requests one at a time, so its cancels wait for that answer.
+func (s *Server) awaitUnlessDropped(ctx context.Context, t *ticket, awaitEntry func(context.Context) error) (*success, error) {
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(s.stopped, stop)()
+	fate := awaitEntry(waiting)
+	if fate == nil || inDoubt(fate) { // Blocks may yet decide it.
+		return s.await(ctx, t)
+	}
+	s.answers.withdraw(t)
+	return nil, s.explainRefusal(ctx, t.Envelope, fate)
+}
+
 // offerAgain is for a request that an upstream has refused, or may have lost. The observer cannot take a refusal on
 // its word, and would otherwise hold the answer for minutes. So it goes on offering the request until one has taken it.
 func (s *Server) offerAgain(ctx context.Context, e *envelope.Envelope) {
