@@ -20,11 +20,14 @@ func TestAPaymentOutlivesTheRunThatLostAFork(t *testing.T) {
 	payment := testkit.Sign(testkit.Key("ana"), 1, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: testkit.Address("bo"), Amount: unit.USD}})
 	second.Add(lanetest.Orders(2, 1))
 	second.Add(payment)
+	revocation := envelope.Action{Kind: envelope.RevokeKey, Account: &envelope.AccountAction{Address: testkit.Address("thief")}}
+	second.Add(testkit.Sign(testkit.Key("ana"), 2, envelope.Action{Kind: envelope.CancelAll}, revocation))
 	require.Equal(t, winner.Incarnation, second.Seal(2*unit.Second).Incarnation)
 
 	second.Committed(winner, lane.MaxBlockWork)
 	carried := second.Seal(3 * unit.Second).Contents.Envelopes
-	require.Len(t, carried, 1, "the order may be stale")
+	require.Len(t, carried, 2, "the order may be stale")
 	require.Equal(t, payment.Raw, carried[0].Raw)
 	require.False(t, carried[0].CancelsOnly)
+	require.False(t, carried[1].CancelsOnly, "the revocation beside a cancel")
 }

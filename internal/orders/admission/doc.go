@@ -13,11 +13,15 @@
 //     some seconds, and become urgent if their orders appear (early.go).
 //     If they repeat an urgent one, they are carried while the lane has room to spare.
 //
-// Urgent envelopes cannot grow without bound, because each needs an open order,
+// Urgent envelopes cannot grow without bound, because each claims an open order (claims.go),
 // and orders are opened only as fast as placements are admitted. Those that set
 // a switch or a protection are urgent too, at a bounded rate (safeguards.go).
 //
-// A bot may send an envelope to further validators as a backup. One without a cancel
+// An envelope that was taken whole enters a lane, or is dropped where its sender can learn of it (fate.go).
+// One with an account action is never dropped or left to another lane. If it has no order,
+// it takes its turn among the urgent ones, once its account's earlier envelopes have gone.
+//
+// A bot may send an envelope to further validators as a backup. One with only orders
 // is held back, and carried only if no other lane gets it into a block (standby.go).
 // So is the retry of a cancel, while blocks are slow (retries.go).
 //
@@ -43,9 +47,8 @@
 //
 // Cancels that may end nothing can lose their priority:
 //
-//   - By market, by client id or of everything. An account may send as many of these as it has open orders, and eight besides.
-//     Beyond that they have no priority until orders end or time passes. The exception is the first of each kind that reaches a
-//     resting order.
+//   - By market, by client id or of everything, and mass quotes. One has priority only if an order lies between it and the last
+//     of its kind that had. Of those that are kept, the newest of each kind and signer takes the place of the others.
 //   - By ID. A second cancel of the same order has no priority for some seconds, unless only the earlier one was a replacement
 //     or could lapse.
 //
@@ -73,8 +76,8 @@
 // # When a cancel is called received
 //
 // Only a committed outcome says what became of an action. A node may be lying, and a block may refuse what the node let pass.
-// For an order, "received" says only that the validator has passed the envelope on, or is keeping it because it expects another
-// validator to. A crash or a halt may yet lose it.
+// For an order, "received" says only that the envelope is in this validator's lane or another's. A crash or a halt may yet lose
+// it. For an account action other than a decree, it says that a block has taken the envelope.
 //
 // For a cancel it says more, and so do replayed and placements_shed. That goes for any envelope with a cancel, a replacement, a
 // shrink, a mass quote, or the setting of a switch or a protection in it. An honest node gives these answers only once a block

@@ -99,6 +99,7 @@ func TestAnOrderIsCalledReceivedOnlyOnceItIsInALane(t *testing.T) {
 
 		ruling := g.AdmitRecovered(trusted(t), func() (*envelope.Envelope, error) { return v.sign("ana", buy), nil })
 		equal(t, "a wallet's order", ruling.Await(), nil)
+		equal(t, "it may be acknowledged", ruling.IsAssured(t.Context()), false)
 		time.Sleep(6 * time.Second)
 		v.queue.Tick(clock())
 		equal(t, "its end", ruling.AwaitEntry(t.Context()), error(admission.ErrDropped))

@@ -13,8 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
 
-// The allowance for late cancels that may be replays is no more than what the lane takes
-// of an account's wide cancels on trust, so that it is no way to flood the lane.
+// The allowance for late cancels that may be replays is small, so that it is no way to flood the lane.
 const (
 	unsureInterval = 5 * time.Second
 	unsureBurst    = 8

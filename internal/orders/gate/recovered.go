@@ -48,8 +48,8 @@ type Ruling struct {
 	Own error // the verdict of this node alone
 	// Await returns the final verdict. At an observer that can take seconds. It must be called exactly once.
 	Await func() error
-	// IsAssured waits for the envelope's cancels, if it has any, and reports whether its sender may be told to rely on
-	// them before a block has. It may be called once Await has returned nil.
+	// IsAssured waits for the envelope as a receipt would, and reports whether its sender may be told
+	// that it was received. It may be called once Await has returned nil.
 	IsAssured func(context.Context) bool
 	// AwaitEntry waits for an envelope that was taken to enter a lane, and then returns nil. If its orders are
 	// dropped first, or the context ends, it returns what to tell the sender.
@@ -83,8 +83,9 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 			return final
 		},
 		IsAssured: func(ctx context.Context) bool {
-			assurance := g.assuranceOf(c, v)
-			return assurance.Qualify(ctx, verdict) == nil
+			assurances := []Assurance{g.assuranceOf(c, v)}
+			g.noteWaitingOrders([]candidate{c}, assurances)
+			return assurances[0].Qualify(ctx, verdict) == nil
 		},
 		AwaitEntry: func(ctx context.Context) error { return g.awaitEntry(ctx, c.Fingerprint) },
 	}

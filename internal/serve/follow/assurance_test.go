@@ -112,3 +112,15 @@ func TestABlockDoesNotAssureACancelThatItLeavesUndone(t *testing.T) {
 		require.Equal(t, admission.Doubtful, standing)
 	})
 }
+
+func TestAnObserverAsksAboutAPaymentAsAboutACancel(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		payment := envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: testkit.Address("bo"), Amount: 1}}
+		f, e := forwardAction(t, payment, func(w http.ResponseWriter, _ *http.Request) {
+			w.Write((&cancelStandings{admission.Assured}).Append(nil))
+		})
+		time.Sleep(standingsWait)
+		standing, _ := f.Standing(e.Fingerprint)
+		require.Equal(t, admission.Assured, standing)
+	})
+}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -158,4 +160,33 @@ func TestAnOrderIsNotSentIntoAStall(t *testing.T) {
 	v.post("/exchange", v.sign(ana, buy(1, 990)).json).is(http.StatusServiceUnavailable).has("code", "catching_up")
 	require.Zero(t, v.Gossiped())
 	v.trade(v.sign(ana, cancel(1))).has("status", "ok")
+}
+
+// A droppingLane takes orders, and keeps them waiting until it is told to drop them.
+type droppingLane struct {
+	*chain
+	gate.HeldLane // for the methods that an order does not need
+	fate          *watch.Value[error]
+}
+
+func (l droppingLane) Lane() gate.HeldLane                { return l }
+func (l droppingLane) Lock()                              {}
+func (l droppingLane) Unlock()                            {}
+func (l droppingLane) Admits(*envelope.Envelope) error    { return nil }
+func (l droppingLane) Publish(e *envelope.Envelope) error { return l.chain.Publish(e) }
+
+func (l droppingLane) Fate(unit.Fingerprint) (<-chan struct{}, error) {
+	fate, changed := l.fate.Watch()
+	return changed, fate
+}
+
+// Bug 3041. No block comes, so nothing else could end the wait.
+func TestAnOrderThatItsValidatorDropsIsAnsweredAtOnce(t *testing.T) {
+	c := newChain(t)
+	lane := droppingLane{chain: c, fate: watch.New[error](admission.ErrWaiting)}
+	v := c.serveAs(lane)
+	answer := v.send(v.sign(ana, buy(1, 990)))
+	lane.fate.Store(admission.ErrDropped)
+	require.Contains(t, (<-answer).has("code", "overloaded").text, "never passed it on")
+	v.holdsNothing()
 }
