@@ -77,7 +77,7 @@ func TestAnOrderIsDroppedOnTimeThoughTheLaneIsStuck(t *testing.T) {
 	e := r.envelope(1, place)
 	require.NoError(t, r.Offer(e, r.now))
 	require.Equal(t, ErrWaiting, r.Fate(e.Fingerprint))
-	r.now += maxPlacementWait + tick
+	r.now += MaxPlacementWait + tick
 	r.Tick(r.now)
 	require.Equal(t, ErrDropped, r.Fate(e.Fingerprint))
 	r.hear(e)

@@ -12,7 +12,7 @@ const (
 	longestBurst = 8 * unit.Second
 	calmTime     = 5 * unit.Second
 
-	// burstDebt is how much of its share a patient lane may owe. It can carry that within maxPlacementWait, even if the share stays as it is.
+	// burstDebt is how much of its share a patient lane may owe. It can carry that within MaxPlacementWait, even if the share stays as it is.
 	burstDebt = 4 * unit.Second
 )
 

@@ -16,7 +16,7 @@ func TestAPaymentThatWasTakenIsCarriedHoweverLongItWaits(t *testing.T) {
 	payment := r.envelope(1, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Amount: unit.USD}})
 	require.NoError(t, r.Offer(order, r.now))
 	require.NoError(t, r.Offer(payment, r.now))
-	r.now += 2 * maxPlacementWait
+	r.now += 2 * MaxPlacementWait
 	r.SetTerms(Terms{Rate: rate, CutTime: r.now, CancelOnly: true})
 	r.wait(unit.Second)
 	require.True(t, r.hasCarried(payment))
@@ -32,7 +32,7 @@ func TestAPaymentIsNeitherHeldAsABackupNorDroppedWithAnOrder(t *testing.T) {
 
 	mixed := r.envelope(1, transfer, take)
 	require.NoError(t, r.Offer(mixed, r.now))
-	r.now += 2 * maxPlacementWait
+	r.now += 2 * MaxPlacementWait
 	r.wait(tick)
 	require.Contains(t, r.carried, mixed)
 
@@ -55,7 +55,7 @@ func TestAPaymentPassesOtherAccountsCancelsButNotItsOwnOrders(t *testing.T) {
 	require.NoError(t, r.offer(revocation))
 	require.True(t, r.hasCarried(revocation))
 	require.False(t, r.hasCarried(behindIt))
-	r.wait(maxPlacementWait + unit.Second)
+	r.wait(MaxPlacementWait + unit.Second)
 	require.True(t, r.hasCarried(behindIt))
 }
 
@@ -65,4 +65,16 @@ func TestAnAccountActionOutlivesAStateSync(t *testing.T) {
 	require.NoError(t, r.Offer(e, r.now))
 	r.jump()
 	require.Equal(t, []*envelope.Envelope{e}, r.carried)
+}
+
+// Bug 4105.
+func TestATopUpOfMarginDoesNotWaitForSilentValidators(t *testing.T) {
+	r := newRig(t)
+	r.HeardQuorum(r.now, r.now)
+	r.halt()
+	r.wait(2 * unit.Second)
+	topUp := r.envelope(1, envelope.Action{Kind: envelope.MoveMargin, Account: &envelope.AccountAction{Amount: unit.USD}})
+	require.NoError(t, r.offer(r.envelope(1, take)))
+	require.NoError(t, r.offer(topUp))
+	require.Equal(t, []*envelope.Envelope{topUp}, r.carried)
 }

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A placement that has waited here for maxPlacementWait is dropped. Its owner may have
+	// MaxPlacementWait is how long a placement may wait here before it is dropped. Its owner may have
 	// sent the cancel to another validator, which knows of no such order.
-	maxPlacementWait = 5 * unit.Second
+	MaxPlacementWait = 5 * unit.Second
 
 	// maxCancelWait is how long urgent envelopes may wait before the lane reports that they are backed up.
 	maxCancelWait = 400 * unit.Millisecond
@@ -240,7 +240,8 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	w.behind = q.allowance.taken
 	q.allowance.take(w.Envelope)
 	q.window.take(w.Envelope)
-	if takesTurns(w.Envelope) && !q.ordinary.hasAccount(w.Account) {
+	mustPassItsOrders := protectsAccount(w.Envelope) && q.holdsOrders(now) // Liquidations do not wait.
+	if takesTurns(w.Envelope) && !q.ordinary.hasAccount(w.Account) || mustPassItsOrders {
 		q.giveTurn(w, now)
 	} else {
 		q.ordinary.push(w)
@@ -282,7 +283,7 @@ func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
 // review returns as much of an envelope as is still worth carrying after its wait, and marks that as carried.
 // It returns nil if that is nothing.
 func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
-	isStale := now-w.since > maxPlacementWait || q.closedTo(w.Envelope, now) != nil
+	isStale := now-w.since > MaxPlacementWait || q.closedTo(w.Envelope, now) != nil
 	if isStale && !q.shedStale(&w, now) {
 		return nil
 	}
@@ -311,9 +312,9 @@ func (q *Queue) shedStale(w *waiting, now unit.Time) bool {
 	return false
 }
 
-// reviewOrdinary ends the wait of the ordinary envelopes that have had maxPlacementWait of it.
+// reviewOrdinary ends the wait of the ordinary envelopes that have had MaxPlacementWait of it.
 func (q *Queue) reviewOrdinary(now unit.Time) {
-	for !q.ordinary.empty() && now-q.ordinary.front().since > maxPlacementWait {
+	for !q.ordinary.empty() && now-q.ordinary.front().since > MaxPlacementWait {
 		if w := q.ordinary.pop(); q.shedStale(&w, now) {
 			q.giveTurn(w, now)
 		} else {

@@ -247,7 +247,7 @@ func TestACancelThatComesBeforeItsOrderIsCarriedWhenTheOrderAppears(t *testing.T
 		after   unit.Time
 		carried bool
 	}{
-		{"that waited at another validator", false, maxPlacementWait, true},
+		{"that waited at another validator", false, MaxPlacementWait, true},
 		{"that is heard of only after a halt", true, 20 * unit.Second, true},
 		{"that was in a lane that was cut off", false, 20 * unit.Second, true},
 		{"that comes when no block would take it", false, 40 * unit.Second, false},

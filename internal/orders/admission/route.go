@@ -251,9 +251,10 @@ func (q *Queue) holdsOrders(now unit.Time) bool {
 }
 
 // takesTurns reports whether e has account actions and no order. It then waits only for its account's earlier envelopes, and for its turn.
-func takesTurns(e *envelope.Envelope) bool { return e.HasAccountAction() && !placesOrders(e) }
+func takesTurns(e *envelope.Envelope) bool { return e.HasAccountAction() && !PlacesOrders(e) }
 
-func placesOrders(e *envelope.Envelope) bool {
+// PlacesOrders reports whether e has an order, even one that is left out.
+func PlacesOrders(e *envelope.Envelope) bool {
 	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Place })
 }
 

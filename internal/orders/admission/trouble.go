@@ -189,10 +189,10 @@ func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
 	signed := w.SignedAt()
 	fromTrouble := signed <= t.until && now-signed > maxTroubleAge
 	fromCancelOnly := signed <= max(t.cancelOnlyUntil, t.firstTick) && now-signed > maxCancelOnlyAge
-	if !fromTrouble && !fromCancelOnly && now-w.since <= maxPlacementWait {
+	if !fromTrouble && !fromCancelOnly && now-w.since <= MaxPlacementWait {
 		return false
 	}
-	return placesOrders(w.Envelope)
+	return PlacesOrders(w.Envelope)
 }
 
 func (q *Queue) noteDeafness(now unit.Time) {

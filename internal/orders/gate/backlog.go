@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
@@ -24,7 +24,7 @@ func shedBacklog(candidates []candidate) []candidate {
 	for i := range candidates {
 		c := &candidates[i]
 		switch {
-		case !c.isBacklog || !slices.ContainsFunc(c.Actions, isPlacement):
+		case !c.isBacklog || !admission.PlacesOrders(c.Envelope):
 		case c.HasCancel():
 			c.Envelope = c.WithoutPlacements()
 		case !c.onlyCloses:
@@ -33,5 +33,3 @@ func shedBacklog(candidates []candidate) []candidate {
 	}
 	return slices.DeleteFunc(candidates, candidate.refused)
 }
-
-func isPlacement(a envelope.Action) bool { return a.Kind == envelope.Place }

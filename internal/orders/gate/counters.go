@@ -1,7 +1,7 @@
 package gate
 
 // A wallet may take its nonces from a counter, which falls minutes behind the clock. Such a nonce says nothing of when its
-// request was made, so the request is dated by the node's own clock. Only the wallet's highest nonce tells it from a replay.
+// request was made, so the request is dated by when this node first read it. Only the wallet's highest nonce tells it from a replay.
 // No block depends on either: a wrong guess only charges another allowance, or changes what the lane sheds.
 
 import (
@@ -14,35 +14,47 @@ import (
 // overtakenBy is how far below its wallet's highest nonce a request can be, and still be taken for a new one.
 const overtakenBy = 64
 
+// A counter is a wallet's highest nonce, and when that first came. No request up to it was signed any later.
+type counter struct {
+	highest uint64
+	came    unit.Time
+}
+
 // counters belong to the gate's lock.
 type counters struct {
-	highest *simplelru.LRU[unit.Address, uint64] // by signer
+	bySigner *simplelru.LRU[unit.Address, counter]
 }
 
 func newCounters() counters {
-	highest, _ := simplelru.NewLRU[unit.Address, uint64](limitedAccounts, nil) // fails only for a size below 1
-	return counters{highest}
+	bySigner, _ := simplelru.NewLRU[unit.Address, counter](limitedAccounts, nil) // fails only for a size below 1
+	return counters{bySigner}
 }
 
-// date returns a candidate that is dated now, if it may be the next request of a counter. It changes nothing.
+// after is the counter of c's wallet once c has come.
+func (all counters) after(c candidate, now unit.Time) counter {
+	if last, isKnown := all.bySigner.Peek(c.Signer); isKnown && c.Request.Nonce <= last.highest {
+		return last
+	}
+	return counter{c.Request.Nonce, now}
+}
+
+// date returns a candidate with its date, if it may be a counter's next request. It changes nothing.
 func (all counters) date(c candidate, state *ledger.State, now unit.Time) candidate {
 	if !state.MayBeLate(&c.Seal) {
 		return c
 	}
-	highest, _ := all.highest.Peek(c.Signer)
-	if c.isCountersNext = c.Request.Nonce+overtakenBy >= highest; c.isCountersNext {
+	next := all.after(c, now)
+	if c.isCountersNext = c.Request.Nonce+overtakenBy >= next.highest; c.isCountersNext {
 		dated := *c.Envelope
-		dated.Signed = now
+		dated.Signed = next.came
 		c.Envelope = &dated
 	}
 	return c
 }
 
-// follow dates a candidate whose signature is good, and notes its nonce.
-func (all counters) follow(c candidate, state *ledger.State, now unit.Time) candidate {
-	if c = all.date(c, state, now); c.Request != nil {
-		highest, _ := all.highest.Peek(c.Signer)
-		all.highest.Add(c.Signer, max(highest, c.Request.Nonce))
+// note follows the coming of a candidate whose signature is good, whatever becomes of it.
+func (all counters) note(c candidate, now unit.Time) {
+	if c.Request != nil {
+		all.bySigner.Add(c.Signer, all.after(c, now))
 	}
-	return c
 }

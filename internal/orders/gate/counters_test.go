@@ -120,3 +120,23 @@ func TestACountersForwardedOrderAfterAHaltIsNotTakenToBeHeldUp(t *testing.T) {
 		require.NoError(r.t, r.gate.AdmitForwarded(trusted(r.t), []Arrival{{Raw: next.Raw}})[0])
 	})
 }
+
+// Bug 4125.
+func TestACopyOfARequestIsAsOldAsTheFirst(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		began, key := unit.TimeOf(time.Now()), testkit.Wallet("bot")
+		order := testkit.Request(r.state.Genesis(), key, key.Address(), unit.ID(began), nil, walletsBuy)
+		r.gate = New(afterHalt{r.validator, began + 15*unit.Second})
+		for range 4 {
+			time.Sleep(10 * time.Second)
+			require.Error(r.t, r.gate.AdmitForwarded(trusted(r.t), []Arrival{{Raw: order.Raw}})[0])
+		}
+	})
+}
+
+func (v afterHalt) Publish(e *envelope.Envelope) error {
+	if err := v.Admits(e); err != nil {
+		return err
+	}
+	return v.validator.Publish(e)
+}

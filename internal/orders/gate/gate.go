@@ -241,6 +241,9 @@ func (g *Gate) checkRoom(c candidate, state *ledger.State, now unit.Time) error 
 			return err
 		}
 	}
+	if c.Signed == now && now-c.Nonce.Time() > unit.Second {
+		return nil // Its coming must be noted, or a copy that came after the trouble would pass for new.
+	}
 	return g.publisher.Admits(c.Envelope)
 }
 
@@ -302,7 +305,8 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 		return err
 	}
 	now := time.Now()
-	c = g.credit(g.counters.follow(c, v.state, unit.TimeOf(now)))
+	g.counters.note(c, unit.TimeOf(now))
+	c = g.credit(g.counters.date(c, v.state, unit.TimeOf(now)))
 	allowance, replaysSpendIt := g.allowanceFor(c, v.state, now)
 	if replaysSpendIt && !c.cancelsPaid && !allowance.coversCancels(c, now) {
 		c.cancelsPaid = g.lateReserve.pays(ctx, max(c.cancels, 1), now)

@@ -108,5 +108,10 @@ func (g *Gate) recoverCandidate(
 	}
 	c, err := v.narrow(newCandidate(e, v.state, unit.TimeOf(time.Now()), verdict))
 	c.doubted = doubted
+	if err != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.counters.note(c, unit.TimeOf(time.Now()))
+	}
 	return c, err
 }

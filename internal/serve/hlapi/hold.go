@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -74,8 +75,14 @@ func (s *Server) awaitUnlessDropped(ctx context.Context, t *ticket, awaitEntry f
 }
 
 // offerAgain is for a request that an upstream has refused, or may have lost. The observer cannot take a refusal on
-// its word, and would otherwise hold the answer for minutes. So it goes on offering the request until one has taken it.
+// its word, and would otherwise hold the answer for minutes. So it goes on offering the request until one has taken it,
+// but an order only for as long as it could wait at a validator. An upstream cannot tell the age of a counter's.
 func (s *Server) offerAgain(ctx context.Context, e *envelope.Envelope) {
+	if admission.PlacesOrders(e) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, admission.MaxPlacementWait.Duration())
+		defer cancel()
+	}
 	for pause := 1; watch.Sleep(ctx, time.Duration(pause)*s.times.suspect) == nil; pause = min(2*pause, longestPause) {
 		verdict := s.Port.Admit(ctx, func() (*envelope.Envelope, error) { return e, nil }).Await()
 		if !inDoubt(verdict) && !refusal.CodeOf(verdict).Retryable() {

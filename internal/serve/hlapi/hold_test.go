@@ -187,6 +187,6 @@ func TestAnOrderThatItsValidatorDropsIsAnsweredAtOnce(t *testing.T) {
 	v := c.serveAs(lane)
 	answer := v.send(v.sign(ana, buy(1, 990)))
 	lane.fate.Store(admission.ErrDropped)
-	require.Contains(t, (<-answer).has("code", "overloaded").text, "never passed it on")
+	require.Contains(t, (<-answer).has("code", "overloaded").at("response"), "never passed it on")
 	v.holdsNothing()
 }
