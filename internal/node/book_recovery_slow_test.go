@@ -148,7 +148,7 @@ func restartAroundTheOnlyBook(t *testing.T, returning int, fate booksFate) {
 	await(t, "prices", apis[keeper].GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height > 10 })
 	signed := testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), quote)
 	await(t, "a receipt", apis[keeper].Submit, &pb.SubmitRequest{Envelopes: [][]byte{signed.Raw}},
-		func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
+		func(r *pb.SubmitResponse) bool { return isReceived(r.Receipts[0]) })
 	for _, api := range apis {
 		await(t, "the quote", api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.BookOrders == 1 })
 	}

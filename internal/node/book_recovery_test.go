@@ -90,7 +90,7 @@ func TestTheBookSurvivesACrashOfItsOnlyHonestWitness(t *testing.T) {
 		quote := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 100, Expiry: 10_000})
 		e := testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), quote)
 		request := &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}}
-		await(t, "a receipt", apis[v].Submit, request, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
+		await(t, "a receipt", apis[v].Submit, request, func(r *pb.SubmitResponse) bool { return isReceived(r.Receipts[0]) })
 	}
 	awaitOrders := func(v int, orders uint64) {
 		await(t, "the book", apis[v].GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {

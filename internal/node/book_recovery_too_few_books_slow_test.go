@@ -43,7 +43,7 @@ func restartBesideOneDown(t *testing.T, fate booksFate) {
 			}
 			quote := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 100, Expiry: 10_000})
 			request := &pb.SubmitRequest{Envelopes: [][]byte{testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), quote).Raw}}
-			await(t, "a receipt", apis[0].Submit, request, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
+			await(t, "a receipt", apis[0].Submit, request, func(r *pb.SubmitResponse) bool { return isReceived(r.Receipts[0]) })
 			for _, api := range apis {
 				await(t, "the quote", api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.BookOrders == 1 && s.Height > 30 })
 			}

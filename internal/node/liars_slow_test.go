@@ -245,7 +245,7 @@ func dripABlock(t *testing.T, drips bool) {
 	}
 	quote := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 100, Expiry: 100_000})
 	request := &pb.SubmitRequest{Envelopes: [][]byte{testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), quote).Raw}}
-	await(t, "a receipt", apis[watched].Submit, request, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
+	await(t, "a receipt", apis[watched].Submit, request, func(r *pb.SubmitResponse) bool { return isReceived(r.Receipts[0]) })
 	for _, v := range honest {
 		status(v, func(s *pb.GetStatusResponse) bool { return s.BookOrders == 1 })
 	}

@@ -51,7 +51,7 @@ func TestReplacingDisksOneAtATimeLosesNoCommittedBlock(t *testing.T) {
 			order.Side = unit.Buy
 			buy := testkit.Sign(testkit.Key("ben"), now, testkit.Place(order))
 			await(t, "receipts", apis[0].Submit, &pb.SubmitRequest{Envelopes: [][]byte{sell.Raw, buy.Raw}}, func(r *pb.SubmitResponse) bool {
-				return r.Receipts[0].Received && r.Receipts[1].Received
+				return isReceived(r.Receipts[0]) && isReceived(r.Receipts[1])
 			})
 			var fill *pb.Fill
 			await(t, "the fill", apis[0].ListFills, &pb.FillsRequest{From: &pb.Cursor{Height: 1}}, func(r *pb.ListFillsResponse) bool {

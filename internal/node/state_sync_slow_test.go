@@ -256,7 +256,7 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 		for range envelopes {
 			e := testkit.Sign(testkit.Key(trader), unit.ID(unit.TimeOf(time.Now())), actions...)
 			await(t, "a receipt", apis[0].Submit, &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}},
-				func(a *pb.SubmitResponse) bool { return a.Receipts[0].Received })
+				func(a *pb.SubmitResponse) bool { return isReceived(a.Receipts[0]) })
 			time.Sleep(time.Millisecond)
 		}
 	}
