@@ -36,7 +36,7 @@ func warnOfOperatorKeys(out io.Writer, home string) {
 
 func warnOfHome(out io.Writer, h *config.Home) {
 	warnOfOperatorKeys(out, h.Dir)
-	if !h.Config.IsObserver() && len(h.Config.Prices.Sources) == 0 {
+	if !h.IsSigner && !h.Config.IsObserver() && len(h.Config.Prices.Sources) == 0 {
 		fmt.Fprintln(out, "Warning:    there is no price source, so this validator reports no price")
 	}
 	if err := checkSteps(h.Genesis); err != nil {

@@ -35,7 +35,7 @@ With --keys it has the node's secret keys and its config instead. It never has a
 record of signatures.`,
 		Args: usage.Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			home, err := config.Load(dir)
+			home, err := config.LoadEither(dir)
 			if err != nil {
 				return err
 			}
@@ -207,7 +207,7 @@ func restoreKeys(cmd *cobra.Command, dir, source string, flags restoreFlags) (er
 	if len(r.LeftOut) > 0 {
 		fmt.Fprintf(out, "It also has %s, which is not restored: an operator's key stays off the node, and out of its backups.\n", strings.Join(r.LeftOut, ", "))
 	}
-	if !r.Home.Config.IsObserver() {
+	if !r.Home.IsSigner && !r.Home.Config.IsObserver() {
 		fmt.Fprintln(out, "The validator will have no record of signatures, and will ask its peers what it may sign. Its old machine must be off.")
 	}
 	if flags.check {

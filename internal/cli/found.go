@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -87,7 +88,11 @@ func (f *enrolFlags) run(out io.Writer) error {
 	fmt.Fprintln(out, "Publish the card itself only when every operator has published a hash.")
 	fmt.Fprintln(out, "Back up the .key files: they cannot be replaced.")
 	if f.operatorKey == "" {
-		fmt.Fprintf(out, "Move %s to an offline machine. It signs decrees, and the validator does not use it.\n", config.OperatorKeyBeside(f.home))
+		made := filepath.Join(f.home, config.OperatorKeyFile)
+		if _, err := os.Lstat(made); err != nil {
+			made = config.OperatorKeyBeside(f.home)
+		}
+		fmt.Fprintf(out, "Move %s to an offline machine. It signs decrees, and the validator does not use it.\n", made)
 	}
 	return nil
 }

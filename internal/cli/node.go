@@ -60,20 +60,30 @@ func nodeCommand() *cobra.Command {
 	return usage.Tethered(cmd)
 }
 
-func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error {
+// configOf is the node that a start would run on a home. It changes nothing.
+func configOf(home *config.Home, logger *slog.Logger) (node.Config, error) {
 	if folder := home.Settings().SecondMark; folder != "" {
 		if err := signrecord.CheckSecondDevice(folder, home.Dir); err != nil {
-			return fmt.Errorf("%w: second_mark: %w", config.ErrInvalid, err)
+			return node.Config{}, fmt.Errorf("%w: second_mark: %w", config.ErrInvalid, err)
 		}
 	}
-	slog.SetDefault(logger) // so that no library writes in another format
-	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
-	err := node.Run(ctx, node.Config{
+	return node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey, RemoteKey: home.RemoteKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
 		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow, ReloadPeers: home.Reload, DiskUsage: vfs.Default.GetDiskUsage,
-		ACMEFolder: filepath.Join(home.Dir, config.ACMEFolder), Service: service.Connect(ctx, logger), Lull: collector.Lull,
-	})
+		ACMEFolder: filepath.Join(home.Dir, config.ACMEFolder), Lull: collector.Lull,
+	}, nil
+}
+
+func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error {
+	cfg, err := configOf(home, logger)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(logger) // so that no library writes in another format
+	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
+	cfg.Service = service.Connect(ctx, logger)
+	err = node.Run(ctx, cfg)
 	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
 		err = missing // It does not matter which part found that out.
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"time"
@@ -16,11 +17,10 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/internal/node/datadir"
-	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
-	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -43,25 +43,17 @@ func checkCommand() *cobra.Command {
 	var dir, genesisFile string
 	cmd := &cobra.Command{
 		Use: "check --home DIR | --genesis FILE", Short: "Check a home folder as a start would, or print a genesis's hash",
-		Long: "Check a home folder's config, genesis, keys, TLS certificate, cold store's credentials, and the format and network of its data. It changes nothing, so the validator may be running.",
+		Long: "Run the checks with which a start begins: of the config, genesis, keys, second mark, TLS certificate and cold store's credentials,\nand of the format and network of the data. It also takes a remote signer's folder. It changes nothing, so the node may be running.",
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if genesisFile != "" {
 				return checkGenesis(cmd, genesisFile)
 			}
-			home, err := config.Load(dir)
+			home, err := config.LoadEither(dir)
 			if err != nil {
 				return err
 			}
-			if settings := home.Settings().API; settings.TLSCertificate != "" {
-				if _, err := api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {
-					return fmt.Errorf("%w: api.tls_certificate: %w", config.ErrInvalid, err)
-				}
-			}
-			if _, err := home.Settings().Store.Backend(); err != nil { // which dials nothing
-				return err
-			}
-			if err := datadir.Folder(home.DataDir()).Check(manifest.LabelOf(home.Genesis, "")); err != nil {
+			if err := checkStart(home); err != nil {
 				return err
 			}
 			describeHome(cmd.OutOrStdout(), home)
@@ -72,6 +64,19 @@ func checkCommand() *cobra.Command {
 	homeFlag(cmd, &dir)
 	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check only this genesis `FILE`, as for a new network, and print its hash")
 	return cmd
+}
+
+// checkStart fails as the start of a folder's node or signer would.
+func checkStart(home *config.Home) error {
+	if home.IsSigner {
+		_, err := signrecord.Read(home.Record(), home.Genesis.ChainID)
+		return err
+	}
+	cfg, err := configOf(home, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	return node.Check(cfg)
 }
 
 func checkGenesis(cmd *cobra.Command, path string) error {
@@ -94,6 +99,10 @@ func checkGenesis(cmd *cobra.Command, path string) error {
 
 func describeHome(out io.Writer, h *config.Home) {
 	g := h.Genesis
+	if h.IsSigner {
+		fmt.Fprintf(out, "%s is in order. It is the remote signer of the key %v, on %s (genesis %v).\n", h.Dir, signature.KeyOf(h.Key), g.ChainID, g.Hash())
+		return
+	}
 	defer describeUpgrade(out, g.Upgrade)
 	if h.Config.IsObserver() {
 		fmt.Fprintf(out, "%s is in order. It is an observer with the key %v, on %s (genesis %v).\n",

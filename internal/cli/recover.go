@@ -38,7 +38,7 @@ was a later block, its confirmed fills are reverted. Follow docs/operating/runbo
 			if goesAhead && (!given("height") || root == "" || forgets) {
 				return fmt.Errorf("%w: a go-ahead names both --height and --root, and has no --forget", usage.Err)
 			}
-			home, err := config.Load(dir)
+			home, err := config.LoadEither(dir)
 			if err != nil {
 				return err
 			}
@@ -47,6 +47,9 @@ was a later block, its confirmed fills are reverted. Follow docs/operating/runbo
 			}
 			if forgets {
 				return forget(cmd.OutOrStdout(), home)
+			}
+			if home.IsSigner {
+				return fmt.Errorf("%w: this is a remote signer's folder, which takes only --forget: run the rest on its validator's", usage.Err)
 			}
 			validator := node.Config{Settings: home.Settings(), Dir: home.DataDir()}.Operator()
 			if r, err := health.Fetch(cmd.Context(), validator.Admin); err == nil && (ownStatus{home: dir}).isOfAnotherNode(&r) {
@@ -58,6 +61,9 @@ was a later block, its confirmed fills are reverted. Follow docs/operating/runbo
 					return fmt.Errorf("%w: %w", errNotReady, err)
 				}
 				fmt.Fprint(cmd.OutOrStdout(), restart.Advise(dir, &report, found))
+				if home.Config.Signer.Listen != "" && report.Ledger.SignedAt > 0 {
+					fmt.Fprintln(cmd.OutOrStdout(), "\nStop its remote signer too, and run that on the signer's folder as well. Otherwise the signer hands its record back.")
+				}
 				return nil
 			}
 			err = validator.Give(cmd.Context(), restart.GoAhead{Height: unit.Height(height), Root: root, GivenUpTo: unit.Height(givenUpTo), GivesUpStore: givesUpStore})

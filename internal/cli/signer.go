@@ -12,9 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/consensus/remotesigner"
-	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
 func signerCommand() *cobra.Command {
@@ -31,22 +29,14 @@ one's signer.listen, and over TCP signs only for the node key that genesis names
 			if err != nil {
 				return err
 			}
-			g, err := config.ReadGenesis(filepath.Join(dir, config.GenesisFile))
-			if err != nil {
-				return err
-			}
-			key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
-			if err != nil {
-				return err
-			}
-			nodeKey, err := config.NodeKeyFor(dir, g, signature.KeyOf(key))
+			home, nodeKey, err := config.LoadSigner(dir)
 			if err != nil {
 				return err
 			}
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return remotesigner.Serve(cmd.Context(), remotesigner.ServeConfig{
-				Address: address, ChainID: g.ChainID, Key: key, NodeKey: nodeKey,
-				Record: filepath.Join(dir, signrecord.FileName), Logger: logger, Service: service.Connect(cmd.Context(), logger),
+				Address: address, ChainID: home.Genesis.ChainID, Key: home.Key, NodeKey: nodeKey,
+				Record: home.Record(), Logger: logger, Service: service.Connect(cmd.Context(), logger),
 			})
 		},
 	}

@@ -165,7 +165,7 @@ type node struct {
 // Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cmp.Or(cfg.data().Check(cfg.label()), cfg.openColdStore(), cfg.openCertificate()); err != nil {
+	if err := cfg.prepareStart(); err != nil {
 		return err
 	}
 	cfg.lookout = new(engine.Lookout)

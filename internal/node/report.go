@@ -48,7 +48,7 @@ func (n *node) readiness() health.Report {
 	for _, v := range progress.GoneAhead {
 		r.Ledger.GoneAhead = append(r.Ledger.GoneAhead, n.sitting()[v].Name)
 	}
-	r.Ledger.SignerRefuses = progress.SignerRefuses
+	r.Ledger.SignerRefuses, r.Ledger.Listening = progress.SignerRefuses, progress.IsListening
 	for _, peer := range progress.Unheard {
 		r.Ledger.Unheard = append(r.Ledger.Unheard, n.sitting()[peer].Name)
 	}

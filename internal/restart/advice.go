@@ -63,6 +63,8 @@ func Advise(home string, r *health.Report, found []Finding) string {
 	case l.SignedAt > 0 || l.Proven > l.Height:
 		line("Next:", "blocks up to %d were decided, and it waits for a peer that has them. If none has, restore a backup.", max(l.Proven, max(l.SignedAt, 1)-1))
 		line("", "To give them up, all operators stop their validators, and each then runs:\n\n  %s --forget", command)
+	case l.AwaitsSeat:
+		line("Next:", "nothing here: its seat has not begun, so its go-ahead would count for nothing")
 	case l.AwaitsGoAheads:
 		line("Next:", "nothing here: it waits for the other operators")
 	case !l.AllInDoubt && l.Shown == 0 && len(l.Unheard) == 0:

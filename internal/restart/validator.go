@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/mailbox"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
+	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -96,14 +97,22 @@ func (v Validator) Survey(ctx context.Context) (r health.Report, found []Finding
 	return r, found, nil
 }
 
+// awaitReport returns once the validator has started, and its running peers have had time to answer it.
 func (v Validator) awaitReport(ctx context.Context) (r health.Report, err error) {
 	for deadline := time.Now().Add(patience); ; {
 		if r, err = health.Fetch(ctx, v.Admin); err != nil {
 			return r, fmt.Errorf("the validator must be running: %w", err)
 		}
 		hasLooked := !r.Storage.HasStore || r.Storage.Surveyed || r.Storage.Unchecked
-		if r.Started && hasLooked || time.Now().After(deadline) || watch.Sleep(ctx, patience/50) != nil {
+		isOverdue := time.Now().After(deadline)
+		if r.Ledger.Listening && time.Now().After(deadline.Add(2*signguard.PeersWait)) {
+			return r, errors.New("the validator keeps starting again, and has not heard its peers: see its log")
+		}
+		if !r.Ledger.Listening && (r.Started && hasLooked || isOverdue) {
 			break
+		}
+		if err := watch.Sleep(ctx, patience/50); err != nil {
+			return r, err
 		}
 	}
 	if !r.Started {

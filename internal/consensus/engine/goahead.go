@@ -121,8 +121,8 @@ func (p *statusPoll) hearGoAheads(heard []goAhead) {
 }
 
 // hashOf returns nil for the genesis. A restored engine may have only the commit of its newest block.
-func (p *statusPoll) hashOf(height int64) []byte {
-	if commit := p.blocks.LoadSeenCommit(height); commit != nil {
+func (n pollNeeds) hashOf(height int64) []byte {
+	if commit := n.blocks.LoadSeenCommit(height); commit != nil {
 		return commit.BlockID.Hash
 	}
 	return nil

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/signguard"
@@ -40,6 +42,7 @@ func (r *relearner) restart() {
 	}
 	r.signer = signer
 	r.poll = newStatusPoll(r.cfg, 0, 8, signer.recorded(), pollNeeds{
+		blocks:      store.NewBlockStore(dbm.NewMemDB()),
 		seen:        newSeenVotes(nil, signguard.PeerPowers{}),
 		isPolka:     func(*cmtproto.Commit) bool { return true },
 		forward:     func(*cmtproto.Commit) {},

@@ -22,6 +22,8 @@ type Progress struct {
 	AwaitsGoAheads bool
 	// IsInDoubt is that of Engine.
 	IsInDoubt bool
+	// IsListening says that it is in doubt, and that running peers and observers have not yet had time to show later blocks.
+	IsListening bool
 	// GoneAhead lists the validators that have a go-ahead for its newest block. Backing is their power and that of the intact, during a doubt or a restart.
 	GoneAhead []int
 	Backing   int64

@@ -67,10 +67,8 @@ func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
 	if err := record.UseWith(cfg.seating().at(1)[self].PubKey, signrecord.Node); err != nil {
 		return nil, err
 	}
-	if cfg.SecondMark != "" {
-		if err := record.UseSecondMark(cfg.SecondMark); err != nil {
-			return nil, fmt.Errorf("the second mark: %w", err)
-		}
+	if err := record.UseSecondMark(cfg.SecondMark); err != nil {
+		return nil, fmt.Errorf("the second mark: %w", err)
 	}
 	if record.Unmarkable != nil {
 		cfg.Logger.Warn("every restart will count as a reboot: set "+signrecord.RuntimeDirVariable+" to a private folder in memory",

@@ -113,6 +113,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 
 		SeatsMayChange: cfg.Charters != nil,
 		Timelines:      cfg.Timelines,
+		HashOf:         needs.hashOf,
 	}
 	p := &statusPoll{
 		pollNeeds: needs,
@@ -132,7 +133,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 	p.lastDecided = cfg.LastDecided
 	p.goAheads = goAheads{cfg.ChainID, unit.Validator(self), cfg.Key, cfg.Validators, map[unit.Validator]goAhead{}}
 	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
-	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted, UndecidedFrom: record.UndecidedFrom}
+	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo, Rebooted: record.Rebooted, GoAhead: record.GoAhead}
 	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
 	return p
@@ -576,7 +577,7 @@ func (p *statusPoll) progress() Progress {
 	progress := Progress{Current: p.status.Current(time.Now()), Proven: uint64(p.status.Proven())}
 	progress.AwaitsPast = p.guard.HoldsBack()
 	progress.AwaitsGoAheads = !progress.Current && p.guard.AwaitsGoAheads()
-	progress.IsInDoubt = p.guard.MayHaveForgotten()
+	progress.IsInDoubt, progress.IsListening = p.guard.MayHaveForgotten(), p.guard.IsListening(time.Now())
 	if progress.GoneAhead = p.guard.GoneAhead(time.Now()); progress.IsInDoubt || len(progress.GoneAhead) > 0 {
 		progress.Backing = p.guard.Backing(time.Now())
 	}

@@ -104,11 +104,12 @@
 // nothing below it. That is not rule 4, since the block may have been given up: a go-ahead overrides it. An intact
 // validator takes no notice, unless the commit has a signature of its own that its record lacks.
 //
-// A lower block counts too, if it is of a later timeline. A go-ahead gives that up only until the process ends.
+// A lower block counts too, if it is of a later timeline.
 //
 // # Rule 10: operators restart the chain by a certificate, which begins a timeline
 //
 // A go-ahead is an operator's word that its validator's newest block is the one to go on from. It makes nobody intact.
+// The record names that block by its hash, and a start on data that lacks it drops the word.
 // While it stands, the validator signs it for its peers. A certificate is a quorum, each of which has signed a go-ahead for
 // that block or is intact at it. With a certificate, and only with its own go-ahead, a validator in doubt signs by rule 3.
 //

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // LongStall is how long a height stays open before a validator that sees an intact quorum votes for an opening block
@@ -41,15 +44,35 @@ func (g *Guard) GoAhead(height, givenUpTo int64) error {
 	case g.Disk() == Intact:
 		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	default:
-		g.undecidedFrom, g.givenUpTo = max(g.undecidedFrom, last+1), max(g.givenUpTo, givenUpTo)
+		g.word = signrecord.GoAhead{IsGiven: true, Height: height, Hash: g.hashOf(height), GivenUpTo: max(g.word.GivenUpTo, givenUpTo)}
 		return nil
 	}
+}
+
+// recallGoAhead keeps a recorded word only if the validator still has the block for which it was given.
+func (g *Guard) recallGoAhead(word signrecord.GoAhead) {
+	if word.IsGiven && word.Hash == g.hashOf(word.Height) {
+		g.word = word
+	}
+}
+
+func (g *Guard) hashOf(height int64) (hash unit.Hash) {
+	if g.cfg.HashOf != nil {
+		copy(hash[:], g.cfg.HashOf(height))
+	}
+	return hash
+}
+
+// wordStands reports whether the operator's word covers the open height. It outlasts its block only for a locked block,
+// the opening block, and one more for a validator that missed that.
+func (g *Guard) wordStands() bool {
+	return g.word.IsGiven && g.word.Height < g.open.height && g.open.height <= g.word.Height+1+heightsInDoubt
 }
 
 // HasGoAhead reports whether the validator signs go-aheads for its newest block: its operator's word stands, and
 // nothing that it has learnt since speaks against it.
 func (g *Guard) HasGoAhead() bool {
-	return g.undecidedFrom > 0 && g.Disk() == Doubted && g.decidedHeight < g.open.height && g.Shown() == 0
+	return g.wordStands() && g.Disk() == Doubted && g.decidedHeight < g.open.height && g.Shown() == 0
 }
 
 // HearGoAhead notes a peer's go-ahead for this validator's newest block. The caller must have verified it.
@@ -83,10 +106,6 @@ func (g *Guard) isIntactHere(peer int) bool {
 
 // reviewGoAhead lets a validator that has a go-ahead sign, once there is a certificate and the chain needs it.
 func (g *Guard) reviewGoAhead(now time.Time) {
-	// The word outlasts its block only for a locked block, the opening block, and one more for a validator that missed that.
-	if g.open.height > g.undecidedFrom+heightsInDoubt {
-		g.undecidedFrom = 0
-	}
 	isWanted := g.Needed() || now.Sub(g.open.since) >= StallWait
 	if g.HasGoAhead() && isWanted && g.cfg.Powers.Quorum(g.backs(now)) {
 		g.open.isCertified, g.hasGoneAhead = true, true
@@ -96,8 +115,8 @@ func (g *Guard) reviewGoAhead(now time.Time) {
 	if g.OwesTimeline() && g.HasGoAhead() && (!g.hasTimelines() || g.hasWitnesses(isWitness)) {
 		g.forgotTo = g.open.height - 1
 	}
-	if g.Disk() == Intact {
-		g.undecidedFrom = 0
+	if g.Disk() == Intact || !g.wordStands() {
+		g.word = signrecord.GoAhead{}
 	}
 }
 

@@ -99,7 +99,7 @@ func TestACertificateKeepsAPeersLock(t *testing.T) {
 	g.Enter(12, muchLater)
 	g.Review(muchLater)
 	require.Equal(t, Intact, g.Disk())
-	require.Zero(t, g.Learnt().UndecidedFrom)
+	require.Zero(t, g.Learnt().GoAhead)
 }
 
 func TestOnlyItsOwnCertificateLetsAnOpeningBlockEndADoubt(t *testing.T) {
@@ -155,4 +155,32 @@ func TestALiarCannotBeginATimelineInASoundNetwork(t *testing.T) {
 		require.False(t, g.WantsTimeline(epoch.Add(waits-1)))
 		require.True(t, g.WantsTimeline(epoch.Add(waits)))
 	}
+}
+
+// Bug 3000.
+func TestAGoAheadCountsOnlyOnDataThatHasItsBlock(t *testing.T) {
+	startOn := func(record signrecord.Record, newest int64, chain byte) *Guard {
+		cfg := restarting(4).cfg
+		cfg.Record, cfg.HashOf = record, func(height int64) []byte { return hashOf(chain + byte(min(height, newest))) }
+		return New(cfg, newest+1, epoch)
+	}
+	g := startOn(afterReboot, 9, 'a')
+	require.NoError(t, g.GoAhead(9, 20))
+	record := g.Learnt()
+
+	require.True(t, startOn(record, 9, 'a').HasGoAhead())
+	require.True(t, startOn(record, 10, 'a').HasGoAhead(), "a locked block has committed since")
+	require.False(t, startOn(record, 9, 'A').HasGoAhead(), "another block of that height")
+	require.False(t, startOn(record, 15, 'a').HasGoAhead(), "a block that was to be given up")
+	for _, newest := range []int64{0, 8} {
+		older := startOn(record, newest, 'a')
+		require.False(t, older.HasGoAhead())
+		require.Zero(t, older.Learnt().GoAhead)
+		older.Show(9, hashOf('z'))
+		require.EqualValues(t, 9, older.Shown())
+	}
+
+	again := startOn(record, 9, 'a')
+	again.ShowLaterTimeline(5)
+	require.True(t, again.HasGoAhead(), "the later timeline that it gave up was forgotten at the restart")
 }

@@ -42,6 +42,8 @@ type Config struct {
 	SeatsMayChange bool
 	// Timelines reports whether a restart at a height begins a timeline (rule 10), as it does from protocol 4. It may be nil.
 	Timelines func(height int64) bool
+	// HashOf returns the hash of the validator's own block at a height, or nil if it has none. If it is nil, so is every hash.
+	HashOf func(height int64) []byte
 }
 
 // An Answer is what one peer replied to the status poll. Nothing in it needs to have been verified.
@@ -84,8 +86,8 @@ type Guard struct {
 	rebooted   bool             // its record is in doubt only because the machine has restarted
 	exposed    bool             // since this start, a peer has handed back a vote that the record should have shown
 
-	undecidedFrom int64 // the record's
-	hasGoneAhead  bool  // since this start, it has had a certificate for its go-ahead
+	word         signrecord.GoAhead // its operator's, while that stands
+	hasGoneAhead bool               // since this start, it has had a certificate for its go-ahead
 
 	open openHeight
 	hold holdBack
@@ -120,13 +122,14 @@ func New(cfg Config, height int64, now time.Time) *Guard {
 		answered:      make([]bool, cfg.Powers.Validators()),
 		peerSignsFrom: make([]int64, cfg.Powers.Validators()),
 		peerDisks:     make([]Disk, cfg.Powers.Validators()),
-		undecidedFrom: cfg.Record.UndecidedFrom,
+		outside:       outside{began: now},
 		lastInDoubt:   unknown,
 		forgotTo:      unknown,
 		lastHeight:    unknown,
 	}
 	g.Enter(height, now)
 	g.Remember(cfg.Record)
+	g.recallGoAhead(cfg.Record.GoAhead)
 	return g
 }
 

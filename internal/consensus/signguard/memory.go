@@ -62,8 +62,8 @@ func (g *Guard) ForgotTo() int64 {
 // every peer is asked again.
 func (g *Guard) Learnt() signrecord.Record {
 	signed := g.open.signed
-	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), Rebooted: g.rebooted, LearntLock: signed.lock, UndecidedFrom: g.undecidedFrom}
-	if g.hasGoneAhead || g.undecidedFrom > 0 {
+	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), Rebooted: g.rebooted, LearntLock: signed.lock, GoAhead: g.word}
+	if g.hasGoneAhead || g.word.IsGiven {
 		learnt.Proposal = signed.proposal
 		learnt.Prevote = signed.prevote
 		learnt.Precommit = signed.precommit
@@ -131,7 +131,7 @@ func (g *Guard) isUnrecorded(vote *cmtproto.Vote) bool {
 func (g *Guard) expose() {
 	g.forgotTo = unknown
 	g.exposed = true
-	g.undecidedFrom = 0
+	g.word = signrecord.GoAhead{}
 	g.rebooted = false
 	g.open.cleared = false
 }

@@ -13,8 +13,12 @@ import (
 // Later validators and observers each try about once a second. They may reach only one peer, so the wait begins when all are up.
 const NewsWait = 3 * time.Second
 
+// PeersWait is how long after its start a validator takes a silent peer to be still connecting, and not to be down.
+const PeersWait = 10 * time.Second
+
 // outside is what a Guard knows beyond its peers' answers.
 type outside struct {
+	began       time.Time
 	allAnswered time.Time // when every peer first had, or zero
 	hasListened bool      // for NewsWait since
 
@@ -22,7 +26,6 @@ type outside struct {
 	shownHash   []byte
 
 	laterTimelineAt int64 // the highest block that a stranger has shown of a timeline which gave this validator's newest up
-	givenUpTo       int64 // as its operator has said since this start
 }
 
 func (g *Guard) listen(now time.Time) {
@@ -30,6 +33,12 @@ func (g *Guard) listen(now time.Time) {
 		g.allAnswered = now
 	}
 	g.hasListened = !g.allAnswered.IsZero() && now.Sub(g.allAnswered) >= NewsWait
+}
+
+// IsListening reports whether a running peer or observer may have later blocks, and have had no time yet to say so.
+// No go-ahead should be advised or given meanwhile.
+func (g *Guard) IsListening(now time.Time) bool {
+	return g.Disk() == Doubted && !g.hasListened && now.Sub(g.began) < PeersWait
 }
 
 // Show notes a commit that someone other than a peer holds. The caller must have verified it.
@@ -47,11 +56,11 @@ func (g *Guard) ShowLaterTimeline(height int64) {
 }
 
 // ForgetLaterTimeline follows any opening block. What was shown may be of an earlier timeline than that one.
-func (g *Guard) ForgetLaterTimeline() { g.laterTimelineAt, g.givenUpTo = 0, 0 }
+func (g *Guard) ForgetLaterTimeline() { g.laterTimelineAt = 0 }
 
 // ShowsLaterTimeline reports whether the validator waits for a block that was given to ShowLaterTimeline.
 func (g *Guard) ShowsLaterTimeline() bool {
-	return g.Disk() == Doubted && g.laterTimelineAt > g.givenUpTo
+	return g.Disk() == Doubted && g.laterTimelineAt > g.word.GivenUpTo
 }
 
 // ShowOwn takes this validator's precommit in a commit, before Show. One that its record lacks exposes a rollback that left
@@ -68,7 +77,7 @@ func (g *Guard) MayHaveForgotten() bool { return g.forgotTo >= g.open.height }
 // KeepShown gives a new guard the commit that was shown to the one before it.
 func (g *Guard) KeepShown(last *Guard) {
 	g.Show(last.shownHeight, last.shownHash)
-	g.laterTimelineAt, g.givenUpTo = last.laterTimelineAt, last.givenUpTo
+	g.laterTimelineAt = last.laterTimelineAt
 }
 
 // Shown returns the height of a shown commit against which the validator might sign, or 0 if there is none.
@@ -77,7 +86,7 @@ func (g *Guard) Shown() int64 {
 	lock := g.open.signed.lock
 	isLockedOnIt := g.shownHeight == g.open.height && lock != nil && bytes.Equal(lock.BlockID.Hash, g.shownHash)
 	switch {
-	case g.Disk() == Doubted && g.shownHeight > max(g.decidedHeight, g.undecidedFrom-1) && !isLockedOnIt:
+	case g.Disk() == Doubted && g.shownHeight > max(g.decidedHeight, g.word.GivenUpTo) && !isLockedOnIt:
 		return g.shownHeight
 	case g.ShowsLaterTimeline():
 		return g.laterTimelineAt

@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // ErrOtherVersion says that a record was written by a later release. It is not lost, and must not be replaced.
@@ -25,15 +27,29 @@ type stored struct {
 	Rebooted bool  `json:"rebooted,omitempty"`
 	origin
 
-	UndecidedFrom int64 `json:"undecided_from,string,omitempty"`
+	// UndecidedFrom is a go-ahead of release 0.3.0. It names no block, and so is read only for the checksum.
+	UndecidedFrom int64          `json:"undecided_from,string,omitempty"`
+	GoAhead       *storedGoAhead `json:"go_ahead,omitempty"`
 
 	Proposal []byte   `json:"proposal"`
 	Votes    [][]byte `json:"votes"`
 
 	LearntLock []byte `json:"learnt_lock,omitempty"`
 
-	// Checksum covers all the rest.
+	// Checksum covers all the rest but GoAhead. An earlier release leaves that field out when it checks the sum.
 	Checksum string `json:"checksum"`
+}
+
+type storedGoAhead struct {
+	Height    int64     `json:"height,string"`
+	Hash      unit.Hash `json:"hash"`
+	GivenUpTo int64     `json:"given_up_to,string"`
+	Checksum  string    `json:"checksum"` // of these fields, and of the record's checksum
+}
+
+func (g storedGoAhead) checksum(ofRecord string) string {
+	g.Checksum = ofRecord
+	return checksumOf(g)
 }
 
 // origin says where a record was written.
@@ -51,8 +67,12 @@ type origin struct {
 }
 
 func (s stored) checksum() string {
-	s.Checksum = ""
-	text, _ := json.Marshal(s) // Numbers, strings and bytes cannot fail.
+	s.Checksum, s.GoAhead = "", nil
+	return checksumOf(s)
+}
+
+func checksumOf(fields any) string {
+	text, _ := json.Marshal(fields) // Numbers, strings and bytes cannot fail.
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
@@ -68,7 +88,6 @@ func Unmarshal(text []byte) (Record, error) {
 func encode(r Record, from origin) ([]byte, error) {
 	last := r.Last()
 	s := stored{Height: last.Height, Round: last.Round, Step: last.phase, ForgotTo: r.ForgotTo, Rebooted: r.Rebooted, origin: from}
-	s.UndecidedFrom = r.UndecidedFrom
 	if r.Proposal != nil {
 		encoded, err := r.Proposal.Marshal()
 		if err != nil {
@@ -91,6 +110,10 @@ func encode(r Record, from origin) ([]byte, error) {
 		s.LearntLock = encoded
 	}
 	s.Checksum = s.checksum()
+	if word := r.GoAhead; word.IsGiven {
+		s.GoAhead = &storedGoAhead{Height: word.Height, Hash: word.Hash, GivenUpTo: word.GivenUpTo}
+		s.GoAhead.Checksum = s.GoAhead.checksum(s.Checksum)
+	}
 	return json.MarshalIndent(s, "", "  ")
 }
 
@@ -102,10 +125,13 @@ func decode(text []byte) (Record, origin, error) {
 	if err := json.Unmarshal(text, &s); err != nil {
 		return Record{}, origin{}, err
 	}
-	if s.Checksum != s.checksum() {
+	if s.Checksum != s.checksum() || s.GoAhead != nil && s.GoAhead.Checksum != s.GoAhead.checksum(s.Checksum) {
 		return Record{}, origin{}, errors.New("its checksum is wrong")
 	}
-	r := Record{ForgotTo: s.ForgotTo, Rebooted: s.Rebooted, UndecidedFrom: s.UndecidedFrom}
+	r := Record{ForgotTo: s.ForgotTo, Rebooted: s.Rebooted}
+	if word := s.GoAhead; word != nil {
+		r.GoAhead = GoAhead{IsGiven: true, Height: word.Height, Hash: word.Hash, GivenUpTo: word.GivenUpTo}
+	}
 	if s.Proposal != nil {
 		r.Proposal = new(cmtproto.Proposal)
 		if err := r.Proposal.Unmarshal(s.Proposal); err != nil {

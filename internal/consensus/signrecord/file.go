@@ -258,7 +258,7 @@ func (f *File) Learn(learnt Record) error {
 	next := f.record.with(learnt)
 	next.ForgotTo = learnt.ForgotTo
 	next.Rebooted = learnt.Rebooted
-	next.UndecidedFrom = learnt.UndecidedFrom
+	next.GoAhead = learnt.GoAhead
 	return f.update(next)
 }
 

@@ -20,6 +20,8 @@ import (
 	"math"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Unknown is the ForgotTo of a key that may have signed at any height.
@@ -40,16 +42,25 @@ type Record struct {
 	ForgotTo int64
 	// Rebooted says that the only ground for ForgotTo is a reboot: nothing has shown the record to be old.
 	Rebooted bool
-	// UndecidedFrom is 0 unless the operator has given a go-ahead in this doubt. By its word no block was decided from this
-	// height on, and any that the validator lacks below it is given up.
-	UndecidedFrom int64
+	// GoAhead is zero unless the operator has given one in this doubt.
+	GoAhead GoAhead
+}
+
+// A GoAhead is an operator's word that the chain goes on from one block. It names that block by its hash, which also fixes
+// its timeline, because the record outlives the data: the word must not pass to whatever block is the newest after a loss.
+type GoAhead struct {
+	IsGiven bool
+	Height  int64
+	Hash    unit.Hash // zero for the genesis
+	// GivenUpTo, unless it is 0, says that other blocks were decided up to that height, and are given up.
+	GivenUpTo int64
 }
 
 // doubted returns what is left of a record after that loss.
 func (r Record) doubted(loss error) Record {
 	wasWhole := r.ForgotTo == 0 || r.ForgotTo < r.Last().Height
 	r.Rebooted = isLikeReboot(loss) && (wasWhole || r.Rebooted)
-	r.ForgotTo, r.UndecidedFrom = Unknown, 0
+	r.ForgotTo, r.GoAhead = Unknown, GoAhead{}
 	return r
 }
 

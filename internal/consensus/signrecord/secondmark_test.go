@@ -137,3 +137,31 @@ func TestTheSecondMarkThatRelease030WroteNamesItsRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(mark), f.found)
 }
+
+// Bug 3005.
+func TestASecondMarkThatWasSwitchedOffVouchesForNoSnapshot(t *testing.T) {
+	for name, next := range map[string]string{"off": "", "moved": t.TempDir()} {
+		t.Run(name, func(t *testing.T) {
+			d := newTwoDevices(t)
+			require.NoError(t, signRound(d.open(), 0))
+			restore := snapshot(t, d.path)
+			require.NoError(t, signRound(twoDevices{t, d.path, next}.open(), 1))
+			restore()
+			require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(d.path), SecondMarkNote), []byte(filepath.Join(d.second, "mark")), 0o600))
+			require.Equal(t, errRebooted, d.afterReboot().Loss)
+		})
+	}
+}
+
+func TestNothingIsSignedUntilAMarkThatIsLeftHasBeenRetired(t *testing.T) {
+	d := newTwoDevices(t)
+	f := d.open()
+	require.NoError(t, signRound(f, 0))
+	require.NoError(t, os.Rename(f.secondMark, f.secondMark+".unmounted"))
+	require.NoError(t, CheckSecondMarkLeft(d.second, filepath.Dir(d.path)))
+	require.ErrorContains(t, CheckSecondMarkLeft("", filepath.Dir(d.path)), SecondMarkNote)
+	require.ErrorContains(t, open(t, d.path).UseSecondMark(""), SecondMarkNote)
+
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(d.path), SecondMarkNote)))
+	require.NoError(t, twoDevices{t, d.path, ""}.open().Loss)
+}

@@ -49,7 +49,7 @@ func (h *Home) BackUpKeys(w io.Writer, release string) (m *manifest.Manifest, le
 		return nil, nil, err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); !slices.Contains(wanted, name) && name != dataFolder && !isRecord(name) && !strings.Contains(name, durable.DraftMark) {
+		if name := entry.Name(); !slices.Contains(wanted, name) && name != dataFolder && name != signrecord.SecondMarkNote && !isRecord(name) && !strings.Contains(name, durable.DraftMark) {
 			leftOut = append(leftOut, name)
 		}
 	}
@@ -96,7 +96,7 @@ func PrepareKeysRestore(dir string, in io.Reader) (_ *KeysRestore, err error) {
 	r := &KeysRestore{dir: dir}
 	_, err = backup.Unpack(in, func(name string) (string, error) {
 		switch top, _, _ := strings.Cut(name, "/"); {
-		case top == dataFolder || isRecord(path.Base(name)):
+		case top == dataFolder || top == signrecord.SecondMarkNote || isRecord(path.Base(name)):
 			return "", nil
 		case top == OperatorKeysFolder || path.Base(name) == OperatorKeyFile:
 			r.LeftOut = append(r.LeftOut, name)
@@ -110,10 +110,10 @@ func PrepareKeysRestore(dir string, in io.Reader) (_ *KeysRestore, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(r.names, ConfigFile) {
+	if !slices.Contains(r.names, ConfigFile) && !slices.Contains(r.names, KeyFile) {
 		return nil, fmt.Errorf("%w: it has no %s (a backup of data takes no --keys)", backup.ErrBad, ConfigFile)
 	}
-	if r.Home, err = Load(unpacked); err != nil {
+	if r.Home, err = LoadEither(unpacked); err != nil {
 		return nil, err
 	}
 	for _, name := range []string{KeyFile, NodeKeyFile} {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/node/upgrade"
@@ -28,7 +29,8 @@ const cardsFile = "cards.json"
 const joinedFile = "joined"
 
 // Enrol makes a home folder with new keys, their card, and a config with no peers yet.
-// Unless the claims name an operator key, it makes that too, in the file that OperatorKeyBeside names.
+// Unless the claims name an operator key, it makes that too, in the file that OperatorKeyBeside names. If this user may
+// not write there, as a service's may not, it is OperatorKeyFile in the folder, which no backup takes and of which status warns.
 func Enrol(dir string, claims Claims, c Config) (Card, error) {
 	consensus, node := NewKey(), NewKey()
 	var operator ed25519.PrivateKey
@@ -47,7 +49,7 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 		return card, err
 	}
 	if operator != nil {
-		if err := WriteKey(OperatorKeyBeside(dir), operator); err != nil {
+		if err := writeOperatorKey(dir, operator, WriteKey); err != nil {
 			return card, fmt.Errorf("%w: no operator key can be made beside the home folder: %w. Make it offline with halyard upgrade key, and give --operator-key", ErrInvalid, err)
 		}
 	}
@@ -55,6 +57,14 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 		writeNewConsensusKey(dir, consensus), WriteKey(filepath.Join(dir, NodeKeyFile), node),
 		WriteConfig(dir, c), writeJSON(filepath.Join(dir, CardFile), card),
 	)
+}
+
+func writeOperatorKey(dir string, key ed25519.PrivateKey, write func(path string, key ed25519.PrivateKey) error) error {
+	err := write(OperatorKeyBeside(dir), key)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return write(filepath.Join(dir, OperatorKeyFile), key)
+	}
+	return err
 }
 
 // Assemble lists the cards' validators in g, with equal power and by name, and

@@ -41,6 +41,8 @@ type Home struct {
 	Key, ConsensusKey ed25519.PrivateKey
 	// RemoteKey is the consensus key of a newcomer that has a remote signer.
 	RemoteKey unit.Key
+	// IsSigner says that it is a remote signer's folder; see LoadSigner.
+	IsSigner bool
 }
 
 // DataDir is where the validator stores things.

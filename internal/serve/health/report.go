@@ -78,6 +78,8 @@ type Ledger struct {
 	ShowsLaterTimeline bool `json:"shows_later_timeline,omitempty"`
 	// InDoubt says that it may have forgotten what it signed.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Listening says that running peers and observers have not yet had time to show it later blocks.
+	Listening bool `json:"listening,omitempty"`
 	// GoneAhead names the validators that have a go-ahead for its newest block. Backing is their power and that of the
 	// validators with trusted records. A quorum of it restarts the chain.
 	GoneAhead []string `json:"gone_ahead,omitempty"`
