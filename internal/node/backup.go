@@ -35,6 +35,8 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/handover"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -46,9 +48,17 @@ const (
 	bookPatience = time.Minute
 )
 
-// Backup writes a backup of a node's data to w, whether or not the node is running, and verifies what it has written.
+// A Taken is a backup that has been written, and whose files are as its manifest says.
+type Taken struct {
+	Outlook
+	// Unchecked says why no restore of it could be tried. The Outlook then has only the manifest.
+	Unchecked error
+}
+
+// Backup writes a backup of a node's data to w, whether or not the node is running, and checks it as CheckRestore does.
+// That takes far less room if w can be read back, as an io.ReaderAt.
 // Unless withoutBook is set, a running node gives only a backup from which every resting order can be restored.
-func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*manifest.Manifest, error) {
+func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*Taken, error) {
 	data := cfg.data()
 	isBlank := archive.HasNoBlock(data.Path(archiveDir)) && (data.Place(engineDir).IsEmpty() || storage.HasNoBlock(data.Path(engineDir)))
 	if data.Place(archiveDir).IsEmpty() || isBlank {
@@ -66,14 +76,56 @@ func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*ma
 		source, err = cfg.askForBackup(ctx, withoutBook)
 	} else if err == nil {
 		defer unlock()
-		source, err = asBackup(data, cfg.newManifest())
+		source, err = asBackup(data, cfg.manifestOfStopped())
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { source.Close() })()
-	return backup.Verify(io.TeeReader(source, w))
+	whole, _ := w.(io.ReaderAt)
+	t, err := tryBackup(ctx, io.TeeReader(source, w), whole, "")
+	if err != nil {
+		return nil, err
+	}
+	defer t.close()
+	if t.manifest == nil {
+		return nil, fmt.Errorf("%w: it has no manifest", backup.ErrBad)
+	}
+	taken := &Taken{Unchecked: t.Unlaid}
+	if t.Unlaid == nil {
+		taken.Outlook, err = cfg.inspect(ctx, t.unpacked, true)
+	}
+	if taken.Manifest = t.manifest; taken.NeedsUpgrade {
+		taken.Unchecked = errors.New("it is of the first release")
+	}
+	return taken, err
+}
+
+// manifestOfStopped names the newest block in the archive of a node that is not running, if that can be read.
+func (c *Config) manifestOfStopped() *manifest.Manifest {
+	m := c.newManifest()
+	stored, err := archive.OpenCopy(c.data().Path(archiveDir), nil)
+	if err != nil {
+		return m
+	}
+	defer stored.Close()
+	if head := c.headOf(stored, stored.Height()); head.Hash != "" {
+		head.From, _ = stored.WholeFrom(false) // The check of the backup reports any damage.
+		m.Heads[archiveDir] = head
+	}
+	return m
+}
+
+// headOf has no hash if the archive lacks that block.
+func (c *Config) headOf(a *archive.Archive, height unit.Height) manifest.Head {
+	head := manifest.Head{Height: height}
+	if record, err := a.Block(height); err == nil {
+		if header, err := handover.ParseHeader(c.Genesis.ChainID, record.Commit); err == nil {
+			head.Hash, head.Timeline = hex.EncodeToString(header.Hash()), timeline.Of(&header).Newest()
+		}
+	}
+	return head
 }
 
 // asBackup reads a data folder that no node has open.
@@ -219,8 +271,11 @@ func (n *node) gatherBackup(ctx context.Context, running *served, files *backup.
 	if err != nil {
 		return err
 	}
-	reached := manifest.Head{Height: head.Height, Ledger: head.State.Root().String()}
-	m.Heads[archiveDir] = manifest.Head{Height: reached.Height, Ledger: reached.Ledger, From: max(fromBefore, fromAfter)}
+	reached := n.headOf(n.archive, head.Height)
+	reached.Ledger = head.State.Root().String()
+	whole := reached
+	whole.From = max(fromBefore, fromAfter)
+	m.Heads[archiveDir] = whole
 	newest := n.archive.Height()
 	if running.consensus != nil {
 		atMost, err := running.consensus.Checkpoint(keep)

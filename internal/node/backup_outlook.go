@@ -3,24 +3,24 @@ package node
 // This file finds out, with no peer's help, what a node could start from in an unpacked backup.
 
 import (
+	"cmp"
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	cmt "github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
-	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/history"
+	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
-	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
-	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -31,44 +31,59 @@ type Outlook struct {
 	// NeedsUpgrade says that it is of the first release. Nothing else has then been checked.
 	NeedsUpgrade bool
 
-	// Height is the newest block that a commit proves. OwnHeight is the newest that the node has now, or 0 if it is running.
-	Height, OwnHeight unit.Height
-	LedgerHeight      unit.Height
-	LedgerFault       error
-	EngineFault       error // nil too if it has no engine
+	// Height is the newest block that a commit proves.
+	Height       unit.Height
+	LedgerHeight unit.Height
+	LedgerFault  error
+	EngineFault  error // nil too if it has no engine
 	// BlocksFrom is the height from which its archive has every block, or 0 if that is not known.
 	BlocksFrom unit.Height
-
 	// Timelines are the restarts that the backup's chain has had. After one, the higher block need not be the later.
-	// IsGivenUp says that the node's newest block rules the backup's out, and IsOwnGivenUp says the reverse.
-	Timelines               timeline.List
-	IsGivenUp, IsOwnGivenUp bool
+	Timelines timeline.List
 
 	// RestingOrders are those after Height. The saved book is whole, and so are the batches that lead from it to that block.
 	RestingOrders uint64
 	BookFault     error
+	// SnapshotFault says why a node that has restored it could not give the book to its peers.
+	SnapshotFault error
 
 	HasHistory bool
+	// IsPastRead says that every old block and all of the history were read, but for what is in a cold store.
+	IsPastRead              bool
+	PastFault, HistoryFault error
+}
+
+// Damage is nil unless some of the backup's bytes are wrong or missing. A copy may lack a book without that.
+func (o *Outlook) Damage() error {
+	return errors.Join(o.LedgerFault, o.EngineFault, o.PastFault, o.HistoryFault, o.SnapshotFault)
+}
+
+// unpacked is a backup that lies in a folder, and is read through a disk.
+type unpacked struct {
+	folder   datadir.Folder
+	disk     vfs.FS
+	manifest *manifest.Manifest // nil for a plain tar
 }
 
 // An inspection reads one unpacked backup.
 type inspection struct {
 	Outlook
+	unpacked
 	cfg     *Config
-	folder  datadir.Folder
 	commits *engine.Commits
 
 	archive *archive.Archive // nil unless its ledger is whole
-	root    unit.Hash        // of that ledger
+	ledger  *ledger.State    // of that archive
 	blocks  *storage.Copy    // nil unless its newest block is proved
 }
 
 // inspect fails if the backup is of no use, or is not what its manifest says.
-func (c *Config) inspect(folder datadir.Folder, m *manifest.Manifest) (Outlook, error) {
-	if m != nil && m.Genesis == "" { // It was made up for a folder.
-		m = nil
+func (c *Config) inspect(ctx context.Context, brought unpacked, readsPast bool) (Outlook, error) {
+	folder := brought.folder
+	i := &inspection{Outlook: Outlook{HasHistory: folder.Has(historyDir)}, unpacked: brought, cfg: c}
+	if m := brought.manifest; m != nil && m.Genesis != "" { // Otherwise it was made up for a folder.
+		i.Manifest = m
 	}
-	i := &inspection{Outlook: Outlook{Manifest: m, HasHistory: folder.Has(historyDir)}, cfg: c, folder: folder}
 	if folder.Place(archiveDir).IsEmpty() && folder.Place(engineDir).IsEmpty() {
 		return Outlook{}, fmt.Errorf("%w: it has no data/archive or data/engine (a backup of keys takes --keys)", backup.ErrBad)
 	}
@@ -92,8 +107,28 @@ func (c *Config) inspect(folder datadir.Folder, m *manifest.Manifest) (Outlook, 
 	if i.Height == 0 {
 		return Outlook{}, fmt.Errorf("%w: it has no block that this network's validators have signed: %w", backup.ErrBad, errors.Join(i.LedgerFault, i.EngineFault))
 	}
-	i.BookFault = i.checkBook()
-	return i.Outlook, i.checkManifest()
+	if err := archive.CheckOpens(i.disk, folder.Path(archiveDir)); err != nil && i.LedgerFault == nil {
+		i.PastFault = fmt.Errorf("a start would set its archive aside, so restore it only with --archive: %w", err)
+	}
+	i.checkBooks()
+	if readsPast {
+		i.readPast(ctx)
+	}
+	return i.Outlook, cmp.Or(ctx.Err(), i.checkManifest())
+}
+
+// readPast reads all that a start does not.
+func (i *inspection) readPast(ctx context.Context) {
+	i.IsPastRead = true
+	if i.archive != nil {
+		i.PastFault = cmp.Or(i.PastFault, i.archive.Verify(ctx, i.disk, i.folder.Path(archiveDir), i.cfg.Genesis.ChainID))
+	}
+	if i.blocks != nil && i.EngineFault == nil {
+		i.EngineFault = kv.Verify(i.disk, i.folder.Path(engineDir, storage.DatabaseDir), func(_, _ []byte) error { return ctx.Err() })
+	}
+	if i.HasHistory = !i.folder.Place(historyDir).IsEmpty(); i.HasHistory {
+		i.HistoryFault = history.VerifyCopy(ctx, i.disk, i.folder.Path(historyDir))
+	}
 }
 
 func (i *inspection) close() {
@@ -106,7 +141,7 @@ func (i *inspection) close() {
 }
 
 func (i *inspection) checkLedger() error {
-	stored, err := archive.OpenCopy(i.folder.Path(archiveDir), nil)
+	stored, err := archive.OpenCopyOn(i.disk, i.folder.Path(archiveDir), nil)
 	if err != nil {
 		return err
 	}
@@ -114,16 +149,16 @@ func (i *inspection) checkLedger() error {
 	if err != nil {
 		return errors.Join(err, stored.Close())
 	}
-	i.archive, i.root, i.LedgerHeight = stored, state.Root(), stored.Height()
-	if _, err = proveLedger(i.commits, stored, i.root); err == nil {
-		i.Height = i.LedgerHeight
+	i.archive, i.ledger, i.LedgerHeight = stored, state, stored.Height()
+	if _, err = proveLedger(i.commits, stored, state.Root()); err == nil {
+		i.Height, i.Timelines = i.LedgerHeight, stored.Timelines(i.cfg.Genesis.ChainID)
 		i.BlocksFrom, _ = stored.WholeFrom(false) // It only serves a warning.
 	}
 	return err
 }
 
 func (i *inspection) checkEngine() error {
-	blocks, err := storage.OpenCopy(i.folder.Path(engineDir))
+	blocks, err := storage.OpenCopyOn(i.disk, i.folder.Path(engineDir))
 	if err != nil {
 		return err
 	}
@@ -139,77 +174,7 @@ func (i *inspection) checkEngine() error {
 	if unit.Height(newest) < i.LedgerHeight || unit.Height(oldest) > i.LedgerHeight+1 {
 		return fmt.Errorf("it has blocks %d to %d, and the ledger is of block %d", oldest, newest, i.LedgerHeight)
 	}
-	return nil
-}
-
-func (i *inspection) checkBook() error {
-	if !i.folder.Has(bookDir) {
-		return errors.New("it has no book")
-	}
-	saved, err := savedbook.Open(vfs.Default, i.folder.Path(bookDir))
-	if err != nil {
-		return err
-	}
-	defer saved.Cuts.Close()
-	label := saved.Label()
-	switch {
-	case label == nil:
-		return errors.New("its book has no checkpoint that can be read")
-	case label.Height > i.Height:
-		return fmt.Errorf("its book is of block %d, which is later than its blocks", label.Height)
-	}
-	if err := absorbTwins(i.folder, saved); err != nil {
-		return err
-	}
-	_, err = saved.Read(i.cfg.Genesis, label.Ledger, func(bases []io.Reader, book io.Reader) error {
-		matcher, err := match.RestoreListing(i.cfg.Genesis, bases, book, func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
-		if err == nil {
-			i.RestingOrders = matcher.Summary().Orders
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	steps, err := i.stepsAfter(label)
-	if err != nil {
-		return err
-	}
-	root, cut := label.Ledger, label.Cut
-	for _, s := range steps {
-		if s.Header.Parent != root || s.Header.Reset {
-			return fmt.Errorf("block %d does not follow from its book", s.Header.Height)
-		}
-		if _, err := saved.Cuts.LoadBetween(s.Header.Height, cut, s.Cut); err != nil {
-			return fmt.Errorf("it lacks orders of block %d: %w", s.Header.Height, err)
-		}
-		root, cut, i.RestingOrders = s.Header.Ledger, s.Cut, s.Header.Book.Orders
-	}
-	return nil
-}
-
-// stepsAfter lists the blocks that are not empty, from the book's checkpoint to the newest.
-func (i *inspection) stepsAfter(label *savedbook.Label) (steps []archive.Step, err error) {
-	reached := label.Height
-	if i.archive != nil && i.LedgerHeight >= reached {
-		var isWhole bool
-		if steps, isWhole, err = i.archive.StepsBetween(reached, label.Ledger, i.root); !isWhole {
-			return nil, errors.Join(errors.New("its blocks do not lead from its book to its ledger"), err)
-		}
-		reached = i.LedgerHeight
-	}
-	for height := reached + 1; height <= i.Height; height++ {
-		txs, err := i.blocks.Txs(uint64(height))
-		if err != nil {
-			return nil, fmt.Errorf("block %d: %w", height, err)
-		}
-		if b, err := block.Decode(txs); err != nil {
-			return nil, fmt.Errorf("block %d: %w", height, err)
-		} else if b != nil {
-			steps = append(steps, archive.Step{Header: b.Header, Cut: b.Body.Cut})
-		}
-	}
-	return steps, nil
+	return cmp.Or(kv.Verify(i.disk, i.folder.Path(engineDir, storage.DatabaseDir), nil), blocks.Agree(uint64(i.LedgerHeight)))
 }
 
 // checkManifest requires each store to reach as far as the node said.
@@ -222,44 +187,12 @@ func (i *inspection) checkManifest() error {
 			return fmt.Errorf("%w: its %s reaches block %d, and its manifest says %d: %w", backup.ErrBad, store, reached, want, errors.Join(i.LedgerFault, i.EngineFault))
 		}
 	}
+	named := i.Manifest.Heads[archiveDir]
+	if named.Hash == "" || i.archive == nil {
+		return nil
+	}
+	if hash := i.archive.HashOf(context.Background(), i.cfg.Genesis.ChainID, named.Height); hash != nil && hex.EncodeToString(hash) != named.Hash {
+		return fmt.Errorf("%w: its block %d is not the one that its manifest names", backup.ErrBad, named.Height)
+	}
 	return nil
-}
-
-// compareTimelines takes the newest header of the backup, and that of the node. Either may be nil.
-func (o *Outlook) compareTimelines(brought, own *cmt.Header) {
-	if brought != nil {
-		o.Timelines = timeline.Of(brought)
-	}
-	if brought != nil && own != nil {
-		o.IsGivenUp, o.IsOwnGivenUp = timeline.GivesUp(own, brought), timeline.GivesUp(brought, own)
-	}
-}
-
-// newestHeader is that of the newest block in a data folder's archive, or nil if that cannot be read.
-func newestHeader(d datadir.Folder, chainID string) *cmt.Header {
-	blocks, err := archive.OpenCopy(d.Path(archiveDir), nil)
-	if err != nil {
-		return nil
-	}
-	defer blocks.Close()
-	newest, err := blocks.Block(blocks.Height())
-	if err != nil {
-		return nil
-	}
-	header, err := handover.ParseHeader(chainID, newest.Commit)
-	if err != nil {
-		return nil
-	}
-	return &header
-}
-
-// newestHeight is that of the newest block in a data folder, as far as that can be read.
-func newestHeight(d datadir.Folder) unit.Height {
-	head, _ := archive.Peek(d.Path(archiveDir)) // A store that cannot be read shows no block.
-	if blocks, err := storage.OpenCopy(d.Path(engineDir)); err == nil {
-		defer blocks.Close()
-		_, newest := blocks.Heights()
-		return max(head.Height, unit.Height(newest))
-	}
-	return head.Height
 }

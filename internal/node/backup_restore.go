@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -16,7 +15,7 @@ import (
 	"strings"
 	"syscall"
 
-	cmt "github.com/cometbft/cometbft/types"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
@@ -29,30 +28,17 @@ import (
 // restoringDir has the backup while it is checked, and the lock of whoever is doing that.
 const restoringDir = "restoring"
 
-// A Scope is how much of a backup a node takes.
-type Scope uint8
-
-// The scopes.
-const (
-	Whole      Scope = iota // Every store is replaced.
-	OnlyLedger              // The node keeps its own stores, goes on from the backup's ledger if that is later, and takes its blocks.
-	OnlyPast                // It only takes the blocks that it lacks. It may be running.
-)
-
 // A Restore is a backup that has been unpacked beside a node's data, and checked. The caller must close it.
 type Restore struct {
-	Outlook
-	Scope     Scope
-	TakesBook bool
+	Plan
 
 	data, unpacked datadir.Folder
-	isObserver     bool
 	madeData       bool
 	lock           *os.File
 }
 
 // PrepareRestore unpacks and checks a backup, a plain tar of data/, or a copy of that folder. The node may be running.
-// A validator takes no more than the ledger of an observer's, and the other way round.
+// It does not read the old blocks, as CheckRestore does, since a halted chain may be waiting.
 func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope) (_ *Restore, err error) {
 	in, err := cfg.openBackup(source)
 	if err != nil {
@@ -60,8 +46,7 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope)
 	}
 	defer in.Close()
 	data := cfg.data()
-	r := &Restore{Scope: scope, data: data, isObserver: cfg.Settings.IsObserver(), madeData: !data.Has("")}
-	r.unpacked = datadir.Folder(data.Path(restoringDir, dataMember))
+	r := &Restore{data: data, madeData: !data.Has(""), unpacked: datadir.Folder(data.Path(restoringDir, dataMember))}
 	if r.lock, err = durable.TryLock(data.Path(restoringDir, "lock")); errors.Is(err, durable.ErrLocked) {
 		return nil, errors.New("another restore is under way")
 	} else if err != nil {
@@ -72,44 +57,58 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope)
 			r.Close()
 		}
 	}()
-	listed, err := r.unpack(transfer.UntilDone(ctx, in))
+	if err := r.giveToOwnerOfHome(data.Path(restoringDir)); err != nil { // A kill must leave nothing that keeps the node out.
+		return nil, err
+	}
+	brought := unpacked{folder: r.unpacked, disk: vfs.Default}
+	if brought.manifest, err = r.unpack(transfer.UntilDone(ctx, in)); err != nil {
+		return nil, err
+	}
+	outlook, err := cfg.inspect(ctx, brought, false)
 	if err != nil {
 		return nil, err
 	}
-	if r.Outlook, err = cfg.inspect(r.unpacked, listed); err != nil {
+	if r.Plan, err = cfg.plan(brought, outlook, scope); err != nil {
 		return nil, err
 	}
-	var own, brought *cmt.Header
-	if data.CheckStopped() == nil {
-		r.OwnHeight, own = newestHeight(data), newestHeader(data, cfg.Genesis.ChainID)
-	}
-	if r.LedgerFault == nil && !r.NeedsUpgrade { // So its newest block is proved.
-		brought = newestHeader(r.unpacked, cfg.Genesis.ChainID)
-	}
-	r.compareTimelines(brought, own)
-	if scope == Whole && r.unpacked.Has(engineDir) == r.isObserver {
-		r.Scope = OnlyLedger
-	}
-	if r.Scope == OnlyLedger && r.LedgerFault != nil {
-		return nil, fmt.Errorf("%w: its archive: %w", backup.ErrBad, r.LedgerFault)
-	}
-	r.TakesBook = r.Scope == Whole || r.Scope == OnlyLedger && r.BookFault == nil && (r.OwnHeight < r.LedgerHeight || r.IsOwnGivenUp)
 	return r, nil
 }
 
+// A backupSource gives the bytes of a tar file.
+type backupSource struct {
+	io.ReadCloser
+	whole  io.ReaderAt    // if they are those of a regular file
+	folder datadir.Folder // if they are being made from one
+}
+
 // openBackup reads a folder as if it were a backup that has no stores' heads.
-func (c *Config) openBackup(source string) (io.ReadCloser, error) {
+func (c *Config) openBackup(source string) (in backupSource, err error) {
 	if source == "-" {
-		return io.NopCloser(os.Stdin), nil
+		return backupSource{ReadCloser: io.NopCloser(os.Stdin)}, nil
 	}
-	if info, err := os.Stat(source); err != nil || !info.IsDir() {
-		return os.Open(source)
+	info, err := os.Stat(source)
+	if err != nil {
+		return in, err
 	}
-	folder := datadir.Folder(source)
-	if folder.Has(dataMember) {
-		folder = datadir.Folder(folder.Path(dataMember))
+	if !info.IsDir() {
+		file, err := os.Open(source)
+		if in.ReadCloser = file; info.Mode().IsRegular() {
+			in.whole = file
+		}
+		return in, err
 	}
-	return asBackup(folder, &manifest.Manifest{})
+	if in.folder = datadir.Folder(source); in.folder.Has(dataMember) {
+		in.folder = datadir.Folder(in.folder.Path(dataMember))
+	}
+	in.ReadCloser, err = asBackup(in.folder, &manifest.Manifest{})
+	return in, err
+}
+
+// restoredAs returns the name within the data folder of a backup's member, unless a restore goes without it.
+func restoredAs(name string) (within string, isRestored bool) {
+	within, isData := strings.CutPrefix(name, dataMember+"/")
+	top, _, _ := strings.Cut(within, "/")
+	return within, isData && !isRecord(path.Base(name)) && !slices.Contains([]string{restoringDir, "lost+found", room.ReserveFile}, top)
 }
 
 func (r *Restore) unpack(in io.Reader) (*manifest.Manifest, error) {
@@ -118,12 +117,12 @@ func (r *Restore) unpack(in io.Reader) (*manifest.Manifest, error) {
 	}
 	prepared := map[string]bool{}
 	return backup.Unpack(in, func(name string) (string, error) {
-		within, isData := strings.CutPrefix(name, dataMember+"/")
-		top, _, _ := strings.Cut(within, "/")
-		if !isData || isRecord(path.Base(name)) || slices.Contains([]string{restoringDir, "lost+found", room.ReserveFile}, top) {
+		within, isRestored := restoredAs(name)
+		if !isRestored {
 			return "", nil
 		}
-		if slices.Contains(datadir.Stores, top) && !prepared[top] { // A store that has a disk of its own is unpacked there.
+		// A store that has a disk of its own is unpacked there.
+		if top, _, _ := strings.Cut(within, "/"); slices.Contains(datadir.Stores, top) && !prepared[top] {
 			prepared[top] = true
 			if err := r.data.Place(top).Prepare(r.unpacked.Path(top)); err != nil {
 				return "", err
@@ -201,9 +200,7 @@ func (r *Restore) planWhole(m, brought *manifest.Manifest, from string) (kept []
 // planCopy keeps only the stores that lend blocks, and perhaps the book.
 func (r *Restore) planCopy(m *manifest.Manifest, name string, why manifest.Why) (kept []string, err error) {
 	var leaving []string
-	if r.Scope == OnlyLedger && r.isObserver { // No engine shows that its own blocks lead to that ledger.
-		leaving = append(leaving, archiveDir)
-	} else if r.Scope == OnlyLedger && r.IsOwnGivenUp {
+	if r.SetsBlocksAside {
 		leaving = append(leaving, engineDir, archiveDir)
 	}
 	if r.TakesBook {

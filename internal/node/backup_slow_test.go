@@ -56,6 +56,12 @@ func takeBackup(t *testing.T, cfg Config) (file string) {
 	return file
 }
 
+func newestHeight(d datadir.Folder) unit.Height {
+	tips, done := d.ReadTips(nil, testkit.ChainID)
+	defer done()
+	return tips.Highest().Height
+}
+
 func restoreBackup(t *testing.T, cfg Config, source string) *Restore {
 	r, err := PrepareRestore(t.Context(), cfg, source, Whole)
 	require.NoError(t, err)
@@ -178,12 +184,13 @@ func restoreInEveryWay(t *testing.T) {
 			return Outlook{}, err
 		}
 		defer r.Close()
+		require.Equal(t, newestHeight(cfg.data()), r.Own.Height)
 		return r.Outlook, nil
 	}
 	isPlain := func(name string) bool { return strings.HasPrefix(name, dataMember+"/") }
 	outlook, err := prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) }))
 	require.NoError(t, err)
-	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, OwnHeight: had, BlocksFrom: 1, RestingOrders: 1, HasHistory: true}, outlook)
+	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, BlocksFrom: 1, RestingOrders: 1, HasHistory: true}, outlook)
 
 	outlook, err = prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) && !strings.Contains(name, "/cuts/") }))
 	require.NoError(t, err)

@@ -72,6 +72,9 @@ func (n *node) openCopies() (copies []backfill.Copy) {
 	}
 	for _, listed := range slices.Backward(m.Copies) {
 		folder := datadir.Folder(n.data().Path(listed.Folder))
+		if folder.HasOnlyOtherStores() {
+			continue
+		}
 		c, err := n.openCopy(folder)
 		if err != nil { // Its damage may be why it is there, and must not count against the stores in use.
 			n.Logger.Warn("a copy of the past cannot be read, so nothing is taken from it", "folder", folder, "err", err)

@@ -43,7 +43,7 @@ func (n *node) readiness() health.Report {
 	r.Ledger.AwaitsPast = progress.AwaitsPast
 	r.Ledger.AwaitsGoAheads = progress.AwaitsGoAheads
 	r.Ledger.AllInDoubt, r.Ledger.Shown = progress.AllInDoubt, unit.Height(progress.Shown)
-	r.Ledger.ShowsLaterTimeline, r.Ledger.Time = progress.ShowsLaterTimeline, progress.Time
+	r.Ledger.ShowsLaterTimeline, r.Ledger.Time, r.Ledger.Newest = progress.ShowsLaterTimeline, progress.Newest.Time, progress.Newest
 	r.Ledger.InDoubt, r.Ledger.Backing, r.Ledger.Timelines = progress.IsInDoubt, progress.Backing, progress.Timelines
 	for _, v := range progress.GoneAhead {
 		r.Ledger.GoneAhead = append(r.Ledger.GoneAhead, n.sitting()[v].Name)

@@ -7,10 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 
-	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
@@ -18,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -29,17 +27,35 @@ func (c *Config) graft(from datadir.Folder) (unit.Height, error) {
 		c.Logger.Error("the ledger of a restored archive is not proved, and is not taken", "folder", from, "err", err)
 		return 0, nil
 	}
+	if err := c.checkOneChain(from); err != nil {
+		return 0, err
+	}
 	own, err := archive.Open(c.data().Path(archiveDir), c.archiveOptions())
 	if err != nil {
 		return 0, err
 	}
 	if _, _, err = own.LoadLedger(c.Genesis); err == nil && own.Height() < newest.Height {
-		if err = c.takeSeats(from); err == nil {
+		if err = c.takeSeats(from, state, newest.Height); err == nil {
 			err = own.Graft(state, newest, steps)
 		}
 		c.Logger.Warn("taking the ledger of a restored archive, which its commit proves", "folder", from, "height", newest.Height)
 	}
 	return newest.Height, errors.Join(err, own.Close())
+}
+
+// checkOneChain comes before every graft, since an archive that was copied in by hand has passed no restore's check.
+func (c *Config) checkOneChain(from datadir.Folder) error {
+	own, closeOwn := c.data().ReadTips(nil, c.Genesis.ChainID)
+	defer closeOwn()
+	copied, closeCopied := from.ReadTips(nil, c.Genesis.ChainID)
+	defer closeCopied()
+	if copied.Archive.Unread != nil { // Its ledger was proved a moment ago.
+		return copied.Archive.Unread
+	}
+	if relation := own.Against(copied.Archive); relation == timeline.Forked || relation == timeline.Unknown {
+		return errors.Join(fmt.Errorf("%w: their block %d and its block %d compare as %v", datadir.ErrApart, own.Highest().Height, copied.Archive.Height, relation), own.Unread())
+	}
+	return nil
 }
 
 func (c *Config) readGraft(from datadir.Folder) (state *ledger.State, newest *archive.Record, steps []archive.Step, err error) {
@@ -65,15 +81,21 @@ func (c *Config) readGraft(from datadir.Folder) (state *ledger.State, newest *ar
 	return state, newest, steps, err
 }
 
-// takeSeats gives the archive the proof of a copy's signers. It is checked whenever it is opened.
-func (c *Config) takeSeats(from datadir.Folder) error {
-	proof, err := os.ReadFile(from.Path(archiveDir, seatsFile))
-	if errors.Is(err, fs.ErrNotExist) { // There is none until the seats change.
-		return nil
-	} else if err != nil {
+// takeSeats gives the archive the proof of a copy's signers, which is checked whenever it is opened. Whatever that proves
+// of later blocks goes beside the keys, where it keeps the validator from signing until its operator gives those up.
+func (c *Config) takeSeats(from datadir.Folder, state *ledger.State, height unit.Height) error {
+	newest, err := seating.CopyWithin(from.Path(archiveDir, seatsFile), c.data().Path(archiveDir, seatsFile), c.Genesis, state.Charters(), height)
+	if err != nil || newest == nil {
 		return err
 	}
-	return durable.WriteFile(c.data().Path(archiveDir, seatsFile), proof, 0o600)
+	seats, err := c.openSeats()
+	if err != nil {
+		return err
+	}
+	if err := seats.Learn(newest); err != nil && !errors.Is(err, seating.ErrFalse) {
+		return err
+	}
+	return seats.Keep()
 }
 
 // proveLast is the engine's ProveLast.

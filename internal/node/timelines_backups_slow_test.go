@@ -41,7 +41,7 @@ func TestAGoAheadOnAGivenUpBackupMustGiveTheLaterTimelineUp(t *testing.T) {
 		n.stop(0, 1, 2)
 		for v := range 3 {
 			r := restoreBackup(t, n.configs[v], givenUp)
-			require.Greater(t, r.Height, r.OwnHeight)
+			require.Greater(t, r.Height, r.Own.Height)
 			require.True(t, r.IsGivenUp)
 			_, err := restart.Forget(n.configs[v].RecordPath(), n.configs[v].data().Path(engineDir))
 			require.NoError(t, err)

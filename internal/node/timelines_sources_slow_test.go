@@ -118,15 +118,15 @@ func TestGivenUpBlocksInAStoreDoNotHideTrueLaterOnes(t *testing.T) {
 		n.pass(0, 30)
 		file := takeBackup(t, n.configs[0])
 		n.pass(0, 200)
+		highest := n.ledgerOf(0).Height
 		n.restoreOnNewDisks(file, Whole)
 
 		operator := n.configs[0].Operator()
 		r, found, err := operator.Survey(t.Context())
 		require.NoError(t, err)
-		require.Len(t, found, 2)
-		later, givenUp := found[0], found[1]
-		require.True(t, r.Ledger.Height+100 < later.Height && later.Height < givenUp.Height)
-		require.True(t, givenUp.WasGivenUp && !later.WasGivenUp)
+		require.Len(t, found, 1, "the given-up files were all read, and hide nothing more")
+		later := found[0]
+		require.True(t, r.Ledger.Height+100 < later.Height && later.Height <= highest && !later.WasGivenUp)
 		require.Equal(t, later.Height, r.Ledger.Shown)
 		err = operator.Give(t.Context(), restart.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root})
 		require.ErrorContains(t, err, fmt.Sprint("holds block ", later.Height))

@@ -10,14 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
+	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
+	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
@@ -48,7 +47,7 @@ type Finding struct {
 	// Height is that of its highest block, or 0. Commit is the highest that can be read, and Seats any proof of its signers.
 	Height        unit.Height
 	Commit, Seats []byte
-	// IsOfLaterTimeline says that the validator's own newest block was given up for that one, which may be lower.
+	// IsOfLaterTimeline says that it is of another chain than the validator's newest block, and was not given up. It may be lower.
 	IsOfLaterTimeline bool
 	// WasGivenUp says that an earlier restart has given that block up. Only a store's is reported, which may hide true ones.
 	WasGivenUp bool
@@ -67,13 +66,22 @@ func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding)
 		}
 	}
 	for _, folder := range in.Copies {
-		note(searchCopy(folder, r))
+		note(searchCopy(datadir.Folder(folder), r))
 	}
 	if in.Store != nil {
 		highest, newest := searchStore(ctx, in, r), searchNewestFiles(ctx, in, r)
 		highest.Unread, newest.Unread = cmp.Or(highest.Unread, newest.Unread), nil
-		if newest.IsOfLaterTimeline || highest.WasGivenUp {
+		if newest.IsOfLaterTimeline {
 			note(newest)
+		}
+		if highest.WasGivenUp {
+			hidden, isAllRead := searchBelowGivenUp(ctx, in, r)
+			if isAllRead { // The given-up files hide nothing more, and so need no --give-up.
+				hidden.Unread, highest = highest.Unread, Finding{}
+			} else if !newest.IsOfLaterTimeline && newest.Height > hidden.Height {
+				hidden = newest
+			}
+			note(hidden)
 		}
 		note(highest)
 	} else if r.Storage.StoredBytes > 0 {
@@ -83,77 +91,69 @@ func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding)
 }
 
 // searchCopy reads both the engine and the archive, since either may be ahead in a torn copy.
-func searchCopy(folder string, r *health.Report) Finding {
-	f, hasOpened := Finding{Source: folder}, false
-	f.Seats, _ = os.ReadFile(filepath.Join(folder, "archive", seating.FileName)) // There is none until the seats change.
-	for _, part := range []struct {
-		name       string
-		newest     func(dir string) ([]byte, error)
-		hasNoBlock func(dir string) bool
-	}{{"engine", newestDecided, storage.HasNoBlock}, {"archive", newestArchived, archive.HasNoBlock}} {
-		dir := filepath.Join(folder, part.name)
-		if entries, err := os.ReadDir(dir); len(entries) == 0 && (err == nil || errors.Is(err, os.ErrNotExist)) {
-			continue
-		}
-		hasOpened = true
-		commit, err := part.newest(dir)
-		if err == nil {
-			err = f.take(commit, r)
-		}
-		if err != nil && !part.hasNoBlock(dir) {
-			f.Unread = fmt.Errorf("%s cannot be checked: %w", dir, err)
+func searchCopy(folder datadir.Folder, r *health.Report) Finding {
+	f := Finding{Source: string(folder)}
+	if folder.HasOnlyOtherStores() {
+		return f
+	}
+	f.Seats, _ = os.ReadFile(folder.Path(manifest.Archive, seating.FileName)) // There is none until the seats change.
+	tips, done := folder.ReadTips(nil, r.ChainID)
+	defer done()
+	for name, tip := range map[string]datadir.Tip{manifest.Engine: tips.Engine, manifest.Archive: tips.Archive} {
+		if tip.Unread != nil {
+			f.Unread = errors.Join(f.Unread, fmt.Errorf("%s cannot be checked: %w", folder.Path(name), tip.Unread))
+		} else if tip.Height > 0 {
+			f.weigh(tip.Place, tip.Commit, r)
 		}
 	}
-	if !hasOpened {
+	if f.Unread == nil && folder.Place(manifest.Engine).IsEmpty() && folder.Place(manifest.Archive).IsEmpty() {
 		f.Unread = errors.New("it is empty, as one that is still being unpacked")
 	}
 	return f
 }
 
-// take keeps a commit if it is the furthest so far, unless an earlier restart has given its block up.
+// take is weigh for a commit whose place is not known yet.
 func (f *Finding) take(commit []byte, r *health.Report) error {
 	header, err := handover.ParseHeader(r.ChainID, commit)
-	if err != nil {
-		return err
+	if err == nil {
+		f.weigh(timeline.PlaceOf(&header, header.Hash()), commit, r)
 	}
-	place := timeline.PlaceOf(&header, header.Hash())
-	isOfOwnChain := slices.ContainsFunc(r.Ledger.Timelines.Starts, func(s timeline.Start) bool { return s.ID == place.Timelines.Newest() })
-	isOfLaterTimeline := place.Timelines.Last().Began > r.Ledger.Timelines.Last().Began && !isOfOwnChain
-	isOfLaterTimeline = isOfLaterTimeline && place.Timelines.Last().Kept < r.Ledger.Height
+	return err
+}
+
+// weigh keeps a commit if it is the furthest so far of those that a go-ahead would give up.
+func (f *Finding) weigh(place timeline.Place, commit []byte, r *health.Report) {
+	own, isOfLaterTimeline := newestOf(r), false
+	switch relation := timeline.Compare(place, own); relation {
+	case timeline.Same, timeline.Before:
+		return
+	case timeline.After:
+	case timeline.Forked, timeline.Unknown:
+		if wasGivenUp(place, r) {
+			return
+		}
+		isOfLaterTimeline = relation == timeline.Forked || place.Follows(own) && place.Timelines.Last().Kept < own.Height
+	}
 	isFurther := place.Height > f.Height
 	if isOfLaterTimeline != f.IsOfLaterTimeline { // The heights of two timelines do not compare.
 		isFurther = isOfLaterTimeline
 	}
-	if isFurther && !wasGivenUp(place, r) {
+	if isFurther {
 		f.Height, f.Commit, f.IsOfLaterTimeline = place.Height, commit, isOfLaterTimeline
 	}
-	return nil
+}
+
+// newestOf is the validator's newest block. It has no hash if an earlier release gave the report.
+func newestOf(r *health.Report) timeline.Place {
+	if l := r.Ledger; l.Newest.Height != l.Height {
+		return timeline.Place{Height: l.Height, Time: l.Time, Timelines: l.Timelines}
+	}
+	return r.Ledger.Newest
 }
 
 func wasGivenUp(place timeline.Place, r *health.Report) bool {
-	return place.Timelines.Last().Began < r.Ledger.Timelines.Last().Began && r.Ledger.Timelines.RulesOut(place)
-}
-
-func newestDecided(dir string) ([]byte, error) {
-	blocks, err := storage.OpenCopy(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer blocks.Close()
-	return blocks.NewestCommit()
-}
-
-func newestArchived(dir string) ([]byte, error) {
-	blocks, err := archive.OpenCopy(dir, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer blocks.Close()
-	newest, err := blocks.Block(blocks.Height())
-	if err != nil {
-		return nil, err
-	}
-	return newest.Commit, nil
+	own := newestOf(r).Timelines
+	return place.Timelines.Last().Began < own.Last().Began && own.RulesOut(place)
 }
 
 // searchStore counts a block that was given up before, too. Its files are mixed with later ones, which it may hide.
@@ -180,6 +180,22 @@ func searchStore(ctx context.Context, in Sources, r *health.Report) Finding {
 	}
 	f.Unread = cmp.Or(err, f.Unread)
 	return f
+}
+
+// searchBelowGivenUp reads the store's files that reach above the validator's newest block, whenever they were begun.
+func searchBelowGivenUp(ctx context.Context, in Sources, r *health.Report) (f Finding, isAllRead bool) {
+	f.Source = theStore
+	scratch, err := os.MkdirTemp(in.Scratch, "search-")
+	if err != nil {
+		return f, false
+	}
+	isAllRead = true
+	for newest, err := range archive.StoredAbove(ctx, scratch, in.Store, r.Ledger.Height, in.MovedFiles) {
+		if err != nil || f.take(newest.Commit, r) != nil {
+			isAllRead = false
+		}
+	}
+	return f, isAllRead
 }
 
 // searchNewestFiles reads the store's files that were begun after the validator's newest block. Given-up files may be higher.

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"github.com/halyard-exchange/halyard/protocol/timeline"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Progress is why a validator does or does not vote, for its operator.
@@ -27,8 +26,8 @@ type Progress struct {
 	// GoneAhead lists the validators that have a go-ahead for its newest block. Backing is their power and that of the intact, during a doubt or a restart.
 	GoneAhead []int
 	Backing   int64
-	// Time is that of its newest block, and Timelines are those that its chain has begun.
-	Time      unit.Time
+	// Newest is its newest block, and Timelines are those that its chain has begun.
+	Newest    timeline.Place
 	Timelines timeline.List
 	// Shown is the height of a later block that an observer holds, if it waits because of that. It is otherwise 0.
 	Shown uint64
@@ -47,7 +46,7 @@ type Progress struct {
 func (e *Engine) Progress() Progress {
 	progress := e.poll.progress()
 	present := e.timeline.Load()
-	progress.Time, progress.Timelines = present.place.Time, present.List
+	progress.Newest, progress.Timelines = present.place, present.List
 	progress.HasKey = e.signer.connected()
 	progress.SignerRefuses = e.signer.refused.Load()
 	return progress

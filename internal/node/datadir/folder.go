@@ -46,6 +46,18 @@ func (d Folder) Has(name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+func (d Folder) isUnmounted(store string) bool {
+	_, err := os.Lstat(d.Path(store))
+	return err == nil && !d.Has(store)
+}
+
+// HasOnlyOtherStores reports whether a copy has some store, and neither of those that hold blocks. A restore that takes
+// only the book's place leaves such a one.
+func (d Folder) HasOnlyOtherStores() bool {
+	has := func(store string) bool { return d.Has(store) || d.isUnmounted(store) }
+	return !has(manifest.Archive) && !has(manifest.Engine) && slices.ContainsFunc(Stores, has)
+}
+
 // Place is that of a store, which may be a link or a mount.
 func (d Folder) Place(store string) durable.Place {
 	return durable.Place{FS: vfs.Default, Path: d.Path(store)}

@@ -20,6 +20,9 @@ import (
 // A Grafter takes manifest.Graft, given the copy. It returns the height of that copy's ledger, or 0 if it is of no use.
 type Grafter func(copy Folder) (unit.Height, error)
 
+// ErrApart is a Grafter's refusal to join a ledger to stores that are not known to lie on its chain. Those are then set aside.
+var ErrApart = errors.New("the stores are not of the restored ledger's chain")
+
 // Prepare returns once the stores may be opened. The caller gives the facts that are not about the stores.
 func (d Folder) Prepare(f manifest.Facts, graft Grafter, logger *slog.Logger) (m *manifest.Manifest, err error) {
 	if err := d.CheckStopped(); err != nil {
@@ -64,6 +67,14 @@ func (d Folder) take(plan manifest.Plan, m *manifest.Manifest, f manifest.Facts,
 			return err
 		}
 		height, err := graft(Folder(d.Path(m.Graft)))
+		if errors.Is(err, ErrApart) {
+			name := d.PlanMoveOut(m, manifest.Replaced, manifest.Engine, manifest.Archive)
+			if name == "" { // Nothing can be moved, so trying again would never end.
+				return err
+			}
+			logger.Warn("setting this node's blocks aside before it takes a restored ledger", "why", err, "kept_in", d.Path(name))
+			break
+		}
 		m.Graft, m.RestoredTo = "", cmp.Or(height, m.RestoredTo)
 		return err
 	case manifest.Run:

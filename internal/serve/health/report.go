@@ -84,6 +84,8 @@ type Ledger struct {
 	// validators with trusted records. A quorum of it restarts the chain.
 	GoneAhead []string `json:"gone_ahead,omitempty"`
 	Backing   int64    `json:"backing,omitempty"`
+	// Newest names the block at Height among the timelines.
+	Newest timeline.Place `json:"newest_block,omitzero"`
 	// Timelines are the restarts that its chain has had.
 	Timelines timeline.List `json:"timelines,omitzero"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.

@@ -14,10 +14,13 @@ import (
 
 // OpenCopy opens an archive only to be read, and changes no file of it. It may be damaged: a database is read up to any
 // damage in its log, and one that cannot be opened is taken for empty, unless both are. Nothing that it gives is checked.
-func OpenCopy(dir string, cold *coldstore.Store) (*Archive, error) {
+func OpenCopy(dir string, cold *coldstore.Store) (*Archive, error) { return OpenCopyOn(nil, dir, cold) }
+
+// OpenCopyOn is OpenCopy on a disk, which is the real one if it is nil.
+func OpenCopyOn(disk vfs.FS, dir string, cold *coldstore.Store) (*Archive, error) {
 	var failures []error
-	a, err := open(dir, Options{Store: cold}, func(dir string, _ kv.Options) (*store, error) {
-		s, err := openStore(dir, kv.Options{ReadOnly: true, Salvage: true})
+	a, err := open(dir, Options{Store: cold, FS: disk}, func(dir string, _ kv.Options) (*store, error) {
+		s, err := openStore(dir, kv.Options{FS: disk, ReadOnly: true, Salvage: true})
 		if err == nil {
 			s.isCopy = true
 			return s, nil

@@ -73,6 +73,37 @@ func StoredSince(ctx context.Context, scratch string, from coldstore.Lister, sin
 	}
 }
 
+// StoredAbove is StoredSince for the files whose trailers reach above a height, the last begun first.
+// It gives an error for one that has no block's record, and ends with one if they are more than can be read in minutes.
+func StoredAbove(ctx context.Context, scratch string, from coldstore.Lister, height unit.Height, known []string) iter.Seq2[*Record, error] {
+	const mostBytes = 8 << 30
+	return func(yield func(*Record, error) bool) {
+		defer os.RemoveAll(scratch)
+		files, err := volume.ListEnds(ctx, from, blocksClass)
+		if err != nil && !yield(nil, err) {
+			return
+		}
+		slices.SortFunc(files, func(a, b volume.End) int { return cmp.Compare(b.Name, a.Name) })
+		var read int64
+		for _, file := range files {
+			if !file.IsVolume() || slices.Contains(known, file.Name) || file.High > 0 && unit.Height(file.High) <= height {
+				continue
+			}
+			if read += file.Size(); read > mostBytes {
+				yield(nil, errors.New("it has too many files to read"))
+				return
+			}
+			newest, err := highestIn(ctx, scratch, file, from)
+			if newest == nil && err == nil {
+				err = fmt.Errorf("its file %s has no block's record", file.Name)
+			}
+			if !yield(newest, err) {
+				return
+			}
+		}
+	}
+}
+
 // highestIn returns nil for a file that has no block's record.
 func highestIn(ctx context.Context, scratch string, file volume.End, from coldstore.Lister) (*Record, error) {
 	if err := os.RemoveAll(scratch); err != nil {

@@ -125,12 +125,19 @@ func (s *Saver) Flush() error {
 // SaveThrough returns once the block of a height is on disk. Any goroutine may call it, for a block that has been applied
 // or is being applied. Unlike Flush, it does not make the next block wait for the disk.
 func (s *Saver) SaveThrough(height unit.Height) error {
+	return s.SaveThroughWithin(context.Background(), height)
+}
+
+// SaveThroughWithin is SaveThrough until ctx ends.
+func (s *Saver) SaveThroughWithin(ctx context.Context, height unit.Height) error {
 	for {
 		isSaved, err := s.hurry(height)
 		if isSaved || err != nil {
 			return err
 		}
-		time.Sleep(time.Millisecond)
+		if err := watch.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
 	}
 }
 
@@ -144,6 +151,7 @@ func (s *Saver) hurry(height unit.Height) (isSaved bool, err error) {
 	if err := s.finish(); err != nil || s.saved.height >= height || s.applied.height < height {
 		return s.saved.height >= height, err
 	}
+	s.phase = s.applied.height % s.every // A write that fell due just after this one would make its block wait.
 	return false, s.begin()
 }
 

@@ -34,16 +34,20 @@ func Verify(r io.Reader) (*manifest.Manifest, error) {
 	return m, err
 }
 
-// Unpack is Verify, and also writes each file durably to the path that place gives for its name, unless that is empty.
-// The names are clean, and never lead out of a folder. Nothing that it has written may be used after an error.
+// A Placer gives the path to which a member is written, or none. The names are clean, and never lead out of a folder.
+type Placer func(name string) (path string, err error)
+
+// Unpack is Verify, and also writes each file durably to its place. Nothing that it has written may be used after an error.
 //
 // It also unpacks a plain tar, compressed by gzip or not. The manifest is then nil.
-func Unpack(r io.Reader, place func(name string) (path string, err error)) (*manifest.Manifest, error) {
+func Unpack(r io.Reader, place Placer) (*manifest.Manifest, error) { return unpack(r, place, nil) }
+
+func unpack(r io.Reader, place Placer, trial *Trial) (*manifest.Manifest, error) {
 	in, err := uncompressed(r)
 	if err != nil {
 		return nil, err
 	}
-	u := unpacker{place: place, found: map[string]manifest.File{}, folders: map[string]bool{}}
+	u := unpacker{place: place, trial: trial, in: in, found: map[string]manifest.File{}, folders: map[string]bool{}}
 	members := tar.NewReader(in)
 	for {
 		header, err := members.Next()
@@ -72,16 +76,32 @@ func Unpack(r io.Reader, place func(name string) (path string, err error)) (*man
 	return u.manifest, nil
 }
 
-func uncompressed(r io.Reader) (io.Reader, error) {
+// A stream is the bytes of a tar file.
+type stream struct {
+	from         io.Reader
+	isCompressed bool
+	offset       int64 // of the next byte
+}
+
+func (s *stream) Read(p []byte) (int, error) {
+	n, err := s.from.Read(p)
+	s.offset += int64(n)
+	return n, err
+}
+
+func uncompressed(r io.Reader) (*stream, error) {
 	buffered := bufio.NewReaderSize(r, 256<<10)
 	if start, _ := buffered.Peek(2); !bytes.Equal(start, []byte{0x1f, 0x8b}) { // An error comes again with the next read.
-		return buffered, nil
+		return &stream{from: buffered}, nil
 	}
-	return gzip.NewReader(buffered)
+	unzipped, err := gzip.NewReader(buffered)
+	return &stream{from: unzipped, isCompressed: true}, err
 }
 
 type unpacker struct {
-	place    func(name string) (string, error)
+	place    Placer
+	trial    *Trial // nil in a restore
+	in       *stream
 	found    map[string]manifest.File
 	folders  map[string]bool // that have new names
 	isBackup bool
@@ -110,27 +130,24 @@ func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := makeRoom(to, header.Size); err != nil {
-		return err
+	offset := int64(-1)
+	if isSparse := len(header.PAXRecords["GNU.sparse.major"]+header.PAXRecords["GNU.sparse.size"]) > 0; header.Typeflag == tar.TypeReg && !isSparse && !u.in.isCompressed {
+		offset = u.in.offset
 	}
 	switch {
 	case header.Typeflag == tar.TypeLink && to != "":
 		return u.copyEarlier(name, to, path.Clean(header.Linkname))
 	case header.Typeflag == tar.TypeReg, header.Typeflag == tar.TypeGNUSparse:
-		return u.write(name, to, contents)
+		return u.write(name, to, contents, offset, header.Size)
 	case to != "":
 		return fmt.Errorf("%w: its member %s is a link or a device, and not a file (tar -h follows links)", ErrBad, name)
 	}
 	return nil
 }
 
-// makeRoom makes the folder for a file of that size, unless path is empty. It refuses to fill the disk, on which a
-// node may be running.
+// makeRoom makes the folder for a file of that size. It refuses to fill the disk, on which a node may be running.
 func makeRoom(path string, size int64) error {
 	const smallBytes, mostLeftFree = 1 << 20, 2 << 30
-	if path == "" {
-		return nil
-	}
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -147,22 +164,34 @@ func (u *unpacker) copyEarlier(name, to, earlier string) error {
 	if _, isFound := u.found[earlier]; isFound {
 		from, _ = u.place(earlier) // It did not fail before.
 	}
-	file, err := os.Open(from)
+	var disk vfs.FS = vfs.Default
+	if u.trial != nil {
+		disk = u.trial
+	}
+	file, err := disk.Open(from)
 	if err != nil {
 		return fmt.Errorf("%w: its member %s is a link to %s, which has not been unpacked", ErrBad, name, earlier)
 	}
 	defer file.Close()
-	return u.write(name, to, file)
+	return u.write(name, to, file, -1, u.found[earlier].Bytes)
 }
 
-func (u *unpacker) write(name, to string, contents io.Reader) (err error) {
+func (u *unpacker) write(name, to string, contents io.Reader, offset, size int64) (err error) {
 	sum := sha256.New()
 	var out io.Writer = sum
-	if to != "" {
-		var file vfs.File
-		if file, err = u.create(to); err != nil {
+	if to != "" && u.trial != nil {
+		file := u.trial.lay(to, offset, size)
+		defer file.Close()
+		out = io.MultiWriter(sum, file)
+	} else if to != "" {
+		if err := makeRoom(to, size); err != nil {
 			return err
 		}
+		var file vfs.File
+		if file, err = create(to); err != nil {
+			return err
+		}
+		u.folders[filepath.Dir(to)] = true
 		defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
 		out = io.MultiWriter(sum, file)
 	}
@@ -171,14 +200,17 @@ func (u *unpacker) write(name, to string, contents io.Reader) (err error) {
 	return err
 }
 
-func (u *unpacker) create(path string) (vfs.File, error) {
-	const private fs.FileMode = 0o600
-	u.folders[filepath.Dir(path)] = true
+const private fs.FileMode = 0o600
+
+func create(path string) (vfs.File, error) {
 	if err := os.WriteFile(path, nil, private); err != nil {
 		return nil, err
 	}
 	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return background.File(file), err
+	if err != nil {
+		return nil, err
+	}
+	return background.File(file), nil
 }
 
 func (u *unpacker) check() error {

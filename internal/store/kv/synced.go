@@ -148,7 +148,20 @@ func (d *disk) sealNotes() error {
 
 // checkSynced holds a database's files to its notes. It then removes the notes, since Pebble may use a name again.
 func checkSynced(files vfs.FS, dir string) error {
-	var checked []string
+	checked, err := checkNotes(files, dir)
+	if err != nil || len(checked) == 0 {
+		return err
+	}
+	for _, path := range checked {
+		if err := files.Remove(path); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirOn(files, dir)
+}
+
+// checkNotes is the part of checkSynced that only reads. It returns the paths of the notes.
+func checkNotes(files vfs.FS, dir string) (checked []string, err error) {
 	for _, name := range []string{logNote, manifestNote} {
 		path := files.PathJoin(dir, name)
 		note, counts, err := readNote(files, path)
@@ -159,19 +172,11 @@ func checkSynced(files vfs.FS, dir string) error {
 			err = note.check(files, dir)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		checked = append(checked, path)
 	}
-	if len(checked) == 0 {
-		return nil
-	}
-	for _, path := range checked {
-		if err := files.Remove(path); err != nil {
-			return err
-		}
-	}
-	return durable.SyncDirOn(files, dir)
+	return checked, nil
 }
 
 // readNote reports false for a note that is torn, or was copied from a running database.

@@ -10,6 +10,7 @@
 //   - Stores are moved only while the manifest names that Move, so a crash leaves nothing to be guessed.
 //   - An archive is opened only if its own node wrote it, or it came together with the rest of the data.
 //     Any other is a Copy, of which the node takes what the validators' signatures prove.
+//   - The archive and the engine lie on one chain of blocks. They take a copy's ledger only if that lies on it too.
 package manifest
 
 import (
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -111,9 +113,11 @@ type Move struct {
 
 // A Head is a block that a store is known to reach. It may hold a few more.
 type Head struct {
-	Height unit.Height `json:"height"`
-	Ledger string      `json:"ledger,omitempty"` // the root after that block
-	From   unit.Height `json:"from,omitempty"`   // An archive has every block from this one on.
+	Height   unit.Height `json:"height"`
+	Hash     string      `json:"hash,omitempty"` // of its header
+	Timeline timeline.ID `json:"timeline,omitzero"`
+	Ledger   string      `json:"ledger,omitempty"` // the root after that block
+	From     unit.Height `json:"from,omitempty"`   // An archive has every block from this one on.
 }
 
 // A File is one member of a backup.

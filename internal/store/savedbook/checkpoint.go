@@ -78,6 +78,7 @@ type Draft struct {
 
 	store     *Store
 	label     *Label
+	state     *ledger.State
 	out       *draftFile
 	baseLinks []string
 }
@@ -118,7 +119,7 @@ func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.Sta
 	}
 	out := &draftFile{ctx: ctx, file: file, checksum: NewChecksum()}
 	label := &Label{Height: height, Ledger: state.Root(), Time: state.Time(), Cut: state.Cut()}
-	d := &Draft{Writer: bufio.NewWriterSize(paced(out), bufferBytes), store: s, label: label, out: out}
+	d := &Draft{Writer: bufio.NewWriterSize(paced(out), bufferBytes), store: s, label: label, state: state, out: out}
 	d.link(bases)
 
 	labelHash := unit.Sum(label.encode())
@@ -146,6 +147,11 @@ func (d *Draft) Commit() error {
 		return err
 	}
 	s := d.store
+	if s.AwaitBlock != nil {
+		if err := s.AwaitBlock(d.out.ctx, d.label.Height, d.state); err != nil {
+			return err
+		}
+	}
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	if current := s.Label(); current != nil && current.Height > d.label.Height {

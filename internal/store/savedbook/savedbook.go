@@ -10,6 +10,7 @@
 package savedbook
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/cancellog"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -43,6 +45,9 @@ type Label struct {
 // A Store is the folder of a saved book. It is safe for concurrent use.
 type Store struct {
 	Cuts *cutlog.Log
+	// AwaitBlock, if it is set before any draft is begun, returns once the block after which the ledger is state is on disk.
+	// No checkpoint replaces the last before that. A copy of the disk could not use one that is ahead of its blocks.
+	AwaitBlock func(ctx context.Context, height unit.Height, state *ledger.State) error
 
 	disk vfs.FS
 	dir  string

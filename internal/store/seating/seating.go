@@ -42,9 +42,10 @@ type Record struct {
 	refutation atomic.Pointer[present] // see IsGivenUp
 	inherited  *present                // see Succeed
 
-	mu     sync.Mutex
-	proof  proof
-	isKept bool // see Keep
+	mu      sync.Mutex
+	proof   proof
+	isKept  bool   // see Keep
+	written uint64 // the progress of the proof in the file
 
 	tracing sync.Mutex // apart from mu, which is held while the file is written
 	lineage *handover.Lineage
@@ -95,6 +96,7 @@ func (r *Record) load(path string, logger *slog.Logger) error {
 	if err := r.Learn(saved); err != nil {
 		logger.Warn("the saved handovers are of no use: asking peers for them", "file", path, "err", err)
 	}
+	r.written = r.proof.progress()
 	return nil
 }
 
@@ -115,6 +117,10 @@ func (r *Record) save(p *proof) error {
 	if !r.isKept || p.progress() == 0 {
 		return nil
 	}
+	if r.archived == nil && p.progress() != r.written { // It is an archive's.
+		keepEarlier(r.path, r.written)
+	}
+	r.written = p.progress()
 	return durable.WriteFile(r.path, p.Append(nil), 0o644)
 }
 

@@ -70,6 +70,9 @@ func ListBegunSince(ctx context.Context, store coldstore.Lister, folder string, 
 	return ends, nil
 }
 
+// Size is the file's length.
+func (e End) Size() int64 { return e.size }
+
 // IsVolume reports whether the file is named as one.
 func (e End) IsVolume() bool { return IsStoredName(path.Base(e.Name)) }
 

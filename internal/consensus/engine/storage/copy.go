@@ -3,6 +3,7 @@ package storage
 import (
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
@@ -13,8 +14,11 @@ import (
 type Copy struct{ stores *Stores }
 
 // OpenCopy changes no file. If the database's log is damaged, it goes without the writes that follow the damage.
-func OpenCopy(dir string) (*Copy, error) {
-	return openCopy(dir, kv.Options{ReadOnly: true, Salvage: true})
+func OpenCopy(dir string) (*Copy, error) { return OpenCopyOn(nil, dir) }
+
+// OpenCopyOn is OpenCopy on a disk, which is the real one if it is nil.
+func OpenCopyOn(disk vfs.FS, dir string) (*Copy, error) {
+	return openCopy(dir, kv.Options{FS: disk, ReadOnly: true, Salvage: true})
 }
 
 // HasNoBlock reports whether an engine's folder opens with nothing left out, and has no block. It changes no file.
@@ -67,6 +71,28 @@ func (c *Copy) NewestCommit() (commit []byte, err error) {
 		return err
 	})
 	return commit, err
+}
+
+// HashOf returns that of a block, or nil if it cannot be read.
+func (c *Copy) HashOf(height uint64) (hash []byte) {
+	_ = comet.Catch(func() error {
+		if commit := c.stores.Blocks.LoadSeenCommit(int64(height)); commit != nil {
+			hash = commit.BlockID.Hash
+		}
+		return nil
+	})
+	return hash
+}
+
+// Agree makes the checks with which a start refuses the stores, beside an app that has that height.
+func (c *Copy) Agree(app uint64) error {
+	return comet.Catch(func() error {
+		state, err := c.stores.State.Load()
+		if err != nil {
+			return err
+		}
+		return c.stores.Agree(state, int64(app))
+	})
 }
 
 // Close releases the folder.
