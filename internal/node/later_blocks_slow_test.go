@@ -39,7 +39,7 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 	require.NoError(t, os.Rename(store+"-away", store))
 	require.ErrorContains(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }), "holds block")
 
-	// Bug 1431. The store's highest block is given up, and so says nothing of the true blocks below it.
+	// Bug 3914. Files that were given up, and that hide no true block, stop no later go-ahead.
 	r, err := health.Fetch(t.Context(), cfg.Settings.Listen.Admin)
 	require.NoError(t, err)
 	givenUp := r.Ledger.Shown
@@ -51,10 +51,7 @@ func TestTheColdStoreStopsAGoAhead(t *testing.T) {
 	stop()
 	require.NoError(t, os.Remove(cfg.RecordPath()))
 	_, stop = launch(t, cfg)
-	err = goAheadOnce(func(l health.Ledger) bool { r.Ledger = l; return l.AllInDoubt })
-	if r.Ledger.Height < givenUp { // or else the stop took some thirty blocks
-		require.ErrorContains(t, err, "the cold store holds block")
-	}
+	require.NoError(t, goAheadOnce(func(l health.Ledger) bool { return l.AllInDoubt }))
 
 	// Bug 1430.
 	stop()

@@ -51,3 +51,6 @@ func build(t *testing.T) string {
 	}
 	return binary
 }
+
+// AtEachWrite works only within Run.
+func AtEachWrite(func(path string)) { panic("simtest: AtEachWrite was called outside the simulation") }
