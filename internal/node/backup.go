@@ -94,7 +94,7 @@ func Backup(ctx context.Context, cfg Config, withoutBook bool, w io.Writer) (*Ta
 	}
 	taken := &Taken{Unchecked: t.Unlaid}
 	if t.Unlaid == nil {
-		taken.Outlook, err = cfg.inspect(ctx, t.unpacked, true)
+		taken.Outlook, err = cfg.inspect(ctx, t.unpacked, Whole, true)
 	}
 	if taken.Manifest = t.manifest; taken.NeedsUpgrade {
 		taken.Unchecked = errors.New("it is of the first release")

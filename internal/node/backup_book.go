@@ -72,7 +72,7 @@ func (i *inspection) checkCheckpoint(saved *savedbook.Store) error {
 	switch {
 	case label == nil:
 		return errors.New("its book has no checkpoint that can be read")
-	case label.Height > i.Height:
+	case label.Height > i.goesOnFrom:
 		return fmt.Errorf("its book is of block %d, which is later than its blocks", label.Height)
 	}
 	var orders uint64
@@ -119,7 +119,7 @@ func (i *inspection) stepsAfter(label *savedbook.Label) (steps []archive.Step, e
 		}
 		reached = i.LedgerHeight
 	}
-	for height := reached + 1; height <= i.Height; height++ {
+	for height := reached + 1; height <= i.goesOnFrom; height++ {
 		txs, err := i.blocks.Txs(uint64(height))
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", height, err)

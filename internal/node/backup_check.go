@@ -32,11 +32,7 @@ func CheckRestore(ctx context.Context, cfg Config, source string, scope Scope) (
 	if t.Unlaid != nil {
 		return Plan{}, t.Unlaid
 	}
-	outlook, err := cfg.inspect(ctx, t.unpacked, true)
-	if err != nil {
-		return Plan{}, err
-	}
-	return cfg.plan(t.unpacked, outlook, scope)
+	return cfg.plan(ctx, t.unpacked, scope, true)
 }
 
 // A trial is a backup that has been laid out in a scratch folder.

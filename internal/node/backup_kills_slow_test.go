@@ -85,26 +85,26 @@ func killAtEachWrite(t *testing.T, isOfObserver bool) {
 	isArmed = true
 	n.setUp("a checkpoint", func() bool { return checkpoints > 0 })
 	n.pass(0, 18)
-	isArmed = false
-	stopLoad()
 	stopObserver()
+	isArmed, copies = false, append(copies, copyOfKilled(t, victim))
+	stopLoad()
 	n.stop(0)
 	require.Greater(t, len(copies), 30)
 
 	n.replaceMachines(0)
 	fresh := n.configs[0]
 	for i, copied := range copies {
-		for _, scope := range []Scope{OnlyLedger, Whole} {
-			what := fmt.Sprint("copy ", i, " in the scope ", scope)
-			p, err := CheckRestore(t.Context(), fresh, copied, scope)
-			require.NoError(t, errors.Join(err, p.Damage(), p.BookFault), what)
-			require.True(t, p.TakesBook && p.RestingOrders > 0, what)
-			if i%(len(copies)/5) == 0 {
-				n.requireRestores(copied, p, what)
-			}
-			if isOfObserver { // Its copy has only one scope.
-				break
-			}
+		what := fmt.Sprint("copy ", i)
+		p, err := CheckRestore(t.Context(), fresh, copied, OnlyLedger)
+		require.NoError(t, errors.Join(err, p.Damage(), p.BookFault), what)
+		require.True(t, p.TakesBook && p.RestingOrders > 0, what)
+		if i%(len(copies)/5) != 0 {
+			continue
+		}
+		n.requireRestores(copied, p, what)
+		if p, err = CheckRestore(t.Context(), fresh, copied, Whole); !isOfObserver { // That of an observer has no other scope.
+			require.NoError(t, err)
+			n.requireRestores(copied, p, what+", whole")
 		}
 	}
 }

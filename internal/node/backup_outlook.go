@@ -41,7 +41,7 @@ type Outlook struct {
 	// Timelines are the restarts that the backup's chain has had. After one, the higher block need not be the later.
 	Timelines timeline.List
 
-	// RestingOrders are those after Height. The saved book is whole, and so are the batches that lead from it to that block.
+	// RestingOrders are those after the newest block that the restore takes. The saved book is whole, and so are the batches that lead from it to that block.
 	RestingOrders uint64
 	BookFault     error
 	// SnapshotFault says why a node that has restored it could not give the book to its peers.
@@ -71,6 +71,8 @@ type inspection struct {
 	unpacked
 	cfg     *Config
 	commits *engine.Commits
+	// goesOnFrom is the newest block that the restored node will have.
+	goesOnFrom unit.Height
 
 	archive *archive.Archive // nil unless its ledger is whole
 	ledger  *ledger.State    // of that archive
@@ -78,7 +80,7 @@ type inspection struct {
 }
 
 // inspect fails if the backup is of no use, or is not what its manifest says.
-func (c *Config) inspect(ctx context.Context, brought unpacked, readsPast bool) (Outlook, error) {
+func (c *Config) inspect(ctx context.Context, brought unpacked, scope Scope, readsPast bool) (Outlook, error) {
 	folder := brought.folder
 	i := &inspection{Outlook: Outlook{HasHistory: folder.Has(historyDir)}, unpacked: brought, cfg: c}
 	if m := brought.manifest; m != nil && m.Genesis != "" { // Otherwise it was made up for a folder.
@@ -109,6 +111,9 @@ func (c *Config) inspect(ctx context.Context, brought unpacked, readsPast bool) 
 	}
 	if err := archive.CheckOpens(i.disk, folder.Path(archiveDir)); err != nil && i.LedgerFault == nil {
 		i.PastFault = fmt.Errorf("a start would set its archive aside, so restore it only with --archive: %w", err)
+	}
+	if i.goesOnFrom = i.Height; scope == OnlyLedger {
+		i.goesOnFrom = i.LedgerHeight
 	}
 	i.checkBooks()
 	if readsPast {

@@ -5,6 +5,7 @@ package node
 // It never splices: the stores that stay in use lie on one chain with the ledger from which the node goes on.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -40,11 +41,13 @@ type Plan struct {
 	SetsBlocksAside bool
 }
 
-// plan gives a validator no more than the ledger of an observer's backup, and the other way round.
-func (c *Config) plan(brought unpacked, outlook Outlook, scope Scope) (Plan, error) {
-	p := Plan{Outlook: outlook, Scope: scope}
-	if scope == Whole && brought.folder.Has(engineDir) == c.Settings.IsObserver() {
+// plan inspects a backup. It gives a validator no more than the ledger of an observer's, and the other way round.
+func (c *Config) plan(ctx context.Context, brought unpacked, scope Scope, readsPast bool) (p Plan, err error) {
+	if p.Scope = scope; scope == Whole && brought.folder.Has(engineDir) == c.Settings.IsObserver() {
 		p.Scope = OnlyLedger
+	}
+	if p.Outlook, err = c.inspect(ctx, brought, p.Scope, readsPast); err != nil {
+		return p, err
 	}
 	if p.Scope == OnlyLedger && p.LedgerFault != nil {
 		return p, fmt.Errorf("%w: its archive: %w", backup.ErrBad, p.LedgerFault)

@@ -64,11 +64,7 @@ func PrepareRestore(ctx context.Context, cfg Config, source string, scope Scope)
 	if brought.manifest, err = r.unpack(transfer.UntilDone(ctx, in)); err != nil {
 		return nil, err
 	}
-	outlook, err := cfg.inspect(ctx, brought, false)
-	if err != nil {
-		return nil, err
-	}
-	if r.Plan, err = cfg.plan(brought, outlook, scope); err != nil {
+	if r.Plan, err = cfg.plan(ctx, brought, scope, false); err != nil {
 		return nil, err
 	}
 	return r, nil

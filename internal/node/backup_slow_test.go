@@ -316,3 +316,30 @@ func TestABackupHasNoFileThatAnOperatorLeftInTheDataFolder(t *testing.T) {
 		}
 	})
 }
+
+// Bug 3017.
+func TestRemovingACopyFreesItsRoomOnALinkedStore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newSimulatedComeback(t)
+		data, disk := n.configs[3].data(), t.TempDir()
+		require.NoError(t, errors.Join(os.MkdirAll(string(data), 0o700), os.Symlink(disk, data.Path(archiveDir))))
+		n.start(everyValidator...)
+		n.ready(everyValidator...)
+		n.fill(0)
+		file := takeBackup(t, n.configs[3])
+		n.stop(3)
+		restoreBackup(t, n.configs[3], file)
+		n.start(3)
+		n.ready(3)
+		asides := func() []string {
+			found, _ := filepath.Glob(filepath.Join(disk, "aside-*")) // The pattern is sound.
+			return found
+		}
+		time.Sleep(10 * time.Second)
+		require.Len(t, asides(), 1, "its copy is still there")
+		require.Zero(t, data.KeptAside(), "a restore is no damage")
+		require.NoError(t, os.RemoveAll(string(data.Copies()[0])))
+		time.Sleep(10 * time.Second)
+		require.Empty(t, asides())
+	})
+}

@@ -11,7 +11,9 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine/storage"
 	"github.com/halyard-exchange/halyard/internal/node/config"
@@ -111,6 +113,22 @@ func (n *node) openCopy(folder datadir.Folder) (backfill.Copy, error) {
 			_ = blocks.Close()
 		}
 	}}, nil
+}
+
+// freeOrphans finishes the removal of a copy whose stores were only links, whenever the node has all of the past.
+func (n *node) freeOrphans(ctx context.Context) error {
+	for {
+		if err := watch.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		if len(n.data().Orphans()) == 0 {
+			continue
+		}
+		if r := n.report(); r.Started && r.Ledger.Current && r.WhyNotWhole() == "" {
+			removed, err := n.data().RemoveOrphans()
+			n.Logger.Info("deleted what had been set aside within a store, since its copy was removed", "folders", removed, "err", err)
+		}
+	}
 }
 
 // Reclaim makes a copy of the past from the node's cold store alone, where the node finds it. The node may be running.

@@ -234,7 +234,11 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.openHistory(); err != nil {
 		return err
 	}
-	return n.land(n.run(ctx))
+	ended := n.run(ctx)
+	if ctx.Err() != nil && errors.Is(ended, ctx.Err()) {
+		return cmp.Or(n.leaveBookForEarlierRelease(), ended)
+	}
+	return n.land(ended)
 }
 
 // land saves the ledger to jump to, if a run ended with errJump. It returns why that run ended.
@@ -317,6 +321,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })
 	group.Go(func() error { return n.surveyStore(ctx) })
+	group.Go(func() error { return n.freeOrphans(ctx) })
 	group.Go(func() error { return n.offload(ctx, consensus.Engine()) })
 	group.Go(func() error {
 		prices := feed.Config{

@@ -178,18 +178,25 @@ func (o *observer) recallBook(saved *savedbook.Store, height unit.Height, state 
 	return &replica.Disk{Store: saved, Since: steps, SaveCut: o.lanes.SaveCut, SyncOutcomes: o.archive.SyncBooks}, err
 }
 
-func (o *observer) run(ctx context.Context) error {
+func (o *observer) run(stopping context.Context) error {
 	o.Logger.Info("observer started", "key", signature.KeyOf(o.Key), "version", o.Version,
 		"height", o.voter.Head.Load().Height, "api", o.apiPort.Addr())
 	o.running.Store(&served{admin: tapped(o.Taps.Admin, api.AdminHandler(o))})
 	defer o.running.Store(nil)
 
-	group, ctx := errgroup.WithContext(ctx)
+	// A stop ends the follower first, so that the book can still get the batches of its last block.
+	group, ctx := errgroup.WithContext(context.WithoutCancel(stopping))
 	group.Go(func() error {
 		return o.upstreams.Watch(ctx, func(s *follow.Status) { o.census.HearRelayed(s.Bulletins, time.Now()) })
 	})
 	group.Go(func() error {
-		snapshot, err := o.follower.Run(ctx)
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(stopping, stop)()
+		snapshot, err := o.follower.Run(following)
+		if stopping.Err() != nil {
+			o.awaitFollowed(o.voter.Head.Load().Height)
+		}
 		o.jump = &snapshot
 		return cmp.Or(err, errJump)
 	})
@@ -206,6 +213,7 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.upstreams.Lend(ctx, o.lend) })
 	group.Go(func() error { return o.watchStore(ctx, func() bool { return false }) })
 	group.Go(func() error { return o.surveyStore(ctx) })
+	group.Go(func() error { return o.freeOrphans(ctx) })
 	group.Go(func() error { return o.offload(ctx, nil) })
 	group.Go(func() error { return o.census.Observe(ctx) })
 	group.Go(func() error { return o.history.Run(ctx) })

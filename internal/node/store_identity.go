@@ -1,15 +1,20 @@
 package node
 
 // This file ties a data folder to one cold store. Its manifest has the store's ID, and nothing moves to a store that lacks it.
-// A node adopts its first store by itself. Only AdoptStore gives it another.
+// A node adopts its first store by itself. Only AdoptStore gives it another. The ID is also kept beside the keys,
+// so that a node which has lost its data does not take a bare mount point for its first store.
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/node/config"
@@ -51,12 +56,14 @@ func (n *node) watchStore(ctx context.Context, hasGoneBack func() bool) error {
 		}
 		began := time.Now()
 		switch lastID = id; {
-		case id == "" && !hasGoneBack():
-			err = n.adoptFirstStore(ctx, firstID)
-		case id != "" && (began.After(trustedUntil) || n.coldStore.Status().SaveError != nil):
+		case id == "":
+			if err = n.checkStoreIsRemembered(ctx); err == nil && !hasGoneBack() {
+				err = n.adoptFirstStore(ctx, firstID)
+			}
+		case began.After(trustedUntil) || n.coldStore.Status().SaveError != nil:
 			trustedUntil = time.Time{}
 			if err = n.coldStore.Identify(ctx); err == nil {
-				trustedUntil = began.Add(identifyEvery)
+				trustedUntil, err = began.Add(identifyEvery), n.rememberStore(id)
 			}
 		}
 		if err == nil {
@@ -69,6 +76,33 @@ func (n *node) watchStore(ctx context.Context, hasGoneBack func() bool) error {
 		}
 	}
 	return nil
+}
+
+// rememberedStore is the file beside the keys that has the store's ID. It is empty if the keys have no folder of their own.
+func (c *Config) rememberedStore() string {
+	if c.Record == "" {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(c.Record), config.StoreIDFile)
+}
+
+func (c *Config) rememberStore(id coldstore.ID) error {
+	path := c.rememberedStore()
+	if known, _ := os.ReadFile(path); path == "" || string(known) == string(id) { // One that cannot be read is written anew.
+		return nil
+	}
+	return durable.WriteFile(path, []byte(id), 0o644)
+}
+
+// checkStoreIsRemembered fails unless the store is the one that this node has had, or it has had none.
+func (n *node) checkStoreIsRemembered(ctx context.Context) error {
+	id, err := os.ReadFile(n.rememberedStore())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return n.coldStore.Gives(ctx, coldstore.ID(id))
 }
 
 // adoptFirstStore looks at the store before and after it leaves the ID there, since a mount can go at any time.
@@ -119,7 +153,7 @@ func (c *Config) keepStoreID(id coldstore.ID) error {
 		return err
 	}
 	c.coldStore.Expect(id)
-	return nil
+	return c.rememberStore(id)
 }
 
 // AdoptStore makes whatever is at the store's location the node's store, in place of any other. The node may be running.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
@@ -40,6 +42,25 @@ func runBesideABareMountPoint(t *testing.T, cfg Config) (away string, stop func(
 	require.Empty(t, strays, "files went to the bare mount point")
 	require.NotEmpty(t, r.Storage.WrongStore)
 	return away, stop
+}
+
+// Bug 3907.
+func TestANodeThatHasLostItsDataAdoptsNoBareMountPoint(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newSimulatedComeback(t)
+		n.configs[3].Record = filepath.Join(t.TempDir(), signrecord.FileName)
+		require.NoError(t, signrecord.Create(n.configs[3].Record))
+		store := t.TempDir()
+		n.configs[3].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
+		n.start(everyValidator...)
+		awaitMoreStored(t, n.configs[3])
+		n.stop(3)
+		n.wipe(3)
+
+		away, _ := runBesideABareMountPoint(t, n.configs[3])
+		require.NoError(t, errors.Join(os.Remove(store), os.Rename(away, store)))
+		awaitMoreStored(t, n.configs[3])
+	})
 }
 
 func awaitMoreStored(t *testing.T, cfg Config) {

@@ -115,7 +115,8 @@
 //
 // Blocks that it has forgotten may then be given up, and clients must see that. So it prevotes only for an opening block
 // (package timeline), or for a block that has had a quorum's prevotes. Its doubt ends when an opening block commits. If it has the witnesses
-// of rule 8, or the protocol has no timelines, the doubt ends with the certificate. lab/restartmodel shows that each clause is needed.
+// of rule 8 at the go-ahead's own block, or the protocol has no timelines, the doubt ends with the certificate.
+// lab/restartmodel shows that each clause is needed.
 //
 // # An example
 //

@@ -111,8 +111,10 @@ func (g *Guard) reviewGoAhead(now time.Time) {
 		g.open.isCertified, g.hasGoneAhead = true, true
 	}
 	// With its witnesses, no block was decided that none of them has shown. The go-ahead then gives nothing up.
+	// But once a block has been decided on its strength, that may have replaced another, of which later witnesses show nothing.
+	isUnused := g.open.height == g.word.Height+1
 	isWitness := func(peer int) bool { return g.isIntact(peer) && g.heardAtOpenHeight(peer) }
-	if g.OwesTimeline() && g.HasGoAhead() && (!g.hasTimelines() || g.hasWitnesses(isWitness)) {
+	if g.OwesTimeline() && g.HasGoAhead() && (!g.hasTimelines() || isUnused && g.hasWitnesses(isWitness)) {
 		g.forgotTo = g.open.height - 1
 	}
 	if g.Disk() == Intact || !g.wordStands() {

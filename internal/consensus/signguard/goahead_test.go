@@ -184,3 +184,17 @@ func TestAGoAheadCountsOnlyOnDataThatHasItsBlock(t *testing.T) {
 	again.ShowLaterTimeline(5)
 	require.True(t, again.HasGoAhead(), "the later timeline that it gave up was forgotten at the restart")
 }
+
+// Bug 3905. The locked block may be older than one that was decided at its height.
+func TestWitnessesWhoComeAfterALockedBlockHasCommittedExcuseNoTimeline(t *testing.T) {
+	g := restarting(7)
+	certify(t, g, 1, 2, 3, 4)
+	require.True(t, g.OwesTimeline())
+	g.Enter(11, muchLater)
+	for peer := 2; peer < 7; peer++ {
+		g.Hear(peer, Answer{Open: 11, SignsFrom: unknown, Disk: Intact})
+	}
+	g.Review(muchLater)
+	require.True(t, g.OwesTimeline())
+	require.True(t, g.WantsTimeline(muchLater))
+}

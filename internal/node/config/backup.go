@@ -26,7 +26,7 @@ import (
 // BackUpKeys writes a backup of all that the node reads from its home folder, but for its data and its record of
 // signatures. Nothing else there goes in, so an operator's key does not, whatever its name. leftOut names the rest.
 func (h *Home) BackUpKeys(w io.Writer, release string) (m *manifest.Manifest, leftOut []string, err error) {
-	wanted := []string{ConfigFile, GenesisFile, UpgradeFile, CardFile, KeyFile, NodeKeyFile, joinedFile, seating.FileName}
+	wanted := []string{ConfigFile, GenesisFile, UpgradeFile, CardFile, KeyFile, NodeKeyFile, joinedFile, StoreIDFile, seating.FileName}
 	for _, named := range []string{h.Config.API.TLSCertificate, h.Config.API.TLSKey, h.Config.Store.Credentials} {
 		if within, isWithin := h.within(named); isWithin {
 			wanted = append(wanted, within)

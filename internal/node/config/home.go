@@ -27,6 +27,7 @@ const (
 	KeyFile     = "validator.key"
 	NodeKeyFile = "node.key"
 	CardFile    = "card.json"
+	StoreIDFile = "cold-store-id"
 	dataFolder  = "data"
 )
 

@@ -28,6 +28,9 @@ const (
 //
 // A Saver belongs to one goroutine, beside which only Run and SaveThrough may run. Nobody may call Save while it is in use.
 type Saver struct {
+	// BeforeWrite, if it is set before the first block, may hold up the write of the blocks up to a height for a moment.
+	BeforeWrite func(unit.Height)
+
 	archive *Archive
 	every   unit.Height
 	phase   unit.Height
@@ -175,7 +178,12 @@ func (s *Saver) begin() error {
 	from := s.saved
 	to := s.applied
 	written := make(chan error, 1)
-	go func() { written <- s.archive.save(from.state, to.state, to.height) }()
+	go func() {
+		if s.BeforeWrite != nil {
+			s.BeforeWrite(to.height)
+		}
+		written <- s.archive.save(from.state, to.state, to.height)
+	}()
 	s.writing = to
 	s.written = written
 	return nil

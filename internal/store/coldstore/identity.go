@@ -46,13 +46,22 @@ func (s *Store) Identify(ctx context.Context) error {
 	return within(ctx, readWait, s.reads, s.identify)
 }
 
+// Gives is Identify for an ID that is not the expected one.
+func (s *Store) Gives(ctx context.Context, id ID) error {
+	return within(ctx, readWait, s.reads, func(ctx context.Context) error { return s.gives(ctx, id) })
+}
+
 func (s *Store) identify(ctx context.Context) error {
 	id := s.id.Load()
 	if id == nil || *id == "" {
 		return errNotAdopted
 	}
-	hash := sha256.Sum256([]byte(*id))
-	if err := s.readBack(ctx, id.File(), int64(len(*id)), hash[:]); err != nil {
+	return s.gives(ctx, *id)
+}
+
+func (s *Store) gives(ctx context.Context, id ID) error {
+	hash := sha256.Sum256([]byte(id))
+	if err := s.readBack(ctx, id.File(), int64(len(id)), hash[:]); err != nil {
 		return fmt.Errorf("it does not give %s, so it is down, not mounted or another store: %w", id.File(), err)
 	}
 	return nil
