@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/restart"
+	"github.com/halyard-exchange/halyard/internal/serve/health"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,11 +35,16 @@ func (n *comebackNetwork) requireRestores(source string, promised Plan, what str
 	if promised.Scope == Whole {
 		height = promised.Height
 	}
-	n.setUp(what+" to start", func() bool { return n.ledgerOf(0).InDoubt && n.ledgerOf(0).Height == height })
-	l := n.ledgerOf(0)
+	var report health.Report
+	n.setUp(what+" to have its book", func() bool {
+		report, _ = health.Fetch(t.Context(), n.configs[0].Settings.Listen.Admin) // It may not listen yet.
+		return report.Ledger.Height == height && report.Book.Held && report.Book.Height == height
+	})
+	require.Equal(t, promised.RestingOrders, report.Book.Orders, what)
+	l := report.Ledger
 	require.NoError(t, n.configs[0].Operator().Give(t.Context(), restart.GoAhead{Height: height, Root: l.Root, GivenUpTo: promised.Height}), what)
 	n.ready(0)
-	require.Equal(t, promised.RestingOrders, n.status(0).GetBookOrders(), what)
+	require.Positive(t, n.status(0).GetBookOrders(), "%s: the book was reset", what)
 	for h := range uint64(height) {
 		n.setUp(fmt.Sprint("block ", h+1, " of ", what), func() bool {
 			_, err := comebackAsk(n.apis[0].GetBlock, &pb.GetBlockRequest{Height: h + 1})

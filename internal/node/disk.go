@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
+	"github.com/halyard-exchange/halyard/internal/store/seating"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
@@ -50,6 +51,16 @@ func damaged(err error) bool {
 	return errors.Is(err, archive.ErrDamaged) || errors.Is(err, engine.ErrDamaged) || errors.Is(err, engine.ErrGivenUp)
 }
 
+// isQuorumAlone goes by the newest validators that are known to have taken over, which are the founders if seats is nil.
+func (c *Config) isQuorumAlone(seats *seating.Record) bool {
+	sitting := c.Genesis.Validators
+	if seats != nil {
+		sitting = seats.Sitting(0)
+	}
+	self, isSeated := sitting.Find(signature.KeyOf(c.Key))
+	return isSeated && sitting.PowerOf(self) >= sitting.Quorum()
+}
+
 func (n *node) prepareDisk(last *node, ended error) (err error) {
 	facts := manifest.Facts{Own: n.label(), IsObserver: n.Settings.IsObserver()}
 	logger := n.Logger
@@ -59,8 +70,7 @@ func (n *node) prepareDisk(last *node, ended error) (err error) {
 	if errors.Is(ended, engine.ErrGivenUp) {
 		facts.Event = manifest.Rollback
 	} else if damaged(ended) {
-		self, _ := n.Genesis.Validators.Find(signature.KeyOf(n.Key))
-		facts.IsAlone = !facts.IsObserver && !n.Settings.Newcomer && n.Genesis.Validators.PowerOf(self) >= n.Genesis.Validators.Quorum()
+		facts.IsAlone = !facts.IsObserver && n.isQuorumAlone(last.seats)
 		facts.Event, logger = manifest.Damage, logger.With("err", ended)
 	}
 	if n.manifest, err = n.data().Prepare(facts, n.graft, logger); errors.Is(err, manifest.ErrDamaged) {
