@@ -72,7 +72,7 @@ func (c *Client) Index(ctx context.Context, height unit.Height) (byMarket []bloc
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
 		response, err := conn.API().GetIndex(ctx, connect.NewRequest(request))
 		if err != nil {
-			return refusalIn(err)
+			return failureIn(err)
 		}
 		b, err := conn.verify(ctx, response.Msg.Block, height)
 		if err != nil || b.Empty {
@@ -122,7 +122,7 @@ func (c *Client) AccountActions(ctx context.Context, height unit.Height) (action
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
 		response, err := conn.API().GetBlock(ctx, connect.NewRequest(request))
 		if err != nil {
-			return refusalIn(err)
+			return failureIn(err)
 		}
 		b, err := conn.verify(ctx, response.Msg.Block, height)
 		if err != nil || b.Empty {

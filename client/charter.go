@@ -26,7 +26,7 @@ func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf B
 	err = c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
 		response, err := conn.API().GetCharters(ctx, connect.NewRequest(&halyardv1.GetChartersRequest{}))
 		if err != nil {
-			return refusalIn(err)
+			return failureIn(err)
 		}
 		if height := unit.Height(response.Msg.Height); height < proved {
 			return behind(height, proved)

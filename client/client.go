@@ -68,6 +68,7 @@ type Client struct {
 
 	subaccounts subaccountSet // of the account's owner
 	surveys     surveyLine
+	clock       chainClock
 
 	outbox        *outbox
 	outboxChanged chan struct{}
@@ -117,14 +118,14 @@ func New(config Config) (*Client, error) {
 			return nil, err
 		}
 		conn.proved = func(blocks []Block, proofs []*halyardv1.BlockProof) {
-			c.saw(blocks[len(blocks)-1].Height)
+			c.saw(&blocks[len(blocks)-1])
 			config.Trace.Proved(index, blocks, proofs)
 		}
 		c.conns = append(c.conns, conn)
 	}
 	if config.Key != nil {
 		c.signer = NewSigner(config.Genesis.ChainID, config.Key, config.Account)
-		c.signer.tolerance = config.Genesis.Rules.NonceAhead
+		c.signer.tolerance, c.signer.clock = config.Genesis.Rules.NonceAhead, &c.clock
 		c.config.Account = c.signer.Account()
 	}
 	c.outbox = &outbox{config: &c.config, signer: c.signer, tickets: c.tickets}
@@ -191,14 +192,16 @@ func (c *Client) newestOf(ctx context.Context, fetch func(*Conn, context.Context
 	return newest, nil
 }
 
-func (c *Client) saw(height unit.Height) {
+func (c *Client) saw(b *Block) {
 	for {
 		old := c.head.Load()
-		if old >= uint64(height) {
+		if old >= uint64(b.Height) {
 			return
 		}
-		if c.head.CompareAndSwap(old, uint64(height)) {
-			c.provedAt.Store(new(time.Now()))
+		if c.head.CompareAndSwap(old, uint64(b.Height)) {
+			now := time.Now()
+			c.provedAt.Store(&now)
+			c.clock.note(b.Time.Clock(), now)
 			return
 		}
 	}

@@ -155,8 +155,9 @@ func TestTicketsEndByWhatHeadersProve(t *testing.T) {
 	c := connectTo(t, patient, &validator{chain: chain})
 	brief := bid
 	brief.Expiry = 3
+	cancel := send(t, c, CancelAll()) // It cannot be signed again, since orders follow it.
 	untaken, briefResting, resting := send(t, c, Place(brief)), send(t, c, Place(brief)), send(t, c, Place(bid))
-	ignored, transfer, cancel := send(t, c, Place(bid)), send(t, c, Transfer(low, 1)), send(t, c, CancelAll())
+	ignored, transfer := send(t, c, Place(bid)), send(t, c, Transfer(low, 1))
 
 	chain.commit(contents{statements: among(briefResting.opening(block.Outcome{}), resting.opening(block.Outcome{}))})
 	chain.commit(contents{empty: true, ahead: time.Hour}) // only a cut's time ages a nonce

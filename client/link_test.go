@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,4 +61,23 @@ func TestAConnectionThatHasLeftACallUnansweredIsNotUsedAgain(t *testing.T) {
 	_, err = conn.Block(deadline(t), 0)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, dials.Load())
+}
+
+// Bug 4123.
+func TestAProxyWithOnlyHTTP1WillDo(t *testing.T) {
+	chain := ordinaryChain()
+	node := (&validator{chain: chain}).start(t).server.Config.Handler
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor != 1 {
+			http.Error(w, "no", http.StatusHTTPVersionNotSupported)
+			return
+		}
+		node.ServeHTTP(w, r)
+	}))
+	defer proxy.Config.Close()
+	c := must(New(Config{Genesis: chain.genesis, Endpoints: []string{proxy.URL}, Key: traderKey, Patience: patient}))
+	defer c.Close()
+	_, err := c.Send(deadline(t), Cancel(7))
+	require.NoError(t, err)
+	require.True(t, newCircuit(false).Protocols.HTTP1(), "over TLS the handshake must offer it")
 }

@@ -116,7 +116,7 @@ func (o *outbox) withdraw(tickets []*Ticket, now time.Time) {
 func (o *outbox) settle(b *Outcomes, now time.Time) {
 	oldest := b.Header.Time - o.config.Genesis.Rules.NonceBehind
 	for _, p := range o.parcels {
-		freshIDHelps := p.envelope.Nonce.Time() < oldest && oldest < unit.TimeOf(now)
+		freshIDHelps := p.envelope.Nonce.Time() < oldest && oldest < o.signer.timeOf(now)
 		if freshIDHelps && !o.isRefused(p) {
 			o.renumber(p, now)
 		}
@@ -270,7 +270,7 @@ func (o *outbox) review(p *parcel, now time.Time) {
 	// A cancel that validators refuse is still sent, as they may be lying. But it is not
 	// signed again, so its ticket ends when its nonce has left the window.
 	halfWindow := o.config.Genesis.Rules.NonceBehind.Duration() / 2
-	aging := now.Sub(p.envelope.Nonce.Time().Clock()) > halfWindow
+	aging := (o.signer.timeOf(now) - p.envelope.Nonce.Time()).Duration() > halfWindow
 	if p.envelope.OnlyCancels() && aging && !refused {
 		o.renumber(p, now)
 	}

@@ -53,8 +53,9 @@ func (c *Client) KeepQuotesAlive(ctx context.Context, timeout time.Duration) err
 		return refusal.Errorf(refusal.BadRequest, "keeping quotes alive needs a key, and a timeout of a second or more")
 	}
 	for ticks := time.Tick(timeout / 3); ; {
-		renewal := CancelQuotesAfter(time.Now().Add(timeout))
 		attempt, cancel := context.WithTimeout(ctx, timeout/3)
+		_ = c.Connect(attempt) // for the time. Do tries again, and says why it fails.
+		renewal := CancelQuotesAfter(c.Now().Add(timeout))
 		result, err := c.Do(attempt, renewal)
 		cancel()
 		if err != nil {

@@ -107,7 +107,7 @@ func (c *Client) receipt(
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
 		response, err := conn.API().GetWithdrawal(ctx, connect.NewRequest(request))
 		if err != nil {
-			return refusalIn(err)
+			return failureIn(err)
 		}
 		proof, leaf := response.Msg.GetBlock().GetProof(), response.Msg.GetLeaf()
 		b, err := conn.verify(ctx, response.Msg.GetBlock(), 0)

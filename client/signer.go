@@ -25,7 +25,8 @@ type Signer struct {
 	chainID   string
 	key       ed25519.PrivateKey
 	account   unit.Address
-	tolerance unit.Time // how far ahead of their clocks validators let an ID be
+	tolerance unit.Time   // how far ahead of their clocks validators let an ID be
+	clock     *chainClock // that of its Client, if it has one
 
 	mu      sync.Mutex
 	next    unit.ID
@@ -41,7 +42,7 @@ func NewSigner(chainID string, key ed25519.PrivateKey, account unit.Address) *Si
 	if account == (unit.Address{}) {
 		account = signature.KeyOf(key).Address()
 	}
-	return &Signer{chainID: chainID, key: key, account: account, tolerance: genesis.DefaultRules().NonceAhead}
+	return &Signer{chainID: chainID, key: key, account: account, tolerance: genesis.DefaultRules().NonceAhead, clock: new(chainClock)}
 }
 
 // Account is whose actions it signs.
@@ -64,7 +65,7 @@ func (s *Signer) SignAt(now time.Time, actions ...envelope.Action) (*envelope.En
 func (s *Signer) Reserve(now time.Time, count int) unit.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	run := idRun{first: s.startAt(unit.TimeOf(now))}
+	run := idRun{first: s.startAt(s.timeOf(now))}
 	run.end = run.first + unit.ID(count)
 	if run.first < s.highest {
 		run = s.pastUsed(run)
@@ -83,7 +84,7 @@ func (s *Signer) Reserve(now time.Time, count int) unit.ID {
 func (s *Signer) upcoming(now time.Time) unit.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.startAt(unit.TimeOf(now))
+	return s.startAt(s.timeOf(now))
 }
 
 // postdatedFrom reports whether it has given IDs above its latest, which date from a clock that was ahead, and where those begin.
@@ -92,6 +93,9 @@ func (s *Signer) postdatedFrom() (lowest unit.ID, hasAny bool) {
 	defer s.mu.Unlock()
 	return s.next, s.highest > s.next
 }
+
+// timeOf is the time by which IDs go, for a reading of this machine's clock.
+func (s *Signer) timeOf(now time.Time) unit.Time { return unit.TimeOf(s.clock.correct(now)) }
 
 func (s *Signer) startAt(clock unit.Time) unit.ID {
 	if s.next.Time() > clock+s.tolerance {

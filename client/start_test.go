@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -99,4 +100,44 @@ func TestOneLiarOfFourCannotHaveOutcomesMarkedLostWhileTheOthersAreDown(t *testi
 	}
 	areBack.Store(true)
 	expect(t, payment.Wait, ending{height: 2, status: block.Done})
+}
+
+// Bug 4121.
+func TestTwoLiarsAtTheHeadOfTheListDoNotLockAClientOut(t *testing.T) {
+	_, handler := halyardv1connect.NewExchangeHandler(replayClaimer{})
+	honest := (&validator{chain: ordinaryChain()}).start(t)
+	liar := httptest.NewUnstartedServer(handler)
+	liar.Config.Protocols = honest.server.Config.Protocols
+	liar.Start()
+	defer liar.Config.Close()
+	c := must(New(Config{Genesis: honest.chain.genesis, Endpoints: []string{liar.URL, liar.URL, honest.server.URL}, Key: traderKey, Patience: patient}))
+	defer c.Close()
+	if _, err := c.Send(deadline(t), Place(bid)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The only node that is up has pruned the block that the session waits for.
+func TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksOldBlocks(t *testing.T) {
+	if knownbug.Open(t, 4131, "has no outcome") {
+		return
+	}
+	chain := ordinaryChain()
+	down := func(context.Context, *showing) error { return errors.New("down") }
+	healthy := pruned(chain, 4)
+	c := connectTo(t, patient, healthy, &validator{chain: chain, tamper: down}, &validator{chain: chain, tamper: down})
+	if err := c.Connect(deadline(t)); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		chain.commit(contents{})
+	}
+	payment := send(t, c, Transfer(low, 1))
+	chain.commit(contents{statements: among(payment.opening(block.Outcome{Status: block.Done}))})
+	for ctx := deadline(t); healthy.sessions.Load() <= 2*roundsBeforeLost && !payment.final.given() && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	if !payment.final.given() {
+		t.Error("a payment that was sent after the pruned blocks has no outcome")
+	}
 }

@@ -6,7 +6,7 @@ import type { Block, Cursor, Fill, IndexPrice, Withdrawal } from "./block.js";
 import { type Book, readBook } from "./book.js";
 import { packPayment, type Payment, type SignedPayment, unpackPayment } from "./carry.js";
 import { type Charters, termsUnder } from "./charter.js";
-import { Conn, fetchTransport } from "./conn.js";
+import { Conn, fetchTransport, sound } from "./conn.js";
 import { badProof, Behind, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
@@ -24,7 +24,7 @@ import { type Envelope, type Key, Signer } from "./signer.js";
 import { type OpenSocket, openWebSocket } from "./socket.js";
 import { type Fills, Filter, type Outcomes, type Prices, readBlocks, readFills, readPrices } from "./stream.js";
 import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
-import { type Address, type ID, parseAddress, wholeNumber } from "./unit.js";
+import { type Address, type ID, parseAddress, type Time, wholeNumber } from "./unit.js";
 import type { Place } from "./timeline.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 import { checkVaultAction } from "./vaults.js";
@@ -319,8 +319,9 @@ export class Client {
     let refused = "";
     while (!signal.aborted) {
       if (refused) throw new HalyardError(refused, "a block refused to set the switch for quotes");
-      const deadline = this.#pool.now() + Math.round(timeoutMs * 1000);
       try {
+        if (this.#pool.height === 0) await sender.track(); // for the time
+        const deadline = this.#pool.now() + Math.round(timeoutMs * 1000);
         const [ticket] = await sender.send([{ kind: "cancel_quotes_after", deadline }]);
         ticket!.first.then(
           ({ reason, inferred }) => (refused ||= inferred || reason === "replaced" ? "" : reason),
@@ -425,6 +426,14 @@ export class Client {
     return follow(this.#pool, source, 0, signal);
   }
 
+  /**
+   * This machine's time, or a later one if the blocks that have been proved show that its clock is slow. IDs come from it.
+   * Count the deadline of a switch from it too, once the client has connected.
+   */
+  now(): Time {
+    return this.#pool.now();
+  }
+
   /** The newest block that can be found. */
   head({ signal }: Abortable = {}): Promise<Block> {
     return this.#pool.head(signal);
@@ -495,7 +504,7 @@ export class Client {
   ): Promise<{ receipt: WithdrawalReceipt; withdrawal: Withdrawal }> {
     const owner = parseAddress(account);
     return this.#pool.ask(async (conn, signal) => {
-      const { block, leaf } = await conn.api.getWithdrawal({ account, id: BigInt(id) }, { signal });
+      const { block, leaf } = await sound(conn.api.getWithdrawal({ account, id: BigInt(id) }, { signal }), signal);
       if (!block?.proof || !leaf) throw badProof("the withdrawal came with no proof");
       const { height } = await conn.verify(block, 0);
       const proof = {

@@ -49,8 +49,8 @@ export class Conn {
   streams = 0;
   /** The greatest height that it has proved. */
   height = 0;
-  /** When that last rose, by `performance.now()`. */
-  provedAtMs = -Infinity;
+  /** Hears of the newest of each run of blocks that it proves, before its height rises. */
+  onProved?: (block: Block) => void;
   /** Ends with its pool, if it has one. */
   life?: AbortSignal;
   /** Whether its newest receipts said that it commits blocks later than the others. */
@@ -68,7 +68,8 @@ export class Conn {
 
   /** Fetches and checks the block at a height, or for 0 the newest that the validator admits to. */
   async block(height: number, signal: AbortSignal): Promise<Block> {
-    const { block } = await this.api.getBlock({ height: BigInt(height), format: Format.PROVED, headerOnly: true }, { signal });
+    const request = { height: BigInt(height), format: Format.PROVED, headerOnly: true };
+    const { block } = await sound(this.api.getBlock(request, { signal }), signal);
     return this.verify(block, height);
   }
 
@@ -104,7 +105,7 @@ export class Conn {
       await this.traceFor(error);
       return this.#verifier.run(proofs);
     });
-    if (blocks.at(-1)!.height > this.height) this.provedAtMs = performance.now();
+    this.onProved?.(blocks.at(-1)!);
     this.height = Math.max(this.height, blocks.at(-1)!.height);
     this.#verifier.handovers.noteServed(blocks.at(-1)!.height);
     const { height } = blocks[0]!;
@@ -198,14 +199,14 @@ export class Conn {
 
   /** Fetches and checks every market's index price at a height. An empty block has none. */
   async index(height: number, signal: AbortSignal): Promise<IndexPrice[]> {
-    const { block, index } = await this.api.getIndex({ height: BigInt(height) }, { signal });
+    const { block, index } = await sound(this.api.getIndex({ height: BigInt(height) }, { signal }), signal);
     const verified = await this.verify(block, height);
     return verified.header ? provedIndex(verified, index) : [];
   }
 
   /** Fetches and checks the charters. The height is the validator's word on its ledger's. */
   async charters(signal: AbortSignal, mayTrace = true): Promise<Charters & { height: number }> {
-    const { block, proof, height } = await this.api.getCharters({}, { signal });
+    const { block, proof, height } = await sound(this.api.getCharters({}, { signal }), signal);
     const asOf = await (mayTrace ? this.verify(block, 0) : this.#withHandovers(() => this.#verifier.block(block?.proof)));
     return { all: provedCharters(asOf, proof), asOf, height: Number(height) };
   }
@@ -232,4 +233,15 @@ export function reasonFor(error: unknown, signal: AbortSignal): unknown {
   if (signal.aborted) return signal.reason;
   const [refusal] = error instanceof ConnectError ? error.findDetails(RefusalSchema) : [];
   return refusal ? new Refusal(refusal) : error;
+}
+
+/**
+ * Awaits a request that cannot be at fault. Only a liar blames one, so that counts as the validator's own failure: the client
+ * leaves it, and no caller takes its code for a verdict.
+ */
+export function sound<T>(call: Promise<T>, signal: AbortSignal): Promise<T> {
+  return call.catch((error) => {
+    const reason = reasonFor(error, signal);
+    throw blamesRequest(reason) ? new Error(`the validator refused a request that is sound: ${reason.message}`) : error;
+  });
 }

@@ -145,6 +145,10 @@ export class Outbox {
     private readonly options: OutboxOptions,
   ) {}
 
+  get size(): number {
+    return this.#parcels.length;
+  }
+
   /** Issues an envelope's tickets, and makes it due. Its time runs from the call that asked for it, which has waited so long. */
   add(envelope: Envelope, now: Time, waited: Time = 0): Ticket[] {
     this.#followClock(now);

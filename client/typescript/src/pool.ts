@@ -1,6 +1,7 @@
 // Choosing a validator, and moving on from one that fails.
 
 import type { Block } from "./block.js";
+import { ChainClock } from "./clock.js";
 import { type Conn, reasonFor } from "./conn.js";
 import { Behind, blamesRequest, HalyardError, isFork, messageOf, Refusal } from "./errors.js";
 import type { HandoverHistory } from "./handover.js";
@@ -42,7 +43,9 @@ export class Pool {
   /** The session is bringing a large block, behind which receipts would wait. */
   sessionIsBusy = false;
   #preferred: Conn;
+  /** When a new block was last proved, or looked for. */
   #lookedAtMs = -Infinity;
+  readonly #chainClock = new ChainClock();
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();
   /** When each validator was last left, oldest first. */
@@ -54,7 +57,16 @@ export class Pool {
     readonly options: PoolOptions,
   ) {
     this.#preferred = conns[0]!;
-    for (const conn of conns) conn.life = this.#life.signal;
+    for (const conn of conns) {
+      conn.life = this.#life.signal;
+      conn.onProved = (block) => this.#noteProved(block);
+    }
+  }
+
+  #noteProved({ height, time }: Block): void {
+    if (height <= this.height) return;
+    this.#lookedAtMs = performance.now();
+    this.#chainClock.note(time);
   }
 
   get preferred(): Conn {
@@ -62,7 +74,7 @@ export class Pool {
   }
 
   now(): Time {
-    return timeOf(this.options.clock());
+    return this.#chainClock.correct(timeOf(this.options.clock()));
   }
 
   after(conn: Conn): Conn {
@@ -188,7 +200,7 @@ export class Pool {
   async lookForRollback(conn: Conn, signal: AbortSignal): Promise<void> {
     const { patienceMs } = this.options;
     const [last, now] = [this.#lookedAtMs, performance.now()];
-    if (now - Math.max(last, ...this.conns.map((conn) => conn.provedAtMs)) < patienceMs) return;
+    if (now - last < patienceMs) return;
     this.#lookedAtMs = now;
     await this.attempt((signal) => conn.block(0, signal), patienceMs, signal).catch(() => (this.#lookedAtMs = last));
   }

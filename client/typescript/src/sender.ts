@@ -2,6 +2,7 @@
 
 import { type Action, isCancel, mayWait, type Order } from "./action.js";
 import type { Block } from "./block.js";
+import { Calls } from "./calls.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError, malformed } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
@@ -28,7 +29,9 @@ const IMMEDIATE_LIFETIME_MS = 10_000;
 /** After this many blocks with nothing to wait for, the session is closed. */
 const IDLE_BLOCKS = 120;
 
-const cancelsAnything = (action: Action) => isCancel(action) || (action.kind === "place" && Boolean(action.replaces));
+/** Each dispatch goes through the whole outbox. Above this many parcels, it rests for so many times as long as that took. */
+const [MANY_PARCELS, RESTS] = [256, 4];
+
 const hasOutcomes = ({ header }: Block) => (header?.statements.count ?? 0) > 0;
 const hasFills = ({ header }: Block) => (header?.fills.count ?? 0) > 0;
 
@@ -102,6 +105,9 @@ export class Sender {
   readonly #fillListeners = new Set<(block: Fills) => void>();
   readonly #tickets: Tracker;
   readonly #outbox: Outbox;
+  readonly #calls: Calls;
+  #resting?: ReturnType<typeof setTimeout>;
+  #missedDispatch = false;
   #timer?: ReturnType<typeof setTimeout>;
   #tracking?: Promise<void>;
   /** Is given when a cancel waits for the height to start from. */
@@ -122,6 +128,12 @@ export class Sender {
   ) {
     const { rules, staleAfterMs } = options;
     this.#tickets = new Tracker(rules);
+    this.#calls = new Calls({
+      staleAfterMs,
+      nonceWindowMs: rules.nonceBehind / 1000,
+      now: () => pool.now(),
+      post: (actions, waited) => this.#post(actions, waited),
+    });
     this.#outbox = new Outbox(signer, this.#tickets, {
       rules,
       validators: pool.conns.length,
@@ -141,7 +153,14 @@ export class Sender {
 
   async send(actions: Action[]): Promise<Ticket[]> {
     this.checkForm(actions);
-    const waited = await this.#trackToSend(actions);
+    const tracking = this.track();
+    if (actions.some(isCancel)) this.#cancelWaits.give();
+    return this.#calls.add(actions, tracking);
+  }
+
+  /** Signs the actions of a call that has waited so long, and sends them. */
+  #post(actions: Action[], waited: Time): Ticket[] {
+    this.pool.throwIfEnded();
     const now = this.pool.now();
     const batches = splitIntoEnvelopes(actions, MAX_ACTIONS).map((batch) => batch.map((a) => this.#withExpiry(a)));
     this.#outbox.renumberPostdated(now);
@@ -149,23 +168,6 @@ export class Sender {
     const tickets = envelopes.flatMap((envelope) => this.#outbox.add(envelope, now, waited));
     this.#dispatch();
     return tickets;
-  }
-
-  /** Waits for `track`, and gives how long that took. It throws as soon as the wait has left nothing worth sending. */
-  async #trackToSend(actions: Action[]): Promise<Time> {
-    const { rules, staleAfterMs } = this.options;
-    const calledMs = performance.now();
-    const tracking = this.track();
-    if (actions.some(isCancel)) this.#cancelWaits.give();
-    const longestMs = actions.every(({ kind }) => kind === "place") ? staleAfterMs : rules.nonceBehind / 1000;
-    const tooLate = new Verdict<never>();
-    const giveUp = () =>
-      tooLate.fail(new HalyardError("unreachable", `no validator was reached in ${longestMs} ms; nothing was sent`));
-    const timer = actions.some(cancelsAnything) ? undefined : setTimeout(giveUp, longestMs);
-    // Every call waits in the same way, so that they are signed in their order.
-    await Promise.race([tracking, tooLate.promise]).finally(() => clearTimeout(timer));
-    this.pool.throwIfEnded();
-    return Math.floor(1000 * (performance.now() - calledMs));
   }
 
   /** Gives the nonce for a wallet's action, whose ID no other action of this client will have. */
@@ -257,8 +259,22 @@ export class Sender {
     return mayWait(order) ? this.options.lifetimeMs : IMMEDIATE_LIFETIME_MS;
   }
 
-  /** Sends what the outbox says is due. Requests do not wait for each other, so one that hangs holds up no later cancel. */
+  /** Sends what is due, now or when it has rested. Without rests, the work of many calls would grow with their square. */
   #dispatch(): void {
+    if (this.#resting) return void (this.#missedDispatch = true);
+    const began = performance.now();
+    this.#sendDue();
+    if (this.#outbox.size <= MANY_PARCELS) return;
+    const wake = () => {
+      const isOwed = this.#missedDispatch;
+      [this.#resting, this.#missedDispatch] = [undefined, false];
+      if (isOwed) this.#dispatch();
+    };
+    this.#resting = setTimeout(wake, RESTS * (performance.now() - began));
+  }
+
+  /** Sends what the outbox says is due. Requests do not wait for each other, so one that hangs holds up no later cancel. */
+  #sendDue(): void {
     const { pool } = this;
     clearTimeout(this.#timer);
     if (pool.ended) return;
@@ -314,9 +330,7 @@ export class Sender {
       ({ height }) => void this.#settle(height + 1),
       (error) => {
         this.#tracking = undefined;
-        if (!blamesRequest(error)) throw error;
-        // Only a liar blames this request, and a sender would take its code for a verdict on the action.
-        throw new HalyardError("unreachable", `no validator gave its newest block; one said ${error.message}`);
+        throw error;
       },
     ));
   }

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
+import type { Block } from "../src/block.js";
 import type { Conn } from "../src/conn.js";
 import { Key, type Order, parseGenesis, Refusal } from "../src/index.js";
+import { Outbox } from "../src/outbox.js";
 import { Pool } from "../src/pool.js";
 import { Sender } from "../src/sender.js";
 import { type Envelope, Signer } from "../src/signer.js";
@@ -93,12 +95,13 @@ test("a switch's deadline in milliseconds is refused, and nothing is sent", asyn
 test("an order grows stale while its call waits for the newest block", async (t) => {
   const { sender, offered } = senderTo(t, "");
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  let nowMs = 0;
+  let nowMs = -5000; // so that no slice of work ends in the real future
   t.mock.method(performance, "now", () => nowMs);
   const tracking = new Verdict<void>();
   t.mock.method(sender, "track", () => tracking.promise);
   const [alone, beside] = [sender.send([order]), sender.send([{ kind: "cancel", order: 7 }, order])];
-  t.mock.timers.tick((nowMs = 5000));
+  t.mock.timers.tick(5000);
+  nowMs += 5000;
   await assert.rejects(alone, { code: "unreachable", message: /nothing was sent/ });
   tracking.give();
   const [cancel, stale] = await beside;
@@ -114,4 +117,39 @@ test("calls that are not awaited are signed in their order", async (t) => {
   const { sender } = senderTo(t, "");
   const [[placed], [cancelled]] = await Promise.all([sender.send([order]), sender.send([{ kind: "cancel_all" }])]);
   assert.ok(placed!.id < cancelled!.id);
+});
+
+// Bug 4129.
+test("the work of 5,000 separate cancels does not grow with their square, and the event loop turns meanwhile", async (t) => {
+  for (const isEachAwaited of [false, true]) {
+    const { sender, offered } = senderTo(t, "");
+    const tracking = Promise.resolve();
+    t.mock.method(sender, "track", () => tracking);
+    const takes = t.mock.method(Outbox.prototype, "take");
+    const count = isEachAwaited ? 1000 : 5000;
+    let hasTurned = false;
+    setImmediate(() => (hasTurned = true));
+    const calls = [];
+    for (let order = 1; order <= count; order++) {
+      calls.push(sender.send([{ kind: "cancel", order }]));
+      if (isEachAwaited) await calls.at(-1);
+    }
+    const tickets = (await Promise.all(calls)).flat();
+    assert.ok(hasTurned);
+    await Promise.all(tickets.map(({ receipt }) => receipt));
+    assert.ok(tickets.every(({ action }, i) => action.kind === "cancel" && action.order === i + 1));
+    assert.equal(offered.length, isEachAwaited ? count : 40);
+    assert.ok(takes.mock.callCount() < count, `${takes.mock.callCount()} passes through the outbox`);
+    takes.mock.restore();
+  }
+});
+
+// Bug 4128.
+test("a clock that the blocks show to be slow is put right, and one that is right is left alone", () => {
+  const conn = { height: 0 } as Conn;
+  const pool = new Pool([conn], { patienceMs: 2000, clock: () => 1_000_000 });
+  conn.onProved!({ height: 1, time: 999_000_000 - 3_600_000_000 } as Block);
+  assert.equal(pool.now(), 1_000_000_000);
+  conn.onProved!({ height: 2, time: 1_010_000_000 } as Block);
+  assert.ok(pool.now() >= 1_010_000_000);
 });

@@ -118,7 +118,8 @@ func deadManCommand() *cobra.Command {
 		if err != nil || wait <= 0 {
 			return fmt.Errorf("%w: %q is neither off nor a time such as 30s or 5m", usage.Err, args[0])
 		}
-		deadline := time.Now().Add(wait)
+		_, _ = s.client.LastBlock(ctx) // for the time. Sending tries again, and says why it fails.
+		deadline := s.client.Now().Add(wait)
 		return s.announce(ctx, set(deadline), "All your %s will be cancelled at %s, unless you renew this", orders, clock(unit.TimeOf(deadline)))
 	})
 	cmd.Flags().BoolVar(&quotesAlone, "quotes", false, "set the second switch, which cancels only plain post-only orders")
