@@ -244,7 +244,7 @@ func (x *exchange) describeFunding(f *history.FundingRate) *pb.Funding {
 	m := &x.terms().Markets[f.Market]
 	return &pb.Funding{
 		Height: uint64(f.Height), Time: int64(f.Time), Market: m.Name,
-		Rate: f.Rate.String(), ExactRate: x.genesis.Rules.FormatFundingRate(f.Premium), Premium: f.Premium.String(), IndexPrice: m.FormatPrice(f.Price),
+		Rate: f.Rate().String(), ExactRate: f.ExactRate(), Premium: f.Premium.String(), IndexPrice: m.FormatPrice(f.Price),
 	}
 }
 

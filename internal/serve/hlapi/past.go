@@ -253,15 +253,11 @@ func (s *presenter) day(p present, market unit.Market) day {
 	}
 }
 
-func (s *describer) fundingRate(premium unit.Decimal) string {
-	return withPoint(s.genesis.Rules.FormatFundingRate(premium))
-}
-
 func (s *presenter) fundingHistory(ctx context.Context, r request) (any, error) {
 	rates, err := inSpan(ctx, s.History.FundingRates, r.market, r)
 	return each(rates, func(f *history.FundingRate) object {
 		return object{
-			"coin": s.coin(f.Market), "fundingRate": s.fundingRate(f.Premium),
+			"coin": s.coin(f.Market), "fundingRate": withPoint(f.ExactRate()),
 			"premium": ratio(f.Premium), "time": millis(f.Time),
 		}
 	}), err
@@ -271,7 +267,7 @@ func (s *describer) describeFunding(f *history.FundingPayment) object {
 	return object{
 		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount),
 		"szi":         sz(s.spec(f.Market), f.Position),
-		"fundingRate": s.fundingRate(f.Premium), "nSamples": nil, "time": millis(f.Time),
+		"fundingRate": withPoint(f.ExactRate()), "nSamples": nil, "time": millis(f.Time),
 	}
 }
 

@@ -2,8 +2,11 @@ package history
 
 import (
 	"context"
+	"math/big"
+	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -21,7 +24,23 @@ type FundingRate struct {
 	Place
 	Market unit.Market
 	ledger.FundingPaid
-	Rate unit.Decimal // the share of their value that longs paid, rounded toward zero
+	LotValue unit.Micros // at the index
+}
+
+// Rate is the share of their value that longs paid, rounded toward zero. A lot pays whole micros, and the rest is
+// carried to the next payment, so it can differ from what the premium comes to.
+func (f *FundingRate) Rate() unit.Decimal { return unit.Decimal(f.rateIn(unit.Million).Int64()) }
+
+// ExactRate is Rate to twelve decimals, since six leave a small rate with one digit or none.
+func (f *FundingRate) ExactRate() string {
+	const trillion = unit.Million * unit.Million
+	digits := new(big.Rat).SetFrac(f.rateIn(trillion), big.NewInt(trillion)).FloatString(12)
+	return strings.TrimSuffix(strings.TrimRight(digits, "0"), ".")
+}
+
+func (f *FundingRate) rateIn(parts int64) *big.Int {
+	paid := wide.Product(f.PerLot, parts).Big()
+	return paid.Quo(paid, big.NewInt(int64(max(f.LotValue, 1))))
 }
 
 // FundingPayment is one position's part in a payment of funding. It counts in
@@ -61,8 +80,11 @@ func (x *Index) readFundingRate(at Place, r *wire.Reader) FundingRate {
 }
 
 func (x *Index) fundingRate(at Place, paid ledger.FundingPaid) FundingRate {
-	rules := &x.genesis.Rules
-	return FundingRate{at, unit.Market(at.Sequence), paid, paid.Premium * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod)}
+	f := FundingRate{Place: at, Market: unit.Market(at.Sequence), FundingPaid: paid}
+	if markets := x.markets(); int(f.Market) < len(markets) { // A record from a peer may name any.
+		f.LotValue = margin.LotValue(&markets[f.Market], paid.Price)
+	}
+	return f
 }
 
 func (f FundingRate) on(account unit.Address, position unit.Lots) FundingPayment {
