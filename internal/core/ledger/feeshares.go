@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -52,7 +53,7 @@ func (t *Trader) builderOf(x *envelope.Excerpt) (builder unit.Address, rate unit
 }
 
 // chargeBuilder follows a fill that has passed. It takes only what the account can spare, so a builder's fee never stops
-// its fill, and is no way round the rules that keep money in an account.
+// a fill of its order, and is no way round the rules that keep money in an account.
 func (l *leg) chargeBuilder(size unit.Lots, price unit.Ticks) {
 	t, d := l.trader, l.trader.draft
 	builder, rate := t.builderOf(l.excerpt)
@@ -70,10 +71,30 @@ func (l *leg) chargeBuilder(size unit.Lots, price unit.Ticks) {
 	}
 	fee := wide.Floor(wide.Product(size, margin.LotValue(l.market.spec, price)), wide.Of(rate), margin.Million)
 	fee = wide.Min(wide.Min(fee, l.standing().cross.Free()), l.aboveDust())
+	if d.protocol >= genesis.Protocol5 && fee.Positive() {
+		fee = wide.Min(fee, l.freeAfterTheRest(size))
+	}
 	if fee.Positive() {
 		l.balance = l.balance.Sub(fee)
 		l.toBuilder = builderFee{builder: builder, amount: fee.Micros()}
 	}
+}
+
+// freeAfterTheRest is the cross pool's free margin if what this fill leaves of the order fills too, as dearly as it could.
+func (l *leg) freeAfterTheRest(size unit.Lots) wide.Int {
+	o, s := &l.excerpt.Action.Order, l.stake
+	if rest := o.Size - l.filled - size; rest > 0 && !o.ReduceOnly {
+		price := s.trader.draft.BandEdge(o.Market, o.Side)
+		if !o.Side.Accepts(o.Price, price) {
+			price = o.Price
+		}
+		s.trade(o.Side.Signed(rest), price)
+		s.credit(margin.Share(wide.Product(rest, margin.LotValue(s.market.spec, price)), s.takerFee()).Neg())
+		if s.position.Isolated {
+			s.isolate(wide.Max(s.health().Free().Neg(), wide.Zero))
+		}
+	}
+	return s.standing().cross.Free()
 }
 
 // noteBuilderFee must come just before the leg's fill is recorded.

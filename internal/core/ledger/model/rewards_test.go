@@ -112,13 +112,34 @@ func (x *exchange) payBuilder(a *account, e *envelope.Excerpt, lots unit.Lots, p
 		return zero
 	}
 	whole := of(lots).mul(m.value(price)).mul(rate(min(approvals[i].Rate, most))).floor()
-	fee = whole.min(s.equity.sub(s.initial)).min(x.equity(a).sub(x.dustLine())).max(zero)
+	fee = whole.min(s.equity.sub(s.initial)).min(x.equity(a).sub(x.dustLine())).min(x.freeAfterTheRest(a, e, lots)).max(zero)
 	x.seen.count(fee.sign() > 0, "builder: paid")
 	x.seen.count(fee.less(whole), "builder: paid only what is spare")
 	a.cross().credit(fee.neg())
 	builder := x.dealingsOf(approvals[i].Builder)
 	builder.unclaimed = builder.unclaimed.add(fee)
 	return fee
+}
+
+// freeAfterTheRest is the cross pool's free margin once the rest of an order has filled too, as a taker at its worst price.
+func (x *exchange) freeAfterTheRest(a *account, e *envelope.Excerpt, lots unit.Lots) num {
+	o, b := &e.Action.Order, a.copy()
+	m, rest, p := x.markets[o.Market], x.left(e)-lots, b.poolOf(o.Market)
+	var lacking num
+	if rest > 0 && !o.ReduceOnly {
+		band := of(m.index).mul(rate(m.Band)).floor().ticks()
+		price := min(o.Price, m.index+band, m.highest())
+		if o.Side == unit.Sell {
+			price = max(o.Price, m.index-band, 1)
+		}
+		x.move(b, o.Market, signed(o.Side, of(rest)), price)
+		p.credit(m.fee(rest, price, x.takerRate(m, x.volume(a.address))).neg())
+		if s := x.standing(p); p.market != cross {
+			lacking = s.initial.sub(s.equity).max(zero)
+		}
+	}
+	s := x.standing(b.cross())
+	return s.equity.sub(s.initial).sub(lacking)
 }
 
 // shareFees passes on part of the venue's fees on a trade.
