@@ -9,7 +9,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // listEdit lists an edit for placing. Its old order must be from an earlier block: one of this block may be in the book before its turn.
@@ -74,6 +76,44 @@ func (r *placer) fitEdit(p *placement) refusal.Code {
 		return refusal.TooManyOrders
 	case !o.ReduceOnly && !r.backsInPlaceOf(t, o, &old):
 		return refusal.InsufficientMargin
+	case r.draft.Protocol() >= genesis.Protocol5 && !r.crosses(o.Market, o.Side, o.Price):
+		return r.reviewEdit(t, o, h)
+	}
+	return refusal.None
+}
+
+// reviewEdit says why the review at the end of the block would drop an edit that rests in its old order's place, if it would.
+// That goes through the account's orders on the side as a taker would, so only those ahead of the edit matter.
+func (r *placer) reviewEdit(t *trader, o *envelope.Order, old book.Handle) refusal.Code {
+	resting, held := t.Resting(o.Market, o.Side), max(0, -o.Side.Signed(t.funds.Position(o.Market)))
+	if o.ReduceOnly && resting.Tied < held || !o.ReduceOnly && r.backsAmply(t, o.Market, o.Side, resting.Untied+o.Size) {
+		return refusal.None
+	}
+	var ahead []book.Handle
+	for h, listed := range t.Before(unit.MaxID + 1) {
+		if listed.Market != o.Market || h == old {
+			continue
+		}
+		other, _ := r.book.Order(h)
+		isAlike := other.Ladder == book.LadderOf(o.Side) && (other.TiedTo != book.NoPosition) == o.ReduceOnly
+		if isAlike && o.Side.Accepts(other.Price, o.Price) && !r.sweeper.isDead(h) {
+			ahead = append(ahead, h)
+		}
+	}
+	r.sortByPriority(ahead, o.Side)
+	sweep := t.funds.Sweep(o.Market, o.Side)
+	for _, h := range ahead {
+		if other, _ := r.book.Order(h); o.ReduceOnly {
+			held -= other.Left
+		} else {
+			sweep.Fill(other.Price, other.Left)
+		}
+	}
+	switch {
+	case !o.ReduceOnly:
+		return sweep.Fill(o.Price, o.Size)
+	case held <= 0:
+		return refusal.NothingToReduce
 	}
 	return refusal.None
 }

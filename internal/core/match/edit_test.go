@@ -55,3 +55,37 @@ func TestAnEditDoesNothingIfOnlyCancelsAreCarriedOut(t *testing.T) {
 	}
 	expectOldOrder("after a cancel-only block")
 }
+
+// The old order and its stop must stay.
+func TestAnEditThatTheReviewWouldDropIsDroppedFirst(t *testing.T) {
+	editOf := func(old unit.ID, o envelope.Order) []envelope.Action {
+		o.Replaces = old
+		return []envelope.Action{{Kind: envelope.WithOptions, Options: envelope.OrKeepOld}, testkit.Place(o)}
+	}
+	t.Run("beyond a vault's cost limit", func(t *testing.T) {
+		v := newVenue(t, testkit.Genesis(4, 1, "ana"))
+		vault, o := v.openVault(), bidAt(99_000)
+		o.Size = 5_000
+		old := testkit.SignFor(testkit.Key("ana"), vault, unit.ID(v.time), testkit.Place(o))
+		v.commit(old)
+		o.Price = 101_000
+		r := v.commit(testkit.SignFor(testkit.Key("ana"), vault, unit.ID(v.time), editOf(old.Nonce, o)...))
+		if open := v.matcher.OpenOrders(vault); len(open) != 1 || open[0].ID != old.Nonce || lastReason(r) != refusal.VaultLimit {
+			t.Errorf("the outcomes are %+v", r.Statements)
+		}
+	})
+	t.Run("behind an order that closes the whole position", func(t *testing.T) {
+		g := testkit.Genesis(4, 1)
+		addAccount(g, "ana", 10_000, -100)
+		addAccount(g, "ben", 10_000, 100)
+		v, o := newVenue(t, g), bidAt(99_000)
+		o.ReduceOnly = true
+		old := v.sign("ana", testkit.Place(bidAt(95_000)))
+		v.commit(old, v.sign("ana", testkit.Place(o)))
+		o.Price = 98_000
+		r := v.commit(v.sign("ana", editOf(old.Nonce, o)...))
+		if len(v.openOrders("ana")) != 2 || lastReason(r) != refusal.NothingToReduce {
+			t.Errorf("the outcomes are %+v", r.Statements)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -139,6 +140,27 @@ func (m *model) refuseEdit(o, old *modelOrder) refusal.Code {
 		return refusal.TooManyOrders
 	case !o.ReduceOnly && !t.CouldFill(o.Market, o.Side, lotsLeft(beside(o, others)), m.draft.MakerCost(o.Market, o.Side, o.Price, o.Size)):
 		return refusal.InsufficientMargin
+	case m.draft.Protocol() < genesis.Protocol5:
+		return refusal.None
+	}
+	if opposite := m.side(o.Market, o.Side.Opposite()); len(opposite) > 0 && o.Side.Accepts(o.Price, opposite[0].Price) {
+		return refusal.None
+	}
+	sweep, free := t.Sweep(o.Market, o.Side), -o.Side.Signed(t.Position(o.Market))
+	for _, p := range m.side(o.Market, o.Side) {
+		switch {
+		case p == old || p.x.Account != o.x.Account || p.ReduceOnly != o.ReduceOnly || !o.Side.Accepts(p.Price, o.Price):
+		case p.ReduceOnly:
+			free -= p.Size - p.filled
+		default:
+			sweep.Fill(p.Price, p.Size-p.filled)
+		}
+	}
+	if !o.ReduceOnly {
+		return sweep.Fill(o.Price, o.Size)
+	}
+	if free <= 0 {
+		return refusal.NothingToReduce
 	}
 	return refusal.None
 }
