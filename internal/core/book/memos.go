@@ -16,6 +16,7 @@ type Topic uint8
 const (
 	Shrunk     Topic = iota + 1 // by an order's ID: the most that it may fill
 	Protection                  // the parts of an account's protection, and of its tally
+	Left                        // by an order's ID: what was left of it when a replacement's cancel, which came alone, ended it
 )
 
 func memoNote(a *Account, topic Topic, key unit.ID, value int64) note {

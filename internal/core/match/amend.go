@@ -184,6 +184,9 @@ func (r *canceller) cutShrunk(d *desk) {
 // new order is dropped: the old one may itself be a replacement, of an order that has filled.
 func (r *canceller) replaceWithWhatIsLeft(p placement, c claim) {
 	left, isKnown := r.leftOf(p.trader, p.order.Replaces)
+	if noted := r.book.Memo(p.trader.Account, book.Left, p.order.Replaces); noted != 0 { // See cancelReplaced.
+		left, isKnown = unit.Lots(noted), true
+	}
 	code := r.cancelOrder(p.trader, p.order.Replaces, refusal.Replaced)
 	if isKnown {
 		r.lowerSize(&p, left)

@@ -5,6 +5,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -63,11 +64,30 @@ func (r *canceller) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
 	case r.cancelUnknown(t, e, target):
 	default:
 		isSeen := !r.isUnseen(t, target)
+		left, isKnown := r.leftOfMoved(t, e, i)
 		ended = r.cancelOrder(t, target, refusal.Replaced) == refusal.None && isSeen
+		if ended && isKnown && len(t.overflow) == 0 {
+			r.noteLeft(t, target, left, id)
+		}
 	}
 	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
 	if ended && len(t.overflow) == 0 {
 		r.ids.mark(t, book.Parted(id, e.Fingerprint), id)
+	}
+}
+
+// leftOfMoved is leftOf for the old order of action i, if the new one is to have only that.
+func (r *canceller) leftOfMoved(t *trader, e *envelope.Envelope, i int) (left unit.Lots, isKnown bool) {
+	if !e.OptionsOf(i).Has(envelope.OnlyWhatIsLeft) {
+		return 0, false
+	}
+	return r.leftOf(t, e.Actions[i].Order.Replaces)
+}
+
+// noteLeft remembers what was left of an order, for as long as the replacement whose cancel has ended it can come whole.
+func (r *canceller) noteLeft(t *trader, order unit.ID, left unit.Lots, replacement unit.ID) {
+	if r.draft.Protocol() >= genesis.Protocol5 && left > 0 {
+		r.book.SetMemo(t.Account, book.Left, order, int64(left), replacement)
 	}
 }
 
@@ -116,7 +136,11 @@ func (r *canceller) meetsAwaitingCancel(p *placement) bool {
 	if p.id >= t.marked || TermsOf(o).IsGuard() {
 		return false
 	}
-	return r.catchesByID(t, p.id) || r.catches(t, book.AwaitedName(o.ClientID), p.id)
+	if r.catchesByID(t, p.id) {
+		r.noteLeft(t, p.id, r.heldSize(t, p.id, o.Size-p.surplus), r.book.Marked(t.Account, book.Awaited(p.id)))
+		return true
+	}
+	return r.catches(t, book.AwaitedName(o.ClientID), p.id)
 }
 
 // catchesByID is catches for a cancel that names the order by its ID. Such a cancel may have the lower ID of the two.

@@ -171,3 +171,24 @@ func TestCancelOnlyBlocksDoNotUseUpTheGraceBeforeDeleveraging(t *testing.T) {
 		t.Errorf("when a maker came back, the block made %+v", r.Fills)
 	}
 }
+
+func TestAMoveWhoseCancelCameAloneHasWhatWasLeft(t *testing.T) {
+	for name, oldOrderIsLate := range map[string]bool{"the old order has filled in part": false, "the old order is on its way": true} {
+		v := newVenue(t, testkit.Genesis(4, 1, "maker", "taker"))
+		old, left := v.sign("maker", testkit.Place(bidAt(99_000))), unit.Lots(100)
+		if !oldOrderIsLate {
+			v.commit(old)
+			v.commit(v.sign("taker", testkit.Place(envelope.Order{Side: unit.Sell, Price: 99_000, Size: 30, Expiry: 1_000})))
+			left = 70
+		}
+		moved := bidAt(98_000)
+		moved.Replaces, moved.Size = old.Nonce, 500
+		move := v.sign("maker", envelope.Action{Kind: envelope.WithOptions, Options: envelope.OnlyWhatIsLeft}, testkit.Place(moved))
+		v.commit(move.WithoutPlacements())
+		v.commit(old)
+		v.commit(move)
+		if bids, _ := v.matcher.Depth(0, 10); len(bids) != 1 || bids[0].Price != 98_000 || bids[0].Size != left {
+			t.Errorf("if %s, the bids are %+v", name, bids)
+		}
+	}
+}
