@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -37,5 +38,17 @@ func TestTheBackstopSharesABlocksRoomAmongItsMarkets(t *testing.T) {
 	}
 	if want := [2]int{block.MaxLiquidations / 4, block.MaxLiquidations * 3 / 4}; fills != want {
 		t.Errorf("the markets have %v fills, not %v", fills, want)
+	}
+}
+
+func TestNoStrangerCanKeepAWalletFromAgreeingToBeTheBackstop(t *testing.T) {
+	c := newWalletChain(t)
+	c.want("a stranger's approval", c.approve("mal", genesis.BackstopKey, "backstop"), refusal.None)
+	deposit := testkit.Deposit(1, genesis.BackstopKey, 10*unit.USD)
+	c.want("a deposit to the address", c.draft.Act(c.sign("ana", testkit.Address("ana"), deposit)), refusal.None)
+	c.next(0)
+	c.want("the consent", c.approve("eve", genesis.BackstopKey, "backstop"), refusal.None)
+	if c.next(0); !c.state.MayTrade(wallet("eve"), genesis.BackstopKey, c.state.Time()) {
+		t.Error("it does not count")
 	}
 }

@@ -46,6 +46,14 @@ func (d *Draft) withSlot(t *Trader, w binding) binding {
 		other, _ := d.wallets.Get(k.Address[:])
 		wallets[other.slot]++
 	}
+	if d.Protocol() >= genesis.Protocol5 && !t.account().isSubaccount() { // It will trade beside the subaccounts' own wallets too.
+		for sub := range t.subaccounts() {
+			for _, k := range slices.DeleteFunc(slices.Clone(sub.account().keys), isShared) {
+				other, _ := d.wallets.Get(k.Address[:])
+				wallets[other.slot]++
+			}
+		}
+	}
 	inSlots := wallets[1:]
 	w.slot = envelope.Slot(1 + slices.Index(inSlots, slices.Min(inSlots)))
 	// A forgotten binding of the key heeded only IDs that are now too old to arrive.

@@ -150,7 +150,7 @@ func (d *Draft) UseWallet(wallet unit.Address) {
 // unless its key has been used as that wallet. It returns the new account's ownSince.
 func (d *Draft) freeUnusedWallet(address unit.Address) unit.ID {
 	w, bound := d.wallets.Get(address[:])
-	if !bound || w.used {
+	if !bound || w.used || d.isConsent(address) {
 		return 0
 	}
 	d.wallets.Delete(address[:])
@@ -205,11 +205,17 @@ func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
 	return nil
 }
 
+// isConsent reports whether to approve an address only agrees to be the backstop. No key signs for that address,
+// so from protocol 5 it needs no binding, and nothing that another account does stands in the way.
+func (d *Draft) isConsent(address unit.Address) bool {
+	return address == genesis.BackstopKey && d.protocol >= genesis.Protocol5
+}
+
 // approveWallet replaces t's API wallet of that name. The zero address only
 // removes it, and t's own address frees t's key from being anyone's wallet.
 func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
 	w, bound := d.wallets.Get(a.Address[:])
-	inForce := bound && w.retired == 0
+	inForce, isConsent := bound && w.retired == 0, d.isConsent(a.Address)
 	kept := slices.DeleteFunc(d.otherKeys(t, a.Address), func(k Key) bool { return k.Name == a.Name })
 	switch {
 	case a.Address == t.address && !inForce:
@@ -223,7 +229,7 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		return refusal.None
 	case a.Address == t.account().owner: // the book would keep what it signed as a wallet after that could no longer fill
 		return refusal.KeyNotAllowed
-	case bound && w.account != t.address, !inForce && d.Trader(a.Address) != nil: // or a key that left could be taken back
+	case !isConsent && (bound && w.account != t.address || !inForce && d.Trader(a.Address) != nil): // or a key that left could be taken back
 		return refusal.KeyNotAllowed
 	case a.Until <= d.time:
 		return refusal.Expired
@@ -238,6 +244,9 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		w.slowSince = since
 	}
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name, isShared}))
+	if isConsent {
+		return refusal.None
+	}
 	if inForce {
 		d.wallets.Set(a.Address[:], w)
 		return refusal.None
@@ -273,10 +282,31 @@ func (d *Draft) retire(wallet unit.Address, w binding, at unit.Time) {
 
 // reserveKey binds the key of an account that is being closed to that account, for a time. A stranger
 // could otherwise approve it, and replay one of its last requests as the first use that makes the approval stand.
+//
+// From protocol 5 that record names a subaccount's owner, so that it says for any closed account who may still cancel.
 func (d *Draft) reserveKey(t *Trader) {
-	if _, bound := d.wallets.Get(t.address[:]); !bound {
-		d.retire(t.address, binding{account: t.address, since: t.account().ownSince}, d.time)
+	w := binding{account: t.address, since: t.account().ownSince}
+	if d.protocol >= genesis.Protocol5 {
+		w.account = t.Owner()
 	}
+	if _, bound := d.wallets.Get(t.address[:]); !bound {
+		d.retire(t.address, w, d.time)
+	}
+}
+
+// HeedsForClosed reports whether a seal is the owner's, of an account that closed less than a nonce window ago. Orders of such an
+// account may still be on their way, and would act if it opened again. Any goroutine may call it.
+func (d *Draft) HeedsForClosed(seal *envelope.Seal) bool {
+	if d.protocol < genesis.Protocol5 {
+		return false
+	}
+	address := seal.Account // a copy, so that the seal stays off the heap
+	w, bound := d.parent.wallets.Get(address[:])
+	if isReserved := bound && w.retired != 0 && w.slot == envelope.NoSlot; !isReserved || w.account != seal.Signer { // A former wallet has a slot.
+		return false
+	}
+	_, exists := d.parent.Account(address)
+	return !exists && isFor(seal, nil, &d.parent.wallets)
 }
 
 // forgetWallets unbinds those that retired more than a nonce window ago.

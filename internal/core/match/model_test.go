@@ -186,7 +186,7 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 	m.reachBack(actions)
 	m.extendImmediate(actions)
 	m.actOnAccounts(actions)
-	heeded := slices.DeleteFunc(slices.Clone(actions), func(o *modelOrder) bool { return !m.authorised(&o.x) && !m.draft.Heeded(&o.x.Seal) })
+	heeded := slices.DeleteFunc(slices.Clone(actions), func(o *modelOrder) bool { return !m.authorised(&o.x) && !m.hasLostKey(&o.x) })
 	for _, o := range actions {
 		if m.draft.IsFirstUse(&o.x.Seal) {
 			m.draft.UseWallet(o.x.Signer)
@@ -197,7 +197,7 @@ func (m *model) run(state *ledger.State, in Input, digests block.BookDigests) (*
 		m.cancelInTurn(actions[i])
 	}
 	for _, o := range actions {
-		if state.ProtocolAt(in.Height) >= genesis.Protocol3 && !m.authorised(&o.x) && m.draft.Heeded(&o.x.Seal) {
+		if state.ProtocolAt(in.Height) >= genesis.Protocol3 && !m.authorised(&o.x) && m.hasLostKey(&o.x) {
 			m.cancelByLostKey(o)
 		}
 	}
@@ -480,6 +480,10 @@ func (m *model) cancelByLostKey(o *modelOrder) {
 func (m *model) isAwaitedBySplit(a unit.Address, id unit.ID) bool {
 	awaits := func(x *signed) bool { return x.Action.Order.Replaces == id && x.ID() >= m.horizonOf(a) }
 	return id != 0 && slices.ContainsFunc(m.person(a).split, awaits)
+}
+
+func (m *model) hasLostKey(x *signed) bool {
+	return m.draft.Heeded(&x.Seal) || m.draft.HeedsForClosed(&x.Seal)
 }
 
 func (m *model) cancel(o *modelOrder) {

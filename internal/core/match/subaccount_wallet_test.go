@@ -133,3 +133,12 @@ func TestAWalletFromBeforeProtocol4GainsNoPower(t *testing.T) {
 	v.want("approving the old one again", v.request("eve", approve("bot")), "done")
 	v.want("its order now", v.forSubaccount("bot", bid), "resting")
 }
+
+func TestAnOwnersWalletTakesNoSlotOfASubaccountsOwn(t *testing.T) {
+	v := newWalletVenue(t)
+	v.fundSubaccount(1000)
+	v.want("the subaccount's wallet", testkit.Request(v.g, testkit.Wallet("eve"), evesSubaccount, unit.ID(v.time), nil, approveAs("own", "sub:0")), "done")
+	v.want("the owner's", v.request("eve", approveAs("shared", "all")), "done")
+	own, shared := v.state.SlotOf(wallet("own"), evesSubaccount), v.state.SlotOf(wallet("shared"), evesSubaccount)
+	require.Equal(t, []envelope.Slot{1, 2}, []envelope.Slot{own, shared})
+}
