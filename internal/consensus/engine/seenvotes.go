@@ -47,6 +47,7 @@ type highestSigned struct {
 
 	backedHeight int64     // of its highest vote for a block, of either kind
 	backedAt     time.Time // when that came
+	attendance   attendance
 }
 
 func newSeenVotes(addresses []types.Address, powers signguard.PeerPowers) *seenVotes {
@@ -82,6 +83,7 @@ func (s *seenVotes) note(from int, e p2p.Envelope, proposer func(position) int) 
 		own := bytes.Equal(m.Vote.GetValidatorAddress(), s.addresses[from])
 		if own && m.Size() <= maxSignedBytes {
 			highest.noteVote(m.Vote)
+			highest.attendance.note(m.Vote, s.height)
 		}
 	case *cmtcons.Proposal:
 		at := roundOf(&m.Proposal)
