@@ -87,6 +87,20 @@ func (d *Draft) resetAllowances(parties []*Trader) {
 	}
 }
 
+// leavesVaultWithMoney reports whether an action is a withdrawal from a holding that is worth an allowance. From protocol 5
+// that earns one, or whoever kept the shared allowance spent could keep in a holder that has all its money in vaults.
+func (t *Trader) leavesVaultWithMoney(a *envelope.Action) bool {
+	if a.Kind != envelope.VaultWithdraw || t.draft.protocol < genesis.Protocol5 {
+		return false
+	}
+	vault := t.draft.vaultTrader(a.Account.Address)
+	if vault == nil {
+		return false
+	}
+	h := vault.holding(t.address)
+	return h != nil && !t.draft.isNearlyEmpty(vault.vault.worth(h.shares, vault.equity()))
+}
+
 // performWithinAllowance is perform, if there is an allowance to pay for it. A
 // deposit needs none, since the custodians choose what they attest. Nor does the
 // removal of a key, which could have spent it all.
@@ -96,7 +110,7 @@ func (d *Draft) performWithinAllowance(t *Trader, x *envelope.Excerpt) refusal.C
 	}
 	own, hasOwn := ownAllowance.take(t.account().spent, d.time)
 	shared, hasShared := sharedAllowance.take(d.spent, d.time)
-	if hasOwn = hasOwn && !t.nearlyEmpty(); !hasOwn && !hasShared {
+	if hasOwn = hasOwn && (!t.nearlyEmpty() || t.leavesVaultWithMoney(&x.Action)); !hasOwn && !hasShared {
 		return refusal.RateLimited
 	}
 	payee, isNew := d.newPayee(t, &x.Action)

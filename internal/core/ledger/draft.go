@@ -186,6 +186,7 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	}
 	d.payValidators()
 	d.forgiveOpening()
+	d.raiseFloors()
 	d.listEmptied()
 	d.forgetWallets()
 	d.forgetActions()

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-
-	"github.com/halyard-exchange/halyard/internal/testkit"
 )
 
 const fund = "ana:fund"
@@ -270,5 +270,56 @@ func TestAVaultsQueueCrossesIntoProtocol5(t *testing.T) {
 				t.Fatalf("with %d blocks paid before, %s has %v in protocol %d", paidBefore, name, got, s.state.Protocol())
 			}
 		}
+	}
+}
+
+func TestAVaultsFloorFollowsAPeakBetweenItsFills(t *testing.T) {
+	s := new(script)
+	s.play(t, "genesis", "ana 100000\nmm 100000000")
+	s.play(t, "block", "ana found ana:fund 10000 loss=0.1\nmm sell 50 M0 @ 1000\nana:fund buy 50 M0 @ 1000")
+	s.play(t, "block", "index M0=1040")
+	s.play(t, "block", "index M0=1000")
+	if out := s.play(t, "block", "mm sell 1 M0 @ 1000\nana:fund buy 1 M0 @ 1000"); !strings.Contains(out, "vault_limit") {
+		t.Errorf("a share is a sixth below its peak, and the vault adds to its position:\n%s", out)
+	}
+}
+
+func TestAHolderWithAllItsMoneyInAVaultNeedsNoSharedAllowance(t *testing.T) {
+	s := new(script)
+	s.play(t, "genesis", "ana 100000\nben 1000\nspammer 1000")
+	s.play(t, "block", "ana found ana:fund 1000\nben invest ana:fund 1000")
+	flood := strings.Repeat("spammer leverage M0 2\n", 2000)
+	s.play(t, "block", "wait 1h")
+	for range 5 {
+		s.play(t, "block", flood)
+	}
+	if out := s.play(t, "block", flood[:len(flood)/100]+"ben redeem ana:fund all"); !strings.Contains(out, "rate_limited") || s.cashOf("ben") != 1000 {
+		t.Errorf("Ben has %v, after\n%s", s.cashOf("ben"), out)
+	}
+}
+
+func TestAHolderCanLeaveAVaultWhosePositionHasNoBids(t *testing.T) {
+	if knownbug.Open(t, 3912, "Ben is still in") {
+		return
+	}
+	s := newFundScript(t, "", "mm sell 195 M0 @ 1000\nana:fund buy 195 M0 @ 1000")
+	s.play(t, "block", "ben redeem ana:fund all cost=0.5")
+	s.play(t, "block", "wait 1h")
+	if held := s.stakeOf("ben").value; held > 0 {
+		t.Errorf("Ben is still in the vault, with %v", held)
+	}
+}
+
+func TestThoseWhoStayLoseOnlyTheirOwnShareOfAStaleShort(t *testing.T) {
+	if knownbug.Open(t, 3911, "Ana has lost") {
+		return
+	}
+	s := newFundScript(t, "", "mm buy 0.2 M1 @ 1000\nana:fund sell 0.2 M1 @ 1000")
+	s.play(t, "block", "index M1=0\nwait 1m\nben redeem ana:fund all")
+	s.play(t, "block", "wait 1m")
+	s.play(t, "block", "wait 15m")
+	s.play(t, "block", "index M1=4000")
+	if lost := 1000 - s.stakeOf("ana").value; lost > 61 {
+		t.Errorf("Ana has lost %v, and her tenth of the short has lost 60", lost)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -115,6 +116,32 @@ func (d *Draft) forgiveOpening() {
 	for _, t := range d.edited {
 		if t.vault != nil {
 			t.vault.lost = wide.Zero
+		}
+	}
+}
+
+// vaultsValued is how many vaults a block values for their floors. If there are more, its time chooses among them.
+const vaultsValued = 16
+
+// raiseFloors has floors follow the peaks that come between a vault's fills. In protocol 4 those were forgotten.
+func (d *Draft) raiseFloors() {
+	if d.protocol < genesis.Protocol5 || d.settling() {
+		return
+	}
+	start := unit.Sum(numberKey(uint64(d.time)))
+	var chosen []unit.Address
+	for _, from := range [][]byte{start[:len(unit.Address{})], nil} {
+		for key := range vaultSection.entries(d.registry, nil, from) {
+			if len(chosen) == vaultsValued || len(chosen) > 0 && chosen[0] == unit.Address(key) {
+				break
+			}
+			chosen = append(chosen, unit.Address(key))
+		}
+	}
+	for _, address := range chosen {
+		t := d.Trader(address)
+		if v := t.vault; v.at(d.time, &v.terms).floor.Less(v.floorAt(d.time, t.equity())) && !t.account().flat() {
+			t.editVault()
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -331,4 +332,17 @@ func TestAWalletThatHasAskedUnderProtocol4CountsOnIntoProtocol5(t *testing.T) {
 	v.wantIgnored("a replay", first)
 	v.wantIgnored("an order of a key that has not asked", held)
 	require.Len(t, v.matcher.OpenOrders(wallet("eve")), 2)
+}
+
+func TestACountersOrderOutlivesAnEarlierCancelOfAll(t *testing.T) {
+	if knownbug.Open(t, 3960, `is "cancelled"`) {
+		return
+	}
+	v := newWalletVenue(t)
+	v.commit(v.request("eve", approveAs("bot", eip712.SlowNonces)))
+	screen, bot := v.approveScreen(), v.startBot("bot")
+	v.pass(20)
+	v.commit(screen(envelope.Action{Kind: envelope.CancelAll}))
+	v.pass(1)
+	v.want("an order that was signed afterwards", bot.sign(bid), "resting")
 }

@@ -47,7 +47,7 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 		return x.perform(a, e, receipts)
 	}
 	from, every, most := &a.allowance, 10*unit.Second, unit.Time(256)
-	if x.nearlyEmpty(a) || x.time-a.allowance < every {
+	if x.nearlyEmpty(a) && !x.leavesVaultWithMoney(a, &e.Action) || x.time-a.allowance < every {
 		from, every, most = &x.allowance, unit.Second/16, 8192
 	}
 	if x.time-*from < every {
@@ -71,6 +71,14 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 
 func (x *exchange) nearlyEmpty(a *account) bool {
 	return !of(x.g.Rules.MinDeposit).less(x.equity(a).mul(of(2)))
+}
+
+func (x *exchange) leavesVaultWithMoney(a *account, action *envelope.Action) bool {
+	v := x.vaults[action.Account.Address]
+	if action.Kind != envelope.VaultWithdraw || v == nil || v.stakes[a.address] == nil {
+		return false
+	}
+	return of(x.g.Rules.MinDeposit).less(v.stakes[a.address].shares.mul(x.vaultEquity(v)).div(v.shares()).floor().mul(of(2)))
 }
 
 func (x *exchange) dustLine() num { return of(x.g.Rules.MinDeposit).div(of(10)).floor() }

@@ -78,6 +78,7 @@ func (w *world) followBankruptcies(made *match.Result) *fills {
 	w.x.closeSettled(f.expect)
 	w.x.payOut()
 	w.x.paySeats()
+	w.x.raiseFloors()
 	return f
 }
 

@@ -638,3 +638,14 @@ func (f *fills) closeLots(a *account, id unit.Market, left, most num) num {
 	}
 	return left
 }
+
+// raiseFloors ends a block's opening. No world has more vaults than a block values.
+func (x *exchange) raiseFloors() {
+	for _, v := range x.vaults {
+		days := of(min(x.time-v.renewed, day)).div(of(day))
+		sunk := v.floor.sub(v.floor.mul(rate(v.LossLimit)).mul(days).floor())
+		if _, floor := x.limitsNow(v); sunk.less(floor) && !x.accounts[v.address].flat() {
+			x.renew(v)
+		}
+	}
+}
