@@ -13,13 +13,17 @@ type kindAndCode struct {
 }
 
 const (
-	onlyTheLeader = "only the vault's leader may do that, with its account's own key"
-	followsOwner  = "a subaccount has its owner's builders and referrer, and only the owner's own key may approve a builder"
+	onlyTheLeader    = "only the vault's leader may do that, with its account's own key"
+	nobodyCouldSpend = "the address is damaged, or nobody has its key, so the money would be lost; check it"
+	followsOwner     = "a subaccount has its owner's builders and referrer, and only the owner's own key may approve a builder"
 )
 
 // ofVaultsAndRewards explains the codes that mean something else for those actions.
 var ofVaultsAndRewards = map[kindAndCode]string{
 	{envelope.Withdraw, refusal.NotForVault}:              "a vault can neither withdraw from the exchange nor be paid outside it; give a wallet's address, or to leave a vault withdraw from that vault",
+	{envelope.Withdraw, refusal.KeyNotAllowed}:            "only the owner's key may withdraw, and not to a trading key, an API wallet or a subaccount; give a wallet's address",
+	{envelope.Withdraw, refusal.Malformed}:                nobodyCouldSpend,
+	{envelope.Transfer, refusal.Malformed}:                nobodyCouldSpend,
 	{envelope.OpenVault, refusal.KeyNotAllowed}:           "only a main account may open a vault, with its own key",
 	{envelope.VaultDeposit, refusal.StalePrices}:          "the account or the vault has a position in a market whose index is stale; try again when it is fresh",
 	{envelope.VaultWithdraw, refusal.InsufficientFunds}:   "the account has nothing in that vault; list its holdings",
