@@ -181,8 +181,8 @@
 // joins the back of its queue. So an order and all its moves together fill no more than its size. The old order's cancelled
 // outcome says how much that had filled.
 //
-// If only its cancel was carried at first, the book cannot tell what was left. The old order is then cancelled and the new one
-// is dropped (order_closed). A move that overtakes its order by a block is dropped, as any replacement is.
+// If only its cancel was carried at first, the book remembers what was left until the move comes whole. Before protocol 5 it
+// did not, and dropped the new order (order_closed). A move that overtakes its order by a block is dropped, as any replacement is.
 //
 // # Edits
 //
@@ -209,7 +209,7 @@
 //     may be held to only what is left at its turn.
 //
 //   - Even if it would trade, the whole of it must be able to rest: within the band, and with margin once the old order's is
-//     freed.
+//     freed. If it would rest, it must also pass the review at the end of the block, which knows a vault's limits.
 //
 //   - Once it has traded or rested it is an order like any other. If it fills in part and the rest is dropped, the old order
 //     does not come back.

@@ -82,6 +82,9 @@ func (r *placer) fitEdit(p *placement) refusal.Code {
 	return refusal.None
 }
 
+// maxReviewedForEdit bounds the work of one edit. For an account with more orders, reviewEdit tries the edit alone.
+const maxReviewedForEdit = 256
+
 // reviewEdit says why the review at the end of the block would drop an edit that rests in its old order's place, if it would.
 // That goes through the account's orders on the side as a taker would, so only those ahead of the edit matter.
 func (r *placer) reviewEdit(t *trader, o *envelope.Order, old book.Handle) refusal.Code {
@@ -91,6 +94,9 @@ func (r *placer) reviewEdit(t *trader, o *envelope.Order, old book.Handle) refus
 	}
 	var ahead []book.Handle
 	for h, listed := range t.Before(unit.MaxID + 1) {
+		if t.OpenCount() > maxReviewedForEdit {
+			break
+		}
 		if listed.Market != o.Market || h == old {
 			continue
 		}

@@ -147,9 +147,10 @@ func (m *model) refuseEdit(o, old *modelOrder) refusal.Code {
 		return refusal.None
 	}
 	sweep, free := t.Sweep(o.Market, o.Side), -o.Side.Signed(t.Position(o.Market))
+	hasTooMany := len(m.ordersOf(o.x.Account)) > 256
 	for _, p := range m.side(o.Market, o.Side) {
 		switch {
-		case p == old || p.x.Account != o.x.Account || p.ReduceOnly != o.ReduceOnly || !o.Side.Accepts(p.Price, o.Price):
+		case hasTooMany || p == old || p.x.Account != o.x.Account || p.ReduceOnly != o.ReduceOnly || !o.Side.Accepts(p.Price, o.Price):
 		case p.ReduceOnly:
 			free -= p.Size - p.filled
 		default:

@@ -1,6 +1,6 @@
 # Vaults
 
-Status: current. The rules are in [the manual](../../../docs/trading/vaults.md).
+Status: current. The rules are in [the manual](../../../docs/trading/vaults.md). From protocol 5, requests are served by [one fraction](one-fraction.md).
 
 ## The problem
 
