@@ -628,7 +628,7 @@ export function answers(j) {
     });
     s.statements.forEach((leaves, i) => {
       const all = record.statements.get(s.from + i),
-        accounts = all?.map((x) => x[0].account);
+        accounts = all?.map((x) => x.account);
       if (!all) return;
       const at = accounts.indexOf(s.account),
         after = accounts.filter((a) => a < s.account).length,

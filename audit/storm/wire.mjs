@@ -426,6 +426,7 @@ export function decodeFill(item) {
 
 const STATUSES = ["resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused", "waiting"];
 
+// The list also has its account as a property, since a fence has no outcome to tell it.
 export function decodeStatement(item) {
   const r = new Reader(item),
     account = r.hex(20),
@@ -436,7 +437,7 @@ export function decodeStatement(item) {
       flags = r.uint();
     outcomes.push({ ...outcome, name: flags & 1 ? r.hex(16) : "", envelope: flags & 2 ? r.hex(8) : "" });
   }
-  return r.end(outcomes);
+  return r.end(Object.assign(outcomes, { account }));
 }
 
 export function decodeWithdrawal(item) {

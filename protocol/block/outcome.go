@@ -106,6 +106,7 @@ func (o *Outcome) Read(r *wire.Reader) {
 // Statement is all the outcomes of one account in one block, in the order
 // they happened. A block's statements are sorted by account. Proving them an
 // account at a time costs a tenth of the hashing, and shows that none is left out.
+// One with no outcomes is a fence: see MaxUnfenced.
 type Statement struct {
 	Account  unit.Address
 	First    uint32 // the sequence of Outcomes[0] among the block's outcomes

@@ -619,7 +619,8 @@ type Block struct {
 	BookReset   bool   `protobuf:"varint,5,opt,name=book_reset,json=bookReset,proto3" json:"book_reset,omitempty"`
 	Fills       uint32 `protobuf:"varint,6,opt,name=fills,proto3" json:"fills,omitempty"`
 	Withdrawals uint32 `protobuf:"varint,7,opt,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	Statements  uint32 `protobuf:"varint,8,opt,name=statements,proto3" json:"statements,omitempty"`
+	// One for each account with an outcome, and from protocol 5 an empty one on each side of those with over 32.
+	Statements uint32 `protobuf:"varint,8,opt,name=statements,proto3" json:"statements,omitempty"`
 	// The ledger's root after the block.
 	LedgerRoot string `protobuf:"bytes,9,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
 	BookOrders uint64 `protobuf:"varint,10,opt,name=book_orders,json=bookOrders,proto3" json:"book_orders,omitempty"`

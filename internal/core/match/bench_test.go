@@ -175,7 +175,7 @@ func BenchmarkBackdatedIDs(b *testing.B) {
 	f.follow(send(1, unit.ID(f.timeOf(10)), 500_000))
 	in := send(2, unit.ID(f.timeOf(5)), 20_000)
 	for b.Loop() {
-		if s := f.matcher.Run(f.state, in).Statements; len(s[0].Outcomes) != 20_000 {
+		if s := withoutFences(f.matcher.Run(f.state, in)); len(s[0].Outcomes) != 20_000 {
 			b.Fatalf("%d outcomes", len(s[0].Outcomes))
 		}
 		f.matcher.Undo()

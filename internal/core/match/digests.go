@@ -71,6 +71,7 @@ func AppendTerms(b []byte, terms []Terms, depth []block.Level) []byte {
 type encodings struct {
 	statements, terms, endings []byte
 	endingCount                int
+	leaves                     []unit.Hash // of the statements
 
 	_ shard.Padding
 }

@@ -187,7 +187,8 @@ func TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate(t *testing.T) {
 	revoke := envelope.Action{Kind: envelope.RevokeKey, Account: &envelope.AccountAction{Address: testkit.Address("stranger")}}
 	r := h.commit(testkit.Sign(testkit.Key("ana"), now, append([]envelope.Action{grant}, slices.Repeat([]envelope.Action{revoke}, 50)...)...))
 	// The book remembers just those revocations that it answers.
-	if outcomes := r.Statements[len(r.Statements)-1].Outcomes; len(outcomes) != 2*ledger.MinMessageRate {
+	statements := withoutFences(r)
+	if outcomes := statements[len(statements)-1].Outcomes; len(outcomes) != 2*ledger.MinMessageRate {
 		t.Errorf("%d of the 51 actions were answered, but the rate allows %d", len(outcomes), 2*ledger.MinMessageRate)
 	}
 }

@@ -162,6 +162,7 @@ func (c *comparison) block() {
 	want, statements := c.model.run(c.state, in, block.BookDigests{
 		Terms: unit.Sum(AppendTerms(nil, got.Terms, got.Depth)), Endings: unit.Sum(EncodeEndings(got.Statements, got.Terms)),
 	})
+	statements = withFences(c.state.ProtocolAt(in.Height), statements)
 	c.equal("fills", got.Fills, want.Fills)
 	c.equal("statements", len(got.Statements), len(statements))
 	for i := range statements {

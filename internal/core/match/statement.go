@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -21,16 +22,33 @@ func (r *run) statements(result *Result) (hashes []unit.Hash) {
 	}
 	accounts := accountsBefore[shard.Count]
 	statements, terms := slices.Grow([]block.Statement(nil), accounts)[:accounts], make([]Terms, outcomesBefore[shard.Count])
-	hashes = make([]unit.Hash, merkle.Size(accounts))
+	hasFences := r.draft.Protocol() >= genesis.Protocol5
+	var stretches [shard.Count][]block.Statement
 	r.crew.Each(shard.Count, func(task int) {
 		i := r.book.Busiest(task)
 		d, its := &r.desks[i], statements[accountsBefore[i]:accountsBefore[i+1]]
 		d.state(its, terms[outcomesBefore[i]:outcomesBefore[i+1]], uint32(outcomesBefore[i]))
-		r.encodings[i].encode(its, terms, hashes[accountsBefore[i]:])
+		if hasFences { // A fence differs only in its last bytes, and so is in the same shard.
+			its = block.Fenced(its)
+		}
+		e := &r.encodings[i]
+		stretches[i], e.leaves = its, slices.Grow(e.leaves[:0], len(its))[:len(its)]
+		e.encode(its, terms, e.leaves)
 		d.empty()
 	})
+	listed := 0
+	for _, its := range stretches {
+		listed += len(its)
+	}
+	if listed > accounts {
+		statements = slices.Concat(stretches[:]...)
+	}
+	hashes = make([]unit.Hash, 0, merkle.Size(listed))
+	for i := range r.encodings {
+		hashes = append(hashes, r.encodings[i].leaves...)
+	}
 	result.Statements, result.Terms = statements, terms
-	return hashes
+	return hashes[:cap(hashes)]
 }
 
 // state writes a desk's statements, and the terms of their outcomes. The first of those has that sequence.

@@ -103,10 +103,10 @@ func (f filter) fills(r *archive.Record, first uint32, limit int) (sequences []u
 	return sequences[:min(len(sequences), limit)]
 }
 
-// statements lists the indexes of those that match and reach the sequence first.
+// statements lists the indexes of those that match and reach the sequence first. A fence goes with the outcome after it.
 func (f filter) statements(all *block.Listing, first uint32) (indexes []int) {
 	add := func(i int) {
-		if i >= 0 && i < all.Len() && all.Reach(i) > first {
+		if i >= 0 && i < all.Len() && (all.Reach(i) > first || all.Reach(i) == first && all.First(i) == first) {
 			indexes = append(indexes, i)
 		}
 	}

@@ -117,8 +117,12 @@ type statementPart struct {
 // planOutcomes gives what the page at a cursor holds, about its size, and the cursor after it.
 func (s subscription) planOutcomes(outcomes archive.Listing, at cursor) (parts []statementPart, size int, next cursor) {
 	for _, index := range s.filter.statements(outcomes.Listing, at.sequence) {
+		if !s.render.leaves && outcomes.First(index) == outcomes.Reach(index) {
+			continue
+		}
 		from := max(at.sequence, outcomes.First(index))
-		if size >= outcomePageBytes {
+		followsFence := len(parts) > 0 && parts[len(parts)-1].from == from // No cursor lies between the two.
+		if size >= outcomePageBytes && !followsFence {
 			return parts, size, cursor{at.height, from}
 		}
 		part := statementPart{index, from, from}

@@ -209,7 +209,8 @@ func (c *checker) load(proved *committed) (*contents, error) {
 		b.broke(Committed, h, "the committed block is malformed: %v", err)
 		return b, nil
 	}
-	b.whole, b.statementPrints = true, make([]uint64, len(b.statements))
+	b.dropFences()
+	b.whole, b.statementPrints = true, make([]uint64, len(b.lists[statementList]))
 	for i, item := range b.lists[statementList] {
 		b.statementPrints[i] = fingerprint(item.Bytes)
 	}

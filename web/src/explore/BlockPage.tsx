@@ -48,7 +48,7 @@ export function BlockPage({ height }: { height: number }) {
               <>
                 <Fact label="Fills">{fixed(header.fills.count)}</Fact>
                 <Fact label="Withdrawals">{fixed(header.withdrawals.count)}</Fact>
-                <Fact label="Accounts with outcomes">{fixed(header.statements.count)}</Fact>
+                <Fact label="Statements">{fixed(header.statements.count)}</Fact>
                 <Fact label="Resting orders">{fixed(header.bookOrders)}</Fact>
                 <Fact label="Ledger root">
                   <code>{header.ledger}</code>

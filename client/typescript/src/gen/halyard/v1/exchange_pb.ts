@@ -348,6 +348,8 @@ export type Block = Message<"halyard.v1.Block"> & {
   withdrawals: number;
 
   /**
+   * One for each account with an outcome, and from protocol 5 an empty one on each side of those with over 32.
+   *
    * @generated from field: uint32 statements = 8;
    */
   statements: number;
