@@ -114,9 +114,10 @@
 //
 // Refused before anything is signed / By:
 //
-//   - The zero address, or capitals that do not fit an address's checksum: All. In Go, read a typed address with ParsePayee.
-//   - A withdrawal to a fund's address, to a burn address such as 0x0…dEaD or 0x0…01, or to what looks like an address and is
-//     none, as with a digit too many or a space after it: All.
+//   - A burn address such as 0x0…0 or 0x0…dEaD, or capitals that do not fit an address's checksum: All. In Go, read a typed
+//     address with ParsePayee.
+//   - A withdrawal to a fund's address, or to what looks like a damaged address, as with a digit too few or a full stop after it: All.
+//   - A transfer to the bridge's contract: The screen and the command. One to a key that is kept in an SSH agent: The command.
 //   - A transfer to one of the account's trading keys: The screen, and the command without --open.
 //   - A withdrawal to the owner's address unless that is a wallet's, to one of its subaccounts, or to a trading key of either.
 //     At a node of 0.2.0, other subaccounts' keys are known only if the last 1,000 of the owner's transfers that it has name

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/payee"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -30,13 +31,12 @@ func (c *Client) CheckWithdrawal(ctx context.Context, to unit.Address) error {
 	return c.checkNotOwn(ctx, []unit.Address{to})
 }
 
-// withdrawalAddresses leaves out a destination that is text for the custodians.
+// withdrawalAddresses lists the addresses that withdrawals name, alone or among words for the custodians.
 func withdrawalAddresses(actions []envelope.Action) (payees []unit.Address) {
 	for i := range actions {
 		if a := &actions[i]; a.Kind == envelope.Withdraw && a.Account != nil {
-			if to, err := unit.ParseAddress(a.Account.Destination); err == nil {
-				payees = append(payees, to)
-			}
+			named, _ := payee.ReadDestination(a.Account.Destination) // checkPayees has passed it.
+			payees = append(payees, named...)
 		}
 	}
 	return payees

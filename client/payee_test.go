@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/payees"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,10 +19,6 @@ import (
 
 func TestPayeesAndAmountsAreReadAsInEveryClient(t *testing.T) {
 	var cases struct {
-		Payees []struct {
-			Text                   string
-			IsPayee, IsDestination bool
-		}
 		Amounts []struct {
 			Text   string
 			Micros int64
@@ -30,7 +27,7 @@ func TestPayeesAndAmountsAreReadAsInEveryClient(t *testing.T) {
 	text, err := os.ReadFile("testdata/payments.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &cases))
-	for _, c := range cases.Payees {
+	for _, c := range payees.Table(t) {
 		_, err := client.ParsePayee(c.Text)
 		require.Equal(t, c.IsPayee, err == nil, "%q as a payee", c.Text)
 		require.Equal(t, c.IsDestination, client.CheckDestination(c.Text) == nil, "%q as a destination", c.Text)
@@ -48,7 +45,7 @@ func TestAPaymentThatWouldBeLostIsNotSent(t *testing.T) {
 	c, err := client.New(client.Config{Genesis: testkit.Genesis(1, 1, "ana"), Endpoints: []string{server.URL}, Key: testkit.Key("ana")})
 	require.NoError(t, err)
 	defer c.Close()
-	for _, payment := range []envelope.Action{client.Transfer(unit.Address{}, unit.USD), client.Withdraw(unit.USD, "0x123")} {
+	for _, payment := range []envelope.Action{client.Transfer(unit.Address{}, unit.USD), client.Transfer(unit.Address{18: 0xde, 19: 0xad}, unit.USD), client.Withdraw(unit.USD, "0x123")} {
 		_, err := c.Send(t.Context(), payment)
 		require.Equal(t, refusal.Malformed, refusal.CodeOf(err))
 	}

@@ -105,6 +105,12 @@ func PublicKey(path string) (unit.Key, error) {
 	return signature.KeyOf(key), nil
 }
 
+// IsInAgent reports whether a file names a key that stays in an SSH agent. Such a key can sign no payment.
+func IsInAgent(path string) bool {
+	f, err := open(path)
+	return err == nil && f.agent != nil
+}
+
 // Signer is Read for a caller that can do with a key that stays in an SSH agent.
 func Signer(path string) (crypto.Signer, error) {
 	f, err := open(path)

@@ -1,7 +1,7 @@
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { button, field } from "./bridged";
-import { sharing as test } from "./devnet";
+import { fund, sharing as test } from "./devnet";
 
 test("Withdraw refuses the owner, its subaccounts, and the trading keys of each", async ({ page, devnet }) => {
   const address = (name: string) => devnet.halyard(`keys show ${name}`).trim();
@@ -33,5 +33,40 @@ test("Withdraw refuses the owner, its subaccounts, and the trading keys of each"
     await field(page, "Pay to").fill(payee);
     await expect(page.getByRole("dialog")).toContainText(why);
     await expect(button(page, "Withdraw")).toBeDisabled();
+  }
+});
+
+interface Row {
+  text: string;
+  isPayee: boolean;
+  isDestination: boolean;
+  why: string;
+}
+
+test("Withdraw and Transfer give the verdicts of every client", async ({ page, devnet }) => {
+  const table = JSON.parse(readFileSync(new URL("../../protocol/payee/testdata/payees.json", import.meta.url), "utf8")) as Row[];
+  await fund(page, devnet.url());
+  await page.getByRole("link", { name: "Portfolio" }).click();
+  const dialog = page.getByRole("dialog");
+  for (const [name, label, verdict] of [
+    ["Withdraw", "Pay to", "isDestination"],
+    ["Transfer", "To", "isPayee"],
+  ] as const) {
+    await page.getByRole("button", { name, exact: true }).click();
+    await field(page, "Amount").fill("25");
+    // The screen takes spaces off both ends of a paste before it shows and signs the rest.
+    for (const row of table.filter(({ text }) => text === text.trim())) {
+      await field(page, label).fill(row.text);
+      if (!row[verdict]) {
+        await expect(dialog.getByRole("status"), row.why).toContainText(/not an address|checksum|would be lost|funds/);
+        await expect(button(page, name), row.why).toBeDisabled();
+        continue;
+      }
+      await expect(async () => {
+        for (const box of await dialog.getByRole("checkbox").all()) await box.check();
+        await expect(button(page, name), row.why).toBeEnabled({ timeout: 100 });
+      }).toPass();
+    }
+    await page.keyboard.press("Escape");
   }
 });

@@ -38,7 +38,7 @@ export type { Handover, HandoverStore } from "./handover.js";
 export { pages } from "./history.js";
 export { nearestFirst } from "./nearest.js";
 export { type BookOrder, type BookUpdate, OrderBook } from "./orderbook.js";
-export { checkDestination, INSURANCE_ADDRESS, parsePayee } from "./payee.js";
+export { checkDestination, INSURANCE_ADDRESS, parsePayee, TREASURY_ADDRESS } from "./payee.js";
 export type { Failover } from "./pool.js";
 export type { Queries } from "./query.js";
 export { massQuote, type QuoteLevel } from "./quotes.js";

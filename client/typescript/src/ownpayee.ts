@@ -2,6 +2,7 @@
 
 import type { Abortable } from "./client.js";
 import { malformed, Refusal } from "./errors.js";
+import { checkDestination } from "./payee.js";
 import type { Queries } from "./query.js";
 import { type Address, subaccount } from "./unit.js";
 import { breathe, unlessAborted } from "./wait.js";
@@ -36,12 +37,6 @@ export interface WithdrawalOptions extends Abortable {
   ownerIsWallet?: boolean;
 }
 
-/** The address that a destination is, unless it is text for the custodians. */
-export function addressIn(destination: string): Address | undefined {
-  const digits = /^(?:0x)?([0-9a-f]{40})$/i.exec(destination)?.[1];
-  return digits && `0x${digits.toLowerCase()}`;
-}
-
 export const paysTradingKey = () => malformed("that is one of your trading keys: give the address of a wallet");
 
 /** An account's owner, and the trading keys of that owner's accounts. */
@@ -64,13 +59,16 @@ export class OwnPayees {
   ) {}
 
   async check(destination: string, { signal, ownerIsWallet }: WithdrawalOptions = {}): Promise<void> {
-    const payee = addressIn(destination);
-    if (!payee) return;
+    const payees = checkDestination(destination);
+    if (payees.length === 0) return;
     const own = await (signal ? unlessAborted(this.#nextSurvey(), signal) : this.#nextSurvey());
-    if (!own || (payee === own.owner && ownerIsWallet)) return;
-    if (own.keys.has(payee)) throw paysTradingKey();
-    if (payee === own.owner) throw malformed("that is your own Halyard address, from which no wallet could spend");
-    if (own.subaccounts.has(payee)) throw malformed("that is one of your subaccounts, which only a transfer can reach");
+    if (!own) return;
+    for (const payee of payees) {
+      if (payee === own.owner && ownerIsWallet) continue;
+      if (own.keys.has(payee)) throw paysTradingKey();
+      if (payee === own.owner) throw malformed("that is your own Halyard address, from which no wallet could spend");
+      if (own.subaccounts.has(payee)) throw malformed("that is one of your subaccounts, which only a transfer can reach");
+    }
   }
 
   /** One survey runs at a time. Each serves all who were waiting when it began, so none misses a key granted before it asked. */

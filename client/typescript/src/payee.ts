@@ -1,49 +1,73 @@
+// This is the twin of Go's package protocol/payee. Its testdata/payees.json holds both to the same verdicts.
+
 import { keccak_256 } from "@noble/hashes/sha3.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Action } from "./action.js";
 import { malformed } from "./errors.js";
-import { type Address, parseAddress } from "./unit.js";
+import type { Address } from "./unit.js";
 import type { WalletAction } from "./wallet.js";
 
-// client/testdata/payments.json holds this file and the Go client to the same rules.
+/** What is transferred or deposited to this address goes to the insurance fund. It is "halyard/insurance" in ASCII. */
+export const INSURANCE_ADDRESS: Address = "0x68616c796172642f696e737572616e6365000000";
+/** The same for the treasury. It is "halyard/treasury". */
+export const TREASURY_ADDRESS: Address = "0x68616c796172642f747265617375727900000000";
+const FUNDS = [INSURANCE_ADDRESS, TREASURY_ADDRESS];
 
-const ADDRESS_LIKE = /^(0x\w*|[0-9a-f]{40})$/i;
+/** The exchange's own addresses begin with "halyard/". Chains keep the others for burning tokens and for built-in contracts. */
+const KEYLESS = /^0x(68616c796172642f|(dead)?0{28}|f{28})/;
+const WHOLE_ADDRESS = /^(0x)?[0-9a-fA-F]{40}$/;
 /** Some chains' addresses are 32 bytes long, and have no checksum. */
-const LONG_ADDRESS = /^0x[0-9a-fA-F]{64}$/;
-/** What a paste can bring along at either end, and nobody sees. */
-const UNSEEN = /^[\p{Z}\p{Cc}\p{Cf}]+|[\p{Z}\p{Cc}\p{Cf}]+$/gu;
-/** Chains keep such addresses for burning tokens and for built-in contracts. No search could find a key with so many zeros. */
-const KEYLESS = /^0x(dead)?0{28}/;
-/** It begins the addresses of the insurance fund and the treasury. */
-const FUND_PREFIX = `0x${bytesToHex(utf8ToBytes("halyard/"))}`;
+const LONG_ADDRESS = /^(0x)?[0-9a-fA-F]{64}$/;
+const HAS_WORD = /[0-9a-zA-Z]{2}/;
+
+// These find the remains of an address: its 0x, the short form that screens show, or most of its digits.
+const PREFIX_OR_SHORT_FORM = /(^|[^0-9a-zA-Z])0[xX]|[0-9a-fA-F]{4}(…|\.\.\.)[0-9a-fA-F]{4}/;
+const RUN_OF_DIGITS = /[0-9a-fA-FoOlI]{36,}/g;
+const HAS_FOUR_LETTERS = /([a-fA-F][^a-fA-F]*){4}/; // which a bank's long numbers do not
+const UNSEEN = /[^!-~]/g;
 
 /**
- * Is `parseAddress` for an address that a person has typed in order to pay it. It also refuses the zero address, and
- * mixed case that is not the address's checksum by EIP-55.
+ * Is `parseAddress` for an address that a person has typed in order to pay it. It also refuses an address to which nobody
+ * has the key, and mixed case that is not the address's checksum by EIP-55.
  */
 export function parsePayee(text: string): Address {
-  const typed = /^(?:0x)?([0-9a-fA-F]{40})$/.exec(text)?.[1];
-  if (!typed) throw malformed(`"${text}" is not an address: 0x and 40 hex digits`);
-  const address = parseAddress(`0x${typed}`);
-  if (BigInt(address) === 0n) throw malformed("nobody owns the zero address, so the money would be lost");
-  const digits = address.slice(2);
+  if (!WHOLE_ADDRESS.test(text)) throw malformed(`"${text}" is not an address: 0x and 40 hex digits`);
+  const typed = text.slice(-40);
+  const digits = typed.toLowerCase();
   const hash = bytesToHex(keccak_256(utf8ToBytes(digits)));
   const checksummed = [...digits].map((digit, i) => (hash[i]! >= "8" ? digit.toUpperCase() : digit)).join("");
   if (![digits, digits.toUpperCase(), checksummed].includes(typed))
     throw malformed("the address has a mistake in it: its capital letters do not fit its checksum");
+  const address = `0x${digits}`;
+  if (BigInt(address) === 0n) throw malformed("nobody owns the zero address, so the money would be lost");
+  if (KEYLESS.test(address) && !FUNDS.includes(address))
+    throw malformed("nobody has the key to that address, so the money would be lost");
   return address;
 }
 
 /**
- * Refuses a withdrawal's destination that looks like an address, unless `parsePayee` takes it and it can exist outside the
- * exchange. Any other text passes.
+ * Gives the addresses that a withdrawal's destination names. A destination is one address, or else words for the custodians,
+ * among which whole addresses may stand between plain spaces. It refuses an address that `parsePayee` does or that exists
+ * only inside the exchange, and any text that looks like a damaged address.
  */
-export function checkDestination(text: string): void {
-  if (!ADDRESS_LIKE.test(text.replace(UNSEEN, "")) || LONG_ADDRESS.test(text)) return;
-  const payee = parsePayee(text);
-  if (payee.startsWith(FUND_PREFIX))
+export function checkDestination(text: string): Address[] {
+  const words = text.split(" ");
+  const named = words.filter((word) => WHOLE_ADDRESS.test(word)).map(parsePayee);
+  if (named.some((address) => FUNDS.includes(address)))
     throw malformed("that is one of the exchange's funds, which only a transfer or a deposit can reach");
-  if (KEYLESS.test(payee)) throw malformed("nobody has the key to that address, so the money would be lost");
+  const others = words.filter((word) => !WHOLE_ADDRESS.test(word) && !LONG_ADDRESS.test(word));
+  const rest = others.join(" ");
+  const isStrayBesideAddress = words.length > 1 && others.length < words.length && !HAS_WORD.test(rest);
+  if (isStrayBesideAddress || looksLikeAddress(rest))
+    throw malformed(
+      `"${text}" is not an address, and looks like a damaged one: give 0x and 40 hex digits, with nothing before, after or among them`,
+    );
+  return named;
+}
+
+function looksLikeAddress(text: string): boolean {
+  const runs = text.replace(UNSEEN, "").match(RUN_OF_DIGITS) ?? [];
+  return runs.some((run) => HAS_FOUR_LETTERS.test(run)) || PREFIX_OR_SHORT_FORM.test(text);
 }
 
 /** Refuses a payment that would surely be lost. */
@@ -51,6 +75,3 @@ export function checkPayeeOf(action: Action | WalletAction): void {
   if (action.kind === "withdraw") checkDestination(action.destination);
   if (action.kind === "transfer") parsePayee(action.to);
 }
-
-/** What is transferred or deposited to this address goes to the insurance fund. It is "halyard/insurance" in ASCII. */
-export const INSURANCE_ADDRESS: Address = "0x68616c796172642f696e737572616e6365000000";

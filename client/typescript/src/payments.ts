@@ -1,7 +1,8 @@
 // A withdrawal to an address waits for queries, which a halt leaves unanswered. This keeps that from the rest of its call.
 
 import type { Action } from "./action.js";
-import { addressIn, type OwnPayees, paysTradingKey } from "./ownpayee.js";
+import { type OwnPayees, paysTradingKey } from "./ownpayee.js";
+import { checkDestination } from "./payee.js";
 import type { Sender } from "./sender.js";
 import type { Ticket } from "./ticket.js";
 import { Verdict } from "./wait.js";
@@ -16,7 +17,7 @@ const movesMoney = (action: Action) =>
  * of its margin.
  */
 export async function sendChecked(sender: Sender, ownPayees: OwnPayees, actions: Action[]): Promise<Ticket[]> {
-  const payees = actions.flatMap((action) => (action.kind === "withdraw" && addressIn(action.destination)) || []);
+  const payees = actions.flatMap((action) => (action.kind === "withdraw" ? checkDestination(action.destination) : []));
   if (payees.length === 0) return sender.send(actions);
   sender.checkForm(actions);
   // A query may not show a key that this very call grants or revokes.

@@ -5,11 +5,12 @@ import { checkDestination, HalyardError, parseMicros, parsePayee } from "../src/
 import { inRepository } from "./support.js";
 
 test("payees and amounts are read as in every client", () => {
-  const { payees, amounts } = JSON.parse(readFileSync(inRepository("client/testdata/payments.json"), "utf8"));
-  for (const { text, isPayee, isDestination } of payees) {
+  const read = (path: string) => JSON.parse(readFileSync(inRepository(path), "utf8"));
+  const { amounts } = read("client/testdata/payments.json");
+  for (const { text, isPayee, isDestination, names = [] } of read("protocol/payee/testdata/payees.json")) {
     if (isPayee) assert.equal(parsePayee(text), `0x${text.slice(-40).toLowerCase()}`);
     else assert.throws(() => parsePayee(text), HalyardError, text);
-    if (isDestination) checkDestination(text);
+    if (isDestination) assert.deepEqual(checkDestination(text), names);
     else assert.throws(() => checkDestination(text), HalyardError, text);
   }
   for (const { text, micros } of amounts) {

@@ -14,10 +14,49 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/client/keyfile"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// insuranceName stands for genesis.InsuranceAddress wherever a payee is named.
+const insuranceName = "insurance"
+
+// payee is namedAccount for an account that is to be paid, or the insurance fund. A key of that name keeps its meaning.
+func (s *session) payee(text string) (unit.Address, error) {
+	if text == insuranceName && !exists(keyPath(text)) {
+		return genesis.InsuranceAddress, nil
+	}
+	if err := checkPayee(text); err != nil {
+		return unit.Address{}, err
+	}
+	to, err := s.namedAccount(text)
+	if err != nil {
+		return to, err
+	}
+	if s.hasBridge() && to == s.directory.Bridge.Address {
+		return to, fmt.Errorf("%w: %v is the bridge's own contract, which has no key here, so the money would be lost", usage.Err, to)
+	}
+	return to, checkCanSpend(text)
+}
+
+// checkCanSpend refuses an account whose owner is one of the user's keys that stay in an SSH agent.
+func checkCanSpend(account string) error {
+	if cut := strings.LastIndexByte(account, '/'); cut > 0 && !isKeyFile(account) {
+		account = account[:cut]
+	}
+	var isStuck bool
+	if address, err := unit.ParseAddress(account); err == nil {
+		isStuck = slices.ContainsFunc(keyFiles(), func(path string) bool { return keyfile.IsInAgent(path) && isKeyOf(address, path) })
+	} else if path, err := findKey(account); err == nil {
+		isStuck = keyfile.IsInAgent(path)
+	}
+	if isStuck {
+		return fmt.Errorf("%w: the key of %s stays in an SSH agent, where it can sign no transfer or withdrawal, so the money would be stuck", usage.Err, account)
+	}
+	return nil
+}
 
 // checkPayee refuses an account that is to be paid if its address, or its owner's, is surely a slip. A key's name passes.
 func checkPayee(text string) error {
@@ -53,13 +92,22 @@ func (s *session) isTradingKey(ctx context.Context, address unit.Address) (bool,
 	return slices.ContainsFunc(holdings.GetKeys(), func(k *halyardv1.Key) bool { return k.Address == address.String() }), err
 }
 
-// isInKeyFolder reports whether an address is that of one of the user's named keys, none of which is an Ethereum key.
-func isInKeyFolder(address unit.Address) bool {
+// keyFiles lists the files of the user's named keys, none of which is an Ethereum key.
+func keyFiles() (paths []string) {
 	files, _ := os.ReadDir(keysDir()) // no folder, no keys
-	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
-		key, err := loadKey(filepath.Join(keysDir(), file.Name()), keyfile.PublicKey)
-		return err == nil && key.Address() == address
-	})
+	for _, file := range files {
+		paths = append(paths, filepath.Join(keysDir(), file.Name()))
+	}
+	return paths
+}
+
+func isKeyOf(address unit.Address, path string) bool {
+	key, err := loadKey(path, keyfile.PublicKey)
+	return err == nil && key.Address() == address
+}
+
+func isInKeyFolder(address unit.Address) bool {
+	return slices.ContainsFunc(keyFiles(), func(path string) bool { return isKeyOf(address, path) })
 }
 
 // checkBridgePayee refuses an address from which nobody could spend tokens on the bridge's chain. An account's address does not

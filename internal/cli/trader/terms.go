@@ -11,20 +11,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// insuranceName stands for genesis.InsuranceAddress wherever a payee is named.
-const insuranceName = "insurance"
-
-// payee is namedAccount, or the insurance fund. A key of that name keeps its meaning.
-func (s *session) payee(text string) (unit.Address, error) {
-	if text == insuranceName && !exists(keyPath(text)) {
-		return genesis.InsuranceAddress, nil
-	}
-	if err := checkPayee(text); err != nil {
-		return unit.Address{}, err
-	}
-	return s.namedAccount(text)
-}
-
 // learnTerms replaces the session's genesis by the newest terms that a validator can prove.
 func (s *session) learnTerms() error {
 	if s.client == nil {

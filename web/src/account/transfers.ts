@@ -1,16 +1,15 @@
 // What the ledger lists under one name, and a trader knows as two things: fees among transfers, and returns among deposits.
 
-import { type Abortable, type api, type Client, parseMicros } from "@halyard-exchange/client";
+import { type Abortable, type api, type Client, parseMicros, TREASURY_ADDRESS } from "@halyard-exchange/client";
 import { useContract } from "../bridge/Steps";
 import { ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
-import { TREASURY } from "../wallet/payee";
 
 export const isWithdrawal = ({ kind }: api.Transfer) => kind === "withdrawal";
 
 /** A fee is listed as a transfer to the treasury. Nobody signed it, so it has no ID. */
 export const kindOf = ({ kind, to, id }: api.Transfer) =>
-  kind === "transfer" && to === TREASURY && id === 0n ? "withdrawal_fee" : kind;
+  kind === "transfer" && to === TREASURY_ADDRESS && id === 0n ? "withdrawal_fee" : kind;
 
 /**
  * What to call a deposit. A bridge gives back a withdrawal that it cannot pay as a deposit, and only its contract knows which

@@ -13,7 +13,7 @@ import { available, cents, exactly, money, shortHex } from "../parts/format";
 import { attempt, dollars } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
 import { DepositDialog } from "./Deposit";
-import { addressIn, FUNDS, readBridgePayee, readDestination, readPayee, useClearance } from "./payee";
+import { FUNDS, readDestination, readPayee, readReceiver, useClearance } from "./payee";
 import { ReceiptDialog } from "./Receipt";
 import { useStanding, whyMoneyWaits } from "./standing";
 
@@ -114,11 +114,11 @@ function WithdrawDialog() {
     const leaving = isAll ? most : amount;
     if (leaving && terms.cap && leaving > terms.cap) throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
     if (!account) return undefined; // Until it is read, "all" may be above the cap.
-    return readBridgePayee(typed, [bridge.contract, terms.token]);
+    return readPayee(typed, [bridge.contract, terms.token]);
   });
   const clearance = useClearance(payee, Boolean(ownWallet));
   // An address does not show whether its key is a wallet's or was made for Halyard, so only the user can vouch for it.
-  const address = clearance && !clearance.mistake ? addressIn(payee!) : undefined;
+  const address = clearance?.named?.join(" ") || undefined;
   const doubt = clearance?.hasAccount
     ? "This address is a Halyard account. Unless it is a wallet's too, the money is lost. To pay that account, use Transfer."
     : "Give only the address of a wallet. Money that is paid to a trading key, or to any key that was made for Halyard, is lost.";
@@ -126,7 +126,8 @@ function WithdrawDialog() {
   const pause = exchange && whyMoneyWaits(exchange, clock());
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const isReady = amount && clearance && !clearance.mistake && isMeant;
-  const what = () => `Withdraw ${isAll ? "everything" : exactly(amount!)} to ${address ? shortHex(address) : payee}`;
+  const what = () =>
+    `Withdraw ${isAll ? "everything" : exactly(amount!)} to ${payee!.replace(/\b(0x)?[0-9a-f]{40}\b/gi, shortHex)}`;
   return (
     <Dialog title="Withdraw">
       <PayForm
@@ -164,13 +165,14 @@ function WithdrawDialog() {
 }
 
 function TransferDialog() {
-  const { client, genesis } = useSession();
+  const { client, genesis, bridge } = useSession();
+  const contracts = [bridge?.contract, useBridgeTerms()?.token];
   const account = useOwnAccount().data;
   const [text, setText] = useState("");
   const [payee, setPayee] = useState("");
   const most = parseMicros(account?.transferable ?? "0");
   const { value: to, mistake: badAddress } = attempt(() =>
-    payee.trim() ? readPayee(payee.trim(), client.account, account?.keys ?? []) : undefined,
+    payee.trim() ? readReceiver(payee.trim(), contracts, client.account, account?.keys ?? []) : undefined,
   );
   const receiver = useAccount(to);
   const fund = to && FUNDS[to];
@@ -182,7 +184,8 @@ function TransferDialog() {
     return amount;
   });
   const { isMeant, question } = useConfirmation(to, fund ? `This is a gift to the ${fund}.` : doubtOf(receiver));
-  const isReady = amount && to && isMeant && (receiver.data !== undefined || receiver.problem);
+  const isVault = receiver.data?.isVault;
+  const isReady = amount && to && !isVault && isMeant && (receiver.data !== undefined || receiver.problem);
   return (
     <Dialog title="Transfer">
       <PayForm
@@ -193,7 +196,7 @@ function TransferDialog() {
             ? { what: `Transfer ${exactly(amount)} to ${shortHex(to)}`, payment: { kind: "transfer", to, amount } }
             : undefined
         }
-        warning={badAmount ?? badAddress}
+        warning={badAmount ?? badAddress ?? (isVault ? "That is a vault. To buy its shares, deposit on its page." : undefined)}
       >
         <Amount most={most} value={text} onChange={setText} />
         <Field label="To" placeholder="0x…" value={payee} onChange={setPayee} />

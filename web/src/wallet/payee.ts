@@ -7,18 +7,34 @@ import {
   type Client,
   INSURANCE_ADDRESS,
   parsePayee,
+  TREASURY_ADDRESS,
 } from "@halyard-exchange/client";
 import { accountAt } from "../account/account";
 import { SLOW, usePoll } from "../data/poll";
 import { problemOf } from "../data/problem";
 
-export const TREASURY: Address = "0x68616c796172642f747265617375727900000000";
 /** The names of the exchange's own addresses. */
-export const FUNDS: Record<Address, string> = { [TREASURY]: "treasury", [INSURANCE_ADDRESS]: "insurance fund" };
+export const FUNDS: Record<Address, string> = { [TREASURY_ADDRESS]: "treasury", [INSURANCE_ADDRESS]: "insurance fund" };
+
+/** The bridge's own contract and its token's, as far as they are known. */
+type Contracts = (string | undefined)[];
+
+/** Reads an address that is to be paid, on Halyard or on the bridge's chain. */
+export function readPayee(text: string, contracts: Contracts): Address {
+  const payee = parsePayee(text);
+  if (contracts.includes(payee))
+    throw new Error("That is the contract of the bridge or of its token. Give the address of a wallet.");
+  return payee;
+}
 
 /** Reads the receiver of a transfer from an account with those trading keys. */
-export function readPayee(text: string, account: Address | undefined, keys: readonly { address: Address }[]): Address {
-  const payee = parsePayee(text);
+export function readReceiver(
+  text: string,
+  contracts: Contracts,
+  account: Address | undefined,
+  keys: readonly { address: Address }[],
+): Address {
+  const payee = readPayee(text, contracts);
   if (payee === account) throw new Error("That is this account's own address.");
   if (keys.some(({ address }) => address === payee))
     throw new Error("That is one of this account's trading keys, and not an account.");
@@ -36,22 +52,12 @@ export function readDestination(text: string): string {
   return text;
 }
 
-/** A bridge pays only addresses on its chain. `contracts` are the bridge's own and its token's, as far as they are known. */
-export function readBridgePayee(text: string, contracts: (string | undefined)[]): Address {
-  const payee = parsePayee(text);
-  if (contracts.includes(payee))
-    throw new Error("That is the contract of the bridge or of its token. Give the address of a wallet.");
-  return payee;
-}
-
-/** The address that a destination is, unless it is text for the custodians. */
-export const addressIn = (destination: string): Address | undefined =>
-  /^(0x)?[0-9a-f]{40}$/i.test(destination) ? `0x${destination.slice(-40).toLowerCase()}` : undefined;
-
 interface Clearance {
   destination?: string;
   mistake?: string;
-  /** The address has an account on Halyard. */
+  /** The addresses that it names. */
+  named?: Address[];
+  /** One of them has an account on Halyard. */
   hasAccount?: boolean;
 }
 
@@ -61,9 +67,12 @@ export function useClearance(destination: string | undefined, ownerIsWallet: boo
     try {
       if (!destination) return {};
       await client.checkWithdrawal(destination, { ...options, ownerIsWallet });
-      const account = await accountAt(client, addressIn(destination), options);
-      if (account && account.owner !== account.account) throw new Error("That is a subaccount, which only a transfer can reach.");
-      return { destination, hasAccount: account !== null };
+      const named = checkDestination(destination);
+      const accounts = await Promise.all(named.map((address) => accountAt(client, address, options)));
+      if (accounts.some((account) => account?.isVault)) throw new Error("That is a vault. To leave one, use its own page.");
+      if (accounts.some((account) => account && account.owner !== account.account))
+        throw new Error("That is a subaccount, which only a transfer can reach.");
+      return { destination, named, hasAccount: accounts.some((account) => account !== null) };
     } catch (error) {
       const { code, text } = problemOf(error);
       return {
@@ -78,8 +87,8 @@ export function useClearance(destination: string | undefined, ownerIsWallet: boo
 
 /** Reads the address of a trading key that an account is to grant. */
 export function readKey(text: string, { account, owner }: { account: Address; owner: Address }): Address {
-  if (/^(0x)?(dead)?0{28}/i.test(text) || FUNDS[text.toLowerCase()]) throw new Error("Nobody has the key to that address.");
   const key = parsePayee(text);
+  if (FUNDS[key]) throw new Error("Nobody has the key to that address.");
   if (key === account || key === owner) throw new Error("That is the account's own address. Give that of another key.");
   return key;
 }
