@@ -4,6 +4,8 @@ package admission
 // and whoever asks is told so. Cancels have a Standing besides.
 
 import (
+	"fmt"
+
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -14,6 +16,9 @@ const rememberedDrops = 1 << 18
 // ErrWaiting is the Fate of an envelope that has yet to enter a lane.
 var ErrWaiting = refusal.Errorf(refusal.UnknownOutcome,
 	"the envelope waits at this validator, which may yet pass it on or drop it: send the same bytes to another, and do not sign it again")
+
+// ErrHeldBack is ErrWaiting while the wait may well be long, and in vain.
+var ErrHeldBack = fmt.Errorf("a third of the validators are silent: %w", ErrWaiting)
 
 // ErrDropped is the Fate of an envelope that no other validator has had from this one.
 var ErrDropped = refusal.Errorf(refusal.Overloaded,
@@ -81,6 +86,8 @@ func (q *Queue) Fate(f unit.Fingerprint) error {
 	switch known := q.copies.marksUnder(f); {
 	case known.any((carried | committed).ofWhole()), isWaiting && known.any(heard.ofWhole()):
 		return nil
+	case isWaiting && q.holdsOrders(q.lastTick):
+		return ErrHeldBack
 	case isWaiting:
 		return ErrWaiting
 	case known.any(heard) && why == error(ErrDropped):

@@ -25,7 +25,7 @@ func TestEveryEnvelopeThatWasTakenIsCarriedOrDroppedAloud(t *testing.T) {
 			for _, e := range taken {
 				_, isCarried := r.carriedAt[e.Fingerprint]
 				fate := r.Fate(e.Fingerprint)
-				require.NotEqual(t, ErrWaiting, fate)
+				require.NotErrorIs(t, fate, ErrWaiting)
 				require.Equal(t, isCarried, fate == nil, "%v has the fate %v", e.Actions, fate)
 				require.True(t, isCarried || !e.HasAccountAction(), "a payment was dropped")
 				require.False(t, fate == error(ErrDropped) && r.copies.marksOf(e).any(carried), "it was passed on")

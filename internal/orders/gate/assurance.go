@@ -36,7 +36,8 @@ type Assurance struct {
 	envelope unit.Fingerprint
 	until    time.Time
 
-	awaitsStanding, awaitsEntry bool
+	awaitsStanding bool
+	fate           error // of its orders, unless they were in a lane when the verdict was given
 
 	account, signer unit.Address // if it has a cancel
 }
@@ -50,14 +51,25 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 	if a.awaitsStanding {
 		verdict = a.qualifyBy(awaitStanding(ctx, a.from.assurer, a.envelope, a.until), verdict)
 	}
-	if !a.awaitsEntry || !nodeHasCancels(verdict) {
+	if a.fate == nil || !nodeHasCancels(verdict) {
 		return verdict
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.until)
 	defer cancel()
-	fate := a.from.awaitEntry(ctx, a.envelope)
+	return a.qualifyByFate(a.from.awaitEntry(ctx, a.envelope), verdict)
+}
+
+// qualifyForObserver does not wait, so it lets the verdict stand for an order that only waits for its turn.
+func (a Assurance) qualifyForObserver(verdict error) error {
+	if a.fate == error(admission.ErrWaiting) || !nodeHasCancels(verdict) {
+		return verdict
+	}
+	return a.qualifyByFate(a.fate, verdict)
+}
+
+func (a Assurance) qualifyByFate(fate, verdict error) error {
 	if fate != nil && a.awaitsStanding {
-		return admission.ErrPlacementsShed // The cancels are safe.
+		return admission.ErrPlacementsShed
 	}
 	return cmp.Or(fate, verdict)
 }
@@ -103,7 +115,7 @@ func (g *Gate) noteWaitingOrders(candidates []candidate, assurances []Assurance)
 		}
 		if _, fate := g.lane.Fate(c.Fingerprint); fate != nil {
 			a := &assurances[c.index]
-			a.from, a.envelope, a.until, a.awaitsEntry = g, c.Fingerprint, until, true
+			a.from, a.envelope, a.until, a.fate = g, c.Fingerprint, until, fate
 		}
 	})
 }

@@ -3,6 +3,12 @@ package gate
 import (
 	"testing"
 
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -49,4 +55,35 @@ func TestAnObserverPassesVerdictsBackAndRemembersOnlyWhatALaneTook(t *testing.T)
 	equal(t, "envelopes forwarded", o.forwarded, 4)
 	o.keepsUp = true
 	equal(t, "while the chain is halted", admit(from, g, o.sign("ana", cancelAll).Raw), "received")
+}
+
+// A spentLane has no credit, so what it takes must wait.
+type spentLane struct{ *lockingValidator }
+
+func (v spentLane) Lane() HeldLane                     { return v }
+func (v spentLane) Publish(e *envelope.Envelope) error { return v.queue.Offer(e, clock()) }
+
+func TestAnObserverIsToldOfEveryOrderThatItsUpstreamDrops(t *testing.T) {
+	if knownbug.Open(t, 4020, "the verdict on an order that was dropped") {
+		return
+	}
+	v := spentLane{&lockingValidator{queuedValidator: newQueuedValidator()}}
+	order := v.sign("ana", buy)
+	verdict := New(v).AdmitForwarded(trusted(t), arrivals(order.Raw))[0]
+	v.queue.Next(lane.MaxBlockWork, clock()+2*admission.MaxPlacementWait)
+	if verdict == nil && v.queue.Fate(order.Fingerprint) != nil {
+		t.Error("the verdict on an order that was dropped says that it was received")
+	}
+}
+
+func TestAnObserverForwardsACancelOfAnOpenOrderThoughTheAccountsRateIsSpent(t *testing.T) {
+	if knownbug.Open(t, 4021, "rate_limited") {
+		return
+	}
+	o := &observer{validator: newValidator(traders())}
+	g, from, order := New(o), trusted(t), o.sign("poor", buy)
+	equal(t, "the order", admit(from, g, order.Raw), "received")
+	spent, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
+	spent.cancels = rate.NewLimiter(0, 0)
+	equal(t, "its cancel", admit(from, g, o.sign("poor", cancelOf(order.Nonce)).Raw), "received")
 }

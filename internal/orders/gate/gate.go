@@ -212,13 +212,18 @@ func (g *Gate) AdmitCancels(ctx context.Context, arrivals []Arrival) {
 }
 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
-// The observer's next envelopes wait for these verdicts, so it asks for the Standings of the cancels apart.
+// The observer's next envelopes wait for these verdicts, so it asks for the Standings of the cancels apart,
+// and is told at once of an order that is held back.
 func (g *Gate) AdmitForwarded(ctx context.Context, arrivals []Arrival) []error {
 	givesWayAt := time.Now().Add(MaxBacklog)
 	for i := range arrivals {
 		arrivals[i].GivesWayAt = givesWayAt
 	}
-	return g.Admit(ctx, arrivals)().Errors
+	all := g.Admit(ctx, arrivals)()
+	for i, a := range all.Assurances {
+		all.Errors[i] = a.qualifyForObserver(all.Errors[i])
+	}
+	return all.Errors
 }
 
 // TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.

@@ -94,8 +94,10 @@ func TestAnOrderIsCalledReceivedOnlyOnceItIsInALane(t *testing.T) {
 		v.queue.SetTerms(admission.Terms{Rate: 100_000, Total: 100_000, CutTime: clock()})
 		v.queue.HeardQuorum(clock(), clock())
 		time.Sleep(2 * time.Second)
+		v.queue.Tick(clock())
 		g, order := New(v), v.sign("ana", buy)
 		equal(t, "an order that waits, and its copy", receipts(t, g, order.Raw, order.Raw), "unknown_outcome unknown_outcome")
+		equal(t, "an observer's", codesOf(g.AdmitForwarded(trusted(t), arrivals(v.sign("ana", buy).Raw))), "unknown_outcome")
 
 		ruling := g.AdmitRecovered(trusted(t), func() (*envelope.Envelope, error) { return v.sign("ana", buy), nil })
 		equal(t, "a wallet's order", ruling.Await(), nil)

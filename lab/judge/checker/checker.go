@@ -48,6 +48,7 @@ type checker struct {
 	told     map[unit.Height]*told
 	stale    staleFills
 	trades   trades
+	payments payments
 }
 
 // Check judges the record in dir. An error means that it could not be judged.
@@ -70,6 +71,7 @@ func Check(ctx context.Context, dir string) (*Verdict, error) {
 	if err := c.checkStaleFills(ctx); err != nil {
 		return nil, err
 	}
+	c.checkPayments()
 	c.checkToldOnce()
 	c.checkSamples()
 	c.checkProgress()

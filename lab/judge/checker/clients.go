@@ -36,8 +36,11 @@ func (c *checker) addEntry(entry record.Entry) error {
 	case *record.Sent:
 		if !e.Bogus {
 			c.trades.noteSent(e)
+			c.payments.noteSent(e)
 			return c.addSent(e)
 		}
+	case *record.Receipts:
+		c.notePaymentReceipts(e)
 	case *record.Commit:
 		c.addCommit(e)
 	case *record.Delivery:

@@ -147,7 +147,10 @@ func (s *reading) readStatement(t *trader, statement *block.Statement) {
 			if outcome.Reason == refusal.OrderClosed {
 				s.commitCancel(t.order(c[0].target))
 			}
-		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID) || t.sentDeskAction(outcome.ID) ||
+		} else if sent := t.transfers[outcome.ID]; sent != nil {
+			s.Findings[Outcomes].Checked++
+			sent.answered = true
+		} else if s.fails(Outcomes, t.sentOldCancel(outcome.ID) || t.sentDeskAction(outcome.ID) ||
 			t.address == s.block.clerk) {
 			s.broke(Outcomes, s.block.height, "%v never sent the action of outcome %+v, or it ended long ago", t.address, outcome)
 		}

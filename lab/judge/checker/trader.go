@@ -76,9 +76,10 @@ type cancel struct {
 }
 
 type transfer struct {
-	action []byte
-	signer unit.Address
-	done   bool
+	action   []byte
+	signer   unit.Address
+	done     bool
+	answered bool // a block has given it an outcome
 }
 
 func (o *order) String() string {
