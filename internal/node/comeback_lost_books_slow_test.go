@@ -20,7 +20,7 @@ func TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost(t *testing.T) {
 			}
 			n.start(0, 1, 2, 3)
 			n.ready(0, 1, 2, 3)
-			id := n.send(1, "ana", comebackTransfer())
+			id := n.sendIntoTheCrash(1, comebackTransfer())
 			for v := range n.configs {
 				n.setUp("the crash", func() bool { return n.exited(v) != nil })
 				n.configs[v].Taps.App = nil

@@ -41,6 +41,16 @@ func (n *comebackNetwork) awaitAnyOutcome(height uint64, id unit.ID) (err error)
 	return err
 }
 
+// sendIntoTheCrash offers one of ana's payments until a validator has crashed at it. No receipt may come, since that waits for the block.
+func (n *comebackNetwork) sendIntoTheCrash(v int, payment envelope.Action) unit.ID {
+	e := testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), payment)
+	n.setUp("the first crash", func() bool {
+		_, _ = comebackAsk(n.apis[v].Submit, &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}})
+		return n.exited(0) != nil
+	})
+	return e.Nonce
+}
+
 func TestACommittedTransferHasAnOutcomeAfterEveryValidatorCrashes(t *testing.T) {
 	for name, victims := range map[string][]int{"control: one crashes": {0}, "all crash": {0, 1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
@@ -50,7 +60,7 @@ func TestACommittedTransferHasAnOutcomeAfterEveryValidatorCrashes(t *testing.T) 
 			}
 			n.start(0, 1, 2, 3)
 			n.ready(0, 1, 2, 3)
-			id := n.send(1, "ana", comebackTransfer())
+			id := n.sendIntoTheCrash(1, comebackTransfer())
 			for _, v := range victims {
 				n.setUp("the crash", func() bool { return n.exited(v) != nil })
 				n.configs[v].Taps.App = nil
