@@ -95,3 +95,19 @@ func TestAPaymentIsAssuredOnlyByItsBlock(t *testing.T) {
 		require.Equal(t, Assured, r.Standing(e.Fingerprint))
 	}
 }
+
+// The other lane has only its cancel committed, and this one then has no room for the rest.
+func TestAHeldRetryThatIsLetGoNoLongerWaits(t *testing.T) {
+	r := newRig(t)
+	e := r.backup(cancel(7), place)
+	r.hear(e)
+	r.halted = true
+	r.wait(retryAge + tick)
+	require.NoError(t, r.offer(e))
+	require.Len(t, r.retries.backups, 1)
+	r.Committed([]*envelope.Envelope{e.WithoutPlacements()})
+	r.halted, r.terms.CancelOnly = false, true
+	r.wait(3 * unit.Second)
+	require.Equal(t, ErrPlacementsShed, r.Fate(e.Fingerprint))
+	require.Empty(t, r.fates.waiting)
+}

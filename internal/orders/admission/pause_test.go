@@ -296,3 +296,13 @@ func TestMakersQuoteAsWellAsCancelWhileBlocksAreCancelOnly(t *testing.T) {
 		t.Error("an order that could trade was taken")
 	}
 }
+
+// The lane is idle, but has no credit left. The pause must last until that cancel is through.
+func TestACancelBesideAQuoteIsUrgentWhileBlocksAreCancelOnly(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	r.terms.CancelOnly = true
+	if err := r.Offer(r.envelope(1, cancel(7), postOnly), r.now); err != nil || r.UrgentWork() == 0 {
+		t.Errorf("it got %v, and %d work is urgent", err, r.UrgentWork())
+	}
+}

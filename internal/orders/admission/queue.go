@@ -192,6 +192,9 @@ func (q *Queue) earn(now unit.Time) {
 
 // enter sends an envelope on its way.
 func (q *Queue) enter(w waiting, way route, now unit.Time) {
+	if !way.takesAll() {
+		q.drop(&w)
+	}
 	switch way {
 	case redundant:
 		return
@@ -205,9 +208,6 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 	// What another lane has shed was counted there. Counting it again would make copies look like an overload.
 	if !w.letDown || way.entersTheLane() {
 		q.noteOffered(w.Envelope)
-	}
-	if !way.takesAll() {
-		q.drop(&w)
 	}
 	switch way {
 	case refused:

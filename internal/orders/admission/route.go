@@ -98,7 +98,7 @@ func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
 	}
 	owesNothing := q.allowance.debt() <= 0 && q.window.debt() <= 0
 	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && owesNothing && !q.Overloaded() && !q.holdsOrders(now)
-	if laneIsIdle && !w.isBacklog && q.whyNoOrders(w, now) == nil {
+	if laneIsIdle && !w.isBacklog && !q.terms.CancelOnly && q.whyNoOrders(w, now) == nil {
 		return false
 	}
 	// An earlier cancel's claim does not count against one that is owed: it is too late to tell the sender to try elsewhere.
