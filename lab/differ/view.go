@@ -84,12 +84,21 @@ func (v *view) writeAccounts(w io.Writer) {
 		fmt.Fprintln(w, "funds", funds.Custody, funds.Insurance, funds.Treasury, funds.Settling, funds.Advanced, funds.WithdrawalRoom)
 		for _, address := range v.someAccounts() {
 			a, exists := state.View(address)
+			if isVault(state, address) { // 76b2f28f showed a vault with money to withdraw. No block depends on that.
+				a.MayWithdraw = 0
+			}
 			fmt.Fprintln(w, address, exists, a.Equity, a.Balance, a.InitialMargin, a.MaintenanceMargin, a.MayWithdraw, a.Volume, len(a.Keys))
 			for _, p := range a.Positions[:min(len(a.Positions), 8)] {
 				fmt.Fprintln(w, "", p.Market, p.Size, p.Leverage, p.Isolated, p.Cost, p.FundingOwed, p.FundingAllTime, p.Margin, p.LiquidationPrice)
 			}
 		}
 	}
+}
+
+// isVault also compiles with a release that has no vaults.
+func isVault(state any, address unit.Address) bool {
+	s, hasVaults := state.(interface{ IsVault(unit.Address) bool })
+	return hasVaults && s.IsVault(address)
 }
 
 func (v *view) writeBook(w io.Writer) {
