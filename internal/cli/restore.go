@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
 )
@@ -192,6 +193,9 @@ func describeRestore(out io.Writer, r *node.Plan, isObserver bool) {
 	}
 	if last := r.Timelines.Last(); r.Timelines.Count > 0 {
 		line("Restarts", "%d so far. The last was at %s, and kept the blocks up to %d", r.Timelines.Count, last.Began.Clock().UTC().Format(time.RFC3339), last.Kept)
+	}
+	if warning := restart.WarnOfSilentRestart(r.Protocol); warning != "" {
+		line("Protocol", "%s", warning)
 	}
 	if r.IsGivenUp {
 		line("Later blocks", "THIS BACKUP'S NEWEST BLOCKS WERE GIVEN UP. This disk has a later timeline, up to block %d", r.Own.Height)

@@ -61,10 +61,15 @@ func (i *inspection) checkSnapshot(saved *savedbook.Store) error {
 			orders = s.Header.Book.Orders
 		}
 	}
-	if from.Height == 0 { // A node that fetched the snapshot has only the steps since.
+	// A node that has jumped lacks those steps, and a reset ends the use of a snapshot. Neither is damage.
+	if _, isWhole, _ := i.archive.StepsBetween(height, from.Ledger, i.ledger.Root()); from.Height == 0 || !isWhole {
 		return booksync.ErrNoSnapshot
 	}
-	return i.follow(saved, &from, orders)
+	err = i.follow(saved, &from, orders)
+	if err != nil && !i.folder.Has(engineDir) { // An observer may keep a snapshot without its batches, and no validator asks it.
+		return booksync.ErrNoSnapshot
+	}
+	return err
 }
 
 func (i *inspection) checkCheckpoint(saved *savedbook.Store) error {

@@ -5,6 +5,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -214,5 +215,47 @@ func TestAStoppedNodesBackupNamesItsNewestBlockAndItsOldest(t *testing.T) {
 		head := taken.Manifest.Heads[archiveDir]
 		require.Greater(t, head.From, unit.Height(1))
 		require.True(t, taken.IsPastRead && head.Height == taken.LedgerHeight && head.Hash != "")
+	})
+}
+
+// Bugs 3002 and 3003. Peers get the book from the snapshot, and so does a node whose checkpoint is of no use.
+func TestTheCheckReadsTheSnapshotAndFallsBackOnIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		observer := n.observerOf(0)
+		n.start(0)
+		_, stopObserver := launch(t, observer)
+		n.ready(0)
+		n.do(0, "ana", comebackQuote(), "resting")
+		stopLoad := n.churn()
+		n.pass(0, 300)
+		for _, cfg := range []Config{n.configs[0], observer} {
+			taken, err := Backup(t.Context(), cfg, false, io.Discard)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(taken.Unchecked, taken.Damage(), taken.BookFault))
+		}
+		stopLoad()
+		stopObserver()
+		n.stop(0)
+		own := n.configs[0].Dir
+		n.replaceMachines(0)
+		checkWithout := func(pattern string) (copied string, p Plan) {
+			copied = copyOfKilled(t, own)
+			files, _ := filepath.Glob(filepath.Join(copied, bookDir, pattern)) // The pattern is sound.
+			require.NotEmpty(t, files, pattern)
+			require.NoError(t, os.Remove(files[0]))
+			p, err := CheckRestore(t.Context(), n.configs[0], copied, Whole)
+			require.NoError(t, errors.Join(err, p.BookFault), pattern)
+			return copied, p
+		}
+		_, p := checkWithout(anchorDir + "/*.book")
+		require.Error(t, p.SnapshotFault)
+		copied, p := checkWithout("checkpoint")
+		require.NoError(t, p.Damage())
+		n.replaceMachines(0)
+		restoreBackup(t, n.configs[0], copied)
+		n.start(0)
+		n.restartChain(0)
+		require.Positive(t, n.status(0).GetBookOrders())
 	})
 }

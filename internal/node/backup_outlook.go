@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/kv"
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -34,6 +35,7 @@ type Outlook struct {
 	// Height is the newest block that a commit proves.
 	Height       unit.Height
 	LedgerHeight unit.Height
+	Protocol     genesis.Protocol // of the block after that ledger
 	LedgerFault  error
 	EngineFault  error // nil too if it has no engine
 	// BlocksFrom is the height from which its archive has every block, or 0 if that is not known.
@@ -155,6 +157,7 @@ func (i *inspection) checkLedger() error {
 		return errors.Join(err, stored.Close())
 	}
 	i.archive, i.ledger, i.LedgerHeight = stored, state, stored.Height()
+	i.Protocol = state.ProtocolAt(i.LedgerHeight + 1)
 	if _, err = proveLedger(i.commits, stored, state.Root()); err == nil {
 		i.Height, i.Timelines = i.LedgerHeight, stored.Timelines(i.cfg.Genesis.ChainID)
 		i.BlocksFrom, _ = stored.WholeFrom(false) // It only serves a warning.

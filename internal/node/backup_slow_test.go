@@ -190,7 +190,7 @@ func restoreInEveryWay(t *testing.T) {
 	isPlain := func(name string) bool { return strings.HasPrefix(name, dataMember+"/") }
 	outlook, err := prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) }))
 	require.NoError(t, err)
-	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, BlocksFrom: 1, RestingOrders: 1, HasHistory: true}, outlook)
+	require.Equal(t, Outlook{Height: outlook.Height, LedgerHeight: outlook.LedgerHeight, Protocol: outlook.Protocol, BlocksFrom: 1, RestingOrders: 1, HasHistory: true}, outlook)
 
 	outlook, err = prepare(cfg, rewrite(t, file, func(name string, _ []byte) bool { return isPlain(name) && !strings.Contains(name, "/cuts/") }))
 	require.NoError(t, err)

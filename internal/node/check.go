@@ -26,6 +26,7 @@ func (c *Config) checkRecord() error {
 	if err := signrecord.CheckSecondMarkLeft(c.Settings.SecondMark, filepath.Dir(c.RecordPath())); err != nil {
 		return fmt.Errorf("%w: second_mark: %w", config.ErrInvalid, err)
 	}
-	_, err := signrecord.Read(c.RecordPath(), c.Genesis.ChainID)
-	return err
+	_, recordErr := signrecord.Read(c.RecordPath(), c.Genesis.ChainID)
+	_, logErr := c.lostLogFolder()
+	return cmp.Or(recordErr, logErr)
 }

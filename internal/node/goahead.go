@@ -3,13 +3,20 @@ package node
 // This file is the validator's side of `halyard recover`. It takes go-aheads, and heeds the commits that it is shown.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/restart"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Operator is how `halyard recover` reaches this validator.
@@ -58,6 +65,33 @@ func (n *node) wouldHeed() bool {
 func (n *node) heed(commit, seats []byte) error {
 	if running := n.running.Load(); running != nil && n.wouldHeed() {
 		return running.engine().Show(commit, engine.CommitsUnder(n.seats.Supposing(seats)))
+	}
+	return nil
+}
+
+// errSignedGivenUp ends a life of the validator, so that the next begins without its record.
+var errSignedGivenUp = errors.New("its last signatures were for blocks that the network has given up")
+
+// watchForGivenUpSignatures returns errSignedGivenUp if the chain goes on, on a timeline that began after the validator's
+// last signature, and below that. It would otherwise not vote until the chain had passed that height again.
+// To go without the record is safe even if that is wrong, since the validator is then in doubt, as after a lost disk.
+func (n *node) watchForGivenUpSignatures(ctx context.Context, consensus *engine.Succession) error {
+	for n.signer == nil { // A remote signer would hand its own record back.
+		if err := watch.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		if consensus.Engine().Progress().SignedAt == 0 {
+			continue
+		}
+		r := n.report()
+		record, err := signrecord.Read(n.RecordPath(), n.Genesis.ChainID)
+		if err != nil || !r.HasSignedGivenUpBlocks() {
+			continue
+		}
+		isOfThisTimeline := func(vote *cmtproto.Vote) bool { return unit.TimeOf(vote.Timestamp) >= r.Ledger.Timelines.Last().Began }
+		if votes := record.Record().Votes(); len(votes) > 0 && !slices.ContainsFunc(votes, isOfThisTimeline) {
+			return errSignedGivenUp
+		}
 	}
 	return nil
 }

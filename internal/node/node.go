@@ -47,6 +47,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/orders/witness"
+	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/api"
 	"github.com/halyard-exchange/halyard/internal/serve/census"
 	"github.com/halyard-exchange/halyard/internal/serve/follow"
@@ -168,6 +169,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.prepareStart(); err != nil {
 		return err
 	}
+	if err := cfg.replaceLostLog(); err != nil {
+		return err
+	}
 	cfg.lookout = new(engine.Lookout)
 	return cfg.whileThereIsRoom(ctx, runLives)
 }
@@ -185,6 +189,12 @@ func runLives(ctx context.Context, cfg Config) (ended error) {
 		ended = n.prepareAndLive(ctx, last, ended)
 		switch last = n; {
 		case ctx.Err() != nil && errors.Is(ended, ctx.Err()), errors.Is(ended, errJump), errors.Is(ended, engine.ErrLogSetAside), errors.Is(ended, engine.ErrMisled):
+		case errors.Is(ended, errSignedGivenUp):
+			removed, err := restart.Forget(cfg.RecordPath(), cfg.data().Path(engineDir))
+			if err != nil {
+				return errors.Join(ended, err)
+			}
+			cfg.Logger.Warn("starting again without the record of signatures", "why", ended, "removed", removed)
 		case n.observer == nil && n.seats != nil && n.seats.IsGivenUp():
 			cfg.Logger.Warn("the file of seats was of blocks that have been given up: starting again without it", "kept_as", seatsFile+seating.GivenUpSuffix)
 			ended = nil
@@ -319,6 +329,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.watchStore(ctx, func() bool { return hasGoneBack(consensus.Engine()) }) })
 	group.Go(func() error { return mailbox.Serve(ctx, n.Dir, n.answerOperator) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
+	group.Go(func() error { return n.watchForGivenUpSignatures(ctx, consensus) })
 	group.Go(func() error { return n.fillPast(ctx, consensus.Engine().Verify) })
 	group.Go(func() error { return n.surveyStore(ctx) })
 	group.Go(func() error { return n.freeOrphans(ctx) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,8 +10,11 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/restart"
-	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -99,28 +103,74 @@ func TestAnArchiveOfALaterTimelineReplacesHigherBlocksThatWereGivenUp(t *testing
 	})
 }
 
-// Bug 2502. It was told to wait for a peer, to restore a backup, and to have all operators stop.
-func TestAValidatorThatSignedGivenUpBlocksIsToldToForgetThemAlone(t *testing.T) {
+// Bugs 2502 and 3951.
+func TestAValidatorThatSignedGivenUpBlocksForgetsThemByItself(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		n := newSimulatedComeback(t)
 		n.rollBackWithout3(200)
-		n.start(3)
-		n.setUp("validator 3 to join the timeline", func() bool { return n.ledgerOf(3).Timelines.Count == 1 })
-		n.pass(0, 30)
-		r, err := health.Fetch(t.Context(), n.configs[3].Settings.Listen.Admin)
-		require.NoError(t, err)
-		require.Greater(t, r.Ledger.SignedAt, r.Ledger.Height)
-		require.Contains(t, r.WhyNotVoting(), "--forget")
-		advice := restart.Advise("/h", &r, nil)
-		require.Contains(t, advice, "halyard recover --home /h --forget")
-		require.NotContains(t, advice, "all operators")
-		require.NotContains(t, advice, "backup")
-
-		n.stop(3)
-		_, err = restart.Forget(n.configs[3].RecordPath(), n.configs[3].data().Path(engineDir))
+		record, err := signrecord.Read(n.configs[3].Record, testkit.ChainID)
 		require.NoError(t, err)
 		n.start(3)
 		n.ready(3)
-		require.Less(t, n.ledgerOf(3).Height, r.Ledger.SignedAt)
+		require.Less(t, n.ledgerOf(3).Height, unit.Height(record.Record().Last().Height))
+		n.stop(0)
+		require.True(t, n.trades(3, time.Minute), "the chain cannot use its vote")
+	})
+}
+
+// Bug 3905. The images have the second marks too, so every byte is as it was after a power cut.
+func TestValidatorsThatAreRestoredWithTheirSecondMarksBeginATimeline(t *testing.T) {
+	if knownbug.Open(t, 3905, "the fill is gone, and no timeline has begun") {
+		return
+	}
+	simtest.Run(t, func(t *testing.T) {
+		n := newNetworkWithSecondMarks(t)
+		n.stop(everyValidator...)
+		var restores []func()
+		for v := range n.configs {
+			marks := t.TempDir()
+			require.NoError(t, os.CopyFS(marks, os.DirFS(n.configs[v].Settings.SecondMark)))
+			restores = append(restores, n.image(v), func() { n.configs[v].Settings.SecondMark = marks })
+		}
+		n.start(everyValidator...)
+		n.ready(everyValidator...)
+		fill := n.fill(0).Block.Height
+		n.stop(everyValidator...)
+		for _, restore := range restores {
+			restore()
+		}
+		n.cutPower(everyValidator...)
+		n.start(everyValidator...)
+		time.Sleep(15 * time.Second)
+		n.requireKeptOrTold(fill)
+	})
+}
+
+// requireKeptOrTold passes if the chain waits, or still has the fill of a block, or shows a rollback.
+func (n *comebackNetwork) requireKeptOrTold(fill uint64) {
+	b, err := comebackAsk(n.apis[0].GetBlock, &pb.GetBlockRequest{Height: fill})
+	require.True(n.t, err != nil || len(b.Fills) > 0 || n.ledgerOf(0).Timelines.Count > 0, "the fill is gone, and no timeline has begun")
+}
+
+// Bug 4143. A backup from before the decree of protocol 4 is the same as that of a network which has never had one.
+func TestARollbackToALedgerOfProtocol3BeginsATimeline(t *testing.T) {
+	if knownbug.Open(t, 4143, "the fill is gone, and no timeline has begun") {
+		return
+	}
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		n.configs[0].Genesis.Upgrade.Founding = genesis.Protocol3
+		n.start(0)
+		n.ready(0)
+		file := takeBackup(t, n.configs[0])
+		n.pass(0, 20)
+		fill := n.fill(0).Block.Height
+		n.stop(0)
+		n.replaceMachines(0)
+		restoreBackup(t, n.configs[0], file)
+		n.start(0)
+		n.restartChain(0)
+		n.pass(0, 50)
+		n.requireKeptOrTold(fill)
 	})
 }

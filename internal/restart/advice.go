@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
 // Advise says what a running validator has, what the network needs, what a go-ahead would give up, and what to do next.
@@ -77,6 +78,9 @@ func Advise(home string, r *health.Report, found []Finding) string {
 			loss, flags = fmt.Sprintf("blocks %d to %d with their fills and withdrawals, and %s", l.Height+1, highest, loss), fmt.Sprint(" --give-up ", highest, flags)
 		}
 		line("Given up:", "%s", loss)
+		if warning := WarnOfSilentRestart(r.Protocol); warning != "" {
+			line("Protocol:", "%s", warning)
+		}
 		if flags != "" || len(found) > 0 {
 			line("Next:", "restore the later blocks, or make their source readable. Only if that cannot be done, and the other operators agree:")
 		} else {
@@ -85,6 +89,15 @@ func Advise(home string, r *health.Report, found []Finding) string {
 		fmt.Fprintf(&out, "\n  %s --height %d --root %s%s\n", command, l.Height, l.Root, flags)
 	}
 	return out.String()
+}
+
+// WarnOfSilentRestart is empty unless a restart from a ledger of that protocol begins no timeline.
+func WarnOfSilentRestart(protocol genesis.Protocol) string {
+	if protocol == 0 || protocol >= genesis.Protocol4 {
+		return ""
+	}
+	return fmt.Sprintf("this ledger is of protocol %d, so a restart from it begins NO TIMELINE, even if the network has since had a later protocol. "+
+		"If blocks are given up, tell the traders and custodians, and move data/ away on every node that has them", protocol)
 }
 
 func describeRecord(l health.Ledger) string {

@@ -69,6 +69,7 @@ func Search(ctx context.Context, in Sources, r *health.Report) (found []Finding)
 		note(searchCopy(datadir.Folder(folder), r))
 	}
 	if in.Store != nil {
+		in.Store = coldstore.Impatient(in.Store)
 		highest, newest := searchStore(ctx, in, r), searchNewestFiles(ctx, in, r)
 		highest.Unread, newest.Unread = cmp.Or(highest.Unread, newest.Unread), nil
 		if newest.IsOfLaterTimeline {

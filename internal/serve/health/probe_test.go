@@ -2,6 +2,7 @@ package health
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -36,6 +37,33 @@ func TestAValidatorIsStuckOnlyIfTheChainGoesOnWithoutIt(t *testing.T) {
 		r.Ledger.Height++
 		_, isStuck = probe()
 		require.False(t, isStuck, "once it moves")
+	}
+}
+
+// Bug 3949.
+func TestABookIsStuckOnlyIfItStandsStillBesideCurrentOnes(t *testing.T) {
+	for name, c := range map[string]struct {
+		book        func(minutes unit.Height) Book
+		othersPower int64
+		isStuck     bool
+	}{
+		"it stands still":       {func(unit.Height) Book { return Book{Held: true, Height: 9} }, 3, true},
+		"so do the others":      {func(unit.Height) Book { return Book{Held: true, Height: 9} }, 2, false},
+		"it replays slowly":     {func(n unit.Height) Book { return Book{Held: true, Height: n} }, 3, false},
+		"it fetches a snapshot": {func(n unit.Height) Book { return Book{Held: true, Fetched: Progress{uint32(n), 99}} }, 3, false},
+		"it has none":           {func(unit.Height) Book { return Book{} }, 3, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := Report{Started: true, Network: Network{QuorumPower: 3, OthersPower: c.othersPower}}
+			probe := Probe(func() Report { return r })
+			var isStuck bool
+			for n := range unit.Height(10) {
+				r.Ledger, r.Book = Ledger{Height: 240 * n, Proven: 240 * n}, c.book(n)
+				_, isStuck = probe()
+				time.Sleep(time.Minute)
+			}
+			require.Equal(t, c.isStuck, isStuck, name)
+		})
 	}
 }
 

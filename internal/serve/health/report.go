@@ -251,7 +251,7 @@ func (r *Report) WhyNotVoting() string {
 	case l.AwaitsSeat:
 		return "it follows the chain until the charter that seats it begins"
 	case r.HasSignedGivenUpBlocks():
-		return fmt.Sprintf("it had signed at height %d before a rollback, and the chain is at %d: stop it, and run `halyard recover --forget`", l.SignedAt, l.Height)
+		return fmt.Sprintf("it had signed at height %d before a rollback, and the chain is at %d: if that lasts, stop it, and run `halyard recover --forget`", l.SignedAt, l.Height)
 	case l.SignedAt > 0:
 		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
 	case l.ShowsLaterTimeline:

@@ -25,6 +25,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
 )
 
+// linkedLog may be a link into the home folder. A node does without the engine's write-ahead log, as after a lost disk.
+const linkedLog = "data/engine/wal"
+
 // Verify reads a backup to its end, and returns its manifest if every file is as that says.
 func Verify(r io.Reader) (*manifest.Manifest, error) {
 	m, err := Unpack(r, func(string) (string, error) { return "", nil })
@@ -115,6 +118,8 @@ func (u *unpacker) take(header *tar.Header, contents io.Reader) error {
 		return nil
 	case !filepath.IsLocal(name):
 		return fmt.Errorf("%w: its member %q leads out of the folder", ErrBad, header.Name)
+	case header.Typeflag == tar.TypeSymlink && name == linkedLog:
+		return nil
 	case name == firstName:
 		u.isBackup = true
 		return nil

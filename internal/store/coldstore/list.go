@@ -24,13 +24,14 @@ type Lister interface {
 }
 
 // List is that of Lister.
-func (f Folder) List(_ context.Context, folder string) (map[string]int64, error) {
+func (f Folder) List(ctx context.Context, folder string) (map[string]int64, error) {
 	entries, err := os.ReadDir(f.path(folder))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(string(f))
 	}
 	sizes := map[string]int64{}
 	for _, entry := range entries {
+		noteProgress(ctx)
 		if info, err := entry.Info(); err == nil { // or else it was another node's draft
 			sizes[entry.Name()] = info.Size()
 		}
@@ -49,6 +50,7 @@ func (b *Bucket) List(ctx context.Context, folder string) (map[string]int64, err
 			return nil, object.Err
 		}
 		sizes[path.Base(object.Key)] = object.Size
+		noteProgress(ctx)
 	}
 	return sizes, ctx.Err()
 }
