@@ -16,10 +16,12 @@ import (
 	"github.com/halyard-exchange/halyard/internal/node/config"
 	"github.com/halyard-exchange/halyard/internal/restart"
 	"github.com/halyard-exchange/halyard/internal/serve/health"
+	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // restoreOnNewDisks leaves validators 0 to 2 in doubt, with a backup and no trace of what came after it.
@@ -130,6 +132,11 @@ func TestGivenUpBlocksInAStoreDoNotHideTrueLaterOnes(t *testing.T) {
 		require.Equal(t, later.Height, r.Ledger.Shown)
 		err = operator.Give(t.Context(), restart.GoAhead{Height: r.Ledger.Height, Root: r.Ledger.Root})
 		require.ErrorContains(t, err, fmt.Sprint("holds block ", later.Height))
+
+		// Bug 3914. By this report, every file was begun before the backup's newest block.
+		r.Ledger.Time = unit.TimeOf(time.Now().Add(time.Hour))
+		found = restart.Search(t.Context(), restart.Sources{Store: coldstore.Folder(n.configs[0].Settings.Store.Location), Scratch: t.TempDir()}, &r)
+		require.True(t, slices.ContainsFunc(found, func(f restart.Finding) bool { return f.Height == later.Height }), "%+v", found)
 	})
 }
 
