@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -160,6 +161,9 @@ func (g *Gate) assuranceOf(c candidate, v view) Assurance {
 	if g.assurer == nil || v.closed || !admission.MustBeAssured(c.Envelope) || !nodeHasCancels(*c.verdict) { // A closed gate doubts every cancel.
 		return Assurance{}
 	}
+	if !c.EndsOrders() && c.hasCreditedDeposit(v) { // Then replayed is the ledger's word, and no block is to come.
+		return Assurance{}
+	}
 	a := Assurance{from: g, envelope: c.Fingerprint, awaitsStanding: true}
 	if c.EndsOrders() {
 		a.account, a.signer = c.Account, c.Signer
@@ -168,6 +172,12 @@ func (g *Gate) assuranceOf(c candidate, v view) Assurance {
 		a.until = time.Now().Add(admission.AssuranceWait)
 	}
 	return a
+}
+
+func (c candidate) hasCreditedDeposit(v view) bool {
+	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool {
+		return a.Kind == envelope.Deposit && v.state.DepositCredited(a.Account.Number)
+	})
 }
 
 // qualifyAtOnce changes the candidates' verdicts, and clears their assurances, when a wait would be in vain.

@@ -143,3 +143,13 @@ func TestAPaymentIsNotCalledReceivedUntilItIsAssured(t *testing.T) {
 		})
 	}
 }
+
+// Bug 4160. Custodians learn from this answer that a number is credited.
+func TestACreditedDepositIsCalledReplayedThoughNoBlockWillTakeItAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v, deposit := newAssuringValidator(admission.Doubtful), testkit.Deposit(1, testkit.Address("ana"), 100*unit.USD)
+		_ = v.Publish(v.sign("ana", deposit))
+		v.commit()
+		equal(t, "its receipt", receipts(t, New(v), v.sign("courier", deposit).Raw), "replayed")
+	})
+}
