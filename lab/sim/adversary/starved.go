@@ -25,12 +25,22 @@ func (w *world) runStarved() { w.starve(&row{world: w, waste: falsify}) }
 // runDeserted is runStarved with liars that vote only in a height's first round, so that proposers count on them in vain.
 func (w *world) runDeserted() { w.starve(&row{world: w, waste: falsify, deserts: true}) }
 
-// runUncaught is runDeserted with liars that are never caught.
-func (w *world) runUncaught() { w.starve(&row{world: w, waste: dawdle, deserts: true}) }
+// runUncaught is runDeserted with liars that are never caught, and whose turns are adjacent.
+func (w *world) runUncaught() {
+	var lastFirst []*machine
+	for _, v := range slices.Backward(w.genesis.Turns()) {
+		lastFirst = append(lastFirst, w.machines[v])
+	}
+	w.corruptFirst(lastFirst, false)
+	w.starve(&row{world: w, waste: dawdle, deserts: true})
+}
 
 // runStruck has nobody lie. As a height begins, f of its first proposers crash and the next third begin to lag.
 func (w *world) runStruck() {
 	w.starveHosts()
+	for _, m := range w.machines {
+		m.distance = 150 * time.Millisecond
+	}
 	go w.reportOften()
 	w.begin()
 	time.Sleep(10 * time.Second)
@@ -62,7 +72,9 @@ func (w *world) starveHosts() {
 
 func (w *world) starve(liars *row) {
 	const settle, watchFor = 20 * time.Second, 60 * time.Second
-	w.corrupt(false)
+	if len(w.liars()) == 0 {
+		w.corrupt(false)
+	}
 	w.starveHosts()
 	w.row = liars
 	go w.reportOften()
