@@ -398,6 +398,9 @@ func TestEveryLaggardMayDeclineButAnEmptyBlockComesAtLast(t *testing.T) {
 	if c := sixty(t); !c.MayDecline(19) || c.MayDecline(20) {
 		t.Error("the limit is not twenty turns")
 	}
+	if c := newChain(t, slices.Repeat([]int64{1}, 16)...); !c.MayDecline(4) || c.MayDecline(5) {
+		t.Error("among sixteen it is not five turns")
+	}
 }
 
 func TestASlowHonestNetworkGetsItsTimeAndGivesItBack(t *testing.T) {

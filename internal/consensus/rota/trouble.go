@@ -32,7 +32,7 @@ func (r *Rota) wasters(round int32) (wasters genesis.Validators) {
 // may have just begun to lag. Once that much has failed nobody may be any better placed, and a proposer must
 // offer at least an empty block.
 func (r *Rota) MayDecline(round int32) bool {
-	return r.Failed(round) < fewTurns || r.wasters(round).Power() < r.network.Validators.OneHonest()
+	return r.Failed(round) < fewTurns || r.wasters(round).Power() < r.network.Validators.Power()/3
 }
 
 // Timeout is the least that a validator waits for the block of a round. Its own Measures may call for more.

@@ -117,3 +117,15 @@ Seeds 11 to 26 of `deserted` on 10 validators pass before and after. Their longe
 ## On 60 machines
 
 With 19 liars that did vote, and 20 lagging, one run of `workloads/audit/sixty.toml` at the peak had no fill for 16.7 s (seed 7104, before the release). The release's one run had 5.3 s. The README's line now covers both kinds of liar.
+
+## With timeouts that measure
+
+[Those](../../decisions/consensus/timeouts-that-measure.md) do not cure it. Seeds 11 to 26 of `deserted` pass, and their longest stalls average 4.8 s.
+
+The new scenario `uncaught` has liars that leave no evidence: they have adjacent turns, offer an empty block at the last moment, and vote only in a height's first round. They never rest, which is harsher than a real network.
+On 10 validators 1 seed of 8 fails, both before and after the change, and the others' longest stalls average 8.5 and 9.2 s. On 22 validators 3 of 3 fail.
+
+In the one trace that we read, on 10 validators with the liars drawn at random, no honest turn was given up as overdue. Each liar's turn took about 2 s, since par is high on such hosts.
+Two of them made a halt, and the only honest cuts in the next 10 s fell in the pause after a halt. So it would not have helped to stop counting on a validator that has just wasted a turn, and we did not build that.
+
+`TestUncaughtLiarsAmongLaggardsDoNotStopFills` is now an expected failure on whole validators.

@@ -16,3 +16,8 @@ That also rules out going by the backlog that cuts show. Whatever protects f+1 h
 
 The spells stay, since [floors](../../decisions/consensus/voting-by-floors.md) protect only cancels that have a receipt, and an overload is when receipts stop. So the bound is as it was: about 22 s at a stretch, and a tenth of all time.
 What has gone is the wait of up to 10 s after a halt, which one liar could get by feigning a backlog.
+
+## With protocol 5
+
+The spells are unchanged, and the expected failure stands. Two things around them differ. When a spell ends, liquidations and vaults' closings [stay near the index](../fixed/ordering/bug-3909-cancels-get-too-little-time-after-a-halt.md) as stops do, so whoever forced it cannot buy them with a far bid.
+And one liar can again stretch the pause after a halt to 10 s, but only if a quorum was truly lost. To weigh late cancels by equity was not tried.

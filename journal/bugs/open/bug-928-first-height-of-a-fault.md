@@ -17,3 +17,11 @@ Lots make that unlikely, and no other order does better against faults that it c
 With [the quick skip](../../decisions/consensus/voting-by-floors.md#the-quick-skip), the round of a proposer that is down or declines takes one step of votes and not two. The worst order above so costs 3.9 s and not 7.8, by arithmetic.
 It was not measured on slow hosts. The rota's model charges each lost round a timeout, so the expected failure stands.
 [On 60 hosts at the peak](../../runs/measurements/a-third-missing-on-uneven-hosts.md), the crash of 19 made a block of 1.0 s in two runs. The 20 began to lag only later there, so those runs did not try this onset.
+
+## With timeouts that measure
+
+[Those](../../decisions/consensus/timeouts-that-measure.md) do not cure it, since these rounds wait for no timeout. The new scenario `struck` crashes a height's first f proposers, and has the next third lag.
+On 13 validators with crossings of 300 ms, the longest stalls of 8 seeds average 2.9 s before the change and 3.2 s after it. On 28 with crossings of 400 ms, three seeds had halts of 5.6 to 6.0 s.
+One seed on 22 validators, with crossings of 100 to 400 ms, had a gap of 12.3 s between cuts.
+
+`TestTheOnsetOfALargeFaultCausesNoHalt` is now an expected failure on whole validators.

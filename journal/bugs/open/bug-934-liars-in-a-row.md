@@ -17,3 +17,10 @@ With crossings of 100 ms, 19 liars take 5.7 s even with no timeout at all. A cur
 
 [The quick skip](../../decisions/consensus/voting-by-floors.md#the-quick-skip) saves a crossing for each silent liar. Nine in a row stop fills for 5.57 s on links of 100 ms, where it was 6.44, so each costs 0.62 s.
 Liars that commit an empty block at the last moment, or split the votes, cost as much as before, so the expected failure stands. From protocol 4 a gap of over 5 s is followed by a pause of a quarter of it.
+
+## With timeouts that measure
+
+[Those](../../decisions/consensus/timeouts-that-measure.md) do not cure it, and liars did not manage to lengthen them. Nine silent liars in a row stop fills for 5.56 s, as before.
+Nineteen of 60 that commit empty blocks at the last moment stop them for 12.25 s. A liar that names a heavy cut now wastes that match's time twice.
+
+`TestLiarsInARowCauseNoHalt` is now an expected failure on whole validators. Its nine liars make a halt of 6.0 s.

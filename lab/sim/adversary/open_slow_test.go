@@ -19,7 +19,7 @@ func TestTheOnsetOfALargeFaultCausesNoHalt(t *testing.T) {
 	if knownbug.Open(t, 928, "there was a halt of") {
 		return
 	}
-	run(t, build(t), "-extra=struck", "-validators=28", "-seeds=1", "-no-halts")
+	run(t, build(t), "-extra=struck", "-validators=31", "-seeds=1", "-no-halts")
 }
 
 // In this seed the nine liars commit empty blocks at the last moment.

@@ -39,7 +39,7 @@ func (w *world) runUncaught() {
 func (w *world) runStruck() {
 	w.starveHosts()
 	for _, m := range w.machines {
-		m.distance = 150 * time.Millisecond
+		m.distance = 200 * time.Millisecond
 	}
 	go w.reportOften()
 	w.begin()

@@ -13,4 +13,4 @@ Two other limits would have undone that, and now allow for the same time: the wa
 **Cost.** A liar that names a heavy cut and proposes nothing wastes that match's time twice. Four in a row with matches of 300 ms stopped trading for 4.4 s, where it was 3.5 s.
 An honest voter may now begin the vote on a cut that is older by one more match. The bound of 18.5 s on deadlines is unchanged.
 
-**Tests.** The adversary's `onset`, and `TestTheHonestTurnsLostToAnyStepInDelayDoNotGrowWithTheValidators`. The tester's case passes with its control: all 30,000 fills committed in round 0, after a gap of 7.1 s.
+**Tests.** `TestAProposerMayBeLateByTheTimeOfAMatchInAnyRound` and `TestTheHonestTurnsLostToAnyStepInDelayDoNotGrowWithTheValidators`. The tester's case passes with its control: all 30,000 fills committed in round 0, after a gap of 7.1 s.

@@ -16,4 +16,4 @@ It then dates its reports back by that lead, and says that it is unready, since 
 
 **Cost.** A validator's reports are still ignored until a block has read one batch with the fast stamp.
 
-**Test.** The adversary's `fastclock`, which fails without the fix.
+**Test.** The adversary's `fastclock`, which fails without the fix. The tester's case passes, with its control.

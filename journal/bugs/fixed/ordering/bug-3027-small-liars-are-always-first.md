@@ -10,6 +10,6 @@
 
 **Not changed.** Each lane still draws one lot, whatever its power. To weigh the lots would protect nobody: an account that uses two lanes draws a lot of its own, so anyone can have as many lots as accounts. It would only put the clients of small honest validators last.
 
-**Cost.** One sort of at most a lane's worth of entries for each block, as before.
+**Cost.** None was measured. With equal powers the code does the same work.
 
-**Test.** `TestManySmallLiarsCannotHaveASlotToThemselves` shows a liar first in all of 200 blocks under protocol 4, and in under half of them under protocol 5.
+**Test.** `TestManySmallLiarsCannotHaveASlotToThemselves` shows a liar first in all of 200 blocks under protocol 4, and in under half of them under protocol 5. The tester's case passes, with its control.
