@@ -29,11 +29,21 @@ import (
 // falseRefuser stands in front of a validator, and refuses every envelope with the words given. If it carries
 // them, it first hands the envelope to the validator and waits for a block, while it holds back its sessions.
 func falseRefuser(t *testing.T, validator string, carries bool, code, detail string) string {
+	return falseRefuserOf(t, func([]byte) bool { return true }, validator, carries, code, detail)
+}
+
+// falseRefuserOf is honest about a request unless it picks its first envelope.
+func falseRefuserOf(t *testing.T, picks func(envelope []byte) bool, validator string, carries bool, code, detail string) string {
 	target, err := url.Parse(validator)
 	must(t, err)
 	behind := halyardv1connect.NewExchangeClient(http.DefaultClient, validator)
 	var holding sync.Mutex
 	answer := func(ctx context.Context, request *halyardv1.SubmitRequest) *halyardv1.SubmitResponse {
+		if len(request.Envelopes) > 0 && !picks(request.Envelopes[0]) {
+			if response, err := behind.Submit(ctx, connect.NewRequest(request)); err == nil {
+				return response.Msg
+			}
+		}
 		if carries {
 			holding.Lock()
 			time.AfterFunc(1500*time.Millisecond, holding.Unlock)
@@ -133,6 +143,24 @@ func TestTheCommandDoesNotReportAsRefusedAPaymentThatALiarCarried(t *testing.T) 
 			what, _, _ := strings.Cut(test.command, " --")
 			t.Errorf("%s's money has gone, but halyard %s ended with %v and printed only %q", test.who, what, err, out)
 		}
+	}
+}
+
+// The command cancels an order that is turned away. An edit that was placed all the same has ended its old order by then.
+func TestAnEditThatALiarRefusedAndCarriedDoesNotExitWithOne(t *testing.T) {
+	u, honest, networkOf := refusersDevnet(t, "alice")
+	old := u.says("order buy 0.01 BTC --price 60000 --key alice --json", `"id": "(\d+)"`)
+	var first sync.Map
+	isFirst := func(envelope []byte) bool {
+		picked, _ := first.LoadOrStore(nil, string(envelope))
+		return picked == string(envelope)
+	}
+	liar := falseRefuserOf(t, isFirst, honest[0], true, "insufficient_margin", "too little margin")
+	edit := u.command("order buy 0.01 BTC --price 61000 --or-keep-old --key alice --replace " + old + " --network " + networkOf(liar))
+	out, _ := edit.CombinedOutput()
+	t.Logf("%s", out)
+	if status := edit.ProcessState.ExitCode(); status == 1 && !strings.Contains(u.run("orders alice"), old) {
+		t.Errorf("order %s is gone, and the command says that nothing was done", old)
 	}
 }
 

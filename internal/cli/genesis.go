@@ -83,13 +83,13 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold, Founding: rand.Text()},
 		Accounts:   accounts,
 	}
-	if g.Insurance, err = unit.ParseMicros(f.insurance); err != nil {
+	if g.Insurance, err = trader.ParseDollars(f.insurance); err != nil {
 		return nil, fmt.Errorf("%w: --insurance: %w", usage.Err, err)
 	}
-	if g.Rules.WithdrawalFloor, err = unit.ParseMicros(f.withdrawalFloor); err != nil {
+	if g.Rules.WithdrawalFloor, err = trader.ParseDollars(f.withdrawalFloor); err != nil {
 		return nil, fmt.Errorf("%w: --withdrawal-floor: %w", usage.Err, err)
 	}
-	if g.Upgrade.WithdrawalFee, err = unit.ParseMicros(f.withdrawalFee); err != nil {
+	if g.Upgrade.WithdrawalFee, err = trader.ParseDollars(f.withdrawalFee); err != nil {
 		return nil, fmt.Errorf("%w: --withdrawal-fee: %w", usage.Err, err)
 	}
 	if g.ChainID == "" {
@@ -124,7 +124,7 @@ func parseFunds(funds []string) ([]genesis.Account, error) {
 		}
 		var err error
 		if accounts[i].Address, err = unit.ParseAddress(address); err == nil {
-			accounts[i].Collateral, err = unit.ParseMicros(usd)
+			accounts[i].Collateral, err = trader.ParseDollars(usd)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: --fund: %w", usage.Err, err)

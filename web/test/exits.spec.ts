@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { fund, newest, place, rows, showTable, test } from "./devnet";
+import { actAs, browserKey, fund, newest, place, rows, showTable, test } from "./devnet";
 
 test.use({ bots: false });
 
@@ -82,4 +82,33 @@ test("a save that failed in part can be finished, and doubles no exit", async ({
   await save.click();
   await expect(exits).toHaveText("70,000.0 / 62,000.0");
   await expect(dialog).toBeHidden();
+});
+
+test("a new stop leaves a partial take-profit as it is, until its own box is ticked", async ({ page, devnet }) => {
+  await devnet.pinIndex("BTC", "65000");
+  await fund(page, devnet.url());
+  devnet.newAccount("bob", 10_000);
+  await expect(() => devnet.halyard("order sell 0.015 BTC --price 65000 --key bob")).toPass(); // once the index is fresh
+  await place(page, "Buy", "0.015", "65000");
+  const exits = page.getByRole("button", { name: /^Set the exits of BTC/ });
+  await expect(exits).toBeVisible();
+  const trigger = { kind: "take_profit", price: 700_000n } as const;
+  await actAs(devnet, await browserKey(page), [
+    { kind: "place", market: 0, side: "sell", size: 500n, price: 695_000n, reduceOnly: true, trigger },
+  ]);
+  const dialog = page.getByRole("dialog");
+  const save = async (takeProfit: RegExp) => {
+    await dialog.getByRole("button", { name: "Save the exits" }).click();
+    await expect(dialog).toBeHidden();
+    await showTable(page, "Open orders");
+    await expect(rows(page, "open orders").filter({ hasText: "Stop at 61,000" })).toHaveCount(1);
+    await expect(rows(page, "open orders").filter({ hasText: "Take profit" })).toHaveText(takeProfit);
+    await showTable(page, "Positions");
+  };
+  await exits.click();
+  await dialog.getByRole("textbox", { name: "Stop loss" }).fill("61000");
+  await save(/69,500\.0.*0\.00500/);
+  await exits.click();
+  await dialog.getByRole("checkbox", { name: "Take profit is for only 0.00500 BTC" }).check();
+  await save(/All/);
 });

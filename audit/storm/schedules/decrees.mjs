@@ -46,7 +46,7 @@ export const DECREES = {
     const name = `NEW${Math.floor(count / 2)}`;
     const market = count % 2 ? `--settle ${name}=2` : null;
     const names = n.record.genesis.markets.map((m) => m.name).join(",");
-    const fees = `--market ${names} --taker-fee 0.000${r.pick([2, 3, 4, 5])}${count % 10} --maker-fee=${r.pick(["0", "0.0001", "0.00005"])}`;
+    const fees = `--market ${names} --taker-fee 0.0${r.pick([2, 3, 4, 5])}${count % 10}% --maker-fee=${r.pick(["0", "0.01%", "0.005%"])}`;
     const listing = `--list ${name} --tick 0.000001 --lot 1 --price 2 --open-interest-cap 1000`;
     await strikeAsItBegins(n, r, await enact(n, market ? `${market} ${fees}` : listing));
   },

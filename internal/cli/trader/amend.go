@@ -1,7 +1,6 @@
 package trader
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -32,9 +31,11 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 		if err != nil {
 			return err
 		}
-		size, err := m.ParseSize(args[1])
-		if err != nil || size <= 0 {
-			return cmp.Or(err, refusal.Errorf(refusal.BadSize, "the size must be above zero; `halyard cancel` removes an order"))
+		size, err := parseSize(m, args[1])
+		if args[1] == "0" {
+			return fmt.Errorf("%w; `halyard cancel` removes an order", err)
+		} else if err != nil {
+			return err
 		}
 		if err := s.checkMarketOf(ctx, id, m.Name); err != nil {
 			return err

@@ -181,7 +181,7 @@ If the network has a fee on withdrawals, that is taken on top.`,
 }
 
 func parseWithdrawal(text string) (unit.Micros, error) {
-	if text == "all" {
+	if strings.EqualFold(text, "all") {
 		return envelope.AllWithdrawable, nil
 	}
 	return parseUSD(text)

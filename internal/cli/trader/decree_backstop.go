@@ -50,10 +50,10 @@ func (f *backstopFlags) addTo(a *charter.Amendment) (err error) {
 		if !isNamed {
 			dollars = text
 		}
-		amount, err := unit.ParseMicros(dollars)
+		amount, err := ParseDollars(dollars)
 		switch {
 		case err != nil:
-			return fmt.Errorf("%w: --backstop-cap: %q is neither DOLLARS nor NAME=DOLLARS", usage.Err, text)
+			return explainForm(err, "--backstop-cap: %q is neither DOLLARS nor NAME=DOLLARS", text)
 		case isNamed:
 			b.Caps = append(b.Caps, charter.MarketCap{Name: name, Cap: amount})
 		default:

@@ -48,17 +48,17 @@ type changeFlags struct {
 func (f *changeFlags) define(into *pflag.FlagSet) {
 	flags := pflag.NewFlagSet("changes", pflag.ContinueOnError)
 	flags.SortFlags = false
-	dollars := func(into **unit.Micros, name, help string) { flags.Func(name, help, setTo(into, unit.ParseMicros)) }
+	dollars := func(into **unit.Micros, name, help string) { flags.Func(name, help, setTo(into, ParseDollars)) }
 	share := func(into **unit.Decimal, name, help string) { flags.Func(name, help, setTo(into, parseShare)) }
 	flags.Uint32Var(&f.protocol, "protocol", 0, "begin the protocol of this `NUMBER`, which must be the next")
 
 	flags.StringVar(&f.list, "list", "", "list a market of this `NAME`; it needs --tick, --lot, --price and --open-interest-cap")
-	dollars(&f.tick, "tick", "the new market's price step, in `DOLLARS`")
-	share(&f.lot, "lot", "its size step, in `CONTRACTS`")
-	dollars(&f.price, "price", "its price in `DOLLARS` until validators report one")
+	flags.Func("tick", "the new market's price step, in `DOLLARS`", setTo(&f.tick, parseMillionths[unit.Micros]))
+	flags.Func("lot", "its size step, in `CONTRACTS`", setTo(&f.lot, parseMillionths[unit.Decimal]))
+	flags.Func("price", "its price in `DOLLARS` until validators report one", setTo(&f.price, parseMillionths[unit.Micros]))
 
 	flags.StringSliceVar(&f.markets, "market", nil, "change the markets of these `NAMES` by the next nine flags, which also serve --list")
-	share(&f.market.MakerFee, "maker-fee", "a `SHARE` such as 0.0001 or 0.01%; negative for a rebate")
+	share(&f.market.MakerFee, "maker-fee", "a `SHARE` such as 0.01%; negative for a rebate")
 	share(&f.market.TakerFee, "taker-fee", "a `SHARE` of a trade's value")
 	share(&f.market.Band, "band", "how far from the index a trade may be, as a `SHARE` of it")
 	dollars(&f.market.OpenInterestCap, "open-interest-cap", "the most that all long positions may be worth, in `DOLLARS`")
@@ -117,16 +117,6 @@ func setTo[N any](into **N, parse func(string) (N, error)) func(string) error {
 	}
 }
 
-// parseShare reads a fraction or a percentage.
-func parseShare(text string) (unit.Decimal, error) {
-	step := int64(1)
-	if number, isPercent := strings.CutSuffix(text, "%"); isPercent {
-		text, step = number, 100
-	}
-	n, err := unit.ParseSteps(text, step)
-	return unit.Decimal(n), err
-}
-
 func parseFeeTiers(list string) (genesis.FeeTiers, error) {
 	tiers := genesis.FeeTiers{}
 	if list == "none" {
@@ -135,7 +125,7 @@ func parseFeeTiers(list string) (genesis.FeeTiers, error) {
 	for text := range strings.SplitSeq(list, ",") {
 		volume, maker, taker, err := parseTier(text)
 		if err != nil {
-			return nil, fmt.Errorf("%q is not like 5000000:0.008%%:0.03%%", text)
+			return nil, explainForm(err, "%q is not like 5000000:0.008%%:0.03%%", text)
 		}
 		tiers = append(tiers, genesis.FeeTier{Volume: volume, MakerFee: maker, TakerFee: taker})
 	}
@@ -145,7 +135,7 @@ func parseFeeTiers(list string) (genesis.FeeTiers, error) {
 // parseTier reads dollars and two shares, with colons between them.
 func parseTier(text string) (from unit.Micros, first, second unit.Decimal, err error) {
 	parts := append(strings.SplitN(strings.TrimSpace(text), ":", 3), "", "")
-	from, errFrom := unit.ParseMicros(parts[0])
+	from, errFrom := ParseDollars(parts[0])
 	first, errFirst := parseShare(parts[1])
 	second, errSecond := parseShare(parts[2])
 	return from, first, second, cmp.Or(errFrom, errFirst, errSecond)
@@ -248,7 +238,7 @@ func (f *changeFlags) marginsOf(m genesis.Market) (genesis.Margins, error) {
 		}
 		above, initial, maintenance, err := parseTier(text)
 		if err != nil {
-			return ms, fmt.Errorf("%w: --tiers: %q is not like 1000000:10%%:5%%", usage.Err, text)
+			return ms, explainForm(err, "--tiers: %q is not like 1000000:10%%:5%%", text)
 		}
 		ms.Tiers = append(ms.Tiers, genesis.Tier{Above: above, InitialMargin: initial, MaintenanceMargin: maintenance})
 	}
@@ -258,9 +248,9 @@ func (f *changeFlags) marginsOf(m genesis.Market) (genesis.Margins, error) {
 func (f *changeFlags) addSettlements(a *charter.Amendment) error {
 	for _, text := range f.settle {
 		name, number, _ := strings.Cut(text, "=")
-		price, err := unit.ParseMicros(number)
+		price, err := parseMillionths[unit.Micros](number)
 		if err != nil {
-			return fmt.Errorf("%w: --settle: %q is not like ETH=3140", usage.Err, text)
+			return explainForm(err, "--settle: %q is not like ETH=3140", text)
 		}
 		a.Settlements = append(a.Settlements, charter.Settlement{Name: name, Price: price})
 	}
@@ -270,13 +260,13 @@ func (f *changeFlags) addSettlements(a *charter.Amendment) error {
 func (f *changeFlags) addPayouts(a *charter.Amendment) error {
 	for _, text := range f.pay {
 		name, number, _ := strings.Cut(text, "=")
-		amount, errAmount := unit.ParseMicros(number)
+		amount, errAmount := ParseDollars(number)
 		to, errAddress := unit.ParseAddress(name)
 		if name == insuranceName {
 			to, errAddress = genesis.InsuranceAddress, nil
 		}
 		if cmp.Or(errAmount, errAddress) != nil {
-			return fmt.Errorf("%w: --pay: %q is not an address or %s, then = and an amount", usage.Err, text, insuranceName)
+			return explainForm(errAmount, "--pay: %q is not an address or %s, then = and an amount", text, insuranceName)
 		}
 		if err := CheckAddress(name); name != insuranceName && err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -83,13 +84,29 @@ func parseMoment(text string, at *int64) error {
 		*at = time.Now().Add(-ago).UnixMicro()
 		return nil
 	}
-	for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		*at = startOfDay(date, time.Local).UnixMicro()
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateTime} {
 		if t, err := time.ParseInLocation(layout, text, time.Local); err == nil {
 			*at = t.UnixMicro()
 			return nil
 		}
 	}
 	return fmt.Errorf("%w: %q is not a time such as 2025-06-01, 2025-06-01T12:00:00Z or 2h", usage.Err, text)
+}
+
+// startOfDay is the first moment that has a date, given in UTC, in a zone. Where clocks change at midnight a day
+// has no 00:00, or has two, and time.Date may then choose a moment of the day before, or the second.
+func startOfDay(date time.Time, zone *time.Location) time.Time {
+	const day = 24 * 60 * 60 // more than any zone's offset
+	earliest := date.Unix() - day
+	seconds := sort.Search(2*day, func(i int) bool {
+		year, month, dayOfMonth := time.Unix(earliest+int64(i), 0).In(zone).Date()
+		return !time.Date(year, month, dayOfMonth, 0, 0, 0, 0, time.UTC).Before(date)
+	})
+	return time.Unix(earliest+int64(seconds), 0)
 }
 
 var gapCauses = map[string]string{

@@ -106,13 +106,17 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 
 // place sends an order with any exits, and reports what became of them.
 func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.Action) error {
+	if err := s.client.Connect(ctx); err != nil {
+		return err
+	}
+	before := s.verifier.Place().Height
 	tickets, err := s.sendAll(ctx, f.options.before(actions)...)
 	if err != nil {
 		return err
 	}
 	tickets = tickets[len(tickets)-len(actions):]
 	ticket := tickets[0]
-	result, err := s.awaitOrder(ctx, ticket)
+	result, err := s.awaitOrder(ctx, ticket, f.options.parsed, before)
 	if err != nil {
 		return err
 	}
@@ -224,8 +228,8 @@ func (f *orderFlags) terms(s *session, side, size, market string) (o envelope.Or
 		o.Size = envelope.WholePosition
 		return o, nil
 	}
-	if o.Size, err = m.ParseSize(size); err != nil || o.Size <= 0 {
-		return o, cmp.Or(err, refusal.Errorf(refusal.BadSize, "the size must be above zero"))
+	if o.Size, err = parseSize(m, size); err != nil {
+		return o, err
 	}
 	o.ClientID, err = parseClientID(f.clientID)
 	return o, err
@@ -268,14 +272,6 @@ func (f *orderFlags) timeInForce() envelope.TimeInForce {
 	return envelope.Limit
 }
 
-func parsePrice(m *genesis.Market, text string) (unit.Ticks, error) {
-	price, err := m.ParsePrice(text)
-	if err == nil && price <= 0 {
-		err = refusal.Errorf(refusal.BadPrice, "a price must be above zero")
-	}
-	return price, err
-}
-
 // slippageBound is the limit price of a market order.
 func (f *orderFlags) slippageBound(ctx context.Context, s *session, o *envelope.Order) (unit.Ticks, error) {
 	if f.postOnly {
@@ -292,15 +288,6 @@ func (f *orderFlags) slippageBound(ctx context.Context, s *session, o *envelope.
 		}
 	}
 	return client.MarketOrder(o.Market, o.Side, o.Size, reference, slippage).Price, nil
-}
-
-func parseSlippage(flag, text string) (unit.Decimal, error) {
-	number, isPercent := strings.CutSuffix(text, "%")
-	slippage, err := unit.ParseSteps(number, 100)
-	if !isPercent || err != nil || slippage < 0 || slippage > unit.Million {
-		return 0, fmt.Errorf("%w: --%s is a percentage from 0%% to 100%%, such as 0.5%%", usage.Err, flag)
-	}
-	return unit.Decimal(slippage), nil
 }
 
 // indexPrice is proved, since whoever could choose it would choose the order's limit.

@@ -31,7 +31,7 @@ func (m *maker) session() *session {
 	m.t.Cleanup(committing.Wait)
 	cmd := new(cobra.Command)
 	cmd.SetContext(ctx)
-	return &session{cmd: cmd, out: io.Discard, client: m.connect(testkit.Key("ana")), genesis: m.chain.Genesis, timeout: time.Minute}
+	return &session{cmd: cmd, out: io.Discard, client: m.connect(testkit.Key("ana")), verifier: client.NewVerifier(m.chain.Genesis), genesis: m.chain.Genesis, timeout: time.Minute}
 }
 
 func (m *maker) place(f orderFlags, order envelope.Action) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -129,8 +130,8 @@ func awaitFirst(ctx context.Context, t *client.Ticket) (client.Result, error) {
 
 // awaitOrder is awaitFirst for an order, whose refusal it makes definite. A cancel that comes before its order ends that for good,
 // and the next block proves it. A replacement is left in doubt, since a cancel of it would end its old order too.
-// A cancel of an edit would not.
-func (s *session) awaitOrder(ctx context.Context, t *client.Ticket) (client.Result, error) {
+// A cancel of an edit would not. No block up to `before` has the order.
+func (s *session) awaitOrder(ctx context.Context, t *client.Ticket, options envelope.Options, before unit.Height) (client.Result, error) {
 	word := turnedAway(ctx, t)
 	if o := &t.Action.Order; word == nil || o.Replaces != 0 && !t.IsEdit || o.Link == envelope.PositionExit {
 		return awaitFirst(ctx, t)
@@ -144,11 +145,29 @@ func (s *session) awaitOrder(ctx context.Context, t *client.Ticket) (client.Resu
 	if err != nil {
 		return result, inDoubt
 	}
-	if result.Filled == 0 && !result.MayHaveFilledMore && (result.Status == block.Cancelled || result.Inferred) {
-		return result, fmt.Errorf("%w: as of height %d, order %d has not traded, and never can; a validator said %v",
-			errNotTaken, result.Height, t.ID, word)
+	if result.Filled > 0 || result.MayHaveFilledMore || result.Status != block.Cancelled && !result.Inferred {
+		return result, nil
 	}
-	return result, nil
+	notTaken := fmt.Errorf("%w: as of height %d, order %d has not traded, and never can; a validator said %v", errNotTaken, result.Height, t.ID, word)
+	if result.Inferred {
+		return result, notTaken
+	}
+	// The cancel may have come after the order, and whoever lied about that could hide its first outcome too.
+	outcomes, err := s.wholeOutcomes(ctx, min(before+1, result.Height), result.Height, result.Account)
+	if err != nil {
+		return result, &client.UnknownError{Ticket: t, Cause: fmt.Errorf("it is cancelled with nothing filled, but may have ended another order first: %v", err)}
+	}
+	placed := slices.IndexFunc(outcomes, func(o client.Outcome) bool { return o.ID == t.ID && !o.Status.Ends() })
+	if placed < 0 {
+		return result, notTaken
+	}
+	first := client.Result{Outcome: outcomes[placed]}
+	cancelled := fmt.Errorf("order %d was placed at height %d, though a validator said %v\nIt was therefore cancelled at height %d, with nothing filled",
+		t.ID, first.Height, word, result.Height)
+	if t.IsEdit {
+		cancelled = doneInPart(fmt.Errorf("%w. It had ended order %d, so neither is open", cancelled, t.Action.Order.Replaces))
+	}
+	return result, errors.Join(cancelled, s.checkSelfTrades(ctx, &t.Action.Order, options, first, result))
 }
 
 // awaitPayment is awaitFirst for an action that must not be repeated in doubt. It shows a refusal

@@ -1,7 +1,6 @@
 package trader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,8 +59,8 @@ func parseLevel(m *genesis.Market, side unit.Side, text string) (level client.Qu
 		return level, fmt.Errorf("%w: %q is not SIZE@PRICE, such as 0.01@64000", usage.Err, text)
 	}
 	level.Side = side
-	if level.Size, err = m.ParseSize(size); err != nil || level.Size <= 0 {
-		return level, cmp.Or(err, refusal.Errorf(refusal.BadSize, "a size must be above zero"))
+	if level.Size, err = parseSize(m, size); err != nil {
+		return level, err
 	}
 	level.Price, err = parsePrice(m, price)
 	return level, err

@@ -3,7 +3,6 @@ package trader
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -63,7 +62,7 @@ func approveBuilderCommand() *cobra.Command {
 		}
 		rate, err := parseShare(args[1])
 		if err != nil {
-			return fmt.Errorf("%w: %q is not a rate such as 0.02%%", usage.Err, args[1])
+			return explainForm(err, "%q is not a rate such as 0.02%%", args[1])
 		}
 		if rate == 0 && keyName == "" {
 			return s.announce(ctx, client.ApproveBuilder(builder, 0, unit.Address{}), "%v is paid nothing more", builder)

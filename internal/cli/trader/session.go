@@ -310,22 +310,6 @@ func (s *session) namedAccount(text string) (unit.Address, error) {
 	return s.account(text)
 }
 
-func parseNumber[N ~uint8 | ~uint16 | ~uint64](text, what string) (N, error) {
-	n, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || n > uint64(^N(0)) {
-		return 0, fmt.Errorf("%w: %q is not %s", usage.Err, text, what)
-	}
-	return N(n), nil
-}
-
-func parseUSD(text string) (unit.Micros, error) {
-	amount, err := unit.ParseMicros(text)
-	if err != nil || amount <= 0 {
-		return 0, refusal.Errorf(refusal.BadAmount, "%q is not a positive number of dollars with at most six decimals, such as 250.50", text)
-	}
-	return amount, nil
-}
-
 // optional is the i-th argument, or nothing.
 func optional(args []string, i int) string {
 	if i < len(args) {

@@ -53,11 +53,11 @@ func statementCommand() *cobra.Command {
 
 // parseLastMoment is parseMoment, but takes a date for the end of that day.
 func parseLastMoment(text string, at *int64) error {
-	day, err := time.ParseInLocation(time.DateOnly, text, time.Local)
+	date, err := time.Parse(time.DateOnly, text)
 	if err != nil {
 		return parseMoment(text, at)
 	}
-	*at = day.AddDate(0, 0, 1).UnixMicro() - 1
+	*at = startOfDay(date.AddDate(0, 0, 1), time.Local).UnixMicro() - 1
 	return nil
 }
 

@@ -83,7 +83,7 @@ func worstDrawdown(r *halyardv1.GetVaultResponse) (figure, lack string) {
 	}
 	var worst unit.Decimal
 	for _, point := range r.Returns {
-		fall, _ := parseShare(point.Drawdown)
+		fall, _ := parseMillionths[unit.Decimal](point.Drawdown)
 		worst = max(worst, fall)
 	}
 	return "at least " + percent(worst.String()), "\nThis node runs an earlier release, which does not say whether its record is whole."
@@ -148,12 +148,10 @@ func vaultDepositCommand() *cobra.Command {
 func vaultWithdrawCommand() *cobra.Command {
 	cost := new(envelope.UsualClosingCost)
 	cmd := onVault(&cobra.Command{Use: "withdraw VAULT USD|all", Short: "Redeem a vault's shares", Args: usage.Arguments(2, 2)},
-		func(ctx context.Context, s *session, vault unit.Address, args []string) (err error) {
-			amount := envelope.AllWithdrawable
-			if args[0] != "all" {
-				if amount, err = parseUSD(args[0]); err != nil {
-					return err
-				}
+		func(ctx context.Context, s *session, vault unit.Address, args []string) error {
+			amount, err := parseWithdrawal(args[0])
+			if err != nil {
+				return err
 			}
 			return s.announceRequest(ctx, client.WithdrawFromVault(vault, amount, *cost), "withdrawal")
 		})
@@ -161,7 +159,7 @@ func vaultWithdrawCommand() *cobra.Command {
 	return cmd
 }
 
-// A shareFlag is a fraction or a percentage.
+// A shareFlag is a percentage.
 type shareFlag struct{ value *unit.Decimal }
 
 func (f shareFlag) String() string { return percent(f.value.String()) }
@@ -206,7 +204,9 @@ func openVaultCommand() *cobra.Command {
 			outcomeView
 			Vault unit.Address `json:"vault"`
 		}{viewOutcome(result), result.Account.Vault(result.ID)}
-		return doneInPart(s.report(opened, "Opened the vault %v with %v USD (height %d).", opened.Vault, amount, result.Height))
+		const text = "Opened the vault %v with %v USD (height %d).\nFor good, its lock is %v, its commission %v, its cost limit %v and its loss limit %v."
+		return doneInPart(s.report(opened, text, opened.Vault, amount, result.Height,
+			lockFlag{&terms.Lock}, shareFlag{&terms.Commission}, shareFlag{&terms.CostLimit}, shareFlag{&terms.LossLimit}))
 	})
 	flags := cmd.Flags()
 	flags.StringVar(&description, "description", "", "up to 250 characters of `TEXT`")

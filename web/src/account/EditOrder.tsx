@@ -21,7 +21,7 @@ import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Field } from "../parts/Field";
 import { money, priceOf, sizeOf, words } from "../parts/format";
-import { attempt, figure, sizeInCoins } from "../parts/typed";
+import { attempt, readPrice, sizeInCoins } from "../parts/typed";
 import { useDepth } from "../trade/Book";
 import { checkExit, indexAtEntry, opposite, type TriggerKind } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
@@ -110,7 +110,7 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
 
   const { value: change, mistake } = attempt((): { replacement: Order; way: Way } | undefined => {
     if (open.data && !now) throw new Error(`The order has ended${order.link === "entry" ? ", and no exits wait for it" : ""}.`);
-    const price = figure("Price", priceText, (text) => market.parsePrice(text));
+    const price = readPrice(market, "Price", priceText);
     const size = sizeInCoins(market, sizeText);
     if (!price || !size || (price === market.parsePrice(order.price) && size === market.parseSize(order.size))) return undefined;
     if (size <= filled) throw new Error(`Size must be more than the ${sizeOf(market, filled)} that has filled.`);

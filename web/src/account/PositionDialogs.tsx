@@ -1,44 +1,33 @@
-// What can be done to one position: close some of it, set its exits, and move its margin.
+// What can be done to one position: close some of it, and move its margin.
 
-import {
-  type api,
-  type Exit,
-  type Lots,
-  type Market,
-  marketOrder,
-  type Order,
-  type Ticks,
-  parseMicros,
-} from "@halyard-exchange/client";
-import { positionExits, WHOLE_POSITION } from "@halyard-exchange/client";
+import { type api, type Lots, type Market, marketOrder, type Order, type Ticks, parseMicros } from "@halyard-exchange/client";
 import { type ReactNode, useState } from "react";
-import { act, type Step } from "../data/activity";
+import { act } from "../data/activity";
 import { useExchange, useOwnAccount, useIndexCameAt, useIndexIsOld, useProvedIndex } from "../data/live";
-import { type Answer, ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
 import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Field, Shares } from "../parts/Field";
-import { available, exactly, money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
-import { Pending } from "../parts/Table";
-import { attempt, figure, sizeInCoins } from "../parts/typed";
+import { available, exactly, money, priceOf, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { attempt, readPrice, sizeInCoins } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
-import { ExitFields } from "../trade/ExitFields";
-import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit, readTrigger } from "../trade/exits";
+import { type Holding, profitAt } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
-import { TRIGGER_KINDS, TRIGGER_SLIPPAGE } from "../trade/exits";
 import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
 import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
 import { Amount, readAmount } from "../wallet/Money";
-import { closesAll, closingSide, exitsOf, type OpenOrdersPage, openPositions } from "./account";
+import { closingSide, openPositions } from "./account";
 
-interface Props {
+export interface Props {
   market: Market;
   position: api.Position;
 }
 
-const holdingOf = (market: Market, p: api.Position): Holding => ({ size: market.parseSize(p.size), cost: parseMicros(p.cost) });
+export const holdingOf = (market: Market, p: api.Position): Holding => ({
+  size: market.parseSize(p.size),
+  cost: parseMicros(p.cost),
+});
 
 /** The reference must be the proved index. */
 export function closeAtMarket(
@@ -52,7 +41,7 @@ export function closeAtMarket(
 }
 
 /** A dialog that follows a position, which may change or close while it is open. */
-function PositionDialog({ title, market, Form }: { title: string; market: Market; Form: (props: Props) => ReactNode }) {
+export function PositionDialog({ title, market, Form }: { title: string; market: Market; Form: (props: Props) => ReactNode }) {
   const position = openPositions(useOwnAccount().data ?? null).find((p) => p.market === market.name);
   return (
     <Dialog title={title}>
@@ -78,10 +67,6 @@ export const ReduceDialog = ({ market }: { market: Market }) => (
   <PositionDialog title={`Reduce ${market.name}`} market={market} Form={Reduce} />
 );
 
-export const ExitsDialog = ({ market }: { market: Market }) => (
-  <PositionDialog title={`Exits of ${market.name}`} market={market} Form={Exits} />
-);
-
 export const MarginDialog = ({ market }: { market: Market }) => (
   <PositionDialog title={`Margin of ${market.name}`} market={market} Form={Margin} />
 );
@@ -99,7 +84,7 @@ function Reduce({ market, position }: Props) {
 
   const { value: size, mistake: badSize } = attempt(() => sizeInCoins(market, sizeText));
   const { value: price, mistake: badPrice } = attempt(() =>
-    figure("Price", type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
+    readPrice(market, "Price", type === "limit" ? priceText : position.indexPrice),
   );
   const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
   const ready = size && price && index && !tooLarge && !(type === "market" && indexIsOld);
@@ -134,78 +119,6 @@ function Reduce({ market, position }: Props) {
       </Facts>
     </SendForm>
   );
-}
-
-/**
- * The tables hold only an account's oldest orders, so this asks for the market's own. It asks again after each save,
- * because one that fails in part changes them and leaves the dialog open.
- */
-function Exits({ market, position }: Props) {
-  const [saves, setSaves] = useState(0);
-  const page = usePoll(
-    ONCE,
-    (client, options) => client.query.getOpenOrders({ account: client.account, market: market.name }, options),
-    [saves],
-  );
-  if (!page.data && saves === 0) return <Pending answer={page} what="the exits" />;
-  return <ExitsForm market={market} position={position} page={page} afterSave={() => setSaves(saves + 1)} />;
-}
-
-function ExitsForm({ market, position, page, afterSave }: Props & { page: Answer<OpenOrdersPage>; afterSave: () => void }) {
-  const { client } = useSession();
-  const orders = page.data?.orders ?? [];
-  const [prices, setPrices] = useState<ExitPrices>(() => ({
-    take_profit: exitsOf(position, orders, "take_profit")[0]?.triggerPrice ?? "",
-    stop: exitsOf(position, orders, "stop")[0]?.triggerPrice ?? "",
-  }));
-  const { value: steps, mistake } = attempt(() => exitSteps(market, position, orders, prices));
-  const hasOthers = TRIGGER_KINDS.some((kind) => exitsOf(position, orders, kind).length > 1);
-  const save = page.data && steps?.length ? () => act(client, ...steps).finally(afterSave) : undefined;
-  return (
-    <SendForm label="Save the exits" sending={sendingOf(client, `exits ${market.name}`)} send={save} warning={mistake}>
-      <ExitFields
-        market={market}
-        holding={holdingOf(market, position)}
-        liquidation={market.parsePrice(position.liquidationPrice || "0")}
-        prices={prices}
-        onChange={setPrices}
-      />
-      <p className="note">
-        When the index reaches a price that you set here, the whole position is closed at market, within{" "}
-        {shareOf(TRIGGER_SLIPPAGE)} of that price. Exits end with their position. Empty a field to cancel its exit.
-        {hasOthers && " These are the oldest of each kind: the others are under Open orders. A new price replaces them all."}
-      </p>
-    </SendForm>
-  );
-}
-
-/** The actions that turn a position's exits into those typed. */
-function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder[], prices: ExitPrices): Step[] {
-  const side = closingSide(position);
-  const steps: Step[] = [];
-  const added: Exit[] = [];
-  for (const kind of TRIGGER_KINDS) {
-    const existing = exitsOf(position, orders, kind);
-    const [old] = existing;
-    const isUnchanged = old !== undefined && readTrigger(market, kind, prices[kind]) === market.parsePrice(old.triggerPrice);
-    if (isUnchanged && closesAll(market, position, existing)) continue;
-    const exit = readExit(market, side, kind, prices[kind], market.parsePrice(position.indexPrice));
-    if (exit && old) {
-      // A replacement is never parted from its cancel, so the position is guarded throughout, unless a block drops it.
-      const terms = { market: market.index, side, size: WHOLE_POSITION, reduceOnly: true, replaces: Number(old.id) };
-      steps.push({ what: nameOfExit(market, exit), action: { kind: "place", ...exit, ...terms } });
-    } else if (exit) {
-      added.push(exit);
-    }
-    // Any other exit of this kind would still close a part of the position at its old price.
-    const superseded = isUnchanged ? [] : existing.slice(exit ? 1 : 0);
-    for (const { id, triggerPrice } of superseded) {
-      const what = `Cancel the ${EXIT_NAMES[kind].toLowerCase()} on ${market.name} at ${priceOf(market, triggerPrice)}`;
-      steps.push({ what, action: { kind: "cancel", order: Number(id) } });
-    }
-  }
-  const placements = added.length > 0 ? positionExits(market.index, side, ...(added as [Exit])) : [];
-  return [...steps, ...placements.map((action, i) => ({ what: nameOfExit(market, added[i]!), action }))];
 }
 
 function Margin({ market, position }: Props) {

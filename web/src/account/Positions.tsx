@@ -9,7 +9,8 @@ import { percent, priceOf, signed, sizeOf, tone, usd } from "../parts/format";
 import { Table } from "../parts/Table";
 import { TRIGGER_KINDS } from "../trade/exits";
 import { closesAll, exitsOf, type OpenOrdersPage, useOrdersCovering } from "./account";
-import { closeAtMarket, ExitsDialog, MarginDialog, ReduceDialog } from "./PositionDialogs";
+import { ExitsDialog } from "./ExitsDialog";
+import { closeAtMarket, MarginDialog, ReduceDialog } from "./PositionDialogs";
 import { Send } from "./Send";
 
 const HEADINGS = ["<Market", "Size", "Value", "Entry", "Index", "Liquidation", "Unrealised", "Margin", "Funding", "TP / SL", ""];

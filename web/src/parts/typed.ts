@@ -1,16 +1,24 @@
-// Reading what a trader has typed.
+// Reading what a trader has typed. client/testdata/numbers.json holds the screen and the command to the same verdicts.
 
-import { type Lots, type Market, type Micros, parseMicros } from "@halyard-exchange/client";
+import { formatMicros, type Lots, type Market, type Micros, parseMicros, type Ticks } from "@halyard-exchange/client";
 import { problemOf } from "../data/problem";
 
 /** Digits in groups of three, with one kind of mark between them. */
 const GROUPED = /^[1-9]\d{0,2}([ ',.])\d{3}(\1\d{3})*$/;
 
+// Half the world marks thousands with a point, so one mark before exactly three digits may mean either.
+// A price or a size may well need a third decimal, and then that digit is not 0. An amount of dollars hardly ever does.
+const DOUBTFUL_AMOUNT = /^[1-9]\d{0,2}[.,]\d{3}$/;
+const DOUBTFUL_PRICE_OR_SIZE = /^[1-9]\d{0,2}(,\d{3}|\.\d\d0)$/;
+
+/** Writes three decimals so that they cannot be taken for thousands. */
+const asDecimal = (text: string) => (text.endsWith("0") ? text.replace(/\.?0+$/, "") : `${text}0`);
+
 /**
  * Writes a figure as the client's parsers take it. People mark decimals with a point or a comma, and thousands with the
  * other, a space or an apostrophe. A guess at "1,000" could be out by a factor of a thousand, so that is a mistake.
  */
-function plain(typed: string): string {
+function plain(typed: string, doubtful: RegExp): string {
   const text = typed
     .normalize("NFKC")
     .replaceAll("’", "'")
@@ -18,8 +26,10 @@ function plain(typed: string): string {
     .replace(/^\$|\$$/, "")
     .trim();
   if (/^[-−]/.test(text)) throw new Error("It cannot be negative.");
-  if (/^[1-9]\d{0,2},\d{3}$/.test(text))
-    throw new Error(`“${text}” can be read in two ways. For thousands, leave the comma out. For decimals, add a 0.`);
+  if (doubtful.test(text))
+    throw new Error(
+      `“${text}” can be read in two ways. Write ${text.replace(/\D/, "")} or ${asDecimal(text.replace(",", "."))}.`,
+    );
   const ungroup = (whole: string) => (GROUPED.test(whole) ? whole.replace(/\D/g, "") : whole);
   const [, whole, mark, fraction] = /^(.*)([.,])(\d*)$/.exec(text) ?? [];
   const decimal = mark && !whole!.includes(mark) ? `${ungroup(whole!)}.${fraction}` : ungroup(text);
@@ -27,47 +37,44 @@ function plain(typed: string): string {
   return decimal;
 }
 
-type Parse = (text: string) => bigint;
-
-function read(name: string, text: string, parse: Parse): bigint {
-  try {
-    return parse(plain(text));
-  } catch (error) {
-    throw new Error(`${name}: ${problemOf(error).text}`);
-  }
-}
-
 /** Reads the field of that name with one of the client's exact parsers. It gives 0 only while the field is empty. */
-export function figure(name: string, text: string, parse: Parse): bigint {
+function read(
+  name: string,
+  text: string,
+  doubtful: RegExp,
+  parse: (text: string) => bigint,
+  zero = "must be more than 0",
+): bigint {
   if (!text.trim()) return 0n;
-  const value = read(name, text, parse);
-  if (value === 0n) throw new Error(`${name} must be more than 0.`);
+  const { value, mistake } = attempt(() => parse(plain(text, doubtful)));
+  if (mistake) throw new Error(`${name}: ${mistake}`);
+  if (!value) throw new Error(`${name} ${zero}.`);
   return value;
 }
 
-/** Is `figure` for a field that may be left empty, which means something of its own. */
-export function optionalFigure(name: string, text: string, parse: Parse): bigint | undefined {
-  if (!text.trim()) return undefined;
-  const value = read(name, text, parse);
-  if (value === 0n) throw new Error(`${name} cannot be 0. For none, leave it empty.`);
-  return value;
+export const dollars = (text: string, name = "Amount"): Micros => read(name, text, DOUBTFUL_AMOUNT, parseMicros);
+
+/** Writes an exact amount so that `dollars` takes it. */
+export function writeDollars(amount: Micros): string {
+  const text = formatMicros(amount);
+  return DOUBTFUL_AMOUNT.test(text) ? asDecimal(text) : text;
 }
 
-/** Reads an amount of money. Nobody writes two and a half dollars as "2.500", and many write thousands so. */
-export function dollars(text: string): Micros {
-  const [, doubtful] = /^[\s$]*([1-9]\d{0,2}\.\d\d0)[\s$]*$/.exec(text.normalize("NFKC")) ?? [];
-  if (doubtful)
-    throw new Error(
-      `Amount: “${doubtful}” can be read in two ways. For thousands, leave the point out. For cents, drop the last 0.`,
-    );
-  return figure("Amount", text, parseMicros);
-}
+export const readPrice = (market: Market, name: string, text: string, zero?: string): Ticks =>
+  read(name, text, DOUBTFUL_PRICE_OR_SIZE, (text) => market.parsePrice(text), zero);
+
+/** Is `readPrice` for a field that may be left empty, which means something of its own. */
+export const readOptionalPrice = (market: Market, name: string, text: string): Ticks | undefined =>
+  readPrice(market, name, text, "cannot be 0. For none, leave it empty") || undefined;
 
 /** Reads a size in a market's coin. With a dollar sign it could mean coins or dollars, so that is a mistake. */
 export function sizeInCoins(market: Market, text: string): Lots {
   if (text.normalize("NFKC").includes("$")) throw new Error(`Size: This field counts ${market.name}, and not dollars.`);
-  return figure("Size", text, (text) => market.parseSize(text));
+  return read("Size", text, DOUBTFUL_PRICE_OR_SIZE, (text) => market.parseSize(text));
 }
+
+/** Whether an amount is given as "all", which takes whatever is free when its block comes. */
+export const isAll = (text: string) => text.trim().toLowerCase() === "all";
 
 /** Runs a reader that throws at a mistake, and gives its value or the mistake in words. */
 export function attempt<T>(read: () => T): { value?: T; mistake?: string } {

@@ -2,7 +2,7 @@ import type { Market, Ticks } from "@halyard-exchange/client";
 import { Field } from "../parts/Field";
 import { money, signed, tone } from "../parts/format";
 import { attempt } from "../parts/typed";
-import { EXIT_NAMES, type ExitPrices, type Holding, profitAt, readTrigger, TRIGGER_KINDS } from "./exits";
+import { EXIT_NAMES, type ExitPrices, type Holding, profitAt, readTrigger, TRIGGER_KINDS, type TriggerKind } from "./exits";
 
 interface Props {
   market: Market;
@@ -11,7 +11,7 @@ interface Props {
   /** The position's liquidation price, or 0 if it has none. */
   liquidation?: Ticks;
   prices: ExitPrices;
-  onChange: (prices: ExitPrices) => void;
+  onChange: (kind: TriggerKind, text: string) => void;
 }
 
 /** Whether a position that is losing money reaches its liquidation price no later than another price. */
@@ -30,7 +30,7 @@ export function ExitFields({ market, holding, liquidation, prices, onChange }: P
           unit="USD"
           placeholder="None"
           value={prices[kind]}
-          onChange={(text) => onChange({ ...prices, [kind]: text })}
+          onChange={(text) => onChange(kind, text)}
         />
         {tooLate && <small className="warning">Liquidation would come first</small>}
         {!tooLate && profit !== undefined && (

@@ -174,7 +174,7 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
           holding={likely && { size: sign * likely.lots, cost: sign * likely.value }}
           liquidation={likely?.liquidationPrice}
           prices={draft.exits}
-          onChange={(exits) => edit({ exits })}
+          onChange={(kind, text) => edit({ exits: { ...draft.exits, [kind]: text } })}
         />
       )}
       {takesExits(draft) && draft.withExits && draft.type === "limit" && (

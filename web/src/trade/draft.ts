@@ -1,11 +1,11 @@
 // From what is typed in the order form to the orders that it sends. Each reader throws at a mistake.
 
-import { bracket, type Exit, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
+import { bracket, type Exit, type Lots, type Market, marketOrder, type Order } from "@halyard-exchange/client";
 import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exchange/client";
 import type { Step } from "../data/activity";
 import { INDEX_IS_OLD } from "../data/age";
 import { cents, priceOf, sizeOf, usd, words } from "../parts/format";
-import { attempt, figure, optionalFigure, sizeInCoins } from "../parts/typed";
+import { attempt, dollars, readOptionalPrice, readPrice, sizeInCoins } from "../parts/typed";
 import { type ExitPrices, firesAt, indexAtEntry, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
 import { checkSize, type Intent, orderOf, rungsOf, type Setting } from "./plan";
@@ -60,8 +60,6 @@ export const BLANK: Draft = {
 /** Only a market or limit order that opens a position can be the entry of exits. */
 export const takesExits = ({ type, reduceOnly }: Draft) => (type === "market" || type === "limit") && !reduceOnly;
 
-const readPrice = (market: Market, name: string, text: string) => figure(name, text, (text) => market.parsePrice(text));
-
 function readCount(text: string, what: string, least: number, most: number): number {
   const count = Number(text);
   if (!/^\d+$/.test(text.trim()) || count < least || count > most) throw new Error(`Give from ${least} to ${most} ${what}.`);
@@ -100,10 +98,10 @@ const lotValue = ({ market, index }: Setting, terms: Omit<Intent, "size"> | unde
 /** A size in dollars is rounded down to whole lots. */
 export function readSize(setting: Setting, draft: Draft, terms: Omit<Intent, "size"> | undefined): Lots {
   if (!draft.inDollars) return sizeInCoins(setting.market, draft.size);
-  const [dollars, lot] = [figure("Size", draft.size, parseMicros), lotValue(setting, terms)];
-  if (dollars > 0n && dollars < lot)
+  const [value, lot] = [dollars(draft.size, "Size"), lotValue(setting, terms)];
+  if (value > 0n && value < lot)
     throw new Error(`Size: The least is one lot, which is worth ${usd(writeSize(setting, true, terms, 1n))}.`);
-  return dollars / lot;
+  return value / lot;
 }
 
 /** Writes a size as the field takes it. */
@@ -155,7 +153,7 @@ function triggerStep({ market, stake }: Setting, draft: Draft, intent: Intent): 
   const { side, size, reduceOnly } = intent;
   const trigger = { kind: draft.triggerKind, price: intent.later! };
   if (firesAt(stake.index, side, trigger)) throw new Error("The index is already past that trigger, so it would fire at once.");
-  const limit = optionalFigure("Limit", draft.triggerLimit, (text) => market.parsePrice(text));
+  const limit = readOptionalPrice(market, "Limit", draft.triggerLimit);
   const order: Order = limit
     ? { kind: "place", market: market.index, side, size, price: limit }
     : marketOrder({ market: market.index, side, size, reference: trigger.price, slippage: TRIGGER_SLIPPAGE });

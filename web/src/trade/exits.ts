@@ -2,7 +2,7 @@
 
 import { type Exit, type Lots, type Market, marketExit, type Side, type Ticks } from "@halyard-exchange/client";
 import { priceOf } from "../parts/format";
-import { optionalFigure } from "../parts/typed";
+import { readOptionalPrice } from "../parts/typed";
 
 /**
  * How far past its trigger an order may trade, in millionths. It is wide, because a stop that the market has
@@ -26,8 +26,7 @@ export const waitsForRise = (side: Side, kind: TriggerKind) => (side === "buy") 
 export const firesAt = (index: Ticks, side: Side, { kind, price }: Exit["trigger"]) =>
   waitsForRise(side, kind) ? index >= price : index <= price;
 
-export const readTrigger = (market: Market, kind: TriggerKind, text: string) =>
-  optionalFigure(EXIT_NAMES[kind], text, (text) => market.parsePrice(text));
+export const readTrigger = (market: Market, kind: TriggerKind, text: string) => readOptionalPrice(market, EXIT_NAMES[kind], text);
 
 /** The index when an entry fills and arms its exits. One that rests fills when the market has come to its limit. */
 export function indexAtEntry(side: Side, limit: Ticks | undefined, index: Ticks): Ticks {

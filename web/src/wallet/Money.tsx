@@ -1,6 +1,6 @@
 // Withdrawals and transfers, which only the account's owner can sign.
 
-import { type Address, type api, formatMicros, parseMicros, type Rules } from "@halyard-exchange/client";
+import { type Address, type api, parseMicros, type Rules } from "@halyard-exchange/client";
 import { useState } from "react";
 import { openPositions, useAccount } from "../account/account";
 import { useBridgeTerms } from "../bridge/terms";
@@ -10,7 +10,7 @@ import { Dialog, openDialog } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Check, Field, Shares } from "../parts/Field";
 import { available, cents, exactly, money, shortHex } from "../parts/format";
-import { attempt, dollars } from "../parts/typed";
+import { attempt, dollars, isAll, writeDollars } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
 import { DepositDialog } from "./Deposit";
 import { FUNDS, readDestination, readPayee, readReceiver, useClearance } from "./payee";
@@ -42,7 +42,7 @@ interface AmountProps {
 }
 
 /** A field for an amount of at most `most` micros. */
-export function Amount({ most, value, onChange, all = formatMicros(most) }: AmountProps) {
+export function Amount({ most, value, onChange, all = writeDollars(most) }: AmountProps) {
   // "Max" is exact, since an account may not be left with a few micros.
   const pick = (share: bigint) => onChange(share === 100n ? all : cents((most * share) / 100n));
   return (
@@ -101,9 +101,9 @@ function WithdrawDialog() {
 
   const most = parseMicros(account?.withdrawable ?? "0");
   const fee = parseMicros(exchange?.withdrawalFee || "0");
-  const isAll = text.trim() === "all";
+  const takesAll = isAll(text);
   const { value: amount, mistake } = attempt(() =>
-    isAll ? ALL_WITHDRAWABLE : readOutgoing(text, most, fee, account, genesis.rules),
+    takesAll ? ALL_WITHDRAWABLE : readOutgoing(text, most, fee, account, genesis.rules),
   );
   const terms = useBridgeTerms();
   const { value: payee, mistake: badPayee } = attempt(() => {
@@ -111,7 +111,7 @@ function WithdrawDialog() {
     if (!bridge) return readDestination(typed);
     if (!typed || !terms) return undefined;
     if (terms.obstacle) throw new Error(terms.obstacle);
-    const leaving = isAll ? most : amount;
+    const leaving = takesAll ? most : amount;
     if (leaving && terms.cap && leaving > terms.cap) throw new Error(`The bridge pays at most ${money(terms.cap)} at a time.`);
     if (!account) return undefined; // Until it is read, "all" may be above the cap.
     return readPayee(typed, [bridge.contract, terms.token]);
@@ -127,7 +127,7 @@ function WithdrawDialog() {
   const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
   const isReady = amount && clearance && !clearance.mistake && isMeant;
   const what = () =>
-    `Withdraw ${isAll ? "everything" : exactly(amount!)} to ${payee!.replace(/\b(0x)?[0-9a-f]{40}\b/gi, shortHex)}`;
+    `Withdraw ${takesAll ? "everything" : exactly(amount!)} to ${payee!.replace(/\b(0x)?[0-9a-f]{40}\b/gi, shortHex)}`;
   return (
     <Dialog title="Withdraw">
       <PayForm
@@ -146,7 +146,7 @@ function WithdrawDialog() {
         />
         <Facts>
           <Fact label="Available to withdraw">{available(most)}</Fact>
-          <Fact label="You send">{isAll ? "All that is free" : amount ? exactly(amount) : "–"}</Fact>
+          <Fact label="You send">{takesAll ? "All that is free" : amount ? exactly(amount) : "–"}</Fact>
           {fee > 0n && <Fact label="Fee, on top">{exactly(fee)}</Fact>}
           <Fact label="Paid to">
             <code>{destination.trim() || "–"}</code>
