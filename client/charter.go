@@ -23,8 +23,17 @@ func Decree(d *charter.Decree) envelope.Action {
 // Charters fetches and checks every charter of the network, with any that is pending, as of the block that it returns.
 // That block is the newest that is not empty, on the word of one validator.
 func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf Block, err error) {
+	return c.fetchCharters(ctx, &halyardv1.GetChartersRequest{})
+}
+
+// LastCharters is Charters from a node that need not be up to date, so it works in a halt. Newer charters may be missing.
+func (c *Client) LastCharters(ctx context.Context) (charters charter.History, asOf Block, err error) {
+	return c.fetchCharters(ctx, &halyardv1.GetChartersRequest{Unconfirmed: true})
+}
+
+func (c *Client) fetchCharters(ctx context.Context, request *halyardv1.GetChartersRequest) (charters charter.History, asOf Block, err error) {
 	err = c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
-		response, err := conn.API().GetCharters(ctx, connect.NewRequest(&halyardv1.GetChartersRequest{}))
+		response, err := conn.API().GetCharters(ctx, connect.NewRequest(request))
 		if err != nil {
 			return failureIn(err)
 		}
@@ -86,8 +95,12 @@ func (c *Client) Market(ctx context.Context, name string) (unit.Market, *genesis
 	if known := c.charters.Load(); known != nil {
 		terms = known.Newest()
 	}
-	if _, listed := terms.MarketNamed(name); !listed {
-		charters, _, err := c.Charters(ctx)
+	// Any charters prove a market that they have, so it is found in a halt. Only current ones prove that there is none.
+	for _, fetch := range []func(context.Context) (charter.History, Block, error){c.LastCharters, c.Charters} {
+		if _, listed := terms.MarketNamed(name); listed {
+			break
+		}
+		charters, _, err := fetch(ctx)
 		if err != nil {
 			return 0, nil, err
 		}

@@ -6789,7 +6789,9 @@ func (x *SignedOrder) GetExcerpt() []byte {
 }
 
 type GetChartersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer even if the node cannot confirm that it is up to date, as in a halt. Newer charters may then be missing.
+	Unconfirmed   bool `protobuf:"varint,1,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6822,6 +6824,13 @@ func (x *GetChartersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetChartersRequest.ProtoReflect.Descriptor instead.
 func (*GetChartersRequest) Descriptor() ([]byte, []int) {
 	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *GetChartersRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type GetChartersResponse struct {
@@ -10102,8 +10111,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\vSignedOrder\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.halyard.v1.OpenOrderR\x05terms\x12\x16\n" +
 	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x18\n" +
-	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\"\x14\n" +
-	"\x12GetChartersRequest\"\x9d\x01\n" +
+	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\"6\n" +
+	"\x12GetChartersRequest\x12 \n" +
+	"\vunconfirmed\x18\x01 \x01(\bR\vunconfirmed\"\x9d\x01\n" +
 	"\x13GetChartersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bcharters\x18\x02 \x03(\v2\x13.halyard.v1.CharterR\bcharters\x12\x14\n" +

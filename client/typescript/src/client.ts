@@ -7,7 +7,7 @@ import { type Book, readBook } from "./book.js";
 import { packPayment, type Payment, type SignedPayment, unpackPayment } from "./carry.js";
 import { type Charters, termsUnder } from "./charter.js";
 import { Conn, fetchTransport, sound } from "./conn.js";
-import { badProof, Behind, HalyardError } from "./errors.js";
+import { badProof, Behind, HalyardError, Refusal } from "./errors.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import { type HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
@@ -193,10 +193,14 @@ export class Client {
   }
 
   /** Fetches and checks every charter, with any that is pending. They are never older than the last that it gave. */
-  charters({ signal }: Abortable = {}): Promise<Charters> {
+  charters(options: Abortable = {}): Promise<Charters> {
+    return this.#fetchCharters(options, false);
+  }
+
+  #fetchCharters({ signal }: Abortable, unconfirmed: boolean): Promise<Charters> {
     const known = this.#chartersHeight;
     return this.#pool.askAboutNow(async (conn, signal, proved) => {
-      const { height, ...charters } = await conn.charters(signal);
+      const { height, ...charters } = await conn.charters(signal, true, unconfirmed);
       if (height < proved) throw new Behind(height, proved);
       if (charters.asOf.height < known) throw new Behind(charters.asOf.height, known);
       // The ledger's height is only the node's word, but a handover proves that some charter seated its validators.
@@ -211,9 +215,13 @@ export class Client {
   /**
    * Learns by proof the markets that decrees have listed, changed or settled, and gives the new `terms`. A listing is
    * known about a minute before it begins, so a program that calls this twice a minute meets no market that it lacks.
+   * If no node can confirm that it is up to date, as in a halt, it takes the last charters that one has.
    */
   async updateTerms(options: Abortable = {}): Promise<Genesis> {
-    const charters = await this.charters(options);
+    const charters = await this.charters(options).catch((error: unknown) => {
+      if (error instanceof Refusal && error.code === "catching_up") return this.#fetchCharters(options, true);
+      throw error;
+    });
     if (charters.asOf.height === this.#chartersHeight) this.#terms = termsUnder(this.#terms, charters);
     return this.#terms;
   }

@@ -205,8 +205,8 @@ export class Conn {
   }
 
   /** Fetches and checks the charters. The height is the validator's word on its ledger's. */
-  async charters(signal: AbortSignal, mayTrace = true): Promise<Charters & { height: number }> {
-    const { block, proof, height } = await sound(this.api.getCharters({}, { signal }), signal);
+  async charters(signal: AbortSignal, mayTrace = true, unconfirmed = false): Promise<Charters & { height: number }> {
+    const { block, proof, height } = await sound(this.api.getCharters({ unconfirmed }, { signal }), signal);
     const asOf = await (mayTrace ? this.verify(block, 0) : this.#withHandovers(() => this.#verifier.block(block?.proof)));
     return { all: provedCharters(asOf, proof), asOf, height: Number(height) };
   }

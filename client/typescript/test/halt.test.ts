@@ -35,6 +35,17 @@ test("a new client can cancel through an observer in a halt, and sends nothing e
   assert.equal((await ticket.first).status, "done");
 });
 
+test("a new client learns the terms in a halt", async (t) => {
+  const halted: Interceptor = (next) => (request) => {
+    if (request.method.name === "GetCharters" && !(request.message as api.GetChartersRequest).unconfirmed) throw catchingUp();
+    return next(request);
+  };
+  const client = new Client({ ...net, transport: through(halted, ...net.endpoints), patienceMs: 10_000 });
+  t.after(() => client.close());
+  await assert.rejects(client.charters(), { code: "catching_up" });
+  assert.ok((await client.updateTerms()).markets.length > 0);
+});
+
 test("only payments wait for the check of a withdrawal, or fail with it", async (t) => {
   let halted = true;
   const noAccounts: Interceptor = (next) => (request) => {

@@ -39,10 +39,12 @@ func transferCommand() *cobra.Command {
 		}
 		// An address in lower case has no checksum, and money sent to a mistyped one is gone.
 		if isTypedAddress(args[1]) && !open {
-			if _, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
+			if receiver, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
 				return fmt.Errorf("%w: there is no account %v yet: check the address, and add --open if it is right", usage.Err, to)
 			} else if err != nil {
 				return err
+			} else if receiver.IsVault {
+				return refusal.Errorf(refusal.NotForVault, "%v is a vault: to buy its shares, run `halyard vault deposit`", to)
 			}
 		}
 		return s.announce(ctx, client.Transfer(to, amount), "Transferred %v USD to %v", amount, to)

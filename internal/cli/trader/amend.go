@@ -3,6 +3,7 @@ package trader
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,11 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 		} else if err != nil {
 			return err
 		}
-		if err := s.checkMarketOf(ctx, id, m.Name); err != nil {
+		// No node can tell in a halt, and a shrink must leave then as a cancel does.
+		briefly, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		isChecked, err := s.checkMarketOf(briefly, id, m.Name)
+		if err != nil {
 			return err
 		}
 		result, err := s.perform(ctx, client.Shrink(id, size))
@@ -48,23 +53,27 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 		if err != nil {
 			return err
 		}
+		if !isChecked {
+			if isChecked, err = s.checkMarketOf(ctx, id, m.Name); err != nil {
+				return doneInPart(fmt.Errorf("%w\nIt was shrunk to %d of that market's lots all the same (height %d): see `halyard orders`", err, size, result.Height))
+			}
+			doubt += when(!isChecked, " No validator could say whether it is in that market. If it is not, it has another size.")
+		}
 		const text = "Order %d may fill at most %s %s in all (height %d).%s"
 		return doneInPart(s.report(viewOutcome(result), text, id, m.FormatSize(size), m.Name, result.Height, doubt))
 	})
 }
 
 // checkMarketOf fails if an order is open in another market, whose lots would mean another size.
-func (s *session) checkMarketOf(ctx context.Context, id unit.ID, market string) error {
+// It reports whether any node could tell.
+func (s *session) checkMarketOf(ctx context.Context, id unit.ID, market string) (isChecked bool, err error) {
 	open, err := s.client.OpenOrders(ctx, &halyardv1.GetOpenOrdersRequest{Account: s.client.Account().String(), AfterId: uint64(max(id, 1) - 1), Limit: 1})
-	if err != nil {
-		return err
-	}
-	for _, o := range open.Orders {
+	for _, o := range open.GetOrders() {
 		if unit.ID(o.Id) == id && o.Market != market {
-			return refusal.Errorf(refusal.BadRequest, "order %d is in %s, and not in %s", id, Printable(o.Market), market)
+			return true, refusal.Errorf(refusal.BadRequest, "order %d is in %s, and not in %s", id, Printable(o.Market), market)
 		}
 	}
-	return nil
+	return err == nil, nil
 }
 
 // optionFlags are those of `order` that make its envelope.Options.

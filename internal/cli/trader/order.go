@@ -217,8 +217,10 @@ func (f *orderFlags) terms(s *session, side, size, market string) (o envelope.Or
 	} else if side != "buy" {
 		return o, fmt.Errorf("%w: %q is neither buy nor sell; try `halyard order buy 0.01 BTC`", usage.Err, side)
 	}
-	if _, _, err := s.market(size); err == nil { // "buy BTC 0.01" can only mean one thing
-		size, market = market, size
+	if _, notNumber := unit.ParseSteps(size, 1); notNumber != nil {
+		if _, _, err := s.market(size); err == nil { // "buy BTC 0.01" can only mean one thing
+			size, market = market, size
+		}
 	}
 	var m *genesis.Market
 	if o.Market, m, err = s.market(market); err != nil {

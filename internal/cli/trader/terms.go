@@ -6,19 +6,25 @@ import (
 	"context"
 	"strings"
 
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // learnTerms replaces the session's genesis by the newest terms that a validator can prove.
-func (s *session) learnTerms() error {
+func (s *session) learnTerms() error { return s.learnTermsBy((*client.Client).Charters) }
+
+type charterSource func(*client.Client, context.Context) (charter.History, client.Block, error)
+
+func (s *session) learnTermsBy(fetch charterSource) error {
 	if s.client == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(s.cmd.Context(), s.timeout)
 	defer cancel()
-	charters, asOf, err := s.client.Charters(ctx)
+	charters, asOf, err := fetch(s.client, ctx)
 	if err == nil {
 		s.genesis = charters.Newest().AsOf(asOf.Time)
 		s.charters, s.chartersAsOf = charters, asOf.Height
@@ -33,8 +39,12 @@ func (s *session) market(name string) (unit.Market, *genesis.Market, error) {
 		}
 		return s.genesis.MarketNamed(strings.ToUpper(name))
 	}
-	if _, known := find(); !known {
-		if err := s.learnTerms(); err != nil && refusal.CodeOf(err) != refusal.NotKept {
+	// Any charters prove a market that they have, so it is found in a halt. Only current ones prove that there is none.
+	for _, fetch := range []charterSource{(*client.Client).LastCharters, (*client.Client).Charters} {
+		if _, known := find(); known {
+			break
+		}
+		if err := s.learnTermsBy(fetch); err != nil && refusal.CodeOf(err) != refusal.NotKept {
 			return 0, nil, err
 		}
 	}

@@ -16,9 +16,11 @@ import (
 // maxEmptyBlocks is how many empty blocks GetCharters goes back past, for one whose header has the ledger's root.
 const maxEmptyBlocks = 256
 
-func (x *exchange) GetCharters(ctx context.Context, _ *connect.Request[pb.GetChartersRequest]) (*connect.Response[pb.GetChartersResponse], error) {
-	if _, err := x.confirmCurrent(ctx); err != nil {
-		return nil, err
+func (x *exchange) GetCharters(ctx context.Context, request *connect.Request[pb.GetChartersRequest]) (*connect.Response[pb.GetChartersResponse], error) {
+	if !request.Msg.Unconfirmed {
+		if _, err := x.confirmCurrent(ctx); err != nil {
+			return nil, err
+		}
 	}
 	state, height := x.node.Ledger()
 	proof := state.ProveCharters()
