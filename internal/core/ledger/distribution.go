@@ -143,6 +143,7 @@ func (t *Trader) beginPayout() {
 		shares = v.sharesWorth(cash, value)
 	}
 	v.payout = payout{asked: v.payout.asked, all: v.shares, value: value, shares: shares, cash: cash}
+	t.draft.registry.Set(payingSection.key(t.address[:]), entry{1})
 	t.movePayout(shares, cash)
 	t.payPartOf(t.holding(v.leader))
 }
@@ -170,6 +171,27 @@ func (t *Trader) endPayout() {
 	v := t.vault
 	t.movePayout(v.payout.sharesLeft.Neg(), v.payout.cashLeft.Neg())
 	v.distributing, v.payout = 0, payout{}
+	t.draft.registry.Delete(payingSection.key(t.address[:]))
+}
+
+// unpaidBy is what a payout has taken out of an account, if that is a vault's, and has yet to pay. Views show it as still the
+// vault's, since no transfer says otherwise yet. A statement would else not add up, and the vault would seem to have lost it.
+func (s *State) unpaidBy(address unit.Address, a *Account) wide.Int {
+	if !a.isSubaccount() {
+		return wide.Zero
+	}
+	if _, isPaying := s.registry.Get(payingSection.key(address[:])); !isPaying {
+		return wide.Zero
+	}
+	return vaultAt(&s.registry, address).payout.cashLeft
+}
+
+// unpaidByAll is the sum of that over all vaults.
+func (s *State) unpaidByAll() (sum wide.Int) {
+	for key := range payingSection.entries(&s.registry, nil, nil) {
+		sum = sum.Add(vaultAt(&s.registry, unit.Address(key)).payout.cashLeft)
+	}
+	return sum
 }
 
 // redeemShareOf pays a holder its part at the vault's present value.

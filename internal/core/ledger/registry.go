@@ -31,6 +31,7 @@ const (
 	endedSection                     // vault
 	endedPlaceSection                // a number below endedVaultsKept
 	endedCountSection                // nothing
+	payingSection                    // vault, while its payout has begun
 )
 
 // registryKeyLength is that of the longest key. The others are padded with zeros.

@@ -65,7 +65,7 @@ func (s *State) Vault(address unit.Address) (VaultView, bool) {
 	}
 	return VaultView{
 		Address: address, Leader: v.leader, Name: p.name, Description: p.description, Opened: p.opened, Terms: v.terms,
-		Equity: wide.Max(cross.Equity, wide.Zero).Micros(), SharePrice: asDecimal(v.price(cross.Equity)), Holders: int(v.holders), Depositing: v.depositing,
+		Equity: wide.Max(cross.Equity, wide.Zero).Add(v.payout.cashLeft).Micros(), SharePrice: asDecimal(v.price(cross.Equity)), Holders: int(v.holders), Depositing: v.depositing,
 		LeaderShare:   unit.Decimal(v.worth(holdingIn(&s.registry, address, v.leader).shares, margin.Million).Int64()),
 		TakesDeposits: v.takesDeposits && !v.closed && v.canMint(cross.Equity), AlwaysCloses: v.alwaysCloses, Closed: v.closed,
 		Distributable: s.vaultSpare(a, cross).Micros(),

@@ -323,3 +323,20 @@ func TestThoseWhoStayLoseOnlyTheirOwnShareOfAStaleShort(t *testing.T) {
 		t.Errorf("Ana has lost %v, and her tenth of the short has lost 60", lost)
 	}
 }
+
+func TestAVaultShowsWhatADistributionHasYetToPay(t *testing.T) {
+	s, holders := newCrowdedFund(t, "")
+	before := s.cashOf(fund) + s.cashOf("ana") + 80*float64(len(holders))
+	s.play(t, "block", "ana distribute ana:fund 8000")
+	for _, lines := range []string{"wait 15s", "", ""} {
+		s.play(t, "block", lines)
+		view, _ := s.state.View(s.address(fund))
+		sum := s.cashOf(fund) + s.cashOf("ana")
+		for _, name := range holders {
+			sum += s.cashOf(name)
+		}
+		if math.Abs(sum-before) > 1e-5 || dollars(view.Balance) != s.cashOf(fund) || s.state.Funds().Held != 0 {
+			t.Errorf("the vault and its holders had %v, and have %v, with %v held apart", before, sum, s.state.Funds().Held)
+		}
+	}
+}

@@ -68,7 +68,7 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 		return AccountView{}, false
 	}
 	standing := s.standing(a)
-	cross, equity := standing.cross, standing.equity().Micros()
+	cross, equity, unpaid := standing.cross, standing.equity().Micros(), s.unpaidBy(address, a).Micros()
 	v := AccountView{
 		Address: address, Owner: a.owner, Equity: equity, Collateral: s.collateral(a, standing).Micros(),
 		Balance: a.balance.Micros(), CrossEquity: cross.Equity.Micros(),
@@ -77,6 +77,9 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 		WithdrawalsSuspended: s.allStale() || s.crossIsStale(a) || s.unsettled || s.time < s.pausedUntil,
 		MaxOpenOrders:        maxOpenOrders(equity, &s.genesis.Rules),
 		MessageRate:          messageRate(equity, &s.genesis.Rules),
+	}
+	for _, money := range []*unit.Micros{&v.Equity, &v.Collateral, &v.Balance, &v.CrossEquity} {
+		*money += unpaid
 	}
 	v.Volume = s.volumeOf(cmp.Or(a.owner, address)).total(s.time)
 	v.FeeTier = s.genesis.FeeTiers.Reached(v.Volume)
@@ -146,7 +149,7 @@ func (s *State) Equity(address unit.Address) unit.Micros {
 	if a == nil {
 		return 0
 	}
-	return s.standing(a).equity().Micros()
+	return s.standing(a).equity().Add(s.unpaidBy(address, a)).Micros()
 }
 
 // Addresses yields every account's, in order.
@@ -252,7 +255,7 @@ type FundsView struct {
 // Funds describes them.
 func (s *State) Funds() FundsView {
 	return FundsView{
-		Custody: s.custody, Insurance: s.insurance.Micros(), Treasury: s.treasury.Micros(), Held: heldIn(&s.registry).Micros(),
+		Custody: s.custody, Insurance: s.insurance.Micros(), Treasury: s.treasury.Micros(), Held: heldIn(&s.registry).Sub(s.unpaidByAll()).Micros(),
 		Settling: s.unsettled, Advanced: s.advanced.Micros(),
 		WithdrawalsResume: s.pausedUntil, WithdrawalRoom: s.withdrawalRoom(),
 	}
