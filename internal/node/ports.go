@@ -168,7 +168,7 @@ func (n *node) serveAdminWith(report func() health.Report, rest http.Handler) {
 func (n *node) serve(ctx context.Context, port net.Listener, handler http.Handler) error {
 	server := api.NewServer(handler)
 	server.ErrorLog = slog.NewLogLogger(serverLog{n.Logger.Handler()}, slog.LevelWarn)
-	defer context.AfterFunc(ctx, func() { server.Close() })() // not Shutdown: streams never end
+	defer context.AfterFunc(ctx, func() { api.Close(server) })()
 	if err := server.Serve(port); ctx.Err() == nil {
 		return err
 	}

@@ -58,7 +58,12 @@ func openFiles() int64 {
 type connectionCountKey struct{}
 
 // A connectionCount has a server's open connections, and apart from those the upgrades that have a bound of their own.
-type connectionCount struct{ own, upgrades atomic.Int64 }
+type connectionCount struct {
+	own, upgrades atomic.Int64
+
+	owed    atomic.Int64 // see closing.go
+	hasOwed atomic.Bool
+}
 
 func connectionsOf(ctx context.Context) *connectionCount {
 	return ctx.Value(connectionCountKey{}).(*connectionCount)

@@ -18,8 +18,7 @@ const stallTimeout = 10 * time.Second
 const messageTimeout = 30 * time.Second
 
 // NewServer returns a server for a handler of this package. It speaks HTTP/1
-// and, for gRPC, HTTP/2, with or without TLS. End it with Close: Shutdown would wait
-// for streams, which never finish.
+// and, for gRPC, HTTP/2, with or without TLS. End it with Close.
 func NewServer(handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)

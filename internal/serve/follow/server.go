@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
@@ -96,15 +97,17 @@ type Server struct {
 	downstreams    downstreams
 	heeding        sync.Mutex // so that checking shown commits takes at most one core
 	seatsBeingRead atomic.Int32
+	strangersRoom  *semaphore.Weighted // see strangers_room.go
 }
 
 // NewServer returns one that nobody follows.
 func NewServer(cfg ServerConfig) *Server {
 	return &Server{
-		ServerConfig: cfg,
-		greeting:     greetingOf(cfg.Genesis),
-		run:          rand.Text(),
-		downstreams:  downstreams{admission: cfg.Admission, byKey: map[unit.Key]*downstream{}},
+		ServerConfig:  cfg,
+		greeting:      greetingOf(cfg.Genesis),
+		run:           rand.Text(),
+		strangersRoom: semaphore.NewWeighted(maxStrangersBytes),
+		downstreams:   downstreams{admission: cfg.Admission, byKey: map[unit.Key]*downstream{}},
 	}
 }
 
@@ -169,6 +172,8 @@ type call struct {
 	request []byte
 	w       http.ResponseWriter
 	begun   bool // some of the answer has been written
+
+	strangersRoom *semaphore.Weighted
 }
 
 // errNotKept says that an upstream lacks something, and will never have it.
@@ -192,7 +197,7 @@ func statusOf(err error) int {
 // handle admits a call, reads a request of at most limit bytes, and has it served.
 func (s *Server) handle(limit int, serve func(*call) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{ctx: r.Context(), w: w}
+		c := &call{ctx: r.Context(), w: w, strangersRoom: s.strangersRoom}
 		c.number, _ = strconv.ParseUint(r.PathValue("number"), 10, 64) // 0 names nothing
 		controller := http.NewResponseController(w)
 		_ = controller.SetReadDeadline(time.Now().Add(stallTimeout)) // fails only on a dead connection
@@ -281,11 +286,7 @@ func (c *call) replyLarge(build func() ([]byte, error)) error {
 	case <-c.ctx.Done():
 		return c.ctx.Err()
 	}
-	message, err := build()
-	if err != nil {
-		return err
-	}
-	return c.reply(message)
+	return c.sendWithinRoom(build, c.reply)
 }
 
 // streamBlocks sends the blocks from a height on, and between two of them the previews of the second.
@@ -328,20 +329,25 @@ func (s *Server) sendBlock(c *call, height unit.Height) error {
 	if err := s.Archive.AwaitBlock(c.ctx, height); err != nil {
 		return err
 	}
+	build := func() ([]byte, error) { return s.encodeBlock(height) }
+	if err := c.sendWithinRoom(build, func(message []byte) error { return writeFrame(c, blockFrame, message) }); err != nil {
+		return err
+	}
+	return c.flush()
+}
+
+func (s *Server) encodeBlock(height unit.Height) ([]byte, error) {
 	record, err := s.Archive.Block(height)
 	if err != nil {
-		return whyNotSent(err)
+		return nil, whyNotSent(err)
 	}
 	b := Block{Commit: record.Commit}
 	if !record.Empty() {
 		if b.Txs, err = s.Source.Txs(height); err != nil {
-			return whyNotSent(err)
+			return nil, whyNotSent(err)
 		}
 	}
-	if err := writeFrame(c, blockFrame, b.Append(nil)); err != nil {
-		return err
-	}
-	return c.flush()
+	return b.Append(nil), nil
 }
 
 // whyNotSent is what an observer is told of a block that could not be read.

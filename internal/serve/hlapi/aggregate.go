@@ -27,8 +27,12 @@ func addFill(groups []fillGroup, f history.Fill, aggregate bool) []fillGroup {
 
 // groupFills groups the fills of one block.
 func groupFills(fills []history.Fill, aggregate bool) (groups []fillGroup) {
-	for _, f := range fills {
-		groups = addFill(groups, f, aggregate)
+	for len(fills) > 0 {
+		length := 1
+		for aggregate && length < len(fills) && ofOneOrder(&fills[0], &fills[length]) {
+			length++
+		}
+		groups, fills = append(groups, fills[:length]), fills[length:]
 	}
 	return groups
 }

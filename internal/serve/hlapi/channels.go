@@ -194,10 +194,13 @@ func (s *presenter) happeningsOf(ctx context.Context, height unit.Height) (h *ha
 // maxItems is how many trades, fills or orders go in one message.
 const maxItems = 1000
 
-// inMessages describes items, and cuts them into messages.
+// A laterMessage is made only as it is encoded, so that a large block is never all in memory as descriptions.
+type laterMessage func() any
+
+// inMessages cuts items into messages, which describe them.
 func inMessages[T, D any](items []T, describe func(*T) D, wrap func([]D) any) (messages []any) {
 	for items := range slices.Chunk(items, maxItems) {
-		messages = append(messages, wrap(each(items, describe)))
+		messages = append(messages, laterMessage(func() any { return wrap(each(items, describe)) }))
 	}
 	return messages
 }

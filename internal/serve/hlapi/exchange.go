@@ -35,7 +35,7 @@ type success struct {
 	Height uint64 `json:"height,omitempty"`
 	Note   string `json:"note,omitempty"`
 	// EndedStops are the trigger orders that ended with the API wallet that an approveAgent replaced or removed.
-	EndedStops []order `json:"endedStops,omitempty"`
+	EndedStops []endedStop `json:"endedStops,omitempty"`
 }
 
 type statuses struct {
@@ -261,24 +261,9 @@ func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
 	case end == wasReplay:
 		return nil, duplicate(t.Nonce)
 	case isHeld(t.Envelope):
-		return nil, unknown(t.Envelope, "the request was sent on, and this validator is stopping")
+		return nil, unknown(t.Envelope, "the request was sent on, and this validator is stopping, or is closing this socket")
 	}
 	return nil, unknown(t.Envelope, fmt.Sprintf("the request was sent on, and no block has decided it in %v", s.times.answer))
-}
-
-// nameEndedStops adds the account's stops that lost their key in the reply's block.
-func (s *Server) nameEndedStops(ctx context.Context, account unit.Address, reply *success) {
-	updates, err := s.History.Updates(ctx, unit.Height(reply.Height))
-	if err != nil {
-		reply.Note = "Any stops of a wallet that this replaced have ended, and this validator cannot list them: read your open orders."
-		return
-	}
-	for _, o := range updates.Orders(account) {
-		if o.Reason == refusal.KeyNotAllowed && o.Trigger.IsPrice() {
-			reply.EndedStops = append(reply.EndedStops, s.describeOrder(&o))
-			reply.Note = "The stops and take-profits in endedStops have ended with the wallet that signed them. Place them again."
-		}
-	}
 }
 
 func newSuccess(kind string) *success {
@@ -369,6 +354,7 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 	if isOutOfWindow || code == refusal.NonceTooNew && !namesLaterOrder { // which the gate explains in microseconds
 		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
 			window.Duration(), s.genesis.Rules.NonceAhead.Duration())
+		text += state.SlowNoncesHint(&e.Seal, unit.TimeOf(time.Now()))
 	}
 	text += subaccountHint(e, code)
 	if !isSure {

@@ -338,8 +338,29 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 
 // serve sends some audiences what a block has for them, and notes those that cannot go on.
 func (f *feed) serve(audiences []*audience, record *archive.Record, happened func() (*happenings, error), failures map[*audience]error) {
-	letters, budget := make([][]letter, len(audiences)), f.statesBudget
+	var served []*socket
+	for budget := f.statesBudget; len(audiences) > 0; {
+		letters := f.write(audiences, record, happened, failures, &budget)
+		served = append(served, f.queueAll(audiences[:len(letters)], letters, record.Height)...)
+		audiences = audiences[len(letters):]
+	}
+	for _, k := range served {
+		signal(k.outbox.ready)
+	}
+}
+
+// maxUnqueuedBytes is how much the feed writes before it has the sockets' budgets count that.
+const maxUnqueuedBytes = 4 << 20
+
+// write makes the letters of the first audiences, and of at least one. It takes the time of accounts' states out of budget.
+func (f *feed) write(
+	audiences []*audience, record *archive.Record, happened func() (*happenings, error), failures map[*audience]error, budget *time.Duration,
+) [][]letter {
+	letters, size := make([][]letter, len(audiences)), 0
 	for i, a := range audiences {
+		if size >= maxUnqueuedBytes {
+			return letters[:i]
+		}
 		var messages []any
 		var broken error
 		c := a.channel
@@ -355,7 +376,7 @@ func (f *feed) serve(audiences []*audience, record *archive.Record, happened fun
 		case c.events != nil:
 			messages, broken = f.events(a, happened)
 		case a.isPutOff.Load():
-		case isOfAccount && budget <= 0:
+		case isOfAccount && *budget <= 0:
 			f.putOff(a, record)
 		case a.isDue(record) || c.gist != nil:
 			messages, broken = f.showNow(a, record)
@@ -364,17 +385,21 @@ func (f *feed) serve(audiences []*audience, record *archive.Record, happened fun
 			failures[a] = broken
 		}
 		if letters[i] = f.lettersOf(a, messages, record); isOfAccount && len(messages) > 0 {
-			budget -= time.Since(began)
+			*budget -= time.Since(began)
+		}
+		for _, l := range letters[i] {
+			size += len(l.text)
 		}
 	}
-	for _, k := range f.queueAll(audiences, letters, record.Height) {
-		signal(k.outbox.ready)
-	}
+	return letters
 }
 
 func (f *feed) lettersOf(a *audience, messages []any, record *archive.Record) (letters []letter) {
 	c := a.channel
 	for _, data := range messages {
+		if describe, isLater := data.(laterMessage); isLater {
+			data = describe()
+		}
 		l := f.publish(message(c.name, data), record.Height)
 		if c.state != nil {
 			l.state = &shownState{a.topic, record.Height, f.timeOf(record)}

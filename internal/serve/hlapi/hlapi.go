@@ -147,6 +147,7 @@ func (s *Server) post(call func(context.Context, []byte) (json.RawMessage, error
 // mayHold lifts the server's limit on the time until an answer is written, and puts one on the write itself.
 func (s *Server) mayHold(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer api.OweAnswer(r.Context())()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // fails only if the connection has gone
 		next.ServeHTTP(heldWriter{w, s.times.stall}, r)
 	})

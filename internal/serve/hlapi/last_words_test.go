@@ -1,9 +1,14 @@
 package hlapi
 
 import (
+	"net"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/serve/api"
 )
 
 func TestASocketAnswersItsHeldActionsBeforeItIsClosed(t *testing.T) {
@@ -17,4 +22,16 @@ func TestASocketAnswersItsHeldActionsBeforeItIsClosed(t *testing.T) {
 	require.Contains(t, answer.at("data.response.payload.response"), string(encode(order.Nonce)))
 	socket.closes("catching_up")
 	v.holdsNothing()
+}
+
+func TestAServerIsClosedOnlyOnceItsHeldActionsAreAnswered(t *testing.T) {
+	v := newChain(t).serve()
+	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), api.NewServer(v.server.Port)
+	go func() { _ = server.Serve(listener) }()
+	v.url = "http://" + listener.Addr().String()
+	held := v.send(v.sign(ana, buy(1, 990)))
+
+	time.AfterFunc(100*time.Millisecond, v.server.stop) // A node tells both at once, and either may be first.
+	api.Close(server)
+	(<-held).is(http.StatusGatewayTimeout).has("code", "unknown_outcome")
 }

@@ -96,6 +96,7 @@ func (s *Server) upgrade(early earliness) http.Handler {
 			return
 		}
 		defer s.sockets.Release(1)
+		defer api.OweAnswer(r.Context())()
 		k := &socket{
 			Server: s, early: early, cork: api.NewCork(w, s.times.stall), outbox: newOutbox(s.queued.ShareOf(r.Context())),
 			subscriptions: s.feed.places.ShareOf(r.Context()), newTopics: s.feed.topicPlaces.ShareOf(r.Context()),

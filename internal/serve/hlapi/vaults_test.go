@@ -45,3 +45,15 @@ func TestADepositThatWaitsForItsPriceIsListedOnce(t *testing.T) {
 	socket.next().has("data.nonFundingLedgerUpdates.0.delta.usdc", 1000)
 	socket.next().has("data.nonFundingLedgerUpdates.0.delta.type", "internalTransfer")
 }
+
+func TestReplacingAWalletNamesTheStopsThatEndInItsOwnersVault(t *testing.T) {
+	v := newChain(t).serve()
+	approve := func(name string) reading {
+		return v.trade(v.sign(ana, envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet(name).Address(), Name: "bot"}}))
+	}
+	approve("old")
+	vault := v.openVault(wallet("old"))
+	stop := func(o *envelope.Order) { o.Trigger, o.TriggerPrice, o.ReduceOnly = envelope.Stop, 95_000, true }
+	armed := v.tradeFor(wallet("old"), vault, sell(1, 940, stop)).has(first+".resting.oid", "…")
+	approve("new").has("endedStops.#", 1, "endedStops.0.oid", armed.at(first+".resting.oid"), "endedStops.0.user", vault)
+}
