@@ -43,19 +43,22 @@ func TestAnIdleSessionIsNotSentItsNeighboursStatements(t *testing.T) {
 	}
 }
 
-// Each statement fills a page, so that a page could end at every fence.
+// Each statement nearly fills a page, and by a little less than the last, so that some page is full just after a fence.
 func TestAStreamOfAllOutcomesHasEachFenceOnce(t *testing.T) {
-	const each = outcomePageBytes/5 - 10
+	const outcomeBytes = 5
 	v := start(t, nil)
 	var statements []block.Statement
-	for i := range 6 {
-		statements = append(statements, block.Statement{Account: unit.Address{0: byte(i), 19: 9}, First: uint32(i * each), Outcomes: make([]block.Outcome, each)})
+	outcomes := 0
+	for i := range 10 {
+		s := block.Statement{Account: unit.Address{0: byte(i), 19: 9}, First: uint32(outcomes)}
+		s.Outcomes = make([]block.Outcome, outcomePageBytes/outcomeBytes-25*i)
+		statements, outcomes = append(statements, s), outcomes+len(s.Outcomes)
 	}
 	v.invent(nil, block.Fenced(statements), nil)
 	conn := must(client.NewConn(v.url, client.NewVerifier(v.Genesis)))
 	for b, err := range conn.Outcomes(t.Context(), client.Subscription{From: client.Cursor{Height: 1}}) { // It refuses a gap or a repeat.
 		require.NoError(t, err)
-		require.Len(t, b.Outcomes, len(statements)*each)
+		require.Equal(t, outcomes, len(b.Outcomes))
 		break
 	}
 }

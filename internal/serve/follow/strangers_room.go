@@ -3,7 +3,7 @@ package follow
 // Each observer may have a few large messages in memory. The operator chooses the admitted ones, but strangers may be hundreds.
 // So their messages also come out of one budget, from before they are built until they have been written.
 
-// maxStrangersBytes is room for eight of the largest messages. One stranger can hold five, and only for as long as a write may stall.
+// maxStrangersBytes is about 1 GiB: eight of the largest messages. One stranger can hold five, and only for as long as a write may stall.
 const maxStrangersBytes = 8 * int64(maxFrameBytes)
 
 // sendWithinRoom builds and sends a message that may be megabytes. A stranger's is counted as the largest until its size is known.

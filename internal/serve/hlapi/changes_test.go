@@ -32,7 +32,7 @@ type hookedNode struct {
 
 // Ledger is asked while the feed describes a block's events, and so before it has queued them.
 func (n *hookedNode) Ledger() (*ledger.State, unit.Height) {
-	if bytes.Contains(debug.Stack(), []byte("(*feed).events")) {
+	if bytes.Contains(debug.Stack(), []byte("inMessages")) {
 		n.onEvents.pass()
 	}
 	return n.chain.Ledger()
