@@ -25,4 +25,5 @@ A fence has no outcome, and so no sequence of its own. It goes with the outcome 
 
 ## Cost
 
-BENCH
+`BenchmarkFollow/300k` matches blocks of 120,000 actions. Its statements grew from 2,015,337 to 2,046,743 bytes a block, or 1.6%.
+On four cores of a busy machine, three alternate runs took 206, 233 and 220 ms of processor a block without fences, and 234, 225 and 216 ms with them. Any difference is within that noise.
