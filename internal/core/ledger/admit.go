@@ -64,6 +64,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if !hasCancel && account != nil && e.Nonce < account.since && s.isKeptLong(&e.Seal) {
 		return refusal.Errorf(refusal.NonceTooOld, "the nonce is from before the account was opened: sign again with the time as the nonce")
 	}
+	if account == nil && s.ProtocolAt(height+1) >= genesis.Protocol5 && onlyEndsOrders(e) && s.ownedClosed(&e.Seal) {
+		return nil
+	}
 	if hasCancel {
 		return explainSigner(authorize(account, &s.wallets, &e.Seal, envelope.Cancel, now), e)
 	}
@@ -92,6 +95,12 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 		return err
 	}
 	return s.admitFunding(account, e.Actions)
+}
+
+func onlyEndsOrders(e *envelope.Envelope) bool {
+	return !slices.ContainsFunc(e.Actions, func(a envelope.Action) bool {
+		return !a.Kind.IsCancel() || a.Kind.SetsSafeguard() || a.Kind == envelope.Noop
+	})
 }
 
 // failsAlone reports whether an action is bound to fail, but must not take the rest of its envelope with it. A bot that has

@@ -297,16 +297,17 @@ func (d *Draft) reserveKey(t *Trader) {
 // HeedsForClosed reports whether a seal is the owner's, of an account that closed less than a nonce window ago. Orders of such an
 // account may still be on their way, and would act if it opened again. Any goroutine may call it.
 func (d *Draft) HeedsForClosed(seal *envelope.Seal) bool {
-	if d.protocol < genesis.Protocol5 {
-		return false
-	}
+	return d.protocol >= genesis.Protocol5 && d.parent.ownedClosed(seal)
+}
+
+func (s *State) ownedClosed(seal *envelope.Seal) bool {
 	address := seal.Account // a copy, so that the seal stays off the heap
-	w, bound := d.parent.wallets.Get(address[:])
+	w, bound := s.wallets.Get(address[:])
 	if isReserved := bound && w.retired != 0 && w.slot == envelope.NoSlot; !isReserved || w.account != seal.Signer { // A former wallet has a slot.
 		return false
 	}
-	_, exists := d.parent.Account(address)
-	return !exists && isFor(seal, nil, &d.parent.wallets)
+	_, exists := s.Account(address)
+	return !exists && isFor(seal, nil, &s.wallets)
 }
 
 // forgetWallets unbinds those that retired more than a nonce window ago.

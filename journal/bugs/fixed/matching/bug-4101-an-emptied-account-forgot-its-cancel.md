@@ -16,7 +16,8 @@ From protocol 5 a block carries out the owner's cancels for an account that clos
 
 ## What it cost
 
-A node that has seen the account close still refuses the cancel with `unknown_account`, and its order can then still act if the account opens again.
+A closed account can send cancels for 35 s, at the lowest rate, so nodes take those too. Hyperliquid's API still refuses a signer that has no account.
+The case was adapted not to wait for the transfer's receipt, since that now comes only after its block.
 
 ## Tests
 
