@@ -39,7 +39,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: The contract holds less than is owed. The program locks it after half the dispute period.
+          summary: The contract holds less than is owed. The program locks it after half the dispute period, or at once after a rollback.
 
       - alert: BridgeChainStale
         expr: time() - halyard_bridge_block_time_seconds > 300 or time() - halyard_bridge_finalized_time_seconds > 3600

@@ -33,7 +33,7 @@ func (p *program) auditSettled(ctx context.Context) error {
 	return errors.Join(p.auditCredits(ctx, final.View), p.auditRefunds(ctx, final.View))
 }
 
-// auditCredits checks that a few more deposits were credited or refunded.
+// auditCredits checks that a few more deposits were credited, to their accounts or to the refund account.
 func (p *program) auditCredits(ctx context.Context, final *contract.View) error {
 	p.audit.next = min(cmp.Or(p.audit.next, final.LastSettled), final.LastSettled) // an order may have voided batches
 	var numbers []uint64
@@ -47,11 +47,13 @@ func (p *program) auditCredits(ctx context.Context, final *contract.View) error 
 	if err != nil {
 		return err
 	}
-	passedOver, err := unrefunded(ctx, final, uncredited)
-	if err != nil {
-		return err
+	for _, number := range uncredited { // One that was refunded goes to the refund account, so that no old attestation can credit it.
+		one, err := final.Deposits(ctx, number-1, number)
+		if err != nil {
+			return err
+		}
+		p.takeUp(one)
 	}
-	p.takeUp(passedOver)
 	p.audit.next -= uint64(len(numbers))
 	return nil
 }
@@ -155,25 +157,9 @@ func (p *program) readRefundsAtAll(ctx context.Context, wanted func(uint64) bool
 	return nil
 }
 
-// unrefunded reads those of the deposits for which no batch has queued a refund.
-func unrefunded(ctx context.Context, v *contract.View, numbers []uint64) (list []contract.Deposit, _ error) {
-	refunds, err := v.Payments(ctx, numbers)
-	for _, refund := range refunds {
-		if refund.State != contract.None {
-			continue
-		}
-		one, err := v.Deposits(ctx, refund.Number-1, refund.Number)
-		if err != nil {
-			return nil, err
-		}
-		list = append(list, one...)
-	}
-	return list, err
-}
-
 func (p *program) takeUp(passedOver []contract.Deposit) {
 	for _, d := range passedOver {
-		p.Log.Error("a batch has passed over a deposit, which takes a rollback or a threshold of hot keys", "number", d.Number)
+		p.Log.Error("a batch has settled a deposit otherwise than the ledger, which takes a rollback or a threshold of hot keys", "number", d.Number)
 	}
 	p.deposits.add(passedOver, true)
 }

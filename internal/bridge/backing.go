@@ -10,7 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 )
 
-var errBlind = errors.New("the ledger has credited deposits that the EVM node's old block lacks, so the contract's backing is unknown")
+var errBlind = errors.New("the EVM node's old block may lack deposits that the ledger has credited, so the contract's backing is unknown")
 
 const (
 	// staleBlock is the age at which the EVM node's latest block raises BridgeChainStale, and may explain a shortfall.
@@ -87,23 +87,13 @@ func (p *program) watchBacking(ctx context.Context) error {
 		return err
 	}
 	r := reading{shortfall, s.latest, began, time.Now()}
-	if next := s.latest.LastDeposit + 1; shortfall >= leastShortfall {
-		isCredited, err := p.ledger.HasCredited(ctx, next)
-		switch {
-		case err == nil && !isCredited[next]:
-		case time.Since(s.latest.Time()) <= staleBlock:
-			p.deferred = append(p.deferred, r)
-			return p.countDeferred(ctx, s.latest)
-		case err != nil:
-			return err
-		default:
-			p.isBlind.Store(true)
-			return errBlind
-		}
+	if shortfall < leastShortfall {
+		p.deferred = nil
+		p.count(r)
+		return nil
 	}
-	p.deferred = nil
-	p.count(r)
-	return nil
+	p.deferred = slices.DeleteFunc(append(p.deferred, r), func(r reading) bool { return time.Since(r.at) > staleBlock })
+	return p.countDeferred(ctx, s)
 }
 
 // A reading compares the ledger, as it was at some time, with a view of the contract.
@@ -122,35 +112,65 @@ func (p *program) count(r reading) {
 	p.receipts.noteReading(r.began)
 }
 
-// countDeferred counts the readings whose views may have lacked credited deposits, once a block from after them shows what those
-// brought in. So a node that trails makes no shortfall, and a thief who credits the next numbers only delays each reading.
-func (p *program) countDeferred(ctx context.Context, latest *contract.View) error {
-	for len(p.deferred) > 0 && latest.Time().After(p.deferred[0].at) {
+// countDeferred counts the short readings. The view of any may have lacked deposits that the ledger had credited, so each waits
+// for a state from after it, which shows what those brought in. So a node that trails or is down makes no shortfall.
+func (p *program) countDeferred(ctx context.Context, s *chainState) error {
+	for len(p.deferred) > 0 {
 		r := p.deferred[0]
+		if isLater, err := p.isLater(ctx, s, r); !isLater {
+			if err == nil && time.Since(s.readAt) > staleBlock {
+				err = errBlind
+			}
+			if errors.Is(err, errBlind) {
+				p.isBlind.Store(true)
+			}
+			return err
+		}
 		p.deferred = p.deferred[1:]
-		since, err := latest.Deposits(ctx, min(r.view.LastDeposit, latest.LastDeposit), latest.LastDeposit)
+		since, err := s.latest.Deposits(ctx, min(r.view.LastDeposit, s.latest.LastDeposit), s.latest.LastDeposit)
 		if err != nil {
 			return err
 		}
 		slices.SortFunc(since, func(a, b contract.Deposit) int { return cmp.Compare(b.Amount, a.Amount) })
-		for some := range slices.Chunk(since[:min(len(since), depositsPerRound)], numbersPerQuestion) {
-			var numbers []uint64
-			for _, d := range some {
-				numbers = append(numbers, d.Number)
-			}
-			isCredited, err := p.ledger.HasCredited(ctx, numbers...)
-			if err != nil {
-				return err
-			}
-			for _, d := range some {
-				if isCredited[d.Number] {
-					r.shortfall -= dollars(d.Amount)
-				}
+		since = since[:min(len(since), depositsPerRound)]
+		isCredited, err := p.ledger.hasCreditedEach(ctx, numbersOf(since))
+		if err != nil {
+			return err
+		}
+		for _, d := range since {
+			if isCredited[d.Number] {
+				r.shortfall -= dollars(d.Amount)
 			}
 		}
 		p.count(r)
 	}
 	return nil
+}
+
+// isLater reports whether a state has every deposit that the ledger had credited at a reading. It fails with errBlind if the
+// EVM node is too far behind for that.
+func (p *program) isLater(ctx context.Context, s *chainState, r reading) (bool, error) {
+	switch {
+	case !s.readAt.After(r.at):
+		return false, nil
+	case s.latest.Time().After(r.at):
+		return true, nil
+	case time.Since(s.latest.Time()) <= staleBlock:
+		return false, nil
+	case !r.view.IsBefore(s.latest):
+		return false, errBlind
+	}
+	// Blocks keep coming, and look old. Either the node trails, or this machine's clock is ahead. Held deposits leave gaps
+	// among the ledger's numbers, so it is asked about the next few, and about others ever further on.
+	var next []uint64
+	for step := uint64(1); len(next) < numbersPerQuestion; step += 1 + step/6 {
+		next = append(next, s.latest.LastDeposit+step)
+	}
+	isCredited, err := p.ledger.HasCredited(ctx, next...)
+	if slices.ContainsFunc(next, func(number uint64) bool { return isCredited[number] }) {
+		return false, errBlind
+	}
+	return err == nil, err
 }
 
 // shortfall is how many dollars more are owed than the contract holds. It is a float, which forged amounts cannot overflow.
@@ -166,7 +186,7 @@ func (p *program) shortfall(ctx context.Context, s *chainState) (float64, error)
 	with := func(deposits []deposit) (float64, error) {
 		debts, err := debtsOf(ctx, s.latest, deposits, s.unpaid, unbatched)
 		shortfall := dollars(accounts) - dollars(p.Unbacked) - dollars(s.latest.Balance)
-		for _, debt := range debts {
+		for _, debt := range p.presentReckoning().withoutGivenUp(debts) {
 			shortfall += dollars(debt.Amount)
 		}
 		return shortfall, err

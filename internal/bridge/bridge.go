@@ -45,12 +45,16 @@ type program struct {
 	validators []*Ledger // each asks one validator only
 	sender     *evm.Sender
 	metrics    *metrics
+	notary     *notary
+	byHand     timeline.List // the restarts whose displaced withdrawals the custodians pay themselves
 	deposits   deposits
 	receipts   receipts
 	startedAt  time.Time                       // by the EVM chain's clock
 	chain      atomic.Pointer[chainState]      // nil until the contract has been read
 	final      atomic.Pointer[finalState]      // nil until it has been read at a finalized block
 	inForce    atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
+	place      atomic.Pointer[timeline.Place]  // the first that was proved of the newest timeline
+	reckoning  atomic.Pointer[Reckoning]       // nil until the two chains have been compared
 	denial     atomic.Pointer[denial]          // nil unless the validators have just denied a queued withdrawal
 	backing    atomic.Pointer[shortage]        // a copy of shortage, for the guard
 	isBlind    atomic.Bool                     // the last reading of the backing ended in errBlind. No batch is signed then.
@@ -66,9 +70,10 @@ type program struct {
 	shortage      shortage
 	deferred      []reading // oldest first
 	suspects      map[uint64]suspect
+	catchUp       catchUp
 	scan          scan
 	hasOwnNumbers bool
-	accepted      timeline.List
+	reckoner      reckoner
 	finalQueue    contract.Bookmark
 	unfinalQueue  contract.Bookmark
 	audit         audit
@@ -88,12 +93,12 @@ func Run(ctx context.Context, c Custodian) error {
 func runUntilRollback(ctx context.Context, c Custodian) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	p := &program{Custodian: c, metrics: newMetrics()}
+	p := &program{Custodian: c, metrics: newMetrics(), notary: newNotary(c.Key)}
 	p.sender = &evm.Sender{Node: c.EVM.Node, ChainID: c.EVM.ChainID, Key: c.HotKey, IsRoutine: contract.IsRoutine}
 	if c.Folder != "" {
 		p.sender.Memo = filepath.Join(c.Folder, "last-sent.json")
 	}
-	p.loadAccepted()
+	p.loadTimelines()
 	p.inForce.Store(c.Genesis)
 	p.backing.Store(new(shortage))
 	verifier, err := trust.Resume(c.Genesis, c.Folder, func(err error) { c.Log.Warn(err.Error()) })
@@ -147,11 +152,12 @@ func runUntilRollback(ctx context.Context, c Custodian) error {
 	c.Log.Info("started", "contract", c.EVM.Address, "hot_key", c.HotKey.Address(), "key", keyfile.KeyOf(c.Key))
 	p.guardPatience.Store(int64(longestLock + p.reviewPatience()))
 	var loops sync.WaitGroup
+	loops.Go(func() { p.notary.work(ctx, func(err error) { p.Log.Error("attesting a deposit", "error", err) }) })
 	for name, step := range map[string]func(context.Context) error{
 		"contract": p.followLatest, "finality": p.followFinal, "receipts": p.followReceipts, "detour": p.proveViaPeers,
 		"backing": p.watchBacking, "signers": p.watchSigners, "numbers": p.checkNumbers, "scan": p.findOldCredits,
 		"queued": p.proveOrDeny, "refunds": p.proveRefunds, "deposits": p.creditDeposits, "relay": p.relay, "guard": p.guard,
-		"audit": p.auditSettled, "reserve": p.watchReserve,
+		"audit": p.auditSettled, "reserve": p.watchReserve, "reckoning": p.reckon, "restores": p.watchRestores,
 	} {
 		loops.Go(func() { p.repeat(ctx, name, step) })
 	}

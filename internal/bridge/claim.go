@@ -90,6 +90,9 @@ func (p *program) mayClaim(ctx context.Context, payment contract.Payment, s *cha
 		return p.judge(payment) == borneOut
 	}
 	if payment.To == (unit.Address{}) {
+		if !p.presentReckoning().isDue(payment.Number) {
+			return false
+		}
 		// The ledger has refused this return once. Another is of use only when the account can take it.
 		account, err := p.ledger.Holdings(ctx, payment.Account)
 		if err != nil {

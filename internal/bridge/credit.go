@@ -177,6 +177,13 @@ func (p *program) send(ctx context.Context, custodians genesis.Custodians, list 
 	if len(actions) == 0 {
 		return errors.New("too few custodians have attested the deposits that wait")
 	}
+	// Keys that sign slowly are still at work on the rest, so those are asked for again at the next step.
+	for _, number := range numbers {
+		isAttested := slices.ContainsFunc(actions, func(a envelope.Action) bool { return a.Account.Number == number })
+		if !isAttested {
+			p.deposits.edit(number, func(d *deposit) { d.tried = time.Now().Add(-p.Turn.Duration) })
+		}
+	}
 	return p.deliver(ctx, actions)
 }
 
@@ -233,6 +240,7 @@ func (p *program) conclude(ctx context.Context, t *client.Ticket) {
 	switch {
 	case err == nil && result.Status == block.Done:
 		p.deposits.credited(Credit{a.Number, a.Address, a.Amount, result.Height})
+	case isGiveBack(a.Number): // The contract could not refund it, so it waits until its account can take it.
 	case a.Address != RefundAccount && (p.refuses(err, a.Amount) || p.isCrowdedOut(a.Number, err, time.Now())):
 		p.Log.Info("the ledger refuses a deposit, so its refund is attested", "number", a.Number, "error", err)
 		p.deposits.edit(a.Number, func(d *deposit) { d.refused = true })

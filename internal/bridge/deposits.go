@@ -169,3 +169,10 @@ func depositNumbers(list []deposit) (numbers []uint64) {
 	}
 	return numbers
 }
+
+func numbersOf(list []contract.Deposit) (numbers []uint64) {
+	for _, d := range list {
+		numbers = append(numbers, d.Number)
+	}
+	return numbers
+}

@@ -106,6 +106,31 @@ func (s *suspect) note(f finding, v *contract.View, now time.Time) (reason strin
 	return "the ledger has not borne out in time"
 }
 
+// longestCatchUp bounds a catchUp, so that nobody can put a lock off by giving proofs slowly.
+const longestCatchUp = time.Minute
+
+// A catchUp is the time after a start in which the program proves what was queued before. Those payments may be all but due,
+// so their proofs are waited for as long as each look finds fewer of them missing.
+type catchUp struct {
+	began   time.Time
+	missing int
+	isOver  bool
+}
+
+// note takes the findings of a look, and reports whether the program is still catching up.
+func (c *catchUp) note(findings map[uint64]finding, now time.Time) bool {
+	missing := 0
+	for _, f := range findings {
+		if f.verdict == unproved {
+			missing++
+		}
+	}
+	hasStalled := !c.began.IsZero() && missing >= c.missing
+	c.began, c.missing = cmp.Or(c.began, now), missing
+	c.isOver = c.isOver || hasStalled || now.Sub(c.began) > longestCatchUp
+	return !c.isOver
+}
+
 // guard locks the contract if the ledger contradicts a batch, or has not borne it out in time.
 // Nothing can prove that a withdrawal does not exist, and a thief who can forge a batch can also silence the ledger.
 // So a custodian that is cut off from every validator and every peer locks too. So does one that finds the contract short.
@@ -118,6 +143,7 @@ func (p *program) guard(ctx context.Context) error {
 	findings, err := p.review(ctx, s)
 	var complaint string
 	var lacksProof bool
+	isCatchingUp := p.catchUp.note(findings, time.Now())
 	suspects := map[uint64]suspect{}
 	if err != nil { // the review was cut short, and clears only what it has found borne out
 		maps.Copy(suspects, p.suspects)
@@ -128,13 +154,16 @@ func (p *program) guard(ctx context.Context) error {
 			continue
 		}
 		suspect := p.suspects[number]
-		if reason := suspect.note(f, s.latest, time.Now()); reason != "" {
+		if reason := suspect.note(f, s.latest, time.Now()); reason != "" && !(f.verdict == unproved && isCatchingUp) {
 			complaint = fmt.Sprintf("%s number %d", reason, number)
 		}
 		suspects[number], lacksProof = suspect, lacksProof || time.Since(suspect.since) > p.Turn.Duration
 	}
 	if p.backing.Load().isLong && len(s.unpaid) > 0 {
 		complaint = cmp.Or(complaint, "the contract has held less than is owed for half the dispute period")
+	}
+	if r, backing := p.presentReckoning(), p.backing.Load(); r != nil && len(r.Losses) > 0 && backing.wasShort && backing.readings >= shortReadings {
+		complaint = cmp.Or(complaint, "a rollback has left the contract with less than is owed: see halyard bridge owed")
 	}
 	p.suspects = suspects
 	p.lacksProof.Store(lacksProof)
@@ -212,6 +241,9 @@ func (p *program) reviewSettled(ctx context.Context, s *chainState, findings map
 	done := map[uint64]bool{}
 	for i, d := range settled {
 		v := judgeSettlement(d, refunds[i].State != contract.None)
+		if refunds[i].IsClosed() && v == unproved {
+			continue // A rollback has given up its credit to the refund account. That is made again, and no payment rests on it.
+		}
 		if refunds[i].IsClosed() && v == contradicted {
 			v = borneOut // the money has gone, and no lock can bring it back
 		}

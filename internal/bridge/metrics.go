@@ -24,6 +24,8 @@ type metrics struct {
 	withdrawalFee          *prometheus.GaugeVec // with no label, so that it is absent until it is known
 	failures, transactions *prometheus.CounterVec
 
+	lost prometheus.Gauge
+
 	locked, alarmed, unproved, shortfall, seated, gas, reserve, blockTime, finalTime    prometheus.Gauge
 	balance, room, unpaid, overdue, uncredited, held, depositWait, unbatched, outOfStep prometheus.Gauge
 }
@@ -47,6 +49,7 @@ func newMetrics() *metrics {
 	m.alarmed = gauge("alarmed", "1 if the contract holds something that the ledger does not bear out.")
 	m.unproved = gauge("unproved", "Numbers in batches that this program has not proved yet.")
 	m.shortfall = gauge("shortfall_usd", "How much more is owed than the contract holds, beyond the setting unbacked.")
+	m.lost = gauge("rollback_losses_usd", "What rollbacks have let accounts have twice, whether or not it has been made good.")
 	m.seated = gauge("seated", "1 if the hot key is one of the contract's signers.")
 	m.outOfStep = gauge("out_of_step", "1 if the contract's signers are not the ledger's custodians, in their order.")
 	m.gas = gauge("gas_ether", "What the hot key has left for gas.")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -85,6 +86,19 @@ func (l *Ledger) HasCredited(ctx context.Context, numbers ...uint64) (_ map[uint
 			}
 		}
 		isCredited[number] = 2*ayes >= len(answers)
+	}
+	return isCredited, nil
+}
+
+// hasCreditedEach is HasCredited for any count of numbers.
+func (l *Ledger) hasCreditedEach(ctx context.Context, numbers []uint64) (map[uint64]bool, error) {
+	isCredited := map[uint64]bool{}
+	for some := range slices.Chunk(numbers, numbersPerQuestion) {
+		answers, err := l.HasCredited(ctx, some...)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(isCredited, answers)
 	}
 	return isCredited, nil
 }

@@ -1,12 +1,14 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -19,11 +21,60 @@ type Debt struct {
 	Waits  string       `json:"waits"` // for what
 }
 
-const waitsForCredit, waitsForBatch = "finality and the ledger's credit", "a batch"
+const (
+	kindDeposit, kindReturn, kindRefund, kindWithdrawal = "deposit", "return", "refund", "withdrawal"
+
+	waitsForCredit, waitsForBatch = "finality and the ledger's credit", "a batch"
+	waitsForVoid                  = "an order that voids the given-up withdrawal of its number"
+	waitsForGiveBack              = "its return to the account, since the contract closed its number before a rollback"
+)
 
 // Owed lists all that has left one side of the bridge and has not reached the other, as of a view.
 // Credits and receipts are proved. That there are no more of them is the validators' word.
 func Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error) {
+	r, err := Reckon(ctx, ledger, v)
+	if err != nil {
+		return nil, err
+	}
+	return r.Owed(ctx, ledger, v)
+}
+
+// Owed is the function of that name, for the view that r is of.
+func (r *Reckoning) Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error) {
+	debts, err := onItsWay(ctx, ledger, v, false)
+	debts = r.withoutGivenUp(debts)
+	for _, s := range r.strays {
+		if w := s.successor; w != nil && s.State == contract.Queued {
+			debts = append(debts, Debt{kindWithdrawal, s.Number, w.Account, w.Amount, waitsForVoid})
+		}
+	}
+	for _, s := range r.displaced {
+		debts = append(debts, Debt{kindWithdrawal, s.Number, s.successor.Account, s.successor.Amount, waitsForGiveBack})
+	}
+	return debts, err
+}
+
+// withoutGivenUp drops the queued withdrawals that were given up, and the returns that are not known to be owed. r may be nil.
+func (r *Reckoning) withoutGivenUp(debts []Debt) []Debt {
+	return slices.DeleteFunc(debts, func(d Debt) bool {
+		return d.Kind == kindReturn && !r.isDue(d.Number) || d.Kind == kindWithdrawal && r.isQueuedStray(d.Number)
+	})
+}
+
+func (r *Reckoning) isQueuedStray(number uint64) bool {
+	if r == nil {
+		return false
+	}
+	i, isFound := slices.BinarySearchFunc(r.strays, number, func(s stray, number uint64) int { return cmp.Compare(s.Number, number) })
+	return isFound && r.strays[i].State == contract.Queued
+}
+
+// OwedInHalt is as much of Owed as a halted ledger shows. It may lack the last withdrawals, and list what a restart will give up.
+func OwedInHalt(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error) {
+	return onItsWay(ctx, ledger, v, true)
+}
+
+func onItsWay(ctx context.Context, ledger *Ledger, v *contract.View, isHalted bool) ([]Debt, error) {
 	list, err := v.Deposits(ctx, v.LastSettled, v.LastDeposit)
 	if err != nil {
 		return nil, err
@@ -40,7 +91,7 @@ func Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error)
 	var unbatched []contract.Withdrawal
 	for {
 		list, err := ledger.Withdrawals(ctx, v.LastWithdrawal+uint64(len(unbatched)))
-		if err != nil {
+		if isEnd := isHalted && refusal.CodeOf(err) == refusal.CatchingUp; err != nil && !isEnd {
 			return nil, err
 		} else if len(list) == 0 {
 			return debtsOf(ctx, v, held.where(everyDeposit), unpaid, unbatched)
@@ -85,29 +136,29 @@ func debtsOf(ctx context.Context, v *contract.View, deposits []deposit, unpaid [
 		if d.Number <= v.LastSettled || d.Number > v.LastDeposit || d.credit != nil && !d.refunded() {
 			continue
 		}
-		debt := Debt{"deposit", d.Number, d.Account, d.Amount, waitsForCredit}
+		debt := Debt{kindDeposit, d.Number, d.Account, d.Amount, waitsForCredit}
 		if d.refunded() {
 			debt.Waits, waiting = waitsForBatch, append(waiting, d.Number)
 		}
-		if d.Sender == (unit.Address{}) {
-			debt.Kind = "return"
+		if d.IsReturn() {
+			debt.Kind = kindReturn
 		} else if d.refunded() {
-			debt.Kind, debt.Owner = "refund", d.Sender
+			debt.Kind, debt.Owner = kindRefund, d.Sender
 		}
 		debts = append(debts, debt)
 	}
 	for _, p := range unpaid {
-		debt := Debt{"withdrawal", p.Number, p.Account, p.Amount, WaitOf(v, p)}
+		debt := Debt{kindWithdrawal, p.Number, p.Account, p.Amount, WaitOf(v, p)}
 		if v.IsRefund(p.Number) && p.To == (unit.Address{}) {
-			debt.Kind = "return"
+			debt.Kind = kindReturn
 		} else if v.IsRefund(p.Number) {
-			debt.Kind, debt.Owner = "refund", p.To
+			debt.Kind, debt.Owner = kindRefund, p.To
 		}
 		debts = append(debts, debt)
 	}
 	for i, w := range unbatched {
 		number := v.LastWithdrawal + uint64(i) + 1
-		debts, waiting = append(debts, Debt{"withdrawal", number, w.Account, w.Amount, waitsForBatch}), append(waiting, number)
+		debts, waiting = append(debts, Debt{kindWithdrawal, number, w.Account, w.Amount, waitsForBatch}), append(waiting, number)
 	}
 	// An order may have voided back past payments that were made.
 	payments, err := v.Payments(ctx, waiting)
@@ -127,7 +178,9 @@ func WaitOf(v *contract.View, p contract.Payment) string {
 		return "the dispute period, which ends at " + p.Due.UTC().Format(time.DateTime) + " UTC"
 	case p.To == unit.Address{} && v.IsRefund(p.Number):
 		return "its account to be opened again, by any deposit"
-	case p.Amount > v.Room && (p.Amount <= v.Cap || v.IsRefund(p.Number)):
+	case p.Amount > v.Cap && v.IsRefund(p.Number):
+		return "the custodians to raise the cap, which is below its amount"
+	case p.Amount > v.Room && p.Amount <= v.Cap:
 		return "room under the cap"
 	case p.Amount > v.Balance:
 		return "the contract to hold enough"

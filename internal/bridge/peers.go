@@ -29,6 +29,7 @@ const (
 	signPath   = "/sign"
 
 	peerTimeout     = 3 * time.Second
+	signingPatience = peerTimeout / 2
 	maxRequestBytes = 16 << 10
 	maxAnswerBytes  = 128 << 10
 	// Each address may ask this often, and this many addresses are remembered.
@@ -51,32 +52,30 @@ type attestations struct {
 	Attestations []attestation `json:"attestations"`
 }
 
-// attest signs the final deposits that have these numbers.
+// attest signs the final deposits that have these numbers. It leaves out what the key has not signed in time, for a later request.
 func (p *program) attest(numbers []uint64) (attestations, error) {
 	repeats := len(slices.Compact(slices.Sorted(slices.Values(numbers)))) < len(numbers)
 	if repeats || len(numbers) > depositsPerRound+1 || p.chain.Load() == nil {
 		return attestations{}, errNotProved
 	}
-	answer := attestations{keyfile.KeyOf(p.Key), make([]attestation, len(numbers))}
+	credits, refunds := make([]*deed, len(numbers)), make([]*deed, len(numbers))
 	for i, number := range numbers {
 		d, _ := p.deposits.get(number)
 		if number == p.terms.DepositBase {
 			d = p.opening()
 		}
-		sign := func(to unit.Address) []byte {
-			sig, err := keyfile.Sign(p.Key, p.depositMessage(&d, to))
-			if err != nil {
-				p.Log.Error("attesting a deposit", "number", number, "err", err)
-				return nil
-			}
-			return sig[:]
-		}
 		if d.clearance == cleared {
-			answer.Attestations[i].Credit = sign(d.Account)
+			credits[i] = p.notary.ask(p.depositMessage(&d, d.Account))
 		}
 		if d.refused {
-			answer.Attestations[i].Refund = sign(RefundAccount)
+			refunds[i] = p.notary.ask(p.depositMessage(&d, RefundAccount))
 		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), signingPatience)
+	defer cancel()
+	answer := attestations{Key: keyfile.KeyOf(p.Key)}
+	for i := range numbers {
+		answer.Attestations = append(answer.Attestations, attestation{credits[i].await(ctx), refunds[i].await(ctx)})
 	}
 	return answer, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // receipts are the proved withdrawals that are not yet paid for good, by number.
@@ -19,6 +20,7 @@ type receipts struct {
 
 type receipt struct {
 	contract.Withdrawal
+	height   unit.Height
 	provedAt time.Time
 	// awaitsReading holds until the contract's backing has been read since the proof. No batch has the withdrawal until then,
 	// or a thief who credits himself, withdraws, and at once silences the ledger would be paid unseen.
@@ -33,13 +35,13 @@ func (r *receipts) get(number uint64) (receipt, bool) {
 	return w, ok
 }
 
-func (r *receipts) put(number uint64, w contract.Withdrawal) {
+func (r *receipts) put(number uint64, w contract.Withdrawal, height unit.Height) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.proved == nil {
 		r.proved = map[uint64]receipt{}
 	}
-	r.proved[number] = receipt{Withdrawal: w, provedAt: time.Now(), awaitsReading: true}
+	r.proved[number] = receipt{Withdrawal: w, height: height, provedAt: time.Now(), awaitsReading: true}
 }
 
 // noteReading takes the time at which a reading of the backing began.
@@ -90,6 +92,15 @@ func (r *receipts) forget(s *chainState) {
 	})
 }
 
+// forgetAbove drops those of later blocks, and reports how many there were.
+func (r *receipts) forgetAbove(height unit.Height) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := len(r.proved)
+	maps.DeleteFunc(r.proved, func(_ uint64, w receipt) bool { return w.height > height })
+	return before - len(r.proved)
+}
+
 // posted is the last withdrawal that batches hold whichever way the chain goes. A void can put latest below final.
 func (s *chainState) posted() uint64 {
 	return min(cmp.Or(s.final, s.latest).LastWithdrawal, s.latest.LastWithdrawal)
@@ -110,11 +121,11 @@ func (p *program) followReceipts(ctx context.Context) error {
 	if known := len(p.receipts.runFrom(s.posted(), maxReceipts)); known < maxReceipts {
 		proved, err = p.ledger.Withdrawals(ctx, s.posted()+uint64(known))
 	}
-	if err := p.acceptTimeline(ctx, s); err != nil { // after the proofs, which may be the first of a new timeline
+	if err := p.followTimeline(ctx); err != nil { // after the proofs, which may be the first of a new timeline
 		return err
 	}
 	for _, w := range proved {
-		p.receipts.put(w.Number, inBatch(w))
+		p.receipts.put(w.Number, inBatch(w), w.Height)
 	}
 	return err
 }
@@ -164,7 +175,7 @@ func (p *program) proveUnpaid(ctx context.Context, prove prover, s *chainState) 
 			numbers = append(numbers, payment.Number)
 		}
 	}
-	return proveInOrder(ctx, prove, numbers, func(w client.Withdrawal) { p.receipts.put(w.Number, inBatch(w)) })
+	return proveInOrder(ctx, prove, numbers, func(w client.Withdrawal) { p.receipts.put(w.Number, inBatch(w), w.Height) })
 }
 
 func (p *program) proveInHaste(ctx context.Context, number uint64) (client.Withdrawal, error) {

@@ -35,7 +35,7 @@ func (p *program) isCrowdedOut(number uint64, err error, now time.Time) bool {
 	if code := lastRefusal(err); code != refusal.RateLimited && code != refusal.Overloaded {
 		return false
 	}
-	if len(p.deposits.where(func(d *deposit) bool { return d.Number > number && d.credit != nil })) == 0 {
+	if len(p.deposits.where(func(d *deposit) bool { return d.Number > number && d.credit != nil && !isGiveBack(d.Number) })) == 0 {
 		return false
 	}
 	var waited time.Duration

@@ -30,7 +30,7 @@ func TestAStrangersBatchDoesNotPutOffTheCustodians(t *testing.T) {
 
 func TestNoBatchIsSignedThatLeavesOutWhatHasLongWaited(t *testing.T) {
 	p, _ := withWaitingWithdrawals()
-	p.receipts.put(4, contract.Withdrawal{Amount: 1})
+	p.receipts.put(4, contract.Withdrawal{Amount: 1}, 1)
 	for s, want := range map[span]error{{Withdrawals: 1}: errTooShort, {LastWithdrawal: 3, Withdrawals: 1}: errTooShort, {Withdrawals: 3}: nil} {
 		_, err := p.sign(s)
 		require.Equal(t, want, err, s)
@@ -43,7 +43,7 @@ func TestTheBatchOfAProgramWhoseReadingsAreSlowIsSignedForAWhile(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			p, _ := withWaitingWithdrawals()
 			p.Turn.Duration = 100 * time.Millisecond
-			p.receipts.put(4, contract.Withdrawal{Amount: 1})
+			p.receipts.put(4, contract.Withdrawal{Amount: 1}, 1)
 			time.Sleep(time.Millisecond)
 			began := time.Now()
 			time.Sleep(ownReading)

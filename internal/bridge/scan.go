@@ -24,23 +24,35 @@ type scan struct{ low, high unit.Height } // it has read from low up to but not 
 
 // step reads some more blocks, and reports whether any are left.
 func (s *scan) step(ctx context.Context, l *Ledger, lastBatch time.Time, found func(Credit)) (bool, error) {
-	head, err := l.LastBlock(ctx)
+	head, err := l.lastHeight(ctx)
 	if err != nil {
 		return false, err
 	}
 	if s.high == 0 {
-		start, err := l.heightAt(ctx, lastBatch, head.Height)
+		start, err := l.heightAt(ctx, lastBatch, head)
 		if err != nil {
 			return false, err
 		}
 		s.low, s.high = start, start
 	}
-	next := scan{s.low - min(s.low-1, blocksPerStep), min(s.high+blocksPerStep, head.Height+1)}
+	next := scan{s.low - min(s.low-1, blocksPerStep), min(s.high+blocksPerStep, head+1)}
 	if err := errors.Join(l.creditsBetween(ctx, s.high, next.high, found), l.creditsBetween(ctx, next.low, s.low, found)); err != nil {
 		return false, err
 	}
 	*s = next
-	return s.low > 1 || s.high <= head.Height, nil
+	return s.low > 1 || s.high <= head, nil
+}
+
+// lastHeight is only one validator's word if none votes, as when all wait for a go-ahead. Each block that is read proves itself.
+func (l *Ledger) lastHeight(ctx context.Context) (unit.Height, error) {
+	if head, err := l.LastBlock(ctx); err == nil {
+		return head.Height, nil
+	}
+	status, err := l.Status(ctx)
+	if err == nil && status.Height == 0 {
+		err = errors.New("the validator has no block yet")
+	}
+	return unit.Height(status.GetHeight()), err
 }
 
 // heightAt is that of the first block which is kept and not older than a time, or else the head's.
@@ -88,15 +100,20 @@ func (l *Ledger) creditedAmong(ctx context.Context, list []deposit) ([]uint64, e
 // findOldCredits scans while a deposit is credited, and no history says where.
 func (p *program) findOldCredits(ctx context.Context) error {
 	s := p.chain.Load()
-	lost, err := p.ledger.creditedAmong(ctx, p.deposits.where(func(d *deposit) bool {
-		return p.mayBeCredited(d) && time.Since(d.seen) > turnsBeforeScan*p.Turn.Duration
-	}))
-	if err != nil || s == nil {
-		return err
-	}
-	if len(lost) == 0 {
-		p.scan = scan{}
+	if s == nil {
 		return nil
+	}
+	isSettled := func(d deposit) bool { return d.Number <= s.latest.LastSettled }
+	sought := p.deposits.where(func(d *deposit) bool {
+		return p.mayBeCredited(d) && (!d.isHeld() || isSettled(*d)) && time.Since(d.seen) > turnsBeforeScan*p.Turn.Duration
+	})
+	lost, err := p.ledger.creditedAmong(ctx, sought)
+	// In a halt the validators serve only blocks. A batch that has settled a deposit is then reason enough to look.
+	if mustLook := len(lost) > 0 || err != nil && slices.ContainsFunc(sought, isSettled); !mustLook {
+		if err == nil {
+			p.scan = scan{}
+		}
+		return err
 	}
 	hasMore, err := p.scan.step(ctx, p.ledger, s.latest.PostedAt, p.deposits.credited)
 	if err == nil && !hasMore {

@@ -32,8 +32,7 @@ type Settings struct {
 	BatchEvery config.Duration `toml:"batch_every"`
 	// Unbacked is how much of the ledger's money is known to have no tokens behind it. Any more locks the contract.
 	Unbacked unit.Micros `toml:"unbacked"`
-	// Timeline, if set, is one on which the custodian has the program pay, though the restart that began it may have given up
-	// withdrawals that the contract has taken.
+	// Timeline, if set, is the last whose displaced withdrawals the custodians pay by hand. The program does not give those back.
 	Timeline timeline.ID       `toml:"timeline,omitzero"`
 	EVM      contract.Contract `toml:"evm"`
 }

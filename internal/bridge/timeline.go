@@ -1,57 +1,185 @@
 package bridge
 
-// A restart of the ledger may give up withdrawals that the contract has taken, and their numbers are then used again. So
-// the program pays on a timeline only once it has accepted that. One that has lost its file has accepted none.
+// This file keeps the program on the ledger's newest timeline, and has it act on what a restart has left to put right.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const acceptedFile = "timeline.json"
+const (
+	// placeFile has the first block that the program proved of its newest timeline, so that no liar can lead it back after a start.
+	placeFile = "place.json"
+	// byHandFile has the timelines that release 0.3.0 accepted. It left it to the custodians to pay what those displaced.
+	byHandFile = "timeline.json"
+)
 
-// loadAccepted leaves the timeline of the genesis if there is no file that can be read.
-func (p *program) loadAccepted() {
-	var saved timeline.List
-	if text, err := os.ReadFile(filepath.Join(p.Folder, acceptedFile)); p.Folder != "" && err == nil && json.Unmarshal(text, &saved) == nil {
-		p.accepted = saved
+// loadTimelines does without any file that cannot be read.
+func (p *program) loadTimelines() {
+	p.byHand = readSaved[timeline.List](p.Folder, byHandFile)
+	place := readSaved[timeline.Place](p.Folder, placeFile)
+	if place.Height == 0 {
+		place.Timelines = p.byHand
 	}
+	p.place.Store(&place)
 }
 
-// acceptTimeline fails unless the ledger's timeline has kept every withdrawal that the contract has taken, or the settings name it.
-func (p *program) acceptTimeline(ctx context.Context, s *chainState) error {
+func readSaved[T any](folder, name string) (none T) {
+	var saved T
+	if text, err := os.ReadFile(filepath.Join(folder, name)); folder == "" || err != nil || json.Unmarshal(text, &saved) != nil {
+		return none
+	}
+	return saved
+}
+
+// followTimeline fails if the blocks that have been proved may be given up.
+func (p *program) followTimeline(ctx context.Context) error {
 	verifier := p.ledger.config.Verifier
 	if time.Since(verifier.Place().Time.Clock()) > freshHead {
 		_, _ = p.ledger.LastBlock(ctx) // A liar may so far have shown only given-up blocks. A halt stops no payment.
 	}
-	present := verifier.Place()
-	if err := verifier.RolledBack(); err != nil || present.Timelines.Newest() == p.accepted.Newest() {
+	present, saved := verifier.Place(), *p.place.Load()
+	if err := cmp.Or(verifier.RolledBack(), checkPlace(present, saved)); err != nil || present.Timelines.Newest() == saved.Timelines.Newest() {
 		return err
 	}
-	if present.Timelines.Last().Began < p.accepted.Last().Began {
-		return fmt.Errorf("no validator has shown a block of the timeline in %s", acceptedFile)
-	}
-	id, kept := present.Timelines.Newest(), present.Timelines.SharedWith(p.accepted)
-	if last := s.latest.LastWithdrawal; last > 0 && p.Timeline != id {
-		if w, err := p.ledger.Withdrawal(ctx, last); err != nil || w.Height > kept {
-			return fmt.Errorf("the ledger has been restarted, and withdrawal %d, which the contract has taken, is not proved to be in a block up to %d. "+
-				"No more are paid until bridge.toml has timeline = '%v': see docs/operating/runbook.md", last, kept, id)
-		}
-	}
+	p.place.Store(&present)
+	p.Log.Warn("the ledger has been restarted", "timeline", present.Timelines.Newest(), "blocks_kept", present.Timelines.Last().Kept)
 	if p.Folder != "" {
-		text, _ := json.Marshal(present.Timelines) // numbers and bytes always marshal
-		if err := durable.WriteFile(filepath.Join(p.Folder, acceptedFile), text, 0o644); err != nil {
-			return err
+		text, _ := json.Marshal(present) // numbers and bytes always marshal
+		if err := durable.WriteFile(filepath.Join(p.Folder, placeFile), text, 0o644); err != nil {
+			p.Log.Warn("the timeline could not be saved", "error", err)
 		}
 	}
-	p.Log.Warn("the ledger has been restarted: going on", "timeline", id, "blocks_kept", kept)
-	p.accepted = present.Timelines
+	return nil
+}
+
+// checkPlace fails unless the chain has gone on from the saved place to the present one.
+func checkPlace(present, saved timeline.Place) error {
+	var isOnward bool
+	switch timeline.Compare(saved, present) {
+	case timeline.Same:
+		isOnward = true
+	case timeline.Before: // A place with no block is before all, so its timelines decide.
+		isOnward = present.Timelines.Last().Began >= saved.Timelines.Last().Began
+	case timeline.After: // The validators that answer are behind, or have been restored and wait for a restart.
+		isOnward = present.Timelines.Newest() == saved.Timelines.Newest()
+	case timeline.Forked:
+		isOnward = present.GivesUp(saved)
+	case timeline.Unknown: // So many restarts lie between that the header lists none that reaches back. Dates still tell.
+		isOnward = present.Follows(saved)
+	}
+	if !isOnward {
+		return errors.New("no validator has shown a block of the newest timeline that this program has seen")
+	}
+	return nil
+}
+
+// watchRestores drops the receipts whose blocks the validators of a halted ledger have lost. No timeline shows that until the chain
+// has been restarted, which may take hours. The program then pays none of them, and the guard locks before any that is queued falls due.
+// A receipt that any validator still has is proved again.
+func (p *program) watchRestores(ctx context.Context) error {
+	if time.Since(p.ledger.config.Verifier.Place().Time.Clock()) <= freshHead {
+		return nil
+	}
+	heights, _ := poll(p.validators, len(p.validators), func(validator *Ledger) (unit.Height, error) {
+		status, err := validator.Status(ctx)
+		return unit.Height(status.GetHeight()), err
+	})
+	if 2*len(heights) <= len(p.validators) { // So few may all be liars.
+		return nil
+	}
+	if dropped := p.receipts.forgetAbove(slices.Max(heights)); dropped > 0 {
+		p.Log.Error("the validators that answer have lost the blocks of some withdrawals, so those count as unproved", "withdrawals", dropped, "height", slices.Max(heights))
+	}
+	return nil
+}
+
+// reckon renews the reckoning, and takes up the withdrawals that are to be given back.
+func (p *program) reckon(ctx context.Context) error {
+	s := p.chain.Load()
+	if s == nil {
+		return nil
+	}
+	present, err := p.ledger.confirmedPlace(ctx)
+	if err = cmp.Or(err, checkPlace(present, *p.place.Load())); err != nil {
+		return err
+	}
+	r, err := p.reckoner.reckon(ctx, p.ledger, present, s.latest, cmp.Or(s.final, s.latest))
+	if err != nil {
+		return err
+	}
+	last := cmp.Or(p.reckoning.Swap(r), new(Reckoning))
+	var lost float64
+	for _, loss := range r.Losses {
+		if lost += dollars(loss.Amount); !slices.Contains(last.Losses, loss) {
+			p.Log.Error("a rollback has left an account money that it has had already", "kind", loss.Kind, "number", loss.Number, "account", loss.Account, "usd", loss.Amount)
+		}
+	}
+	p.metrics.lost.Set(lost)
+	if s.final == nil {
+		return nil
+	}
+	return p.takeUpGiveBacks(ctx, s.final, r.displaced, p.byHandBelow(present.Timelines))
+}
+
+// takeUpGiveBacks makes a deposit of each displaced withdrawal from some height on, once the contract has closed its number for good.
+func (p *program) takeUpGiveBacks(ctx context.Context, final *contract.View, displaced []stray, from unit.Height) error {
+	var numbers []uint64
+	for _, s := range displaced {
+		numbers = append(numbers, s.Number)
+	}
+	payments, err := final.Payments(ctx, numbers)
+	if err != nil {
+		return fmt.Errorf("reading the payments that have displaced withdrawals: %w", err)
+	}
+	done := map[uint64]bool{}
+	for _, d := range p.deposits.where(func(d *deposit) bool { return isGiveBack(d.Number) }) {
+		done[d.Number] = true
+	}
+	for i, s := range displaced {
+		if w := s.successor; payments[i].IsClosed() && !Pays(payments[i], *w) && w.Height >= from {
+			d := giveBackOf(w)
+			if !done[d.Number] {
+				p.Log.Warn("the contract has closed a withdrawal's number for one that was given up, so it goes back to its account", "number", w.Number, "deposit", d.Number)
+			}
+			delete(done, d.Number)
+			p.deposits.add([]contract.Deposit{d}, true)
+		}
+	}
+	p.deposits.forget(done)
+	return nil
+}
+
+// byHandBelow is the height below which the custodians pay displaced withdrawals themselves.
+func (p *program) byHandBelow(timelines timeline.List) (height unit.Height) {
+	for i, restart := range timelines.Starts {
+		if restart.ID != p.Timeline && !slices.Contains(p.byHand.Starts, restart) {
+			continue
+		}
+		if height = math.MaxUint64; i+1 < len(timelines.Starts) {
+			height = timelines.Starts[i+1].Kept
+		}
+	}
+	return height
+}
+
+// presentReckoning is nil unless there is one of the timeline that the ledger is on.
+func (p *program) presentReckoning() *Reckoning {
+	if r := p.reckoning.Load(); r != nil && r.timeline == p.ledger.config.Verifier.Place().Timelines.Newest() {
+		return r
+	}
 	return nil
 }

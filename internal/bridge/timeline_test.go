@@ -76,22 +76,50 @@ func wouldPay(t *testing.T, c Custodian, taken uint64, nodes ...timelineNode) bo
 	p, state := &program{Custodian: c, ledger: ledger}, &chainState{latest: new(contract.View)}
 	state.latest.LastWithdrawal = taken
 	p.chain.Store(state)
-	p.loadAccepted()
+	p.loadTimelines()
 	t.Log(p.followReceipts(t.Context()))
 	return len(p.receipts.runFrom(taken, 1)) == 1
 }
 
-func TestTheBridgePaysOnATimelineOnlyIfItKeptWhatTheContractHasTaken(t *testing.T) {
+func TestTheBridgeGoesOnWithARestartedLedgerAndIsNeverLedBack(t *testing.T) {
 	restarted, givenUp := newTimelineNode(4, restartedAt15), newTimelineNode(3, timeline.List{})
 	require.True(t, wouldPay(t, Custodian{}, 2, givenUp), "before any restart")
-	require.False(t, wouldPay(t, Custodian{Folder: t.TempDir()}, 2, restarted), "the contract took a withdrawal 2 that was given up")
-	require.True(t, wouldPay(t, Custodian{Settings: Settings{Timeline: restartedAt15.Newest()}}, 2, restarted), "its custodian has looked")
+	require.True(t, wouldPay(t, Custodian{Folder: t.TempDir()}, 3, restarted), "others have paid on that timeline before it came")
+	require.True(t, wouldPay(t, Custodian{Folder: filepath.Join(t.TempDir(), "missing")}, 1, restarted), "it cannot write to its folder")
 
 	c := Custodian{Folder: t.TempDir()}
 	require.True(t, wouldPay(t, c, 1, restarted))
-	require.True(t, wouldPay(t, c, 3, restarted), "it has accepted that timeline")
+	require.True(t, wouldPay(t, c, 3, restarted), "it has seen that timeline")
 	require.False(t, wouldPay(t, c, 1, givenUp), "a liar has led it back")
 	require.False(t, wouldPay(t, Custodian{}, 1, givenUp, restarted), "a liar has given it a given-up receipt before any other answered")
+}
+
+func TestEachRelationToTheSavedPlaceHasItsAnswer(t *testing.T) {
+	began := restartedAt15.Last().Began
+	later := timeline.Start{Kept: 12, ID: timeline.ID{8}, Began: began + 100*unit.Second}
+	unreaching := later
+	unreaching.Kept = 50
+	place := func(height unit.Height, date unit.Time, count uint32, starts ...timeline.Start) timeline.Place {
+		return timeline.Place{Height: height, Hash: unit.Hash{1}, Time: date, Timelines: timeline.List{Count: count, Starts: starts}}
+	}
+	saved := place(20, began, 1, restartedAt15.Last())
+	for _, c := range []struct {
+		present  timeline.Place
+		relation timeline.Relation
+		isOnward bool
+	}{
+		{saved, timeline.Same, true},
+		{place(30, began+1, 1, restartedAt15.Last()), timeline.Before, true},
+		{place(19, began, 1, restartedAt15.Last()), timeline.After, true},
+		{place(10, began-1, 0), timeline.After, false},
+		{place(30, later.Began, 1, later), timeline.Forked, true},
+		{place(18, began-1, 0), timeline.Forked, false},
+		{place(60, later.Began, 30, unreaching), timeline.Unknown, true},
+		{timeline.Place{Height: 30}, timeline.Unknown, false},
+	} {
+		require.Equal(t, c.relation, timeline.Compare(saved, c.present), "%+v", c.present)
+		require.Equal(t, c.isOnward, checkPlace(c.present, saved) == nil, "%+v", c.present)
+	}
 }
 
 // A rollingNode is a timelineNode whose operators restart the chain.
@@ -119,6 +147,7 @@ func TestTheBridgeHearsOfARollbackThoughNobodyWithdrawsAfterIt(t *testing.T) {
 	defer ledger.Close()
 	p := &program{Custodian: Custodian{Log: slog.New(slog.DiscardHandler)}, ledger: ledger}
 	p.chain.Store(&chainState{latest: new(contract.View)})
+	p.loadTimelines()
 	t.Log(p.followReceipts(t.Context()))
 	require.Len(t, p.receipts.runFrom(0, maxReceipts), 3)
 
@@ -130,6 +159,16 @@ func TestTheBridgeKnowsTheTimelineThatRelease030Accepted(t *testing.T) {
 	const saved = `{"count":1,"starts":[{"kept":15,"kept_hash":[0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0],"id":"0700000000000000","began":1735689700000000}]}`
 	p := &program{Custodian: Custodian{Folder: t.TempDir()}}
 	require.NoError(t, os.WriteFile(filepath.Join(p.Folder, "timeline.json"), []byte(saved), 0o644))
-	p.loadAccepted()
-	require.Equal(t, restartedAt15, p.accepted)
+	p.loadTimelines()
+	require.Equal(t, restartedAt15, p.place.Load().Timelines)
+	require.False(t, wouldPay(t, p.Custodian, 1, newTimelineNode(3, timeline.List{})), "a liar has led it back")
+
+	// What that timeline displaced has been paid by hand, and must not be given back too.
+	next := timeline.List{Count: 2, Starts: []timeline.Start{restartedAt15.Last(), {Kept: 40, ID: timeline.ID{8}}}}
+	require.Greater(t, p.byHandBelow(restartedAt15), unit.Height(1<<60))
+	require.EqualValues(t, 40, p.byHandBelow(next))
+	p = new(program)
+	require.Zero(t, p.byHandBelow(next))
+	p.Timeline = restartedAt15.Newest()
+	require.EqualValues(t, 40, p.byHandBelow(next))
 }

@@ -1,6 +1,8 @@
 package bridge
 
-// This file keeps a deposit from going to the key of an API wallet. The ledger would credit one that has never been used, since a
+// This file decides what may be attested of a deposit. The contract is asked first, since it never goes back.
+//
+// No deposit may go to the key of an API wallet. The ledger would credit one that has never been used, since a
 // stranger may have approved a newcomer's address. Only the bridge knows the payer, and only the key knows which it is.
 // So the deposit is held until the key has freed itself. A validator's word will do, since a threshold must each have it.
 
@@ -12,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A clearance is what a custodian may attest of a deposit, by what it last heard of the payee.
@@ -58,18 +60,42 @@ func (p *program) vet(ctx context.Context, protocol genesis.Protocol) error {
 
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
+	due = due[:min(len(due), vetsPerStep)]
+	refunds, err := s.latest.Payments(ctx, depositNumbers(due))
+	if err != nil {
+		return err
+	}
+	reckoning := p.presentReckoning()
 	var asking errgroup.Group
 	asking.SetLimit(vetsAtOnce)
-	for _, d := range due[:min(len(due), vetsPerStep)] {
-		asking.Go(func() error {
-			c, err := p.ledger.clearanceOf(ctx, &d, protocol)
-			if err == nil {
+	for i, d := range due {
+		asking.Go(func() (err error) {
+			c, isDecided := clearanceByContract(d.Deposit, refunds[i], reckoning)
+			if !isDecided {
+				c, err = p.ledger.clearanceOf(ctx, &d, protocol)
+			}
+			if err == nil && c != unvetted {
 				p.deposits.edit(d.Number, func(d *deposit) { d.takeClearance(c, s.latest.Time(), d.Number < lastRefund) })
 			}
 			return err
 		})
 	}
 	return asking.Wait()
+}
+
+// clearanceByContract decides what the ledger cannot, since a rollback may have made it forget. The reckoning may be nil.
+func clearanceByContract(d contract.Deposit, refund contract.Payment, r *Reckoning) (_ clearance, isDecided bool) {
+	switch {
+	case refund.State != contract.None:
+		return turnedBack, true
+	case !d.IsReturn():
+		return unvetted, false
+	case isGiveBack(d.Number), r.isDue(d.Number):
+		return cleared, true
+	case r != nil && r.orphans[d.Number]:
+		return turnedBack, true
+	}
+	return unvetted, true // The next reckoning will tell.
 }
 
 // takeClearance notes what a look at the payee has found, at some time of the EVM chain.
@@ -88,7 +114,7 @@ func (d *deposit) takeClearance(c clearance, now time.Time, holdsUpRefund bool) 
 }
 
 func (l *Ledger) clearanceOf(ctx context.Context, d *deposit, protocol genesis.Protocol) (clearance, error) {
-	if d.Sender == d.Account || d.Sender == (unit.Address{}) { // The payer has the key, or the money is a payment that returns.
+	if d.Sender == d.Account { // The payer has the key.
 		return cleared, nil
 	}
 	if protocol < genesis.Protocol4 {

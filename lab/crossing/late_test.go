@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -78,8 +80,8 @@ func TestARefundThatAFinalBatchLeftOutIsMade(t *testing.T) {
 	r.halyard(4, "its 5 USD went back", "bridge follow %d", contract.MinDepositBase+1)
 }
 
-func TestAValidatorThatHidesARefusedDepositDoesNotHideItsMissingRefund(t *testing.T) {
-	r := newLoneRig(t)
+// leaveOutARefund has a final, forged batch settle a refused deposit with no refund, while no program runs.
+func (r *rig) leaveOutARefund() {
 	r.setBlockClock(0)
 	r.install(0)
 	r.send(r.wallet, r.view().Approve(plenty))
@@ -87,8 +89,28 @@ func TestAValidatorThatHidesARefusedDepositDoesNotHideItsMissingRefund(t *testin
 	r.await("the refund's batch", func() bool { return r.view().QueueLength == 1 })
 	r.programs[0].kill()
 	r.govern(func(o *contract.Order) { o.KeepSettled = r.view().DepositBase })
-	must(t, r.forge("founder", nil, []bool{false}))
+	must(r.T, r.forge("founder", nil, []bool{false}))
 	r.awaitFinal("the forged batch", func(v *contract.View) bool { return v.Era > 0 && v.LastSettled > v.DepositBase })
+}
+
+func TestARefundThatWasLeftOutIsFoundThoughNoHistoryHasIt(t *testing.T) {
+	if os.Getenv("HALYARD_CONTRACTS") != "" && knownbug.Open(t, 3928, "the refund that was left out has not been found") {
+		return
+	}
+	r := newLoneRig(t)
+	r.leaveOutARefund()
+	r.settings[0].Validators = []string{r.withHistory()}
+	r.install(0)
+	r.awaitSteps()
+	r.awaitSteps()
+	if !r.view().Locked {
+		t.Error("the refund that was left out has not been found")
+	}
+}
+
+func TestAValidatorThatHidesARefusedDepositDoesNotHideItsMissingRefund(t *testing.T) {
+	r := newLoneRig(t)
+	r.leaveOutARefund()
 	r.settings[0].Validators = []string{r.withHistory(), r.endpoints[0]}
 	r.install(0)
 	r.awaitLock()

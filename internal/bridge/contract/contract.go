@@ -106,6 +106,9 @@ type Deposit struct {
 	Sender  unit.Address
 }
 
+// IsReturn reports whether d is a payment that could not be made.
+func (d Deposit) IsReturn() bool { return d.Sender == unit.Address{} }
+
 // Deposits reads those after one number, up to another, which must not be above LastDeposit.
 func (v *View) Deposits(ctx context.Context, after, last uint64) ([]Deposit, error) {
 	list, err := readRange(ctx, v, "deposits(uint64,uint64)", after+1, last+1, func(r *evm.Reader) Deposit {

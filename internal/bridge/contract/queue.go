@@ -29,6 +29,30 @@ func (v *View) Skim(ctx context.Context, b Bookmark) (Bookmark, error) {
 	return b, nil
 }
 
+// Walk visits the payments of the queue from a place on. It returns how far it has come, even with an error.
+func (v *View) Walk(ctx context.Context, place uint64, visit func(Payment)) (uint64, error) {
+	for place < v.QueueLength {
+		end := min(place+page, v.QueueLength)
+		numbers, err := v.queue(ctx, place, end)
+		if err != nil {
+			return place, err
+		}
+		payments, err := v.Payments(ctx, numbers)
+		if err != nil {
+			return place, err
+		}
+		for _, p := range payments {
+			visit(p)
+		}
+		place = end
+	}
+	return place, nil
+}
+
+func (v *View) queue(ctx context.Context, first, end uint64) ([]uint64, error) {
+	return readRange(ctx, v, "queue(uint256,uint256)", first, end, (*evm.Reader).Uint)
+}
+
 // DropClosed is a bookmark without the payments that have been closed since they were read.
 func (v *View) DropClosed(ctx context.Context, b Bookmark) (Bookmark, error) {
 	open, err := v.open(ctx, b, b.length)
@@ -49,7 +73,7 @@ func (v *View) Unpaid(ctx context.Context, b Bookmark) ([]Payment, error) {
 
 // open lists the payments that are not closed, among a bookmark's and those after it up to a place in the queue.
 func (v *View) open(ctx context.Context, b Bookmark, end uint64) ([]Payment, error) {
-	numbers, err := readRange(ctx, v, "queue(uint256,uint256)", b.length, end, (*evm.Reader).Uint)
+	numbers, err := v.queue(ctx, b.length, end)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -318,7 +319,14 @@ func listOwed(ctx context.Context, c *crossing, args []string) (err error) {
 			return err
 		}
 	}
-	all, err := bridge.Owed(ctx, c.ledger, c.view)
+	var all []bridge.Debt
+	reckoning, err := bridge.Reckon(ctx, c.ledger, c.view)
+	isHalted := refusal.CodeOf(err) == refusal.CatchingUp
+	if isHalted {
+		all, err = bridge.OwedInHalt(ctx, c.ledger, c.view)
+	} else if err == nil {
+		all, err = reckoning.Owed(ctx, c.ledger, c.view)
+	}
 	if err != nil {
 		return err
 	}
@@ -331,7 +339,25 @@ func listOwed(ctx context.Context, c *crossing, args []string) (err error) {
 		}
 	}
 	v := c.view
-	return c.report(map[string]any{"owed": debts, "total": total, "balance": v.Balance, "room": v.Room, "locked": v.Locked},
-		"%s\nThat is %v USD. The contract holds %v, and its cap lets out %v now.%s",
-		t.or("Nothing is on its way."), total, v.Balance, v.Room, when(v.Locked, " It is LOCKED."))
+	answer := map[string]any{"owed": debts, "total": total, "balance": v.Balance, "room": v.Room, "locked": v.Locked}
+	var note string
+	if isHalted {
+		answer["halted"], note = true, "\nNo validator can confirm its height, so this list may lack withdrawals, or hold some that were given up."
+	} else if len(args) == 0 && len(reckoning.Losses) > 0 {
+		short, err := reckoning.Shortfall(ctx, c.ledger, v)
+		if err != nil {
+			return err
+		}
+		answer["losses"], answer["shortfall"], note = reckoning.Losses, max(0, short), describeLosses(reckoning.Losses, max(0, short))
+	}
+	return c.report(answer, "%s\nThat is %v USD. The contract holds %v, and its cap lets out %v now.%s%s",
+		t.or("Nothing is on its way."), total, v.Balance, v.Room, when(v.Locked, " It is LOCKED."), note)
+}
+
+func describeLosses(losses []bridge.Loss, short unit.Micros) string {
+	t := newTable("KIND", "NUMBER", "ACCOUNT", "USD")
+	for _, loss := range losses {
+		t.add(loss.Kind, loss.Number, loss.Account, loss.Amount)
+	}
+	return fmt.Sprintf("\n\nRollbacks have let these accounts have money twice:\n%s\nThe contract now holds %v USD less than is owed.", t.or(""), short)
 }

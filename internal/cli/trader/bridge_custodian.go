@@ -27,7 +27,7 @@ const relockAfter = 20 * time.Second
 func bridgeRunCommand() *cobra.Command {
 	return usage.Tethered(&cobra.Command{
 		Use: "run FILE", Short: "Run a custodian's program, from its bridge.toml",
-		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt saves only the changes of validators and its last transaction's hash, beside that file.\nThe log goes to standard error.",
+		Long: "Credit deposits, pay withdrawals and guard the contract, until SIGINT or SIGTERM.\nIt saves only the changes of validators, the ledger's timeline and its last transaction's hash, beside that file.\nThe log goes to standard error.",
 		Args: usage.Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := bridge.Load(args[0])

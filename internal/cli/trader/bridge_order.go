@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // orderLife is the time that a draft leaves for gathering the cold keys' signatures.
@@ -36,6 +37,7 @@ func bridgeOrderCommand() *cobra.Command {
 		Use: "send ORDER SIGNATURE...", Short: "Carry out an order", Args: usage.Arguments(2, 129),
 	}, needsNetwork, "pays for gas", change.sendOrder)
 	send.Flags().StringSliceVar(&change.signedFiles, "decree", nil, "then send the decree that it goes with, from these signed `FILES`")
+	send.Flags().StringVar(&change.unbacked, "unbacked", "0", "the `USD` that every program's bridge.toml has as unbacked")
 	defineWithoutMargin(send, &change.withoutMargin)
 	return usage.Family("order", "Unlock the contract, void batches, or change its signers or cap",
 		`An order is a file that enough cold keys sign offline. Draft one, edit it, have it signed,
@@ -60,9 +62,27 @@ func (change *custodianChange) draftOrder(ctx context.Context, c *crossing, _ []
 	if err := change.reseat(ctx, c, &file); err != nil {
 		return err
 	}
+	if v.Locked {
+		c.voidWhatWasGivenUp(ctx, &file.Order)
+	}
 	fmt.Fprintf(c.cmd.ErrOrStderr(), "Batches hold the withdrawals up to %d, and settle the deposits from %d up to %d.\n", v.LastWithdrawal, v.DepositBase+1, v.LastSettled)
 	text, _ := json.MarshalIndent(file, "", "  ") // these always marshal
 	return c.report(file, "%s", text)
+}
+
+// voidWhatWasGivenUp edits a draft. Custodians may need one while the ledger is down, so a failure is only reported.
+func (c *crossing) voidWhatWasGivenUp(ctx context.Context, o *contract.Order) {
+	var withdrawals, settled uint64
+	r, err := bridge.Reckon(ctx, c.ledger, c.view)
+	if err == nil {
+		withdrawals, settled, err = r.ToKeep(ctx, c.ledger, c.view)
+	}
+	if err != nil {
+		fmt.Fprintln(c.cmd.ErrOrStderr(), Printable("The ledger does not show whether a rollback calls for a void: "+err.Error()))
+	} else if withdrawals != contract.KeepAll || settled != contract.KeepAll {
+		o.KeepWithdrawals, o.KeepSettled = withdrawals, settled
+		fmt.Fprintln(c.cmd.ErrOrStderr(), "The draft voids the batches that hold what a rollback has given up.")
+	}
 }
 
 func signOrder(_ context.Context, s *session, args []string) error {
@@ -86,13 +106,13 @@ func (change *custodianChange) sendOrder(ctx context.Context, c *crossing, args 
 	if file.Decree != "" || change.signedFiles != nil {
 		return change.sendBoth(ctx, c, &file, args[1:])
 	}
-	if err := c.carryOut(ctx, &file, args[1:]); err != nil {
+	if err := change.carryOut(ctx, c, &file, args[1:]); err != nil {
 		return err
 	}
 	return c.report(file, "The order is carried out. The bridge is %slocked.", when(!file.Order.Locked, "not "))
 }
 
-func (c *crossing) carryOut(ctx context.Context, file *orderFile, signatures []string) error {
+func (change *custodianChange) carryOut(ctx context.Context, c *crossing, file *orderFile, signatures []string) error {
 	if file.Order.Era != c.view.Era {
 		return fmt.Errorf("%w: the order is of era %d, and a lock or another order has begun era %d: draft it again", errBridge, file.Order.Era, c.view.Era)
 	}
@@ -109,6 +129,13 @@ func (c *crossing) carryOut(ctx context.Context, file *orderFile, signatures []s
 	}
 	if len(quorum) < int(committee.Threshold) {
 		return fmt.Errorf("%w: %d cold keys have signed, and %d must", errBridge, len(quorum), committee.Threshold)
+	}
+	unbacked, err := unit.ParseMicros(change.unbacked)
+	if err != nil {
+		return fmt.Errorf("%w: --unbacked: %w", usage.Err, err)
+	}
+	if err := bridge.CheckOrder(ctx, c.ledger, c.view, &file.Order, unbacked); err != nil {
+		return fmt.Errorf("%w: %w", errBridge, err)
 	}
 	wallet, err := c.wallet()
 	if err != nil {

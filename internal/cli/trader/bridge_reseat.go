@@ -18,9 +18,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A custodianChange is the flags of an order that goes with a decree.
+// A custodianChange is the flags of an order, most of which are for one that goes with a decree.
 type custodianChange struct {
-	decreeFile           string
+	decreeFile, unbacked string
 	signers, signedFiles []string
 	withoutMargin        bool
 }
@@ -106,7 +106,7 @@ func (change *custodianChange) sendBoth(ctx context.Context, c *crossing, file *
 	if err != nil {
 		return err
 	}
-	if err := c.seat(ctx, file, signatures); err != nil {
+	if err := change.seat(ctx, c, file, signatures); err != nil {
 		return err
 	}
 	c.step("The contract has its new signers.")
@@ -123,7 +123,7 @@ func (change *custodianChange) sendBoth(ctx context.Context, c *crossing, file *
 }
 
 // seat carries out an order, unless a later era has its committee already, and returns once a final block has that.
-func (c *crossing) seat(ctx context.Context, file *orderFile, signatures []string) error {
+func (change *custodianChange) seat(ctx context.Context, c *crossing, file *orderFile, signatures []string) error {
 	isSeatedAt := func(ctx context.Context, v *contract.View) (bool, error) {
 		sitting, err := v.Committee(ctx)
 		return v.Era > file.Order.Era && reflect.DeepEqual(sitting, file.Order.Committee), err
@@ -131,7 +131,7 @@ func (c *crossing) seat(ctx context.Context, file *orderFile, signatures []strin
 	if isSeated, err := isSeatedAt(ctx, c.view); err != nil {
 		return err
 	} else if !isSeated {
-		return c.carryOut(ctx, file, signatures)
+		return change.carryOut(ctx, c, file, signatures)
 	}
 	ctx, cancel := c.longer(ctx, crossingPatience)
 	defer cancel()
