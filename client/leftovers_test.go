@@ -207,3 +207,25 @@ func TestTwoLiarsCannotStopACancelFromBeingSignedAgainInAHalt(t *testing.T) {
 	})
 	require.Less(t, r.now.Sub(offers[len(offers)-1].Nonce.Time().Clock()), r.config.Genesis.Rules.NonceBehind.Duration())
 }
+
+func TestACancelOfAShedOrderDoesNotKeepAnOverloadUp(t *testing.T) {
+	cancels := func(offers []offered) int {
+		return len(slices.DeleteFunc(offers, func(o offered) bool { return !o.OnlyCancels() }))
+	}
+	for _, rests := range []bool{false, true} {
+		r := newRehearsal()
+		order := r.send(Place(distantBid))[0]
+		cancel := r.send(Cancel(order.ID))[0]
+		require.LessOrEqual(t, cancels(r.run(25*time.Second, overloaded)), 6)
+		if rests {
+			r.commit(order.opening(block.Outcome{Status: block.Resting}))
+			require.Positive(t, cancels(r.run(time.Millisecond, overloaded)))
+			continue
+		}
+		r.run(10*time.Second, overloaded)
+		r.commit()
+		require.True(t, cancel.final.given())
+		require.Equal(t, refusal.OrderClosed, cancel.final.result.Reason)
+		require.Empty(t, r.run(time.Minute, overloaded))
+	}
+}

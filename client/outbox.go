@@ -36,11 +36,13 @@ type parcel struct {
 
 	due      time.Time // of the next offer
 	inFlight bool
-	tried    []int // the validators of this round, as indexes in Client.conns; the last had the newest offer
-	failures int   // offers in a row that ended with no receipt
-	refusals int   // those that blamed the envelope itself
-	failure  error // the newest
-	blamers  []int // the validators that have blamed the envelope or its account since its last receipt, in order
+	tried    []int     // the validators of this round, as indexes in Client.conns; the last had the newest offer
+	offers   int       // so far
+	offered  time.Time // when the newest was made
+	failures int       // offers in a row that ended with no receipt
+	refusals int       // those that blamed the envelope itself
+	failure  error     // the newest
+	blamers  []int     // the validators that have blamed the envelope or its account since its last receipt, in order
 
 	// awaitedBy is when a block should have taken it. It is zero unless the newest offer got a receipt, or left it in doubt.
 	awaitedBy time.Time
@@ -218,6 +220,9 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 		if p.backsOff() && o.quietUntil.After(at) {
 			at = o.quietUntil
 		}
+		if rested := o.restsUntil(p); rested.After(at) {
+			at = rested
+		}
 		if !at.After(now) && p.backsOff() && room <= 0 {
 			p.holdBack()
 			at = p.deadline // or sooner, when an answer makes room
@@ -226,7 +231,8 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 			if p.backsOff() {
 				room--
 			}
-			p.inFlight = true
+			p.inFlight, p.offered = true, now
+			p.offers++
 			due = append(due, p)
 			continue
 		}
@@ -236,6 +242,16 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 		}
 	}
 	return due, next
+}
+
+// restsUntil slows the cancels of orders that no block has taken. In an overload most are of orders that were shed, and get no
+// outcome, so at their usual pace they would keep the overload up. Such a cancel is due again as soon as its order rests.
+func (o *outbox) restsUntil(p *parcel) time.Time {
+	mayEndAnOrder := func(t *Ticket) bool { return !o.tickets.cancelsUnseenOrder(t) }
+	if p.offers < promptTries || p.has(mayEndAnOrder) {
+		return time.Time{}
+	}
+	return p.offered.Add(o.config.Patience << min(p.offers-promptTries, maxDoublings))
 }
 
 func earliest(a, b time.Time) time.Time {

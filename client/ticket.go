@@ -308,6 +308,12 @@ func (k *tracker) mayRenumber(cancel *Ticket, fresh unit.ID) bool {
 	return true
 }
 
+// cancelsUnseenOrder reports whether t cancels an order of this client's that no block so far has taken.
+func (k *tracker) cancelsUnseenOrder(t *Ticket) bool {
+	order := k.open[t.Action.Target]
+	return t.Action.Kind == envelope.Cancel && order != nil && order.places() && !order.taken && !order.doubtful
+}
+
 // leavesStaleQuote reports whether t is a replacement whose old order should go, though the new one is given up.
 // A guard must stay, and any order that the client did not send may be one.
 // If the new order is reduce-only, the old one is taken for a guard too.
@@ -402,6 +408,11 @@ func (k *tracker) apply(b *Outcomes) {
 				k.noteUnread(t)
 			}
 			k.conclude(t, b.Height, outcome)
+			if t.places() && !t.doubtful && outcome.Reason == refusal.NonceTooOld { // It never rested, and never will.
+				for _, cancel := range slices.Clone(k.cancels[t.ID]) {
+					k.conclude(cancel, b.Height, cancel.overtaken())
+				}
+			}
 		} else if targetEnded && !t.taken && !t.parted {
 			k.conclude(t, b.Height, t.overtaken())
 		} else if !t.first.given() && k.isTooOld(t, &b.Block) { // it may rest unseen, so it stays open, but no first outcome can come

@@ -10,6 +10,8 @@ For [bug 3024](../bugs/fixed/clients/bug-3024-cancels-lost-in-two-halts.md), the
 | After 15 s | Was given up | Is signed again |
 | Its envelope's orders | Were sent again with it for 15 s | Are left out after 5 s |
 
+A cancel of an order that no block has taken goes ever more seldom, and no more once that order is too old.
+
 This puts more load on a network in trouble, so figures from before it do not compare with those after.
 
 **Where they still differ.** The SDKs try three validators at once after a refusal, where the lab waits for `failover_ms`. One refusal that blames a cancel ends it in the lab, and two in the SDKs. A wallet's cancels end after 15 s, since no SDK holds such a key.

@@ -23,6 +23,7 @@ const MAX_WINDOW = 512;
 const PROMPT_TRIES = 3;
 const FIRST_PAUSE = 100 * MILLISECOND;
 const PAUSE_DOUBLINGS = 4;
+const REST_DOUBLINGS = 3;
 /**
  * Parcels are offered again, and the client's own cancels signed, at this many moments in a row and then at one in each
  * RETRY_GAP. All that are due by such a moment share its calls, so the calls do not grow with the parcels.
@@ -48,6 +49,9 @@ export interface Parcel {
   inFlight: boolean;
   /** The validators of this round, by their place in the client's list. The last had the newest offer. */
   tried: number[];
+  /** How many offers have been made, and when the newest was. */
+  offers: number;
+  offered: Time;
   /** Offers in a row that ended with no receipt. */
   failures: number;
   /** Those that blamed the envelope itself. */
@@ -161,6 +165,8 @@ export class Outbox {
       due: now,
       inFlight: false,
       tried: [],
+      offers: 0,
+      offered: now,
       failures: 0,
       refusals: 0,
       blamers: new Set(),
@@ -285,13 +291,15 @@ export class Outbox {
     let next = this.#leftoversDue(now);
     let room = this.#window - this.#parcels.filter((p) => p.inFlight && backsOff(p)).length;
     for (const p of this.#parcels.filter((p) => !p.inFlight)) {
-      const at = Math.max(p.due, backsOff(p) ? this.#quietUntil : 0, this.#isPaced(p) ? this.#retryAt : 0);
+      const at = Math.max(p.due, backsOff(p) ? this.#quietUntil : 0, this.#isPaced(p) ? this.#retryAt : 0, this.#restsUntil(p));
       if (at <= now && backsOff(p) && room <= 0) {
         holdBack(p);
         next = Math.min(next, p.deadline); // or sooner, when an answer makes room
       } else if (at <= now) {
         if (backsOff(p)) room--;
         p.inFlight = true;
+        p.offered = now;
+        p.offers++;
         due.push(p);
       } else {
         next = Math.min(next, at, onlyCancels(p) ? Infinity : p.deadline);
@@ -377,6 +385,7 @@ export class Outbox {
     for (const p of this.#parcels) {
       p.deadline += step;
       p.due += step;
+      p.offered += step;
       if (p.awaitedBy !== undefined) p.awaitedBy += step;
     }
   }
@@ -447,6 +456,15 @@ export class Outbox {
     if (onlyCancels(p) && aging && !refused) this.#renumber(p, now);
 
     if (refused || expired) this.#giveUp(p, refused);
+  }
+
+  /**
+   * Slows the cancels of orders that no block has taken. In an overload most are of orders that were shed, and get no outcome,
+   * so at their usual pace they would keep the overload up. Such a cancel is due again as soon as its order rests.
+   */
+  #restsUntil(p: Parcel): Time {
+    if (p.offers < PROMPT_TRIES || !p.entries.every((entry) => this.tracker.cancelsUnseenOrder(entry))) return 0;
+    return p.offered + this.options.patience * 2 ** Math.min(p.offers - PROMPT_TRIES, REST_DOUBLINGS);
   }
 
   /** Whether a parcel's next offer counts as a retry. While no validator answers, all do but a cancel's first. */

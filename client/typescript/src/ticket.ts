@@ -230,6 +230,12 @@ export class Tracker {
     return true;
   }
 
+  /** Whether an entry cancels an order of this client's that no block so far has taken. */
+  cancelsUnseenOrder({ action }: Entry): boolean {
+    const order = action.kind === "cancel" ? this.#open.get(action.order) : undefined;
+    return order !== undefined && places(order) && !order.taken && !order.doubtful;
+  }
+
   /**
    * Whether an entry is a replacement whose old order should go, though the new one is given up. A guard must stay: an
    * order that has a trigger, is reduce-only or is in a bracket. If the new order is reduce-only, the old is taken for one.
@@ -268,6 +274,9 @@ export class Tracker {
       const target = ended.get(entry.target);
       const ending = this.#infer(entry, block);
       if (ending?.status === "expired") this.#noteUnread(entry);
+      const canNeverRest = ending?.reason === "nonce_too_old" && places(entry) && !entry.doubtful;
+      if (canNeverRest)
+        for (const cancel of [...(this.#cancels.get(entry.id) ?? [])]) this.#conclude(cancel, block.height, overtaken(cancel));
       if (ending) this.#conclude(entry, block.height, ending);
       else if (target && !entry.taken && !entry.parted) this.#conclude(entry, block.height, overtaken(entry));
       else if (!entry.first.given && this.#isTooOld(entry, block)) {

@@ -515,3 +515,23 @@ test("two liars cannot stop a cancel from being signed again in a halt", () => {
   const offers = r.run(180, () => (++asked % 4 < 2 ? new Refusal({ code: "unknown_account" }) : inDoubt()));
   assert.ok(offers.at(-1)!.age < rules.nonceBehind);
 });
+
+test("a cancel of a shed order does not keep an overload up", async () => {
+  const cancelsIn = (offers: { envelope: Envelope }[]) => offers.filter(({ envelope }) => !places(envelope)).length;
+  for (const rests of [false, true]) {
+    const r = new Rehearsal();
+    const envelope = r.signer.sign([order], r.now);
+    const [shed] = r.outbox.add(envelope, r.now);
+    const [ticket] = r.send({ kind: "cancel", order: shed!.id });
+    assert.ok(cancelsIn(r.run(25, overloaded)) <= 6);
+    if (rests) {
+      r.commit({ id: shed!.id, status: "resting", filled: 0n, envelope: fingerprintOf(envelope.bytes) });
+      assert.ok(cancelsIn(r.run(0.001, overloaded)) > 0);
+      continue;
+    }
+    r.run(10, overloaded);
+    r.commit();
+    assert.equal((await ticket!.final).reason, "order_closed");
+    assert.deepEqual(r.run(60, overloaded), []);
+  }
+});

@@ -4,6 +4,7 @@ package play
 // failover_ms, and follows its account to each new one unless it has been received.
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type doubts struct {
 	queue []doubt              // soonest first
 	byID  map[unit.ID]*request // under both IDs of the first cancel, until one has its outcome
 
+	unseen map[unit.ID]struct{} // the orders that may rest, and have had no outcome
+
 	other *line     // where they are offered, for one failover_ms: a draw for each would take all the player's time
 	drawn time.Time // when that began
 }
@@ -50,6 +53,7 @@ func (d *doubts) add(r *request, resendAt time.Time) {
 }
 
 func (d *doubts) noteOutcome(o *block.Outcome) {
+	delete(d.unseen, o.ID)
 	if r := d.byID[o.ID]; r != nil && (o.ID == r.cancel.id || o.Status == block.Cancelled) {
 		r.isSettled = true
 	}
@@ -81,17 +85,50 @@ func (d *doubts) forget(r *request) {
 }
 
 // noteSent begins the doubt over a request's cancels, if it has any.
-func (p *Player) noteSent(r *request) {
+func (p *Player) noteSent(r *request, nonce unit.ID, actions []envelope.Action) {
 	a := r.account
-	if r.cancel != (cancel{}) && a.bot == nil && !p.Workload.Clients.Restless && p.mayMove(a) && p.reads(a) {
+	if a.bot != nil || p.Workload.Clients.Restless || !p.mayMove(a) || !p.reads(a) {
+		return
+	}
+	if a.doubts.unseen == nil {
+		a.doubts.unseen = map[unit.ID]struct{}{}
+	}
+	for i := range actions {
+		switch x := &actions[i]; {
+		case x.Kind == envelope.Cancel:
+			r.targets = append(r.targets, x.Target)
+		case x.Kind == envelope.Place && x.Order.TimeInForce.Rests() && !a.Wallet:
+			a.doubts.unseen[nonce+unit.ID(i)] = struct{}{}
+		}
+	}
+	if r.cancel != (cancel{}) {
 		a.doubts.add(r, r.sent.Add(p.Workload.Clients.Failover))
 	}
+}
+
+// rests reports whether a request in doubt skips this turn. One that cancels only orders that no block has taken goes ever more
+// seldom, as in the shipped clients, and no more once no block can take those.
+func (p *Player) rests(r *request) bool {
+	unseen := r.account.doubts.unseen
+	mayRest := func(order unit.ID) bool { _, isUnseen := unseen[order]; return !isUnseen }
+	if len(r.targets) == 0 || slices.ContainsFunc(r.targets, mayRest) {
+		return false
+	}
+	if readTo := r.account.places[outcomeFeed].readTo; readTo > slices.Max(r.targets).Time()+p.Genesis.Rules.NonceBehind {
+		for _, order := range r.targets {
+			delete(unseen, order)
+		}
+		r.isSettled = true
+		return true
+	}
+	turns := time.Since(slices.Max(r.targets).Time().Clock()) / p.Workload.Clients.Failover
+	return bits.OnesCount64(uint64(turns)) > 1
 }
 
 // offerDoubtsElsewhere sends the cancels that have waited long enough to a validator other than the account's.
 func (p *Player) offerDoubtsElsewhere(a *account, now time.Time) {
 	for _, r := range a.doubts.takeDue(now, now.Add(p.Workload.Clients.Failover)) {
-		if mayHaveOutcome := r.receivedOn != nil && p.trailsInOutcomes(a); !mayHaveOutcome && !p.signsAgain(r, now) {
+		if mayHaveOutcome := r.receivedOn != nil && p.trailsInOutcomes(a); !mayHaveOutcome && !p.rests(r) && !p.signsAgain(r, now) {
 			p.otherLine(a, now).enqueue(r, true)
 		}
 	}
@@ -117,7 +154,7 @@ func (p *Player) otherLine(a *account, now time.Time) *line {
 func (p *Player) carryDoubts(a *account, now time.Time) (resent int) {
 	next := now.Add(p.Workload.Clients.Failover)
 	for _, r := range a.doubts.takeDue(next, next) {
-		if !r.isOnItsWay() && !p.signsAgain(r, now) {
+		if !r.isOnItsWay() && !p.rests(r) && !p.signsAgain(r, now) {
 			p.resend(a, r)
 			resent++
 		}

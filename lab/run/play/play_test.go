@@ -421,6 +421,28 @@ func TestACancelThatOutlastsItsSignatureIsSignedAgainWithoutItsOrder(t *testing.
 	}
 }
 
+func TestACancelOfAnOrderThatNoBlockCanTakeIsSentNoMore(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		a, old := r.accounts[0], unit.ID(now())-unit.ID(60*unit.Second)
+		r.progress.Running = true
+		r.noteSent(&request{account: a}, old, []envelope.Action{{Kind: envelope.Place}, {Kind: envelope.Place}})
+		r.noteOutcomes(a, []block.Outcome{{ID: old + 1, Status: block.Resting}})
+		var cancels [2]*request
+		for i := range cancels {
+			id := unit.ID(i)
+			cancels[i] = &request{account: a, sent: time.Now().Add(time.Hour), cancel: cancel{old + 2 + id, old + id}}
+			r.noteSent(cancels[i], old+2+id, []envelope.Action{{Kind: envelope.Cancel, Target: old + id}})
+			a.doubts.queue[i].resendAt = time.Now()
+		}
+		r.offerDoubtsElsewhere(a, time.Now())
+		if shed, resting := cancels[0], cancels[1]; !shed.isSettled || len(shed.queuedOn) != 0 || len(resting.queuedOn) != 1 {
+			t.Errorf("the cancel of the shed order waits on %v, and that of the resting one on %v", shed.queuedOn, resting.queuedOn)
+		}
+	})
+}
+
 // doubt has a validator answer unknown_outcome to a cancel of that order.
 func (r *rig) doubt(a *account, target unit.ID, sent time.Time) *request {
 	q := &request{account: a, source: workload.FromFlow, endsOrders: true, cancel: cancel{target + 1, target}, sent: sent}
@@ -505,7 +527,7 @@ func TestACancelThatAStalledValidatorNeverAnsweredIsNotForgotten(t *testing.T) {
 		a, now := r.accounts[0], time.Now()
 		lost := &request{account: a, endsOrders: true, cancel: cancel{11, 10}, sent: now.Add(-4 * time.Second)}
 		a.recent, r.progress.Running = []*request{lost}, true
-		r.noteSent(lost)
+		r.noteSent(lost, 11, nil)
 		r.failOver(a, record.ConnectionFailed, now, now)
 		if !slices.Equal(lost.queuedOn, a.lines) {
 			t.Errorf("after the move it waits on %v", lost.queuedOn)

@@ -41,6 +41,7 @@ type request struct {
 	cancel          cancel // the first, if any
 
 	// Guarded by Player.mu.
+	targets    []unit.ID // of its cancels, while it is in doubt
 	refused    bool
 	isSettled  bool    // its cancels are sent no more
 	receivedOn *line   // the last on which it was
@@ -200,7 +201,7 @@ func (p *Player) send(d *draft) {
 	}
 	if !d.goesByBot() {
 		a.submit(r, r.source == workload.FromResigning)
-		p.noteSent(r)
+		p.noteSent(r, d.nonce, d.actions)
 	}
 	if r.source == workload.FromFlood || r.source == workload.FromResigning {
 		return

@@ -13,6 +13,9 @@
 **Fix.** When a cancel of many can no longer be signed again, or ends with `no_outcome`, the open orders that it was meant for are cancelled by ID. A validator that takes a cancel clears the refusals before it.
 The lab's clients now keep every cancel until a block gives it an outcome, sign it again after 15 s, and no longer know who lies when they resend. [The review of that change](../../../tests/the-labs-clients-keep-their-cancels.md) lists where they still differ.
 
+**What the faithful clients then showed.** Their cancels kept an overload up. A cancel of a shed order gets no outcome at a busy node, so it was sent every 2 s for ever. With four validators on two cores, those were still full 115 s after the overload, and 68% was accepted.
+The SDKs had always done so, and the lab's gentler clients had hidden it. In all three, a cancel of an order that no block has taken now slows down until that order rests, and ends once no block can take it. `TestACancelOfAShedOrderDoesNotKeepAnOverloadUp` and its twins hold that.
+
 **What stays.** A client knows only its own orders. Those of an earlier run are ended only by the cancel of many itself, whose ticket says if no block took it.
 
 **Cost.** After a halt of over 15 s, a maker sends one cancel for each order that rested. Orders that never rested get none.
