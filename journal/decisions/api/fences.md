@@ -16,6 +16,9 @@ A node proves that an account has no statement by showing the two beside where i
 | A second tree, of accounts alone | The header's layout is frozen, and released clients would still be sent whole statements. Not built |
 | **An empty statement at the address on each side of a large one** | 36 Mbit/s in the same case, and 48 Mbit/s beside 400 makers, which took 170 before. No client changes |
 
+With 7,000 idle sessions beside the same four makers, one validator of four sent 257 Mbit/s and used 0.7 cores. An observer was not measured again.
+The Go and TypeScript clients of 76b2f28f proved such blocks unchanged.
+
 No address lies between a statement and its fence, so a large statement is never the neighbour of an absent account. A limit of 32 outcomes keeps a neighbour near 1 KB, and adds at most two leaves for each 33 outcomes.
 Other limits were not tried.
 

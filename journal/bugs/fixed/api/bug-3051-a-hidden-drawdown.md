@@ -22,4 +22,4 @@ One more key is written for each vault in each sample. A vault from before the u
 
 ## Tests
 
-`TestAVaultsWorstDrawdownOutlastsItsSamplesOrSaysWhatItLacks` in `internal/store/history`, and `TestAWorstDrawdownSaysWhatItLacks` in `internal/cli/trader`. The screen's words have no test.
+`TestAVaultsWorstDrawdownOutlastsItsSamplesOrSaysWhatItLacks` in `internal/store/history`, and `TestAWorstDrawdownSaysWhatItLacks` in `internal/cli/trader`. The screen has `long-records.spec.ts`.

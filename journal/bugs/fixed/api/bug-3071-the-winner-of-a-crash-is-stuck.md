@@ -16,9 +16,12 @@ A session takes `max_fills`, and ends before a block with more. Both SDKs ask fo
 
 A client that names no `max_fills` gets blocks of up to 90,000 fills, which is what it could read before. Beyond that it is told `not_kept`, with the next height. That is the one refusal which the clients of 76b2f28f can get past.
 
+A bot on each SDK then placed an order a second through a block of 262,144 of its own fills, and learnt every outcome. The TypeScript one had checked them all after 25 s, and the account's statement added up.
+The bots of 76b2f28f got past a block of 120,000.
+
 ## Cost
 
-A client of 76b2f28f passes over such a block as lost, so its tickets may end with `unknown_outcome` there.
+A client of 76b2f28f passes over such a block as lost, so its tickets may end with `unknown_outcome` there, and in TypeScript `onFills` does not hear of it.
 
 ## Tests
 

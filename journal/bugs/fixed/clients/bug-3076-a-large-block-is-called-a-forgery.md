@@ -20,4 +20,4 @@ The screen shows one page at a time, in place of a list that grows.
 
 ## Tests
 
-`TestABlockComesInPages` in `internal/serve/api`.
+`TestABlockComesInPages` in `internal/serve/api`, and the screen's `long-records.spec.ts`.
