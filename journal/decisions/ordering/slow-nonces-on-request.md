@@ -24,3 +24,6 @@ In protocol 4 the owner's approval gave the owner a hold, which by accident cove
 ## What it cost
 
 An account's own key cannot ask. If two wallets of one account ask, the answer to one's lost order can be held until the other's hold has passed it too. The answer is late then, and never wrong.
+
+`BenchmarkInTheCache`, which has native orders only, gave 900, 1,100 and 954 ns a message before this round's changes to the core, and 916, 1,028 and 1,129 after, run in turn on a busy machine.
+Its mean time for a block was 6 to 8% higher in each pair, and it had 18 more allocations among 2,357. Other fixes are in that figure too. Blocks of requests were not timed.
