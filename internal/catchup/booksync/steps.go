@@ -18,7 +18,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -76,19 +75,7 @@ func newStepSource(cfg Config) *stepSource {
 
 // at is the step of a block of this node's own chain, or nil if the block is empty.
 func (s *stepSource) at(height unit.Height) (*archive.Step, error) {
-	step, savedErr := s.Past.Step(height)
-	if savedErr == nil {
-		return step, nil
-	}
-	txs, err := s.Txs(height)
-	if err != nil {
-		return nil, fmt.Errorf("block %d is not here: %w", height, errors.Join(savedErr, err))
-	}
-	b, err := block.Decode(txs)
-	if b == nil || err != nil {
-		return nil, err
-	}
-	return &archive.Step{Header: b.Header, Cut: b.Body.Cut, Usage: b.Body.Usage}, nil // It need not name the proposer.
+	return archive.FindStep(height, s.Past.Step, s.Txs)
 }
 
 // between lists the steps above one height and up to another, or else gives the newest height whose step is not here.

@@ -358,36 +358,6 @@ func whyNotSent(err error) error {
 	return errNotKept
 }
 
-func (s *Server) serveBatches(c *call) error {
-	height := unit.Height(c.number)
-	for deadline := time.Now().Add(ownWait); ; {
-		followed := s.BookHeight() >= height // first, since a book has the batches before it follows the block
-		if checked, err := s.Source.Batches(height); err == nil {
-			raws := batchesOf(checked)
-			return c.replyLarge(func() ([]byte, error) { return raws.Append(nil), nil })
-		}
-		if followed {
-			return c.replyLarge(func() ([]byte, error) { return s.savedBatches(height) })
-		}
-		if time.Now().After(deadline) || watch.Sleep(c.ctx, ownPoll) != nil {
-			return errNotYet
-		}
-	}
-}
-
-// savedBatches is for an observer whose book began from a snapshot, or has been away.
-func (s *Server) savedBatches(height unit.Height) ([]byte, error) {
-	if s.Cuts == nil {
-		return nil, errNotKept
-	}
-	saved, err := s.Cuts.LoadBlock(height)
-	if err != nil {
-		return nil, errNotKept
-	}
-	raws := batchesOf(vouched(saved))
-	return raws.Append(nil), nil
-}
-
 // serveLedger sends the newest block, and then the ledger after it.
 // An old ledger takes much memory, so a new request ends the observer's last.
 func (s *Server) serveLedger(c *call) error {

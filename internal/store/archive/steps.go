@@ -80,6 +80,23 @@ func (a *Archive) Step(h unit.Height) (*Step, error) {
 	return step, nil
 }
 
+// FindStep is a block's saved step, or else the one that its transactions give, which names no proposer.
+func FindStep(h unit.Height, saved func(unit.Height) (*Step, error), txsOf func(unit.Height) ([][]byte, error)) (*Step, error) {
+	step, savedErr := saved(h)
+	if savedErr == nil {
+		return step, nil
+	}
+	txs, err := txsOf(h)
+	if err != nil {
+		return nil, fmt.Errorf("block %d is not here: %w", h, errors.Join(savedErr, err))
+	}
+	b, err := block.Decode(txs)
+	if b == nil || err != nil {
+		return nil, err
+	}
+	return &Step{Header: b.Header, Cut: b.Body.Cut, Usage: b.Body.Usage}, nil
+}
+
 // FillSteps stores, in one write, a peer's steps of blocks whose records are here. It fails unless those prove them all.
 func (a *Archive) FillSteps(steps []*Step) error {
 	var proven []Step
