@@ -16,6 +16,7 @@ package booksync
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -119,6 +120,17 @@ func (c Config) offer() *transfer.Offer {
 	return o
 }
 
+// offerFor is offer, with any older snapshot that the asker is using.
+func (s *Service) offerFor(w *transfer.Want) *transfer.Offer {
+	o := s.cfg.offer()
+	used := s.cfg.Snapshots.noteUse(w.Using)
+	if len(o.Listings) > 0 {
+		older := slices.DeleteFunc(used, func(l transfer.Listing) bool { return l.Height >= o.Listings[0].Height })
+		o.Listings = append(older[:min(len(older), transfer.MaxOffered-1)], o.Listings[0])
+	}
+	return o
+}
+
 func (s *Service) onWant(from unit.Validator, w *transfer.Want) {
 	s.mu.Lock()
 	s.asked[from] = time.Now()
@@ -126,7 +138,7 @@ func (s *Service) onWant(from unit.Validator, w *transfer.Want) {
 	// These go first, so that the asker never takes this validator's book for one that it cannot have.
 	s.copies.onWant(from, w)
 	s.signatures.onWant(from, w)
-	s.cfg.Control.Send(int(from), mesh.KindOffer, s.cfg.offer().Append(nil))
+	s.cfg.Control.Send(int(from), mesh.KindOffer, s.offerFor(w).Append(nil))
 }
 
 // areManyAsking reports whether f+1 validators want a book.
@@ -148,9 +160,12 @@ func (s *Service) Answer(kind mesh.Kind, request []byte) []byte {
 	switch kind {
 	case mesh.KindWant:
 		w, err := wire.DecodeMessage[transfer.Want](request)
-		offer := s.cfg.offer()
+		if err != nil {
+			return nil
+		}
+		offer := s.offerFor(w)
 		isRecorded := len(offer.Listings) > 0 && !s.cfg.needsSigners(s.cfg.Head.Load().Height) // An observer gathers no signatures.
-		if err == nil && (isRecorded || !s.cfg.isObserver()) {
+		if isRecorded || !s.cfg.isObserver() {
 			return (&upstreamsOffer{s.signatures.forObserver(w), *offer}).Append(nil)
 		}
 	case mesh.KindGet:

@@ -6,6 +6,7 @@ package booksync
 // names the snapshot, and is written last. The cut log keeps the batches since the oldest that is here or on its way.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -63,6 +64,8 @@ type Folder struct {
 	dir  string
 	cuts *cutlog.Log
 	kept atomic.Pointer[[]*snapshot] // newest first
+	// lent is older ones that peers were using when the last was due, oldest first. They do not outlast a restart.
+	lent atomic.Pointer[[]*snapshot]
 
 	mu       sync.Mutex // held while the folder changes, which waits for the disk
 	shelf    *transfer.Shelf
@@ -86,6 +89,7 @@ func OpenFolder(dir string, cuts *cutlog.Log) (*Folder, error) {
 		}
 	}
 	f.kept.Store(&found)
+	f.lent.Store(new([]*snapshot))
 	f.tidy()
 	return f, nil
 }
@@ -201,11 +205,39 @@ func (f *Folder) keep(choose func(kept []*snapshot) []*snapshot) error {
 	return nil
 }
 
+// all lists the snapshots that are kept or lent, oldest first. A kept one takes the place of a lent one of its height.
+func (f *Folder) all() []*snapshot {
+	all := slices.Concat(*f.kept.Load(), *f.lent.Load())
+	slices.SortStableFunc(all, func(a, b *snapshot) int { return cmp.Compare(a.Height, b.Height) })
+	return slices.CompactFunc(all, func(a, b *snapshot) bool { return a.Height == b.Height })
+}
+
+// noteUse lists the snapshots of those heights, oldest first, and counts them as in use.
+func (f *Folder) noteUse(heights []unit.Height) (used []transfer.Listing) {
+	for _, s := range f.all() {
+		if slices.Contains(heights, s.Height) {
+			s.ledger.NoteUse()
+			used = append(used, s.listing())
+		}
+	}
+	return used
+}
+
+// lendUsed has the snapshots that peers are using outlast the one that is due, unless they are over longest blocks older.
+func (f *Folder) lendUsed(due, longest unit.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	lent := slices.DeleteFunc(f.all(), func(s *snapshot) bool {
+		return s.Height >= due || s.Height+longest < due || !slices.ContainsFunc(s.files(), (*transfer.File).IsInUse)
+	})
+	f.lent.Store(&lent)
+}
+
 // tidy frees the files and the batches that no snapshot needs. It needs the lock.
 func (f *Folder) tidy() {
 	heights := slices.Clone(f.reserved)
 	var files []*transfer.File
-	for _, s := range *f.kept.Load() {
+	for _, s := range f.all() {
 		heights, files = append(heights, s.Height), append(files, s.files()...)
 	}
 	if f.shelf != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/charter"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Bug 733. Every upstream makes the same offer, and none has any voting power. Validator 19 has retired.
@@ -46,4 +47,21 @@ func TestAnObserverTakesABookOnlyOnAValidatorsTerms(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The one upstream gives the empty book of the genesis, and lacks the batches of the first block.
+func TestAnObserverTurnsToANewerSnapshotIfTheBatchesNeverCome(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		s.cfg.Upstreams, s.cfg.Past = 2, withFirstBlock{s.chain} // The first is silent.
+		s.restart()
+		s.batchesTake = func(h unit.Height) time.Duration { return map[unit.Height]time.Duration{1: time.Hour}[h] }
+		only := s.offerWith(0, 0, s.genesisLedger(), nil)
+		only.successor = s.offer(5*time.Second, s.trueBook)
+		delete(s.donors, 2)
+		only.shelf.Stock(append(only.shelf.Files(), only.successor.shelf.Files()...)...)
+		defer s.start()()
+		time.Sleep(slack)
+		s.requireTrueBook()
+	})
 }

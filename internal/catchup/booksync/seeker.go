@@ -132,7 +132,7 @@ func (s *seeker) rest() {
 
 // ask leaves out the peers whose chunks could not arrive.
 func (s *seeker) ask() {
-	w, peers := transfer.Want{From: s.Replica.OldestLedger(), Replays: true}, s.Upstreams
+	w, peers := transfer.Want{From: s.Replica.OldestLedger(), Replays: true, Using: s.fetcher.Using()}, s.Upstreams
 	if !s.isObserver() {
 		peers = len(s.Sitting())
 	}
@@ -280,6 +280,8 @@ func (s *seeker) tryWith(ctx context.Context, try *transfer.Try, p proof, fetch 
 // awaitSteps asks the try's donor for those that this node lacks, and a few others that have a book.
 func (s *seeker) awaitSteps(ctx context.Context, try *transfer.Try, height unit.Height) ([]archive.Step, unit.Hash, error) {
 	const others = 3
+	try.Moved()
+	defer try.Works()
 	return s.steps.await(ctx, height, func(g *getSteps) {
 		if waited := time.Since(try.Began); waited < blocksWait {
 			s.progress.reach(awaitingBlocks, waited)
@@ -366,16 +368,18 @@ func (s *seeker) makeBook(ctx context.Context, try *transfer.Try, fetched replic
 	defer func() { <-s.makingBook }()
 
 	if fetched.Book != nil {
-		fetched.Book = io.TeeReader(transfer.UntilDone(ctx, fetched.Book), &readMeter{progress: s.progress})
+		fetched.Book = io.TeeReader(transfer.UntilDone(ctx, fetched.Book), &readMeter{progress: s.progress, try: try})
 	}
 	var earned time.Duration
 	fetched.Replayed = func(height unit.Height, work unit.Work) {
 		earned += blockTime + workTime*time.Duration(work)
 		s.progress.reach(replaying, earned)
+		try.Moved()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		m.height = height
 	}
+	try.Moved()
 	err := s.Replica.Adopt(ctx, fetched)
 	if err == nil {
 		s.Logger.Info("recovered the book", "snapshot", fetched.Height, "height", s.Replica.Position.Load().Height,

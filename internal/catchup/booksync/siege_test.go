@@ -199,6 +199,7 @@ type donor struct {
 	steps           *stepSource // nil if it gives none
 	gets            chan transfer.Get
 	wasAsked        atomic.Bool
+	successor       *donor // whose listing an upstream offers in place of its own, from that one's time on
 
 	copy   *copyOffer    // if it is of release a55afadd
 	writes time.Duration // until when it only promises that
@@ -270,6 +271,9 @@ func (s *siege) Send(to int, kind mesh.Kind, msg []byte) bool {
 	isUp := d != nil && now >= d.from && !(d.wasAsked.Load() && now < d.downUntil)
 	switch {
 	case kind == mesh.KindWant && s.cfg.isObserver() && isUp:
+		if d.successor != nil && now >= d.successor.from {
+			d = d.successor
+		}
 		offer := upstreamsOffer{certificates{d.certificate}, transfer.Offer{HasBook: true, Listings: []transfer.Listing{d.listing}}}
 		s.handlers[mesh.KindOffer](to, offer.Append(nil))
 	case kind == mesh.KindWant && !s.cfg.isObserver() && to != 0:

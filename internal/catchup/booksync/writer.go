@@ -29,6 +29,8 @@ const (
 	notice = 8
 	// Once more than maxUnproven in a row have not been proven, the old snapshot is given up, to bound the batches kept.
 	maxUnproven = 2
+	// A snapshot that a peer is using is kept until one is due over longestLoan blocks later, since a liar could use it for ever.
+	longestLoan = 2048
 	// repeatVoteAfter is how long a vote has to reach the ledger.
 	repeatVoteAfter = time.Second
 )
@@ -81,6 +83,7 @@ func (w *writer) run(ctx context.Context, syncing func() bool) error {
 func (w *writer) begin(ctx context.Context, height unit.Height) (stop func()) {
 	release := w.Snapshots.reserve(height)
 	isStale := w.unproven.Add(1) > maxUnproven && !w.areManyAsking()
+	w.Snapshots.lendUsed(height, w.Genesis.Rules.Blocks(longestLoan))
 	err := w.Snapshots.keep(func(kept []*snapshot) []*snapshot {
 		if isStale {
 			return nil

@@ -2,6 +2,7 @@ package booksync
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -143,4 +144,29 @@ func TestASnapshotOfProtocol3GathersEverySignature(t *testing.T) {
 		}
 		require.Empty(t, h.votes)
 	})
+}
+
+func TestASnapshotIsKeptAndOfferedWhileAPeerUsesItButNotForEver(t *testing.T) {
+	for name, c := range map[string]struct{ usedTo, keptTo unit.Height }{
+		"by nobody":   {0, 2 * leastPeriod},
+		"for a while": {3 * leastPeriod, 4 * leastPeriod},
+		"by a liar":   {2 * longestLoan, longestLoan + leastPeriod},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			h := newHolder(t, genesis.Protocol4)
+			for height := unit.Height(64); height <= c.keptTo; height += 64 {
+				h.reach(height)
+				if height%leastPeriod == 0 {
+					h.commit(0, 1)
+				}
+				if height > leastPeriod && height < min(c.usedTo, c.keptTo) {
+					offered := h.offerFor(&transfer.Want{Using: []unit.Height{0}}).Listings
+					require.Len(t, offered, 2, "%s, at %d", name, height)
+					require.Zero(t, offered[0].Height)
+				}
+				_, err := os.Stat(h.cfg.Snapshots.path(0, ledgerSuffix))
+				require.Equal(t, height < c.keptTo, err == nil, "%s, at %d", name, height)
+			}
+		})
+	}
 }

@@ -48,7 +48,7 @@ func newDonor(node peering.Node) *donor {
 	return &donor{Node: node, shelf: transfer.NewShelf(node, mesh.KindLedgerChunk), askers: map[unit.Validator]*asker{}}
 }
 
-func (d *donor) onWant(from unit.Validator, _ *transfer.Want) {
+func (d *donor) onWant(from unit.Validator, w *transfer.Want) {
 	d.mu.Lock()
 	if d.askers[from] == nil {
 		d.askers[from] = &asker{credit: rate.NewLimiter(rate.Every(time.Hour/chunksPerHour), chunksPerHour)}
@@ -57,7 +57,12 @@ func (d *donor) onWant(from unit.Validator, _ *transfer.Want) {
 	d.mu.Unlock()
 	var offer transfer.Offer
 	files := d.shelf.Files()
-	for _, f := range files[max(len(files)-transfer.MaxOffered, 0):] {
+	newest := slices.Clone(files[max(len(files)-transfer.MaxOffered, 0):])
+	older := files[:len(files)-len(newest)]
+	if i := slices.IndexFunc(older, func(f *transfer.File) bool { return slices.Contains(w.Using, f.Height) }); i >= 0 {
+		newest[0] = older[i]
+	}
+	for _, f := range newest {
 		offer.Listings = append(offer.Listings, transfer.Listing{Name: f.Name})
 	}
 	d.Control.Send(int(from), mesh.KindLedgerOffer, offer.Append(nil))

@@ -97,7 +97,7 @@ func (l *Service) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 		if !needed || l.fetcher.IsBusy() {
 			continue
 		}
-		l.Control.Broadcast(mesh.KindLedgerWant, (&transfer.Want{From: targets.from}).Append(nil))
+		l.Control.Broadcast(mesh.KindLedgerWant, (&transfer.Want{From: targets.from, Using: l.fetcher.Using()}).Append(nil))
 		if time.Since(lastWant) >= askLife {
 			firstWant = time.Now()
 		}

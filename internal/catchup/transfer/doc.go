@@ -6,7 +6,8 @@
 // # What recovery can make a node keep
 //
 //   - Snapshots of the book, on disk. Bound: Two with their ledgers, and the batches since the older: about 4 GB at the design
-//     peak. If liars and faults keep f+1 from voting, the batches of three periods. Freed: When the next is due.
+//     peak. If liars and faults keep f+1 from voting, the batches of three periods. Freed: When the next is due,
+//     or while a peer uses one, up to 2,048 blocks after its height and one period more. That is about 6 GB.
 //   - Ledgers for state sync, on disk. Bound: 8, and one being written. A peer that asks often gets only every sixteenth.
 //     Freed: Oldest first, and all a minute after the last request. The files have no names, so a crash frees them too.
 //   - Snapshots being fetched, on disk. Bound: One as a rule, and else one for each donor. Each has a ledger of up to 512 MiB,

@@ -22,6 +22,8 @@ const (
 	// The donors together owe about inFlight chunks, and each from leastOwed to mostOwed.
 	// That bounds how long a donor's gossip waits behind them.
 	inFlight, leastOwed, mostOwed = 128, 2, 8
+	// A donor begins with one, and may owe another for each in a row that it has sent within promptWithin.
+	promptWithin = 2 * time.Second
 	// A chunk that has not come after lateAfter may be asked of others. After lostAfter its donor no longer owes it.
 	// Both grow with the time that the quickest donor takes: if even that one is slow, then so is this node's own link.
 	lateAfter, lostAfter = 500 * time.Millisecond, 5 * time.Second
@@ -49,6 +51,7 @@ type download struct {
 	awaited map[uint32]time.Time                    // those before it that have not come, and when each was first asked for
 	owed    map[unit.Validator]map[uint32]time.Time // by donor, likewise
 	took    map[unit.Validator]time.Duration        // for the last chunk of each that has sent one
+	prompt  map[unit.Validator]int                  // how many in a row each has sent within promptWithin
 }
 
 type arrival struct {
@@ -61,13 +64,15 @@ func (t *Try) Download(ctx context.Context, part Part, to io.WriterAt) error {
 	d := &download{
 		Part: part, chunks: t.Chunks, arrived: make(chan arrival, 2*inFlight), ended: make(chan struct{}),
 		try: t, next: part.From, awaited: map[uint32]time.Time{}, owed: map[unit.Validator]map[uint32]time.Time{},
-		took: map[unit.Validator]time.Duration{},
+		took: map[unit.Validator]time.Duration{}, prompt: map[unit.Validator]int{},
 	}
 	if part.OfLedger {
 		d.chunks = t.Ledger
 	}
 	t.setDownload(d)
 	defer t.setDownload(nil)
+	t.Moved()
+	defer t.Works()
 	defer close(d.ended)
 	look := time.NewTicker(lateAfter / 4)
 	defer look.Stop()
@@ -77,7 +82,7 @@ func (t *Try) Download(ctx context.Context, part Part, to io.WriterAt) error {
 		select {
 		case c := <-d.arrived:
 			if asked := cmp.Or(d.owed[c.from][c.Index], d.awaited[c.Index]); !asked.IsZero() {
-				d.took[c.from] = time.Since(asked)
+				d.noteDelivery(c.from, time.Since(asked))
 			}
 			delete(d.owed[c.from], c.Index)
 			if d.awaited[c.Index].IsZero() {
@@ -130,6 +135,19 @@ func (f *Fetcher) OnChunk(from unit.Validator, c *Chunk) {
 	}
 }
 
+// noteDelivery is for a true chunk that was awaited, or that this donor owed.
+func (d *download) noteDelivery(donor unit.Validator, took time.Duration) {
+	d.took[donor] = took
+	if d.prompt[donor]++; took > promptWithin {
+		d.prompt[donor] = 0
+	}
+	t := d.try
+	t.fetcher.mu.Lock()
+	defer t.fetcher.mu.Unlock()
+	t.receivesUntil = time.Now().Add(stalledAfter + d.usual())
+	t.stallsAt, t.sendsUntil[donor] = t.receivesUntil, t.receivesUntil
+}
+
 func (d *download) count() {
 	t := d.try
 	t.fetcher.mu.Lock()
@@ -174,7 +192,7 @@ func (d *download) request() {
 	f, now, usual := d.try.fetcher, time.Now(), d.usual()
 	for v, owed := range d.owed {
 		maps.DeleteFunc(owed, func(_ uint32, asked time.Time) bool { return now.Sub(asked) >= lostAfter+usual })
-		for len(owed) < min(max(inFlight/len(d.owed), leastOwed), mostOwed) {
+		for len(owed) < d.roomOf(v) {
 			index, found := d.pick(owed, now.Add(-lateAfter-usual))
 			if !found {
 				break
@@ -183,6 +201,11 @@ func (d *download) request() {
 			f.node.Control.Send(int(v), f.getKind, (&Get{d.try.Height, index, d.OfLedger}).Append(nil))
 		}
 	}
+}
+
+// roomOf is how many chunks a donor may owe. On a slow link more would only queue, and then be asked for twice.
+func (d *download) roomOf(donor unit.Validator) int {
+	return min(1+d.prompt[donor], max(inFlight/len(d.owed), leastOwed), mostOwed)
 }
 
 func (d *download) pick(owed map[uint32]time.Time, late time.Time) (index uint32, found bool) {

@@ -2,8 +2,7 @@ package transfer
 
 // This file chooses what to fetch. Whatever a third of the power offers has an honest donor, so the newest such
 // snapshot is fetched alone. Failing that, a liar's offer cannot be told from that of an honest survivor on a slow link.
-// So every donor's is tried at once, and none waits for another. No try is given up for being slow: it only stops
-// keeping the others from beginning.
+// So every donor's is tried at once, and none waits for another. No try is given up for being slow: see progress.go.
 
 import (
 	"context"
@@ -22,7 +21,6 @@ const (
 	// OfferLife is how long a peer's answer is believed.
 	OfferLife = 5 * time.Second
 	// A try that a third of the power offered runs alone for aloneFor, and each chunk adds goodPace, which is 10 MB/s.
-	// Each that is still running quarters the pace that is asked of the next, in case it is this node's link that is slow.
 	aloneFor, goodPace = 5 * time.Second, 50 * time.Millisecond
 	// failedRest is how long a listing is left alone after its try has failed, and so is a donor that alone stood for it.
 	failedRest = 5 * time.Second
@@ -62,9 +60,12 @@ type Try struct {
 	ended   chan struct{}
 
 	// The fetcher's lock guards these.
-	download   *download
-	chunks     uint32 // that have come
-	aloneUntil time.Time
+	download      *download
+	chunks        uint32 // that have come
+	aloneUntil    time.Time
+	receivesUntil time.Time
+	sendsUntil    map[unit.Validator]time.Time // by donor
+	stallsAt      time.Time                    // zero while it waits for no peer
 }
 
 // NewFetcher asks for chunks with messages of that kind.
@@ -143,23 +144,23 @@ func (f *Fetcher) Begin(ctx context.Context, usable Survey, mayRace bool, run fu
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	pace, hasTry := goodPace, map[unit.Validator]bool{}
+	f.cancelAbandoned(usable)
+	usable = f.withoutBusyDonors(usable)
+	hasTry := map[unit.Validator]bool{}
 	maps.DeleteFunc(f.failed, func(_ *Try, at time.Time) bool { return time.Since(at) >= failedRest })
 	for try := range f.failed {
 		usable = usable.Only(func(_ unit.Validator, l Listing) bool { return l != try.Listing })
 		hasTry[try.Donor] = hasTry[try.Donor] || try.pace == 0
 	}
 	for _, try := range f.tries {
-		if try.pace > 0 {
-			pace = min(4*pace, aloneFor)
-		} else {
+		if try.pace == 0 {
 			hasTry[try.Donor] = true
 		}
 	}
 	if !f.Unweighed {
 		weighed := usable.Only(func(v unit.Validator, _ Listing) bool { return !f.NeedsBook || usable.Offers[v].HasBook })
 		if best, donor, found := weighed.Vouched(); found && f.tries[best] == nil {
-			f.begin(ctx, &Try{Listing: best, Donor: donor, pace: pace, aloneUntil: time.Now().Add(aloneFor)}, run)
+			f.begin(ctx, &Try{Listing: best, Donor: donor, pace: goodPace, aloneUntil: time.Now().Add(aloneFor)}, run)
 			return
 		}
 	}
@@ -174,6 +175,7 @@ func (f *Fetcher) Begin(ctx context.Context, usable Survey, mayRace bool, run fu
 func (f *Fetcher) begin(ctx context.Context, try *Try, run func(context.Context, *Try) error) {
 	ctx, try.cancel = context.WithCancel(ctx)
 	try.fetcher, try.Began, try.ended = f, time.Now(), make(chan struct{})
+	try.sendsUntil = map[unit.Validator]time.Time{}
 	f.tries[try.Listing] = try
 	go func() {
 		defer close(try.ended)

@@ -12,6 +12,7 @@ const (
 	// MaxOffered bounds the snapshots in an offer.
 	MaxOffered = 3
 	maxPath    = 32
+	maxUsing   = 48 // so that they fit in wire.MaxGrowth
 )
 
 // Want asks for a snapshot.
@@ -20,13 +21,26 @@ type Want struct {
 	From unit.Height
 	// Replays says that the sender can use an older book too. Releases up to protocol 3 cannot, and leave it out.
 	Replays bool
+	// Using is the heights of the snapshots that the sender is fetching or replaying. A donor goes on keeping and offering them.
+	Using []unit.Height
 }
 
-func (m *Want) Append(b []byte) []byte { return wire.AppendBool(wire.AppendUint(b, m.From), m.Replays) }
+func (m *Want) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, m.From), m.Replays), uint64(len(m.Using)))
+	for _, height := range m.Using {
+		b = wire.AppendUint(b, height)
+	}
+	return b
+}
 
 func (m *Want) Read(r *wire.Reader) {
 	m.From = wire.Uint[unit.Height](r)
 	m.Replays = len(r.Rest()) > 0 && r.Bool()
+	if len(r.Rest()) > 0 {
+		for range r.Count(maxUsing) {
+			m.Using = append(m.Using, wire.Uint[unit.Height](r))
+		}
+	}
 }
 
 // A Name is that of a file: the height that it is of, and the list of its chunks.

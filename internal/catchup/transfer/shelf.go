@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -27,6 +29,8 @@ const (
 	// A peer may get chunkBurst chunks, which is 8 GiB, and then chunksPerSecond.
 	// So a liar cannot have them read and sent for ever at full speed.
 	chunkBurst, chunksPerSecond = 16384, 2
+	// useLife outlasts a silence of an asker whose link is full.
+	useLife = 30 * time.Second
 )
 
 // Contents is a file's bytes.
@@ -41,6 +45,16 @@ type File struct {
 	Contents
 	IsLedger bool // see Get.OfLedger
 	tree     merkle.Tree
+	lastUse  atomic.Pointer[time.Time]
+}
+
+// NoteUse says that a peer has asked for some of the file, or has said that it is using it.
+func (f *File) NoteUse() { f.lastUse.Store(new(time.Now())) }
+
+// IsInUse reports whether some peer has lately done either.
+func (f *File) IsInUse() bool {
+	last := f.lastUse.Load()
+	return last != nil && time.Since(*last) < useLife
 }
 
 // NewFile takes the hashes of the chunks, as HashChunks gives them.
@@ -156,6 +170,7 @@ func (s *Shelf) Chunk(g *Get) []byte {
 		if f.Height != g.Height || f.IsLedger != g.OfLedger || g.Index >= f.Chunks.Count {
 			continue
 		}
+		f.NoteUse()
 		if c, err := f.chunk(g.Index); err == nil { // or else it has just been closed
 			return c.Append(nil)
 		}

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// maxAsks bounds the requests that one upstream has yet to answer, and askWait how long it has for each.
 	maxAsks = 24
 	askWait = 5 * time.Second
+	// leastProgress is one record of TLS.
+	leastProgress = 16 << 10
 )
 
 // An exchange is a kind of request, with the kinds of message that answer and refuse it.
@@ -32,7 +35,37 @@ var exchanges = map[mesh.Kind]exchange{
 }
 
 func (u *upstream) ask(ctx context.Context, kind mesh.Kind, request []byte) ([]byte, error) {
-	return u.call(ctx, askWait, fmt.Sprint("/ask/", int(kind)), request, exchanges[kind].limit)
+	return u.call(ctx, askWait, askPath(kind), request, exchanges[kind].limit)
+}
+
+func askPath(kind mesh.Kind) string { return fmt.Sprint("/ask/", int(kind)) }
+
+// download is call for an answer that holds up no other, and may be slow to come. It has askWait for each leastProgress bytes.
+func (u *upstream) download(ctx context.Context, path string, request []byte, limit int) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	giveUp := time.AfterFunc(askWait, cancel)
+	defer giveUp.Stop()
+	response, err := u.open(ctx, path, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return readExactly(io.TeeReader(response.Body, &reprieve{timer: giveUp}), response.ContentLength, limit)
+}
+
+// A reprieve puts off a timer as bytes are written to it.
+type reprieve struct {
+	timer *time.Timer
+	bytes int
+}
+
+func (r *reprieve) Write(p []byte) (int, error) {
+	if r.bytes += len(p); r.bytes >= leastProgress {
+		r.bytes = 0
+		r.timer.Reset(askWait)
+	}
+	return len(p), nil
 }
 
 // Relay passes a downstream's request on to the source of blocks, and returns its answer or nil.
@@ -97,7 +130,7 @@ func (m *upstreamMesh) Send(to int, kind mesh.Kind, msg []byte) bool {
 	}
 	m.asking.Go(func() {
 		defer func() { <-m.asks[u.index] }()
-		answer, err := u.ask(m.ctx, kind, msg)
+		answer, err := u.download(m.ctx, askPath(kind), msg, x.limit)
 		if err == nil {
 			m.deliver(to, x.answer, answer)
 		} else {
