@@ -25,3 +25,12 @@ func TestAnObserverWithNoParentShowsItsCommitToItsSeeds(t *testing.T) {
 	stopped := only.awaitReport("the observer's commit", func(l health.Ledger) bool { return l.Shown > 0 })
 	require.ErrorContains(t, only.goAhead(stopped, 0), "an observer holds block")
 }
+
+func TestAnObserverWithAnEmptyDiskLearnsThatItsUpstreamWasSeated(t *testing.T) {
+	n := newNetwork(t, 1, 20)
+	newcomer, seated := n.grow()
+	watcher := n.newObserver("watcher", newcomer)
+	watcher.configure(func(c *config.Config) { c.Follow.Upstreams = []string{newcomer.settings.Listen.Follow} })
+	watcher.start()
+	watcher.reach(seated)
+}

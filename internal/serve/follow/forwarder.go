@@ -342,6 +342,8 @@ func askVerdicts(ctx context.Context, u *upstream, lot []*parcel) (verdicts, err
 	for i, p := range lot {
 		request[i] = gate.Arrival{Raw: p.Raw, CancelsOnly: p.CancelsOnly, IsBackup: p.IsBackup}
 	}
+	ctx, cancel := u.unlessRetired(ctx)
+	defer cancel(nil)
 	answer, err := u.call(ctx, ordersWait, "/orders", request.Append(nil), len(lot)*(maxDetailBytes+16))
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
 
@@ -44,15 +46,37 @@ func ParseAddress(text string) (a Address, err error) {
 	return a, nil
 }
 
+var errNoSeat = errors.New("its key is that of no validator known here")
+
 // check refuses a key that the node at a may not have. The seats are all that the observer knows.
 func (a *Address) check(shown unit.Key, seats genesis.Validators) error {
 	if a.Key != (unit.Key{}) && a.Key != shown {
 		return fmt.Errorf("its key is %v, not %v", shown, a.Key)
 	}
 	if _, isSeated := seats.Find(shown); a.IsValidator && !isSeated {
-		return fmt.Errorf("its key is that of no validator known here: if its operator confirms the key, write the upstream as %v@%s", shown, a.HostPort)
+		return fmt.Errorf("%w: if its operator confirms the key, write the upstream as %v@%s", errNoSeat, shown, a.HostPort)
 	}
 	return nil
+}
+
+// passesByRetiredKey reports whether the other end of a connection was taken for a validator, and its seat has retired.
+// That key may have leaked. Blocks prove themselves and may still come from it, but it must see no order.
+func (u *upstream) passesByRetiredKey(state *tls.ConnectionState) bool {
+	shown, _ := keyOf(state) // The handshake has required one.
+	seats := u.seats()
+	seat, isSeated := seats.Find(shown)
+	return u.address.Load().IsValidator && isSeated && seats.IsRetired(seat)
+}
+
+// unlessRetired returns a context whose call fails with errBehind, and sends nothing, on such a connection.
+func (u *upstream) unlessRetired(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if conn, isTLS := got.Conn.(*tls.Conn); isTLS && u.passesByRetiredKey(new(conn.ConnectionState())) {
+			cancel(errBehind)
+			_ = conn.NetConn().Close()
+		}
+	}}), cancel
 }
 
 // tlsConfig serves both ends. As in package mesh, a certificate is only a wrapper for a node key:

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,5 +43,32 @@ func TestAnUpstreamWithNoKeyMustBeAValidator(t *testing.T) {
 		if require.Equal(t, c.isUsed, err == nil, "%+v: %v", c, err); err == nil {
 			response.Body.Close()
 		}
+	}
+}
+
+func TestARetiredSeatsKeyIsSentNoOrder(t *testing.T) {
+	for _, hasRetired := range []bool{false, true} {
+		var sawOrders atomic.Bool
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			sawOrders.CompareAndSwap(false, r.URL.Path == "/orders")
+			_, _ = w.Write((&Status{Current: true}).Append(nil))
+		}))
+		server.Config.ErrorLog = log.New(io.Discard, "", 0)
+		var err error
+		server.TLS, err = tlsConfig(testkit.ValidatorKey(0), func(unit.Key) error { return nil })
+		require.NoError(t, err)
+		server.StartTLS()
+
+		g, address := testkit.Genesis(2, 1), Address{HostPort: server.Listener.Addr().String(), IsValidator: true}
+		ups, err := NewUpstreams(g, testkit.Key("observer"), []Address{address}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		if hasRetired {
+			g.Validators[0].Power = 0
+		}
+		require.Eventually(t, func() bool { return ups.poll(t.Context(), ups.all[0]) != nil }, time.Minute, time.Millisecond)
+		require.Equal(t, hasRetired, ups.TakeNoOrders())
+		_, _ = askVerdicts(t.Context(), ups.all[0], nil) // The answer is no list of verdicts.
+		server.Close()
+		require.Equal(t, !hasRetired, sawOrders.Load())
 	}
 }

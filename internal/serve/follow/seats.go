@@ -46,15 +46,30 @@ func (f *Follower) askForSeats(ctx context.Context, u *upstream) error {
 	return err
 }
 
+// askStranger lets a node that may have been seated by decree prove that, on a connection that is used for nothing else.
+// The answer proves itself from the genesis, whoever gives it.
+func (f *Follower) askStranger(ctx context.Context, hostPort string) error {
+	stranger, err := f.cfg.Upstreams.newUpstream(Address{HostPort: hostPort}, errNoSeat)
+	if err != nil {
+		return err
+	}
+	defer stranger.client.CloseIdleConnections()
+	return f.askForSeats(ctx, stranger)
+}
+
 // SeekSeats asks the upstreams in turn, whenever the observer may have missed a change, until ctx ends.
 func (f *Follower) SeekSeats(ctx context.Context) error {
 	for turn := 0; ctx.Err() == nil; turn++ {
 		u := f.cfg.Upstreams.all[turn%len(f.cfg.Upstreams.all)]
 		mayHaveMissed := f.Behind() || f.cfg.Seats.Lacks(f.cfg.Head.Load().Height)
-		if mayHaveMissed && u.standing() != down {
-			if err := f.askForSeats(ctx, u); err != nil {
-				return err
-			}
+		var err error
+		if u.showsUnknownKey() {
+			err = f.askStranger(ctx, u.address.Load().HostPort)
+		} else if mayHaveMissed && u.standing() != down {
+			err = f.askForSeats(ctx, u)
+		}
+		if err != nil {
+			return err
 		}
 		_ = watch.Sleep(ctx, askForSeatsEvery) // the loop looks at ctx
 	}

@@ -61,6 +61,7 @@ type upstream struct {
 	greeting greeting
 	client   *http.Client
 	received *atomic.Uint64
+	seats    func() genesis.Validators // see Upstreams.Seats
 
 	mu      sync.Mutex
 	trouble error // why it is taken to be down; nil while it is up
@@ -70,11 +71,12 @@ type upstream struct {
 	doubted chan struct{} // has its poller ask at once
 	asks    chan struct{} // says that it has a question: see lend.go
 
-	isTooOld  atomic.Bool          // by its last status
-	tier      atomic.Uint32        // as it last claimed
-	height    atomic.Uint64        // likewise
-	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
-	nearest   func() time.Duration // the shortest of any upstream
+	isTooOld   atomic.Bool          // by its last status
+	hasRetired atomic.Bool          // by the key that gave that status
+	tier       atomic.Uint32        // as it last claimed
+	height     atomic.Uint64        // likewise
+	roundTrip  atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
+	nearest    func() time.Duration // the shortest of any upstream
 }
 
 // grudges are what an observer holds against an upstream.
@@ -152,6 +154,7 @@ func (u *upstream) askStatus(ctx context.Context) (answer []byte, run string, er
 		return nil, "", err
 	}
 	defer response.Body.Close()
+	u.hasRetired.Store(u.passesByRetiredKey(response.TLS))
 	if response.Header.Get(asksHeader) != "" {
 		select {
 		case u.asks <- struct{}{}:
@@ -180,6 +183,13 @@ func (u *upstream) setTrouble(err error) (changed bool) {
 	changed = (err == nil) != (u.trouble == nil) || u.trouble == errUntried
 	u.trouble = err
 	return changed
+}
+
+// showsUnknownKey reports whether the upstream is down only for a key that should be a validator's.
+func (u *upstream) showsUnknownKey() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return errors.Is(u.trouble, errNoSeat)
 }
 
 // untried reports whether the first question about its health is still unanswered.
@@ -337,6 +347,7 @@ func NewUpstreams(
 func (ups *Upstreams) newUpstream(address Address, trouble error) (*upstream, error) {
 	u := &upstream{greeting: ups.greeting, received: &ups.received, trouble: trouble, nearest: ups.nearest, doubted: make(chan struct{}, 1)}
 	u.asks = make(chan struct{}, 1)
+	u.seats = func() genesis.Validators { return ups.Seats() }
 	u.address.Store(&address)
 	config, err := tlsConfig(ups.key, func(shown unit.Key) error { return u.address.Load().check(shown, ups.Seats()) })
 	// HTTP/1 gives each call in progress a connection of its own, so that a download cannot hold up a cancel.
@@ -407,7 +418,7 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	}
 	if err == nil {
 		u.height.Store(uint64(status.Height))
-		u.noteSaysClosed(status.TakesNoOrders)
+		u.noteSaysClosed(status.TakesNoOrders || u.hasRetired.Load())
 		u.isTooOld.Store(status.isTooOld)
 	}
 	if err == nil && status.isTooOld {
