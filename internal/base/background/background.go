@@ -27,7 +27,7 @@ const (
 	// Work looks at the cores once in each step, and a pause lasts for a whole number of naps.
 	step = 250 * time.Microsecond
 	nap  = 2 * time.Millisecond
-	// A step of over longestStep has waited for something, such as the disk, and has not used a core all that time.
+	// A step of over longestStep has waited for something, such as the disk or a core, and that is no work.
 	longestStep = 5 * time.Millisecond
 )
 
@@ -49,7 +49,8 @@ func (p *Pacer) Pause() {
 	if worked < step {
 		return
 	}
-	allWork.Add(int64(min(worked, longestStep)))
+	worked = min(worked, longestStep)
+	allWork.Add(int64(worked))
 	p.rest = min(p.rest+restPerWork*worked, longestRest)
 	for p.mustRest() {
 		began := time.Now()
@@ -109,14 +110,16 @@ func Worked() time.Duration { return time.Duration(allWork.Load()) }
 // Writer returns a writer that pauses before each write to w.
 func Writer(w io.Writer) io.Writer { return &writer{to: w} }
 
-// WriterUnless is Writer for work that others may come to wait for. It does not pause while isUrgent reports true.
-func WriterUnless(w io.Writer, isUrgent func() bool) io.Writer {
-	return &writer{to: w, isUrgent: isUrgent}
+// FileWriter is Writer for a bulk file. That rests by itself, so the time in its writes earns no more rest.
+// It does not pause while isUrgent, which may be nil, reports true.
+func FileWriter(w io.Writer, isUrgent func() bool) io.Writer {
+	return &writer{to: w, isUrgent: isUrgent, isFile: true}
 }
 
 type writer struct {
 	to       io.Writer
 	isUrgent func() bool // or nil
+	isFile   bool
 	pacer    Pacer
 }
 
@@ -124,5 +127,15 @@ func (w *writer) Write(p []byte) (int, error) {
 	if w.isUrgent == nil || !w.isUrgent() {
 		w.pacer.Pause()
 	}
+	if w.isFile {
+		defer w.pacer.leaveOut(time.Now())
+	}
 	return w.to.Write(p)
+}
+
+// leaveOut has the time since then count as no work.
+func (p *Pacer) leaveOut(since time.Time) {
+	if !p.resumed.IsZero() {
+		p.resumed = p.resumed.Add(time.Since(since))
+	}
 }

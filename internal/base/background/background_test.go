@@ -106,3 +106,33 @@ func TestTheCoresAreWantedOnlyWhileOthersWouldLeaveNoneIdle(t *testing.T) {
 		t.Error("the last idle core is not wanted")
 	}
 }
+
+type restingFile struct{}
+
+func (restingFile) Write(p []byte) (int, error) {
+	time.Sleep(4 * time.Millisecond)
+	return len(p), nil
+}
+
+func TestWaitingForTheDiskOrForACoreEarnsNoRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		to          io.Writer
+		step, earns time.Duration
+	}{
+		"the disk": {restingFile{}, time.Millisecond, restPerWork*time.Millisecond + 4*time.Millisecond},
+		"a core":   {io.Discard, 50 * time.Millisecond, restPerWork * longestStep},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const writes = 100
+			w, began := FileWriter(c.to, nil).(*writer), time.Now()
+			w.pacer.fakeDemand = func() demand { return queueing }
+			for range writes {
+				_, _ = w.Write([]byte{1})
+				time.Sleep(c.step)
+			}
+			if took, most := time.Since(began), writes*(c.step+c.earns); took > most {
+				t.Errorf("writes that waited for %s took %v, and not %v", name, took, most)
+			}
+		})
+	}
+}

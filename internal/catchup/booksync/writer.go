@@ -130,7 +130,7 @@ func (w *writer) write(ctx context.Context, height unit.Height) (*snapshot, erro
 
 func (f *Folder) writeLedger(height unit.Height, state *ledger.State) error {
 	return f.write(height, ledgerSuffix, func(file io.Writer) error {
-		buffered := bufio.NewWriter(background.Writer(file))
+		buffered := bufio.NewWriter(background.FileWriter(file, nil))
 		return errors.Join(statesync.WriteLedger(buffered, state), buffered.Flush())
 	})
 }

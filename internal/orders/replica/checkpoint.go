@@ -53,7 +53,7 @@ func (r *Replica) WriteBase(ctx context.Context, height unit.Height, w io.Writer
 	}
 	defer checkpoint.Release()
 	checksum := savedbook.NewChecksum()
-	if _, err := checkpoint.WriteTo(background.Writer(io.MultiWriter(checksum, w))); err != nil {
+	if _, err := checkpoint.WriteTo(background.FileWriter(io.MultiWriter(checksum, w), nil)); err != nil {
 		return Base{}, err
 	}
 	base, of := savedbook.Base{Arrivals: checkpoint.Arrivals(), Checksum: checksum.Sum32()}, checkpoint.of

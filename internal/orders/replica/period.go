@@ -30,8 +30,9 @@ const (
 	// Slow matches make a period at most mostHaste times shorter than that. Checkpoints would only slow a starved host further.
 	mostHaste = 3
 
-	// If a checkpoint takes maxPeriods to write, the book waits for it. So from overduePeriods on it no longer gives way to other work.
-	maxPeriods, overduePeriods = 2, 1.25
+	// The checkpoint on disk is a period old when the next begins, and ages until that is written. So a checkpoint gives way
+	// to other work for only overduePeriods. If it takes maxPeriods, the book waits for it.
+	maxPeriods, overduePeriods = 2, 0.25
 
 	// While a book is over farBehind blocks behind, a period may be catchUpStretch times as long. Its cores are full,
 	// so a checkpoint takes 20 s at the design peak, and the book would wait for one after another.

@@ -109,7 +109,7 @@ func (s *Store) Begin(ctx context.Context, height unit.Height, state *ledger.Sta
 // BeginInBackground is Begin for a checkpoint that nobody waits for yet. Its writing gives way to all other work,
 // except while isUrgent, which may be nil, reports true.
 func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state *ledger.State, bases []BaseFile, isUrgent func() bool) (*Draft, error) {
-	return s.begin(ctx, height, state, bases, func(w io.Writer) io.Writer { return background.WriterUnless(w, isUrgent) })
+	return s.begin(ctx, height, state, bases, func(w io.Writer) io.Writer { return background.FileWriter(w, isUrgent) })
 }
 
 func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, bases []BaseFile, paced func(io.Writer) io.Writer) (*Draft, error) {
