@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -45,9 +46,13 @@ func LoadCertificate(chainFile, keyFile string) (*Certificate, error) {
 	}
 	c := newCertificate()
 	c.pair.Store(first)
+	c.trouble.Store(checkDates(first)) // It is served all the same, since a node must vote whatever its API can do.
 	c.follow = func(ctx context.Context, logger *slog.Logger) {
 		for watch.Sleep(ctx, rereadEvery) == nil {
 			pair, err := readPair(chainFile, keyFile)
+			if err == nil {
+				err = checkDates(pair)
+			}
 			if last := c.Trouble(); err == nil {
 				c.serve(pair, logger)
 			} else if last == nil || last.Error() != err.Error() {
@@ -70,6 +75,17 @@ func readPair(chainFile, keyFile string) (*tls.Certificate, error) {
 	}
 	pair, err := tls.X509KeyPair(textfile.Text(chain), textfile.Text(key))
 	return &pair, err
+}
+
+// checkDates fails for a certificate that clients would refuse just now.
+func checkDates(pair *tls.Certificate) error {
+	switch now, leaf := time.Now(), pair.Leaf; {
+	case now.After(leaf.NotAfter):
+		return fmt.Errorf("the one in the file expired at %s", leaf.NotAfter.UTC().Format(time.RFC3339))
+	case now.Before(leaf.NotBefore):
+		return fmt.Errorf("the one in the file is not valid until %s", leaf.NotBefore.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Follow takes up renewals until ctx ends. Open connections are not disturbed.
