@@ -336,7 +336,11 @@ func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Arc
 // reindex takes each stream back as far as the archive allows, and then on to the archive's end.
 func (x *Index) reindex(ctx context.Context) error {
 	for _, s := range x.streams() {
-		if err := s.rewind(0); errors.Is(err, coldstore.ErrUnavailable) {
+		err := s.rewind(0)
+		if err == nil && s == x.orders {
+			err = s.rewindFilled()
+		}
+		if errors.Is(err, coldstore.ErrUnavailable) {
 			return fmt.Errorf("the cold store does not give every block, so nothing of those has been deleted: %w", err)
 		} else if err != nil {
 			return err
@@ -357,8 +361,17 @@ func (x *Index) reindex(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return x.noteReplacedVolumes(ctx)
+	if err := x.noteReplacedVolumes(ctx); err != nil || x.options.Store == nil {
+		return err
+	}
+	if x.SurveyStore(ctx) == nil && x.volumes.Usage().Lost > 0 { // If the store is down, the node's own survey will tell.
+		return errStillLost
+	}
+	return nil
 }
+
+var errStillLost = errors.New("all that the blocks give is indexed, but older history is in files that the cold store has lost: " +
+	"put those back, or move data/history aside to go on without it")
 
 // Height is how far the index has come: with what blocks did to the ledger, and
 // with what they did to the book.

@@ -228,6 +228,10 @@ func doubtLast(found *Order, gaps []Gap) error {
 }
 
 func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {
+	if r.Time < x.orders.unfilledFrom {
+		endings, err := x.archive.Endings(r)
+		return func(g *segment) { g.addEndings(r, endings) }, err
+	}
 	book, err := x.archive.Book(r)
 	// The endings are all that is needed of a block with no outcomes, or one whose unfilled orders have been pruned.
 	if notKept(err) && (r.Header.Statements.Count == 0 || r.Time < x.floors.Load().fleeting) {

@@ -49,6 +49,16 @@ func (s *stream) rewindTo(p progress, cut unit.Time) error {
 			return err
 		}
 	}
+	if s.unfilledFrom > cut {
+		if err := s.putUnfilledFrom(b, cut); err != nil {
+			return err
+		}
+	}
+	return s.commitRewind(b, p)
+}
+
+// commitRewind stores a batch of deletions together with the progress that they leave.
+func (s *stream) commitRewind(b *kv.Batch, p progress) error {
 	owed := binary.AppendUvarint(nil, max(s.owed.Load(), uint64(s.height)))
 	if err := errors.Join(s.putProgress(b, p), b.Set(s.owedKey(), owed, nil), b.Delete(s.lostSinceKey(), nil)); err != nil {
 		return err
@@ -106,8 +116,7 @@ func (s *stream) readableFrom() (unit.Height, error) {
 		if err != nil {
 			return 0, err
 		}
-		wasMissed := slices.ContainsFunc(s.holes, func(missed hole) bool { return missed.low <= h && h <= missed.high })
-		if held || wasMissed {
+		if held || s.hasMissed(h) {
 			continue
 		}
 		_, _, err = s.fetch(h)
@@ -120,6 +129,10 @@ func (s *stream) readableFrom() (unit.Height, error) {
 	return first, nil
 }
 
+func (p *progress) hasMissed(h unit.Height) bool {
+	return slices.ContainsFunc(p.holes, func(missed hole) bool { return missed.low <= h && h <= missed.high })
+}
+
 // turningPoint returns the stream's progress as it was before a whole minute, and that minute. No segment spans two
 // minutes. The minute is the first, from about since on, after which the archive has all that the stream needs.
 func (s *stream) turningPoint(since unit.Time) (p progress, cut unit.Time, err error) {
@@ -127,11 +140,17 @@ func (s *stream) turningPoint(since unit.Time) (p progress, cut unit.Time, err e
 	if s.height > a.Height()+s.index.genesis.Rules.Blocks(archive.MaxUnsaved) {
 		return s.progress, endOfTime, nil // The archive has been replaced by one that lacks these blocks.
 	}
-	since = max(since, s.index.floors.Load().lasting)
 	first, err := s.readableFrom()
 	if err != nil {
 		return p, 0, err
 	}
+	return s.turningPointFrom(first, since)
+}
+
+// turningPointFrom is turningPoint for an archive that has all that is needed from the height first on.
+func (s *stream) turningPointFrom(first unit.Height, since unit.Time) (p progress, cut unit.Time, err error) {
+	a := s.index.archive
+	since = max(since, s.index.floors.Load().lasting)
 	if first == 1 && since <= s.first {
 		return progress{}, 0, nil
 	}

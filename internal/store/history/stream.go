@@ -59,6 +59,7 @@ type stream struct {
 
 	storedAt     unit.Height // that of the progress on disk
 	filteredFrom unit.Time   // see filteredFromKey
+	unfilledFrom unit.Time   // Before it, a rewind has left the unfilled orders in place. So only endings are read.
 }
 
 func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source, kinds ...kind) *stream {
@@ -79,7 +80,7 @@ func (s *stream) load() error {
 	}
 	s.storedAt = s.height
 	s.reached.Store(s.height)
-	return cmp.Or(err, s.loadOwed(), s.loadLostSince(), s.loadFilteredFrom(), s.loadBorrowed())
+	return cmp.Or(err, s.loadOwed(), s.loadLostSince(), s.loadFilteredFrom(), s.loadUnfilledFrom(), s.loadBorrowed())
 }
 
 // epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
@@ -204,7 +205,7 @@ func (s *stream) take(r *archive.Record, add func(*segment)) error {
 	case r.Empty():
 	case s.root != unit.Hash{} && s.root != r.Header.Parent:
 		return fmt.Errorf("%w: block %d does not follow from those that it has", errOtherChain, r.Height)
-	case !s.tail.takes(r.Time):
+	case !s.tail.takes(r.Time), s.time < s.unfilledFrom && s.unfilledFrom <= r.Time: // The tail's keys may be taken.
 		if err := s.seal(); err != nil {
 			return err
 		}
