@@ -61,7 +61,11 @@ func (c *Config) whileThereIsRoom(ctx context.Context, run func(context.Context,
 		return err
 	}
 	cause, _, _ := strings.Cut(err.Error(), "\n") // Several stores may have said the same.
-	full := fmt.Errorf("%w: %s. Nothing is lost. Enlarge the disk, or lower keep_blocks, keep_outcomes or history.keep, and start again", ErrDiskFull, cause)
+	remedy := "lower keep_blocks"
+	if c.coldStore != nil {
+		remedy = "see that the cold store works, or lower store.local_blocks"
+	}
+	full := fmt.Errorf("%w: %s. Nothing is lost. Enlarge the disk, or %s, keep_outcomes or history.keep, and start again", ErrDiskFull, cause, remedy)
 	return errors.Join(full, c.disks().Release())
 }
 
@@ -106,7 +110,7 @@ func (c *Config) makeRoomToStart(ctx context.Context) error {
 	return disks.CheckStart()
 }
 
-// pruneStores drops at once what a running node would drop by and by. No store may be open.
+// pruneStores drops or moves at once what a running node would by and by. No store may be open.
 func (c *Config) pruneStores(ctx context.Context, isEnough func() bool) (err error) {
 	data := c.data()
 	a, err := archive.Open(data.Path(archiveDir), c.archiveOptions())
@@ -119,7 +123,8 @@ func (c *Config) pruneStores(ctx context.Context, isEnough func() bool) (err err
 	if err != nil {
 		return err
 	}
-	err = errors.Join(a.Prune(ctx, isEnough), index.Prune(ctx, isEnough), index.Close())
+	err = errors.Join(a.Prune(ctx, isEnough), index.Prune(ctx, isEnough))
+	err = errors.Join(err, a.MakeRoom(ctx, c.Settings.Store.LocalBlocks, isEnough), index.MakeRoom(ctx, isEnough), index.Close())
 	if !data.Has(engineDir) {
 		return err
 	}

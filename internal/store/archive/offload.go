@@ -66,6 +66,17 @@ func (a *Archive) Offload(ctx context.Context, local uint64, engineTxs TxsSource
 	return err
 }
 
+// MakeRoom moves volumes that Offload would, until there is enough room. It gathers nothing, and so needs none itself.
+func (a *Archive) MakeRoom(ctx context.Context, local uint64, isEnough func() bool) (err error) {
+	upTo := a.Height() - min(unit.Height(local), a.Height())
+	for _, c := range slices.Concat(a.ledgerStore.classes, a.bookStore.classes) {
+		if a.hasStore && c.lasts && err == nil {
+			err = c.volumes.MoveUntil(ctx, uint64(upTo)+1, isEnough)
+		}
+	}
+	return err
+}
+
 // gatherSome makes one write, of the next blocks up to a height.
 func (a *Archive) gatherSome(upTo unit.Height, engineTxs TxsSource) error {
 	from := a.Gathered()

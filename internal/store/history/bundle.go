@@ -214,6 +214,14 @@ func (x *Index) retireVolumes(ctx context.Context) error {
 	return err
 }
 
+// MakeRoom moves the volumes to the store, if there is one, until there is enough room. The index must not be running.
+func (x *Index) MakeRoom(ctx context.Context, isEnough func() bool) error {
+	if x.options.Store == nil {
+		return nil
+	}
+	return x.volumes.MoveUntil(ctx, math.MaxUint64, isEnough)
+}
+
 // bundleBefore makes one pass over the epochs from that of a time on.
 func (x *Index) bundleBefore(ctx context.Context, from, cutoff unit.Time) error {
 	for _, s := range x.streams() {

@@ -62,7 +62,15 @@ func (s *Set) nameInStore(v volume) string {
 // It drops each only after reading it back. It stops at the first that fails, which then stays here.
 // One that is damaged is reported once, and is passed over until the next start.
 func (s *Set) MoveBelow(ctx context.Context, position uint64) error {
+	return s.MoveUntil(ctx, position, func() bool { return false })
+}
+
+// MoveUntil is MoveBelow, which ends as soon as that has made enough room.
+func (s *Set) MoveUntil(ctx context.Context, position uint64, isEnough func() bool) error {
 	for _, v := range s.movable(position) {
+		if isEnough() {
+			break
+		}
 		err := s.move(ctx, v)
 		if errors.Is(err, ErrDamaged) {
 			s.mu.Lock()
