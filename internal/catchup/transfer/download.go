@@ -22,8 +22,8 @@ const (
 	// The donors together owe about inFlight chunks, and each from leastOwed to mostOwed.
 	// That bounds how long a donor's gossip waits behind them.
 	inFlight, leastOwed, mostOwed = 128, 2, 8
-	// A donor begins with one, and may owe another for each in a row that it has sent within promptWithin.
-	promptWithin = 2 * time.Second
+	// A donor begins with one, and may owe one more for each that it sends within promptWithin, and one fewer for each later one.
+	promptWithin = 4 * time.Second
 	// A chunk that has not come after lateAfter may be asked of others. After lostAfter its donor no longer owes it.
 	// Both grow with the time that the quickest donor takes: if even that one is slow, then so is this node's own link.
 	lateAfter, lostAfter = 500 * time.Millisecond, 5 * time.Second
@@ -51,7 +51,7 @@ type download struct {
 	awaited map[uint32]time.Time                    // those before it that have not come, and when each was first asked for
 	owed    map[unit.Validator]map[uint32]time.Time // by donor, likewise
 	took    map[unit.Validator]time.Duration        // for the last chunk of each that has sent one
-	prompt  map[unit.Validator]int                  // how many in a row each has sent within promptWithin
+	extra   map[unit.Validator]int                  // how many more than one each may owe
 }
 
 type arrival struct {
@@ -64,7 +64,7 @@ func (t *Try) Download(ctx context.Context, part Part, to io.WriterAt) error {
 	d := &download{
 		Part: part, chunks: t.Chunks, arrived: make(chan arrival, 2*inFlight), ended: make(chan struct{}),
 		try: t, next: part.From, awaited: map[uint32]time.Time{}, owed: map[unit.Validator]map[uint32]time.Time{},
-		took: map[unit.Validator]time.Duration{}, prompt: map[unit.Validator]int{},
+		took: map[unit.Validator]time.Duration{}, extra: map[unit.Validator]int{},
 	}
 	if part.OfLedger {
 		d.chunks = t.Ledger
@@ -138,8 +138,10 @@ func (f *Fetcher) OnChunk(from unit.Validator, c *Chunk) {
 // noteDelivery is for a true chunk that was awaited, or that this donor owed.
 func (d *download) noteDelivery(donor unit.Validator, took time.Duration) {
 	d.took[donor] = took
-	if d.prompt[donor]++; took > promptWithin {
-		d.prompt[donor] = 0
+	if took <= promptWithin {
+		d.extra[donor] = min(d.extra[donor]+1, mostOwed-1)
+	} else {
+		d.extra[donor] = max(d.extra[donor]-1, 0)
 	}
 	t := d.try
 	t.fetcher.mu.Lock()
@@ -205,7 +207,7 @@ func (d *download) request() {
 
 // roomOf is how many chunks a donor may owe. On a slow link more would only queue, and then be asked for twice.
 func (d *download) roomOf(donor unit.Validator) int {
-	return min(1+d.prompt[donor], max(inFlight/len(d.owed), leastOwed), mostOwed)
+	return min(1+d.extra[donor], max(inFlight/len(d.owed), leastOwed), mostOwed)
 }
 
 func (d *download) pick(owed map[uint32]time.Time, late time.Time) (index uint32, found bool) {
