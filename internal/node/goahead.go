@@ -22,7 +22,7 @@ import (
 // Operator is how `halyard recover` reaches this validator.
 func (c Config) Operator() restart.Validator {
 	copies := func() (folders []string) {
-		for _, folder := range c.data().Copies() {
+		for _, folder := range c.data().Searchable() {
 			folders = append(folders, string(folder))
 		}
 		return folders

@@ -120,6 +120,26 @@ func TestNoRestoreSplicesTwoTimelinesOrLosesABlockUnnamed(t *testing.T) {
 	}
 }
 
+// Bug 4001.
+func TestACopyThatWasMovedAwayAndBackIsStillSearched(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		n.start(0)
+		n.ready(0)
+		older := takeBackup(t, n.configs[0])
+		n.fill(0)
+		n.stop(0)
+		restoreBackup(t, n.configs[0], older)
+		earlier, away := string(n.configs[0].data().Copies()[0]), filepath.Join(t.TempDir(), "away")
+		require.NoError(t, os.Rename(earlier, away))
+		n.start(0)
+		n.setUp("it to start", func() bool { return n.ledgerOf(0).InDoubt })
+		require.NoError(t, os.Rename(away, earlier))
+		l := n.ledgerOf(0)
+		require.ErrorContains(t, n.configs[0].Operator().Give(t.Context(), restart.GoAhead{Height: l.Height, Root: l.Root}), "--give-up")
+	})
+}
+
 // install reports false if the restore is refused.
 func install(t *testing.T, cfg Config, file string, scope Scope) bool {
 	r, err := PrepareRestore(t.Context(), cfg, file, scope)

@@ -25,7 +25,6 @@ The project's own testers left these. None has a number yet.
 | The third test of the bridge's fixes | After damage to the index, 8 of 24 Hyperliquid lists were still refused 16 s after a cold store had returned | Once, not traced |
 | The review of changed tests | Beside f+1 validators that lack a received cancel, one holder that lies, or that has missed the other holders' adverts, lets a taker pass it as in bug 1164. That is over f faults | By reading |
 | The review of changed tests | Three rules in CI excuse lateness only if the test's own thread stalled, and may fail by chance: a `catching_up` in `wallet.spec.ts`, and the storm's first try of a receipt and its doubted cancels | By reading |
-| The test of the fixes to stores | With one stored file whose reads hang, a wiped validator was not voting after 60 s. The test's own proxy may have caused it | Once |
 | The fourth test of the clients | A validator stayed unready for 90 s after a halt of 6 s, on busy cores. The logs were lost, and 60 more halts did not repeat it | Once |
 | The fixes to cancels | Of 56 restarts of all with a `halt_gap_us` of 0, two stopped trading for 8.9 and 12.7 s, and the rest for at most 6.6 s | Not traced |
 | The fixes to stalls | `deserted` still waits up to 12.8 s of the 15 allowed | Seen |

@@ -92,6 +92,17 @@ func (d Folder) Copies() (folders []Folder) {
 	return folders
 }
 
+// Searchable is Copies, and any other folder beside the stores that has blocks. One that was moved away and back may have left the manifest.
+func (d Folder) Searchable() []Folder {
+	folders := d.Copies()
+	for _, store := range slices.Concat(d.glob("*/"+manifest.Archive), d.glob("*/"+manifest.Engine)) {
+		if folder := Folder(d.Path(filepath.Dir(store))); !slices.Contains(folders, folder) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
+}
+
 // Update changes the manifest, and makes any move that it then names. The node may be running, unless there is a move.
 func (d Folder) Update(change func(*manifest.Manifest) error) error {
 	if err := durable.MkdirAll(string(d), 0o700); err != nil {

@@ -65,6 +65,7 @@ type Store struct {
 	backend Backend
 	logger  *slog.Logger
 	reads   chan struct{}
+	hung    hungReads
 	saving  chan struct{}
 	uploads map[string]upload // belongs to whoever holds the place in saving
 	id      atomic.Pointer[ID]
@@ -112,15 +113,7 @@ func (s *Store) Try(ctx context.Context, name string, offset, length int64, isTr
 	}
 	part := make([]byte, length)
 	err := within(ctx, readWait+time.Duration(length/readBytesPerSecond)*time.Second, s.reads, func(ctx context.Context) error {
-		stored, err := s.backend.Get(ctx, name, offset, length)
-		if err != nil {
-			return err
-		}
-		defer stored.Close()
-		if _, err = io.ReadFull(stored, part); err == nil && !isTrue(part) {
-			return errWrongBytes
-		}
-		return err
+		return s.hung.read(ctx, name, func() error { return s.fill(ctx, part, name, offset, isTrue) })
 	})
 	if ctx.Err() != nil {
 		return nil, ErrBusy
@@ -136,6 +129,18 @@ func (s *Store) Try(ctx context.Context, name string, offset, length int64, isTr
 		return nil, err
 	}
 	return part, nil
+}
+
+func (s *Store) fill(ctx context.Context, part []byte, name string, offset int64, isTrue func([]byte) bool) error {
+	stored, err := s.backend.Get(ctx, name, offset, int64(len(part)))
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	if _, err = io.ReadFull(stored, part); err == nil && !isTrue(part) {
+		return errWrongBytes
+	}
+	return err
 }
 
 func (s *Store) isResting() bool {

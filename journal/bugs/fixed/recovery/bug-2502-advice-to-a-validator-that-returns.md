@@ -9,6 +9,6 @@
 
 **The fix.** If the chain has been restarted, and a quorum votes at the validator's own height, both say to stop this one and run `--forget`.
 
-**What is left.** It still takes its operator, or waits until the chain has passed its signature.
+**Since then** a validator with no remote signer [forgets them by itself](bug-3951-recovery-has-traps-that-need-a-person.md).
 
-**Test.** `TestAValidatorThatSignedGivenUpBlocksIsToldToForgetThemAlone`, which was seen to fail without the fix.
+**Test.** The end of `TestTheAdviceNamesAllThatWouldBeGivenUp` now has the assertions that were seen to fail without the fix.
