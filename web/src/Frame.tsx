@@ -66,7 +66,7 @@ export function Header({ page }: { page: string }) {
             <b>{trouble.title}</b> {trouble.text}
           </p>
         )}
-        {!isDisconnected(head) && <OwnValidatorBanner />}
+        <OwnValidatorBanner />
         {pause && (
           <p className="banner mild" role="status">
             <b>{pause.title}</b> {pause.text}

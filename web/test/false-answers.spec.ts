@@ -1,20 +1,12 @@
 // The validators that the page asks give false or short answers.
 
-import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { api } from "@halyard-exchange/client";
-import { expect, type Locator, type Page } from "@playwright/test";
+import { expect, type Locator } from "@playwright/test";
 import { draft, fund, newest, place, test } from "./devnet";
+import { falsify } from "./falsify";
 
 test.use({ bots: false });
-
-const falsify = <Schema extends DescMessage>(page: Page, call: RegExp, schema: Schema, edit: (m: MessageShape<Schema>) => void) =>
-  page.route(call, async (route) => {
-    const response = await route.fetch();
-    if (!response.ok()) return route.fulfill({ response });
-    const message = fromBinary(schema, await response.body());
-    edit(message);
-    await route.fulfill({ response, body: Buffer.from(toBinary(schema, message)) });
-  });
 
 test.afterEach(({ page }) => page.unrouteAll({ behavior: "ignoreErrors" }));
 

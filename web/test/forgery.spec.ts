@@ -76,7 +76,8 @@ const unsigned = (height: number): Lies => ({
 
 test("a validator that serves a forged fill does not get it marked final", async ({ page, devnet }) => {
   let lies: Lies = {};
-  await fund(page, await startLiar(devnet.url(), () => lies));
+  const liar = await startLiar(devnet.url(), () => lies);
+  await fund(page, liar);
   devnet.halyard("keys new maker");
   devnet.halyard("faucet 10000 maker");
   devnet.halyard("order sell 0.01 BTC --price 65000");
@@ -98,7 +99,6 @@ test("a validator that serves a forged fill does not get it marked final", async
     ],
     ["a true fill twice", { ...alone, ...history((fills) => fills.push(fills[0]!)) }, ["✓ Final"]],
     ["a proof altered to match", { ...alone, ...doubled }, ["Unproven"]],
-    ["the same, with honest validators in reach", doubled, ["✕ Forged"]],
     ["a commit with bad signatures", { ...alone, ...unsigned(heightIn(filledAt)) }, ["Unproven"]],
   ];
   for (const [name, told, marks] of cases) {
@@ -114,6 +114,22 @@ test("a validator that serves a forged fill does not get it marked final", async
     await rows(page, "fills").getByRole("link").click();
     await expect(page.getByText("Cannot load a proof of this fill")).toBeVisible();
     await expect(page.getByText("Final")).toBeHidden();
+  });
+
+  await test.step("a proof altered to match, with honest validators in reach", async () => {
+    // A bad proof sends the page to an honest validator, whose history would put the true fill in the row within a second.
+    // So the others are out of reach until the liar has given its proof, and their histories stay so.
+    let hasGivenProof = false;
+    lies = { ...doubled, GetFill: (body) => ((hasGivenProof = true), doubled.GetFill!(body)) };
+    const isHonest = (url: URL) => [0, 1, 2, 3].some((v) => url.origin === devnet.url(v));
+    await page.goto("about:blank");
+    await page.route(isHonest, (route) =>
+      hasGivenProof && !route.request().url().endsWith("/ListAccountFills") ? route.continue() : route.abort(),
+    );
+    await page.goto(liar);
+    await showTable(page, "Fills");
+    await expect(rows(page, "fills").getByRole("link")).toHaveText(["✕ Forged"]);
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   await test.step("a genesis with the liar's own key in it", async () => {

@@ -36,7 +36,7 @@ test("orders mean what they say", async ({ page, devnet }) => {
   });
 
   await test.step("a price that is far too low is not blamed on the size", async () => {
-    await draft(page, "Sell", "0.01", "64.500");
+    await draft(page, "Sell", "0.01", "64.5");
     await expect.soft(form).toContainText("Price: 64.5 is far below the index");
   });
 

@@ -58,7 +58,7 @@ test("Withdraw and Transfer give the verdicts of every client", async ({ page, d
     for (const row of table.filter(({ text }) => text === text.trim())) {
       await field(page, label).fill(row.text);
       if (!row[verdict]) {
-        await expect(dialog.getByRole("status"), row.why).toContainText(/not an address|checksum|would be lost|funds/);
+        await expect(dialog.getByRole("status"), row.why).toContainText(/not an address|checksum|has the key|funds/);
         await expect(button(page, name), row.why).toBeDisabled();
         continue;
       }

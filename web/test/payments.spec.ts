@@ -235,3 +235,18 @@ alone("a withdrawal's fee is called one, and an export's name has its days", asy
   expect(file.suggestedFilename()).toMatch(/-2020-01-01-to-20\d\d-\d\d-\d\d\.csv$/);
   expect(readFileSync(await file.path(), "utf8")).toContain(",withdrawal_fee,-1,");
 });
+
+test("a transfer from another tab leaves a different draft as it is", async ({ page, context, devnet }) => {
+  const friend = devnet.newAccount("pen-friend", 100);
+  await fund(page, devnet.url());
+  await draftTransfer(page, "77", friend);
+  const other = await context.newPage();
+  await other.goto(devnet.url());
+  await draftTransfer(other, "11", friend);
+  await dialogButton(other).click();
+  await expect(payments(other)).toContainText("Done");
+  await expect(page.getByRole("dialog")).toContainText("Your last one: Transfer $11.00");
+  await payments(other).getByRole("button", { name: "OK" }).click();
+  await expect(page.getByRole("dialog")).toContainText("Another tab has just sent one: Transfer $11.00");
+  await expect(field(page, "Amount")).toHaveValue("77");
+});

@@ -1,6 +1,6 @@
 import { Client, fetchGenesis, Key } from "@halyard-exchange/client";
 import { expect, type Page } from "@playwright/test";
-import { actAs, browserKey, type Devnet, dialogButton, fact, fund, rows, sharing, showTable, test } from "./devnet";
+import { actAs, browserKey, type Devnet, dialogButton, fact, fund, payments, rows, sharing, showTable, test } from "./devnet";
 import { TestWallet } from "./wallet";
 
 const holding = (page: Page) => page.getByRole("region", { name: "Your holding" });
@@ -57,14 +57,18 @@ sharing(
     await expect(rows(page, "positions")).toContainText("BTC");
     await request(page, "Withdraw", "Max");
     await expect(holding(page)).toContainText("A withdrawal of everything waits for its price");
+    await expect(payments(page).filter({ hasText: "Deposit" })).toContainText("It has bought your shares.");
+    const withdrawal = payments(page).filter({ hasText: "Withdraw" });
+    await expect(withdrawal).toContainText("It waits for its price.");
     trade("sell", "buy", 65_200);
 
     await expect(fact(page, "Your holding")).toHaveText("$0.00", { timeout: 60_000 });
+    await expect(withdrawal).toContainText("It paid $3,012.62, after $1.40 of commission.");
     const gain = (20 - 0.65 - 0.652) * 0.75 * 0.9;
     expect(Number(devnet.equityOf((await browserKey(page)).address))).toBeCloseTo(10_000 + gain, 5);
     await page.getByRole("link", { name: "Portfolio" }).click();
     await showTable(page, "Transfers");
-    await expect(rows(page, "transfers").first()).toContainText(/Vault withdrawal\s*\+\$3,012\.62/);
+    await expect(rows(page, "transfers").first()).toContainText(/Vault withdrawal after \$1\.40 of commission\s*\+\$3,012\.62/);
   },
 );
 
@@ -116,4 +120,58 @@ sharing("the portfolio shows the fees that the account has approved, and revokes
   await rows(page, "approved fees").getByRole("button", { name: "Revoke" }).click();
   await dialogButton(page).click();
   await expect(page.getByText("You have approved no builder's fee.")).toBeVisible();
+});
+
+sharing("a vault's page shows what its leader has set, and how the vault ended", async ({ page, devnet }) => {
+  devnet.newAccount("third-leader", 10_000);
+  const led = (command: string) => devnet.halyard(`vault ${command} --key third-leader`);
+  const vault = /0x\w{40}/.exec(led(`open \u00a0\u00a0\u00a0 100 --lock 0s --description ${"W".repeat(200)}`))![0];
+  await fund(page, devnet.url());
+  await openVaultNamed(page, "Unnamed vault");
+  const dialog = page.getByRole("dialog");
+  const amount = page.getByRole("textbox", { name: "Amount" });
+
+  await holding(page).getByRole("button", { name: "Deposit" }).click();
+  await expect(fact(page, "Available")).toHaveText("$1,900.00");
+  await amount.fill("2000");
+  await expect(dialog).toContainText("since its leader must hold 5% of it");
+  await page.keyboard.press("Escape");
+  await request(page, "Deposit", "300");
+  await expect(fact(page, "Your holding")).toHaveText("$300.00");
+  await holding(page).getByRole("button", { name: "Withdraw" }).click();
+  for (const text of ["ALL ", "298"]) {
+    await amount.fill(text);
+    await expect(fact(page, "You get about")).toHaveText("$300.00");
+  }
+  await expect(dialog).toContainText("so it takes everything");
+  await page.keyboard.press("Escape");
+
+  led(`set ${vault} --deposits false --always-close true`);
+  await expect(holding(page)).toContainText("Its leader has stopped deposits.");
+  await expect(holding(page)).toContainText("every withdrawal close its share");
+  await expect(holding(page).getByRole("button", { name: "Deposit" })).toBeDisabled();
+  await page.setViewportSize({ width: 390, height: 800 });
+  expect(await page.locator("main").evaluate((main) => main.scrollWidth)).toBeLessThanOrEqual(390);
+
+  led(`close ${vault}`);
+  await expect(page.getByText("This one paid you $300.00")).toBeVisible();
+});
+
+sharing("a withdrawal that a vault pays only in part says so", async ({ page, devnet }) => {
+  await devnet.pinIndex("ETH", "3000");
+  devnet.newAccount("bold-leader", 10_000);
+  devnet.newAccount("seller", 100_000);
+  const vault = openVault(devnet, "bold-leader", "Bold");
+  await fund(page, devnet.url());
+  await openVaultNamed(page, "Bold");
+  await request(page, "Deposit", "9000");
+  await expect.poll(() => devnet.halyard("markets ETH")).toContain(" 3000 ");
+  await expect(() => devnet.halyard(`order buy 30 ETH --price 3000 --key bold-leader --account ${vault}`)).toPass();
+  devnet.halyard("order sell 30 ETH --price 3000 --key seller");
+  await request(page, "Withdraw", "Max"); // Nobody bids, so only the spare margin is paid.
+  const news = payments(page).filter({ hasText: "Withdraw" });
+  await expect(news).toContainText(/It paid \$[\d,.]+\. That is not all of the \$8,9[\d.]+, and you keep shares worth/, {
+    timeout: 60_000,
+  });
+  await expect(news).not.toHaveClass(/paid/);
 });

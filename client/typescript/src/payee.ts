@@ -39,9 +39,8 @@ export function parsePayee(text: string): Address {
   if (![digits, digits.toUpperCase(), checksummed].includes(typed))
     throw malformed("the address has a mistake in it: its capital letters do not fit its checksum");
   const address = `0x${digits}`;
-  if (BigInt(address) === 0n) throw malformed("nobody owns the zero address, so the money would be lost");
   if (KEYLESS.test(address) && !FUNDS.includes(address))
-    throw malformed("nobody has the key to that address, so the money would be lost");
+    throw malformed(`nobody has the key to ${BigInt(address) === 0n ? "the zero address" : "that address"}`);
   return address;
 }
 

@@ -27,6 +27,7 @@ import { checkExit, indexAtEntry, opposite, type TriggerKind } from "../trade/ex
 import { useFarPriceCheck } from "../trade/FarPrice";
 import { checkPlaceable } from "../trade/placeable";
 import { checkSize } from "../trade/plan";
+import { fitReducing } from "../trade/reducing";
 import { useSetting } from "../trade/setting";
 import { useOrdersIn } from "./account";
 import { type Lost, PutBack } from "./PutBack";
@@ -108,7 +109,7 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
   const [priceText, setPrice] = useState(order.price);
   const [sizeText, setSize] = useState(order.size);
 
-  const { value: change, mistake } = attempt((): { replacement: Order; way: Way } | undefined => {
+  const { value: change, mistake } = attempt((): { replacement: Order; way: Way; caution?: string } | undefined => {
     if (open.data && !now) throw new Error(`The order has ended${order.link === "entry" ? ", and no exits wait for it" : ""}.`);
     const price = readPrice(market, "Price", priceText);
     const size = sizeInCoins(market, sizeText);
@@ -133,7 +134,9 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
     if (way !== "shrink" && canKeepOld && isCancelOnly)
       throw new Error("Blocks are cancel-only, so the order can only be cancelled or made smaller.");
     if (way !== "shrink") checkPlaceable(setting, replacement, open.data!, isCancelOnly);
-    return { replacement, way };
+    const fit = order.reduceOnly ? fitReducing(setting, replacement, open.data!) : undefined;
+    if (fit?.limit) throw new Error(`Size: ${fit.limit}`);
+    return { replacement, way, caution: fit?.warning };
   });
   const { replacement, way } = change ?? {};
   const { isMeant, question } = useFarPriceCheck(replacement, index);
@@ -157,7 +160,7 @@ export function EditOrderDialog({ market, order }: { market: Market; order: api.
         label="Change the order"
         sending={sendingOf(client, `edit ${order.id}`)}
         send={way && !open.problem && isMeant ? send : undefined}
-        warning={open.problem?.text ?? mistake}
+        warning={open.problem?.text ?? mistake ?? change?.caution}
       >
         <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />
         {question}

@@ -56,7 +56,7 @@ function Row({ address, fill }: { address: Address; fill: api.AccountFill }) {
       <td>{sizeOf(market, fill.size)}</td>
       <td>{Number(fill.haircut) ? haircutOf(fill) : usd(fill.fee)}</td>
       <td className={tone(fill.closedPnl)}>{Number(fill.closedPnl) ? signed(usd(fill.closedPnl)) : "–"}</td>
-      <td className="left">{`${fill.taker ? "Taker" : "Maker"}${(fill.cause || fill.kind) === "trade" ? "" : `, ${fill.cause || fill.kind}`}`}</td>
+      <td className="left">{`${fill.taker ? "Taker" : "Maker"}${(fill.cause || fill.kind) === "trade" ? "" : `, ${(fill.cause || fill.kind).replaceAll("_", " ")}`}`}</td>
       <td className="left">{dateTime(fill.time)}</td>
       <td>
         <a className={markTone} title={hint} href={link.fill(fill.height, fill.sequence)}>

@@ -9,11 +9,12 @@ import { AccountLink } from "../parts/AccountLink";
 import { openDialog } from "../parts/Dialog";
 import { Check } from "../parts/Field";
 import { asText } from "../parts/files";
-import { dateTime, exactly, isoTime, percent, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { dateTime, exactly, finePercent, isoTime, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { ReceiptDialog } from "../wallet/Receipt";
+import { useAccount } from "./account";
 import { ORDER_HEADINGS, OrderCells } from "./OpenOrders";
 import { type History, MAX_PAGE_ROWS, Paged } from "./Paged";
-import { isWithdrawal, kindOf, useNameOfDeposit } from "./transfers";
+import { deductionsOf, endsVaultDeposit, isWithdrawal, kindOf, useNameOfDeposit } from "./transfers";
 
 const ORDERS: History<api.Order> = {
   what: "past orders",
@@ -89,7 +90,7 @@ export function Funding({ address }: { address: Address }) {
           <td className="left">{payment.market}</td>
           <td className="left">{dateTime(payment.time)}</td>
           <td>{sizeOf(client.market(payment.market), payment.position)}</td>
-          <td>{percent(payment.rate, 4)}</td>
+          <td>{finePercent(payment.exactRate || payment.rate)}</td>
           <td className={tone(payment.amount)}>{signed(usd(payment.amount, 4))}</td>
         </tr>
       )}
@@ -139,10 +140,16 @@ const WITHDRAWALS: History<api.Transfer> = {
   },
 };
 
+/** A deposit that has waited comes to a vault that takes it just as it comes back to a depositor whose deposit is not taken. */
+const nameOf = (transfer: api.Transfer, isVault: boolean) =>
+  endsVaultDeposit(transfer) && !isVault ? "Vault deposit given back" : words(kindOf(transfer));
+
 const DepositName = ({ deposit }: { deposit: api.Transfer }) => useNameOfDeposit(deposit);
 
 export function Transfers({ address }: { address: Address }) {
   const [onlyWithdrawals, setOnlyWithdrawals] = useState(false);
+  const isOwn = address === useSession().client.account;
+  const mayBeVault = useAccount(address).data?.isVault ?? !isOwn;
   return (
     <Paged
       history={onlyWithdrawals ? WITHDRAWALS : TRANSFERS}
@@ -151,10 +158,14 @@ export function Transfers({ address }: { address: Address }) {
     >
       {(transfer) => {
         const [amount, other] = [gainOf(transfer, address), otherOf(transfer, address)];
+        const deductions = deductionsOf([transfer]);
         const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
         return (
           <tr key={`${transfer.height} ${transfer.from} ${transfer.to} ${transfer.id} ${transfer.kind} ${transfer.number}`}>
-            <td className="left">{transfer.kind === "deposit" ? <DepositName deposit={transfer} /> : words(kindOf(transfer))}</td>
+            <td className="left">
+              {transfer.kind === "deposit" ? <DepositName deposit={transfer} /> : nameOf(transfer, mayBeVault)}
+              <small>{deductions && ` ${deductions}`}</small>
+            </td>
             <td className={tone(amount)}>
               {signed(`${amount.startsWith("-") ? "−" : ""}${exactly(parseMicros(transfer.amount))}`)}
             </td>

@@ -88,6 +88,9 @@ export function Portfolio({ address }: { address: Address }) {
         <Pending answer={portfolio} what="the account's history" />
       )}
       <TimeChart points={points} format={usd} step={0.01} />
+      <p className="note">
+        Both figures are for this account's own trading. They leave out what it has gained or lost in vaults.
+      </p>
       {Boolean(history?.missedMs) && (
         <p className="note">This validator was away for part of the period, and so cannot tell the profit. Another may.</p>
       )}

@@ -16,8 +16,9 @@ import { type Holding, profitAt } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
 import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
 import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
+import { fitReducing } from "../trade/reducing";
 import { Amount, readAmount } from "../wallet/Money";
-import { closingSide, openPositions } from "./account";
+import { closingSide, openPositions, useOrdersIn } from "./account";
 
 export interface Props {
   market: Market;
@@ -87,7 +88,15 @@ function Reduce({ market, position }: Props) {
     readPrice(market, "Price", type === "limit" ? priceText : position.indexPrice),
   );
   const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
-  const ready = size && price && index && !tooLarge && !(type === "market" && indexIsOld);
+  const open = useOrdersIn(market, type === "limit").data ?? [];
+  const stake = stakeOf(market, useOwnAccount().data!, market.parsePrice(position.indexPrice));
+  const { value: fit, mistake: noRoom } = attempt(() =>
+    type === "limit" && size && price
+      ? fitReducing({ market, stake }, { side: closingSide(position), price, size }, open)
+      : undefined,
+  );
+  const misfit = tooLarge ?? noRoom ?? fit?.limit;
+  const ready = size && price && index && !misfit && !(type === "market" && indexIsOld);
   const profit = ready ? (profitAt(market, holding, price) * size) / held : undefined;
   const order = (): Order => {
     const atMarket = closeAtMarket(market, position, index!, size);
@@ -105,7 +114,7 @@ function Reduce({ market, position }: Props) {
       label={type === "limit" ? "Place the order" : "Close at market"}
       sending={sendingOf(client, `reduce ${market.name}`)}
       send={ready && isMeant ? send : undefined}
-      warning={badSize ?? badPrice ?? tooLarge}
+      warning={badSize ?? badPrice ?? misfit ?? fit?.warning}
     >
       <Choice label="Type" className="switch" options={["market", "limit"]} value={type} onChange={setType} show={words} />
       {type === "limit" && <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />}

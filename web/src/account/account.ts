@@ -47,12 +47,13 @@ export function useOrdersCovering(
   return page?.nextAfterId ? undefined : page?.orders;
 }
 
-/** All of this browser's account's open orders in a market. */
-export function useOrdersIn({ name }: Market): Answer<api.OpenOrder[]> {
+/** All of this browser's account's open orders in a market. It asks for them only while they are wanted. */
+export function useOrdersIn({ name }: Market, isWanted = true): Answer<api.OpenOrder[]> {
   return usePoll(
     FAST,
     async (client, options) => {
       const orders: api.OpenOrder[] = [];
+      if (!isWanted) return orders;
       let afterId = 0n;
       do {
         const page = await client.query.getOpenOrders({ account: client.account, market: name, afterId }, options);
@@ -61,7 +62,7 @@ export function useOrdersIn({ name }: Market): Answer<api.OpenOrder[]> {
       } while (afterId);
       return orders;
     },
-    [name],
+    [name, isWanted],
   );
 }
 

@@ -4,12 +4,29 @@ import { type Abortable, type api, type Client, parseMicros, TREASURY_ADDRESS } 
 import { useContract } from "../bridge/Steps";
 import { ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
+import { money } from "../parts/format";
 
 export const isWithdrawal = ({ kind }: api.Transfer) => kind === "withdrawal";
 
 /** A fee is listed as a transfer to the treasury. Nobody signed it, so it has no ID. */
 export const kindOf = ({ kind, to, id }: api.Transfer) =>
   kind === "transfer" && to === TREASURY_ADDRESS && id === 0n ? "withdrawal_fee" : kind;
+
+/** The second half of a deposit in a vault, which brings the money to the vault or else back to the depositor. */
+export const endsVaultDeposit = ({ kind, from }: api.Transfer) => kind === "vault_deposit" && from === "";
+
+export const sumOf = (transfers: api.Transfer[], part: "amount" | "commission" | "closingCost") =>
+  transfers.reduce((sum, transfer) => sum + parseMicros(transfer[part] || "0"), 0n);
+
+/** What was taken off payments for a vault's shares, in words. It is empty if nothing was. */
+export function deductionsOf(payments: api.Transfer[]): string {
+  const [commission, cost] = [sumOf(payments, "commission"), sumOf(payments, "closingCost")];
+  const parts = [
+    commission > 0n && `${money(commission)} of commission`,
+    cost > 0n && `${money(cost)} for closing positions`,
+  ].filter(Boolean);
+  return parts.length > 0 ? `after ${parts.join(" and ")}` : "";
+}
 
 /**
  * What to call a deposit. A bridge gives back a withdrawal that it cannot pay as a deposit, and only its contract knows which

@@ -1,5 +1,5 @@
 import { HalyardError, type Market, type Rules } from "@halyard-exchange/client";
-import { money, shareOf, words } from "../parts/format";
+import { money, shareOf, usd, words } from "../parts/format";
 
 /** A failure, in words for a trader. */
 export interface Problem {
@@ -25,7 +25,7 @@ const REASONS: Record<string, string> = {
   placements_shed: "The exchange is busy. It took the cancel, and had no room for the new order.",
   would_cross: "Post-only, and it would have traded at once.",
   no_liquidity: "Too little on the book within its price.",
-  nothing_to_reduce: "Reduce-only, and no position is left to reduce.",
+  nothing_to_reduce: "Reduce-only, and no position is left to reduce beyond what your other reduce-only orders cover.",
   position_closed: "Reduce-only, and its position has ended.",
   sibling_filled: "The other exit filled.",
   entry_unfilled: "The order that it was attached to did not fill in full. This exit does not guard any part that did.",
@@ -37,6 +37,14 @@ const REASONS: Record<string, string> = {
   nonce_too_old: "No block took it in time, and none can now.",
   book_reset: "The network lost its book, and every open order with it.",
   bad_leverage: "The margin mode cannot change while a position is open.",
+  unknown_vault: "There is no vault at that address. It may have been closed.",
+  not_for_vault: "A vault takes money only for shares, and pays it only to its holders.",
+  vault_locked: "Your holding is still locked after your last deposit.",
+  vault_closed: "The vault takes no deposits: its leader has stopped them, or it is closed or ruined.",
+  vault_busy: "Your last request to the vault, or its last distribution, is not done yet.",
+  vault_limit: "The fill would pass the vault's cost limit or its loss limit.",
+  leader_stake: "The vault's leader must keep 5% of it, and $100. This would leave it less.",
+  too_many_vaults: "An account may hold shares in at most 100 vaults, and lead 10.",
 };
 
 /** The EIP-1193 code for a request that the wallet's owner turned down. */
@@ -76,5 +84,9 @@ export function problemOf(error: unknown): Problem {
       : { code: error.code, text: explain(error.code) };
   }
   if (["placements_shed", "catching_up"].includes(error.code)) return { code: error.code, text: explain(error.code) };
-  return { code: error.code, text: `${error.detail.charAt(0).toUpperCase()}${error.detail.slice(1)}.` };
+  // Validators give margin and funds to the micro.
+  const detail = error.code.startsWith("insufficient_")
+    ? error.detail.replace(/\$(\d+(\.\d+)?)/g, (_, sum: string) => usd(sum))
+    : error.detail;
+  return { code: error.code, text: `${detail.charAt(0).toUpperCase()}${detail.slice(1)}.` };
 }

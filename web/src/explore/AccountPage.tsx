@@ -14,6 +14,7 @@ import { Rewards } from "../vaults/Rewards";
 import { Keys } from "../wallet/Keys";
 import { MoneyButtons } from "../wallet/Money";
 import { NextStep } from "../wallet/Onboarding";
+import { FUNDS } from "../wallet/payee";
 
 export function AccountPage({ address }: { address: string }) {
   return <Account address={address} account={useAccount(address)} />;
@@ -36,6 +37,11 @@ export function PortfolioPage() {
 const inVaults = ({ vaultHoldings }: api.GetAccountResponse) =>
   vaultHoldings.reduce((sum, { value, depositing }) => sum + Number(value) + Number(depositing), 0);
 
+function whyNoAccount(address: Address, isOwn: boolean): string {
+  if (FUNDS[address]) return `This is the exchange's ${FUNDS[address]}, which is no account. What is sent here is a gift to it.`;
+  return `There is no such account now.${isOwn ? " A deposit opens one." : ""}`;
+}
+
 function Account({ address, account }: { address: Address; account: Answer<api.GetAccountResponse | null> }) {
   const own = address === useSession().client.account;
   const orders = useOpenOrders(address);
@@ -47,7 +53,7 @@ function Account({ address, account }: { address: Address; account: Answer<api.G
       </h1>
       <section className="card">
         {data === undefined && <Pending answer={account} what="the account" />}
-        {data === null && <p className="notice">There is no such account now. A deposit opens one.</p>}
+        {data === null && <p className="notice">{whyNoAccount(address, own)}</p>}
         {data && (
           <div className="row wraps">
             <Balances account={data} layout="strip" />

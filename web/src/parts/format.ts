@@ -25,6 +25,11 @@ export const signed = (text: string) => (/^[^−]*[1-9]/.test(text) && !text.sta
 
 export const percent = (share: string | number, decimals = 2) => `${fixed(Number(share) * 100, decimals)}%`;
 
+const finePercents = new Intl.NumberFormat("en-US", { style: "percent", maximumSignificantDigits: 4 });
+
+/** A rate that may be too small for any fixed number of decimals. */
+export const finePercent = (share: string) => finePercents.format(share as Intl.StringNumericLiteral).replace("-", "−");
+
 /** A rate in millionths, as a whole percentage. */
 export const shareOf = (millionths: bigint) => percent(Number(millionths) / 1e6, 0);
 

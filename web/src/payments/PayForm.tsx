@@ -7,7 +7,7 @@ import { closeDialog } from "../parts/Dialog";
 import { Warning } from "../parts/Field";
 import { useOwner } from "../wallet/standing";
 import { unlock } from "../wallet/wallets";
-import { Slot, usePayment } from "./kept";
+import { type Kept, Slot, usePayment } from "./kept";
 import { pay } from "./signed";
 
 interface Props {
@@ -32,8 +32,13 @@ export function PayForm({ kind, label, draft, onDone = closeDialog, warning, chi
   const { busyLabel } = useOwner();
   const [failure, setFailure] = useState<string>();
   const isOnItsWay = payment && !payment.ending;
-  const [watched, setWatched] = useState<number>();
-  if (isOnItsWay && watched !== payment.serial) setWatched(payment.serial);
+  // The dialog ends with a payment that it sent, found on its way when it opened, or has as its draft. Any other leaves the draft alone.
+  const [watched, setWatched] = useState(isOnItsWay ? payment.serial : undefined);
+  // The tab that made that other one may dismiss it, and this one must still tell of it.
+  const [other, setOther] = useState<Kept>();
+  const isNew = isOnItsWay && payment.serial !== watched && payment.serial !== other?.serial;
+  if (isNew && payment.what === draft?.what) setWatched(payment.serial);
+  else if (isNew) setOther(payment);
   const ending = payment?.serial === watched ? payment?.ending : undefined;
   // If another tab has dismissed the end, the fields of the payment that has been made must not come back ready to send.
   const isForgotten = watched !== undefined && !payment;
@@ -50,7 +55,7 @@ export function PayForm({ kind, label, draft, onDone = closeDialog, warning, chi
     const sign = async () =>
       client.signPayment(draft.payment, wallet === undefined ? undefined : await unlock(wallet, client.account!));
     setFailure(undefined);
-    pay(slot, draft.what, sign).catch((error: unknown) => setFailure(`Not sent. ${problemOf(error).text}`));
+    pay(slot, draft.what, sign, setWatched).catch((error: unknown) => setFailure(`Not sent. ${problemOf(error).text}`));
   };
   if (isOnItsWay) {
     return (
@@ -58,7 +63,7 @@ export function PayForm({ kind, label, draft, onDone = closeDialog, warning, chi
         <p className="notice">Still on its way: {payment.what}.</p>
         <Warning>{progress?.text ?? halt}</Warning>
         <button className="primary" disabled>
-          {!payment.signed && wallet !== undefined ? busyLabel : "Waiting for a block…"}
+          {(!payment.signed && busyLabel) || "Waiting for a block…"}
         </button>
       </div>
     );
@@ -66,6 +71,7 @@ export function PayForm({ kind, label, draft, onDone = closeDialog, warning, chi
   return (
     <form className="stack" onSubmit={submit} autoComplete="off">
       {payment && !ending && <p className="note caution">{`Your last one: ${payment.what}. ${progress!.text}`}</p>}
+      {!payment && other && <p className="note caution">{`Another tab has just sent one: ${other.what}.`}</p>}
       {children}
       <Warning>{failure ?? (ending?.isPaid ? undefined : ending?.text)}</Warning>
       <Warning>{halt ?? warning}</Warning>

@@ -7,6 +7,7 @@ import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { openDialog } from "../parts/Dialog";
 import { fixed } from "../parts/format";
+import { useRequestNews } from "../vaults/request";
 import { ReceiptDialog } from "../wallet/Receipt";
 import { type Kept, type Progress, type Slot, usePayment, useSlots } from "./kept";
 import { useCarrier } from "./signed";
@@ -20,19 +21,21 @@ export function Payments() {
 
 function Banner({ slot }: { slot: Slot }) {
   const { payment, progress } = usePayment(slot);
+  const request = useRequestNews(payment?.ending?.isPaid ? payment.signed : undefined);
   if (!payment) return null;
   const { serial, signed, ending, what = "Deposit" } = payment;
   const isDeposit = Boolean(payment.marks ?? payment.hash);
   const isUnsigned = !signed && !isDeposit && !ending;
   const { text, height, isPaid, isInDoubt } = progress ?? (isUnsigned ? UNSIGNED : ON_ITS_WAY);
-  const tone = !ending ? "mild" : isPaid ? "paid" : "";
+  const isWaiting = !ending || request?.state === "waiting";
+  const tone = isWaiting ? "mild" : isPaid && request?.state !== "short" ? "paid" : "";
   const forget = () => slot.forget(payment);
   const giveUpSigning = () => !slot.read()?.signed && forget();
   return (
     <p className={`banner ${tone}`} role="status" aria-label="Payment">
       {!ending && signed && <Carrier key={serial} slot={slot} payment={payment} signed={signed} />}
       {!ending && isDeposit && <DepositFollower key={serial} slot={slot} payment={payment} />}
-      <b>{what}:</b> {text} {height && <a href={link.block(height)}>✓ Block {fixed(height)}</a>}{" "}
+      <b>{what}:</b> {text} {height && <a href={link.block(height)}>✓ Block {fixed(height)}</a>} {request?.text}
       {isPaid && signed?.payment.kind === "withdraw" && (
         <>
           <PaymentNews account={signed.account} id={signed.id} />

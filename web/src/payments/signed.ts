@@ -13,8 +13,9 @@ const SAID_OF_COPIES = ["replayed", "nonce_too_old"];
 const notSent = (why: string): Progress => ({ text: `Not sent. ${why}`, isOver: true });
 
 /** Has a new payment signed, and saves it in its slot. It throws only if it cannot have the slot. */
-export async function pay(slot: Slot, what: string, sign: () => Promise<SignedPayment>) {
+export async function pay(slot: Slot, what: string, sign: () => Promise<SignedPayment>, onBegun: (serial: number) => void) {
   const payment = slot.begin({ what });
+  onBegun(payment.serial!);
   const abandon = () => report(slot, payment, notSent("The page was closed before it was signed."));
   addEventListener("pagehide", abandon);
   try {

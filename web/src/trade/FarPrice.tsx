@@ -13,18 +13,22 @@ const FAR_PERCENT = 11n;
 /** The price at which the order will meet the book. */
 const referenceOf = (order: Order, index: Ticks) => order.trigger?.price ?? index;
 
+/** How much worse than that its limit is. */
+const excessOf = (order: Order, index: Ticks) => (order.price - referenceOf(order, index)) * (order.side === "buy" ? 1n : -1n);
+
 function isFar(order: Order, index: Ticks): boolean {
   if (order.schedule || order.timeInForce === "post_only") return false;
-  const reference = referenceOf(order, index);
-  const excess = order.side === "buy" ? order.price - reference : reference - order.price;
-  return excess * 100n > reference * FAR_PERCENT;
+  return excessOf(order, index) * 100n > referenceOf(order, index) * FAR_PERCENT;
 }
 
 /** Whether a price is so low that it, and not the size, is why an order is worth little. */
 export const isFarBelow = (order: Order, index: Ticks) => isFar({ ...order, side: "sell", timeInForce: "limit" }, index);
 
+/** The order that is the farthest, if any is far. */
 export const findFarOrder = (steps: Step[], index: Ticks): Order | undefined =>
-  steps.flatMap(({ action }) => (action.kind === "place" ? [action] : [])).find((order) => isFar(order, index));
+  steps
+    .flatMap(({ action }) => (action.kind === "place" && isFar(action, index) ? [action] : []))
+    .sort((a, b) => Number(excessOf(b, index) - excessOf(a, index)))[0];
 
 /** For a form that is in a dialog already: the question is a box to tick, if there is one to ask. */
 export function useFarPriceCheck(order: Order | undefined, index: Ticks | undefined) {

@@ -1,6 +1,7 @@
 import { formatMicros, type Market, type Side, type TimeInForce } from "@halyard-exchange/client";
 import { type Ref, type SubmitEvent, useImperativeHandle, useRef } from "react";
-import { act, type Step } from "../data/activity";
+import { useOrdersIn } from "../account/account";
+import { act } from "../data/activity";
 import { useHead } from "../data/live";
 import { useSaved } from "../data/saved";
 import { orderLifetimeMs, useSession } from "../data/session";
@@ -11,28 +12,26 @@ import { Fact, Facts } from "../parts/Facts";
 import { Check, Field, Shares, Warning } from "../parts/Field";
 import { fixed, money, priceOf, shareOf, sizeOf, words } from "../parts/format";
 import { useShortcut } from "../parts/shortcut";
-import { attempt } from "../parts/typed";
 import { NextStep } from "../wallet/Onboarding";
 import { useStanding } from "../wallet/standing";
-import { against, wouldBeDropped } from "./depth";
+import { against } from "./depth";
 import {
   BLANK,
   type Draft,
-  readSize,
-  readTerms,
   sizeInOtherUnit,
   SLICE_SECONDS,
   SLICE_SLIPPAGE,
-  stepsOf,
   takesExits,
   TYPES,
+  withPrice,
   writeSize,
 } from "./draft";
 import { ExitFields } from "./ExitFields";
 import { NO_EXITS, opposite, TRIGGER_SLIPPAGE, waitsForRise } from "./exits";
 import { FarPriceDialog, findFarOrder } from "./FarPrice";
 import { Leverage } from "./Leverage";
-import { type Estimate, estimate, type Intent, maxSize, type Setting, SLIPPAGE } from "./plan";
+import { closable, type Estimate, maxSize, type Setting, SLIPPAGE } from "./plan";
+import { readDraft, warningFor } from "./reading";
 
 const DAY_MS = 86_400_000;
 
@@ -55,35 +54,6 @@ export interface OrderFormHandle {
 
 type Edit = (change: Partial<Draft>) => void;
 
-/** Why the order is likely to fail. It can be sent all the same: a block decides, not this estimate. */
-function warningFor({ depth }: Setting, intent: Intent, steps: Step[], likely: Estimate | undefined): string | undefined {
-  const timeInForce = intent.limit?.timeInForce ?? "ioc";
-  if (!likely) return "There is no position for this order to reduce.";
-  if (likely.drainsStalePool) return "This would be refused while you hold a position whose index price is stale.";
-  const orders = steps.flatMap(({ action }) => (action.kind === "place" ? [action] : []));
-  if (!likely.allowed && intent.reduceOnly && orders[0]?.trigger) return "Liquidation would come before this trigger.";
-  if (!likely.allowed) return "Not enough margin for this size.";
-  if (intent.later) return undefined;
-  const dropped = orders.filter((order) => wouldBeDropped(depth, order)).length;
-  if (dropped > 0 && orders[0]!.link === undefined && orders.length > 1)
-    return `${dropped} of these ${orders.length} post-only orders would trade at once, and so be dropped.`;
-  if (dropped > 0) return "This price would trade at once, so a post-only order will be dropped.";
-  if ((timeInForce === "ioc" || timeInForce === "fok") && likely.taken < likely.lots)
-    return "The book in view is too thin to fill it all.";
-  return undefined;
-}
-
-/** Reads as much of the form as has been typed. */
-function read(setting: Setting | undefined, draft: Draft) {
-  if (!setting) return {};
-  const { value: terms, mistake: badPrice } = attempt(() => readTerms(setting, draft));
-  const { value: size, mistake: badSize } = attempt(() => readSize(setting, draft, terms));
-  if (!terms || !size) return { terms, mistake: badPrice ?? badSize };
-  const intent = { ...terms, size };
-  const { value: steps, mistake } = attempt(() => stepsOf(setting, draft, intent));
-  return { terms, intent, steps, mistake, likely: estimate(setting, intent) };
-}
-
 export function OrderForm({ market, setting, ref }: { market: Market; setting?: Setting; ref: Ref<OrderFormHandle> }) {
   const { client } = useSession();
   const canTrade = useStanding().stage === "ready";
@@ -103,11 +73,14 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
   };
   useShortcut("b", begin("buy"));
   useShortcut("s", begin("sell"));
-  useImperativeHandle(ref, () => ({ setPrice: (price) => edit({ type: "limit", price: market.formatPrice(price) }) }));
+  useImperativeHandle(ref, () => ({ setPrice: (price) => edit(withPrice(draft, market.formatPrice(price))) }));
 
-  const { terms, intent, steps, mistake, likely } = read(setting, draft);
+  const open = useOrdersIn(market, canTrade && draft.reduceOnly).data ?? [];
+  const { terms, intent, steps, mistake, remark, likely } = readDraft(setting, draft, open);
   const warning = mistake ?? (steps && canTrade ? warningFor(setting!, intent!, steps, likely) : undefined);
   const sign = side === "buy" ? 1n : -1n;
+  // Exits guard only what the order opens, and not what it closes of a position on the other side.
+  const opened = likely ? likely.lots - closable(setting!.stake, side) : 0n;
 
   const chooseType = (type: Draft["type"]) => {
     const best = setting && (against(setting.depth, opposite(side))[0]?.price ?? setting.stake.index);
@@ -171,7 +144,7 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
       {takesExits(draft) && draft.withExits && (
         <ExitFields
           market={market}
-          holding={likely && { size: sign * likely.lots, cost: sign * likely.value }}
+          holding={opened > 0n ? { size: sign * opened, cost: (sign * likely!.value * opened) / likely!.lots } : undefined}
           liquidation={likely?.liquidationPrice}
           prices={draft.exits}
           onChange={(kind, text) => edit({ exits: { ...draft.exits, [kind]: text } })}
@@ -187,6 +160,7 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
       )}
       <NextStep />
       <Warning>{cancelOnly ? "Blocks are cancel-only, so an order sent now will not trade." : warning}</Warning>
+      <Warning>{remark}</Warning>
       <Consequences market={market} likely={likely} slippage={slippageOf(draft)} />
     </form>
   );

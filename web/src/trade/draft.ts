@@ -4,7 +4,7 @@ import { bracket, type Exit, type Lots, type Market, marketOrder, type Order } f
 import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exchange/client";
 import type { Step } from "../data/activity";
 import { INDEX_IS_OLD } from "../data/age";
-import { cents, priceOf, sizeOf, usd, words } from "../parts/format";
+import { cents, money, priceOf, sizeOf, usd, words } from "../parts/format";
 import { attempt, dollars, readOptionalPrice, readPrice, sizeInCoins } from "../parts/typed";
 import { type ExitPrices, firesAt, indexAtEntry, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
 import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
@@ -60,11 +60,31 @@ export const BLANK: Draft = {
 /** Only a market or limit order that opens a position can be the entry of exits. */
 export const takesExits = ({ type, reduceOnly }: Draft) => (type === "market" || type === "limit") && !reduceOnly;
 
+/** What a click on a price in the book changes. Only a market order becomes another type. */
+export function withPrice({ type }: Draft, price: string): Partial<Draft> {
+  if (type === "trigger") return { triggerPrice: price };
+  return type === "market" ? { type: "limit", price } : { price };
+}
+
+/** Whether a limit is too low for a buy, or too high for a sale, to trade at a price. */
+export const isShortOf = (side: Side, limit: Ticks, price: Ticks) => (side === "buy" ? limit < price : limit > price);
+
+/** What is still to be typed while `readTerms` gives nothing. */
+export function missingPrice({ type }: Draft): string {
+  if (type === "scale") return "Give both prices: From and To.";
+  return type === "trigger" ? "Give a trigger price." : "Give a price.";
+}
+
 function readCount(text: string, what: string, least: number, most: number): number {
   const count = Number(text);
   if (!/^\d+$/.test(text.trim()) || count < least || count > most) throw new Error(`Give from ${least} to ${most} ${what}.`);
   return count;
 }
+
+const readTriggerPrices = (market: Market, draft: Draft) => ({
+  trigger: readPrice(market, "Trigger", draft.triggerPrice),
+  limit: readOptionalPrice(market, "Limit", draft.triggerLimit),
+});
 
 /** All of the intent but its size, or undefined while a price is still to be typed. */
 export function readTerms({ market, index }: Setting, draft: Draft): Omit<Intent, "size"> | undefined {
@@ -79,8 +99,8 @@ export function readTerms({ market, index }: Setting, draft: Draft): Omit<Intent
       return price ? { ...terms, limit: { price, timeInForce: draft.timeInForce } } : undefined;
     }
     case "trigger": {
-      const price = readPrice(market, "Trigger", draft.triggerPrice);
-      return price ? { ...terms, later: price } : undefined;
+      const { trigger, limit } = readTriggerPrices(market, draft);
+      return trigger ? { ...terms, later: limit && isShortOf(draft.side, limit, trigger) ? limit : trigger } : undefined;
     }
     case "scale": {
       const [first, last] = [readPrice(market, "From", draft.price), readPrice(market, "To", draft.lastPrice)];
@@ -101,6 +121,13 @@ export function readSize(setting: Setting, draft: Draft, terms: Omit<Intent, "si
   const [value, lot] = [dollars(draft.size, "Size"), lotValue(setting, terms)];
   if (value > 0n && value < lot)
     throw new Error(`Size: The least is one lot, which is worth ${usd(writeSize(setting, true, terms, 1n))}.`);
+  const least = setting.rules.minOrderValue;
+  if (value >= least && value - (value % lot) < least && !draft.reduceOnly) {
+    const enough = writeSize(setting, true, terms, (least + lot - 1n) / lot);
+    throw new Error(
+      `Size: In whole lots that is ${money(value - (value % lot))}, and an order must be worth ${money(least)}. Give ${enough} or more.`,
+    );
+  }
   return value / lot;
 }
 
@@ -151,9 +178,9 @@ function readExits({ market, stake }: Setting, draft: Draft, { side, limit }: In
 
 function triggerStep({ market, stake }: Setting, draft: Draft, intent: Intent): Step {
   const { side, size, reduceOnly } = intent;
-  const trigger = { kind: draft.triggerKind, price: intent.later! };
+  const { trigger: price, limit } = readTriggerPrices(market, draft);
+  const trigger = { kind: draft.triggerKind, price };
   if (firesAt(stake.index, side, trigger)) throw new Error("The index is already past that trigger, so it would fire at once.");
-  const limit = readOptionalPrice(market, "Limit", draft.triggerLimit);
   const order: Order = limit
     ? { kind: "place", market: market.index, side, size, price: limit }
     : marketOrder({ market: market.index, side, size, reference: trigger.price, slippage: TRIGGER_SLIPPAGE });

@@ -24,6 +24,8 @@ export interface Setting {
   indexIsOld: boolean;
   indexCameAt: number;
   depth: Depth;
+  /** What this key's orders pay a builder, in millionths. */
+  builderFee?: bigint;
 }
 
 export interface Scale {
@@ -145,7 +147,8 @@ export function checkSize(rules: Rules, market: Market, order: Order, index: Tic
       );
     return;
   }
-  if (value > MAX_ORDER_VALUE) throw new Error(`Size: An order may be worth at most ${money(MAX_ORDER_VALUE)}.`);
+  const culprit = index && market.notional(index, size) <= MAX_ORDER_VALUE ? "Price" : "Size";
+  if (value > MAX_ORDER_VALUE) throw new Error(`${culprit}: An order may be worth at most ${money(MAX_ORDER_VALUE)}.`);
   if (!isTooSmall(price, size)) return;
   if (index && isFarBelow(order, index) && !isTooSmall(index, size))
     throw new Error(`Price: ${priceOf(market, price)} is far below the index, and leaves the order worth less than ${least}.`);
@@ -158,6 +161,12 @@ export const closable = ({ position }: Stake, side: Side) => (position.size < 0n
 
 /** Supposes that the order fills in full: from the book as far as that goes, and the rest at its own price. */
 export function estimate(setting: Setting, intent: Intent): Estimate | undefined {
+  const likely = estimateWithNoBuilder(setting, intent);
+  // A builder is paid only from margin that is free, so its fee never stops an order.
+  return likely && { ...likely, fee: likely.fee + (likely.value * (setting.builderFee ?? 0n)) / MILLION };
+}
+
+function estimateWithNoBuilder(setting: Setting, intent: Intent): Estimate | undefined {
   const { market, stake, depth } = setting;
   const { side, price, timeInForce } = orderOf(setting, intent);
   const size = intent.reduceOnly && closable(stake, side) < intent.size ? closable(stake, side) : intent.size;

@@ -1,27 +1,34 @@
 // The fees that the account has agreed to pay builders, and what it has earned as a builder or a referrer.
 
-import type { api } from "@halyard-exchange/client";
-import { act } from "../data/activity";
+import { type api, parseMicros } from "@halyard-exchange/client";
+import { Send } from "../account/Send";
 import { narrow, STEADY, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { AccountLink } from "../parts/AccountLink";
 import { Dialog, openDialog, SendForm } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
-import { fixed, percent, shortHex, usd } from "../parts/format";
+import { exactly, fixed, money, percent, shortHex, usd } from "../parts/format";
 import { Table } from "../parts/Table";
 import { useOwner, useStanding } from "../wallet/standing";
+
+const CENT = 10_000n;
 
 export function Rewards() {
   const { client } = useSession();
   const { isOwner } = useStanding();
   const answer = usePoll(STEADY, (client, options) => client.query.getRewards({ account: client.account }, options), [client]);
   const rewards = answer.data;
-  const claim = () => act(client, { what: "Claim rewards", action: { kind: "claim_rewards" } });
+  const unclaimed = parseMicros(rewards?.unclaimed || "0");
+  const claim = `Claim ${unclaimed < CENT ? exactly(unclaimed) : money(unclaimed)}`;
   return (
     <section className="card cards">
       <h2>
         Builders and referrals
-        {Number(rewards?.unclaimed) > 0 && <button onClick={claim}>Claim {usd(rewards!.unclaimed)}</button>}
+        {unclaimed > 0n && (
+          <Send what={claim} action={() => ({ kind: "claim_rewards" })}>
+            {claim}
+          </Send>
+        )}
       </h2>
       {rewards && (
         <Facts layout="strip">
@@ -52,6 +59,10 @@ export function Rewards() {
           </tr>
         )}
       </Table>
+      <p className="note">
+        To make a referral code, or to enter one, use the command: <code>halyard rewards register</code> or{" "}
+        <code>halyard rewards referrer</code>.
+      </p>
     </section>
   );
 }

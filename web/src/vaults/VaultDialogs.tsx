@@ -1,30 +1,43 @@
 import { type Address, type api, parseMicros, timeOf } from "@halyard-exchange/client";
 import { useState } from "react";
-import { useOwnAccount } from "../data/live";
+import { useExchange, useOwnAccount } from "../data/live";
 import { useSession } from "../data/session";
 import { Dialog } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
-import { available, dateTime, exactly, money, shortHex, usd } from "../parts/format";
-import { attempt } from "../parts/typed";
+import { available, dateTime, exactly, money, shortHex } from "../parts/format";
+import { attempt, isAll } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
-import { ALL_WITHDRAWABLE, Amount, readAmount, readOutgoing } from "../wallet/Money";
-import { lockOf, waitingOf } from "./words";
+import { ALL, ALL_WITHDRAWABLE, allTransferable, Amount, readAmount, readTransferable } from "../wallet/Money";
+import { lockOf, roomFor, waitingOf, whyNoDeposits } from "./words";
 
 const MIN_DEPOSIT = 5_000_000n;
 const BUSY = "Your last request to this vault still waits for its price.";
 
 export const useHolding = (vault: Address) => useOwnAccount().data?.vaultHoldings.find((holding) => holding.vault === vault);
 
+/** How long a request to a vault that has positions waits. */
+export function useWait(): string {
+  const isPaused = Boolean(useExchange().data?.withdrawalsPausedUntil);
+  return isPaused ? "until the pause of withdrawals has ended" : "15 s, or longer after a sharp move or while a price is stale";
+}
+
 export function VaultDepositDialog({ vault }: { vault: api.Vault }) {
   const { client, genesis } = useSession();
   const account = useOwnAccount().data;
   const holding = useHolding(vault.address);
   const [text, setText] = useState("");
-  const most = parseMicros(account?.transferable ?? "0");
+  const free = parseMicros(account?.transferable ?? "0");
+  const room = roomFor(client.account, vault);
+  const isFull = room !== undefined && room < free;
+  const most = isFull ? room : free;
+  const wait = useWait();
   const { value: amount, mistake } = attempt(() => {
-    if (vault.closed || (!vault.takesDeposits && vault.leader !== client.account)) throw new Error("It takes no deposits.");
+    const obstacle = whyNoDeposits(client.account, vault);
+    if (obstacle) throw new Error(obstacle);
     if (holding && waitingOf(holding)) throw new Error(BUSY);
-    const amount = readOutgoing(text, most, 0n, account, genesis.rules);
+    const amount = isFull && isAll(text) ? room : readTransferable(text, account, genesis.rules);
+    if (isFull && amount > room)
+      throw new Error(`The vault can take ${available(room)} more, since its leader must hold 5% of it.`);
     if (amount && amount < MIN_DEPOSIT) throw new Error(`A deposit must be at least ${money(MIN_DEPOSIT)}.`);
     return amount;
   });
@@ -37,31 +50,36 @@ export function VaultDepositDialog({ vault }: { vault: api.Vault }) {
         draft={what ? { what, payment: { kind: "vault_deposit", vault: vault.address, amount } } : undefined}
         warning={mistake}
       >
-        <Amount most={most} value={text} onChange={setText} />
+        <Amount most={most} value={text} onChange={setText} all={isFull ? undefined : allTransferable(account).max} />
         <Facts>
           <Fact label="Available">{available(most)}</Fact>
+          <Fact label="You send">{amount ? exactly(amount) : "–"}</Fact>
           <Fact label="Lock on your whole holding">{lockOf(vault)}</Fact>
         </Facts>
-        <p className="note">
-          It cannot be taken back. If the vault has positions, your shares are priced 15 s from now or later.
-        </p>
+        <p className="note">It cannot be taken back. If the vault has positions, the request waits for its price: {wait}.</p>
       </PayForm>
     </Dialog>
   );
 }
 
 export function VaultWithdrawDialog({ vault }: { vault: api.Vault }) {
-  const { clock } = useSession();
+  const { clock, login } = useSession();
+  const wait = useWait();
   const holding = useHolding(vault.address);
   const [text, setText] = useState("");
   const most = parseMicros(holding?.redeemable ?? "0");
+  const value = parseMicros(holding?.value ?? "0");
   const { value: amount, mistake } = attempt(() => {
     if (holding && waitingOf(holding)) throw new Error(BUSY);
     if (holding && !vault.closed && holding.lockedUntil > timeOf(clock()))
       throw new Error(`Your holding is locked until ${dateTime(holding.lockedUntil)}.`);
-    return text === ALL ? ALL_WITHDRAWABLE : readAmount(text, most);
+    const amount = isAll(text) ? ALL_WITHDRAWABLE : readAmount(text, most);
+    return amount && value - amount < MIN_DEPOSIT ? ALL_WITHDRAWABLE : amount;
   });
-  const what = amount && `Withdraw ${text === ALL ? "everything" : exactly(amount)} from the vault ${shortHex(vault.address)}`;
+  const takesAll = amount === ALL_WITHDRAWABLE;
+  const redeemed = takesAll ? most : (amount ?? 0n);
+  const commission = redeemed && (parseMicros(holding!.commission) * redeemed) / value;
+  const what = amount && `Withdraw ${takesAll ? "everything" : exactly(amount)} from the vault ${shortHex(vault.address)}`;
   return (
     <Dialog title="Withdraw from the vault">
       <PayForm
@@ -73,16 +91,18 @@ export function VaultWithdrawDialog({ vault }: { vault: api.Vault }) {
         <Amount most={most} value={text} onChange={setText} all={ALL} />
         <Facts>
           <Fact label="Available">{available(most)}</Fact>
-          <Fact label="Commission on all of it">{usd(holding?.commission ?? 0)}</Fact>
+          <Fact label="Commission">{redeemed ? money(commission) : "–"}</Fact>
+          <Fact label="You get about">{redeemed ? money(redeemed - commission) : "–"}</Fact>
         </Facts>
+        {takesAll && !isAll(text) && (
+          <p className="note caution">That would leave under {money(MIN_DEPOSIT)}, so it takes everything.</p>
+        )}
+        {takesAll && login?.wallet !== undefined && <p className="note">Your wallet shows “everything” as nine trillion.</p>}
         <p className="note">
-          It cannot be taken back. If the vault has positions, your shares are priced 15 s from now or later. If some must be
-          closed to pay you, you bear that cost, up to 3%, and keep the shares that cannot be paid for.
+          It cannot be taken back. If the vault has positions, the request waits for its price: {wait}. If some must be closed to
+          pay you, you bear that cost, up to 3%, and keep the shares that cannot be paid for.
         </p>
       </PayForm>
     </Dialog>
   );
 }
-
-/** "Max" types this, since a holding's value moves with every block. */
-const ALL = "all";

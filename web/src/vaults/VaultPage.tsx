@@ -4,6 +4,7 @@ import { useAccount, useOpenOrders } from "../account/account";
 import { Holdings } from "../account/Holdings";
 import { TimeChart } from "../chart/TimeChart";
 import { SLOW, STEADY, usePoll } from "../data/poll";
+import { useSession } from "../data/session";
 import { AccountLink } from "../parts/AccountLink";
 import { openDialog } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
@@ -11,8 +12,8 @@ import { dateTime, fixed, percent, signed, tone, usd } from "../parts/format";
 import { Pending } from "../parts/Table";
 import { NextStep } from "../wallet/Onboarding";
 import { useStanding } from "../wallet/standing";
-import { useHolding, VaultDepositDialog, VaultWithdrawDialog } from "./VaultDialogs";
-import { lockOf, mostTakenInLock, waitingOf } from "./words";
+import { useHolding, useWait, VaultDepositDialog, VaultWithdrawDialog } from "./VaultDialogs";
+import { lockOf, mostTakenInLock, nameOf, waitingOf, whyNoDeposits } from "./words";
 
 /** Gives null if there is no such vault. */
 async function vaultAt(client: Client, vault: Address, withReturns: boolean, options: Abortable) {
@@ -32,10 +33,10 @@ export function VaultPage({ address }: { address: Address }) {
   return (
     <main className="page">
       <h1>
-        {vault?.name ?? "Vault"} <code>{address}</code>
+        <span className="unbroken">{vault ? nameOf(vault) : "Vault"}</span> <code>{address}</code>
       </h1>
       {answer.data === undefined && <Pending answer={answer} what="the vault" />}
-      {answer.data === null && <p className="notice">There is no such vault now.</p>}
+      {answer.data === null && <Ended address={address} />}
       {vault && (
         <>
           <Summary vault={vault} />
@@ -49,11 +50,28 @@ export function VaultPage({ address }: { address: Address }) {
   );
 }
 
+function Ended({ address }: { address: Address }) {
+  const lastPayment = usePoll(
+    SLOW,
+    async ({ account, query }, options) => {
+      const page = account ? await query.listTransfers({ account, range: { limit: 1000 } }, options) : undefined;
+      return page?.transfers.find(({ from, to }) => from === address && to === account);
+    },
+    [address],
+  ).data;
+  return (
+    <p className="notice">
+      There is no such vault now. One that its leader closes pays all its holders, and then ends.
+      {lastPayment && ` This one paid you ${usd(lastPayment.amount)} on ${dateTime(lastPayment.time)}.`}
+    </p>
+  );
+}
+
 function Summary({ vault }: { vault: api.Vault }) {
   const gain = Number(vault.sharePrice) - 1;
   return (
     <section className="card" aria-label="The vault">
-      {vault.description && <p className="long">{vault.description}</p>}
+      {vault.description && <p className="unbroken">{vault.description}</p>}
       <Facts layout="strip">
         <Fact label="Leader">
           <AccountLink address={vault.leader} />
@@ -87,7 +105,9 @@ function Summary({ vault }: { vault: api.Vault }) {
 }
 
 function OwnHolding({ vault }: { vault: api.Vault }) {
-  const { isOwner } = useStanding();
+  const { stage, isOwner } = useStanding();
+  const obstacle = whyNoDeposits(useSession().client.account, vault);
+  const wait = useWait();
   const holding = useHolding(vault.address);
   const waiting = holding && waitingOf(holding);
   return (
@@ -101,7 +121,7 @@ function OwnHolding({ vault }: { vault: api.Vault }) {
           <Fact label="Commission due">{usd(holding?.commission ?? 0)}</Fact>
         </Facts>
         <div className="row even money">
-          <button disabled={!isOwner} onClick={() => openDialog(<VaultDepositDialog vault={vault} />)}>
+          <button disabled={!isOwner || Boolean(obstacle)} onClick={() => openDialog(<VaultDepositDialog vault={vault} />)}>
             Deposit
           </button>
           <button disabled={!isOwner || !holding} onClick={() => openDialog(<VaultWithdrawDialog vault={vault} />)}>
@@ -109,7 +129,18 @@ function OwnHolding({ vault }: { vault: api.Vault }) {
           </button>
         </div>
       </div>
-      {waiting && <p role="status">{waiting} waits for its price. That takes 15 s, or longer after a sharp move.</p>}
+      {waiting && (
+        <p role="status">
+          {waiting} waits for its price: {wait}.
+        </p>
+      )}
+      {obstacle && <p className="note caution">{obstacle}</p>}
+      {vault.alwaysCloses && (
+        <p className="note caution">Its leader has every withdrawal close its share of the positions, at the leaver's cost.</p>
+      )}
+      {stage === "ready" && !isOwner && (
+        <p className="note">This browser has a trading key. Only the account's owner can deposit or withdraw.</p>
+      )}
       <NextStep />
     </section>
   );

@@ -9,7 +9,7 @@ import { useSession } from "../data/session";
 import { AccountLink } from "../parts/AccountLink";
 import { fixed, percent, shortHex, signed, tone, usd } from "../parts/format";
 import { Table } from "../parts/Table";
-import { lockOf, waitingOf } from "./words";
+import { lockOf, nameOf, waitingOf } from "./words";
 
 export function VaultsPage() {
   const hasAccount = useSession().client.account !== undefined;
@@ -37,6 +37,9 @@ export function VaultsPage() {
           {(vault) => <VaultRow key={vault.address} vault={vault} />}
         </Table>
       </section>
+      <p className="note">
+        To lead a vault, use the command: <code>halyard vault open</code>.
+      </p>
       <p className="note">These figures are one validator's word. A name is its leader's own, and anyone can copy it.</p>
     </main>
   );
@@ -47,7 +50,10 @@ function VaultRow({ vault }: { vault: api.Vault }) {
   return (
     <tr>
       <td className="left long">
-        <a href={link.vault(vault.address)}>{vault.name}</a> <small>{shortHex(vault.address)}</small>
+        <a className="unbroken" href={link.vault(vault.address)}>
+          {nameOf(vault)}
+        </a>{" "}
+        <small>{shortHex(vault.address)}</small>
       </td>
       <td className="left">
         <AccountLink address={vault.leader} />

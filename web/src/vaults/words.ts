@@ -1,7 +1,29 @@
-import type { api } from "@halyard-exchange/client";
-import { fixed, usd } from "../parts/format";
+import { type Address, type api, parseMicros } from "@halyard-exchange/client";
+import { cents, fixed, usd } from "../parts/format";
 
 const HOUR = 3_600_000_000;
+
+/** A leader holds at least one part in so many. */
+const LEADERS_PART = 20n;
+/** A vault whose shares have fallen to this is ruined. */
+const RUINED_PRICE = 0.001;
+
+/** A name may be all spaces, or other characters that nobody sees. */
+export const nameOf = ({ name }: api.Vault) =>
+  /[\p{L}\p{N}\p{P}\p{S}]/u.test(name.replace(/\p{DI}|\u2800/gu, "")) ? name : "Unnamed vault";
+
+export function whyNoDeposits(account: Address | undefined, vault: api.Vault): string | undefined {
+  if (vault.closed) return "Its leader has closed it, and its holders are being paid.";
+  if (Number(vault.sharePrice) < RUINED_PRICE) return "It is ruined, and takes no deposits.";
+  return !vault.takesDeposits && vault.leader !== account ? "Its leader has stopped deposits." : undefined;
+}
+
+/** The most that an account can deposit before the leader's share is too small. The leader has no such limit. */
+export function roomFor(account: Address | undefined, { leader, equity, leaderShare }: api.Vault): bigint | undefined {
+  if (account === leader) return undefined;
+  const room = (parseMicros(equity) * parseMicros(leaderShare) * LEADERS_PART) / 1_000_000n - parseMicros(equity);
+  return room > 0n ? parseMicros(cents(room)) : 0n;
+}
 
 export function lockOf({ lock }: api.Vault): string {
   const hours = Number(lock) / HOUR;

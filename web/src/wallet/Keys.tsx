@@ -8,7 +8,7 @@ import { narrow } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
 import { Dialog, openDialog, SendForm } from "../parts/Dialog";
-import { Field } from "../parts/Field";
+import { Check, Field } from "../parts/Field";
 import { shortHex } from "../parts/format";
 import { Table } from "../parts/Table";
 import { attempt } from "../parts/typed";
@@ -22,6 +22,7 @@ type Life = keyof typeof LIVES;
 const NEVER = BigInt(timeOf(Date.UTC(2200, 0)));
 
 const dateFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium" });
+const expiryOf = ({ until }: api.Key) => (until > NEVER ? "Never" : dateFormat.format(Number(until) / 1000));
 
 export function Keys() {
   const { clock } = useSession();
@@ -44,7 +45,7 @@ export function Keys() {
             <td className="left" title={key.address}>
               {shortHex(key.address)}
             </td>
-            <td className="left">{key.until > NEVER ? "Never" : dateFormat.format(Number(key.until) / 1000)}</td>
+            <td className="left">{expiryOf(key)}</td>
             <td>{isOwner && <button onClick={() => openDialog(<RevokeDialog target={key} />)}>Revoke</button>}</td>
           </tr>
         )}
@@ -79,6 +80,9 @@ function AddKeyDialog() {
   const isAccount = Boolean(useAccount(hasNames ? key : undefined).data);
   const refusal = mistake ?? (isAccount ? "That address has an account of its own. Make a new key for the bot." : undefined);
   const replaces = hasNames && keys.some((other) => other.name === name.trim());
+  const existing = keys.find((other) => other.address === key && other.until > timeOf(clock()));
+  const [confirmed, setConfirmed] = useState<string>();
+  const isMeant = !existing || confirmed === key;
   const add = () => {
     const days = LIVES[life];
     const until = days && timeOf(clock() + days * DAY_MS);
@@ -89,13 +93,25 @@ function AddKeyDialog() {
       <SendForm
         label="Add the key"
         busyLabel={busyLabel}
-        send={key && !refusal ? add : undefined}
+        send={key && !refusal && isMeant ? add : undefined}
         warning={refusal ?? (replaces ? "This replaces the key of that name, and ends its orders." : undefined)}
       >
         <p>Make a key where your bot runs, and give its address here. Its secret never has to leave that machine.</p>
         {hasNames && <Field label="Name" placeholder="My bot" value={name} onChange={setName} />}
         <Field label="Address" placeholder="0x…" value={address} onChange={setAddress} />
         <Choice label="Life" className="switch" options={Object.keys(LIVES) as Life[]} value={life} onChange={setLife} />
+        {existing && (
+          <>
+            <p className="warning">
+              That is already a trading key of this account. Name: {existing.name || "Unnamed"}. Expires: {expiryOf(existing)}.
+            </p>
+            <Check
+              label={`Change its ${hasNames ? "name and " : ""}expiry`}
+              checked={isMeant}
+              onChange={(on) => setConfirmed(on ? key : undefined)}
+            />
+          </>
+        )}
         <p className="note">When a key expires, its open orders end with it.</p>
       </SendForm>
     </Dialog>

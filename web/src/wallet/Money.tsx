@@ -12,6 +12,7 @@ import { Check, Field, Shares } from "../parts/Field";
 import { available, cents, exactly, money, shortHex } from "../parts/format";
 import { attempt, dollars, isAll, writeDollars } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
+import { abs, MILLION } from "../trade/margin";
 import { DepositDialog } from "./Deposit";
 import { FUNDS, readDestination, readPayee, readReceiver, useClearance } from "./payee";
 import { ReceiptDialog } from "./Receipt";
@@ -60,19 +61,36 @@ export function readAmount(text: string, most: bigint): bigint {
 }
 
 /** Reads an amount that is to leave the account, with a fee on top. */
-export function readOutgoing(
-  text: string,
-  most: bigint,
-  fee: bigint,
-  account: api.GetAccountResponse | null | undefined,
-  rules: Rules,
-) {
+function readOutgoing(text: string, most: bigint, fee: bigint, account: api.GetAccountResponse | null | undefined, rules: Rules) {
   const amount = readAmount(text, most);
   const left = parseMicros(account?.equity ?? "0") - amount - fee;
   const empties = left === 0n && openPositions(account ?? null).length === 0;
   if (amount && left < rules.minDeposit && !empties)
     throw new Error(`An account must keep ${money(rules.minDeposit)}, unless it has no positions and is emptied.`);
   return amount;
+}
+
+/** What "Max" types where the most moves with every block. */
+export const ALL = "all";
+
+/** While positions are open, "all" of a transfer leaves room for the index to move this far before its block, in millionths. */
+const LEEWAY = 1000n;
+
+/** What "all" and "Max" stand for in an amount that goes to another account, which is signed as a number. */
+export function allTransferable(account: api.GetAccountResponse | null | undefined): { amount: bigint; max?: string } {
+  const most = parseMicros(account?.transferable ?? "0");
+  const positions = openPositions(account ?? null).filter(({ isolated }) => !isolated);
+  if (positions.length === 0) return { amount: most };
+  const value = positions.reduce((sum, p) => sum + abs(parseMicros(p.cost) + parseMicros(p.unrealizedPnl)), 0n);
+  const spare = most - (value * LEEWAY) / MILLION;
+  return { amount: spare > 0n ? parseMicros(cents(spare)) : 0n, max: ALL };
+}
+
+/** Reads an amount that goes to another account or to a vault. */
+export function readTransferable(text: string, account: api.GetAccountResponse | null | undefined, rules: Rules): bigint {
+  const all = allTransferable(account).amount;
+  if (isAll(text) && all === 0n) throw new Error("Nothing is free to send.");
+  return readOutgoing(isAll(text) ? writeDollars(all) : text, parseMicros(account?.transferable ?? "0"), 0n, account, rules);
 }
 
 /** A box to tick before paying an address that may lose the money. A tick counts only for the address that it was given for. */
@@ -137,7 +155,7 @@ function WithdrawDialog() {
         onDone={(id) => openDialog(<ReceiptDialog account={client.account!} id={id} />)}
         warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee ?? clearance?.mistake)}
       >
-        <Amount most={most} value={text} onChange={setText} />
+        <Amount most={most} value={text} onChange={setText} all={openPositions(account ?? null).length > 0 ? ALL : undefined} />
         <Field
           label="Pay to"
           placeholder={bridge ? `Address on chain ${bridge.chainId}` : "Address or bank account"}
@@ -177,7 +195,7 @@ function TransferDialog() {
   const receiver = useAccount(to);
   const fund = to && FUNDS[to];
   const { value: amount, mistake: badAmount } = attempt(() => {
-    const amount = readOutgoing(text, most, 0n, account, genesis.rules);
+    const amount = readTransferable(text, account, genesis.rules);
     const opensAccount = to && !fund && (receiver.data === null || receiver.data?.equity === "0");
     if (amount && opensAccount && amount < genesis.rules.minDeposit)
       throw new Error(`A transfer that opens an account must be at least ${money(genesis.rules.minDeposit)}.`);
@@ -198,7 +216,7 @@ function TransferDialog() {
         }
         warning={badAmount ?? badAddress ?? (isVault ? "That is a vault. To buy its shares, deposit on its page." : undefined)}
       >
-        <Amount most={most} value={text} onChange={setText} />
+        <Amount most={most} value={text} onChange={setText} all={allTransferable(account).max} />
         <Field label="To" placeholder="0x…" value={payee} onChange={setPayee} />
         <Facts>
           <Fact label="Available to transfer">{available(most)}</Fact>

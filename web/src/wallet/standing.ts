@@ -6,7 +6,7 @@ import { act, type Entry, follow } from "../data/activity";
 import { useOwnAccount } from "../data/live";
 import { useSession } from "../data/session";
 import { countdown } from "../parts/format";
-import { unlock } from "./wallets";
+import { unlock, useWalletIsAsked } from "./wallets";
 
 /** How far the trader has come on the way to a first order. */
 export type Stage = "visitor" | "loading" | "unfunded" | "unapproved" | "ready";
@@ -43,6 +43,7 @@ function nativeOf(action: OwnerAction): Action {
 /** Gives `act` for the owner's actions, and what a button should say while one is on its way. */
 export function useOwner(): { actAsOwner: (what: string, action: OwnerAction) => Promise<Entry[]>; busyLabel?: string } {
   const { client, login, genesis } = useSession();
+  const isAsked = useWalletIsAsked();
   const id = login?.wallet;
   if (id === undefined) return { actAsOwner: (what, action) => act(client, { what, action: nativeOf(action) }) };
   return {
@@ -50,7 +51,7 @@ export function useOwner(): { actAsOwner: (what: string, action: OwnerAction) =>
       follow(client, [what], "In your wallet", async () => [
         await client.sendWithWallet(await unlock(id, client.account!), action),
       ]),
-    busyLabel: `Sign in your wallet within ${genesis.rules.nonceBehind / 1e6} s…`,
+    busyLabel: isAsked ? `Sign in your wallet within ${genesis.rules.nonceBehind / 1e6} s…` : undefined,
   };
 }
 
@@ -65,6 +66,6 @@ export function whyMoneyWaits(exchange: api.GetMarketsResponse, nowMs: number): 
   const seconds = Number(exchange.withdrawalsPausedUntil) / 1e6 - nowMs / 1000;
   return {
     title: `Withdrawals are paused for ${countdown(seconds)},`,
-    text: "after a leap of an index or a large bankruptcy. Trading, deposits and transfers go on.",
+    text: "after a leap of an index or a large bankruptcy. Trading, deposits and transfers go on. Requests to a vault that has positions wait.",
   };
 }

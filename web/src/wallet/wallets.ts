@@ -41,10 +41,27 @@ export function checkOffered(accounts: Address[], account: Address) {
   if (!accounts.includes(account)) throw new Error(`Switch your wallet to ${account}, and try again.`);
 }
 
+const unanswered = new Store(0);
+
+/** Whether a wallet that `unlock` gave is being asked something now. Until then a payment waits for the network. */
+export const useWalletIsAsked = () => useStore(unanswered) > 0;
+
+const counted = (provider: Wallet): Wallet => ({
+  async request(call) {
+    unanswered.set(unanswered.get() + 1);
+    try {
+      return await provider.request(call);
+    } finally {
+      unanswered.set(unanswered.get() - 1);
+    }
+  },
+});
+
 /** The wallet with that id, ready to sign for an account. */
 export async function unlock(id: string, account: Address): Promise<Wallet> {
   const wallet = [...announced.get(), ...injected()].find((wallet) => wallet.id === id);
   if (!wallet) throw new Error("The wallet that you connected is no longer in this browser.");
-  checkOffered(await accountsOf(wallet.provider), account);
-  return wallet.provider;
+  const provider = counted(wallet.provider);
+  checkOffered(await accountsOf(provider), account);
+  return provider;
 }
