@@ -95,9 +95,9 @@
 // still passed on, and answered unknown_outcome. There is room for 131,072 envelopes with orders. One upstream can fill half of
 // that, and one account a sixth, so neither leaves the others without receipts.
 //
-// A cancel must also be assured. The observer asks the upstream that took it, in calls of their own so that no envelope waits
-// for them (follow/assurance.go). It says received once the upstream says so, or it has seen a block take the cancel. After
-// 1.25 s it says unknown_outcome, and goes on sending the cancel as above.
+// A cancel or an account action must also be assured. The observer asks the upstream that took it, in calls of their own so
+// that no envelope waits for them (follow/assurance.go). It says received once the upstream says so, or it has seen a block
+// take the envelope. After 1.25 s it says unknown_outcome, and goes on sending it as above.
 //
 // # Answers about the present
 //

@@ -125,3 +125,12 @@ About half of the processor time went on reading clients' envelopes and refusing
 ## At release 0.3.0
 
 The stale fills need no starved host. [Any true overload](../../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) has 0.5 to 2.5% of them, and more in the seconds after it. The README's line now says so.
+
+## With a table of kept cancels
+
+Kept cancels are no longer scanned, which frees about a sixth of an overloaded validator's processor. [The decision](../../decisions/ordering/one-way-in-one-way-out.md#what-it-costs-and-gains) has the runs.
+With the last release's clients, 0.065% of the overload's fills were stale, against 0.44% before, and 3.5 times as many orders filled. But 11% were stale in the 10 s after it.
+With today's clients it was 0.087% and 7.0%, and under 0.1% in the other phases. No useful cancel was refused, and no promise broke. So the aim of 0.1% in every phase is missed in one.
+
+Of that phase's 35 stale fills, 18 had cancels with no receipt, 16 had cancels that were received and had no outcome, and one had a cancel in doubt. The lab's own clients were 2 s late at the median then, and up to 7 s.
+`TestAnOrderWakesOnlyItsOwnEarlyCancels` holds the table. The hosts with a tenth of a core were not run again.
