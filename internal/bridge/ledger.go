@@ -2,9 +2,12 @@ package bridge
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
@@ -99,6 +102,26 @@ func (l *Ledger) Credits(ctx context.Context, account unit.Address, pages int, w
 		}
 	}
 	return nil
+}
+
+// creditsSoFar is Credits for a whole history, once that has reached the newest block. So it has any credit that has been heard of.
+func (l *Ledger) creditsSoFar(ctx context.Context, account unit.Address, wanted func(uint64) bool, found func(Credit)) error {
+	head, err := l.Head(ctx)
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(ledgerPatience); ; {
+		page, err := l.TransferHistory(ctx, account, &halyardv1.Range{Limit: 1})
+		if err != nil {
+			return err
+		}
+		if unit.Height(page.GetCoverage().GetHeight()) >= head.Height {
+			return l.Credits(ctx, account, math.MaxInt, wanted, found)
+		}
+		if time.Now().After(deadline) || !sleep(ctx, indexPause) {
+			return fmt.Errorf("the validator's history has not reached block %d", head.Height)
+		}
+	}
 }
 
 func (l *Ledger) creditsAt(ctx context.Context, height unit.Height, found func(Credit)) error {

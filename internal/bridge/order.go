@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
@@ -38,7 +37,7 @@ func (r *Reckoning) ToKeep(ctx context.Context, ledger *Ledger, v *contract.View
 	for number := range r.orphans {
 		note(number)
 	}
-	if err := ledger.Credits(ctx, RefundAccount, math.MaxInt, note, nil); err != nil {
+	if err := ledger.creditsSoFar(ctx, RefundAccount, note, nil); err != nil {
 		return 0, 0, err
 	}
 	refunds, err := v.Payments(ctx, refused)

@@ -7,7 +7,6 @@ package bridge
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
@@ -82,7 +81,7 @@ func uncreditedReturns(ctx context.Context, ledger *Ledger, v *contract.View, re
 	}
 	isRefused := map[uint64]bool{}
 	if slices.ContainsFunc(refunds, func(p contract.Payment) bool { return p.State == contract.None && isCredited[p.Number] }) {
-		err := ledger.Credits(ctx, RefundAccount, math.MaxInt, func(number uint64) bool { return isCredited[number] }, func(c Credit) {
+		err := ledger.creditsSoFar(ctx, RefundAccount, func(number uint64) bool { return isCredited[number] }, func(c Credit) {
 			isRefused[c.Number] = c.Account == RefundAccount
 		})
 		if err != nil {

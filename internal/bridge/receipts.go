@@ -92,12 +92,12 @@ func (r *receipts) forget(s *chainState) {
 	})
 }
 
-// forgetAbove drops those of later blocks, and reports how many there were.
-func (r *receipts) forgetAbove(height unit.Height) int {
+// forgetAbove drops those of later blocks that had been proved by some time, and reports how many there were.
+func (r *receipts) forgetAbove(height unit.Height, provedBy time.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	before := len(r.proved)
-	maps.DeleteFunc(r.proved, func(_ uint64, w receipt) bool { return w.height > height })
+	maps.DeleteFunc(r.proved, func(_ uint64, w receipt) bool { return w.height > height && w.provedAt.Before(provedBy) })
 	return before - len(r.proved)
 }
 

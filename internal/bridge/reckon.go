@@ -161,30 +161,53 @@ func (r *reckoner) findCreditedRefunds(ctx context.Context, ledger *Ledger, pres
 	if err != nil {
 		return err
 	}
+	isWanted := map[uint64]bool{}
 	for _, refund := range refunds {
-		if !refund.IsClosed() || !isCredited[refund.Number] {
-			continue
+		if refund.IsClosed() && isCredited[refund.Number] {
+			isWanted[refund.Number] = true
 		}
-		one, err := v.Deposits(ctx, refund.Number-1, refund.Number)
-		if err != nil {
-			return err
-		}
-		var loss *Loss
-		d := one[0]
-		err = ledger.Credits(ctx, d.Account, math.MaxInt, func(number uint64) bool { return number == d.Number }, func(c Credit) {
-			if c.Number == d.Number && c.Account != RefundAccount {
-				loss = &Loss{kindRefund, d.Number, d.Account, d.Amount}
-			}
-		})
-		if err != nil {
-			return err
-		}
-		r.refundLosses[d.Number] = loss
+	}
+	if err := r.sortOutRefunds(ctx, ledger, v, isWanted); err != nil {
+		return err
 	}
 	for _, number := range slices.Sorted(maps.Keys(r.refundLosses)) {
 		if loss := r.refundLosses[number]; loss != nil {
 			result.Losses = append(result.Losses, *loss)
 		}
+	}
+	return nil
+}
+
+// sortOutRefunds finds out whose each of some credits is. Nearly all are the refund account's, and only a loss needs a proof.
+func (r *reckoner) sortOutRefunds(ctx context.Context, ledger *Ledger, v *contract.View, isWanted map[uint64]bool) error {
+	if len(isWanted) == 0 {
+		return nil
+	}
+	err := ledger.creditsSoFar(ctx, RefundAccount, func(number uint64) (needsProof bool) {
+		if isWanted[number] {
+			r.refundLosses[number] = nil
+			delete(isWanted, number)
+		}
+		return false
+	}, nil)
+	if err != nil {
+		return err
+	}
+	for number := range isWanted {
+		one, err := v.Deposits(ctx, number-1, number)
+		if err != nil {
+			return err
+		}
+		var loss *Loss
+		err = ledger.Credits(ctx, one[0].Account, math.MaxInt, func(listed uint64) bool { return listed == number }, func(c Credit) {
+			if c.Number == number && c.Account != RefundAccount {
+				loss = &Loss{kindRefund, number, c.Account, c.Amount}
+			}
+		})
+		if err != nil {
+			return err
+		}
+		r.refundLosses[number] = loss
 	}
 	return nil
 }

@@ -91,7 +91,8 @@ func checkPlace(present, saved timeline.Place) error {
 // has been restarted, which may take hours. The program then pays none of them, and the guard locks before any that is queued falls due.
 // A receipt that any validator still has is proved again.
 func (p *program) watchRestores(ctx context.Context) error {
-	if time.Since(p.ledger.config.Verifier.Place().Time.Clock()) <= freshHead {
+	began := time.Now()
+	if isHalted := began.Sub(p.ledger.config.Verifier.Place().Time.Clock()) > freshHead+p.Turn.Duration; !isHalted {
 		return nil
 	}
 	heights, _ := poll(p.validators, len(p.validators), func(validator *Ledger) (unit.Height, error) {
@@ -101,7 +102,7 @@ func (p *program) watchRestores(ctx context.Context) error {
 	if 2*len(heights) <= len(p.validators) { // So few may all be liars.
 		return nil
 	}
-	if dropped := p.receipts.forgetAbove(slices.Max(heights)); dropped > 0 {
+	if dropped := p.receipts.forgetAbove(slices.Max(heights), began); dropped > 0 {
 		p.Log.Error("the validators that answer have lost the blocks of some withdrawals, so those count as unproved", "withdrawals", dropped, "height", slices.Max(heights))
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	cmt "github.com/cometbft/cometbft/types"
@@ -171,4 +172,46 @@ func TestTheBridgeKnowsTheTimelineThatRelease030Accepted(t *testing.T) {
 	require.Zero(t, p.byHandBelow(next))
 	p.Timeline = restartedAt15.Newest()
 	require.EqualValues(t, 40, p.byHandBelow(next))
+}
+
+// A statusNode gives its height, and first does whatever is to happen meanwhile.
+type statusNode struct {
+	halyardv1connect.UnimplementedExchangeHandler
+	height    uint64
+	meanwhile func()
+}
+
+func (n statusNode) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	n.meanwhile()
+	return connect.NewResponse(&pb.GetStatusResponse{Height: n.height}), nil
+}
+
+func TestAReceiptIsDroppedOnlyIfMostValidatorsAnswerAndNoneHasItsBlock(t *testing.T) {
+	const silent = 0
+	for name, c := range map[string]struct {
+		heights []uint64
+		isKept  bool
+	}{
+		"all are restored":  {[]uint64{10, 10, 10, silent}, false},
+		"one has the block": {[]uint64{10, 10, 10, 20}, true},
+		"two may be liars":  {[]uint64{10, 10, silent, silent}, true},
+	} {
+		p := &program{Custodian: Custodian{Log: slog.New(slog.DiscardHandler)}}
+		p.receipts.put(1, contract.Withdrawal{}, 20)
+		for _, height := range c.heights {
+			var node halyardv1connect.ExchangeHandler = halyardv1connect.UnimplementedExchangeHandler{}
+			if height != silent {
+				node = statusNode{height: height, meanwhile: func() { p.receipts.put(2, contract.Withdrawal{}, 30) }}
+			}
+			validator, err := NewLedger(client.Config{Genesis: testkit.Genesis(4, 1), Endpoints: []string{serve(t, node)}, Patience: time.Minute})
+			require.NoError(t, err)
+			t.Cleanup(validator.Close)
+			p.ledger, p.validators = validator, append(p.validators, validator)
+		}
+		require.NoError(t, p.watchRestores(t.Context()))
+		_, isKept := p.receipts.get(1)
+		require.Equal(t, c.isKept, isKept, name)
+		_, isKept = p.receipts.get(2)
+		require.True(t, isKept, "%s: its block is newer than the answers", name)
+	}
 }

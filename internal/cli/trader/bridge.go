@@ -23,6 +23,9 @@ import (
 // crossingPatience is added to the timeout of a command that waits for a deposit or a payment.
 const crossingPatience = 24 * time.Hour
 
+// reckoningPatience is added to that of one that compares the two chains, which may take a proof for each of many withdrawals.
+const reckoningPatience = 10 * time.Minute
+
 var errBridge = errors.New("bridge")
 
 func bridgeCommand() *cobra.Command {
@@ -319,6 +322,8 @@ func listOwed(ctx context.Context, c *crossing, args []string) (err error) {
 			return err
 		}
 	}
+	ctx, cancel := c.longer(ctx, reckoningPatience)
+	defer cancel()
 	var all []bridge.Debt
 	reckoning, err := bridge.Reckon(ctx, c.ledger, c.view)
 	isHalted := refusal.CodeOf(err) == refusal.CatchingUp

@@ -72,6 +72,8 @@ func (change *custodianChange) draftOrder(ctx context.Context, c *crossing, _ []
 
 // voidWhatWasGivenUp edits a draft. Custodians may need one while the ledger is down, so a failure is only reported.
 func (c *crossing) voidWhatWasGivenUp(ctx context.Context, o *contract.Order) {
+	ctx, cancel := c.longer(ctx, reckoningPatience)
+	defer cancel()
 	var withdrawals, settled uint64
 	r, err := bridge.Reckon(ctx, c.ledger, c.view)
 	if err == nil {
@@ -134,6 +136,8 @@ func (change *custodianChange) carryOut(ctx context.Context, c *crossing, file *
 	if err != nil {
 		return fmt.Errorf("%w: --unbacked: %w", usage.Err, err)
 	}
+	ctx, cancel := c.longer(ctx, reckoningPatience)
+	defer cancel()
 	if err := bridge.CheckOrder(ctx, c.ledger, c.view, &file.Order, unbacked); err != nil {
 		return fmt.Errorf("%w: %w", errBridge, err)
 	}
