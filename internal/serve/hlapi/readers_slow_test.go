@@ -233,7 +233,6 @@ func TestEveryWayOfReadingStaysWithinTheBudgetAndKeepsOutNoCancel(t *testing.T) 
 		// allowed is the manual's figures: answers, and sockets' own and shared messages. Each connection has two ends here.
 		allowed = (256+256+128)<<20 + addresses*connections*(128<<10)
 	)
-	defer debug.SetGCPercent(debug.SetGCPercent(50))
 	var ofTheBlockItself int64 // with no reader; the disk is in memory too
 	t.Run("control", func(t *testing.T) {
 		_, _, crash := largestChain(t)
@@ -251,6 +250,8 @@ func TestEveryWayOfReadingStaysWithinTheBudgetAndKeepsOutNoCancel(t *testing.T) 
 	defer close(port)
 	ways := waysOfReading(t, whale, c.Archive.Height()+1)
 
+	// Garbage that is made during a collection counts as live. This holds that to about a tenth of the heap.
+	defer debug.SetGCPercent(debug.SetGCPercent(10))
 	runtime.GC()
 	before := liveBytes()
 	ctx, stop := context.WithCancel(t.Context())
@@ -271,9 +272,12 @@ func TestEveryWayOfReadingStaysWithinTheBudgetAndKeepsOutNoCancel(t *testing.T) 
 			})
 		}
 	}
+	var peak int64
+	defer func() { t.Logf("the readers held %d MiB at most", peak) }()
 	watch := func(span time.Duration) {
 		for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			require.Less(t, (liveBytes()-before)>>20, int64(allowed>>20), "MiB that the readers hold")
+			peak = max(peak, (liveBytes()-before)>>20)
+			require.Less(t, peak, int64(allowed>>20), "MiB that the readers hold")
 			cancel := testkit.Sign(testkit.Key("whale"), unit.ID(unit.TimeOf(time.Now())), cancel(1))
 			submission := wayOfReading{"/halyard.v1.Exchange/Submit", "application/json", fmt.Sprintf(`{"envelopes":[%s]}`, encode(cancel.Raw))}
 			receipt := must(io.ReadAll(submission.open(t.Context(), port.dial(t.Context(), 99))))
@@ -287,6 +291,7 @@ func TestEveryWayOfReadingStaysWithinTheBudgetAndKeepsOutNoCancel(t *testing.T) 
 	startReaders(false)
 	watch(9 * time.Second)
 	stop()
+	debug.SetGCPercent(100)
 
 	for i, way := range ways { // Each was a question that the node understands.
 		ctx, hangUp := context.WithTimeout(t.Context(), patience)

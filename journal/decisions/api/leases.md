@@ -16,7 +16,7 @@ Only the last was built. The others were set aside by reasoning.
 | Every turn reserves the largest answer | Eight addresses could then stop every small query |
 | Encode within the turn | Connect encodes after the handler has returned, and the lab's liars change answers in between |
 | Refuse when there is no room, as before | A desk with 30 sessions on one busy account would lose most of them in each large block |
-| **Reserve the real size before building; with no room, leave the turn, wait and start again** | The two cases added 373 and 85 MiB. 4,096 readers of every kind, half of them stuck, held at most 838 MiB with their own ends of the connections |
+| **Reserve the real size before building; with no room, leave the turn, wait and start again** | The two cases added 373 and 85 MiB. 4,096 readers of every kind, half of them stuck, held 623 to 790 MiB in four runs, with their own ends of the connections |
 
 A read that reserves too little is counted by its real size before it leaves its turn, so a new call cannot be left out. Answers have a budget apart from requests.
 With one budget, an address's waiting readers would have kept out its own large batch of cancels.
@@ -31,6 +31,8 @@ Receipts would also have waited behind the pages. So the session ends before suc
 The test of every way of reading first began its readers after the largest block, and they held under 600 MiB. With subscribers present as the block committed, the heap grew by 1,161 MiB.
 A profile showed that about 140 MiB was Hyperliquid's feed, which described all of an account's fills before it encoded any. It now describes a message at a time.
 Most of the rest was the block itself, on a disk in memory. So the test measures that in a run with no readers, and takes it off.
+It then still failed once, with 1,159 MiB against its 1,152, on a busy machine. Go counts the garbage that is made during a collection as live, and the test let that reach half of the heap. It now holds it to a tenth,
+with the same limit. Without leases it then shows 2,019 MiB.
 
 ## What is left
 
