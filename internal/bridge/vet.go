@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A clearance is what a custodian may attest of a deposit, by what it last heard of the payee.
@@ -124,12 +126,18 @@ func (l *Ledger) clearanceOf(ctx context.Context, d *deposit, protocol genesis.P
 	switch {
 	case err != nil:
 		return unvetted, err
-	case approval.Holder != "" && Payee(approval.Holder) == d.Sender:
+	case approval.Holder != "" && owns(d.Sender, Payee(approval.Holder)):
 		return turnedBack, nil
 	case IsHeld(approval):
 		return held, nil
 	}
 	return cleared, nil
+}
+
+// owns reports whether an account is a wallet's own, or one of the subaccounts for which that can approve API wallets.
+func owns(wallet, account unit.Address) bool {
+	_, isSubaccount := eip712.SubaccountNumber(wallet, account)
+	return isSubaccount || account == wallet
 }
 
 // IsHeld reports whether another's deposit to an address waits for its key. The ledger itself refuses one to a wallet that has been used.

@@ -41,7 +41,9 @@ A program of the last release counts that queued return as owed, and so finds th
 
 - The first count of the shortfall included given-up withdrawals that were still queued. It said $120.000001 for a loss of $100.000001, and would have refused the very order that voids them.
 - The search of blocks for bug 3011 first began from the newest block that a voting validator serves. After a power cut none votes.
+- The first version could take a credit that history had yet to list for a loss. It could also drop a receipt that was proved while a slow validator was asked for its height. Both were found by reading.
 
 ## Result
 
 With the usual seed, three rollbacks among deposits, refunds, returns and withdrawals lost $460.001722 in one run. The programs and `bridge owed` listed that sum, each trader's money added up to the micro, and nothing locked once the contract had been made good.
+The scripts of the refunded deposit and of the late program also passed on validators of the last release, with one of its programs beside three new ones.
