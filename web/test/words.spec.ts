@@ -1,6 +1,6 @@
 // What the screen says of states that take long to bring about. A real validator's answers are rewritten to show them.
 
-import { create } from "@bufbuild/protobuf";
+import { create, fromBinary } from "@bufbuild/protobuf";
 import { api, Refusal, TREASURY_ADDRESS } from "@halyard-exchange/client";
 import { expect } from "@playwright/test";
 import { problemOf } from "../src/data/problem";
@@ -52,4 +52,19 @@ test("a deposit in a vault is said to wait for a pause, and then to have come ba
   await page.getByRole("link", { name: "Portfolio" }).click();
   await showTable(page, "Transfers");
   await expect(rows(page, "transfers").filter({ hasText: "+$50.00" })).toContainText("Vault deposit given back");
+});
+
+test.describe("where clocks go back at midnight", () => {
+  test.use({ timezoneId: "America/Santiago" });
+
+  test("a history up to a day has both of its last hours", async ({ page, devnet }) => {
+    await fund(page, devnet.url());
+    await showTable(page, "Fills");
+    const endOf = (body: Buffer | null) => fromBinary(api.AccountHistoryRequestSchema, body!).range?.to;
+    const asked = page.waitForRequest(
+      (call) => call.url().endsWith("/ListAccountFills") && Boolean(endOf(call.postDataBuffer())),
+    );
+    await page.getByLabel("Last day").fill("2024-04-06");
+    expect(endOf((await asked).postDataBuffer())).toBe(BigInt(Date.parse("2024-04-07T00:00-04:00")) * 1000n - 1n);
+  });
 });

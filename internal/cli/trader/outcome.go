@@ -152,7 +152,7 @@ func (s *session) awaitOrder(ctx context.Context, t *client.Ticket, options enve
 	if result.Inferred {
 		return result, notTaken
 	}
-	// The cancel may have come after the order, and whoever lied about that could hide its first outcome too.
+	// The cancel may have come after the order, and the ticket lacks its first outcome if that block was said to be lost.
 	outcomes, err := s.wholeOutcomes(ctx, min(before+1, result.Height), result.Height, result.Account)
 	if err != nil {
 		return result, &client.UnknownError{Ticket: t, Cause: fmt.Errorf("it is cancelled with nothing filled, but may have ended another order first: %v", err)}

@@ -30,7 +30,10 @@ export interface History<T> {
 
 /** From the start of one day to the end of another, in the browser's zone. */
 function spanOf(from: string, to: string, now: number): Span {
-  const [start, end] = [Date.parse(`${from}T00:00`), Date.parse(`${to}T23:59:59.999`)];
+  const start = Date.parse(`${from}T00:00`);
+  // Where clocks go back at midnight a day has its last hour twice, so its end is found from the next one's start.
+  const noon = new Date(`${to}T12:00`);
+  const end = new Date(noon.getFullYear(), noon.getMonth(), noon.getDate() + 1).getTime() - 1;
   return {
     from: from && start > 0 ? BigInt(timeOf(start)) : undefined,
     // A validator takes an end that is still to come for a gap, and an end of 0 for none.

@@ -12,7 +12,7 @@ A node refused an edit and carried it all the same. The edit rested, and so ende
 
 ## Fix
 
-Looking at the ticket's first outcome would not do, since the same liar could hide it. So the command reads the account's complete outcomes from before the signing to the cancel.
+The ticket's first outcome would be missing if its block was said to be lost. So the command reads the account's complete outcomes from before the signing to the cancel.
 If the order was placed, an edit exits with 4 and names the order that it ended, and any order gets the usual search for self-trades. If those blocks cannot be read, the status is 3.
 
 ## What it cost
