@@ -165,6 +165,8 @@ If the network has a fee on withdrawals, that is taken on top.`,
 			if err := s.checkBridgePayee(ctx, bridge.Payee(args[1]), isWallet); err != nil {
 				return err
 			}
+		} else if err := s.checkNoVault(ctx, args[1]); err != nil {
+			return err
 		}
 		result, err := s.perform(ctx, client.Withdraw(amount, args[1]))
 		if err != nil {

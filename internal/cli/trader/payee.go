@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/payee"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -108,6 +109,17 @@ func isKeyOf(address unit.Address, path string) bool {
 
 func isInKeyFolder(address unit.Address) bool {
 	return slices.ContainsFunc(keyFiles(), func(path string) bool { return isKeyOf(address, path) })
+}
+
+// checkNoVault says at once what a validator would, whose refusal of a payment takes half a minute to prove.
+func (s *session) checkNoVault(ctx context.Context, destination string) error {
+	named, _ := payee.ReadDestination(destination) // checkDestination has passed it.
+	for _, to := range named {
+		if holdings, err := s.client.Holdings(ctx, to); err == nil && holdings.IsVault {
+			return refusal.Errorf(refusal.NotForVault, "%v is a vault: to leave it, run `halyard vault withdraw`", to)
+		}
+	}
+	return nil
 }
 
 // checkBridgePayee refuses an address from which nobody could spend tokens on the bridge's chain. An account's address does not

@@ -81,7 +81,10 @@ func (r payeeRule) checkOutside(payer, to unit.Address) error {
 	if isKeyOf(own) || own != nil && own.isSubaccount() && isKeyOf(r.account(own.owner)) {
 		return refusal.Errorf(refusal.KeyNotAllowed, "%v is one of your trading keys: give the address of a wallet", to)
 	}
-	if a := r.account(to); a != nil && a.isSubaccount() && !isVault(r.registry, to) {
+	if isVault(r.registry, to) {
+		return refusal.Errorf(refusal.NotForVault, "%v is a vault: give a wallet's address, or to leave a vault withdraw from that vault", to)
+	}
+	if a := r.account(to); a != nil && a.isSubaccount() {
 		return refusal.Errorf(refusal.KeyNotAllowed, "%v is a subaccount, which only a transfer can reach", to)
 	}
 	if to == payer { // It has signed the withdrawal, even if it is also somebody's API wallet.
