@@ -17,6 +17,16 @@
 - [Bug 952: a crash that fills the matcher makes longer blocks than it did in the first release](open/bug-952-longer-blocks-in-a-crash.md)
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
 - [Bug 2260: one block's work grows with the pools that its move bankrupts](open/bug-2260-a-block-grows-with-its-bankruptcies.md)
+- [Bug 3905: confirmed fills can be reverted with no timeline](open/bug-3905-restored-second-marks.md)
+- [Bug 3911: a vault's leader or a leaver can still gain a little at the others' cost](open/bug-3911-gains-at-a-vaults-cost.md)
+- [Bug 3912: a holder can be kept in a vault by a position for which nobody bids](open/bug-3912-a-position-with-no-bids.md)
+- [Bug 3928: a refund that a forged batch left out is found only while history lasts](open/bug-3928-a-refund-left-out-beyond-history.md)
+- [Bug 3949: hangs that nobody had traced, and no watchdog for an observer](open/bug-3949-no-watchdog-for-an-observer.md)
+- [Bug 3960: a counting wallet's nonce says that its request is older than it is](open/bug-3960-a-counters-nonce-says-it-is-old.md)
+- [Bug 4020: an observer can call an order received that its upstream then drops](open/bug-4020-an-upstream-drops-an-order.md)
+- [Bug 4021: an observer refuses a cancel of an open order when the account is over its rate](open/bug-4021-an-observer-limits-useful-cancels.md)
+- [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
+- [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 
 ## fixed/api
 
@@ -129,6 +139,28 @@
 - [Bug 1942: an observer called cancels received on the word of an upstream of 0.2.0](fixed/api/bug-1942-an-upstream-of-the-second-release.md)
 - [Bug 2203: a vault's leader could choose its returns](fixed/api/bug-2203-returns-that-a-leader-could-choose.md)
 - [Bug 2780: among over 330 validators, a stream of refusals was answered `catching_up`](fixed/api/bug-2780-refusals-in-a-large-network.md)
+- [Bug 3026: after a failover, cancels were refused as if they were forged](fixed/api/bug-3026-cancels-after-a-failover.md)
+- [Bug 3031: an account that was over its rate could not cancel its open orders](fixed/api/bug-3031-over-its-rate-cannot-cancel.md)
+- [Bug 3041: a dropped order's answer was held for 330 s](fixed/api/bug-3041-a-dropped-order-blocks-cancels.md)
+- [Bug 3049: A bracket's stop hid its entry](fixed/api/bug-3049-an-exit-hides-its-entry.md)
+- [Bug 3051: A vault's worst drawdown was 0.2% at one node, and 40% at another](fixed/api/bug-3051-a-hidden-drawdown.md)
+- [Bug 3052: after a pause, a bot that counts its nonces could place nothing for minutes](fixed/api/bug-3052-a-counter-is-shut-out.md)
+- [Bug 3053: Stops in subaccounts and vaults ended with a wallet, and the answer did not name them](fixed/api/bug-3053-stops-end-unnamed.md)
+- [Bug 3058: funding was $10 or nothing, where the listed rate came to $3.75](fixed/api/bug-3058-funding-was-not-the-listed-rate.md)
+- [Bug 3059: The node closed a socket on a held answer, and the order then rested](fixed/api/bug-3059-a-socket-is-closed-on-a-held-answer.md)
+- [Bug 3061: A joined fill had one part's builder's fee, and a deposit in a vault was listed twice](fixed/api/bug-3061-a-builders-fee-and-a-deposit-twice.md)
+- [Bug 3064: a vault was shown with money to withdraw](fixed/api/bug-3064-a-vault-had-money-to-withdraw.md)
+- [Bug 3070: One address's sessions took a validator's memory](fixed/api/bug-3070-sessions-take-all-memory.md)
+- [Bug 3071: After a crash, the winner's bot never learnt another outcome](fixed/api/bug-3071-the-winner-of-a-crash-is-stuck.md)
+- [Bug 3072: Readers of a large block piled up outside the budget](fixed/api/bug-3072-readers-of-a-large-block.md)
+- [Bug 3073: Idle sessions were sent the large makers' statements](fixed/api/bug-3073-idle-sessions-get-the-makers-statements.md)
+- [Bug 3074: One list with no bound held up everybody's queries](fixed/api/bug-3074-one-list-holds-every-query.md)
+- [Bug 3075: Slow readers of `l4Book` at one address held up all others](fixed/api/bug-3075-slow-readers-hold-every-snapshot.md)
+- [Bug 3930: A stranger could block enquiries at a control port](fixed/api/bug-3930-a-stranger-blocks-enquiries.md)
+- [Bug 4080: A node that was behind denied a receipt](fixed/api/bug-4080-a-node-that-is-behind-denies-a-receipt.md)
+- [Bug 4122: A node that was stopped cut off its held answers](fixed/api/bug-4122-a-stop-cuts-held-answers.md)
+- [Bug 4125: an observer brought back an order from a halt](fixed/api/bug-4125-an-observer-brings-back-an-order.md)
+- [Bug 4127: the pages disagreed on what an emptied subaccount keeps](fixed/api/bug-4127-the-pages-disagreed-on-an-emptied-subaccount.md)
 
 ## fixed/bridge
 
@@ -175,6 +207,16 @@
 - [Bug 1680: one slow validator stopped the bridge's batches](fixed/bridge/bug-1680-slow-validator-stops-batches.md)
 - [Bug 1900: batches are sized for gas prices that Ethereum replaces](fixed/bridge/bug-1900-batches-sized-for-old-gas.md)
 - [Bug 2723: an idle bridge did not hear of the first rollback](fixed/bridge/bug-2723-an-idle-bridge-hears-of-no-rollback.md)
+- [Bug 3006: after a rollback a refunded deposit, or a given-up return, was credited](fixed/bridge/bug-3006-credited-again-after-a-rollback.md)
+- [Bug 3010: a held deposit made an honest program lock the bridge](fixed/bridge/bug-3010-a-held-deposit-locks-the-bridge.md)
+- [Bug 3011: a program that restarted in a halt locked the bridge](fixed/bridge/bug-3011-a-restart-in-a-halt-locks.md)
+- [Bug 3012: with keys in tokens, a backlog of deposits was never credited](fixed/bridge/bug-3012-a-token-never-attests-a-backlog.md)
+- [Bug 3013: a program that was late for a restart never signed again](fixed/bridge/bug-3013-a-late-program-never-signs.md)
+- [Bug 3904: a rollback paid a withdrawal twice, and a later one never](fixed/bridge/bug-3904-a-rollback-pays-twice-or-never.md)
+- [Bug 3952: a start just before many payments fell due could lock the bridge](fixed/bridge/bug-3952-a-start-just-before-payments-are-due.md)
+- [Bug 4126: a refund above a lowered cap was never paid](fixed/bridge/bug-4126-a-refund-above-a-lowered-cap.md)
+- [Bug 4160: a deposit that was credited already got `unknown_outcome`](fixed/bridge/bug-4160-a-credited-deposit-was-not-called-replayed.md)
+- [Bug 4161: a deposit to a wallet of the payer's own subaccount was held for a day](fixed/bridge/bug-4161-a-subaccounts-wallet-is-held.md)
 
 ## fixed/clients
 
@@ -242,6 +284,20 @@
 - [Bug 1991: the command left out fills from before the first outcome that it was shown](fixed/clients/bug-1991-fills-before-a-hidden-outcome.md)
 - [Bug 2520: a vault's action that no block could take had an unknown outcome](fixed/clients/bug-2520-a-hopeless-vault-action-had-an-unknown-outcome.md)
 - [Bug 2666: one lying node could crash a Go client that knew of a change of seats](fixed/clients/bug-2666-a-header-with-no-hash.md)
+- [Bug 3007: clients that watch or poll missed a rollback](fixed/clients/bug-3007-watchers-miss-a-rollback.md)
+- [Bug 3024: after a power cut, fills took quotes that their makers had cancelled](fixed/clients/bug-3024-cancels-lost-in-two-halts.md)
+- [Bug 3045: the clients paid addresses that nobody could spend from](fixed/clients/bug-3045-the-clients-paid-what-nobody-could-spend.md)
+- [Bug 3050: the TypeScript client placed an order 20 s after `send`](fixed/clients/bug-3050-stale-order-after-a-slow-start.md)
+- [Bug 3062: `halyard order` exited with 1, and the old order was gone](fixed/clients/bug-3062-not-taken-after-an-edit-was-placed.md)
+- [Bug 3063: the Go client was blind for 25 s after an outage of 1 s](fixed/clients/bug-3063-go-keeps-a-dead-connection.md)
+- [Bug 3065: two statements left out an hour between them](fixed/clients/bug-3065-an-hour-between-two-statements.md)
+- [Bug 3076: The TypeScript client called a large true block a forgery](fixed/clients/bug-3076-a-large-block-is-called-a-forgery.md)
+- [Bug 4121: two liars at the head of its list locked a client out](fixed/clients/bug-4121-two-liars-lock-a-client-out.md)
+- [Bug 4123: the Go client and the command failed behind a proxy with only HTTP/1.1](fixed/clients/bug-4123-no-go-client-behind-a-plain-proxy.md)
+- [Bug 4124: the quoting example in the TypeScript README bid at old prices](fixed/clients/bug-4124-the-readmes-bot-quotes-old-prices.md)
+- [Bug 4128: from a slow clock, a cancel of all spared orders and said that it was done](fixed/clients/bug-4128-a-slow-clock-spares-orders.md)
+- [Bug 4129: 5,000 separate cancels froze the TypeScript client](fixed/clients/bug-4129-five-thousand-cancels-stall-typescript.md)
+- [Bug 4130: in a halt the command could not cancel in a listed market, nor shrink](fixed/clients/bug-4130-no-cancel-of-a-listed-market-in-a-halt.md)
 
 ## fixed/consensus
 
@@ -284,6 +340,12 @@
 - [Bug 1711: the only validator with a book offers cuts that nobody can witness](fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md)
 - [Bug 1943: a key that moved under 0.2.0 could leave a trusted record behind](fixed/consensus/bug-1943-marks-of-the-second-release.md)
 - [Bug 1944: orders filled long after their deadlines, in a block from before a halt](fixed/consensus/bug-1944-an-old-block-after-a-halt.md)
+- [Bug 3021: a large block failed round after round](fixed/consensus/bug-3021-a-large-block-fails-every-round.md)
+- [Bug 3022: when syncs became slow, a height lost over f rounds](fixed/consensus/bug-3022-slow-syncs-lose-f-rounds.md)
+- [Bug 3028: with unequal powers, small liars got the long timeouts](fixed/consensus/bug-3028-small-liars-get-long-turns.md)
+- [Bug 3032: one clock that was 7 s ahead stopped trading](fixed/consensus/bug-3032-a-fast-clock-stops-trading.md)
+- [Bug 3033: after a power cut of all, no block came for 17 s](fixed/consensus/bug-3033-declined-rounds-after-a-power-cut.md)
+- [Bug 3936: a seat could be paid for forged or very late votes](fixed/consensus/bug-3936-a-seat-was-paid-for-worthless-votes.md)
 
 ## fixed/ledger
 
@@ -333,6 +395,17 @@
 - [Bug 2441: one lot in a stale market kept every holder in a vault](fixed/ledger/bug-2441-a-stale-lot-kept-every-holder-in.md)
 - [Bug 2700: a vault's leader could call a withdrawal off, or choose its moment](fixed/ledger/bug-2700-a-leader-could-time-a-withdrawal.md)
 - [Bug 2701: a withdrawal to a vault's address was paid](fixed/ledger/bug-2701-a-withdrawal-to-a-vaults-address.md)
+- [Bug 3042: a vault's leaver who was paid nothing still closed its hedge](fixed/ledger/bug-3042-an-unpaid-leaver-closed-the-hedge.md)
+- [Bug 3043: a vault that was set to always close paid a leaver in full and closed nothing](fixed/ledger/bug-3043-always-close-closed-nothing.md)
+- [Bug 3044: a distribution paid by address, or ten times its amount, or spared the leader](fixed/ledger/bug-3044-a-distribution-paid-by-address.md)
+- [Bug 3045: the ledger paid addresses that nobody could spend from](fixed/ledger/bug-3045-the-ledger-paid-what-nobody-could-spend.md)
+- [Bug 3046: a decree could pay a vault, and a seat's pay could be held for ever](fixed/ledger/bug-3046-a-decree-could-pay-a-vault.md)
+- [Bug 3055: for $10 a stranger kept every wallet's vault from being the backstop](fixed/ledger/bug-3055-a-stranger-could-block-the-backstop.md)
+- [Bug 3056: a deposit that waited took the leader below 5%](fixed/ledger/bug-3056-a-waiting-deposit-diluted-the-leader.md)
+- [Bug 3057: a builder's fee stopped the next fill of its order](fixed/ledger/bug-3057-a-builders-fee-stopped-the-next-fill.md)
+- [Bug 3060: two wallets of a subaccount shared a slot, and lost orders](fixed/ledger/bug-3060-two-wallets-of-a-subaccount-shared-a-slot.md)
+- [Bug 3913: withdrawals could name trading keys, and an ended vault's address was paid](fixed/ledger/bug-3913-keys-and-ended-vaults-were-paid.md)
+- [Bug 4060: a distribution that took several blocks looked like a loss](fixed/ledger/bug-4060-a-long-distribution-looked-like-a-loss.md)
 
 ## fixed/matching
 
@@ -389,6 +462,10 @@
 - [Bug 2020: the book could forget IDs that a late request had just used](fixed/matching/bug-2020-ids-below-a-new-hold.md)
 - [Bug 2360: a late request could make a restored book drift](fixed/matching/bug-2360-a-hold-over-an-unnoted-id.md)
 - [Bug 2640: under protocols 1 to 3, the book's digest could differ from the release's](fixed/matching/bug-2640-a-party-with-no-orders-keeps-its-deadline.md)
+- [Bug 3054: a vault's edit lost the old order and its stop](fixed/matching/bug-3054-a-vaults-edit-lost-its-order.md)
+- [Bug 4101: an emptied account forgot its cancel](fixed/matching/bug-4101-an-emptied-account-forgot-its-cancel.md)
+- [Bug 4102: a short pause destroyed the orders that were moved during it](fixed/matching/bug-4102-a-split-move-lost-both-orders.md)
+- [Bug 4103: an observer with one faulty upstream destroyed the quotes that were moved through it](fixed/matching/bug-4103-an-observer-split-moves.md)
 
 ## fixed/operations
 
@@ -436,6 +513,11 @@
 - [Bug 2728: `receipt verify --via` told a custodian to pay a given-up withdrawal](fixed/operations/bug-2728-a-given-up-receipt-verifies.md)
 - [Bug 2729: a whole backup was taken for a foreign archive](fixed/operations/bug-2729-a-whole-backup-is-taken-for-an-archive.md)
 - [Bug 2740: a devnet never resumes once a decree has retired one of its validators](fixed/operations/bug-2740-a-devnet-with-a-retired-seat.md)
+- [Bug 3004: going back to a55afadd in one stop dropped every resting order](fixed/operations/bug-3004-going-back-together-drops-the-book.md)
+- [Bug 3008: `recover --forget` failed on a remote signer's folder](fixed/operations/bug-3008-forget-fails-on-a-signer.md)
+- [Bug 3018: `check` passed a home that could not start, and a stopped node's backup hid a gap](fixed/operations/bug-3018-check-passes-a-home-that-cannot-start.md)
+- [Bug 3019: the `enrol` step of a55afadd's guide failed](fixed/operations/bug-3019-the-old-enrol-step-fails.md)
+- [Bug 4144: losing the disk for the votes stopped every start](fixed/operations/bug-4144-a-lost-disk-for-the-votes.md)
 
 ## fixed/ordering
 
@@ -525,6 +607,16 @@
 - [Bug 2400: one slow block could stop every cancel's receipt](fixed/ordering/bug-2400-one-slow-block-stopped-receipts.md)
 - [Bug 2480: slow clocks could date a block too early for a received cancel](fixed/ordering/bug-2480-slow-clocks-backdate-a-cut.md)
 - [Bug 2665: a healthy validator dropped payments that it had called received](fixed/ordering/bug-2665-received-payments-are-dropped.md)
+- [Bug 3020: mass quotes in an overload stopped all trading](fixed/ordering/bug-3020-mass-quotes-stop-trading.md)
+- [Bug 3023: after a halt, a liquidation went to a stranger's low bid](fixed/ordering/bug-3023-a-pause-empties-the-book.md)
+- [Bug 3025: a living validator dropped payments that it had called received](fixed/ordering/bug-3025-received-payments-were-dropped.md)
+- [Bug 3027: two small validators' orders were first in every block](fixed/ordering/bug-3027-small-liars-are-always-first.md)
+- [Bug 3040: an idle key kept another key's dead order alive](fixed/ordering/bug-3040-an-idle-key-kept-old-orders-alive.md)
+- [Bug 3908: a crash lost payments that were called received](fixed/ordering/bug-3908-a-crash-loses-received-payments.md)
+- [Bug 3909: after a halt, cancels got too little time, and forced orders met far bids](fixed/ordering/bug-3909-cancels-get-too-little-time-after-a-halt.md)
+- [Bug 3922: a wallet's order could fill 330 s late](fixed/ordering/bug-3922-a-wallets-order-could-fill-330-s-late.md)
+- [Bug 4105: a short pause held a deposit until its account was liquidated](fixed/ordering/bug-4105-a-pause-holds-a-deposit.md)
+- [Bug 4106: a stranger's burst held a deposit until its account was liquidated](fixed/ordering/bug-4106-a-burst-holds-a-deposit.md)
 
 ## fixed/recovery
 
@@ -647,6 +739,18 @@
 - [Bug 2668: a backup of the data took in any file that lay in `data/`, even a backup of the keys](fixed/recovery/bug-2668-a-backup-in-a-backup.md)
 - [Bug 2669: given-up blocks in a cold store hid the true later ones from `halyard recover`](fixed/recovery/bug-2669-given-up-files-hide-true-ones.md)
 - [Bug 2781: one old disk put off a reset by 25 s](fixed/recovery/bug-2781-an-old-snapshot-puts-off-a-reset.md)
+- [Bug 3000: a go-ahead for one block counted for an earlier one](fixed/recovery/bug-3000-a-go-ahead-passes-to-an-older-block.md)
+- [Bug 3001: `restore --archive` joined two timelines](fixed/recovery/bug-3001-a-restore-splices-two-timelines.md)
+- [Bug 3003: a snapshot of an observer's disk restored with no resting order](fixed/recovery/bug-3003-a-checkpoint-ahead-of-the-archive.md)
+- [Bug 3005: a second mark that was switched off vouched for an old record](fixed/recovery/bug-3005-a-second-mark-left-behind.md)
+- [Bug 3009: after `restore --archive`, the printed go-ahead was refused](fixed/recovery/bug-3009-a-folder-with-only-a-book-stops-the-go-ahead.md)
+- [Bug 3903: `recover` advised a go-ahead from block 0 while a peer had the backup](fixed/recovery/bug-3903-a-go-ahead-from-block-0.md)
+- [Bug 3914: `--give-up` could revert true blocks that the operator was never shown](fixed/recovery/bug-3914-give-up-reverts-blocks-that-were-never-shown.md)
+- [Bug 3951: recovery had traps that needed a person](fixed/recovery/bug-3951-recovery-has-traps-that-need-a-person.md)
+- [Bug 4000: an observer saved a block before its batches](fixed/recovery/bug-4000-an-observer-saves-a-block-before-its-batches.md)
+- [Bug 4001: a copy that was moved out of `data/` and back was not searched](fixed/recovery/bug-4001-a-copy-that-was-moved-back-is-not-searched.md)
+- [Bug 4104: the first founder of a network that had grown never healed a damaged disk](fixed/recovery/bug-4104-the-first-founder-never-heals.md)
+- [Bug 4146: a bucket that hung held `halyard recover`](fixed/recovery/bug-4146-a-hung-bucket-holds-the-go-ahead.md)
 
 ## fixed/screen
 
@@ -665,6 +769,11 @@
 - [Bug 1922: an edit ends the order that it cannot change](fixed/screen/bug-1922-edit-loses-the-order.md)
 - [Bug 1923: a refused order is called unknown for 30 s](fixed/screen/bug-1923-refusal-called-unknown.md)
 - [Bug 1924: the screen promises a payment, hides a liquidation and takes a mistyped key](fixed/screen/bug-1924-screen-misleads.md)
+- [Bug 3047: "60.000" armed a stop at $60, and `--closing-cost 0.5` signed 50%](fixed/screen/bug-3047-numbers-with-two-readings.md)
+- [Bug 3048: adding a stop turned a partial take-profit into a market order for everything](fixed/screen/bug-3048-a-stop-changed-the-take-profit.md)
+- [Bug 3066: the screen gave wrong sizes, sums and fees, and never said how a vault's request ended](fixed/screen/bug-3066-wrong-sizes-sums-and-fees.md)
+- [Bug 3067: the screen's messages named no cause, or a wrong one](fixed/screen/bug-3067-messages-with-no-cause.md)
+- [Bug 4180: the screen's histories left out an hour between two days](fixed/screen/bug-4180-a-day-with-its-last-hour-twice.md)
 
 ## fixed/storage
 
@@ -725,6 +834,11 @@
 - [Bug 1861: a bucket that could not be read got the same volume every second](fixed/storage/bug-1861-the-same-volume-every-second.md)
 - [Bug 1863: the whole history waited for the cold store, to check one old valuation](fixed/storage/bug-1863-an-old-valuation-waits-for-the-store.md)
 - [Bug 2300: a verified backup could have a database that does not open](fixed/storage/bug-2300-a-backup-with-an-empty-database.md)
+- [Bug 3002: `restore --check` passed a backup whose old blocks were gone](fixed/storage/bug-3002-the-check-passes-a-damaged-backup.md)
+- [Bug 3017: data that was set aside stayed on a mounted store for ever](fixed/storage/bug-3017-set-aside-data-stays-on-a-mount.md)
+- [Bug 3907: a node with no data adopted a bare mount point as its cold store](fixed/storage/bug-3907-a-node-with-no-data-adopts-a-bare-mount-point.md)
+- [Bug 3910: `backup` said "verified" after checking only hashes](fixed/storage/bug-3910-verified-meant-only-hashes.md)
+- [Bug 4040: the saving of floors could keep a witness from the log of batches](fixed/storage/bug-4040-floors-keep-a-witness-from-the-log.md)
 
 ## fixed/testing
 
@@ -737,3 +851,4 @@
 - [Bug 1400: a lab run failed if a lie found no chance](fixed/testing/bug-1400-lies-left-to-chance.md)
 - [Bug 1410: the storm never ran its rule that healthy nodes call cancels received](fixed/testing/bug-1410-a-rule-that-never-ran.md)
 - [Bug 2140: The lab's preload waited for requests that a failed connection had lost](fixed/testing/bug-2140-the-preload-waits-for-lost-requests.md)
+- [Bug 4181: the screen's test of forgeries could fail on a busy machine](fixed/testing/bug-4181-forged-was-shown-for-a-second.md)

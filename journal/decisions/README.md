@@ -9,9 +9,11 @@
 - [Streams that resume, for 3,000 accounts](api/api-streams.md)
 - [Carrying Hyperliquid's signatures](api/eip712.md)
 - [A book order by order, statements, and what stock clients take for granted](api/feeds-and-statements.md)
+- [Fences around large statements](api/fences.md)
 - [Answering Hyperliquid's clients truthfully](api/hyperliquid-answers.md)
 - [The rest of Hyperliquid's calls](api/hyperliquid-calls.md)
 - [Hyperliquid's API, held against its documents](api/hyperliquid-documents.md)
+- [One lease for each answer](api/leases.md)
 - [Observers find their own parents](api/observer-tree.md)
 - [Observers](api/observers.md)
 - [Serving an old block's outcomes without decoding them](api/old-outcomes.md)
@@ -22,6 +24,7 @@
 
 ## bridge
 
+- [After a rollback, compare the two chains](bridge/after-a-rollback.md)
 - [A bridge to an EVM chain](bridge/bridge.md)
 - [The guard fails closed](bridge/guard-fails-closed.md)
 
@@ -57,6 +60,7 @@
 - [A slow host and its own traders](consensus/slow-hosts.md)
 - [The slowest fills when nothing fails](consensus/the-calm-tail.md)
 - [The rota, and one way to witness](consensus/the-rota.md)
+- [Timeouts that measure](consensus/timeouts-that-measure.md)
 - [Timing a cut by its parent's proposal, and words for all](consensus/timing-and-words.md)
 - [Voting by floors](consensus/voting-by-floors.md)
 - [Voting on one's own match](consensus/voting-on-ones-own-match.md)
@@ -80,6 +84,7 @@
 - [The ledger's state as an immutable value](ledger/ledger-state.md)
 - [Liquidation that cannot fail](ledger/liquidation.md)
 - [A million accounts](ledger/million-accounts.md) (replaced)
+- [A vault serves each request by one fraction](ledger/one-fraction.md)
 - [Records of orders, and the price of a gigabyte](ledger/order-records.md)
 - [Where a validator's prices come from](ledger/prices.md)
 - [Rules of risk that cannot be robbed](ledger/risk-rules.md)
@@ -87,6 +92,7 @@
 - [Vaults](ledger/vaults.md)
 - [API wallets that sign in the same millisecond](ledger/wallet-slots.md)
 - [An owner's API wallets trade its subaccounts](ledger/wallets-of-subaccounts.md)
+- [Who can be paid](ledger/who-can-be-paid.md)
 
 ## matching
 
@@ -146,12 +152,14 @@
 - [Choosing a cut that witnesses will find level](ordering/level-cuts.md) (replaced)
 - [Telling a slow link from a dead one](ordering/mesh-links.md)
 - [Nonces that count](ordering/nonces-that-count.md)
+- [Admission has one way in and one way out](ordering/one-way-in-one-way-out.md)
 - [Past the limit](ordering/overload.md) (replaced)
 - [Bounding what peers can cost](ordering/peer-bounds.md)
 - [Riding out a pause](ordering/riding-out-a-pause.md)
 - [Saving witnessed cuts](ordering/saving-witnessed-cuts.md)
 - [A budget that keeps blocks short](ordering/short-blocks.md) (replaced)
 - [Cheaper ed25519 signatures](ordering/signatures.md)
+- [Slow nonces, on request](ordering/slow-nonces-on-request.md)
 - [How batches spread: straight to everyone, or through relays](ordering/spreading-batches.md)
 - [A stated capacity, and a window](ordering/stated-capacity.md)
 - [Takers at the cap, and liquidations in cancel-only blocks](ordering/takers-and-liquidations-at-the-limit.md)
@@ -163,6 +171,7 @@
 
 - [A backup from a running node](recovery/backup-and-restore.md)
 - [Getting a lost book back](recovery/book-recovery.md) (replaced)
+- [A backup's check makes a restore's checks, and reads all of it](recovery/checks-that-run-the-real-thing.md)
 - [What a restart needs that CometBFT does not give](recovery/consensus-restarts.md)
 - [Coming back on an old, damaged or empty disk](recovery/lost-disks.md)
 - [A manifest for the data folder](recovery/manifest.md)
@@ -170,6 +179,7 @@
 - [Old blocks and retired keys](recovery/old-blocks.md)
 - [A book is one snapshot and the blocks since](recovery/one-snapshot.md)
 - [Outcomes from peers](recovery/outcomes-from-peers.md)
+- [Blocks are compared by their places, and not by their heights](recovery/places-and-not-heights.md)
 - [One way to rank peers, and one to write files](recovery/ranking-peers.md)
 - [The ledger records the book's snapshots](recovery/recorded-snapshots.md)
 - [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md) (replaced)
@@ -182,6 +192,7 @@
 
 - [A refusal is made definite by a cancel](screen/definite-refusals.md)
 - [A payment is saved before it leaves](screen/payments-in-flight.md)
+- [A typed number that has two readings is refused](screen/typed-numbers.md)
 - [A trading screen that stays responsive, and checks its fills](screen/web-screen.md)
 - [From a wallet to a withdrawal](screen/web-wallet.md)
 

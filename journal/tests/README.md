@@ -41,6 +41,7 @@
 - [Steadying the tests of the bridge, the clients and the screen](steady-bridge-and-browser-tests.md)
 - [Tests that changed with backups and the streams' pipeline](submitting-orders.md)
 - [Changes to the checkers, for the check of 0.3.0](the-check-of-promises.md)
+- [The lab's clients keep their cancels until a block answers](the-labs-clients-keep-their-cancels.md)
 - [Tests that changed with the last test of vaults](the-last-tester-of-vaults.md)
 - [Tests that changed with the manifest and the backfill](the-manifest-and-the-backfill.md)
 - [Tests that changed with the store's ID, untied blocks and recorded anchors](the-past.md)
