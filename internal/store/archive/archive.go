@@ -34,6 +34,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/store/coldstore"
 	"github.com/halyard-exchange/halyard/internal/store/kv"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -96,7 +97,8 @@ type Options struct {
 
 // Archive is one validator's records.
 type Archive struct {
-	terms atomic.Pointer[genesis.Genesis] // see Terms
+	terms    atomic.Pointer[genesis.Genesis] // see Terms
+	charters atomic.Pointer[charter.History] // of that ledger
 
 	keepOutcomes time.Duration
 	keepBlocks   unit.Height

@@ -70,7 +70,7 @@ func (a *Archive) PublishBlock(b Block) {
 		}
 		record.notes = b.Result.ProvenNotes
 		if state := b.Result.State; state != nil {
-			a.terms.Store(state.Charters().Newest())
+			a.noteCharters(state.Charters())
 		}
 	}
 	err := a.dropOutcomesOfAnother(record)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
+	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -49,7 +50,7 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 	if err := state.Charters().CheckProtocol(a.Height() + 1); err != nil {
 		return nil, 0, err
 	}
-	a.terms.Store(state.Charters().Newest())
+	a.noteCharters(state.Charters())
 	a.loadedWithdrawals.Store(state.Withdrawals())
 	return state, a.Height(), a.reviewRetention()
 }
@@ -57,6 +58,19 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 // Terms are the newest of the latest ledger, or nil if there has been none. A listing is known
 // many blocks before it begins, so they have every market of every block and outcome in the archive.
 func (a *Archive) Terms() *genesis.Genesis { return a.terms.Load() }
+
+// ProtocolAt is that of a block which the latest ledger has passed, or 0 if there has been no ledger.
+func (a *Archive) ProtocolAt(height unit.Height) genesis.Protocol {
+	if charters := a.charters.Load(); charters != nil {
+		return charters.ProtocolAt(height)
+	}
+	return 0
+}
+
+func (a *Archive) noteCharters(charters charter.History) {
+	a.terms.Store(charters.Newest())
+	a.charters.Store(&charters)
+}
 
 func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error) {
 	scanErr := a.ledgerStore.scan(stateSpace, func(it *pebble.Iterator) {
@@ -94,7 +108,7 @@ func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 		return err
 	}
 	if prev == nil { // PublishBlock has told of any other ledger, and perhaps of a later one.
-		a.terms.Store(next.Charters().Newest())
+		a.noteCharters(next.Charters())
 	}
 	records := a.unsavedThrough(height)
 	err := a.ledgerStore.write(func(b *batch) {

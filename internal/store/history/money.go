@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/core/margin"
 	"github.com/halyard-exchange/halyard/internal/core/wide"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -25,6 +26,9 @@ type FundingRate struct {
 	Market unit.Market
 	ledger.FundingPaid
 	LotValue unit.Micros // at the index
+	// byPremium is set for a payment before protocol 5. Releases have listed those by these rules and their premium, and a
+	// past answer does not change.
+	byPremium *genesis.Rules
 }
 
 // Rate is the share of their value that longs paid, rounded toward zero. A lot pays whole micros, and the rest is
@@ -39,6 +43,10 @@ func (f *FundingRate) ExactRate() string {
 }
 
 func (f *FundingRate) rateIn(parts int64) *big.Int {
+	if rules := f.byPremium; rules != nil {
+		owed := wide.Product(int64(f.Premium)*(parts/unit.Million), int64(rules.FundingInterval)).Big()
+		return owed.Quo(owed, big.NewInt(int64(rules.FundingPeriod)))
+	}
 	paid := wide.Product(f.PerLot, parts).Big()
 	return paid.Quo(paid, big.NewInt(int64(max(f.LotValue, 1))))
 }
@@ -81,6 +89,9 @@ func (x *Index) readFundingRate(at Place, r *wire.Reader) FundingRate {
 
 func (x *Index) fundingRate(at Place, paid ledger.FundingPaid) FundingRate {
 	f := FundingRate{Place: at, Market: unit.Market(at.Sequence), FundingPaid: paid}
+	if x.archive.ProtocolAt(at.Height) < genesis.Protocol5 {
+		f.byPremium = &x.genesis.Rules
+	}
 	if markets := x.markets(); int(f.Market) < len(markets) { // A record from a peer may name any.
 		f.LotValue = margin.LotValue(&markets[f.Market], paid.Price)
 	}

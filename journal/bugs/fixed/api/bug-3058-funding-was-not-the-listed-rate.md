@@ -12,7 +12,7 @@ A lot pays whole micros, and the rest is carried on. The history worked the rate
 
 ## Fix
 
-The history gives the rate that was paid: a lot's payment over its value. That holds for past entries too, since each has always kept its payment. The manual now states the rounding. Keeping the total in finer units was not tried: each position would then round its own payment, and longs would no longer pay exactly what shorts get.
+The history gives the rate that was paid: a lot's payment over its value. That begins with protocol 5. A first form changed past entries too, and the samples of every release then failed: their nodes had given other rates for the same payments. Those samples stay as they are, so an old entry keeps its premium's rate beside its true amount. The manual now states the rounding. Keeping the total in finer units was not tried: each position would then round its own payment, and longs would no longer pay exactly what shorts get.
 
 ## What it cost
 

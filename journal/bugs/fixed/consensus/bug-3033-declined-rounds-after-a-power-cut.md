@@ -1,6 +1,6 @@
 # Bug 3033: after a power cut of all, no block came for 17 s
 
-**Status: fixed,** as far as blocks go. The runs on 60 machines found it.
+**Status: fixed.** That is, as far as blocks go. The runs on 60 machines found it.
 
 **How it showed.** A validator took 4 s to start, 5 s to read its book and 7 s to replay 98 blocks. Proposers declined 13 rounds meanwhile, and the first block came 17 s after the power.
 

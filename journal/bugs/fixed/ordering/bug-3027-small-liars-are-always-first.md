@@ -1,6 +1,6 @@
 # Bug 3027: two small validators' orders were first in every block
 
-**Status: fixed** in protocol 5. The test of agreement and progress found it on real processes.
+**Status: fixed.** The fix needs protocol 5. The test of agreement and progress found it on real processes.
 
 **How it showed.** Two liars with 6% of the power backdated their batches. An order that reached one of them 50 ms after a rival's went ahead of it in 86 of 87 blocks.
 
