@@ -135,6 +135,16 @@ test("slips in orders", async ({ page, devnet }) => {
     });
     await expect(margin).toHaveText(`$${(before + 100).toFixed(2)}`);
   });
+
+  await test.step("the most margin that can be removed is still taken after the index has fallen", async () => {
+    await page.getByRole("button", { name: /^Adjust the margin of BTC/ }).click();
+    await dialog.getByRole("radio", { name: "Remove" }).check();
+    await dialog.getByRole("button", { name: "Max" }).click();
+    const before = await fact(page, "Available to remove").innerText();
+    await devnet.pinIndex("BTC", "64900");
+    await expect(fact(page, "Available to remove")).not.toHaveText(before);
+    await expect(primary(page)).toBeEnabled();
+  });
 });
 
 test("slips in payments", async ({ page, devnet }) => {

@@ -10,14 +10,14 @@ import { Dialog, SendForm, sendingOf } from "../parts/Dialog";
 import { Fact, Facts } from "../parts/Facts";
 import { Field, Shares } from "../parts/Field";
 import { available, exactly, money, priceOf, signed, sizeOf, tone, usd, words } from "../parts/format";
-import { attempt, readPrice, sizeInCoins } from "../parts/typed";
+import { attempt, isAll, readPrice, sizeInCoins } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
 import { type Holding, profitAt } from "../trade/exits";
 import { useFarPriceCheck } from "../trade/FarPrice";
 import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
 import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
 import { fitReducing } from "../trade/reducing";
-import { Amount, readAmount } from "../wallet/Money";
+import { ALL, allOf, Amount, crossPositions, readAmount } from "../wallet/Money";
 import { closingSide, openPositions, useOrdersIn } from "./account";
 
 export interface Props {
@@ -135,10 +135,12 @@ function Margin({ market, position }: Props) {
   const [way, setWay] = useState<"add" | "remove">("add");
   const [text, setText] = useState("");
   const terms = termsOf({ rules: genesis.rules, market, state: useExchange().data?.markets[market.index] });
-  const stake = stakeOf(market, useOwnAccount().data!, market.parsePrice(position.indexPrice));
+  const account = useOwnAccount().data!;
+  const stake = stakeOf(market, account, market.parsePrice(position.indexPrice));
 
+  const moving = way === "add" ? crossPositions(account) : [position];
   const most = withdrawable(way === "add" ? stake.cross : health(terms, stake.position, stake.index));
-  const { value: amount = 0n, mistake } = attempt(() => readAmount(text, most));
+  const { value: amount = 0n, mistake } = attempt(() => (isAll(text) ? allOf(most, moving) : readAmount(text, most)));
   const change = way === "add" ? amount : -amount;
   const after = { ...stake.position, margin: stake.position.margin + change };
   const liquidation = liquidationPrice(terms, after);
@@ -151,7 +153,7 @@ function Margin({ market, position }: Props) {
       warning={mistake}
     >
       <Choice label="Direction" className="switch" options={["add", "remove"]} value={way} onChange={setWay} show={words} />
-      <Amount most={most} value={text} onChange={setText} />
+      <Amount most={most} value={text} onChange={setText} all={moving.length > 0 ? ALL : undefined} />
       <Facts>
         <Fact label={`Available to ${way}`}>{available(most)}</Fact>
         <Fact label="Margin">{`${usd(position.margin)} → ${money(after.margin)}`}</Fact>

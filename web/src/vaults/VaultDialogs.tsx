@@ -7,7 +7,7 @@ import { Fact, Facts } from "../parts/Facts";
 import { available, dateTime, exactly, money, shortHex } from "../parts/format";
 import { attempt, isAll } from "../parts/typed";
 import { PayForm } from "../payments/PayForm";
-import { ALL, ALL_WITHDRAWABLE, allTransferable, Amount, readAmount, readTransferable } from "../wallet/Money";
+import { ALL, ALL_WITHDRAWABLE, Amount, maxOf, readAmount, readTransferable } from "../wallet/Money";
 import { lockOf, roomFor, waitingOf, whyNoDeposits } from "./words";
 
 const MIN_DEPOSIT = 5_000_000n;
@@ -50,7 +50,7 @@ export function VaultDepositDialog({ vault }: { vault: api.Vault }) {
         draft={what ? { what, payment: { kind: "vault_deposit", vault: vault.address, amount } } : undefined}
         warning={mistake}
       >
-        <Amount most={most} value={text} onChange={setText} all={isFull ? undefined : allTransferable(account).max} />
+        <Amount most={most} value={text} onChange={setText} all={isFull ? undefined : maxOf(account)} />
         <Facts>
           <Fact label="Available">{available(most)}</Fact>
           <Fact label="You send">{amount ? exactly(amount) : "–"}</Fact>

@@ -73,24 +73,28 @@ function readOutgoing(text: string, most: bigint, fee: bigint, account: api.GetA
 /** What "Max" types where the most moves with every block. */
 export const ALL = "all";
 
-/** While positions are open, "all" of a transfer leaves room for the index to move this far before its block, in millionths. */
+/** An amount that is signed as a number leaves room for the index to move this far before its block, in millionths. */
 const LEEWAY = 1000n;
 
-/** What "all" and "Max" stand for in an amount that goes to another account, which is signed as a number. */
-export function allTransferable(account: api.GetAccountResponse | null | undefined): { amount: bigint; max?: string } {
-  const most = parseMicros(account?.transferable ?? "0");
-  const positions = openPositions(account ?? null).filter(({ isolated }) => !isolated);
-  if (positions.length === 0) return { amount: most };
+/** What "all" stands for, if `most` is free and moves with those positions. It throws if that is nothing. */
+export function allOf(most: bigint, positions: api.Position[]): bigint {
   const value = positions.reduce((sum, p) => sum + abs(parseMicros(p.cost) + parseMicros(p.unrealizedPnl)), 0n);
-  const spare = most - (value * LEEWAY) / MILLION;
-  return { amount: spare > 0n ? parseMicros(cents(spare)) : 0n, max: ALL };
+  const all = value === 0n ? most : parseMicros(cents(most - (value * LEEWAY) / MILLION));
+  if (all <= 0n) throw new Error("Nothing is free to move.");
+  return all;
 }
+
+export const crossPositions = (account: api.GetAccountResponse | null | undefined) =>
+  openPositions(account ?? null).filter(({ isolated }) => !isolated);
+
+/** What "Max" types in place of a number, for money that leaves the cross pool. */
+export const maxOf = (account: api.GetAccountResponse | null | undefined) =>
+  crossPositions(account).length > 0 ? ALL : undefined;
 
 /** Reads an amount that goes to another account or to a vault. */
 export function readTransferable(text: string, account: api.GetAccountResponse | null | undefined, rules: Rules): bigint {
-  const all = allTransferable(account).amount;
-  if (isAll(text) && all === 0n) throw new Error("Nothing is free to send.");
-  return readOutgoing(isAll(text) ? writeDollars(all) : text, parseMicros(account?.transferable ?? "0"), 0n, account, rules);
+  const most = parseMicros(account?.transferable ?? "0");
+  return readOutgoing(isAll(text) ? writeDollars(allOf(most, crossPositions(account))) : text, most, 0n, account, rules);
 }
 
 /** A box to tick before paying an address that may lose the money. A tick counts only for the address that it was given for. */
@@ -155,7 +159,7 @@ function WithdrawDialog() {
         onDone={(id) => openDialog(<ReceiptDialog account={client.account!} id={id} />)}
         warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake ?? badPayee ?? clearance?.mistake)}
       >
-        <Amount most={most} value={text} onChange={setText} all={openPositions(account ?? null).length > 0 ? ALL : undefined} />
+        <Amount most={most} value={text} onChange={setText} all={maxOf(account)} />
         <Field
           label="Pay to"
           placeholder={bridge ? `Address on chain ${bridge.chainId}` : "Address or bank account"}
@@ -216,7 +220,7 @@ function TransferDialog() {
         }
         warning={badAmount ?? badAddress ?? (isVault ? "That is a vault. To buy its shares, deposit on its page." : undefined)}
       >
-        <Amount most={most} value={text} onChange={setText} all={allTransferable(account).max} />
+        <Amount most={most} value={text} onChange={setText} all={maxOf(account)} />
         <Field label="To" placeholder="0x…" value={payee} onChange={setPayee} />
         <Facts>
           <Fact label="Available to transfer">{available(most)}</Fact>
