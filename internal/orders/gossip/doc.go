@@ -9,7 +9,8 @@
 //
 // A lane's origin seals a batch at short intervals, and pushes it to every peer. Each peer verifies every signature in it once.
 // From protocol 4 the origin adds a hint for each, which makes that a third cheaper (lane/hints.go).
-// A validator that finds a gap in a lane pulls the missing batches from any peer.
+// A validator that finds a gap in a lane pulls the missing batches from any peer. While its own link is full, it
+// waits for those that are still being pushed; see pushes.go.
 //
 // Validators also send each other adverts, which name the newest batch that they hold of each lane. They give its hash if a cut
 // is about to be taken by either end, or a careful one by anyone. The next four proposers get one every 300 ms. The other peers

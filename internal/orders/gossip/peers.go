@@ -39,6 +39,7 @@ type peer struct {
 
 	abandoned namedCut // the last of its cuts whose Read was given up
 
+	pushes pushes
 	supply supply
 	// supplier is the last peer whose answer to a pull brought a batch of this one's lane.
 	supplier unit.Validator

@@ -3,6 +3,7 @@ package gossip
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -29,21 +30,43 @@ type probe struct {
 // are drawn by power, so liars supply no more than their share of the samples.
 type prober struct {
 	open          [openProbes]probe
+	mayBeLost     [openProbes]bool // its peer has been silent since it was sent
 	samples       [latencySamples]unit.Time
 	sent, sampled int
+	overdue       unit.Time // see noteOverdue
 }
 
 // latency is the lower third of recent samples: a liar can make an answer slow, but not fast.
 func (p *prober) latency() unit.Time {
 	sorted := p.samples
 	slices.Sort(sorted[:])
-	return sorted[latencySamples/3-1]
+	return max(sorted[latencySamples/3-1], p.overdue)
+}
+
+// noteOverdue finds the latency that the open probes will show at the least, once they are answered. The samples alone
+// would tell of a full link only when it had carried those answers. A silent peer's probe says nothing of the link.
+func (p *prober) noteOverdue(now unit.Time, isAudible func(unit.Validator) bool) {
+	var waits []unit.Time
+	for back, answered := 1, 0; back <= min(p.sent, openProbes) && answered < latencySamples/3; back++ {
+		i := (p.sent - back) % openProbes
+		if p.open[i].sent == 0 {
+			answered++
+		} else if p.mayBeLost[i] = p.mayBeLost[i] || !isAudible(p.open[i].peer); !p.mayBeLost[i] {
+			waits = append(waits, now-p.open[i].sent)
+		}
+	}
+	p.overdue = 0
+	if outvoting := latencySamples - latencySamples/3 + 1; len(waits) >= outvoting {
+		p.overdue = min(waits[len(waits)-outvoting], maxLatency)
+	}
 }
 
 // answersAreSlow reports whether this validator, or most of its peers, are short of processors or bandwidth. Any lane
 // may then come late, with no liar's help. What defends a turn against liars is more messages and older cuts, which
 // would only lose the next turn too. So gossip then chases no lane, holds none back, and does not hurry its adverts.
-func (g *puller) answersAreSlow() bool { return g.repair.latency() >= slowAnswers }
+func (g *puller) answersAreSlow() bool {
+	return g.repair.latency() >= slowAnswers || g.now() < g.repair.fullUntil
+}
 
 func (p *prober) note(answered probe, now unit.Time) {
 	if i := slices.Index(p.open[:], answered); i >= 0 && answered.sent != 0 {
@@ -61,7 +84,10 @@ func (g *puller) probe(tick int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p, next := &g.repair.prober, probe{drawPeer(seats, g.cfg.Self), g.now()}
-	p.open[p.sent%openProbes] = next
+	p.noteOverdue(next.sent, func(v unit.Validator) bool {
+		return max(time.Since(g.cfg.Orders.LastHeard(int(v))), time.Since(g.cfg.Control.LastHeard(int(v)))) < silentAfter
+	})
+	p.open[p.sent%openProbes], p.mayBeLost[p.sent%openProbes] = next, false
 	p.sent++
 	g.cfg.Control.Send(int(next.peer), mesh.KindPull, (&pull{sent: next.sent}).Append(nil))
 }

@@ -77,7 +77,11 @@ func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 		}
 	}
 	sources := r.worthAsking(origin, lack.Sources)
-	count := claimantsAsked << one(allFailed)
+	sources = slices.DeleteFunc(sources, func(s floor.Source) bool { return r.isOnItsWay(origin, s.First.Tip) })
+	count, patience := claimantsAsked<<one(allFailed), max(r.latency, promptLatency)
+	if r.isLinkFull() { // Each further answer would only delay the first.
+		count, patience = 1, 2*max(r.latency, fullAnswers)
+	}
 	if !lack.IsWide {
 		if len(sources) == 0 || r.now < p.narrowUntil {
 			return
@@ -92,7 +96,7 @@ func (r *round) pursue(origin unit.Validator, lack floor.Lack) {
 		}
 		p.asked = append(p.asked, r.askClaimant(source.Validator, origin, goal, lack))
 	}
-	p.until = r.now + claimGrace + max(r.latency, promptLatency)
+	p.until = r.now + claimGrace + patience
 }
 
 func (r *round) askClaimant(peer, origin unit.Validator, goal floor.Awaited, lack floor.Lack) askedClaimant {

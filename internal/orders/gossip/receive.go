@@ -73,7 +73,11 @@ func (g *intake) enqueue(from unit.Validator, route lane.Route, c lane.Checked, 
 		g.punish(from)
 		return nil
 	}
+	g.peers[from].pushes.note(b, route, g.now())
 	if g.inbox.repeats(from, route, b.Hash) || g.store.Holds(b) {
+		if route == lane.Direct {
+			g.peers[from].pushes.overtaken = g.now()
+		}
 		g.countDuplicate(b)
 		return nil
 	}

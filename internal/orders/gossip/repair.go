@@ -50,8 +50,9 @@ type puller struct {
 // something that a cut names by hash. A lead is a peer's claim to have more of
 // a lane than we do.
 type repair struct {
-	requests map[stretch]*request
-	pursuits [genesis.MaxValidators]pursuit // by lane; see pull_claimed.go
+	requests  map[stretch]*request
+	pursuits  [genesis.MaxValidators]pursuit // by lane; see pull_claimed.go
+	fullUntil unit.Time                      // see pushes.go
 	prober
 }
 
@@ -97,6 +98,7 @@ func (g *puller) pull() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := round{puller: g, now: g.now(), latency: g.repair.latency(), wants: map[unit.Validator][]lane.Want{}}
+	r.noteFullLink()
 	gaps := g.store.AppendGaps(nil)
 	if len(gaps) > 0 {
 		r.nextBlock = gaps[0].Height
@@ -130,7 +132,7 @@ func (g *puller) pull() {
 // every peer fail, just before the turn of a proposer that alone holds its batches.
 func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	key := stretch{gap.Origin, gap.From, gap.Goal}
-	if r.awaits(key, gap.Want) || r.now-gap.Since < r.graceFor(gap, source) {
+	if r.awaits(key, gap.Want) || r.now-gap.Since < r.graceFor(gap, source) || r.isOnItsWay(gap.Origin, gap.To) {
 		return
 	}
 	if r.holdsUpBooks(gap) {
@@ -208,7 +210,9 @@ func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
 	reach := r.intake.inbox.reach(origin, head)
 	for _, id := range leaders {
 		if claim := r.peers[id].ripe[origin].tip(); reach.Before(claim) && r.now >= r.peers[id].shunnedUntil {
-			r.ask(key, lane.Want{Origin: origin, From: head, To: claim}, id)
+			if !r.isOnItsWay(origin, claim) {
+				r.ask(key, lane.Want{Origin: origin, From: head, To: claim}, id)
+			}
 			return
 		}
 	}
@@ -224,6 +228,8 @@ func (r *round) awaits(key stretch, want lane.Want) bool {
 	age := r.now - q.sent
 	patience := minPatience + 2*r.latency
 	switch {
+	case !q.answered && r.isLinkFull() && r.now-r.peers[q.peer].pushes.came < span(silentAfter):
+		patience = longestPush
 	case q.answered && q.want != want:
 		patience = 0
 	case q.answered:
@@ -255,7 +261,11 @@ func (r *round) ask(key stretch, want lane.Want, peer unit.Validator) (asked boo
 	if len(r.wants[peer]) >= maxWants {
 		return false
 	}
-	r.wants[peer] = append(r.wants[peer], want)
+	sent := want
+	if isGap := want.To.Hash != (unit.Hash{}); isGap {
+		sent = r.unpushed(want)
+	}
+	r.wants[peer] = append(r.wants[peer], sent)
 	r.repair.requests[key] = &request{want: want, peer: peer, sent: r.now, needed: r.now, supplied: r.peers[peer].supply.bytes}
 	return true
 }
