@@ -1,0 +1,11 @@
+# Bug 3944: a restart at the peak can take longer than is promised
+
+**Status: open.** The audit's runs on 60 machines found it.
+
+**How it shows.** A restarted validator took 17.7, 18.2 and 21.9 s to be back, against a limit of 16. One that was away for 80 s needed 32 to 43 s for its book, and counted as faulty meanwhile.
+
+**The cause.** A restart replays the blocks since its checkpoint, and a book gains only a few blocks a second on the chain.
+
+**What was tried.** [Bug 3034](../fixed/storage/bug-3034-a-busy-validator-cannot-save-its-book.md) made checkpoints old on busy hosts, and is a likely part of this. It is fixed, but the peak has not been run again. No schedule helps a validator that was long away. That needs a faster replay.
+
+**No test shows it.** It is a time on real machines at the peak, and the suite has no timed tests.
