@@ -17,7 +17,7 @@ A donor that is sending chunks of a try, or still offers it while chunks come, i
 | Have each donor owe six chunks from the start | 200 chunks at 1 MB/s took 238 s in the model, since late ones were asked of all the others |
 | Let it owe six after one prompt chunk | 113 s, and 37 s at 4 MB/s, where 25 s is the least |
 | Add one for each chunk within 2 s, and fall back to one | 100.5 s and 25.5 s. On real processes, 91 MB took 132 s at 1 MB/s, but 77 s at 3 MB/s, where the last release was reported to take 47 s. The host was overloaded, and my guess is that the fetching of past blocks took the link |
-| **Add one within 4 s, and else take one away** | Chosen. It passes the model at four speeds |
+| **Add one within 4 s, and else take one away** | Chosen. It passes the model at four speeds, and the 91 MB took 119 s and 39 s |
 
 ## Gossip
 
@@ -30,6 +30,8 @@ Each row adds to the one before. Four validators had links of 20 Mbit/s, a stead
 | The link counts as full for 10 s after answers took a second | 0.3, after 45 s |
 | A pull leaves out what has been pushed | 1.0, after 45 s |
 | No lane is chased while the link is full, and it stays so while a third of the pushes come after their copies | 4.0, after 60 s |
+
+The whole script then passed, with links that were clear after 15 s. Its longest gap between blocks was 9.1 s, of the 10 allowed. Ten seeds of the adversary passed, none of them on 60 validators.
 
 My wrong guess was that the measure of delay was only late. Counting the bytes of each kind of message showed that it fell to 200 ms while the link was still full, since one connection had drained. The chasing of adverts, which I had overlooked, then began again. There were few pulls, but each brought up to 2 MiB.
 
