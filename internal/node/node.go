@@ -337,7 +337,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error {
 		prices := feed.Config{
 			Settings: n.Settings.Prices.Settings, Interval: n.Settings.Prices.Interval.Duration,
-			Genesis: n.Genesis, Logger: n.Logger, Reload: n.ReloadPrices, Watch: n.prices.Store,
+			Genesis: n.Genesis, Logger: n.Logger, Reload: n.ReloadPrices, Watch: n.prices.Store, ClockLead: n.gossip.ClockLead,
 			Terms: func() *genesis.Genesis { return n.voter.Head.Load().State.Charters().Newest() },
 		}
 		return feed.Run(ctx, prices, n.gossip.Report)

@@ -155,6 +155,7 @@ func (o *observer) openUpstreams() error {
 		return err
 	}
 	o.upstreams.Seats = func() genesis.Validators { return o.seats.Charters().Newest().Validators }
+	o.upstreams.Sitting = o.sitting
 	if len(seeds) == 0 {
 		return nil
 	}

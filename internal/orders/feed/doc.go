@@ -13,7 +13,7 @@
 //
 //  1. A source's price is the middle of its best bid and ask. It has none while the spread is over max_spread (1%), or a side
 //     is empty.
-//  2. A quote counts for 10 s from the time that the venue put on it. Keep your clock right: one that is 10 s off loses every
+//  2. A quote counts for 10 s from the time that the venue put on it. Keep your clock right: one that is 10 s slow loses every
 //     price. An older quote never replaces a newer one. Some venues put new times on a frozen book. So a book that stands still
 //     counts for a minute at most. After 10 s it is dropped as soon as two others have moved a quarter of tolerance away.
 //  3. A price in USDT is multiplied by the dollar price of USDT, which the sources in dollars must agree on in the same way.

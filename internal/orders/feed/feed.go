@@ -120,6 +120,15 @@ type Config struct {
 	Terms func() *genesis.Genesis
 	// Watch, if set, is told how the sources do each interval, once they have had time to answer.
 	Watch func(*Summary)
+	// ClockLead, if set, is how far this machine's clock is known to be ahead. Quotes are judged by the true time.
+	ClockLead func() time.Duration
+}
+
+func (c *Config) now() time.Time {
+	if c.ClockLead == nil {
+		return time.Now()
+	}
+	return time.Now().Add(-c.ClockLead())
 }
 
 // reloadEvery is in intervals.
@@ -254,7 +263,7 @@ func (f *feed) applyLocked(ctx context.Context, settings Settings) (changed bool
 func (f *feed) startReader(ctx context.Context, format *format, quotes map[string]quote) *reader {
 	ctx, stop := context.WithCancel(ctx)
 	r := newReader(format, f.config.Interval, f.config.Logger)
-	r.stop, r.quotes = stop, quotes
+	r.stop, r.quotes, r.now = stop, quotes, f.config.now
 	f.running.Go(func() { r.run(ctx) })
 	return r
 }
@@ -288,5 +297,5 @@ func (f *feed) survey(terms *genesis.Genesis) *Survey {
 	for i, r := range f.readers {
 		heard[i] = r.heard()
 	}
-	return judge(heard, f.settings, terms, time.Now())
+	return judge(heard, f.settings, terms, f.config.now())
 }

@@ -41,6 +41,7 @@ type reader struct {
 	interval time.Duration
 	logger   *slog.Logger
 	stop     context.CancelFunc
+	now      func() time.Time // against which quotes are held
 
 	// Only run's goroutine uses these.
 	outageLogged bool
@@ -56,7 +57,7 @@ type reader struct {
 
 func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
 	return &reader{
-		format: f, interval: interval, logger: logger, keepsUntil: time.Now().Add(MaxAge),
+		format: f, interval: interval, logger: logger, now: time.Now, keepsUntil: time.Now().Add(MaxAge),
 		quotes: map[string]quote{}, failure: errors.New("it has sent no quote yet"),
 	}
 }
@@ -121,7 +122,7 @@ func (r *reader) take(message []byte) (bool, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
+	now := r.now()
 	var newest time.Time
 	for coin, q := range news.quotes {
 		// A venue may answer from several caches, so a later answer can be older. But a quote that is
@@ -152,7 +153,7 @@ func (r *reader) takeHeartbeats(heartbeats map[string]time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for coin, at := range heartbeats {
-		if r.streamed[coin] && time.Until(at) <= MaxAge {
+		if r.streamed[coin] && at.Sub(r.now()) <= MaxAge {
 			r.quotes[coin] = r.quotes[coin].renewed(at)
 		}
 	}
@@ -235,7 +236,7 @@ func (r *reader) hasFreshQuote() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, q := range r.quotes {
-		if time.Since(q.at).Abs() <= MaxAge {
+		if r.now().Sub(q.at).Abs() <= MaxAge {
 			return true
 		}
 	}

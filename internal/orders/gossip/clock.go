@@ -3,7 +3,11 @@ package gossip
 // The ledger ignores a report that is dated too far ahead, and an index needs a quorum's reports. So a validator whose
 // clock is fast dates its reports by the chain's time, and its prices still count.
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // wrongClockLead is more than a proposer can backdate a cut by, and less than a report may be ahead of one.
 const wrongClockLead = 4 * unit.Second
@@ -19,3 +23,6 @@ func clockLead(stamp, cutTime, now unit.Time) unit.Time {
 	}
 	return 0
 }
+
+// ClockLead is how far this validator's clock is ahead of the chain's, if it is surely wrong. Any goroutine may call it.
+func (p *Publisher) ClockLead() time.Duration { return time.Duration(p.sharedLead.Load()) }

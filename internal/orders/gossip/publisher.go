@@ -43,17 +43,18 @@ type Publisher struct {
 	shortLog     *rate.Limiter // of the lines that say that the lane is short of room
 	directUpload *rate.Limiter // in bytes
 
-	mu        sync.Mutex
-	writer    *lane.Writer
-	queue     *admission.Queue
-	terms     admission.Terms
-	load      block.Load
-	budget    budget.Budget
-	window    budget.Window
-	backlog   lane.Work     // of all lanes
-	relayed   []*lane.Batch // those that may not have committed, and have gone only through relays
-	clockLead unit.Time     // see clock.go
-	cutCame   time.Time     // when the last block with a cut did
+	mu         sync.Mutex
+	writer     *lane.Writer
+	queue      *admission.Queue
+	terms      admission.Terms
+	load       block.Load
+	budget     budget.Budget
+	window     budget.Window
+	backlog    lane.Work     // of all lanes
+	relayed    []*lane.Batch // those that may not have committed, and have gone only through relays
+	clockLead  unit.Time     // see clock.go
+	sharedLead atomic.Int64  // the same as a time.Duration, for readers that hold no lock
+	cutCame    time.Time     // when the last block with a cut did
 
 	assurance assurance
 	protocol3
@@ -192,6 +193,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		read := p.writer.LastRead()
 		if wasPutBack := p.clockLead > 0 && now < read; read != readBefore || wasPutBack {
 			p.clockLead = clockLead(read, state.Time(), now)
+			p.sharedLead.Store(int64(p.clockLead.Duration()))
 		}
 		p.reviewRestarts(tip)
 		p.budget = state.Budget()

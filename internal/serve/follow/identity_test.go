@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -62,6 +64,9 @@ func TestARetiredSeatsKeyIsSentNoOrder(t *testing.T) {
 		g, address := testkit.Genesis(2, 1), Address{HostPort: server.Listener.Addr().String(), IsValidator: true}
 		ups, err := NewUpstreams(g, testkit.Key("observer"), []Address{address}, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
+		decreed := slices.Clone(g.Validators) // The seat still sits through the decree's notice: bug 4241.
+		decreed[0].Power = 0
+		ups.Seats = func() genesis.Validators { return decreed }
 		if hasRetired {
 			g.Validators[0].Power = 0
 		}

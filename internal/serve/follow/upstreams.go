@@ -61,7 +61,7 @@ type upstream struct {
 	greeting greeting
 	client   *http.Client
 	received *atomic.Uint64
-	seats    func() genesis.Validators // see Upstreams.Seats
+	seats    func() genesis.Validators // see Upstreams.Sitting
 
 	mu      sync.Mutex
 	trouble error // why it is taken to be down; nil while it is up
@@ -308,6 +308,8 @@ var (
 type Upstreams struct {
 	// Seats lists every known seat. It gives the founders, unless it is replaced before any upstream is dialled.
 	Seats func() genesis.Validators
+	// Sitting lists the seats with their present powers, which a decree changes only after its notice. It is replaced likewise.
+	Sitting func() genesis.Validators
 
 	all      []*upstream
 	logger   *slog.Logger
@@ -331,6 +333,7 @@ func NewUpstreams(
 ) (*Upstreams, error) {
 	ups := &Upstreams{logger: logger, key: key, self: signature.KeyOf(key), greeting: greetingOf(g), source: watch.New[*upstream](nil)}
 	ups.Seats = func() genesis.Validators { return g.Validators }
+	ups.Sitting = ups.Seats
 	ups.seedWarnings.Interval = time.Minute
 	for i, address := range addresses {
 		u, err := ups.newUpstream(address, errUntried)
@@ -347,7 +350,7 @@ func NewUpstreams(
 func (ups *Upstreams) newUpstream(address Address, trouble error) (*upstream, error) {
 	u := &upstream{greeting: ups.greeting, received: &ups.received, trouble: trouble, nearest: ups.nearest, doubted: make(chan struct{}, 1)}
 	u.asks = make(chan struct{}, 1)
-	u.seats = func() genesis.Validators { return ups.Seats() }
+	u.seats = func() genesis.Validators { return ups.Sitting() }
 	u.address.Store(&address)
 	config, err := tlsConfig(ups.key, func(shown unit.Key) error { return u.address.Load().check(shown, ups.Seats()) })
 	// HTTP/1 gives each call in progress a connection of its own, so that a download cannot hold up a cancel.
