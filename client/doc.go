@@ -78,7 +78,7 @@
 //     has said "received", it goes to another, and so on through any halt. One that is turned down goes on to three validators
 //     at once, and then slows to about one try in 1.6 s. It is signed again every 15 s, which is half of the nonce window, and
 //     whenever a block or a step of the clock would leave it outside that. A cancel of an order that no block has taken slows
-//     to one try in 16 s until that order rests, and ends with order_closed once no block can take it.
+//     to one try in 16 s while validators answer and blocks come, and ends with order_closed once no block can take it.
 //   - A slow network gets no extra load. The client leaves at most three busy validators at once, and then one in ten seconds.
 //     So it does for want of an outcome while blocks are slow. A cancel that is answered unknown_outcome goes to each validator
 //     that the client moves to, and otherwise waits as if it were received. Its copies are flagged as backups.

@@ -216,7 +216,7 @@ func TestACancelOfAShedOrderDoesNotKeepAnOverloadUp(t *testing.T) {
 		r := newRehearsal()
 		order := r.send(Place(distantBid))[0]
 		cancel := r.send(Cancel(order.ID))[0]
-		require.LessOrEqual(t, cancels(r.run(25*time.Second, overloaded)), 6)
+		require.LessOrEqual(t, cancels(r.runWithBlocks(25, overloaded)), 6)
 		if rests {
 			r.commit(order.opening(block.Outcome{Status: block.Resting}))
 			require.Positive(t, cancels(r.run(time.Millisecond, overloaded)))
@@ -227,5 +227,32 @@ func TestACancelOfAShedOrderDoesNotKeepAnOverloadUp(t *testing.T) {
 		require.True(t, cancel.final.given())
 		require.Equal(t, refusal.OrderClosed, cancel.final.result.Reason)
 		require.Empty(t, r.run(time.Minute, overloaded))
+	}
+}
+
+// runWithBlocks is run, with a block at the start of each second.
+func (r *rehearsal) runWithBlocks(seconds int, answer func(*envelope.Envelope) error) (offers []offered) {
+	for range seconds {
+		r.noteBlock(unit.TimeOf(r.now), r.now)
+		offers = append(offers, r.run(time.Second, answer)...)
+	}
+	return offers
+}
+
+// Bug 4262. The order may lie at a validator that is cut off.
+func TestACancelOfAnUnseenOrderKeepsItsPaceIfNobodyMayHaveIt(t *testing.T) {
+	for name, trouble := range map[string]func(*rehearsal){
+		"no validator is reached": func(r *rehearsal) {
+			r.runWithBlocks(16, func(*envelope.Envelope) error { return ErrUnreachable })
+		},
+		"those that had it halt": func(r *rehearsal) {
+			r.runWithBlocks(13, inDoubt)
+			r.run(6*time.Second, inDoubt)
+		},
+	} {
+		r := newRehearsal()
+		r.send(Cancel(r.send(Place(distantBid))[0].ID))
+		trouble(r)
+		require.NotEmpty(t, r.runWithBlocks(3, receiving), name)
 	}
 }

@@ -26,6 +26,9 @@ const (
 	// A cancel that is turned down goes straight on to promptTries validators. After that
 	// it pauses between tries, since the cause is most likely that its order has ended.
 	promptTries = 3
+
+	// haltAfter is the time with no new cut that the outbox takes for a halt.
+	haltAfter = 5 * time.Second
 )
 
 // A parcel is an envelope that is sent until its tickets have their first outcomes.
@@ -37,7 +40,7 @@ type parcel struct {
 	due      time.Time // of the next offer
 	inFlight bool
 	tried    []int     // the validators of this round, as indexes in Client.conns; the last had the newest offer
-	offers   int       // so far
+	heard    int       // offers in a row that a validator has taken or been too busy for, since the last halt
 	offered  time.Time // when the newest was made
 	failures int       // offers in a row that ended with no receipt
 	refusals int       // those that blamed the envelope itself
@@ -209,6 +212,8 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 	}
 
 	next = now.Add(time.Hour)
+	haltsAt := o.lastCut.Clock().Add(haltAfter)
+	isHalted := !now.Before(haltsAt)
 	if waiting := o.tickets.leftovers; len(waiting) > 0 {
 		next = earliest(next, (waiting[0].Time() - o.tickets.targetAhead()).Clock())
 	}
@@ -216,12 +221,16 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 		if p.inFlight {
 			continue
 		}
+		if isHalted {
+			p.heard = 0 // Those that have it may lose it.
+		}
 		at := p.due
 		if p.backsOff() && o.quietUntil.After(at) {
 			at = o.quietUntil
 		}
 		if rested := o.restsUntil(p); rested.After(at) {
 			at = rested
+			next = earliest(next, haltsAt)
 		}
 		if !at.After(now) && p.backsOff() && room <= 0 {
 			p.holdBack()
@@ -232,7 +241,6 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 				room--
 			}
 			p.inFlight, p.offered = true, now
-			p.offers++
 			due = append(due, p)
 			continue
 		}
@@ -245,13 +253,13 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 }
 
 // restsUntil slows the cancels of orders that no block has taken. In an overload most are of orders that were shed, and get no
-// outcome, so at their usual pace they would keep the overload up. Such a cancel is due again as soon as its order rests.
+// outcome, so at their usual pace they would keep the overload up. Such a cancel is due again as soon as its order rests, or blocks stop.
 func (o *outbox) restsUntil(p *parcel) time.Time {
 	mayEndAnOrder := func(t *Ticket) bool { return !o.tickets.cancelsUnseenOrder(t) }
-	if p.offers < promptTries || p.has(mayEndAnOrder) {
+	if p.heard < promptTries || p.has(mayEndAnOrder) {
 		return time.Time{}
 	}
-	return p.offered.Add(o.config.Patience << min(p.offers-promptTries, maxDoublings))
+	return p.offered.Add(o.config.Patience << min(p.heard-promptTries, maxDoublings))
 }
 
 func earliest(a, b time.Time) time.Time {
@@ -448,6 +456,9 @@ func (o *outbox) answered(p *parcel, err error, now time.Time) {
 	p.inFlight = false
 	code := refusal.CodeOf(err)
 	arrivedEarlier := code == refusal.Replayed && (p.mayHaveArrived || p.turnedAway || p.copied)
+	if p.heard++; err != nil && !arrivedEarlier && !saysBusy(code) {
+		p.heard = 0
+	}
 	if err == nil || arrivedEarlier {
 		o.received(p, now)
 		return

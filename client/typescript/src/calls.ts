@@ -37,7 +37,8 @@ export class Calls {
     const call: Call = { actions, ready, calledMs: performance.now(), tickets: new Verdict() };
     ready.catch((error) => call.tickets.fail(error));
     if (!actions.some(cancelsAnything)) {
-      const longestMs = actions.every(({ kind }) => kind === "place") ? this.options.staleAfterMs : this.options.nonceWindowMs;
+      const { staleAfterMs, nonceWindowMs } = this.options;
+      const longestMs = actions.every(({ kind }) => kind === "place") ? Math.min(staleAfterMs, nonceWindowMs) : nonceWindowMs;
       const why = `it could not be sent within ${longestMs} ms; nothing was sent`;
       call.timer = setTimeout(() => call.tickets.fail(new HalyardError("unreachable", why)), longestMs);
     }

@@ -24,6 +24,8 @@ const PROMPT_TRIES = 3;
 const FIRST_PAUSE = 100 * MILLISECOND;
 const PAUSE_DOUBLINGS = 4;
 const REST_DOUBLINGS = 3;
+/** The time with no new cut that the outbox takes for a halt. */
+const HALT_AFTER = 5000 * MILLISECOND;
 /**
  * Parcels are offered again, and the client's own cancels signed, at this many moments in a row and then at one in each
  * RETRY_GAP. All that are due by such a moment share its calls, so the calls do not grow with the parcels.
@@ -49,8 +51,9 @@ export interface Parcel {
   inFlight: boolean;
   /** The validators of this round, by their place in the client's list. The last had the newest offer. */
   tried: number[];
-  /** How many offers have been made, and when the newest was. */
-  offers: number;
+  /** Offers in a row that a validator has taken or been too busy for, since the last halt. */
+  heard: number;
+  /** When the newest was made. */
   offered: Time;
   /** Offers in a row that ended with no receipt. */
   failures: number;
@@ -165,7 +168,7 @@ export class Outbox {
       due: now,
       inFlight: false,
       tried: [],
-      offers: 0,
+      heard: 0,
       offered: now,
       failures: 0,
       refusals: 0,
@@ -288,9 +291,13 @@ export class Outbox {
     this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
 
     const due = [];
+    const haltsAt = this.#lastCut + HALT_AFTER;
     let next = this.#leftoversDue(now);
     let room = this.#window - this.#parcels.filter((p) => p.inFlight && backsOff(p)).length;
     for (const p of this.#parcels.filter((p) => !p.inFlight)) {
+      if (now >= haltsAt)
+        p.heard = 0; // Those that have it may lose it.
+      else if (this.#restsUntil(p) > now) next = Math.min(next, haltsAt);
       const at = Math.max(p.due, backsOff(p) ? this.#quietUntil : 0, this.#isPaced(p) ? this.#retryAt : 0, this.#restsUntil(p));
       if (at <= now && backsOff(p) && room <= 0) {
         holdBack(p);
@@ -299,7 +306,6 @@ export class Outbox {
         if (backsOff(p)) room--;
         p.inFlight = true;
         p.offered = now;
-        p.offers++;
         due.push(p);
       } else {
         next = Math.min(next, at, onlyCancels(p) ? Infinity : p.deadline);
@@ -350,6 +356,7 @@ export class Outbox {
     p.inFlight = false;
     this.#unanswered = error === undefined || error instanceof Refusal ? 0 : this.#unanswered + 1;
     const arrivedEarlier = codeOf(error) === "replayed" && (p.mayHaveArrived || p.turnedAway || p.copied);
+    p.heard = error === undefined || arrivedEarlier || saysBusy(error) ? p.heard + 1 : 0;
     if (error === undefined || arrivedEarlier) return this.#received(p, now);
     p.turnedAway ||= error instanceof Refusal && error.code !== "replayed";
     if (blamesRequest(error)) p.blamers.add(p.tried.at(-1)!);
@@ -460,11 +467,11 @@ export class Outbox {
 
   /**
    * Slows the cancels of orders that no block has taken. In an overload most are of orders that were shed, and get no outcome,
-   * so at their usual pace they would keep the overload up. Such a cancel is due again as soon as its order rests.
+   * so at their usual pace they would keep the overload up. Such a cancel is due again as soon as its order rests, or blocks stop.
    */
   #restsUntil(p: Parcel): Time {
-    if (p.offers < PROMPT_TRIES || !p.entries.every((entry) => this.tracker.cancelsUnseenOrder(entry))) return 0;
-    return p.offered + this.options.patience * 2 ** Math.min(p.offers - PROMPT_TRIES, REST_DOUBLINGS);
+    if (p.heard < PROMPT_TRIES || !p.entries.every((entry) => this.tracker.cancelsUnseenOrder(entry))) return 0;
+    return p.offered + this.options.patience * 2 ** Math.min(p.heard - PROMPT_TRIES, REST_DOUBLINGS);
   }
 
   /** Whether a parcel's next offer counts as a retry. While no validator answers, all do but a cancel's first. */

@@ -43,6 +43,11 @@ class Rehearsal {
     return offers;
   }
 
+  /** Is `run`, with a block at the start of each second. */
+  runWithBlocks(seconds: number, answer: (envelope: Envelope) => unknown) {
+    return Array.from({ length: seconds }).flatMap(() => (this.outbox.noteBlock(this.now, this.now), this.run(1, answer)));
+  }
+
   commit(...outcomes: Partial<Outcome>[]) {
     const header = { height: 1, time: this.now, reset: false } as Header;
     const whole = outcomes.map((outcome) => ({ envelope: "", reason: "", ...outcome }) as Outcome);
@@ -523,7 +528,7 @@ test("a cancel of a shed order does not keep an overload up", async () => {
     const envelope = r.signer.sign([order], r.now);
     const [shed] = r.outbox.add(envelope, r.now);
     const [ticket] = r.send({ kind: "cancel", order: shed!.id });
-    assert.ok(cancelsIn(r.run(25, overloaded)) <= 6);
+    assert.ok(cancelsIn(r.runWithBlocks(25, overloaded)) <= 6);
     if (rests) {
       r.commit({ id: shed!.id, status: "resting", filled: 0n, envelope: fingerprintOf(envelope.bytes) });
       assert.ok(cancelsIn(r.run(0.001, overloaded)) > 0);
@@ -533,5 +538,19 @@ test("a cancel of a shed order does not keep an overload up", async () => {
     r.commit();
     assert.equal((await ticket!.final).reason, "order_closed");
     assert.deepEqual(r.run(60, overloaded), []);
+  }
+});
+
+// Bug 4262. The order may lie at a validator that is cut off.
+test("a cancel of an unseen order keeps its pace if nobody may have it", () => {
+  const troubles = [
+    (r: Rehearsal) => r.runWithBlocks(16, () => new Error("unreachable")),
+    (r: Rehearsal) => (r.runWithBlocks(13, inDoubt), r.run(6, inDoubt)),
+  ];
+  for (const trouble of troubles) {
+    const r = new Rehearsal();
+    r.send({ kind: "cancel", order: r.send(order)[0]!.id });
+    trouble(r);
+    assert.notDeepEqual(r.runWithBlocks(3, receiving), []);
   }
 });

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import type { Block } from "../src/block.js";
+import { Calls } from "../src/calls.js";
 import type { Conn } from "../src/conn.js";
 import { Key, type Order, parseGenesis, Refusal } from "../src/index.js";
 import { Outbox } from "../src/outbox.js";
@@ -152,4 +153,10 @@ test("a clock that the blocks show to be slow is put right, and one that is righ
   assert.equal(pool.now(), 1_000_000_000);
   conn.onProved!({ height: 2, time: 1_010_000_000 } as Block);
   assert.ok(pool.now() >= 1_010_000_000);
+});
+
+// Bug 4263.
+test("an order that never goes stale can wait for the newest block", async () => {
+  const calls = new Calls({ staleAfterMs: Infinity, nonceWindowMs: 600_000, now: () => 0, post: () => [] });
+  assert.deepEqual(await calls.add([order], new Promise((resolve) => setTimeout(resolve, 20))), []);
 });

@@ -121,6 +121,9 @@ func (p *Player) rests(r *request) bool {
 		r.isSettled = true
 		return true
 	}
+	if _, cut := p.prover.head(); now()-cut >= p.Genesis.Rules.HaltGap || !r.refused && r.receivedOn == nil {
+		return false // Nobody may have it.
+	}
 	turns := time.Since(slices.Max(r.targets).Time().Clock()) / p.Workload.Clients.Failover
 	return bits.OnesCount64(uint64(turns)) > 1
 }

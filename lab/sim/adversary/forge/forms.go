@@ -70,6 +70,7 @@ type (
 	want   struct {
 		From    unit.Height
 		Replays bool
+		Using   []unit.Height
 	}
 	offer struct {
 		HasBook     bool
