@@ -2,6 +2,7 @@
 
 `go run ./lab/journal` writes this index.
 
+- [Leads from the first fixes after 0.3.0](leads-after-0-3-0.md)
 - [Leads that nobody has followed](open-leads.md)
 - [Bugs](unnumbered.md)
 
@@ -21,6 +22,7 @@
 - [Bug 3911: a vault's leader or a leaver can still gain a little at the others' cost](open/bug-3911-gains-at-a-vaults-cost.md)
 - [Bug 3912: a holder can be kept in a vault by a position for which nobody bids](open/bug-3912-a-position-with-no-bids.md)
 - [Bug 3928: a refund that a forged batch left out is found only while history lasts](open/bug-3928-a-refund-left-out-beyond-history.md)
+- [Bug 3944: a restart at the peak can take longer than is promised](open/bug-3944-a-restart-at-the-peak-is-slow.md)
 - [Bug 3949: hangs that nobody had traced, and no watchdog for an observer](open/bug-3949-no-watchdog-for-an-observer.md)
 - [Bug 3960: a counting wallet's nonce says that its request is older than it is](open/bug-3960-a-counters-nonce-says-it-is-old.md)
 - [Bug 4020: an observer can call an order received that its upstream then drops](open/bug-4020-an-upstream-drops-an-order.md)
@@ -298,6 +300,8 @@
 - [Bug 4128: from a slow clock, a cancel of all spared orders and said that it was done](fixed/clients/bug-4128-a-slow-clock-spares-orders.md)
 - [Bug 4129: 5,000 separate cancels froze the TypeScript client](fixed/clients/bug-4129-five-thousand-cancels-stall-typescript.md)
 - [Bug 4130: in a halt the command could not cancel in a listed market, nor shrink](fixed/clients/bug-4130-no-cancel-of-a-listed-market-in-a-halt.md)
+- [Bug 4262: both SDKs held back a cancel that no validator had, and its order filled](fixed/clients/bug-4262-a-resting-cancel-lets-its-order-fill.md)
+- [Bug 4263: with a very long `staleAfterMs`, the TypeScript client failed its first order](fixed/clients/bug-4263-a-long-stale-after.md)
 
 ## fixed/consensus
 
@@ -346,6 +350,7 @@
 - [Bug 3032: one clock that was 7 s ahead stopped trading](fixed/consensus/bug-3032-a-fast-clock-stops-trading.md)
 - [Bug 3033: after a power cut of all, no block came for 17 s](fixed/consensus/bug-3033-declined-rounds-after-a-power-cut.md)
 - [Bug 3936: a seat could be paid for forged or very late votes](fixed/consensus/bug-3936-a-seat-was-paid-for-worthless-votes.md)
+- [Bug 4242: a clock that was 10 to 15 s ahead still stopped trading](fixed/consensus/bug-4242-a-fast-clock-loses-its-prices.md)
 
 ## fixed/ledger
 
@@ -518,6 +523,7 @@
 - [Bug 3018: `check` passed a home that could not start, and a stopped node's backup hid a gap](fixed/operations/bug-3018-check-passes-a-home-that-cannot-start.md)
 - [Bug 3019: the `enrol` step of a55afadd's guide failed](fixed/operations/bug-3019-the-old-enrol-step-fails.md)
 - [Bug 4144: losing the disk for the votes stopped every start](fixed/operations/bug-4144-a-lost-disk-for-the-votes.md)
+- [Bug 4145: an expired certificate took the place of a good one](fixed/operations/bug-4145-an-expired-certificate-replaces-a-good-one.md)
 
 ## fixed/ordering
 
@@ -611,6 +617,7 @@
 - [Bug 3023: after a halt, a liquidation went to a stranger's low bid](fixed/ordering/bug-3023-a-pause-empties-the-book.md)
 - [Bug 3025: a living validator dropped payments that it had called received](fixed/ordering/bug-3025-received-payments-were-dropped.md)
 - [Bug 3027: two small validators' orders were first in every block](fixed/ordering/bug-3027-small-liars-are-always-first.md)
+- [Bug 3029: after a burst had filled the links between validators, they stayed full](fixed/ordering/bug-3029-a-full-link-stays-full.md)
 - [Bug 3040: an idle key kept another key's dead order alive](fixed/ordering/bug-3040-an-idle-key-kept-old-orders-alive.md)
 - [Bug 3908: a crash lost payments that were called received](fixed/ordering/bug-3908-a-crash-loses-received-payments.md)
 - [Bug 3909: after a halt, cancels got too little time, and forced orders met far bids](fixed/ordering/bug-3909-cancels-get-too-little-time-after-a-halt.md)
@@ -744,6 +751,10 @@
 - [Bug 3003: a snapshot of an observer's disk restored with no resting order](fixed/recovery/bug-3003-a-checkpoint-ahead-of-the-archive.md)
 - [Bug 3005: a second mark that was switched off vouched for an old record](fixed/recovery/bug-3005-a-second-mark-left-behind.md)
 - [Bug 3009: after `restore --archive`, the printed go-ahead was refused](fixed/recovery/bug-3009-a-folder-with-only-a-book-stops-the-go-ahead.md)
+- [Bug 3014: an observer with one upstream waited for its book for ever](fixed/recovery/bug-3014-an-observer-waits-for-its-book.md)
+- [Bug 3015: honest upstreams gave an observer false batches](fixed/recovery/bug-3015-honest-upstreams-give-false-batches.md)
+- [Bug 3016: an observer that lost its disk never caught up, if a decree had seated its upstream](fixed/recovery/bug-3016-an-observer-forgets-its-upstream.md)
+- [Bug 3030: on a slow link, a validator with a new disk never got a book](fixed/recovery/bug-3030-a-snapshot-never-arrives.md)
 - [Bug 3903: `recover` advised a go-ahead from block 0 while a peer had the backup](fixed/recovery/bug-3903-a-go-ahead-from-block-0.md)
 - [Bug 3914: `--give-up` could revert true blocks that the operator was never shown](fixed/recovery/bug-3914-give-up-reverts-blocks-that-were-never-shown.md)
 - [Bug 3951: recovery had traps that needed a person](fixed/recovery/bug-3951-recovery-has-traps-that-need-a-person.md)
@@ -751,6 +762,8 @@
 - [Bug 4001: a copy that was moved out of `data/` and back was not searched](fixed/recovery/bug-4001-a-copy-that-was-moved-back-is-not-searched.md)
 - [Bug 4104: the first founder of a network that had grown never healed a damaged disk](fixed/recovery/bug-4104-the-first-founder-never-heals.md)
 - [Bug 4146: a bucket that hung held `halyard recover`](fixed/recovery/bug-4146-a-hung-bucket-holds-the-go-ahead.md)
+- [Bug 4200: a retired seat's key passed for an upstream, and was sent orders](fixed/recovery/bug-4200-a-retired-key-passes-for-an-upstream.md)
+- [Bug 4241: an observer stopped sending orders to a validator once its retirement was announced](fixed/recovery/bug-4241-an-observer-retires-its-upstream-early.md)
 
 ## fixed/screen
 
@@ -836,9 +849,12 @@
 - [Bug 2300: a verified backup could have a database that does not open](fixed/storage/bug-2300-a-backup-with-an-empty-database.md)
 - [Bug 3002: `restore --check` passed a backup whose old blocks were gone](fixed/storage/bug-3002-the-check-passes-a-damaged-backup.md)
 - [Bug 3017: data that was set aside stayed on a mounted store for ever](fixed/storage/bug-3017-set-aside-data-stays-on-a-mount.md)
+- [Bug 3034: a busy validator took up to 130 s to save its book](fixed/storage/bug-3034-a-busy-validator-cannot-save-its-book.md)
 - [Bug 3907: a node with no data adopted a bare mount point as its cold store](fixed/storage/bug-3907-a-node-with-no-data-adopts-a-bare-mount-point.md)
 - [Bug 3910: `backup` said "verified" after checking only hashes](fixed/storage/bug-3910-verified-meant-only-hashes.md)
 - [Bug 4040: the saving of floors could keep a witness from the log of batches](fixed/storage/bug-4040-floors-keep-a-witness-from-the-log.md)
+- [Bug 4141: a disk that filled while its store was down stayed full when that was back](fixed/storage/bug-4141-a-full-disk-never-reaches-its-store.md)
+- [Bug 4142: reindex could not mend the orders' history after a store had lost a file](fixed/storage/bug-4142-reindex-never-mends-orders.md)
 
 ## fixed/testing
 

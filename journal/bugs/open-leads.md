@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-The project's own testers left these. None has a number yet.
+The project's own testers left these. None has a number yet. [Later ones](leads-after-0-3-0.md) are listed apart.
 
 | From | Lead | Seen |
 |---|---|---|
@@ -47,7 +47,6 @@ The project's own testers left these. None has a number yet.
 | [The review of the release](../tests/review-of-the-release.md) | A retry that is held no longer counts among the cancels that come late. That may be why an overload [now makes fewer blocks cancel-only, and no fewer fills stale](../decisions/ordering/trouble-that-feeds-itself.md#what-it-gains) | By reading |
 | The same | An old snapshot still [puts off a reset by 25 s](fixed/recovery/bug-2781-an-old-snapshot-puts-off-a-reset.md) while any validator is silent | One run of a test |
 | The same | All strangers share one turn at an enquiry, and one that never asks holds it for 15 s. It can so keep a newcomer from learning that its seat was given up | By reading |
-| [The seeds of the release](../runs/reviews/seeds-at-the-release.md#seed-631037) | A wiped validator fetched no block in the 5 s after its peers came back, and a cancel that only it had taken lost to a taker | Seed 631037 on four validators |
 | [The tests of floors on a55afadd](../tests/floors-tests-on-a55afadd.md#why-the-test-of-937-passed) | Under protocol 3, after dozens of restarts in one halt, the first fill takes 16 s, where a55afadd took 1.1 | One test, not traced |
 
 A check of a record against the promises, on 0e38b63b, gave verdicts on 143 and did not reach 167, most N promises among them. Its eleven runs had no fork, lost fill or false proof. It found bugs 1282, 1283 and 1305 to 1309.

@@ -173,6 +173,7 @@
 - [Getting a lost book back](recovery/book-recovery.md) (replaced)
 - [A backup's check makes a restore's checks, and reads all of it](recovery/checks-that-run-the-real-thing.md)
 - [What a restart needs that CometBFT does not give](recovery/consensus-restarts.md)
+- [Ask again only when nothing is arriving](recovery/fetch-by-progress.md)
 - [Coming back on an old, damaged or empty disk](recovery/lost-disks.md)
 - [A manifest for the data folder](recovery/manifest.md)
 - [Memory and restarts under faults](recovery/memory-under-faults.md)
