@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -77,5 +79,42 @@ func TestAClientThatOnlyAsksOrWatchesIsToldOfARollback(t *testing.T) {
 				require.ErrorIs(t, read(deadline(t), c), ErrRolledBack)
 			})
 		}
+	}
+}
+
+// The first endpoint that is asked has been cut off since before the rollback. The other four have the new timeline.
+func TestANewClientRefusesAGivenUpBlockFromOneStaleNode(t *testing.T) {
+	if knownbug.Open(t, 3918, "it proves a given-up block") {
+		return
+	}
+	givenUp := line{clock: new(int64)}.grow(10)
+	present := givenUp.restartFrom(3).grow(4)
+	var chooseStale sync.Once
+	var endpoints []string
+	for range 5 {
+		node := new(restartedNode)
+		node.line.Store(&present)
+		_, handler := halyardv1connect.NewExchangeHandler(node)
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == halyardv1connect.ExchangeGetBlockProcedure {
+				chooseStale.Do(func() { node.line.Store(&givenUp) })
+			}
+			handler.ServeHTTP(w, r)
+		}))
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		defer server.Close()
+		endpoints = append(endpoints, server.URL)
+	}
+	member := timelineCouncil.Members()[0]
+	g := &genesis.Genesis{ChainID: "test", Validators: genesis.Validators{{Key: member.Key, Power: member.Power}}}
+	c := must(New(Config{Genesis: g, Verifier: NewVerifier(g), Endpoints: endpoints, Patience: patient}))
+	defer c.Close()
+
+	b, err := c.Block(deadline(t), 10)
+	require.NoError(t, err)
+	if b.Time.Clock().Equal(givenUp.headers[9].Time) {
+		t.Error("it proves a given-up block")
 	}
 }

@@ -7,12 +7,12 @@ The third column is an attempt to break each proof, by a model that had written 
 | The wish | Why not | What was tried against that | Test of the bound |
 |---|---|---|---|
 | [A go-ahead never reverts a block](bugs/open/bug-1600-an-older-copy-of-the-store.md) | A network that died at block 100, and one that was put back to it with its store, read the same bytes | A witness that nobody restores, such as the bridge's contract or a client. That is one more source, and the proof then holds for the blocks after the last that it saw. To write every block there before it counts would make it the chain | `TestTheColdStoreStopsAGoAhead`. The expected failure stays |
-| [The book outlives f liars and two lost disks](bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md) | A block must commit on 21 holders while 19 are down and 20 lag, and 19 of those may lie | Floors put a batch on 21 honest disks. But a cut may read beyond them, and must while 20 lag. Cuts that stopped there would have trading wait for laggards, which the brief forbids | `TestBooksAreGivenUpOnlyAfterLiarsAndTwoLostDisks` |
-| [No tiny order is dropped, and none holds back a taker](bugs/fixed/matching/bug-116-crumbs-are-dropped.md) | N orders before a quote take N fills, and a block's are bounded | One fill for a whole level. A voter with no book must still see each signed order, so the block grows as before | `TestTinyOrdersInAFullBlock` |
+| [The book outlives f liars and two lost disks](bugs/open/bug-117-liars-and-two-lost-disks.md) | A block must commit on 21 holders while 19 are down and 20 lag, and 19 of those may lie | Floors put a batch on 21 honest disks. But a cut may read beyond them, and must while 20 lag. Cuts that stopped there would have trading wait for laggards, which the brief forbids | `TestBooksAreGivenUpOnlyAfterLiarsAndTwoLostDisks` |
+| [No tiny order is dropped, and none holds back a taker](bugs/open/bug-116-crumbs-are-dropped.md) | N orders before a quote take N fills, and a block's are bounded | One fill for a whole level. A voter with no book must still see each signed order, so the block grows as before | `TestTinyOrdersInAFullBlock` |
 | [A node with no book refuses no late cancel](bugs/fixed/ordering/bug-135-late-cancels.md) | It sees the same bytes as in a replay, and replays have no bound | Passing them to a peer that has a book. The link to that peer is then the bounded room, and the node must still choose which to drop | `TestATrailingValidatorTakesARefusedLateCancelOnceItIsSignedAgain` |
 | [No stranger can spoil a new API wallet](bugs/open/bug-924-cheap-ways-to-block.md) | The entry had no proof, so here is one. A pays W, B approves W, and W signs an order that names no account. Either A is a spoiler and W is B's wallet, or W is a newcomer and B a thief. The messages are the same, so a rule gives the order to the same account in both | A consent that W signs would tell them apart, but Hyperliquid's clients send none. Ignoring small payments only sets the price, and robs small newcomers | `TestAStrangerCanSpoilAnAPIWalletOnlyBeforeItsApproval`, `TestANativeKeyCanFreeItself` |
 | [Hyperliquid's clients can round for any tick and lot](bugs/fixed/api/bug-1464-steps-that-stock-clients-cannot-learn.md) | `meta` has one number, and a client's lot times its tick is always $0.000001 | Their rule of five figures makes the tick coarser at high prices, so some other markets work there. None works at every price | `TestMetaTellsStockClientsTheStepsOfEveryMarketThatMayBeListed` |
-| [Liars cannot put off a reset](bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md) | Until its last chunk, a liar that has kept the book is the last honest holder on a slow link | Asking for chunks at random, or proving each. A liar with the true book passes both, and withholds one. The 2 s that are also allowed for each block [are a choice](runs/reviews/floats-timelines-and-the-wait-for-a-reset.md#the-wait-for-a-reset) | `TestLiarsPutOffAResetForNoLongerThanOneDownload` |
+| [Liars cannot put off a reset](bugs/open/bug-130-liars-put-off-a-reset.md) | Until its last chunk, a liar that has kept the book is the last honest holder on a slow link | Asking for chunks at random, or proving each. A liar with the true book passes both, and withholds one. The 2 s that are also allowed for each block [are a choice](runs/reviews/floats-timelines-and-the-wait-for-a-reset.md#the-wait-for-a-reset) | `TestLiarsPutOffAResetForNoLongerThanOneDownload` |
 | [A validator with a lost record never waits for a silent peer](bugs/fixed/consensus/bug-136-second-height-in-doubt.md) | Its forgotten vote may have reached only that peer | Signing again just what it signed before. A prevote depends on which proposal had come in time, so that cannot be worked out. It also takes over f faults | `TestAValidatorThatCameBackToALockWaitsOnlyForTheSilentPeer` |
 | [Liars cannot keep a block that has its prevotes](bugs/open/bug-67-kept-cut.md) | Agreement without chance takes f+1 steps | Nothing new. The proof gives a least time, and Halyard's is longer, so the bug stays open | See the entry |
 | A forged batch is always [stopped](bugs/fixed/bridge/bug-1611-batch-before-a-reading.md), and [its missing refund made](bugs/fixed/bridge/bug-1613-one-history-hides-a-refund.md) | A program that cannot read the ledger sees the same chain in a theft as in a halt. If it locked in both, every restart in a halt would lock the bridge | For the refund this is no proof: the ledger could list refunds for ever. But thieves with a threshold of keys can take everything while no honest program runs, so that would guard nothing | `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof`, `TestARefundThatAFinalBatchLeftOutIsMade` |

@@ -9,7 +9,10 @@
 ## open
 
 - [Bug 67: a cut is committed long after it was witnessed](open/bug-67-kept-cut.md)
+- [Bug 116: a richer taker drops tiny orders instead of filling them](open/bug-116-crumbs-are-dropped.md)
+- [Bug 117: f liars and two lost disks reset the book](open/bug-117-liars-and-two-lost-disks.md)
 - [Bug 127: On starved hosts an overload stops blocks, and then trading, for too long](open/bug-127-starved-hosts.md)
+- [Bug 130: liars put off a needed reset one after another, each for as long as a copy takes](open/bug-130-liars-put-off-a-reset.md)
 - [Bug 742: among laggards on slow hosts, liars that stop voting can hold up fills for 15 s](open/bug-742-liars-that-stop-voting.md)
 - [Bug 923: liars or funded accounts can make blocks cancel-only](open/bug-923-forced-cancel-only.md)
 - [Bug 924: a stranger can get in a trader's way for $10](open/bug-924-cheap-ways-to-block.md)
@@ -19,10 +22,17 @@
 - [Bug 1600: an older copy of the cold store passes for the store](open/bug-1600-an-older-copy-of-the-store.md)
 - [Bug 2260: one block's work grows with the pools that its move bankrupts](open/bug-2260-a-block-grows-with-its-bankruptcies.md)
 - [Bug 3905: confirmed fills can be reverted with no timeline](open/bug-3905-restored-second-marks.md)
+- [Bug 3906: a plain copy of a running node can lose every resting order](open/bug-3906-a-plain-copy-loses-the-book.md)
 - [Bug 3911: a vault's leader or a leaver can still gain a little at the others' cost](open/bug-3911-gains-at-a-vaults-cost.md)
 - [Bug 3912: a holder can be kept in a vault by a position for which nobody bids](open/bug-3912-a-position-with-no-bids.md)
+- [Bug 3916: a stop ends unfilled if no maker is back within 5 s](open/bug-3916-a-stop-ends-if-no-maker-is-back.md)
+- [Bug 3918: a new client proves a given-up block from one stale node](open/bug-3918-a-new-client-proves-a-given-up-block.md)
+- [Bug 3924: an account's actions commit out of order across a failover](open/bug-3924-order-across-a-failover.md)
+- [Bug 3925: a frozen source of prices can hold the index](open/bug-3925-a-frozen-price-service.md)
 - [Bug 3928: a refund that a forged batch left out is found only while history lasts](open/bug-3928-a-refund-left-out-beyond-history.md)
+- [Bug 3932: a quorum of retired keys can fool a new client or node](open/bug-3932-retired-keys-fool-a-newcomer.md)
 - [Bug 3944: a restart at the peak can take longer than is promised](open/bug-3944-a-restart-at-the-peak-is-slow.md)
+- [Bug 3946: cancels get no early receipt while over f books trail](open/bug-3946-no-receipts-while-books-trail.md)
 - [Bug 3949: hangs that nobody had traced, and no watchdog for an observer](open/bug-3949-no-watchdog-for-an-observer.md)
 - [Bug 3960: a counting wallet's nonce says that its request is older than it is](open/bug-3960-a-counters-nonce-says-it-is-old.md)
 - [Bug 4020: an observer can call an order received that its upstream then drops](open/bug-4020-an-upstream-drops-an-order.md)
@@ -421,7 +431,6 @@
 - [Bug 70: a cancel by client id lost to a fill of its own block](fixed/matching/bug-70-cancel-by-name-under-a-used-id.md)
 - [Bug 99: orders that had ended were still shown](fixed/matching/bug-99-dead-orders-shown.md)
 - [Bug 112: a poorer taker dropped a richer maker's quotes](fixed/matching/bug-112-poorer-taker-drops-quotes.md)
-- [Bug 116: a richer taker drops tiny orders instead of filling them](fixed/matching/bug-116-crumbs-are-dropped.md)
 - [Bug 119: a stop waits while another market of its pool is stale](fixed/matching/bug-119-stop-waits-in-a-stale-pool.md)
 - [Bug 140: an expired replacement ended a stop that was on its way](fixed/matching/bug-140-expired-replacement-ends-a-stop.md)
 - [Bug 143: both exits of a bracket filled, if one taker met both](fixed/matching/bug-143-both-exits-fill.md)
@@ -522,6 +531,7 @@
 - [Bug 3008: `recover --forget` failed on a remote signer's folder](fixed/operations/bug-3008-forget-fails-on-a-signer.md)
 - [Bug 3018: `check` passed a home that could not start, and a stopped node's backup hid a gap](fixed/operations/bug-3018-check-passes-a-home-that-cannot-start.md)
 - [Bug 3019: the `enrol` step of a55afadd's guide failed](fixed/operations/bug-3019-the-old-enrol-step-fails.md)
+- [Bug 3921: nothing told a network that its old protocol keeps fixed bugs](fixed/operations/bug-3921-an-old-protocol-keeps-its-bugs-in-silence.md)
 - [Bug 4144: losing the disk for the votes stopped every start](fixed/operations/bug-4144-a-lost-disk-for-the-votes.md)
 - [Bug 4145: an expired certificate took the place of a good one](fixed/operations/bug-4145-an-expired-certificate-replaces-a-good-one.md)
 
@@ -641,9 +651,7 @@
 - [Bug 58: rationing of checkpoints stops trading](fixed/recovery/bug-58-rationed-checkpoints.md)
 - [Bug 91: outcomes are lost if every validator crashes and loses its saved book](fixed/recovery/bug-91-outcomes-lost-with-every-book.md)
 - [Bug 106: one block that no peer has hides all older ones from a replaced disk](fixed/recovery/bug-106-lost-block-hides-older.md)
-- [Bug 117: f liars and two lost disks reset the book](fixed/recovery/bug-117-liars-and-two-lost-disks.md)
 - [Bug 123: a liar that offered its ledger first kept an empty disk from ever catching up](fixed/recovery/bug-123-liar-offers-its-ledger-first.md)
-- [Bug 130: liars put off a needed reset one after another, each for as long as a copy takes](fixed/recovery/bug-130-liars-put-off-a-reset.md)
 - [Bug 141: liars held up a lone survivor's ledger, one after another](fixed/recovery/bug-141-liars-hold-up-a-survivors-ledger.md)
 - [Bug 144: an interrupted go-ahead was called "not taken", though it was](fixed/recovery/bug-144-interrupted-go-ahead.md)
 - [Bug 148: history listed the fills of blocks that had been given up](fixed/recovery/bug-148-history-of-given-up-blocks.md)

@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/transfer"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -221,6 +222,21 @@ func TestAnOfferTakesBackNoConsent(t *testing.T) {
 		defer s.start()()
 		for time.Sleep(2 * noBooksWait); time.Since(s.began) < 2*slack; time.Sleep(peering.AskEvery) {
 			require.True(t, s.isConsenting(), "after %v", time.Since(s.began))
+		}
+	})
+}
+
+// Trading must go on within 30 s of the loss of every book.
+func TestALiarWithATrueSnapshotDoesNotPutOffAReset(t *testing.T) {
+	if knownbug.Open(t, 130, "it consents to a reset only after") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		book := junk(24)
+		s := newSiege(t, plan{recorded: book})
+		s.offer(0, book).withheld = 1
+		if took := s.run(); took > 30*time.Second {
+			t.Errorf("it consents to a reset only after %v", took)
 		}
 	})
 }

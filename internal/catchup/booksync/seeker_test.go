@@ -17,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -234,5 +235,23 @@ func TestATrailingBookIsReplacedOnlyByASnapshotThatSavesTime(t *testing.T) {
 		time.Sleep(leapAfter)
 		require.EqualValues(t, 101, s.seeker.leastOfUse(at, trailing))
 		require.Zero(t, s.seeker.leastOfUse(replica.Position{Height: 100}, trailing))
+	})
+}
+
+// A plain copy of a running node has read the batches before the last block was made, and the blocks after that.
+func TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders(t *testing.T) {
+	if knownbug.Open(t, 3906, "every resting order is dropped") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, plan{})
+		s.offer(0, s.trueBook)
+		s.run()
+		s.batchesTake = func(h unit.Height) time.Duration { return map[unit.Height]time.Duration{s.head.Height: time.Hour}[h] }
+		clear(s.donors)
+		s.restart()
+		if s.run(); s.isConsenting() {
+			t.Error("every resting order is dropped")
+		}
 	})
 }

@@ -77,5 +77,9 @@ func (p protocolStatus) String() string {
 	if p.next != nil {
 		text += " " + p.next.String()
 	}
+	if p.current != 0 && p.current < genesis.Newest { // It is 0 if no validator has answered.
+		text += fmt.Sprintf("\nUntil protocol %d begins, the network keeps the bugs that protocols after %d fix. CHANGELOG.md marks those fixes.",
+			genesis.Newest, p.current)
+	}
 	return text
 }

@@ -1,11 +1,13 @@
 package trader
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
@@ -17,6 +19,15 @@ func TestAPendingCharterIsNotCalledANewProtocol(t *testing.T) {
 		4: "Protocol 3. Protocol 4 begins at height 892. A power of 0 is ready for protocol 4; a block needs 1, and 1 is safe. Not ready: ana.",
 	} {
 		status := &halyardv1.GetStatusResponse{ChainId: g.ChainID, Protocol: 3, PendingProtocol: pending, PendingHeight: 892}
-		require.Equal(t, want, protocolStatusOf(g, []statusView{{status: status, network: network}}).String())
+		firstLine, _, _ := strings.Cut(protocolStatusOf(g, []statusView{{status: status, network: network}}).String(), "\n")
+		require.Equal(t, want, firstLine)
+	}
+}
+
+func TestStatusSaysThatAnOldProtocolKeepsItsBugs(t *testing.T) {
+	const warning = "keeps the bugs"
+	for current := range genesis.Newest + 2 {
+		text := protocolStatus{current: current, pending: genesis.Newest}.String()
+		require.Equal(t, current > 0 && current < genesis.Newest, strings.Contains(text, warning), text)
 	}
 }

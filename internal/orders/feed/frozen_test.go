@@ -10,6 +10,8 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // A panel is a reader for each venue, to which a test hands messages in the venue's dialect.
@@ -178,4 +180,36 @@ func TestCoinbasesHeartbeatKeepsAQuietCoinForAMinute(t *testing.T) {
 		coinbase.streamed = map[string]bool{} // as after a new dial
 		require.Equal(t, Old, beatsFor(11, "ETH", 0))
 	})
+}
+
+// problemOfOnePrice has a source repeat one price under new dates, and returns why that then does not count.
+func problemOfOnePrice(t *testing.T, source Source, seconds int) (problem Problem) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+		source.URL = "http://127.0.0.1" // It is never asked.
+		r := readerOf(t, source, slog.DiscardHandler)
+		for range seconds {
+			_, err := r.take(fmt.Appendf(nil, `{"time":%d,"tickers":[{"symbol":"BTC","price":"60000"}]}`, time.Now().UnixMilli()))
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		heard := r.heard()
+		problem = heard.opinion("BTC", time.Now(), coinLife, 0.01).Problem
+	})
+	return problem
+}
+
+func TestAVenuesSinglePriceMayStandStillOnlyForAMinute(t *testing.T) {
+	venue := Source{SymbolField: "symbol", BidField: "price", AskField: "price", TimeField: "time"}
+	require.Empty(t, problemOfOnePrice(t, venue, 60))
+	require.Equal(t, Frozen, problemOfOnePrice(t, venue, 61))
+}
+
+func TestAFrozenServiceOfTheOperatorsStopsCounting(t *testing.T) {
+	if knownbug.Open(t, 3925, "still counts after an hour") {
+		return
+	}
+	if problemOfOnePrice(t, Source{Preset: "halyard"}, 3600) == "" {
+		t.Error("its price still counts after an hour")
+	}
 }

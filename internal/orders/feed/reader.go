@@ -65,7 +65,10 @@ func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
 func (r *reader) heard() Heard {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Heard{Name: r.name, Failure: r.failure, Complaints: slices.Clone(r.complaints), inUSDT: r.inUSDT(), isBook: r.BidField != r.AskField, quotes: maps.Clone(r.quotes)}
+	return Heard{
+		Name: r.name, Failure: r.failure, Complaints: slices.Clone(r.complaints),
+		inUSDT: r.inUSDT(), mustMove: r.Preset != "halyard" || r.BidField != r.AskField, quotes: maps.Clone(r.quotes),
+	}
 }
 
 func (r *reader) run(ctx context.Context) {

@@ -56,7 +56,8 @@ type Heard struct {
 	Complaints []string
 
 	inUSDT bool
-	isBook bool             // or else it gives one price, which may rightly stay the same
+	// mustMove is false only for the operator's own service, which may publish a fixed price, as for a test network.
+	mustMove bool
 	quotes map[string]quote // by Halyard's name for the coin
 }
 
@@ -135,7 +136,7 @@ func (h *Heard) opinion(name string, now time.Time, life shelfLife, maxSpread fl
 		return Opinion{Problem: Empty}
 	case q.ask-q.bid > maxSpread*middle:
 		return Opinion{Problem: Wide}
-	case h.isBook && sinceMoved > life.sinceMoved:
+	case h.mustMove && sinceMoved > life.sinceMoved:
 		return Opinion{Problem: Frozen}
 	}
 	return Opinion{Price: middle, isStill: sinceMoved > MaxAge}

@@ -22,6 +22,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -416,4 +417,26 @@ func TestTheStopwatchCountsASuspensionAndNeverGoesBack(t *testing.T) {
 	require.True(t, slices.IsSorted(readings))
 	require.InDelta(t, int64(11*second), int64(readings[1]-readings[0]), 1)
 	require.Equal(t, floor.Instant(2*second), readings[3]-readings[1])
+}
+
+// Three books of seven, which is more than f, trail by five blocks. All seven validators are honest, and hear each other.
+func TestACancelGetsItsReceiptWhileOverAThirdOfTheBooksTrail(t *testing.T) {
+	if knownbug.Open(t, 3946, "the cancel has no receipt") {
+		return
+	}
+	inFloorNetwork(t, 7, genesis.Newest, func(net *floorNetwork) {
+		require.True(net, net.isReceived(0, time.Second), "the control")
+		for range 5 {
+			net.publish(0, lanetest.Orders)
+			time.Sleep(500 * time.Millisecond)
+			net.ledger.cut = net.seats[0].Choose(net.ledger.cut, nil, lane.MaxBlockWork)
+			net.height, net.ledger.time = net.height+1, unit.TimeOf(time.Now())
+			for v, s := range net.seats {
+				if s.Committed(net.height, net.ledger, nil, 0); v < 4 {
+					s.Followed(net.height, net.ledger.cut)
+				}
+			}
+		}
+		require.True(net, net.isReceived(0, time.Second), "the cancel has no receipt after a second")
+	})
 }

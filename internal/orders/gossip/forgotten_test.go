@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -96,32 +97,43 @@ func TestABookWaitsForNobodyWhoIsDownForARestoredBlock(t *testing.T) {
 	}
 }
 
+// awaitGivingUp tells when 39 sound books are given up, if 19 liars deny a block's batches and so many honest holders have lost them.
+func awaitGivingUp(lostDisks int) (waited unit.Time, givenUp bool) {
+	const height, books, liars = 5, 39, 19
+	validators := testkit.Genesis(60, 1).Validators
+	var c census
+	for v := range books + liars + lostDisks { // A holder that has its disk is down, and sends no advert.
+		says := advert{oldest: height + 1}
+		if v < books {
+			says = advert{oldest: 1, book: height - 1}
+		}
+		c.count(&says, validators[v].Power, true, height)
+	}
+	var d doubt
+	for waited := unit.Time(0); waited <= 3600*unit.Second; waited += unit.Second {
+		if d.forgotten(height, c, validators, unit.Second+waited) {
+			return waited, true
+		}
+	}
+	return 0, false
+}
+
+func TestBooksAreNotGivenUpForLiarsAndTwoLostDisks(t *testing.T) {
+	if knownbug.Open(t, 117, "sound books of 60 are given up") {
+		return
+	}
+	if waited, givenUp := awaitGivingUp(2); givenUp {
+		t.Errorf("39 sound books of 60 are given up after %v", waited.Duration())
+	}
+}
+
 // Promise P30: sound books are given up only once every honest holder of a block's batches has lost them. Among 60,
 // they were saved by 19 liars, who now deny it, and by two honest validators. The other 39 have their books, and wait for it.
 func TestBooksAreGivenUpOnlyAfterLiarsAndTwoLostDisks(t *testing.T) {
-	await := func(lostDisks int) (waited unit.Time, givenUp bool) {
-		const height, books, liars = 5, 39, 19
-		validators := testkit.Genesis(60, 1).Validators
-		var c census
-		for v := range books + liars + lostDisks { // A holder that has its disk is down, and sends no advert.
-			says := advert{oldest: height + 1}
-			if v < books {
-				says = advert{oldest: 1, book: height - 1}
-			}
-			c.count(&says, validators[v].Power, true, height)
-		}
-		var d doubt
-		for waited := unit.Time(0); waited <= 3600*unit.Second; waited += unit.Second {
-			if d.forgotten(height, c, validators, unit.Second+waited) {
-				return waited, true
-			}
-		}
-		return 0, false
-	}
-	if waited, givenUp := await(1); givenUp {
+	if waited, givenUp := awaitGivingUp(1); givenUp {
 		t.Errorf("with one disk lost, sound books are given up after %v", waited.Duration())
 	}
-	if waited, givenUp := await(2); !givenUp || waited < 20*unit.Second || waited > 22*unit.Second {
+	if waited, givenUp := awaitGivingUp(2); !givenUp || waited < 20*unit.Second || waited > 22*unit.Second {
 		t.Errorf("with both lost, the books are given up: %v, after %v", givenUp, waited.Duration())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/handover/handovertest"
@@ -202,4 +203,20 @@ func TestAChangeThatWasGivenUpIsNeverMade(t *testing.T) {
 	r, _ := founded(1).restored(t, 0, 95)
 	require.NoError(t, r.Applied(89, nil, founded(0), founded(0)))
 	require.ErrorContains(t, r.Applied(91, nil, founded(0), founded(0)), r.path)
+}
+
+func TestRetiredKeysCannotFoolANewNodeThatHearsThemFirst(t *testing.T) {
+	if knownbug.Open(t, 3932, "it follows the retired keys") {
+		return
+	}
+	honest, forged := founded(2), founded(0)
+	for i := range 4 {
+		forged.History = testkit.Reseated(forged.History, testkit.Replace(3-i, 4+i), unit.Height(1000*(i+1)))
+	}
+	r := honest.follow(t, 0)
+	_ = r.Learn(forged.follow(t, 5000).Answer(r.Question())) // To refuse this would be right.
+	_ = r.Learn(honest.follow(t, 200).Answer(r.Question()))
+	if slices.Equal(forged.SeatsAt(5000), r.Sitting(5000)) {
+		t.Error("it follows the retired keys, though it has since asked an honest peer")
+	}
 }

@@ -16,9 +16,9 @@ A promise is **back** if it holds again. It is **bounded** if an entry shows tha
 | W3 | Who counts as faulty (P39, P40) | Back in part | A newcomer with a true record no longer does. One with a lost record [still must](../testing/storm-excuses.md#what-cannot-be-given-back), and [bug 136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md) is open. One with no book is lagging, which the brief counts among the f |
 | W4 | 20 s of cancel-only blocks (P53) | Bounded | [P52 owes each halt its own](../testing/storm-excuses.md#what-cannot-be-given-back) |
 | W5 | Envelopes keep their order (N80) | Open | [Bug 253](../../bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) has two more attempts |
-| W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](../../bugs/fixed/matching/bug-116-crumbs-are-dropped.md) |
-| W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](../../bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md) |
-| W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](../../bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md) |
+| W6 | Best price first (P10) | Open | The bound for tiny orders is gone: [bug 116](../../bugs/open/bug-116-crumbs-are-dropped.md) |
+| W7 | A reset takes two thirds of the books (P30) | Open | The bound for f liars and two lost disks is gone: [bug 117](../../bugs/open/bug-117-liars-and-two-lost-disks.md) |
+| W8 | Trading resumes within 60 s (P42) | Open | Liars now put off a reset by 2 minutes and one download, and not by 22 and three. The bound is gone: [bug 130](../../bugs/open/bug-130-liars-put-off-a-reset.md) |
 | W9 | A quorum that runs is back (P41) | Back in part | [Bug 166](../../bugs/fixed/consensus/bug-166-recorded-precommit-kept-back.md) is fixed, by keeping the commit beside the record. The bound stays for a commit that nobody has. That file [is now synced](../../bugs/fixed/consensus/bug-1602-last-commit-not-kept.md) |
 | W10 | A laggard validates without stalling (P46) | Bounded | It needs f+2 with timely gossip: [bug 118](../../bugs/fixed/ordering/bug-118-laggards-are-waited-for.md), judged below. That fills stopped altogether was [bug 925](../../bugs/fixed/ordering/bug-925-laggards-stop-fills.md), which is fixed |
 | W11 | No cancel is refused for load (P50) | Open | The bound for old cancels is gone: [bug 135](../../bugs/fixed/ordering/bug-135-late-cancels.md) |

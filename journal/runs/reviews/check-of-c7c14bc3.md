@@ -78,11 +78,11 @@ An open bug breaks a promise whatever the runs say. A † marks this check's own
 | Promises | Of | Bugs |
 |---|---|---|
 | P51 | A received cancel goes before later takers | [67](../../bugs/open/bug-67-kept-cut.md), [131](../../bugs/fixed/ordering/bug-131-late-witness.md), [1673](../../bugs/fixed/ordering/bug-1673-holders-give-up.md), [1710](../../bugs/fixed/ordering/bug-1710-slices-in-blocks-that-read-nothing.md) |
-| P39, P40 | Blocks and fills go on | [127](../../bugs/open/bug-127-starved-hosts.md), [130](../../bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md), [136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md), [742](../../bugs/open/bug-742-liars-that-stop-voting.md), [933](../../bugs/fixed/ordering/bug-933-liars-lane-among-laggards.md), [936](../../bugs/fixed/ledger/bug-936-planning-stops-trading.md), [937](../../bugs/fixed/ordering/bug-937-one-incarnation-a-block.md), [1251](../../bugs/fixed/ordering/bug-1251-crash-as-a-cut-off-ends.md), and for P39 [1711](../../bugs/fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md) |
-| P42 | Trading resumes within 60 s | [130](../../bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md) |
+| P39, P40 | Blocks and fills go on | [127](../../bugs/open/bug-127-starved-hosts.md), [130](../../bugs/open/bug-130-liars-put-off-a-reset.md), [136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md), [742](../../bugs/open/bug-742-liars-that-stop-voting.md), [933](../../bugs/fixed/ordering/bug-933-liars-lane-among-laggards.md), [936](../../bugs/fixed/ledger/bug-936-planning-stops-trading.md), [937](../../bugs/fixed/ordering/bug-937-one-incarnation-a-block.md), [1251](../../bugs/fixed/ordering/bug-1251-crash-as-a-cut-off-ends.md), and for P39 [1711](../../bugs/fixed/consensus/bug-1711-a-lone-book-offers-a-cut.md) |
+| P42 | Trading resumes within 60 s | [130](../../bugs/open/bug-130-liars-put-off-a-reset.md) |
 | P2 | Nodes serve the same past | [916](../../bugs/fixed/recovery/bug-916-a-copys-past-on-commits-alone.md) |
-| P10 | Priority | [116](../../bugs/fixed/matching/bug-116-crumbs-are-dropped.md) |
-| P30, P92 | The book is kept | [117](../../bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md), [1012](../../bugs/fixed/recovery/bug-1012-last-copy-that-a-leaver-signed.md) |
+| P10 | Priority | [116](../../bugs/open/bug-116-crumbs-are-dropped.md) |
+| P30, P92 | The book is kept | [117](../../bugs/open/bug-117-liars-and-two-lost-disks.md), [1012](../../bugs/fixed/recovery/bug-1012-last-copy-that-a-leaver-signed.md) |
 | P49, P53 | Overload, and the end of cancel-only blocks | [127](../../bugs/open/bug-127-starved-hosts.md) |
 | P50 | No cancel is refused for load | [135](../../bugs/fixed/ordering/bug-135-late-cancels.md) |
 | P57 | A TWAP goes on | [940](../../bugs/fixed/matching/bug-940-slices-wait.md) |

@@ -156,7 +156,7 @@ summed over their runs. Such a row may count more than that one promise.
 | P7 | Within size and limit | Kept | 189,595 | `within_order` 223,143 |
 | P8 | No fill after a cancel | **Broken** by [bug 228](../../bugs/fixed/matching/bug-228-another-noop-voids-a-late-modification.md) | 189,599 | `no_dead_fill` 204,669 |
 | P9 | No fill after expiry | Kept | 189,595 | `expiry` 13,016 |
-| P10 | Price-time priority | **Broken** by [bug 116](../../bugs/fixed/matching/bug-116-crumbs-are-dropped.md), as `crumbs` shows | 94,283 | `priority` 430,018 |
+| P10 | Price-time priority | **Broken** by [bug 116](../../bugs/open/bug-116-crumbs-are-dropped.md), as `crumbs` shows | 94,283 | `priority` 430,018 |
 | P11 | No negative collateral | Kept | 181,283 | `solvent` 253,693 |
 | P12 | Balances follow from the chain | Kept | 187,272 | `balances` 29,611 |
 | P13 | Money adds up | Kept | 6,150 | `conserved` 245,390 |
@@ -176,7 +176,7 @@ summed over their runs. Such a row may count more than that one promise.
 | P27 | Nothing from before a reset | Kept | 3,644 | `once` 71,767 |
 | P28 | Every action has an outcome | Kept | 36,844 | `outcomes` 3,823,675 |
 | P29 | A resting order stays | Kept | 14,467 |  |
-| P30 | A reset needs over two thirds of the books lost | **Broken** by [bug 117](../../bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md) | 2 | `book_kept` 810 |
+| P30 | A reset needs over two thirds of the books lost | **Broken** by [bug 117](../../bugs/open/bug-117-liars-and-two-lost-disks.md) | 2 | `book_kept` 810 |
 | P31 | Fingerprints | Kept | 236,044 | `fingerprints` 27,176 |
 | P32 | The clients report truly | Kept. The command line only, and so the Go client | 7,541 |  |
 | P33 | An order is placed once | Kept | 250,099 | `once` 71,767 |
@@ -186,7 +186,7 @@ summed over their runs. Such a row may count more than that one promise.
 | P37 | A deposit is credited once | Kept | 3,615 |  |
 | P38 | A payment's fate can be learnt | Kept outside a devnet | 21,850 |  |
 | P39 | Blocks go on with f faulty | **Broken** by [bug 127](../../bugs/open/bug-127-starved-hosts.md) and [bug 129](../../bugs/fixed/ledger/bug-129-passes-over-all-accounts.md), as `floods` shows | 257 | `live` 13,583 |
-| P40 | Trading goes on with f faulty | **Broken** by [bug 127](../../bugs/open/bug-127-starved-hosts.md), [bug 130](../../bugs/fixed/recovery/bug-130-liars-put-off-a-reset.md) and [bug 136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md), as `floods` shows | 257 | `trading` 13,251 |
+| P40 | Trading goes on with f faulty | **Broken** by [bug 127](../../bugs/open/bug-127-starved-hosts.md), [bug 130](../../bugs/open/bug-130-liars-put-off-a-reset.md) and [bug 136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md), as `floods` shows | 257 | `trading` 13,251 |
 | P41 | A halt ends by itself | **Broken** by [bug 166](../../bugs/fixed/consensus/bug-166-recorded-precommit-kept-back.md) | 52 | `halts` 18 |
 | P42 | Trading resumes within 60 s | **Broken** by [bug 61](../../bugs/fixed/ordering/bug-61-stays-slow.md) | 231 | `recovers` 125 |
 | P43 | A validator comes back on any disk | **Broken** by [bug 136](../../bugs/fixed/consensus/bug-136-second-height-in-doubt.md) and [bug 166](../../bugs/fixed/consensus/bug-166-recorded-precommit-kept-back.md) | 794 | `recovers` 125 |
@@ -238,7 +238,7 @@ summed over their runs. Such a row may count more than that one promise.
 | P89 | Its queries of orders | Kept | 13,355 | `order_status` 237 |
 | P90 | It is not stale | Kept | 40,026 |  |
 | P91 | No allowance for an old answer | Kept | Those of P61 | `current` 32,929 |
-| P92 | A restart keeps the book | **Broken** by [bug 117](../../bugs/fixed/recovery/bug-117-liars-and-two-lost-disks.md) and [bug 246](../../bugs/fixed/recovery/bug-246-copy-of-the-book-needs-transactions.md) | 2 | `book_kept` 810 |
+| P92 | A restart keeps the book | **Broken** by [bug 117](../../bugs/open/bug-117-liars-and-two-lost-disks.md) and [bug 246](../../bugs/fixed/recovery/bug-246-copy-of-the-book-needs-transactions.md) | 2 | `book_kept` 810 |
 | P93 | The book outlives f liars and one lost disk | Kept, but with only half of f lying | Only `disks-and-liars` |  |
 | P94 | A switch outlives a reset | Kept | Those of P59, and the case `dead-man` |  |
 | P95 | Receipts outlive pruning | Kept | Those of P36, in the runs that pruned |  |

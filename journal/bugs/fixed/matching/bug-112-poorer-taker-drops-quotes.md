@@ -32,4 +32,4 @@ A trader who is at least as rich as its victim can still drop that victim's crum
 
 ## Attempts to break the fix
 
-The code was read for a way to look richer than a maker without having the money, and none was found. A placement can [no longer](bug-116-crumbs-are-dropped.md#fix) use its own orders to reach the point at which it drops crumbs.
+The code was read for a way to look richer than a maker without having the money, and none was found. A placement can [no longer](../../open/bug-116-crumbs-are-dropped.md#fix) use its own orders to reach the point at which it drops crumbs.

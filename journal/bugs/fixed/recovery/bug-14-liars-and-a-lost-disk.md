@@ -41,7 +41,7 @@ brief counts a lag as a fault, and even then the laggard need only fetch the bat
 commit the block, and only W has its batches. Now let 19 of W be liars that have so far behaved in the same way, and let D be honest and slow. No member of W or L has received anything different, so
 the block commits again. The liars then withhold the batches, and the two honest members of W lose their disks. No honest validator has a copy.
 To survive k disks, f+1+k must hold the batches before the commit, and each further one would be a laggard for whom the block waits.
-That takes it that L is sent nothing of the batches with the block; [bug 117](bug-117-liars-and-two-lost-disks.md#a-second-reading) says what coded shares could and could not change.
+That takes it that L is sent nothing of the batches with the block; [bug 117](../../open/bug-117-liars-and-two-lost-disks.md#a-second-reading) says what coded shares could and could not change.
 
 **No order can trade while only f+1 of those who vote can get it at all,** as with f down and a third wholly cut off from gossip among 4, 7 or 10. Those f+1 may be f liars and one honest validator,
 whose disk would then hold the only copy. Blocks go on, but read nothing.

@@ -9,7 +9,7 @@ It took 6 minutes if the liars dripped junk, and 10 minutes if they offered ledg
 
 ## Cause
 
-Those who offer a ledger that fewer than a third vouch for were tried [in turn](bug-48-only-survivor.md), as donors of copies were before [bug 130](bug-130-liars-put-off-a-reset.md).
+Those who offer a ledger that fewer than a third vouch for were tried [in turn](bug-48-only-survivor.md), as donors of copies were before [bug 130](../../open/bug-130-liars-put-off-a-reset.md).
 
 The same test found a second case, in every download of a ledger or a book. If it had fewer chunks than donors, a late chunk went to one untried donor after another, each for up to 5 s.
 

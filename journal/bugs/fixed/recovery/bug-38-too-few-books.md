@@ -44,7 +44,7 @@ A hash in the header that resists forgery would need no anchor. It was set aside
 - Outside a devnet, a validator's `keep_blocks` is at least 16,384, since a copy is checked against the blocks since its anchor. [Bug 111](../storage/bug-111-history-outlasts-blocks.md) has since raised that.
 - Liars can still delay a reset: by 2 or 10 minutes in all, and by two tries each. A try lasts 5 s, and as long as a true copy would take at 1 MB/s. By arithmetic, 19 liars get about 4 minutes
   with a small book, and at the design peak over a day, if they spend 100 GB of true data on each validator. Some delay cannot be avoided: until its last byte, a liar's copy is the same as that of an honest holder
-  on a slow link, and to give up on that one loses every order. Fetching from all at once has since shortened it ([bug 130](bug-130-liars-put-off-a-reset.md)). All of this needs every honest book to be lost, or all but f.
+  on a slow link, and to give up on that one loses every order. Fetching from all at once has since shortened it ([bug 130](../../open/bug-130-liars-put-off-a-reset.md)). All of this needs every honest book to be lost, or all but f.
 - An anchor is dropped once three in a row have not been signed, to bound the disk. That takes more than f faults for 768 blocks, while trading goes on and fewer than f+1 ask for a book.
 
 ## Tests
@@ -78,4 +78,4 @@ with `keep_blocks` at 64. `TestAHolderDoesNotWaitForBlocksThatItHasPruned` faile
 The inheriting of an anchor was read for a late signature or a liar's copy that puts a useless anchor in its place. None was found, and no new test was run.
 
 Liars' hold on a needed reset was measured in virtual time. With a true anchor's certificate and junk for its book, one liar put the reset off by 1 minute for a book of 32 MiB, and by 4 for one of 128.
-By arithmetic, 19 can do so for 27 hours with the largest copy at the design peak. That is [bug 130](bug-130-liars-put-off-a-reset.md).
+By arithmetic, 19 can do so for 27 hours with the largest copy at the design peak. That is [bug 130](../../open/bug-130-liars-put-off-a-reset.md).

@@ -31,7 +31,7 @@ And if they are in one file, it can read the book at any earlier time, so all ba
 That leaves one gap, on a second reading. The newest batches could be written into the engine's database with each block, and deleted after 1,024 blocks. A copy in any order would then have them, though not one whose folders are further apart.
 It would put about 12 MB/s at the peak, by the arithmetic above, through the synced write that commits a block, and through that database's compactions. It was not built: a stop, a snapshot or a sorted copy already keeps the book.
 
-**Nor can the book go on without them.** To go back to its height would revert fills. Keeping the orders of the accounts that those blocks did not touch was [tried, and failed](bug-117-liars-and-two-lost-disks.md#dropping-only-the-accounts-that-were-touched).
+**Nor can the book go on without them.** To go back to its height would revert fills. Keeping the orders of the accounts that those blocks did not touch was [tried, and failed](../../open/bug-117-liars-and-two-lost-disks.md#dropping-only-the-accounts-that-were-touched).
 
 **The tests.** `TestACopyWhoseBookIsOlderThanItsBlocksKeepsEveryOrder`, `TestAnOlderLogTakesTheCutsAfterItsCheckpointFromItsTwin`, `TestTheLastBookIsRebuiltFromItsOwnAnchor` and `TestTheLastBookIsRebuiltThoughItsAnchorIsNewerThanItsLedger`.
 The expected failure is `TestACopyWhoseBookIsOlderThanItsLedgerKeepsSomeOrders`, in which no file has the last block's batches.

@@ -1,6 +1,6 @@
 # Bug 117: f liars and two lost disks reset the book
 
-**Status: a stated limit.** [A review](../../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
+**Status: open.** [A review](../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -11,14 +11,14 @@ After 20 s the other 39 of 60 give up their books, and every resting order is dr
 
 ## Cause
 
-It is what the fix of [bug 14](bug-14-liars-and-a-lost-disk.md) leaves. A commit proves two honest copies of a block's batches, and no book can go on without them.
+It is what the fix of [bug 14](../fixed/recovery/bug-14-liars-and-a-lost-disk.md) leaves. A commit proves two honest copies of a block's batches, and no book can go on without them.
 
 ## What was tried
 
-That fix raised the copies from one to two, and made books wait for as long as a holder is silent. [Its entry shows](bug-14-liars-and-a-lost-disk.md#what-is-impossible) that no rule gives three
+That fix raised the copies from one to two, and made books wait for as long as a holder is silent. [Its entry shows](../fixed/recovery/bug-14-liars-and-a-lost-disk.md#what-is-impossible) that no rule gives three
 among 60, if blocks must commit without delay while 19 are down and 20 lag. It also shows that no part of the book can be kept once the batches are gone.
 
-So a third copy would make [bug 118](../ordering/bug-118-laggards-are-waited-for.md) reach 60 validators. And books that never gave up would stop trading for good. Neither was built.
+So a third copy would make [bug 118](../fixed/ordering/bug-118-laggards-are-waited-for.md) reach 60 validators. And books that never gave up would stop trading for good. Neither was built.
 
 ## A second reading
 
@@ -63,4 +63,6 @@ It fails in three ways, of which only the first can be mended.
 
 So it was not built into the node. It would be sound only with the filter, a new kind of header and new clients.
 
-**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+**Closed as a limit.** The proof [was checked again](../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+
+**Opened once more.** A review of the proofs found that this one does not cover the whole bug. Some number of lost disks must lose the book, but that two suffice holds only for whole copies. Coded shares, or holders that push a block at once, were not tried. Nothing new was tried. `TestBooksAreNotGivenUpForLiarsAndTwoLostDisks` is the expected failure.

@@ -1,6 +1,6 @@
 # Bug 130: liars put off a needed reset one after another, each for as long as a copy takes
 
-**Status: a stated limit.** [The second fix](#the-second-fix) leaves 2 minutes and one download. [A review](../../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
+**Status: open.** [The second fix](#the-second-fix) leaves 2 minutes and one download. [A review](../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -11,7 +11,7 @@ from consenting for 6 minutes. By arithmetic it was 27 hours with the largest co
 
 ## Cause
 
-Donors were tried one after another, twice each, and [a reset waits for a download](bug-38-too-few-books.md) that keeps up 1 MB/s.
+Donors were tried one after another, twice each, and [a reset waits for a download](../fixed/recovery/bug-38-too-few-books.md) that keeps up 1 MB/s.
 
 ## Fix
 
@@ -29,7 +29,7 @@ For the same reason a copy that can be checked piece by piece was not built: it 
 
 No format or message has changed. None of this was measured at the design peak, or with more than four real validators.
 
-- A copy is matched only once all of it has come, and is written to disk once more. With 19 liars that is up to 27 GB by arithmetic, or 60 GB with the oldest anchor ([peer-bounds.md](../../../../docs/internals/attacks.md#lies-that-cost-memory)).
+- A copy is matched only once all of it has come, and is written to disk once more. With 19 liars that is up to 27 GB by arithmetic, or 60 GB with the oldest anchor ([peer-bounds.md](../../../docs/internals/attacks.md#lies-that-cost-memory)).
 - After a failed try, every holder serves every asker, and an asker shares its link among all donors. So some holder needs 40 MB/s, as a lone one always did, and an asker 20 MB/s. The guide asks for 1 Gbit/s.
 - An honest holder that first offers after those 10 minutes is still tried, but a reset that is due does not wait for it. With no liars the reset would have come long before, unless another holder's copy was failing all that while.
 
@@ -65,4 +65,6 @@ Liars can add the time to read their false copies, and one more download at an a
 
 **Tests.** `TestLiarsPutOffAResetByOnlyTheTimeForOffersAndOneDownload` fails without it. `TestALateDownloadOutlastsAStallOrARestartOfItsDonor` holds what the second download was for. The expected failure stays.
 
-**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+**Closed as a limit.** The proof [was checked again](../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+
+**Opened once more.** A review of the proofs found that this one does not cover the whole bug. Only the wait for one download is proved. The 25 s for offers and the 2 s for each block are choices. In the test, one liar with a snapshot of 24 chunks puts the reset off for 37 s. Nothing new was tried. `TestALiarWithATrueSnapshotDoesNotPutOffAReset` is the expected failure.

@@ -1,6 +1,6 @@
 # Bug 116: a richer taker drops tiny orders instead of filling them
 
-**Status: a stated limit.** [A review](../../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
+**Status: open.** [A review](../../decisions/operations/stated-limits.md) upheld the argument, and for a time it stood as a limit.
 
 ## How it showed
 
@@ -11,7 +11,7 @@ and trades with a worse bid behind them. P10 says that a taker meets resting ord
 
 ## Cause
 
-It is the cost of the fix of [bug 63](bug-63-stop-kept-from-the-book.md). A block has room for only so many fills, so a taker that has used half its room drops [crumbs](../../../../docs/trading/overload.md#full-blocks).
+It is the cost of the fix of [bug 63](../fixed/matching/bug-63-stop-kept-from-the-book.md). A block has room for only so many fills, so a taker that has used half its room drops [crumbs](../../../docs/trading/overload.md#full-blocks).
 
 A placement's room was at most its 2,048 steps, so it did that after 1,024 fills even in a block with room for ten times as many.
 
@@ -38,7 +38,7 @@ To keep the present price, a small order would need $250 behind it. Every order 
 
 A taker could also keep its turn and go on in later blocks, ahead of every newer order. That was not built. It would keep to P10, but the quote's maker could cancel first, so $5 for each order would still keep a taker from a quote.
 
-To pass over crumbs and leave them on the book breaks P10 too, and was [set aside](bug-63-stop-kept-from-the-book.md#fix).
+To pass over crumbs and leave them on the book breaks P10 too, and was [set aside](../fixed/matching/bug-63-stop-kept-from-the-book.md#fix).
 
 ## An attempt to fill them all
 
@@ -79,4 +79,6 @@ The code was read for a fill ahead of a crumb that stays, and for work that no b
 
 **Opened again.** A stated limit is no fix. `TestTinyOrdersAreMetBeforeAWorsePrice` shows the bug as an expected failure, beside the test of its bound.
 
-**Closed as a limit.** The proof [was checked again](../../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+**Closed as a limit.** The proof [was checked again](../../impossible.md), and stands. The guarantees state the bound. The expected failure is gone, and the test of the bound stays.
+
+**Opened once more.** A review of the proofs found that this one does not cover the whole bug. It assumes that any $5 order may rest, and that a taker ends in its block. Both are choices of this design. Nothing new was tried. `TestTinyOrdersAreMetBeforeAWorsePrice` is the expected failure.
