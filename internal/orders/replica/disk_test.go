@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/store/savedbook"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -34,6 +35,8 @@ type history struct {
 	matcher *match.Matcher
 	states  []*ledger.State // by height
 	results []*ledger.Result
+	// blockTakes stands for the work of a large block, since a match takes no simulated time.
+	blockTakes time.Duration
 
 	mu    sync.Mutex
 	spans map[uint64]gossip.Span // by the number of the cut's tip
@@ -67,6 +70,7 @@ func (h *history) addEmpty() {
 }
 
 func (h *history) Read(_ context.Context, _, to block.Cut, _ unit.Validator) (gossip.Span, error) {
+	time.Sleep(h.blockTakes)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.spans[to[0].Number], nil
@@ -583,5 +587,32 @@ func TestAWitnessIsNotGivenAMatchThatWasNotSealed(t *testing.T) {
 		close(v.cutsSync)
 		synctest.Wait()
 		v.requireBook()
+	})
+}
+
+// The validator was away for 80 s, at four blocks a second. Its cost for a block is about that of the design peak.
+func TestABookThatWasAwayAtThePeakIsBackInSixteenSeconds(t *testing.T) {
+	if knownbug.Open(t, 3944, "blocks behind after 16 s") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const blocksPerSecond = 4
+		h := newHistory()
+		h.blockTakes = 80 * time.Millisecond
+		v := newValidator(t, h, 0)
+		v.stop()
+		for range 80 * blocksPerSecond {
+			h.addOrder(101_000)
+		}
+		v.restart(0)
+		for range 16 * blocksPerSecond {
+			v.trade(1)
+			time.Sleep(time.Second / blocksPerSecond)
+		}
+		at := v.Position.Load()
+		require.True(t, at.HasBook && at.Height > 0, "it follows no block")
+		if behind := v.height() - at.Height; behind > 1 {
+			t.Errorf("its book is %d blocks behind after 16 s", behind)
+		}
 	})
 }
