@@ -614,5 +614,7 @@ func TestABookThatWasAwayAtThePeakIsBackInSixteenSeconds(t *testing.T) {
 		if behind := v.height() - at.Height; behind > 1 {
 			t.Errorf("its book is %d blocks behind after 16 s", behind)
 		}
+		v.stop()
+		time.Sleep(time.Second) // for the read that it had begun
 	})
 }
