@@ -55,10 +55,9 @@ type Heard struct {
 	// Complaints are its own words on what it has refused, such as a symbol that it does not list.
 	Complaints []string
 
-	inUSDT bool
-	// mustMove is false only for the operator's own service, which may publish a fixed price, as for a test network.
-	mustMove bool
-	quotes map[string]quote // by Halyard's name for the coin
+	inUSDT   bool
+	mustMove bool             // false only for the operator's own service, which may publish a fixed price, as for a test network
+	quotes   map[string]quote // by Halyard's name for the coin
 }
 
 // A Survey is what the sources say at one moment, and what follows from that.
