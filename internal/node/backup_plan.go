@@ -73,7 +73,8 @@ func (c *Config) plan(ctx context.Context, brought unpacked, scope Scope, readsP
 		}
 	}
 	// Even a book that fails its check has the batches without which no older one can follow the backup's blocks.
-	isOwnBookOfNoUse := p.Own.Height < p.LedgerHeight || p.Relation == timeline.Forked
+	// A validator that sets its blocks aside goes back to the backup's ledger, and its book may not reach that far back.
+	isOwnBookOfNoUse := p.Own.Height < p.LedgerHeight || p.Relation == timeline.Forked || p.SetsBlocksAside && !c.Settings.IsObserver()
 	p.TakesBook = isOwnBookOfNoUse && brought.folder.Has(bookDir)
 	return p, nil
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,7 +22,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/node/datadir"
 	"github.com/halyard-exchange/halyard/internal/store/backup"
+	"github.com/halyard-exchange/halyard/internal/store/history"
 	"github.com/halyard-exchange/halyard/internal/store/manifest"
+	"github.com/halyard-exchange/halyard/internal/store/volume"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/sim/simtest"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -341,5 +344,75 @@ func TestRemovingACopyFreesItsRoomOnALinkedStore(t *testing.T) {
 		require.NoError(t, os.RemoveAll(string(data.Copies()[0])))
 		time.Sleep(10 * time.Second)
 		require.Empty(t, asides())
+	})
+}
+
+// Bug 4233. The validator's own book is far ahead of the ledger from which it goes on.
+func TestARestoreThatSetsAValidatorsBlocksAsideTakesTheBackupsBook(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		observer := n.observerOf(0)
+		n.start(0)
+		observed, stopObserver := launch(t, observer)
+		n.ready(0)
+		placed := n.do(0, "ana", comebackQuote(), "resting").Height
+		await(t, "the observer's book", observed.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.BookHeight > placed })
+		file, orders := takeBackup(t, observer), n.openOrders(0)
+		stopObserver()
+		for range 10 { // The book keeps the batches of some hundreds.
+			n.pass(0, 100)
+		}
+		n.stop(0)
+
+		cfg := n.configs[0]
+		manifests, err := filepath.Glob(cfg.data().Path(archiveDir, "ledger", "MANIFEST-*"))
+		require.NoError(t, err)
+		for _, name := range manifests {
+			require.NoError(t, os.Remove(name))
+		}
+		r := restoreBackup(t, cfg, file)
+		require.True(t, r.SetsBlocksAside)
+		for _, aside := range cfg.data().Copies() {
+			if aside.Has(engineDir) { // The operator gives its later blocks up.
+				require.NoError(t, os.RemoveAll(string(aside)))
+			}
+		}
+		n.start(0)
+		n.restartChain(0)
+		n.requireOrders(orders, 0)
+	})
+}
+
+// Bug 4234. Such a volume would stop the restored node when it was due to move to a cold store.
+func TestTheCheckFindsDamageInBytesOfAVolumeToWhichNothingRefers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newComebackOf(t, 1)
+		n.start(0)
+		n.ready(0)
+		n.fill(0)
+		n.stop(0)
+		for _, folder := range []string{archiveDir + "/volumes/blocks", archiveDir + "/volumes/endings", historyDir + history.VolumesSuffix} {
+			copied := n.backUp(0)
+			dir := filepath.Join(copied, folder)
+			before, _ := filepath.Glob(dir + "/*.vol") // The pattern is sound.
+			volumes, err := volume.Open(dir, volume.Options{})
+			require.NoError(t, err)
+			_, err = volumes.Append([]byte("key"), 1, bytes.Repeat([]byte("value"), 100))
+			require.NoError(t, errors.Join(err, volumes.Close()))
+			damage := func() error {
+				p, err := CheckRestore(t.Context(), n.configs[0], copied, Whole)
+				require.NoError(t, err)
+				return p.Damage()
+			}
+			require.NoError(t, damage(), folder)
+
+			after, _ := filepath.Glob(dir + "/*.vol")
+			added := slices.DeleteFunc(after, func(name string) bool { return slices.Contains(before, name) })[0]
+			contents, err := os.ReadFile(added)
+			require.NoError(t, err)
+			contents[len(contents)/3] ^= 1
+			require.NoError(t, os.WriteFile(added, contents, 0o600))
+			require.ErrorIs(t, damage(), volume.ErrDamaged, folder)
+		}
 	})
 }

@@ -83,17 +83,21 @@ func (n *node) watchForGivenUpSignatures(ctx context.Context, consensus *engine.
 		if consensus.Engine().Progress().SignedAt == 0 {
 			continue
 		}
-		r := n.report()
-		record, err := signrecord.Read(n.RecordPath(), n.Genesis.ChainID)
-		if err != nil || !r.HasSignedGivenUpBlocks() {
-			continue
-		}
-		isOfThisTimeline := func(vote *cmtproto.Vote) bool { return unit.TimeOf(vote.Timestamp) >= r.Ledger.Timelines.Last().Began }
-		if votes := record.Record().Votes(); len(votes) > 0 && !slices.ContainsFunc(votes, isOfThisTimeline) {
+		if r := n.report(); r.IsAboveARestartedQuorum() && r.Ledger.SignedBeforeTimeline {
 			return errSignedGivenUp
 		}
 	}
 	return nil
+}
+
+// hasSignedOnlyBefore reports whether the record has votes, and all are dated before a time.
+func (n *node) hasSignedOnlyBefore(began unit.Time) bool {
+	record, err := signrecord.Read(n.RecordPath(), n.Genesis.ChainID)
+	if err != nil {
+		return false
+	}
+	votes := record.Record().Votes()
+	return len(votes) > 0 && !slices.ContainsFunc(votes, func(vote *cmtproto.Vote) bool { return unit.TimeOf(vote.Timestamp) >= began })
 }
 
 // RecordPath is the file that holds what the validator has signed.

@@ -58,6 +58,24 @@ func TestAGoAheadDoesNotPassToAnOlderBackup(t *testing.T) {
 	})
 }
 
+// Bug 4236. The chain waits for the validator that returns, so no quorum shows that its blocks were given up.
+func TestInAHaltAValidatorThatSignedGivenUpBlocksIsToldToForgetThemAlone(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := newSimulatedComeback(t)
+		n.rollBackWithout3(100)
+		n.pass(0, 5)
+		n.stop(2)
+		n.start(3)
+		time.Sleep(30 * time.Second)
+		r, found, err := n.configs[3].Operator().Survey(t.Context())
+		require.NoError(t, err)
+		require.NotZero(t, r.Ledger.SignedAt, "it has dropped its record on the word of its own clock")
+		advice := restart.Advise("/h", &r, found)
+		require.Contains(t, advice, "Stop this validator alone")
+		require.NotContains(t, advice, "all operators")
+	})
+}
+
 // Bug 3903. The peer that has the blocks is a few seconds slower to start.
 func TestNoGoAheadIsAdvisedOrTakenBeforeThePeersCanHaveAnswered(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

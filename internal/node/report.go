@@ -83,6 +83,9 @@ func (n *node) report() health.Report {
 	}
 	view, state := n.census.View(time.Now()), n.voter.Head.Load().State
 	n.tally(&r.Network, view)
+	if l := &r.Ledger; l.SignedAt > 0 && l.Timelines.Count > 0 {
+		l.SignedBeforeTimeline = n.hasSignedOnlyBefore(l.Timelines.Last().Began)
+	}
 	r.Storage = n.describeStorage()
 	if n.forecast != nil {
 		r.Storage.DaysLeft, _ = n.forecast.DaysLeft()

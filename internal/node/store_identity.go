@@ -95,6 +95,7 @@ func (c *Config) rememberStore(id coldstore.ID) error {
 }
 
 // checkStoreIsRemembered fails unless the store is the one that this node has had, or it has had none.
+// The ID is empty if the keys are from a backup that lacked it.
 func (n *node) checkStoreIsRemembered(ctx context.Context) error {
 	id, err := os.ReadFile(n.rememberedStore())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -102,7 +103,13 @@ func (n *node) checkStoreIsRemembered(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return n.coldStore.Gives(ctx, coldstore.ID(id))
+	if len(id) > 0 {
+		return n.coldStore.Gives(ctx, coldstore.ID(id))
+	}
+	if !archive.GivesMark(ctx, n.coldStore) {
+		return errors.New("the keys were restored without its ID, and it gives no validator's mark, so it may not be mounted")
+	}
+	return nil
 }
 
 // adoptFirstStore looks at the store before and after it leaves the ID there, since a mount can go at any time.

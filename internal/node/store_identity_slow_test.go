@@ -46,21 +46,31 @@ func runBesideABareMountPoint(t *testing.T, cfg Config) (away string, stop func(
 
 // Bug 3907.
 func TestANodeThatHasLostItsDataAdoptsNoBareMountPoint(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		n := newSimulatedComeback(t)
-		n.configs[3].Record = filepath.Join(t.TempDir(), signrecord.FileName)
-		require.NoError(t, signrecord.Create(n.configs[3].Record))
-		store := t.TempDir()
-		n.configs[3].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
-		n.start(everyValidator...)
-		awaitMoreStored(t, n.configs[3])
-		n.stop(3)
-		n.wipe(3)
+	simtest.Run(t, func(t *testing.T) { loseDataBesideABareMountPoint(t, true) })
+}
 
-		away, _ := runBesideABareMountPoint(t, n.configs[3])
-		require.NoError(t, errors.Join(os.Remove(store), os.Rename(away, store)))
-		awaitMoreStored(t, n.configs[3])
-	})
+// Bug 4232.
+func TestANodeWhoseKeysLackTheStoresIDAdoptsNoBareMountPoint(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { loseDataBesideABareMountPoint(t, false) })
+}
+
+func loseDataBesideABareMountPoint(t *testing.T, knowsID bool) {
+	n := newSimulatedComeback(t)
+	n.configs[3].Record = filepath.Join(t.TempDir(), signrecord.FileName)
+	require.NoError(t, signrecord.Create(n.configs[3].Record))
+	store := t.TempDir()
+	n.configs[3].Settings.Store = config.Store{Location: store, LocalBlocks: 64}
+	n.start(everyValidator...)
+	awaitMoreStored(t, n.configs[3])
+	n.stop(3)
+	n.wipe(3)
+	if !knowsID { // A restore of the keys leaves this.
+		require.NoError(t, os.WriteFile(n.configs[3].rememberedStore(), nil, 0o600))
+	}
+
+	away, _ := runBesideABareMountPoint(t, n.configs[3])
+	require.NoError(t, errors.Join(os.Remove(store), os.Rename(away, store)))
+	awaitMoreStored(t, n.configs[3])
 }
 
 func awaitMoreStored(t *testing.T, cfg Config) {

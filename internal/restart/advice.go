@@ -60,7 +60,7 @@ func Advise(home string, r *health.Report, found []Finding) string {
 	case l.Voting:
 		line("Next:", "nothing: it votes")
 	case r.HasSignedGivenUpBlocks():
-		line("Next:", "the chain goes on without the blocks that it signed. Stop this validator alone, and run this before it starts again:\n\n  %s --forget", command)
+		line("Next:", "a restart has given up the blocks that it signed. Stop this validator alone, and run this before it starts again:\n\n  %s --forget", command)
 	case l.SignedAt > 0 || l.Proven > l.Height:
 		line("Next:", "blocks up to %d were decided, and it waits for a peer that has them. If none has, restore a backup.", max(l.Proven, max(l.SignedAt, 1)-1))
 		line("", "To give them up, all operators stop their validators, and each then runs:\n\n  %s --forget", command)

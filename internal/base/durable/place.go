@@ -84,6 +84,9 @@ func (p Place) MoveTo(name string) error {
 	if err := MkdirAll(unsettled, 0o700); err != nil {
 		return err
 	}
+	if err := ShareOwner(filepath.Dir(p.Path), unsettled); err != nil { // If root is killed, that owner must be able to settle it.
+		return err
+	}
 	if err := moveContents(p.Path, unsettled); err != nil {
 		return err
 	}
@@ -92,6 +95,16 @@ func (p Place) MoveTo(name string) error {
 		return err
 	}
 	return Rename(unsettled, aside)
+}
+
+// ShareOwner gives a folder that root has made to the owner of another, who could otherwise not enter it.
+func ShareOwner(of, made string) error {
+	info, err := os.Stat(of)
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return os.Lchown(made, int(owner.Uid), int(owner.Gid))
 }
 
 // Prepare makes an empty folder of that name on p's disk, for ReplaceWith.
@@ -155,6 +168,9 @@ func (p Place) Settle() error {
 	unsettled := filepath.Join(p.Path, unsettledDir)
 	if _, err := os.Stat(unsettled); err != nil || p.FS != vfs.Default {
 		return nil
+	}
+	if os.Remove(unsettled) == nil { // It was empty, and so may still have been root's, and unreadable.
+		return SyncDir(p.Path)
 	}
 	if err := moveContents(unsettled, p.Path); err != nil {
 		return err

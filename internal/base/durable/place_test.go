@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,4 +50,23 @@ func TestContentsComeInFromAnotherDisk(t *testing.T) {
 	require.NoError(t, errors.Join(os.Mkdir(other, 0o700), os.WriteFile(other+"/c", nil, 0o600), p.ReplaceWith(other)))
 	requireContents(t, p.Path, "c")
 	require.NoDirExists(t, other)
+}
+
+// Bug 4235. Root's move ends midway, either before it has given its folder away or after.
+func TestAMoveThatRootLeftUnfinishedLocksNobodyOut(t *testing.T) {
+	p := linkedPlace(t)
+	unsettled := filepath.Join(p.Path, unsettledDir)
+	require.NoError(t, os.Mkdir(unsettled, 0))
+	require.NoError(t, p.Settle())
+	requireContents(t, p.Path, "a", "b")
+
+	if os.Geteuid() == 0 { // Nobody else can give files away.
+		const user = 12345
+		require.NoError(t, os.Chown(filepath.Dir(p.Path), user, user))
+		require.Error(t, p.MoveTo(filepath.Join(t.TempDir(), "absent", "old")))
+		requireContents(t, unsettled, "a", "b")
+		info, err := os.Stat(unsettled)
+		require.NoError(t, err)
+		require.EqualValues(t, user, info.Sys().(*syscall.Stat_t).Uid)
+	}
 }

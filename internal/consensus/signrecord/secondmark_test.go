@@ -8,6 +8,8 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
+
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // twoDevices is a record that has a second mark.
@@ -164,4 +166,18 @@ func TestNothingIsSignedUntilAMarkThatIsLeftHasBeenRetired(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(d.path), SecondMarkNote)))
 	require.NoError(t, twoDevices{t, d.path, ""}.open().Loss)
+}
+
+// Bug 4231. A home from before the setting has no note, so nothing empties the mark while that home signs.
+func TestASecondMarkVouchesForNoSnapshotAfterAnOlderHomeHasSigned(t *testing.T) {
+	if knownbug.Open(t, 4231, "the old record is trusted") {
+		return
+	}
+	d := newTwoDevices(t)
+	require.NoError(t, signRound(d.open(), 0))
+	restore := snapshot(t, d.path)
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(d.path), SecondMarkNote)))
+	require.NoError(t, signRound(twoDevices{t, d.path, ""}.open(), 1))
+	restore()
+	require.Error(t, d.afterReboot().Loss, "the old record is trusted")
 }

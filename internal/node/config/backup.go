@@ -141,6 +141,9 @@ func (r *KeysRestore) Install() (err error) {
 	if err := errors.Join(os.RemoveAll(record), durable.SyncDir(r.dir)); err != nil {
 		return err
 	}
+	if err := r.noteUnknownStore(); err != nil {
+		return err
+	}
 	for _, name := range r.names {
 		to := filepath.Join(r.dir, name)
 		if err := durable.MkdirAll(filepath.Dir(to), 0o700); err != nil {
@@ -151,6 +154,16 @@ func (r *KeysRestore) Install() (err error) {
 		}
 	}
 	return nil
+}
+
+// noteUnknownStore leaves an empty ID if the config names a cold store. The node may have adopted that since the backup.
+// An ID that the backup has then takes its place.
+func (r *KeysRestore) noteUnknownStore() error {
+	path := filepath.Join(r.dir, StoreIDFile)
+	if _, err := os.Lstat(path); err == nil || r.Home.Config.Store.Location == "" {
+		return nil
+	}
+	return durable.WriteFile(path, nil, 0o644)
 }
 
 // Close deletes what is left of the unpacked backup, which may be keys.

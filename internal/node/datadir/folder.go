@@ -164,7 +164,7 @@ func (d Folder) finishMove(m *manifest.Manifest) error {
 		to := Folder(d.Path(move.To))
 		err := durable.MkdirAll(string(to), 0o700)
 		if err == nil {
-			err = d.shareOwnerWith(to)
+			err = durable.ShareOwner(string(d), string(to))
 		}
 		if err == nil && !to.Has(store) {
 			err = d.Place(store).MoveTo(to.Path(store))
@@ -189,16 +189,6 @@ func (d Folder) finishMove(m *manifest.Manifest) error {
 	}
 	m.Move = nil
 	return d.write(m)
-}
-
-// shareOwnerWith keeps a command that root runs from making a folder which the node cannot enter, even if it is then killed.
-func (d Folder) shareOwnerWith(made Folder) error {
-	info, err := os.Stat(string(d))
-	if err != nil || os.Geteuid() != 0 {
-		return err
-	}
-	owner := info.Sys().(*syscall.Stat_t)
-	return os.Lchown(string(made), int(owner.Uid), int(owner.Gid))
 }
 
 // NewName is a free one for a copy. Nothing depends on it: it is for the operator.

@@ -90,6 +90,8 @@ type Ledger struct {
 	Timelines timeline.List `json:"timelines,omitzero"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
 	SignedAt      unit.Height `json:"signed_at,omitempty"`
+	// SignedBeforeTimeline says that the votes at that height are all dated before its timeline began.
+	SignedBeforeTimeline bool `json:"signed_before_timeline,omitempty"`
 	SignerRefuses bool        `json:"signer_refuses"`
 	// AwaitsPast says that it does not vote before it has fetched the past, since the chain goes on without it.
 	AwaitsPast bool `json:"awaits_past,omitempty"`
@@ -218,8 +220,13 @@ func (r *Report) describeSparing() string {
 }
 
 // HasSignedGivenUpBlocks reports whether the validator waits for heights that a restarted chain has yet to reach.
-// A quorum votes without it, and has decided no more than it has.
+// Either its peers show that, or the dates of its votes do, which is all that there is in a halt.
 func (r *Report) HasSignedGivenUpBlocks() bool {
+	return r.IsAboveARestartedQuorum() || r.Ledger.SignedBeforeTimeline && r.Ledger.Proven <= r.Ledger.Height+1
+}
+
+// IsAboveARestartedQuorum reports whether a quorum votes without the validator, after a restart, and has decided less than it signed.
+func (r *Report) IsAboveARestartedQuorum() bool {
 	l, n := r.Ledger, r.Network
 	isLevel := l.Proven <= l.Height+1
 	return l.Timelines.Count > 0 && l.SignedAt > l.Height+3 && isLevel && n.VotingPower >= n.QuorumPower

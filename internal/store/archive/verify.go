@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,6 +53,13 @@ func (a *Archive) Verify(ctx context.Context, disk vfs.FS, dir, chainID string) 
 	}
 	if v.first != nil {
 		return fmt.Errorf("of blocks %d to %d, some or all: %w", v.low, v.high, v.first)
+	}
+	for _, c := range slices.Concat(a.ledgerStore.classes, a.bookStore.classes) {
+		if c.lasts { // Only these are ever read whole, when they move.
+			if err := c.volumes.Verify(ctx); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -22,13 +22,16 @@ func (x *Index) Checkpoint(keep kv.Keep) error {
 	return x.db.Checkpoint(keep)
 }
 
-// VerifyCopy reads all of the index in dir, and each of its bundles that is not in a cold store. It changes no file.
+// VerifyCopy reads all of the index in dir, and each of its volumes that is not in a cold store. It changes no file.
 func VerifyCopy(ctx context.Context, disk vfs.FS, dir string) error {
 	volumes, err := volume.Open(dir+VolumesSuffix, volume.Options{FS: disk})
 	if err != nil {
 		return err
 	}
 	defer volumes.Close()
+	if err := volumes.Verify(ctx); err != nil {
+		return err
+	}
 	return kv.Verify(disk, dir, func(key, value []byte) error {
 		if kindAt := len(lasting.appendEpoch(nil, 0)); key[0] == lasting.space && len(key) > kindAt {
 			if _, reference, isStub := readStub(kind(key[kindAt]), value); isStub {

@@ -154,20 +154,40 @@ func (s *Set) save(ctx context.Context, v *volume) error {
 
 // checkedHash is the SHA-256 of a volume, if that agrees with its trailer. Damage must show while peers can still mend it.
 func checkedHash(file io.ReaderAt, size int64) ([]byte, error) {
+	hash := sha256.New()
+	err := copyChecked(background.Writer(hash), file, size)
+	return hash.Sum(nil), err
+}
+
+// copyChecked fails if a volume is sealed, and does not agree with its trailer.
+func copyChecked(to io.Writer, file io.ReaderAt, size int64) error {
 	_, wanted, isSealed, err := trailerOf(file, size)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	hash, crc := sha256.New(), crc32.New(castagnoli)
-	content := io.TeeReader(io.NewSectionReader(file, 0, size), background.Writer(hash))
+	crc, content := crc32.New(castagnoli), io.TeeReader(io.NewSectionReader(file, 0, size), to)
 	if _, err := io.CopyN(crc, content, max(size-trailerBytes, 0)); err != nil {
-		return nil, err
+		return err
 	}
 	if isSealed && crc.Sum32() != wanted {
-		return nil, fmt.Errorf("%w: it fails its checksum", ErrDamaged)
+		return fmt.Errorf("%w: it fails its checksum", ErrDamaged)
 	}
 	_, err = io.Copy(io.Discard, content)
-	return hash.Sum(nil), err
+	return err
+}
+
+// Verify makes a move's check of every volume that is here. That covers the values to which no reference is left.
+func (s *Set) Verify(ctx context.Context) error {
+	for _, v := range s.sorted(func(v *volume) bool { return !v.isStored }) {
+		file, err := s.FS.Open(s.path(v.id))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(copyChecked(io.Discard, file, v.size), file.Close(), ctx.Err()); err != nil {
+			return fmt.Errorf("%s: %w", s.path(v.id), err)
+		}
+	}
+	return nil
 }
 
 // StoredUpTo is the highest position of any value that has moved, or 0.
