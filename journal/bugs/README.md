@@ -39,6 +39,7 @@
 - [Bug 4021: an observer refuses a cancel of an open order when the account is over its rate](open/bug-4021-an-observer-limits-useful-cancels.md)
 - [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
+- [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
 
 ## fixed/api
 
@@ -771,6 +772,11 @@
 - [Bug 4104: the first founder of a network that had grown never healed a damaged disk](fixed/recovery/bug-4104-the-first-founder-never-heals.md)
 - [Bug 4146: a bucket that hung held `halyard recover`](fixed/recovery/bug-4146-a-hung-bucket-holds-the-go-ahead.md)
 - [Bug 4200: a retired seat's key passed for an upstream, and was sent orders](fixed/recovery/bug-4200-a-retired-key-passes-for-an-upstream.md)
+- [Bug 4232: keys that lacked the cold store's ID let a node adopt a bare mount point](fixed/recovery/bug-4232-keys-without-the-stores-id.md)
+- [Bug 4233: a restore over a damaged store kept a useless book](fixed/recovery/bug-4233-a-restore-kept-a-useless-book.md)
+- [Bug 4234: a backup with a damaged volume was called verified](fixed/recovery/bug-4234-a-verified-backup-with-a-damaged-volume.md)
+- [Bug 4235: a killed restore by root locked the node out of a linked store](fixed/recovery/bug-4235-a-killed-restore-by-root-on-a-linked-store.md)
+- [Bug 4236: in a halt, a validator that returned after a rollback was given wrong advice](fixed/recovery/bug-4236-wrong-advice-to-a-returning-validator.md)
 - [Bug 4241: an observer stopped sending orders to a validator once its retirement was announced](fixed/recovery/bug-4241-an-observer-retires-its-upstream-early.md)
 
 ## fixed/screen
