@@ -89,10 +89,10 @@ type Ledger struct {
 	// Timelines are the restarts that its chain has had.
 	Timelines timeline.List `json:"timelines,omitzero"`
 	// SignedAt is the height of its last signature, if it lacks blocks below that.
-	SignedAt      unit.Height `json:"signed_at,omitempty"`
+	SignedAt unit.Height `json:"signed_at,omitempty"`
 	// SignedBeforeTimeline says that the votes at that height are all dated before its timeline began.
 	SignedBeforeTimeline bool `json:"signed_before_timeline,omitempty"`
-	SignerRefuses bool        `json:"signer_refuses"`
+	SignerRefuses        bool `json:"signer_refuses"`
 	// AwaitsPast says that it does not vote before it has fetched the past, since the chain goes on without it.
 	AwaitsPast bool `json:"awaits_past,omitempty"`
 	// AwaitsSeat says that a decree has added it, and its charter has not begun. Retired says that one has ended its seat.
