@@ -422,6 +422,8 @@
 - [Bug 3060: two wallets of a subaccount shared a slot, and lost orders](fixed/ledger/bug-3060-two-wallets-of-a-subaccount-shared-a-slot.md)
 - [Bug 3913: withdrawals could name trading keys, and an ended vault's address was paid](fixed/ledger/bug-3913-keys-and-ended-vaults-were-paid.md)
 - [Bug 4060: a distribution that took several blocks looked like a loss](fixed/ledger/bug-4060-a-long-distribution-looked-like-a-loss.md)
+- [Bug 4252: a leaver's positions were sold although the spare margin would have paid it more](fixed/ledger/bug-4252-closing-pays-less-than-the-spare-margin.md)
+- [Bug 4253: a deposit to a vault that had ended was credited, and nobody could spend it](fixed/ledger/bug-4253-a-deposit-to-an-ended-vault.md)
 
 ## fixed/matching
 
@@ -481,6 +483,7 @@
 - [Bug 4101: an emptied account forgot its cancel](fixed/matching/bug-4101-an-emptied-account-forgot-its-cancel.md)
 - [Bug 4102: a short pause destroyed the orders that were moved during it](fixed/matching/bug-4102-a-split-move-lost-both-orders.md)
 - [Bug 4103: an observer with one faulty upstream destroyed the quotes that were moved through it](fixed/matching/bug-4103-an-observer-split-moves.md)
+- [Bug 4251: a withdrawal from a vault went through a maker's protection](fixed/matching/bug-4251-a-withdrawal-passes-protection.md)
 
 ## fixed/operations
 
@@ -801,6 +804,7 @@
 - [Bug 3066: the screen gave wrong sizes, sums and fees, and never said how a vault's request ended](fixed/screen/bug-3066-wrong-sizes-sums-and-fees.md)
 - [Bug 3067: the screen's messages named no cause, or a wrong one](fixed/screen/bug-3067-messages-with-no-cause.md)
 - [Bug 4180: the screen's histories left out an hour between two days](fixed/screen/bug-4180-a-day-with-its-last-hour-twice.md)
+- [Bug 4254: the screen said that a deposit had gone back, when nearly all of it had bought shares](fixed/screen/bug-4254-a-cut-deposit-is-said-to-have-gone-back.md)
 
 ## fixed/storage
 

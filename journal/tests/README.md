@@ -31,6 +31,7 @@
 - [Tests that changed with the holding of flagged retries](retries-and-the-labs-clients.md)
 - [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
+- [Review of the changed tests of protocol 5's ledger and match, since 76b2f28f](review-of-protocol-5s-ledger.md)
 - [The project's own review of the tests that changed with recovery and speed](review-of-recovery-and-speed.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)
 - [Review of the tests that the fixes of recovery altered](review-of-the-fixes-of-restores.md)

@@ -54,6 +54,21 @@ test("a deposit in a vault is said to wait for a pause, and then to have come ba
   await expect(rows(page, "transfers").filter({ hasText: "+$50.00" })).toContainText("Vault deposit given back");
 });
 
+test("a deposit in a vault that came back in part is said to have bought shares with the rest", async ({ page, devnet }) => {
+  devnet.newAccount("small-leader", 10_000);
+  const vault = /0x\w{40}/.exec(devnet.halyard("vault open Small 1000 --key small-leader"))![0];
+  await fund(page, devnet.url());
+  await falsify(page, /ListTransfers/, api.ListTransfersResponseSchema, ({ transfers }) => {
+    const sent = transfers.find(({ kind }) => kind === "vault_deposit");
+    if (sent) transfers.push({ ...sent, from: "", to: sent.from, amount: "2" });
+  });
+  await page.goto(`${devnet.url()}/#/vaults/${vault}`);
+  await page.getByRole("region", { name: "Your holding" }).getByRole("button", { name: "Deposit" }).click();
+  await page.getByRole("textbox", { name: "Amount" }).fill("50");
+  await dialogButton(page).click();
+  await expect(payments(page)).toContainText("It has bought shares with $48.00, and gave $2.00 back");
+});
+
 test.describe("where clocks go back at midnight", () => {
   test.use({ timezoneId: "America/Santiago" });
 

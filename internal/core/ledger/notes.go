@@ -64,8 +64,8 @@ type Effect struct {
 
 // Transfer is money that moved other than by trading.
 //
-// A deposit in a vault is two, since it may wait between them: one with no To, and then one with no From, which is to the
-// vault or else back to the depositor. The Destination of each is the address of the other party.
+// A deposit in a vault may wait, so it is one with no To, and then one or two with no From: to the
+// vault, back to the depositor, or a part to each. The Destination of each is the address of the other party.
 type Transfer struct {
 	Kind        envelope.Kind // of the action that moved it
 	ID          unit.ID       // of the action, among its sender's

@@ -49,7 +49,7 @@ func (r payeeRule) check(payer, to unit.Address) error {
 	if isVault(r.registry, to) {
 		return refusal.Errorf(refusal.NotForVault, "%v is a vault, which takes money only for shares: make a vault deposit instead", to)
 	}
-	if _, hasEnded := r.registry.Get(endedSection.key(to[:])); hasEnded {
+	if wasVault(r.registry, to) {
 		return refusal.Errorf(refusal.NotForVault, "%v was a vault, which has ended, so nobody could spend the money", to)
 	}
 	if holder, isWallet := holderOf(to, r.wallets); isWallet && holder != payer {
@@ -116,6 +116,12 @@ func (r payeeRule) checkDecree(decree *charter.Decree) error {
 		}
 	}
 	return nil
+}
+
+// wasVault knows only the vaults that have ended since protocol 5 began.
+func wasVault(r registry, address unit.Address) bool {
+	_, hasEnded := r.Get(endedSection.key(address[:]))
+	return hasEnded
 }
 
 // noteEnded remembers the address of a vault that has ended, in place of the oldest such.

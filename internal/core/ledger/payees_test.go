@@ -100,6 +100,11 @@ func TestNobodyIsPaidWhoCouldNotSpendIt(t *testing.T) {
 		want("a withdrawal to "+name, withdrawalTo(s.address(name).String()), code)
 		want("a withdrawal with words to "+name, withdrawalTo(s.address(name).String()+" on Base"), code)
 	}
+	for _, name := range []string{"ben:live", "ben:ended", "0xbot"} { // The bridge refunds a deposit that a block refuses with this code.
+		if _, block := s.verdicts(testkit.Deposit(1, s.address(name), 20*unit.USD)); block != refusal.KeyNotAllowed {
+			t.Errorf("a deposit to %s gets %q in a block", name, block)
+		}
+	}
 	want("a withdrawal to a vault and a new line", withdrawalTo(s.address("ben:live").String()+"\n"), refusal.Malformed)
 	want("a withdrawal to a subaccount", withdrawalTo(s.address("ben/1").String()), refusal.KeyNotAllowed)
 	want("a withdrawal to a trading key", withdrawalTo(s.address("key").String()), refusal.KeyNotAllowed)

@@ -36,7 +36,7 @@ func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
 		return refusal.BadAmount
 	case len(a.Attestations) < d.genesis.Custodians.Threshold:
 		return refusal.BadDeposit
-	case isWallet || isVault(d.registry, a.Address):
+	case isWallet || isVault(d.registry, a.Address) || wasVault(d.registry, a.Address):
 		return refusal.KeyNotAllowed
 	}
 	return refusal.None

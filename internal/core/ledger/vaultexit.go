@@ -122,7 +122,7 @@ func costPerLot(worth wide.Int, share unit.Decimal, parts []exitPart) wide.Int {
 	return wide.Floor(worth, wide.Of(share), all).Sub(wide.Ceil(specks, margin.Million, all))
 }
 
-// closeFraction closes the largest fraction that it can, up to r's, if that is worth more than r.most, which needs no closing.
+// closeFraction closes the largest fraction that it can, up to r's, if after its cost that pays at least r.most, which needs no closing.
 // Otherwise it reports false, and changes nothing.
 func (b *closingRoom) closeFraction(t *Trader, r *redemption, bound unit.Decimal) bool {
 	d, v := t.draft, t.vault
@@ -139,7 +139,8 @@ func (b *closingRoom) closeFraction(t *Trader, r *redemption, bound unit.Decimal
 		unsold, isEven := valueLeft(parts, closed, shares, v.shares)
 		cost := wide.Max(before.Sub(t.cross.Equity), wide.Zero).Add(unsold)
 		isWorthwhile := shares == r.shares || r.most.Less(worth)
-		if isEven && isWorthwhile && !margin.Share(worth, bound).Less(cost) {
+		paysEnough := !worth.Sub(cost).Less(r.most) // An uneven attempt has paid for too many lots, so this cannot rule out the next.
+		if isEven && isWorthwhile && paysEnough && !margin.Share(worth, bound).Less(cost) {
 			b.settle(true)
 			r.shares, r.cost, r.most = shares, cost, worth
 			return true

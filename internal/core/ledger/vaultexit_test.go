@@ -33,3 +33,21 @@ func TestLaterWithdrawalsCannotKeepAHolderInAVault(t *testing.T) {
 	}
 	t.Error("Ben still waits, behind requests that came after his")
 }
+
+// Ben holds $9,000, and the vault can spare all but about $30 of that. To sell his share at the lower bid would cost more than that.
+func TestALeaverIsPaidTheSpareMarginIfClosingWouldPayLess(t *testing.T) {
+	for bid, closes := range map[string]bool{"990": false, "1000": true} {
+		s := new(script)
+		s.play(t, "genesis", "ana 10000\nben 9000\nmm 1000000")
+		s.play(t, "block", "ana found ana:fund 1000\nben invest ana:fund 9000")
+		s.play(t, "block", "mm sell 20.6 M0 @ 1000\nana:fund buy 20.6 M0 @ 1000\nmm buy 20 M0 @ "+bid)
+		before, _ := s.state.View(s.address("ana:fund"))
+		spare := before.Equity - before.InitialMargin
+		s.play(t, "block", "ben redeem ana:fund all")
+		s.play(t, "block", "wait 16s")
+		after, _ := s.state.View(s.address("ana:fund"))
+		if paid := s.state.Equity(s.address("ben")); paid < spare || (after.Positions[0].Size < before.Positions[0].Size) != closes {
+			t.Errorf("with a bid at %s and %v to spare, Ben is paid %v, and the vault keeps %d lots", bid, spare, paid, after.Positions[0].Size)
+		}
+	}
+}

@@ -207,17 +207,21 @@ func TestAWalletThatGoesOnLeavesItsHeldOrdersTheirShortLives(t *testing.T) {
 }
 
 func TestExpiresAfterBoundsALateIOC(t *testing.T) {
-	v := newGovernedVenue(t, genesis.Protocol4)
-	v.commit(v.request("mal", bid))
-	signedAt := v.time
-	v.pass(100)
-	until := func(end unit.Time) *envelope.Envelope {
-		signedAt += unit.Millisecond
-		return testkit.Request(v.g, testkit.Wallet("eve"), wallet("eve"), unit.ID(signedAt), func(m *eip712.Message) { m.ExpiresAfter = uint64(end / unit.Millisecond) }, sale)
-	}
-	lapsed := until(v.time - unit.Second)
-	require.Equal(t, "expired", v.outcome(v.commitPastTheGate(lapsed), lapsed))
-	v.want("one that has not lapsed", until(v.time+unit.Second), "filled")
+	withLateWindow(t, func(t *testing.T, v walletVenue, counter string) {
+		v.commit(v.request("mal", bid))
+		signedAt := v.time
+		v.pass(100)
+		until := func(end unit.Time) *envelope.Envelope {
+			signedAt += unit.Millisecond
+			e := testkit.Request(v.g, testkit.Wallet(counter), wallet("eve"), unit.ID(signedAt), func(m *eip712.Message) { m.ExpiresAfter = uint64(end / unit.Millisecond) }, sale)
+			e, err := e.InSlot(v.state.SlotOf(e.Signer, e.Account))
+			require.NoError(t, err)
+			return e
+		}
+		lapsed := until(v.time - unit.Second)
+		require.Equal(t, "expired", v.outcome(v.commitPastTheGate(lapsed), lapsed))
+		v.want("one that has not lapsed", until(v.time+unit.Second), "filled")
+	})
 }
 
 func TestPaymentsAndNativeEnvelopesKeepTheirWindow(t *testing.T) {
@@ -253,16 +257,17 @@ func TestWhatProtocol3TookIsNotTakenAgainUnderProtocol4(t *testing.T) {
 
 // Lying witnesses could otherwise fill the order twice, since its own deadline is 10 s after its nonce.
 func TestAVoterRemembersAnIOCForItsWholeWindow(t *testing.T) {
-	v := newGovernedVenue(t, genesis.Protocol4)
-	quote := v.request("mal", testkit.Place(envelope.Order{Price: 99_000, Size: 1000}))
-	v.commit(quote)
-	ioc := v.request("eve", sale)
-	v.want("the IOC", ioc, "filled")
-	v.pass(300)
-	d := v.state.Begin(v.height, v.time, v.state.Cut())
-	d.Open(v.reports(), nil)
-	_, code := d.Trade(new(quote.Excerpt(0)), new(ioc.Excerpt(0)), 1)
-	require.Equal(t, refusal.BadSize, code)
+	withLateWindow(t, func(t *testing.T, v walletVenue, counter string) {
+		quote := v.request("mal", testkit.Place(envelope.Order{Price: 99_000, Size: 1000}))
+		v.commit(quote)
+		ioc := v.startBot(counter).sign(sale)
+		v.want("the IOC", ioc, "filled")
+		v.pass(300)
+		d := v.state.Begin(v.height, v.time, v.state.Cut())
+		d.Open(v.reports(), nil)
+		_, code := d.Trade(new(quote.Excerpt(0)), new(ioc.Excerpt(0)), 1)
+		require.Equal(t, refusal.BadSize, code)
+	})
 }
 
 func TestWhatAKeySignedAsAWalletDoesNotCountForAnAccountThatItOpensLater(t *testing.T) {

@@ -16,6 +16,9 @@ type protector struct {
 
 	tripped   []*trader // by the present taker
 	hasPulled bool      // in this block
+
+	// The value of the quotes that a withdrawal's tentative walks have filled. The book counts it only if they stand.
+	tentative map[*trader]int64
 }
 
 // The keys of an account's memos of protection.
@@ -71,22 +74,55 @@ func (r *protector) shortenPause(t *trader, pause unit.Time) {
 	}
 }
 
-// noteFill counts a fill of a resting order. A window begins with the first fill after the last window's end.
-func (r *protector) noteFill(t *trader, h book.Handle, size unit.Lots) {
-	limit := r.memo(t, limitKey)
-	if limit == 0 {
-		return
+// countedValue is what a fill of a resting order adds to its owner's tally. It reports false if protection ignores that order.
+func (r *protector) countedValue(t *trader, h book.Handle, size unit.Lots) (value int64, counts bool) {
+	if r.memo(t, limitKey) == 0 {
+		return 0, false
 	}
 	o, _ := r.book.Order(h)
-	if !tagged(o.Tag).isQuote() || t.isTripped {
+	notional, _ := r.genesis.Markets[o.Market].Notional(o.Price, size) // which fits, as its whole order did
+	return int64(notional), tagged(o.Tag).isQuote()
+}
+
+// window is the one in which a fill would now count. A window begins with the first fill after the last window's end.
+func (r *protector) window(t *trader) (end, tally int64) {
+	if end = r.memo(t, windowEndKey); int64(r.time) >= end {
+		return int64(r.time) + r.memo(t, windowKey), 0
+	}
+	return end, r.memo(t, tallyKey)
+}
+
+// noteTentative counts the fills of a walk that may yet be rolled back, for the walks that follow it.
+func (r *protector) noteTentative(steps []step) {
+	for _, s := range steps {
+		if value, counts := r.countedValue(s.owner, s.maker, s.size); counts && s.size > 0 {
+			if r.tentative == nil {
+				r.tentative = map[*trader]int64{}
+			}
+			r.tentative[s.owner] = min(r.tentative[s.owner]+value, r.memo(s.owner, limitKey))
+		}
+	}
+}
+
+// isTentativelyPulled reports whether an order is a quote that will be pulled if the tentative walks so far stand.
+func (r *protector) isTentativelyPulled(owner *book.Account, o *book.Order) bool {
+	t := r.takenUp(owner)
+	value, hasFilled := r.tentative[t]
+	if !hasFilled || !tagged(o.Tag).isQuote() {
+		return false
+	}
+	_, tally := r.window(t)
+	return tally+value >= r.memo(t, limitKey)
+}
+
+// noteFill counts a fill of a resting order.
+func (r *protector) noteFill(t *trader, h book.Handle, size unit.Lots) {
+	value, counts := r.countedValue(t, h, size)
+	if !counts || t.isTripped {
 		return
 	}
-	end, tally := r.memo(t, windowEndKey), r.memo(t, tallyKey)
-	if int64(r.time) >= end {
-		end, tally = int64(r.time)+r.memo(t, windowKey), 0
-	}
-	value, _ := r.genesis.Markets[o.Market].Notional(o.Price, size) // which fits, as its whole order did
-	if tally += int64(value); tally >= limit {
+	end, tally := r.window(t)
+	if tally += value; tally >= r.memo(t, limitKey) {
 		t.isTripped = true
 		r.tripped = append(r.tripped, t)
 		end, tally = 0, 0

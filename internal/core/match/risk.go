@@ -76,6 +76,7 @@ func (r *liquidator) liquidate() {
 		r.walker.walk(liquidation{l}, l.Account, l.Market, l.Side)
 		if taker = l.Account; l.IsTentative {
 			tentative = append(tentative, r.walker.steps...)
+			r.walker.protector.noteTentative(r.walker.steps)
 		} else {
 			apply()
 		}
@@ -84,7 +85,7 @@ func (r *liquidator) liquidate() {
 			r.walker.steps = append(r.walker.steps[:0], tentative...)
 			apply()
 		}
-		tentative = tentative[:0]
+		tentative, r.walker.protector.tentative = tentative[:0], nil
 	})
 	r.notePaidVaults()
 	if forced := len(r.draft.OpeningFills()) + len(r.draft.Fills()) - trades; forced > 0 {

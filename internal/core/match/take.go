@@ -146,6 +146,8 @@ func (r *walker) meet(k taker, account unit.Address, h book.Handle) step {
 		return step{maker: h, owner: r.traderOf(owner), status: block.Expired}
 	case r.sweeper.isDead(h):
 		return step{maker: h, owner: r.traderOf(owner), status: block.Cancelled}
+	case r.protector.tentative != nil && r.protector.isTentativelyPulled(owner, &o):
+		return step{maker: h, owner: r.traderOf(owner), status: block.Cancelled, reason: refusal.Protection}
 	case r.isOwn(account, owner.Address()):
 		return r.meetOwn(account, h, r.traderOf(owner))
 	}

@@ -105,43 +105,81 @@ func TestAVaultWithMoreHoldersThanABlockServesPaysEachOnce(t *testing.T) {
 	require.Equal(t, 601*1_000_000*unit.USD, v.equity(append(holders, "ana")...))
 }
 
-// A real book must be left as it was by the fills that are tried and rolled back, and a voter must come to the same fraction.
-func TestAWithdrawalClosesWhatTheThinnestMarketTakes(t *testing.T) {
+// A hedgedVault is long in one market and short in another, with most of its margin. Ana leads it, and ben holds half.
+type hedgedVault struct {
+	*venue
+	address unit.Address
+}
+
+func newHedgedVault(t *testing.T) hedgedVault {
 	g := testkit.Genesis(4, 2)
-	for _, name := range []string{"ana", "ben", "mm"} {
+	for _, name := range []string{"ana", "ben", "mm", "guarded"} {
 		addAccount(g, name, 10_000_000, 0)
 	}
-	v := newVenue(t, g)
-	order := func(m unit.Market, side unit.Side, lots unit.Lots) envelope.Action {
-		return testkit.Place(envelope.Order{Market: m, Side: side, Price: v.index, Size: lots, Expiry: v.height + 1000})
+	v := hedgedVault{venue: newVenue(t, g)}
+	v.address = v.openVault()
+	v.commit(v.sign("ben", vaultAction(envelope.VaultDeposit, v.address, 10_000)), v.sign("mm", v.atIndex(0, unit.Sell, 18_000), v.atIndex(1, unit.Buy, 18_000)))
+	v.commit(testkit.SignFor(testkit.Key("ana"), v.address, unit.ID(v.time), v.atIndex(0, unit.Buy, 18_000), v.atIndex(1, unit.Sell, 18_000)))
+	return v
+}
+
+func (v hedgedVault) atIndex(m unit.Market, side unit.Side, lots unit.Lots) envelope.Action {
+	return testkit.Place(envelope.Order{Market: m, Side: side, Price: v.index, Size: lots, Expiry: v.height + 1000})
+}
+
+func (v hedgedVault) sizesOf(account unit.Address) (lots []unit.Lots) {
+	view, _ := v.state.View(account)
+	for _, p := range view.Positions {
+		lots = append(lots, p.Size)
 	}
-	vault := v.openVault()
-	v.commit(v.sign("ben", vaultAction(envelope.VaultDeposit, vault, 10_000)), v.sign("mm", order(0, unit.Sell, 18_000), order(1, unit.Buy, 18_000)))
-	v.commit(testkit.SignFor(testkit.Key("ana"), vault, unit.ID(v.time), order(0, unit.Buy, 18_000), order(1, unit.Sell, 18_000)))
-	sizes := func() (lots []unit.Lots) {
-		view, _ := v.state.View(vault)
-		for _, p := range view.Positions {
-			lots = append(lots, p.Size)
-		}
-		return lots
+	return lots
+}
+
+// leave has ben ask for all that he put in, and waits until that is served.
+func (v hedgedVault) leave() {
+	withdrawal := vaultAction(envelope.VaultWithdraw, v.address, 10_000)
+	withdrawal.Account.Rate = envelope.UsualClosingCost
+	v.commit(v.sign("ben", withdrawal))
+	v.idleFor(16 * unit.Second)
+}
+
+// Each market of a withdrawal is a taker of its own. Fills that are rolled back count for nothing.
+func TestAWithdrawalStopsAtAMakersProtection(t *testing.T) {
+	v, maker := newHedgedVault(t), testkit.Address("guarded")
+	quotes := []envelope.Action{v.atIndex(0, unit.Buy, 3000), v.atIndex(0, unit.Buy, 3000), v.atIndex(1, unit.Sell, 9000)}
+	for i := range quotes {
+		quotes[i].Order.TimeInForce = envelope.PostOnly
 	}
-	leave := func() {
-		withdrawal := vaultAction(envelope.VaultWithdraw, vault, 10_000)
-		withdrawal.Account.Rate = envelope.UsualClosingCost
-		v.commit(v.sign("ben", withdrawal))
-		v.idleFor(16 * unit.Second)
-	}
+	both, _ := v.g.Markets[0].Notional(v.index, 6000)
+	v.commit(v.sign("guarded", envelope.Protection{Limit: both, Window: unit.Second, Pause: unit.Second}.Action()))
+	v.commit(v.sign("guarded", quotes...))
+
+	v.leave() // Nobody else quotes the second market, so nothing closes.
+	require.Empty(t, v.sizesOf(maker))
+	require.Len(t, v.matcher.OpenOrders(maker), 3)
+
+	v.commit(v.sign("mm", v.atIndex(1, unit.Sell, 9000)))
+	v.leave()
+	require.Equal(t, []unit.Lots{12_000, -12_000}, v.sizesOf(v.address))
+	require.Equal(t, []unit.Lots{6000}, v.sizesOf(maker))
+	require.Empty(t, v.matcher.OpenOrders(maker))
+}
+
+// A real book must be left as it was by the fills that are tried and rolled back, and a voter must come to the same fraction.
+func TestAWithdrawalClosesWhatTheThinnestMarketTakes(t *testing.T) {
+	v := newHedgedVault(t)
+	vault := v.address
 	stays, _ := v.state.Holding(vault, testkit.Address("ana"))
 
-	v.commit(v.sign("mm", slices.Repeat([]envelope.Action{order(0, unit.Buy, 100)}, 100)...))
-	leave() // Only the spare margin is paid.
-	require.Equal(t, []unit.Lots{18_000, -18_000}, sizes())
+	v.commit(v.sign("mm", slices.Repeat([]envelope.Action{v.atIndex(0, unit.Buy, 100)}, 100)...))
+	v.leave() // Only the spare margin is paid.
+	require.Equal(t, []unit.Lots{18_000, -18_000}, v.sizesOf(vault))
 	require.Len(t, v.matcher.OpenOrders(testkit.Address("mm")), 100)
 
-	v.commit(v.sign("mm", order(1, unit.Sell, 2_550)))
+	v.commit(v.sign("mm", v.atIndex(1, unit.Sell, 2_550)))
 	before, _ := v.state.Vault(vault)
-	leave()
-	require.Equal(t, []unit.Lots{15_450, -15_450}, sizes())
+	v.leave()
+	require.Equal(t, []unit.Lots{15_450, -15_450}, v.sizesOf(vault))
 	bids, asks := v.matcher.Depth(0, 10)
 	require.Equal(t, []unit.Lots{7_450, 0}, []unit.Lots{bids[0].Size, unit.Lots(len(asks))})
 	after, _ := v.state.Vault(vault)

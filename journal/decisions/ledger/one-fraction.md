@@ -27,7 +27,7 @@ Each market gets its part of the room for fills. Otherwise many small orders in 
 With one fraction, any position with no bids stops the whole withdrawal. Three things answer that.
 
 - The smallest positions, up to half of the leaver's bound, limit nothing, and the leaver gives up the whole value of what is not sold. They are chosen before the book is asked, so that voters choose the same.
-- If the spare margin pays more than the book would, it is paid and nothing closes, unless the vault always closes.
+- If the spare margin pays more than the book would after its costs, it is paid and nothing closes, unless the vault always closes.
 - A holder can bid for its own share.
 
 Writing off only a position's margin would let out more holders. It was not taken, since those who stay could then lose. What is left is [bug 3912](../../bugs/open/bug-3912-a-position-with-no-bids.md).

@@ -115,7 +115,10 @@ func (c *closing) checkOneFraction(v *vault, r *redemption, mostCost unit.Decima
 		isExhausted := func(m unit.Market) bool { return c.takerOfMore(v, m, perLot) == nil }
 		c.expect(AllDue, slices.ContainsFunc(limiting, isExhausted), c.height, "a withdrawal from %v left its share open, though every market would take more", v.address)
 	}
-	if shares.Sign() > 0 || r.most == 0 {
+	if shares.Sign() > 0 && v.worth(shares, r.value)-r.cost < r.most {
+		c.expect(OnlyDue, maps.Equal(wanted, left), c.height, "a withdrawal from %v closed positions, though the spare margin would pay more", v.address)
+		r.cost = 0
+	} else if shares.Sign() > 0 || r.most == 0 {
 		r.shares, r.most = shares, v.worth(shares, r.value)
 		c.expect(Fees, r.cost <= shareOf(r.most, mostCost), c.height, "closing positions for %v of %v cost %v", r.most, v.address, r.cost)
 	}

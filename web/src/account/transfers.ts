@@ -12,7 +12,7 @@ export const isWithdrawal = ({ kind }: api.Transfer) => kind === "withdrawal";
 export const kindOf = ({ kind, to, id }: api.Transfer) =>
   kind === "transfer" && to === TREASURY_ADDRESS && id === 0n ? "withdrawal_fee" : kind;
 
-/** The second half of a deposit in a vault, which brings the money to the vault or else back to the depositor. */
+/** The second half of a deposit in a vault, which brings the money or a part of it to the vault, or back to the depositor. */
 export const endsVaultDeposit = ({ kind, from }: api.Transfer) => kind === "vault_deposit" && from === "";
 
 export const sumOf = (transfers: api.Transfer[], part: "amount" | "commission" | "closingCost") =>

@@ -50,6 +50,11 @@ function newsOfWithdrawal(asked: bigint, payments: api.Transfer[], holding: api.
   };
 }
 
+function wordsOfRefund(sent: bigint, returned: bigint): string {
+  if (returned >= sent) return "It gave the money back, since it found no fair price in 15 minutes, or could no longer take it.";
+  return `It has bought shares with ${money(sent - returned)}, and gave ${money(returned)} back, since the leader's stake allows no more.`;
+}
+
 async function newsOf(client: Client, signed: SignedPayment, options: Abortable): Promise<RequestNews | undefined> {
   const { payment } = signed;
   if (!("vault" in payment)) return undefined;
@@ -61,11 +66,8 @@ async function newsOf(client: Client, signed: SignedPayment, options: Abortable)
     const payments = records.filter(({ kind }) => kind === "vault_withdrawal");
     return payments.length > 0 ? newsOfWithdrawal(BigInt(payment.amount), payments, holding) : UNKNOWN;
   }
-  if (records.some(endsVaultDeposit))
-    return {
-      text: "It gave the money back, since it found no fair price in 15 minutes, or could no longer take it.",
-      state: "short",
-    };
+  const returned = sumOf(records.filter(endsVaultDeposit), "amount");
+  if (returned > 0n) return { text: wordsOfRefund(BigInt(payment.amount), returned), state: "short" };
   const hasBought = isWhole || records.some(({ kind }) => kind === "vault_shares_issued");
   return hasBought ? { text: "It has bought your shares.", state: "served" } : UNKNOWN;
 }

@@ -147,6 +147,8 @@ func (x *exchange) deposit(args *envelope.AccountAction) verdict {
 		return "custody is full"
 	case !x.mayReceive(args.Address, amount):
 		return "too little"
+	case slices.Contains(x.endedVaults, args.Address):
+		return "the vault has ended"
 	}
 	x.credited[args.Number], x.custody = true, x.custody.add(amount)
 	x.outflow = x.outflow.sub(amount)

@@ -38,7 +38,7 @@ func TestLedgerAgreesWithModelOnVaultsAndRewards(t *testing.T) {
 	for _, what := range []string{
 		"vault: a commission", "vault: a withdrawal closes a position", "vault: a withdrawal is paid in part", "vault: a request waits for calm",
 		"vault: funding counts against a request", "vault: a deposit goes back", "vault: a distribution pays a holder", "vault: ends",
-		"vault: a withdrawal writes off a speck",
+		"vault: a withdrawal writes off a speck", "vault: a deposit would dilute the leader",
 		"vault: a request waits no longer", "vault: a withdrawal writes off stale positions", "pay: forgone for votes",
 		"vault: bankrupt", "backstop: is a vault", "probe: refused: cost limit", "probe: refused: loss limit", "action: refused: locked", "action: refused: the leader's stake",
 		"builder: paid", "builder: named and approved", "builder: paid only what is spare", "referrer: paid", "rewards: claimed", "pay: paid", "pay: forgone",

@@ -384,12 +384,13 @@ func (x *exchange) serve(v *vault, holder unit.Address, f *fills) bool {
 			if isWild || s.mustClose {
 				most = zero
 			}
-			closed, closingCost := f.closeShare(v, shares, value, mayCost)
+			closed, closingCost := f.closeShare(v, shares, value, mayCost, most)
 			switch closedWorth := closed.mul(value).div(v.shares()).floor(); {
 			case closed.sign() == 0 && most.sign() == 0:
 				shares = zero
 			case closed.sign() == 0:
-			case closed.less(shares) && !most.less(closedWorth), closedWorth.mul(mayCost).div(million).ceil().less(closingCost):
+			case closed.less(shares) && !most.less(closedWorth), closedWorth.sub(closingCost).less(most),
+				closedWorth.mul(mayCost).div(million).ceil().less(closingCost):
 				f.failf("a withdrawal closed %v of %v for %v, and %v was spare", closedWorth, worth, closingCost, most)
 			default:
 				x.seen.count(closed.less(shares), "vault: a withdrawal closes a lesser fraction")
@@ -533,7 +534,7 @@ func (f *fills) serveVaults() {
 }
 
 // closeShare follows a withdrawal's fills into the book, as liquidate does. It returns the shares that those stand for, and what they cost.
-func (f *fills) closeShare(v *vault, wanted, value, mayCost num) (shares, cost num) {
+func (f *fills) closeShare(v *vault, wanted, value, mayCost, spare num) (shares, cost num) {
 	x, a, all := f.x, f.x.accounts[v.address], v.shares()
 	x.renew(v)
 	f.closedFor[v] = true
@@ -563,7 +564,13 @@ func (f *fills) closeShare(v *vault, wanted, value, mayCost num) (shares, cost n
 	}
 	perLot := budget.div(notional.max(one)).floor().sub(specks.mul(million).div(notional.max(one)).ceil()).div(million)
 	fillsWhole := func(id unit.Market) bool { return f.oneOrderTakes(a, id, lots(id, wanted), perLot) }
-	if shares.less(wanted) && !slices.ContainsFunc(limiting, func(id unit.Market) bool { return !fillsWhole(id) }) {
+	// With no fills, the spare margin may have been the better choice: perhaps, if a sale was needed, and surely if it beats writing off the specks.
+	worth := wanted.mul(value).div(all).floor()
+	if len(limiting) == 0 && len(sold) == 0 && worth.sub(specks).less(spare) {
+		shares = zero
+	}
+	sparePaysMore := len(sold) == 0 && worth.sub(budget.div(million).ceil()).less(spare)
+	if shares.less(wanted) && !sparePaysMore && !slices.ContainsFunc(limiting, func(id unit.Market) bool { return !fillsWhole(id) }) {
 		f.failf("a withdrawal from %v closed less than the book would take", a.address)
 	}
 	before, unsold := x.equity(a), zero

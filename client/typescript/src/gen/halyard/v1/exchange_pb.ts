@@ -5039,8 +5039,8 @@ export type Transfer = Message<"halyard.v1.Transfer"> & {
    * "deposit", "withdrawal", "transfer" or "open_subaccount". From protocol 4 also "open_vault",
    * "vault_deposit", "vault_withdrawal", "vault_distribution" and "rewards".
    *
-   * A deposit in a vault may wait, so it is two: one with no `to`, and then one with no `from`, to the
-   * vault or else back to the depositor. The `destination` of each is the other party.
+   * A deposit in a vault may wait, so it is one with no `to`, and then one or two with no `from`: to the
+   * vault, back to the depositor, or a part to each. The `destination` of each is the other party.
    * If it has waited and bought shares, the depositor also gets a "vault_shares_issued" of 0.
    *
    * @generated from field: string kind = 3;
