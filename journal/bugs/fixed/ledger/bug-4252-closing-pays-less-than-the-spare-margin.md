@@ -1,6 +1,6 @@
 # Bug 4252: a leaver's positions were sold although the spare margin would have paid it more
 
-**Status: fixed** in protocol 5, which made the promise. The second test of the ledger found it.
+**Status: fixed.** The fix holds in protocol 5, which made the promise. The second test of the ledger found it.
 
 ## How it showed
 

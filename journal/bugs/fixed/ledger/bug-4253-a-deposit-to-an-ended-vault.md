@@ -1,6 +1,6 @@
 # Bug 4253: a deposit to a vault that had ended was credited, and nobody could spend it
 
-**Status: fixed** for vaults that end in protocol 5. The second test of the ledger found it.
+**Status: fixed.** The fix holds for vaults that end in protocol 5. The second test of the ledger found it.
 
 ## How it showed
 
