@@ -5,6 +5,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -137,6 +139,17 @@ func TestGivenUpBlocksInAStoreDoNotHideTrueLaterOnes(t *testing.T) {
 		r.Ledger.Time = unit.TimeOf(time.Now().Add(time.Hour))
 		found = restart.Search(t.Context(), restart.Sources{Store: coldstore.Folder(n.configs[0].Settings.Store.Location), Scratch: t.TempDir()}, &r)
 		require.True(t, slices.ContainsFunc(found, func(f restart.Finding) bool { return f.Height == later.Height }), "%+v", found)
+
+		// Once a file cannot be read, the given-up ones may hide true blocks after all.
+		store := n.configs[0].Settings.Store.Location
+		files, err := filepath.Glob(store + "/blocks/*.vol")
+		require.NoError(t, err)
+		newest, err := os.ReadFile(files[len(files)-1])
+		require.NoError(t, err)
+		newest[len(newest)/2] ^= 1
+		require.NoError(t, os.WriteFile(files[len(files)-1], newest, 0o600))
+		found = restart.Search(t.Context(), restart.Sources{Store: coldstore.Folder(store), Scratch: t.TempDir()}, &r)
+		require.True(t, slices.ContainsFunc(found, func(f restart.Finding) bool { return f.WasGivenUp }), "%+v", found)
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/halyard-exchange/halyard/internal/base/durable"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
 	"github.com/halyard-exchange/halyard/internal/store/seating"
@@ -26,11 +28,25 @@ func Forget(record, engineDir string) (removed []string, err error) {
 		names, _ := fs.Glob(os.DirFS(place[0]), place[1]) // fails only for a bad pattern
 		for _, name := range names {
 			path := filepath.Join(place[0], name)
-			if err := errors.Join(os.RemoveAll(path), durable.SyncDir(place[0])); err != nil {
+			if err := errors.Join(remove(path), durable.SyncDir(place[0])); err != nil {
 				return removed, err
 			}
 			removed = append(removed, path)
 		}
 	}
 	return removed, nil
+}
+
+// remove only empties a folder that an operator has put on a disk of its own.
+func remove(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return os.RemoveAll(path)
+	}
+	if err := (durable.Place{FS: vfs.Default, Path: path}).Empty(); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

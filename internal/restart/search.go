@@ -230,7 +230,7 @@ func (g GoAhead) covers(found []Finding) error {
 	for _, f := range found {
 		switch {
 		case f.Unread != nil && f.Source != theStore:
-			return fmt.Errorf("%s may hold later blocks: %w. To go on without them, move it out of data/", f.Source, f.Unread)
+			return fmt.Errorf("%s may hold later blocks: %w. To go on without them, copy it elsewhere with cp -rL, and remove it from data/", f.Source, f.Unread)
 		case f.IsOfLaterTimeline && f.Height > g.GivenUpTo:
 			return fmt.Errorf("%s holds block %d of a later timeline, so this validator's newest blocks were given up: restore that copy, or revert its timeline with --give-up %[2]d", f.Source, f.Height)
 		case f.WasGivenUp && f.Height > g.GivenUpTo:

@@ -780,6 +780,7 @@
 - [Bug 4234: a backup with a damaged volume was called verified](fixed/recovery/bug-4234-a-verified-backup-with-a-damaged-volume.md)
 - [Bug 4235: a killed restore by root locked the node out of a linked store](fixed/recovery/bug-4235-a-killed-restore-by-root-on-a-linked-store.md)
 - [Bug 4236: in a halt, a validator that returned after a rollback was given wrong advice](fixed/recovery/bug-4236-wrong-advice-to-a-returning-validator.md)
+- [Bug 4237: forgetting removed the link to the engine's log](fixed/recovery/bug-4237-forgetting-removed-the-link-to-the-log.md)
 - [Bug 4241: an observer stopped sending orders to a validator once its retirement was announced](fixed/recovery/bug-4241-an-observer-retires-its-upstream-early.md)
 
 ## fixed/screen
