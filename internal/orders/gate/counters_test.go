@@ -69,6 +69,49 @@ func TestACounterThatTheGateHasNotSeenBeginIsSoonTakenToBeNew(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatWasHeldUpIsNotTakenToBeNew(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		began := unit.TimeOf(time.Now())
+		r.send(began, walletsBuy)
+		time.Sleep(40 * time.Second)
+		r.send(began+50*unit.Millisecond, walletsBuy)
+		r.send(began+51*unit.Millisecond, walletsBuy)
+		time.Sleep(20 * time.Second) // Another connection has backed off for longer.
+		r.send(began+6*unit.Second, walletsBuy)
+		require.Len(r.t, r.lane, 4)
+		for _, e := range r.lane {
+			require.Equal(r.t, e.Nonce.Time(), e.SignedAt())
+		}
+	})
+}
+
+func TestAWalletsFirstOrderThatWasHeldUpIsNotTakenToBeNew(t *testing.T) {
+	withWalletRig(t, func(r *walletRig) {
+		signed := unit.TimeOf(time.Now()) - 20*unit.Second
+		r.gate = New(afterHalt{r.validator, signed + 10*unit.Second})
+		require.Equal(r.t, refusal.Overloaded, r.send(signed, walletsBuy))
+	})
+}
+
+// The halt comes before the counter has fallen behind, so nothing tells it from a clock.
+func TestACounterThatSeemsHeldUpSoonTradesAgainWhateverItsStep(t *testing.T) {
+	for _, step := range []unit.Time{3, 50, 900} {
+		withWalletRig(t, func(r *walletRig) {
+			nonce, key := unit.TimeOf(time.Now()), testkit.Wallet("bot")
+			require.Equal(r.t, refusal.None, r.send(nonce, walletsBuy))
+			time.Sleep(100 * time.Second)
+			r.gate.publisher = afterHalt{r.validator, unit.TimeOf(time.Now())}
+			for waited := unit.Time(0); waited < 2*longestDoubt; waited += unit.Second {
+				nonce += step * unit.Millisecond
+				next := testkit.Request(r.state.Genesis(), key, key.Address(), unit.ID(nonce), nil, walletsBuy)
+				err := r.gate.AdmitForwarded(trusted(r.t), []Arrival{{Raw: next.Raw}})[0]
+				require.Equal(r.t, waited >= longestDoubt, err == nil, "after %v: %v", waited.Duration(), err)
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
 // Bug 3052. One counter serves several wallets.
 func TestACountersRequestIsTakenToBeNewWhateverItsStep(t *testing.T) {
 	withWalletRig(t, func(r *walletRig) {

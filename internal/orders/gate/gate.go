@@ -246,8 +246,8 @@ func (g *Gate) checkRoom(c candidate, state *ledger.State, now unit.Time) error 
 			return err
 		}
 	}
-	if c.Signed == now && now-c.Nonce.Time() > unit.Second {
-		return nil // Its coming must be noted, or a copy that came after the trouble would pass for new.
+	if c.isCountersNext && now-c.Nonce.Time() > unit.Second && g.counters.after(c, now).came == now {
+		return nil // Its coming must be noted, or a later copy would pass for new, and a doubt of its wallet would never end.
 	}
 	return g.publisher.Admits(c.Envelope)
 }
