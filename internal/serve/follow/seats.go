@@ -27,7 +27,7 @@ func (s *Server) serveSeats(c *call) error {
 	if s.Seats == nil {
 		return c.reply(nil)
 	}
-	return c.replyLarge(func() ([]byte, error) { return s.Seats.Answer(c.request), nil })
+	return c.replyLarge(maxFrameBytes, func() ([]byte, error) { return s.Seats.Answer(c.request), nil })
 }
 
 // askForSeats returns only an error of the observer's own disk. Another upstream may give what this one has not.

@@ -20,10 +20,10 @@ func (s *Server) serveBatches(c *call) error {
 		followed := s.BookHeight() >= height // first, since a book has the batches before it follows the block
 		if checked, err := s.Source.Batches(height); err == nil {
 			raws := batchesOf(checked)
-			return c.replyLarge(func() ([]byte, error) { return raws.Append(nil), nil })
+			return c.replyLarge(maxFrameBytes, func() ([]byte, error) { return raws.Append(nil), nil })
 		}
 		if followed {
-			return c.replyLarge(func() ([]byte, error) { return s.savedBatches(height) })
+			return c.replyLarge(maxFrameBytes, func() ([]byte, error) { return s.savedBatches(height) })
 		}
 		if time.Now().After(deadline) || watch.Sleep(c.ctx, ownPoll) != nil {
 			return errNotYet

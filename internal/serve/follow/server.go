@@ -279,14 +279,15 @@ func (c *call) reply(message []byte) error {
 }
 
 // replyLarge builds and sends an answer that may be megabytes, once the observer has read enough of its others.
-func (c *call) replyLarge(build func() ([]byte, error)) error {
+// The reserve is that of sendWithinRoom.
+func (c *call) replyLarge(reserve int, build func() ([]byte, error)) error {
 	select {
 	case c.from.holding <- struct{}{}:
 		defer func() { <-c.from.holding }()
 	case <-c.ctx.Done():
 		return c.ctx.Err()
 	}
-	return c.sendWithinRoom(build, c.reply)
+	return c.sendWithinRoom(reserve, build, c.reply)
 }
 
 // streamBlocks sends the blocks from a height on, and between two of them the previews of the second.
@@ -330,7 +331,7 @@ func (s *Server) sendBlock(c *call, height unit.Height) error {
 		return err
 	}
 	build := func() ([]byte, error) { return s.encodeBlock(height) }
-	if err := c.sendWithinRoom(build, func(message []byte) error { return writeFrame(c, blockFrame, message) }); err != nil {
+	if err := c.sendWithinRoom(maxFrameBytes, build, func(message []byte) error { return writeFrame(c, blockFrame, message) }); err != nil {
 		return err
 	}
 	return c.flush()
@@ -397,7 +398,11 @@ func (s *Server) answerAsk(c *call) error {
 	if kind == mesh.KindAskStatements {
 		return s.serveStatements(c)
 	}
-	return c.replyLarge(func() (answer []byte, err error) {
+	reserve := 0 // An answer about the book may wait for its turn, or for this node's upstream.
+	if kind == mesh.KindGetPage {
+		reserve = exchanges[kind].limit
+	}
+	return c.replyLarge(reserve, func() (answer []byte, err error) {
 		switch kind {
 		case mesh.KindWant, mesh.KindGet, mesh.KindGetSteps, mesh.KindAskVouch:
 			answer = s.Source.AnswerBook(c.ctx, kind, c.request)
@@ -418,7 +423,7 @@ func (s *Server) serveStatements(c *call) error {
 		defer cancel()
 		_ = s.Archive.AwaitOutcomes(patience, height) // if it fails, nothing is found below
 	}
-	return c.replyLarge(func() ([]byte, error) {
+	return c.replyLarge(exchanges[mesh.KindAskStatements].limit, func() ([]byte, error) {
 		encoded, err := s.Archive.EncodedOutcomes(height)
 		if encoded == nil || err != nil {
 			return nil, errNotYet
