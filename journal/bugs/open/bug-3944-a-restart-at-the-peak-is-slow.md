@@ -8,4 +8,6 @@
 
 **What was tried.** [Bug 3034](../fixed/storage/bug-3034-a-busy-validator-cannot-save-its-book.md) made checkpoints old on busy hosts, and is a likely part of this. It is fixed, but the peak has not been run again. No schedule helps a validator that was long away. That needs a faster replay.
 
-**The test.** `TestABookThatWasAwayAtThePeakIsBackInSixteenSeconds` is the expected failure. It has the real book follow the blocks of 80 s, in simulated time. Each block is given a cost of 80 ms, which was worked back from the times above. So a faster matcher would not change the test, and that figure must then be measured again.
+**Tests.** `TestABookThatWasAwayAtThePeakIsBackInSixteenSeconds` is an expected failure. It has the real book follow the blocks of 80 s, in simulated time. Each block is given a cost of 80 ms, which was worked back from the times above. So a faster matcher would not change the test, and that figure must then be measured again.
+
+`TestAValidatorThatWasAwayAtThePeakSoonHasItsBook` shows it on whole validators, and is expected to fail too. It runs the adversary's `-extra=absence`, in which each match takes four fifths of a block's interval and one of four validators is away for 80 s. In three seeds of three it had no current book 16 s after its start.

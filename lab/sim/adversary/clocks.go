@@ -75,3 +75,23 @@ func (w *world) runFastClock() {
 	fast.ahead = 0
 	w.judge.requireRecovery(usual)
 }
+
+// runDrift has the clocks of half the validators drift ahead together: first by so little that the others still vote for
+// their cuts, and then by more. The others' clocks are right, and nobody lies, so orders must still fill.
+func (w *world) runDrift() {
+	const settlesWithin, watchFor = 10 * time.Second, 15 * time.Second
+	w.begin()
+	go w.reportOften()
+	w.judge.measurePace()
+	fast := dice.Shuffled(w.machines)[:len(w.machines)/2]
+	for _, ahead := range []time.Duration{4500 * time.Millisecond, 7 * time.Second} {
+		w.note("the clocks of %v are %v ahead", fast, ahead)
+		for _, m := range fast {
+			m.ahead = ahead
+		}
+		time.Sleep(settlesWithin)
+	}
+	if _, fills := w.judge.watch(watchFor); fills == 0 {
+		w.fail("trading: nothing filled for %v after half the clocks had drifted ahead", watchFor)
+	}
+}

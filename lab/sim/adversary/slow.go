@@ -96,3 +96,22 @@ func (w *world) slowDownSomeMachines() {
 	w.slowness = func(m *machine, _ *ledger.State) time.Duration { return costs[m] }
 	time.Sleep(dice.Between(5*time.Second, 30*time.Second))
 }
+
+// runAbsence has every match take most of a block's interval, as at the peak. One validator is away for a while,
+// and must then have its book again as soon as a restart promises.
+func (w *world) runAbsence() {
+	const away, backWithin = 80 * time.Second, 16 * time.Second
+	w.begin()
+	takes := w.genesis.Rules.BlockInterval.Duration() * 4 / 5
+	w.slowness = func(*machine, *ledger.State) time.Duration { return takes }
+	time.Sleep(5 * time.Second)
+	m := dice.OneOf(w.machines...)
+	w.note("every block takes %v to match, and %v is away for %v", takes, m, away)
+	m.crash()
+	time.Sleep(away)
+	m.start()
+	if !poll(backWithin, m.hasCurrentBook) {
+		w.fail("recovers: %v has no current book %v after a restart at the peak", m, backWithin)
+	}
+	w.counts["milliseconds without a book after an absence"] = int(time.Since(m.process.startedAt).Milliseconds())
+}
