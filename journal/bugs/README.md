@@ -40,6 +40,7 @@
 - [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
+- [Bug 4244: two of four clocks that drift ahead stop trading](open/bug-4244-clocks-that-drift-ahead.md)
 
 ## fixed/api
 
@@ -174,6 +175,8 @@
 - [Bug 4122: A node that was stopped cut off its held answers](fixed/api/bug-4122-a-stop-cuts-held-answers.md)
 - [Bug 4125: an observer brought back an order from a halt](fixed/api/bug-4125-an-observer-brings-back-an-order.md)
 - [Bug 4127: the pages disagreed on what an emptied subaccount keeps](fixed/api/bug-4127-the-pages-disagreed-on-an-emptied-subaccount.md)
+- [Bug 4243: three strangers stopped every other stranger from following a node](fixed/api/bug-4243-strangers-questions-hold-up-blocks.md)
+- [Bug 4261: in protocol 4, a wallet's order from a halt filled long after it](fixed/api/bug-4261-a-wallets-order-outlives-a-halt.md)
 
 ## fixed/bridge
 
