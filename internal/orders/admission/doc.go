@@ -20,6 +20,7 @@
 // An envelope that was taken whole enters a lane, or is dropped where its sender can learn of it (fate.go).
 // One with an account action is never dropped or left to another lane. If it has no order,
 // it takes its turn among the urgent ones, once its account's earlier envelopes have gone.
+// One that protects its account does not wait for those if they must wait long.
 //
 // A bot may send an envelope to further validators as a backup. One with only orders
 // is held back, and carried only if no other lane gets it into a block (standby.go).

@@ -78,3 +78,26 @@ func TestATopUpOfMarginDoesNotWaitForSilentValidators(t *testing.T) {
 	require.NoError(t, r.offer(topUp))
 	require.Equal(t, []*envelope.Envelope{topUp}, r.carried)
 }
+
+// Bug 4264.
+func TestADepositPassesItsAccountsOrdersOnlyIfTheyMustWaitLong(t *testing.T) {
+	for ahead, passes := range map[unit.Time]bool{placementDebt / 2: false, burstDebt / 2: true} {
+		r := newRoomyRig(t)
+		r.wait(2 * calmTime)
+		for r.allowance.debt() < r.allowance.during(ahead) {
+			require.NoError(t, r.Offer(r.envelope(2, place), r.now))
+		}
+		order, payment := r.envelope(1, place), r.envelope(1, transfer)
+		deposit := r.envelope(1, envelope.Action{Kind: envelope.Deposit, Account: &envelope.AccountAction{Amount: unit.USD}})
+		for _, e := range []*envelope.Envelope{order, payment, deposit} {
+			require.NoError(t, r.offer(e))
+		}
+		require.Equal(t, passes, r.hasCarried(deposit), "behind %d µs of orders", ahead)
+		r.wait(burstDebt)
+		want := []*envelope.Envelope{order, payment, deposit}
+		if passes {
+			want = want[:2]
+		}
+		require.Equal(t, want, r.carried[len(r.carried)-len(want):])
+	}
+}

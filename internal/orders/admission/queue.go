@@ -237,10 +237,10 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 		q.urgent.push(w, now)
 		return
 	}
+	mustPassItsOrders := protectsAccount(w.Envelope) && q.ordersWaitLong(now) // Liquidations do not wait.
 	w.behind = q.allowance.taken
 	q.allowance.take(w.Envelope)
 	q.window.take(w.Envelope)
-	mustPassItsOrders := protectsAccount(w.Envelope) && q.holdsOrders(now) // Liquidations do not wait.
 	if takesTurns(w.Envelope) && !q.ordinary.hasAccount(w.Account) || mustPassItsOrders {
 		q.giveTurn(w, now)
 	} else {

@@ -250,6 +250,11 @@ func (q *Queue) holdsOrders(now unit.Time) bool {
 	return q.awaitsSilentValidators() && q.trouble.socketsMayHoldCancels(now) && q.closed(now) == nil
 }
 
+// ordersWaitLong reports whether an ordinary envelope would now wait for longer than even an overload lets an order wait.
+func (q *Queue) ordersWaitLong(now unit.Time) bool {
+	return q.holdsOrders(now) || q.allowance.debt() > q.allowance.during(placementDebt)
+}
+
 // takesTurns reports whether e has account actions and no order. It then waits only for its account's earlier envelopes, and for its turn.
 func takesTurns(e *envelope.Envelope) bool { return e.HasAccountAction() && !PlacesOrders(e) }
 

@@ -36,9 +36,17 @@ func TestEveryRenewalPassesInALastingOverload(t *testing.T) {
 	}
 	require.True(t, r.Overloaded())
 
-	r.hear(r.envelope(1, envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: 1}}))
-	wide := r.envelope(1, envelope.Action{Kind: envelope.CancelMarket, Order: envelope.Order{Market: 1}})
-	require.NoError(t, r.offer(wide), "the renewals have used up the priority of the account's cancels")
+	cancelIn := func(market unit.Market) *envelope.Envelope {
+		return r.envelope(1, envelope.Action{Kind: envelope.CancelMarket, Order: envelope.Order{Market: market}})
+	}
+	r.hear(r.envelope(1, place))
+	require.ErrorIs(t, r.offer(cancelIn(1)), ErrCancelsShelved, "the cancel of a market with no order has no priority, but is kept")
+	for market := range unit.Market(2) {
+		r.hear(r.envelope(1, envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: market}}))
+		wide := cancelIn(market)
+		require.NoError(t, r.offer(wide))
+		require.True(t, r.hasCarried(wide), "the renewals have used up the priority of the account's cancels")
+	}
 }
 
 func TestAnAccountWithNoOrderSetsItsProtectionInCancelOnlyBlocks(t *testing.T) {
