@@ -157,7 +157,7 @@ func TestTicketsEndByWhatHeadersProve(t *testing.T) {
 	brief.Expiry = 3
 	cancel := send(t, c, CancelAll()) // It cannot be signed again, since orders follow it.
 	untaken, briefResting, resting := send(t, c, Place(brief)), send(t, c, Place(brief)), send(t, c, Place(bid))
-	ignored, transfer := send(t, c, Place(bid)), send(t, c, Transfer(low, 1))
+	ignored, transfer, lastCancel := send(t, c, Place(bid)), send(t, c, Transfer(low, 1)), send(t, c, CancelAll())
 
 	chain.commit(contents{statements: among(briefResting.opening(block.Outcome{}), resting.opening(block.Outcome{}))})
 	chain.commit(contents{empty: true, ahead: time.Hour}) // only a cut's time ages a nonce
@@ -170,6 +170,11 @@ func TestTicketsEndByWhatHeadersProve(t *testing.T) {
 	expect(t, transfer.Wait, ending{5, block.Refused, refusal.NonceTooOld, true})
 	if r, err := cancel.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
 		t.Errorf("a cancel can act however old it is, yet: %+v, %v", r, err)
+	}
+	moment, stop := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer stop()
+	if r, err := lastCancel.Wait(moment); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a cancel that no order follows is signed again while one is open, yet: %+v, %v", r, err)
 	}
 
 	chain.commit(contents{reset: true, ahead: time.Minute})

@@ -1,6 +1,6 @@
 package client
 
-// This file finds the block from which a Client follows its account, if it has a cancel to send.
+// This file finds the block from which a Client follows its account.
 
 import (
 	"context"
@@ -20,7 +20,7 @@ import (
 // so nothing but a proved block is needed to send those. It fails if the wait has left nothing worth sending.
 func (c *Client) connectToSend(ctx context.Context, actions []envelope.Action) error {
 	if slices.ContainsFunc(actions, func(a envelope.Action) bool { return a.Kind.IsCancel() }) {
-		return c.connectFrom(ctx, c.promptBlock)
+		return c.connectFrom(ctx, anyProvedBlock)
 	}
 	called := time.Now()
 	if err := c.Connect(ctx); err != nil {
@@ -33,17 +33,26 @@ func (c *Client) connectToSend(ctx context.Context, actions []envelope.Action) e
 	return nil
 }
 
-// promptBlock is LastBlock if that comes soon, as it does past one silent node, and
-// otherwise the best that any node can prove. To start from an old block is slower, but no outcome is missed.
-func (c *Client) promptBlock(ctx context.Context) (Block, error) {
+// A need says which block a Client may start from.
+type need bool
+
+const (
+	anyProvedBlock need = false // To start from an old block is slower, but no outcome is missed.
+	theLastBlock   need = true  // An order's expiry is counted from it.
+)
+
+// startBlock is LastBlock if that comes soon, as it does past one silent node. Otherwise it asks all nodes at once,
+// and gives the best that any can prove, or LastBlock beginning with that node.
+func (c *Client) startBlock(ctx context.Context, needed need) (Block, error) {
 	prompt, cancel := context.WithTimeout(ctx, c.config.Patience*3/2)
 	defer cancel()
 	b, err := c.LastBlock(prompt)
-	if errors.Is(err, ErrFork) || err == nil && c.isRecent(b) {
+	askedAll := prompt.Err() == nil
+	if errors.Is(err, ErrFork) || err == nil && c.isRecent(b) || askedAll && needed == theLastBlock {
 		return b, err
 	}
 	b, err = c.newestClaimed(ctx, b)
-	if err != nil || b.Height > 0 {
+	if err != nil || b.Height > 0 && needed == anyProvedBlock {
 		return b, err
 	}
 	return c.LastBlock(ctx)

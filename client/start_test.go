@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -139,5 +140,30 @@ func TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksOldBlocks(t *testi
 	}
 	if !payment.final.given() {
 		t.Error("a payment that was sent after the pruned blocks has no outcome")
+	}
+}
+
+// Bug 4265. To ask the silent ones in turn would take 40 s.
+func TestANewClientsOrderPassesManySilentEndpoints(t *testing.T) {
+	t.Parallel()
+	chain := ordinaryChain()
+	chain.commit(contents{ahead: time.Minute}) // so that it is recent however slow the machine is
+	healthy := haltedNode{validator: &validator{chain: chain, received: make(chan *envelope.Envelope, 1024)}, voting: true}
+	config := Config{Genesis: chain.genesis, Key: traderKey, Patience: 2 * time.Second, StaleAfter: 30 * time.Second}
+	for range 20 {
+		config.Endpoints = append(config.Endpoints, haltedNode{paused: true}.serve(t))
+	}
+	config.Endpoints = append(config.Endpoints, healthy.serve(t))
+	c := must(New(config))
+	defer c.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), config.StaleAfter)
+	defer cancel()
+	tickets, err := c.SendAsync(ctx, Place(bid))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := tickets[0].Received(ctx); err != nil {
+		t.Fatal(err)
 	}
 }

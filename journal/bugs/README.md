@@ -316,6 +316,7 @@
 - [Bug 4130: in a halt the command could not cancel in a listed market, nor shrink](fixed/clients/bug-4130-no-cancel-of-a-listed-market-in-a-halt.md)
 - [Bug 4262: both SDKs held back a cancel that no validator had, and its order filled](fixed/clients/bug-4262-a-resting-cancel-lets-its-order-fill.md)
 - [Bug 4263: with a very long `staleAfterMs`, the TypeScript client failed its first order](fixed/clients/bug-4263-a-long-stale-after.md)
+- [Bug 4265: three silent endpoints failed a new client's first order](fixed/clients/bug-4265-silent-endpoints-fail-a-first-order.md)
 
 ## fixed/consensus
 
@@ -641,6 +642,7 @@
 - [Bug 3922: a wallet's order could fill 330 s late](fixed/ordering/bug-3922-a-wallets-order-could-fill-330-s-late.md)
 - [Bug 4105: a short pause held a deposit until its account was liquidated](fixed/ordering/bug-4105-a-pause-holds-a-deposit.md)
 - [Bug 4106: a stranger's burst held a deposit until its account was liquidated](fixed/ordering/bug-4106-a-burst-holds-a-deposit.md)
+- [Bug 4264: a burst still held a deposit if its account had an order waiting](fixed/ordering/bug-4264-a-burst-holds-a-deposit-behind-its-own-order.md)
 
 ## fixed/recovery
 

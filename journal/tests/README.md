@@ -29,6 +29,7 @@
 - [Tests that changed when a pause stopped refusing orders](pauses-and-retries.md)
 - [Tests that changed with protocol 4's rules of trading](protocol-4-trading-rules.md)
 - [Tests that changed with the holding of flagged retries](retries-and-the-labs-clients.md)
+- [A review of the changed tests of admission and the SDKs](review-of-admission-and-the-sdks.md)
 - [Review of the tests that changed with flat state and vaults](review-of-flat-state-and-vaults.md)
 - [Review of the changed tests of ordering and recovery](review-of-ordering-and-recovery.md)
 - [Review of the changed tests of protocol 5's ledger and match, since 76b2f28f](review-of-protocol-5s-ledger.md)

@@ -336,17 +336,23 @@ export class Sender {
   }
 
   /**
-   * Gives the last block. Every node takes cancels, even in a halt. So if one waits, and the last block does not come within
-   * the patience, any proved block will do. To start from an old one is slower, but no outcome is missed.
+   * Gives the last block, from which orders' expiries are counted. If that does not come within the patience, it asks all nodes
+   * at once, and begins again with the best. Every node takes cancels, even in a halt, so if one waits then any proved block
+   * will do. To start from an old one is slower, but no outcome is missed.
    */
   async #findStart(): Promise<Block> {
     const cancelWaits = (this.#cancelWaits = new Verdict());
     const recently = this.pool.now() - 2 * 1000 * this.pool.options.patienceMs;
-    const last = this.pool.lastBlock();
+    let last = this.pool.lastBlock();
     const patience = this.pool.scope(undefined, this.pool.options.patienceMs);
     try {
       return await unlessAborted(last, patience.signal);
     } catch {
+      if (patience.signal.aborted && !cancelWaits.given) {
+        const inTurn = last;
+        const fromTheBest = this.pool.newestClaimed().then((claimed) => (claimed ? this.pool.lastBlock() : inTurn));
+        last = Promise.race([inTurn, fromTheBest]);
+      }
       await Promise.race([last.catch(() => {}), cancelWaits.promise]);
       const claimed = cancelWaits.given ? await this.pool.newestClaimed() : undefined;
       if (!claimed) return last;

@@ -160,3 +160,20 @@ test("an order that never goes stale can wait for the newest block", async () =>
   const calls = new Calls({ staleAfterMs: Infinity, nonceWindowMs: 600_000, now: () => 0, post: () => [] });
   assert.deepEqual(await calls.add([order], new Promise((resolve) => setTimeout(resolve, 20))), []);
 });
+
+// Bug 4265.
+test("a new client starts without waiting for each silent endpoint in turn", async (t) => {
+  let waitedFor = 0;
+  const hang = (signal: AbortSignal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+  const silent = () => ({ height: 0, claimedBlock: hang, lastBlock: (signal: AbortSignal) => (waitedFor++, hang(signal)) });
+  const block = async () => ({ height: 1, time: 1_000_000_000 });
+  const lastBlock = t.mock.fn(block);
+  const conns = [...Array.from({ length: 20 }, silent), { height: 0, claimedBlock: block, lastBlock }] as unknown as Conn[];
+  const pool = new Pool(conns, { patienceMs: 50, clock: () => 1_000_000 });
+  t.after(() => pool.end(new Error("the test is over")));
+  const openSocket = () => Promise.reject(new Error("there are no sessions"));
+  const options = { rules, lifetimeMs: 1000, staleAfterMs: 5000, quietMs: 0, openSocket };
+  await new Sender(pool, new Signer("test", key), options).track();
+  assert.ok(waitedFor <= 2, `it waited for ${waitedFor}`);
+  assert.equal(lastBlock.mock.callCount(), 1, "a block that is only claimed is not enough for an order");
+});
