@@ -128,6 +128,7 @@ type meter struct {
 	answer     *lease // the writer's
 
 	unclaimed   int64 // the reader's: read since the last claim
+	isStream    bool  // the writer's: its lease may hold further messages than the one being written
 	cutShort    bool  // the writer's: part of the response was left out
 	moreFollows bool  // the writer's: another message is about to be written, so this one need not be flushed
 
@@ -190,6 +191,9 @@ func (m *meter) Read(p []byte) (int, error) {
 
 func (m *meter) Write(p []byte) (int, error) {
 	size := int64(len(p))
+	if size > freeBytes && !m.isStream {
+		m.answer.shrink(int64(cap(p))) // A slow reader may take a minute over this.
+	}
 	if size <= freeBytes || m.answer.held > 0 {
 		size = 0 // A call whose request broke the budget can still be told so.
 	}

@@ -73,6 +73,7 @@ type longCall struct {
 
 func prolong(ctx context.Context, stall time.Duration) longCall {
 	m := ctx.Value(meterKey{}).(*meter)
+	m.isStream = true
 	_ = m.controller.SetReadDeadline(time.Time{})
 	_ = m.controller.SetWriteDeadline(time.Time{})
 	return longCall{m, stall}

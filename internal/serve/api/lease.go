@@ -3,7 +3,8 @@ package api
 // This file is the one way in which an answer gets its memory, in both APIs.
 //
 // An answer is built in a turn, and reserves its size before it is built. If the budget has no room, the builder stops at
-// once, gives up its turn, waits for the room, and starts again. The memory is held until the answer has been written.
+// once, gives up its turn, waits for the room, and starts again. The memory is held until the answer has been written,
+// but once a query's answer is encoded, only that encoding counts.
 // So a reader that is slow or stuck holds a part of its own address's share, and no turn.
 
 import (
@@ -18,7 +19,7 @@ const (
 	maxAnswerBytes = 256 << 20
 	// copiesOfAnswer is an answer's memory over its encoded size: its values, its encoding, and the transport's copy of that.
 	copiesOfAnswer = 4
-	// roomWait is how long a stream or a session waits for room. By then the stuck readers that held it have been dropped.
+	// roomWait is how long a stream or a session waits for room. By then the stuck streams that held it have been dropped.
 	roomWait = stallTimeout + 5*time.Second
 
 	// itemBytes is about the size of one fill, order or other readable item in JSON, which is its larger encoding.
@@ -98,6 +99,14 @@ func (l *lease) costOf(size int64) int64 {
 		return 0
 	}
 	return min(copiesOfAnswer*size, max(l.share.bound.total/2, 1))
+}
+
+// shrink gives back all but so many bytes, which are all that is left of the answer.
+func (l *lease) shrink(bytes int64) {
+	if l.held > bytes {
+		l.share.Release(l.held - bytes)
+		l.held = bytes
+	}
 }
 
 // release follows the writing of the answer.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +31,12 @@ func (b *Bound) hasWaiters() bool {
 	return len(b.waiting.byAddress) > 0
 }
 
+func (b *Bound) inUse() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
 // The test counts the whole process's bytes, and so is not parallel.
 func TestNothingIsBuiltUntilThereIsRoomForIt(t *testing.T) {
 	const readers, fills = 8, 5000
@@ -39,7 +47,9 @@ func TestNothingIsBuiltUntilThereIsRoomForIt(t *testing.T) {
 	record.FillTree()
 	record.FillsOf(account(5))
 	stuck := x.answers.ShareOf(t.Context())
-	require.True(t, stuck.TryAcquire(maxAnswerBytes))
+	for range shares {
+		require.True(t, stuck.TryAcquire(maxAnswerBytes/shares))
+	}
 
 	before := allocatedBytes()
 	var sessions []testSession
@@ -61,7 +71,7 @@ func TestNothingIsBuiltUntilThereIsRoomForIt(t *testing.T) {
 	for _, s := range sessions {
 		require.Len(t, s.next().Blocks[0].Fills, fills)
 	}
-	require.Eventually(t, func() bool { return stuck.TryAcquire(maxAnswerBytes) }, time.Minute, time.Millisecond, "all is given back")
+	require.Eventually(t, func() bool { return x.answers.inUse() == 0 }, time.Minute, time.Millisecond, "all is given back")
 }
 
 func TestAnAnswerIsHeldUntilItIsReleasedAndHoldsNoTurn(t *testing.T) {
@@ -86,6 +96,31 @@ func TestAnAnswerIsHeldUntilItIsReleasedAndHoldsNoTurn(t *testing.T) {
 	must(ask(callFrom(t, "192.0.2.2"), large))
 	release()
 	require.NoError(t, <-second)
+}
+
+// watchedWriter calls a function in place of each write.
+type watchedWriter struct {
+	http.ResponseWriter
+	during func(p []byte)
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	w.during(p)
+	return len(p), nil
+}
+
+func TestAnAnswerThatIsBeingWrittenHoldsOnlyItsEncoding(t *testing.T) {
+	v := start(t, nil)
+	v.invent(fillsOf(account(5), 1000), nil, nil)
+	port := Handler(v, v.Archive, slog.Default())
+	request := httptest.NewRequest(http.MethodPost, "/halyard.v1.Exchange/GetBlock", strings.NewReader(`{"height":1,"format":"FORMAT_BOTH"}`))
+	request.Header.Set("Content-Type", "application/json")
+	var written, held int64
+	port.ServeHTTP(watchedWriter{httptest.NewRecorder(), func(p []byte) { written, held = int64(len(p)), port.exchange.answers.inUse() }}, request)
+	require.Greater(t, written, int64(freeBytes))
+	require.GreaterOrEqual(t, held, written)
+	require.Less(t, held, 2*written)
+	require.Zero(t, port.exchange.answers.inUse())
 }
 
 func TestALongQueryGivesWayToThoseThatWait(t *testing.T) {
@@ -138,4 +173,18 @@ func TestASessionEndsBeforeABlockThatItCannotBringAndSaysWhereToGoOn(t *testing.
 		equal(t, "where to go on", update.End.KeptFrom, 3)
 	}
 	require.Len(t, v.openSession(t, "account=%v&from=3", account(5)).next().Blocks[0].Fills, 1)
+}
+
+func TestASessionBringsABlockIfAndOnlyIfAClientCanReadIt(t *testing.T) {
+	const fit, tooMany = 108_000, 120_000 // By the estimate, neither fits.
+	v := start(t, nil)
+	v.invent(fillsOf(account(5), fit), statementsOf(5), nil)
+	v.invent(fillsOf(account(5), tooMany), statementsOf(5), nil)
+	s := v.openSession(t, "account=%v&from=1", account(5))
+	update := s.next()
+	require.Nil(t, update.End)
+	equal(t, "fills", len(update.Blocks[0].Fills), fit)
+	require.Less(t, sizeOf(update), int64(64<<20))
+	equal(t, "statements", len(s.next().Statements), 1)
+	equal(t, "the end", s.next().GetEnd().GetCode(), "not_kept")
 }

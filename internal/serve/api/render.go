@@ -6,6 +6,9 @@ import (
 	"math/bits"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -101,6 +104,21 @@ func (r renderer) fillsBytes(record *archive.Record, count int) (bytes int) {
 		bytes += count * (maxFillBytes + r.pathBytes(len(record.Fills)))
 	}
 	return bytes
+}
+
+// leavesFit reports whether those fills' proved leaves take at most so many bytes of a protobuf message. It keeps none of them.
+func (r renderer) leavesFit(record *archive.Record, sequences []uint32, bytes int) bool {
+	if r.fillsBytes(record, len(sequences)) <= bytes {
+		return true
+	}
+	var hashes [32]unit.Hash
+	tree, leaf, path := record.FillTree(), new(pb.Leaf), make([]byte, len(hashes)*len(unit.Hash{}))
+	for _, sequence := range sequences {
+		leaf.Index, leaf.Item = sequence, record.Fills[sequence].Append(leaf.Item[:0])
+		leaf.Path = path[:len(tree.AppendPath(hashes[:0], int(sequence)))*len(unit.Hash{})]
+		bytes -= protowire.SizeTag(1) + protowire.SizeBytes(proto.Size(leaf))
+	}
+	return bytes >= 0
 }
 
 // statementBytes is about the size of what statement makes.

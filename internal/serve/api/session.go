@@ -29,8 +29,10 @@ const (
 	updateBytes   = 512 << 10
 	// maxBlocksAhead bounds how far a session's blocks run ahead of its statements, as the client must keep them.
 	maxBlocksAhead = 64
-	// maxSessionFills is as many of an account's fills in one block as fit in the 64 MiB that clients read.
-	maxSessionFills = 90_000
+	// maxFillsBytes is what an account's fills in one block may take of the 64 MiB that clients read. The rest is for the block's proof.
+	maxFillsBytes = 64<<20 - 64<<10
+	// maxSessionFills never fit in that, since their paths alone are longer.
+	maxSessionFills = 1 << 17
 	// headerBytes is about the size of a block's proof without its commit.
 	headerBytes = 1 << 10
 )
@@ -193,6 +195,9 @@ func (s *session) nextUpdate(end unit.Height) (update *pb.SessionUpdate, more bo
 		blocksEnd = min(blocksEnd, end)
 	}
 	moreBlocks, blockErr := s.addBlocks(update, blocksEnd)
+	if s.lease.size > maxFillsBytes/2 && blockErr == nil { // Statements might make it more than a client reads.
+		return update, true, nil
+	}
 	moreStatements, statementErr := s.addStatements(update, end)
 	blocksHaveRoom := s.nextBlock-s.nextStatement < maxBlocksAhead
 	more = moreStatements || (moreBlocks && blocksHaveRoom)
@@ -221,7 +226,7 @@ func (s *session) fillsIn(record *archive.Record) ([]uint32, error) {
 		}
 		sequences = s.filter.fills(record, 0, s.mostFills()+1)
 	}
-	if len(sequences) > s.mostFills() {
+	if len(sequences) > s.mostFills() || !s.render.leavesFit(record, sequences, maxFillsBytes) {
 		return nil, errTooManyFills
 	}
 	return sequences, nil
@@ -234,8 +239,8 @@ func (s *session) refuseBlock() error {
 	if s.maxFills == 0 {
 		code = refusal.NotKept
 	}
-	const text = "the account has over %d fills in block %d: take that block from StreamFills and StreamOutcomes, and go on from the next"
-	return &refusalBefore{refusal.Errorf(code, text, s.mostFills(), s.nextBlock), s.nextBlock + 1}
+	const text = "the account has more fills in block %d than this session can bring: take that block from StreamFills and StreamOutcomes, and go on from the next"
+	return &refusalBefore{refusal.Errorf(code, text, s.nextBlock), s.nextBlock + 1}
 }
 
 func (s *session) addBlocks(update *pb.SessionUpdate, end unit.Height) (more bool, err error) {

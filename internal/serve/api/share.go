@@ -44,8 +44,9 @@ type Share struct {
 // ShareOf is the part of the address that made a call.
 func (b *Bound) ShareOf(ctx context.Context) Share { return Share{b, visitorOf(ctx)} }
 
-// TryAcquire takes n if there is room. An address that holds nothing may take more than its eighth in one piece,
-// or else nobody could be sent the largest block. Such pieces leave a quarter of the whole to the others.
+// TryAcquire takes n if there is room. An address that holds less than its eighth may pass that with one piece,
+// or else nobody could be sent the largest block. Such pieces, and any of over an eighth that the exempt take,
+// leave a quarter of the whole to the others.
 func (s Share) TryAcquire(n int64) bool { return s.tryGrow(0, n) }
 
 // tryGrow is TryAcquire for more of a piece that is held already.
@@ -58,12 +59,16 @@ func (s Share) tryGrow(piece, more int64) bool {
 // grow needs the bound's lock.
 func (s Share) grow(piece, more int64) bool {
 	b := s.bound
-	held, room := b.held[s.who], b.total
-	if s.who.IsValid() && held+more > b.total/shares {
+	eighth, room := b.total/shares, b.total
+	var beside int64 // what else the caller holds. The exempt are many callers, so each piece stands alone.
+	if s.who.IsValid() {
+		beside = b.held[s.who] - piece
+	}
+	switch {
+	case beside > 0 && beside >= eighth:
+		room = 0
+	case beside+piece+more > eighth:
 		room -= b.total / 4
-		if held > piece {
-			room = 0
-		}
 	}
 	if more > 0 && b.used+more > room {
 		return false
