@@ -188,3 +188,21 @@ func TestASessionBringsABlockIfAndOnlyIfAClientCanReadIt(t *testing.T) {
 	equal(t, "statements", len(s.next().Statements), 1)
 	equal(t, "the end", s.next().GetEnd().GetCode(), "not_kept")
 }
+
+func TestAnswersHoldNoMoreThanTheManualSays(t *testing.T) {
+	v := start(t, nil)
+	port := Handler(v, v.Archive, slog.Default())
+	text, answered := make([]byte, 1<<20), 0
+	for ; answered < 1000; answered++ {
+		ctx, _ := port.Lease(t.Context())
+		ctx, giveUp := context.WithCancel(ctx)
+		_, err := port.Answer(ctx, func(context.Context) ([]byte, error) {
+			giveUp() // It will not wait for room.
+			return text, nil
+		})
+		if err != nil {
+			break
+		}
+	}
+	equal(t, "answers of 1 MiB that are held at once, at four times their size", answered, 256/4)
+}

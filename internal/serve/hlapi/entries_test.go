@@ -56,7 +56,7 @@ func TestAFilteredListIsWholeOrRefused(t *testing.T) {
 	if list, err := latestTwo(1000, 950, 100); refusal.CodeOf(err) != refusal.NotKept {
 		t.Errorf("with a gap in its second page of records, the list is %v, %v", list, err)
 	}
-	if list, err := latestTwo(2*maxRecordsRead, 0, 2*maxRecordsRead); refusal.CodeOf(err) != refusal.NotKept {
-		t.Errorf("with too many records to read, the list is %v, %v", list, err)
-	}
+	_, err := latestTwo(2*maxRecordsRead, 0, 2*maxRecordsRead)
+	require.Equal(t, refusal.NotKept, refusal.CodeOf(err))
+	require.ErrorContains(t, err, "would have to be made from over 100000 records")
 }

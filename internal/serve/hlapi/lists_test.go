@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,7 +87,7 @@ func TestASnapshotShowsNothingThatItsEventsWillBring(t *testing.T) {
 	v.rest(ana, cancel(shortLived.ID(0)), cancel(shortTWAP.ID(0)), cancel(oldTWAP.ID(0)))
 
 	snapshotOf := func(kind string) reading {
-		return reading{t: t, text: encode(must(channels[kind].backlog(v.server.presenter, t.Context(), topic{kind: kind, user: ana.Address()}, upTo)))}
+		return reading{t: t, text: must(v.snapshot(t, topic{kind: kind, user: ana.Address()}, upTo))}
 	}
 	snapshotOf("userHistoricalOrders").
 		has("orderHistory.#", 1, "orderHistory.0.order.oid", old.ID(0), "orderHistory.0.status", "open", "orderHistory.0.order.sz", 2)
@@ -122,16 +123,16 @@ func TestASnapshotIsAsItWouldHaveBeenAtItsBlockOrIsRefused(t *testing.T) {
 			orders := v.rest(ana, c.orders...)
 			v.commit()
 			_, upTo := v.Ledger()
-			snapshotOf := func(kind string) (any, error) {
-				return channels[kind].backlog(v.server.presenter, t.Context(), topic{kind: kind, user: ana.Address()}, upTo)
+			snapshotOf := func(kind string) ([]byte, error) {
+				return v.snapshot(t, topic{kind: kind, user: ana.Address()}, upTo)
 			}
-			want := string(encode(must(snapshotOf("userHistoricalOrders"))))
+			want := string(must(snapshotOf("userHistoricalOrders")))
 			c.later(v, orders)
 
 			got, err := snapshotOf("userHistoricalOrders")
 			mayBeRefused := !c.mustBeShown && errors.Is(err, errCannotRewind)
-			if !mayBeRefused && string(encode(got)) != want {
-				t.Errorf("the snapshot is %s (%v), want %s", encode(got), err, want)
+			if !mayBeRefused && string(got) != want {
+				t.Errorf("the snapshot is %s (%v), want %s", got, err, want)
 			}
 			if _, err := snapshotOf("userTwapHistory"); err != nil {
 				t.Errorf("the snapshot of TWAPs is refused: %v", err)
@@ -188,4 +189,17 @@ func TestAStopOfTheWholePositionShowsWhatItHasFilled(t *testing.T) {
 	v.commit()
 	v.about(ana, "userFills").has("0.oid", stop.ID(0), "0.sz", 4)
 	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, stop.ID(0))).has("order.order.origSz", 4, "order.order.sz", 0)
+}
+
+// snapshot is the data that the feed would send to a subscriber who joined at that height.
+func (v *validator) snapshot(t *testing.T, of topic, upTo unit.Height) ([]byte, error) {
+	ctx, release := v.server.Port.Lease(t.Context())
+	defer release()
+	text, err := v.server.feed.backlog(ctx, of, upTo)
+	if err != nil {
+		return nil, err
+	}
+	var sent struct{ Data json.RawMessage }
+	err = json.Unmarshal(text, &sent)
+	return sent.Data, err
 }

@@ -35,7 +35,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// nativeQuestions has the costliest requests of each native call. WHALE is the largest account, and HEIGHT the largest block.
+// nativeQuestions has the costliest requests of each native call. WHALE is the largest account, HEIGHT the largest block,
+// and BEFORE the block before that, which is still given whole.
 var nativeQuestions = map[string][]string{
 	"Submit": {`{}`}, "SubmitStream": nil, // They read nothing, and the stream needs HTTP/2.
 	"GetGenesis": {`{}`}, "GetStatus": {`{}`}, "GetNetwork": {`{}`}, "GetMarkets": {`{}`}, "GetPay": {`{}`}, "GetDay": {`{}`},
@@ -47,7 +48,7 @@ var nativeQuestions = map[string][]string{
 	"GetOpenOrders":    {`{"account":WHALE,"limit":10000}`},
 	"StreamBookOrders": {`{"market":"M2"}`},
 	"StreamDepth":      {`{"from":{"height":2}}`},
-	"GetBlock":         {`{"height":HEIGHT,"format":"FORMAT_BOTH"}`, `{"height":HEIGHT,"format":"FORMAT_BOTH","limit":5000,"withTxs":true}`},
+	"GetBlock":         {ofTheWhole("HEIGHT"), ofTheWhole("BEFORE"), `{"height":HEIGHT,"format":"FORMAT_BOTH","limit":5000,"withTxs":true}`},
 	"GetFill":          {`{"height":HEIGHT,"sequence":9}`},
 	"GetIndex":         {`{"height":2}`}, "StreamIndex": {`{"fromHeight":1}`}, "StreamBlocks": {`{"fromHeight":1,"format":"FORMAT_BOTH"}`},
 	"StreamFills": {ofTheBlock, ofTheWhale}, "ListFills": {ofTheBlock, ofTheWhale},
@@ -67,6 +68,8 @@ const (
 		`"req":{"coin":"M0","interval":"1m","startTime":1}}`
 )
 
+func ofTheWhole(height string) string { return `{"height":` + height + `,"format":"FORMAT_BOTH"}` }
+
 // A wayOfReading is one request: posted to a path, or else said on a socket that is opened there.
 type wayOfReading struct {
 	path, contentType, body string
@@ -78,7 +81,7 @@ func (w wayOfReading) followsNews() bool {
 }
 
 func waysOfReading(t *testing.T, whale unit.Address, height unit.Height) (ways []wayOfReading) {
-	fill := strings.NewReplacer("WHALE", `"`+whale.String()+`"`, "HEIGHT", fmt.Sprint(height)).Replace
+	fill := strings.NewReplacer("WHALE", `"`+whale.String()+`"`, "HEIGHT", fmt.Sprint(height), "BEFORE", fmt.Sprint(height-1)).Replace
 	methods := pb.File_halyard_v1_exchange_proto.Services().ByName("Exchange").Methods()
 	for i := range methods.Len() {
 		method := methods.Get(i)

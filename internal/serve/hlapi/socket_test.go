@@ -238,11 +238,14 @@ func TestASlowReaderLosesOnlyItsOwnSocket(t *testing.T) {
 	quick.next().has("channel", "trades")
 	_ = errors.Join(quick.conn.CloseNow(), slow.conn.CloseNow())
 	v.holdsNothing()
-	eventually(t, "all bytes are given back", func() bool { return v.server.queued.ShareOf(t.Context()).TryAcquire(maxQueuedBytes) })
+	for range 8 { // No larger piece may have the last quarter.
+		eventually(t, "all bytes are given back", func() bool { return v.server.queued.ShareOf(t.Context()).TryAcquire(maxQueuedBytes / 8) })
+	}
 }
 
 func TestASpentBudgetLeavesRoomForThoseWhoKeepPace(t *testing.T) {
-	budget := api.NewBound(freeBytes).ShareOf(t.Context())
+	budget := api.NewBound(4 * freeBytes).ShareOf(t.Context())
+	budget.TryAcquire(3 * freeBytes) // which leaves freeBytes
 	slow, quick, half := newOutbox(budget), newOutbox(budget), letter{text: make([]byte, freeBytes/2-letterBytes)}
 	for i := range 5 {
 		if got := slow.put(half); got != (i < 4) {
