@@ -177,6 +177,9 @@
 - [Bug 4127: the pages disagreed on what an emptied subaccount keeps](fixed/api/bug-4127-the-pages-disagreed-on-an-emptied-subaccount.md)
 - [Bug 4243: three strangers stopped every other stranger from following a node](fixed/api/bug-4243-strangers-questions-hold-up-blocks.md)
 - [Bug 4261: in protocol 4, a wallet's order from a halt filled long after it](fixed/api/bug-4261-a-wallets-order-outlives-a-halt.md)
+- [Bug 4271: A released bot lost a block that it could have read](fixed/api/bug-4271-a-released-bot-loses-a-block.md)
+- [Bug 4272: One slow reader kept out every other large answer](fixed/api/bug-4272-one-slow-reader-keeps-out-large-answers.md)
+- [Bug 4273: Behind a proxy, two slow readers stopped everybody's ordinary answers](fixed/api/bug-4273-two-slow-readers-behind-a-proxy.md)
 
 ## fixed/bridge
 

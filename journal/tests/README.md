@@ -35,6 +35,7 @@
 - [Review of the changed tests of protocol 5's ledger and match, since 76b2f28f](review-of-protocol-5s-ledger.md)
 - [The project's own review of the tests that changed with recovery and speed](review-of-recovery-and-speed.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)
+- [Review of the tests of the APIs' budget of memory](review-of-the-apis-budget.md)
 - [Review of the tests that the fixes of recovery altered](review-of-the-fixes-of-restores.md)
 - [The project's own review of what changed for 0.3.0](review-of-the-release.md)
 - [Review of the tests that changed: consensus, clocks, the pause, fetches and observers](review-of-timeouts-clocks-and-fetches.md)
