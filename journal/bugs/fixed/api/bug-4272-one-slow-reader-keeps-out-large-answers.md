@@ -20,7 +20,7 @@ The tester had proposed that a waiter hold its address's line. That was not trie
 
 ## Cost
 
-The budget holds more answers, so it is nearer to its figure. An address can hold just under an eighth more than it could, of each bound.
+The budget holds more answers, so it is nearer to its figure. The two cases of bugs 3070 and 3072 still pass, and added 320 and 91 MiB. An address can hold just under an eighth more than it could, of each bound.
 The largest answers still need 128 MiB while they are built, so two slow readers of such answers make a third wait. That is the bound on memory at work.
 
 ## Tests
