@@ -77,6 +77,13 @@ The tests and the fixes left these, and nobody has followed them. A small number
 - A vault's stored drawdown after a rollback or `reindex`: does it keep a fall from blocks that were given up?
 - `GetMarkets` now waits behind its address's long lists, and so might a client's start.
 
+## From the test of the bridge and the command (second)
+
+- 3010 to 3013, 3952, 4126, 4160, 4161, 3062 and 3065 were read and not run on their own. No validator of 76b2f28f was run.
+- A given-up deposit that is held when it is vetted again is settled and unproved, so the guard may lock after each unlock for a day.
+- A liar's `not_kept` makes a true paid withdrawal a stray in `suspectSince`, and so a false loss in `owed`.
+- `--unbacked` does not go through the rule for typed numbers. The warning of `checkNumbers` ("would never pay") still comes after a rollback.
+
 ## From the fixes of restores
 
 - history.Index.Run still replaces an unfit index with no pause. An archive that 76b2f28f spliced is named by the check, but not mended.

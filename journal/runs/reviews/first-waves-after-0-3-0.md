@@ -14,6 +14,7 @@ Both are the project's own. Each find was shown at least twice on real processes
 | Second: the ledger (4251 to 4254) | 4 | 3 | 1 | | | 2 |
 | Second: admission and the SDKs (4261 to 4265) | 5 | 3 | | | 2 | 4 |
 | Second: the API (4271 to 4273) | 3 | | | 2 | 1 | 3 |
+| Second: the bridge and the command (4281 to 4287) | 7 | 4 | 2 | 1 | | 6 |
 
 The tests before these had found about 70 bugs in two hours.
 
