@@ -22,7 +22,7 @@ func TestAnAddressGetsAnEighthOfABound(t *testing.T) {
 	equal(t, "one large piece for another", other.TryAcquire(20), true)
 	equal(t, "a large piece for the exempt", exempt.TryAcquire(20), true)
 	equal(t, "one that reaches into the last quarter", exempt.TryAcquire(11), false)
-	equal(t, "the rest for the exempt", exempt.TryAcquire(10) && exempt.TryAcquire(10) && exempt.TryAcquire(10), true)
+	equal(t, "the rest for the exempt", exempt.TryAcquire(10) && exempt.TryAcquire(9) && exempt.TryAcquire(8) && exempt.TryAcquire(3), true)
 	equal(t, "beyond the total", exempt.TryAcquire(1), false)
 	greedy.Release(10)
 	other.Release(20)
@@ -33,7 +33,7 @@ func TestAnAddressGetsAnEighthOfABound(t *testing.T) {
 func TestAnAddressMayTakeOneLargePieceBesideItsSmallOnes(t *testing.T) {
 	bound := NewBound(80)
 	reader := bound.ShareOf(callFrom(t, "192.0.2.1"))
-	equal(t, "pages of its streams", reader.TryAcquire(2) && reader.TryAcquire(2), true)
+	equal(t, "pages of its streams", reader.TryAcquire(1) && reader.TryAcquire(3), true)
 	equal(t, "a piece that reaches into the last quarter", reader.TryAcquire(57), false)
 	equal(t, "a large answer, as it grows", reader.TryAcquire(20) && reader.tryGrow(20, 20), true)
 	equal(t, "more", reader.TryAcquire(1), false)
