@@ -320,6 +320,8 @@
 - [Bug 4262: both SDKs held back a cancel that no validator had, and its order filled](fixed/clients/bug-4262-a-resting-cancel-lets-its-order-fill.md)
 - [Bug 4263: with a very long `staleAfterMs`, the TypeScript client failed its first order](fixed/clients/bug-4263-a-long-stale-after.md)
 - [Bug 4265: three silent endpoints failed a new client's first order](fixed/clients/bug-4265-silent-endpoints-fail-a-first-order.md)
+- [Bug 4286: the command transferred to the token's contract, and to a subaccount of the bridge's](fixed/clients/bug-4286-a-transfer-to-the-tokens-contract.md)
+- [Bug 4287: in a halt, a shrink that named the wrong market took effect](fixed/clients/bug-4287-a-shrink-in-a-halt-names-the-wrong-market.md)
 
 ## fixed/consensus
 

@@ -36,8 +36,10 @@
 - [The project's own review of the tests that changed with recovery and speed](review-of-recovery-and-speed.md)
 - [A check of the tests of rules, clients and the bridge since a55afadd](review-of-rules-clients-and-bridge.md)
 - [Review of the tests of the APIs' budget of memory](review-of-the-apis-budget.md)
+- [A review of the changed tests of the bridge, the trader's command and the screen](review-of-the-bridge-and-the-screen.md)
 - [Review of the tests that the fixes of recovery altered](review-of-the-fixes-of-restores.md)
 - [The project's own review of what changed for 0.3.0](review-of-the-release.md)
+- [A review of the tests that changed with the second fixes](review-of-the-second-fixes.md)
 - [Review of the tests that changed: consensus, clocks, the pause, fetches and observers](review-of-timeouts-clocks-and-fetches.md)
 - [Tests that changed with the screen's payments and refusals](screen-payments-and-refusals.md)
 - [Tests that changed with cheaper messages](signatures-the-gate-and-the-rig.md)

@@ -5983,7 +5983,9 @@ type GetOpenOrdersRequest struct {
 	// Only orders with a greater ID.
 	AfterId uint64 `protobuf:"varint,3,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
 	// 0 means 1,000; at most 10,000.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Answer even if the node cannot confirm that it is up to date, as in a halt. Orders may then be missing, or have ended.
+	Unconfirmed   bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6044,6 +6046,13 @@ func (x *GetOpenOrdersRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *GetOpenOrdersRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type GetOpenOrdersResponse struct {
@@ -10039,12 +10048,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x03Key\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"y\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x9b\x01\n" +
 	"\x14GetOpenOrdersRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x19\n" +
 	"\bafter_id\x18\x03 \x01(\x04R\aafterId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x82\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12 \n" +
+	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\"\x82\x01\n" +
 	"\x15GetOpenOrdersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
 	"\x06orders\x18\x02 \x03(\v2\x15.halyard.v1.OpenOrderR\x06orders\x12\"\n" +

@@ -30,6 +30,9 @@ func transferCommand() *cobra.Command {
 		if err := s.checkOwnerIsMain(ctx, args[1]); err != nil {
 			return err
 		}
+		if err := s.checkNotToken(ctx, args[1]); err != nil {
+			return err
+		}
 		isKey, err := s.isTradingKey(ctx, to)
 		if err != nil {
 			return err
@@ -74,9 +77,15 @@ func (s *session) checkOwnerIsMain(ctx context.Context, text string) error {
 
 // isTypedAddress reports whether an account, or its owner, is given by an address and not by a key's name.
 func isTypedAddress(text string) bool {
-	owner, _, _ := strings.Cut(text, "/")
-	_, err := unit.ParseAddress(owner)
-	return err == nil
+	_, isTyped := typedOwner(text)
+	return isTyped
+}
+
+// typedOwner is that address.
+func typedOwner(text string) (owner unit.Address, isTyped bool) {
+	text, _, _ = strings.Cut(text, "/")
+	owner, err := unit.ParseAddress(text)
+	return owner, err == nil
 }
 
 func subaccountCommand() *cobra.Command {

@@ -3,7 +3,6 @@ package trader
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,11 +37,7 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 		} else if err != nil {
 			return err
 		}
-		// No node can tell in a halt, and a shrink must leave then as a cancel does.
-		briefly, cancel := context.WithTimeout(ctx, 3*time.Second)
-		defer cancel()
-		isChecked, err := s.checkMarketOf(briefly, id, m.Name)
-		if err != nil {
+		if err := s.checkMarketOf(ctx, id, m.Name); err != nil {
 			return err
 		}
 		result, err := s.perform(ctx, client.Shrink(id, size))
@@ -53,27 +48,32 @@ its place in the queue, and is cancelled if too little is left. MARKET gives SIZ
 		if err != nil {
 			return err
 		}
-		if !isChecked {
-			if isChecked, err = s.checkMarketOf(ctx, id, m.Name); err != nil {
-				return doneInPart(fmt.Errorf("%w\nIt was shrunk to %d of that market's lots all the same (height %d): see `halyard orders`", err, size, result.Height))
-			}
-			doubt += when(!isChecked, " No validator could say whether it is in that market. If it is not, it has another size.")
-		}
 		const text = "Order %d may fill at most %s %s in all (height %d).%s"
 		return doneInPart(s.report(viewOutcome(result), text, id, m.FormatSize(size), m.Name, result.Height, doubt))
 	})
 }
 
 // checkMarketOf fails if an order is open in another market, whose lots would mean another size.
-// It reports whether any node could tell.
-func (s *session) checkMarketOf(ctx context.Context, id unit.ID, market string) (isChecked bool, err error) {
-	open, err := s.client.OpenOrders(ctx, &halyardv1.GetOpenOrdersRequest{Account: s.client.Account().String(), AfterId: uint64(max(id, 1) - 1), Limit: 1})
-	for _, o := range open.GetOrders() {
-		if unit.ID(o.Id) == id && o.Market != market {
-			return true, refusal.Errorf(refusal.BadRequest, "order %d is in %s, and not in %s", id, Printable(o.Market), market)
+// An order's market never changes, so any book that has the order can tell, even in a halt. Only a current one can say that it is not open.
+func (s *session) checkMarketOf(ctx context.Context, id unit.ID, market string) error {
+	for _, unconfirmed := range []bool{true, false} {
+		open, err := s.client.OpenOrders(ctx, &halyardv1.GetOpenOrdersRequest{
+			Account: s.client.Account().String(), AfterId: uint64(max(id, 1) - 1), Limit: 1, Unconfirmed: unconfirmed,
+		})
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was sent, since no validator could say whether order %d is in %s. `halyard cancel` needs no market", err, id, market)
+		}
+		for _, o := range open.Orders {
+			switch {
+			case unit.ID(o.Id) != id:
+			case o.Market != market:
+				return refusal.Errorf(refusal.BadRequest, "order %d is in %s, and not in %s", id, Printable(o.Market), market)
+			default:
+				return nil
+			}
 		}
 	}
-	return err == nil, nil
+	return nil
 }
 
 // optionFlags are those of `order` that make its envelope.Options.

@@ -32,6 +32,11 @@ func TestWhatACancelOrAShrinkNeedsIsKnownInAHalt(t *testing.T) {
 	kite := g.Markets[0]
 	kite.Name = "KITE"
 	chain.Enact(charter.Amendment{Listings: charter.Listings{charter.Listing(kite)}})
+	header := chain.Commit().Header
+	resting := bid(1, 0)
+	resting.Order.Expiry += header.Height
+	order := testkit.Sign(testkit.Key("ana"), unit.ID(header.Time), resting)
+	chain.Commit(order)
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = api.NewServer(api.Handler(haltedChain{servedChain{Chain: chain}}, chain.Archive, slog.New(slog.DiscardHandler)))
 	server.Start()
@@ -54,7 +59,7 @@ func TestWhatACancelOrAShrinkNeedsIsKnownInAHalt(t *testing.T) {
 	_, _, err = s.market("NONE")
 	require.Equal(t, refusal.CatchingUp, refusal.CodeOf(err), "old charters cannot prove that there is no such market")
 
-	isChecked, err := s.checkMarketOf(t.Context(), 1, "KITE")
-	require.NoError(t, err)
-	require.False(t, isChecked)
+	require.NoError(t, s.checkMarketOf(t.Context(), order.Nonce, g.Markets[0].Name))
+	require.Equal(t, refusal.BadRequest, refusal.CodeOf(s.checkMarketOf(t.Context(), order.Nonce, "KITE")))
+	require.Equal(t, refusal.CatchingUp, refusal.CodeOf(s.checkMarketOf(t.Context(), order.Nonce+1, "KITE")), "an old book cannot prove that there is no such order")
 }

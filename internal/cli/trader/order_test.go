@@ -95,8 +95,8 @@ func TestAShrinkFindsTheMarketOfAnOrderBeyondTheFirstPage(t *testing.T) {
 		m.chain.Commit(m.sign(slices.Repeat([]envelope.Action{bid(1, 0)}, 100)...))
 	}
 	s, last := m.session(), m.next-1
-	_, right := s.checkMarketOf(t.Context(), last, s.genesis.Markets[0].Name)
-	_, wrong := s.checkMarketOf(t.Context(), last, "OTHER")
+	right := s.checkMarketOf(t.Context(), last, s.genesis.Markets[0].Name)
+	wrong := s.checkMarketOf(t.Context(), last, "OTHER")
 	if right != nil || refusal.CodeOf(wrong) != refusal.BadRequest {
 		t.Errorf("its own market gave %v, and another %v", right, wrong)
 	}

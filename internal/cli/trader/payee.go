@@ -1,6 +1,7 @@
 package trader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/client/keyfile"
+	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -36,10 +38,31 @@ func (s *session) payee(text string) (unit.Address, error) {
 	if err != nil {
 		return to, err
 	}
-	if s.hasBridge() && to == s.directory.Bridge.Address {
-		return to, fmt.Errorf("%w: %v is the bridge's own contract, which has no key here, so the money would be lost", usage.Err, to)
+	if owner, isTyped := typedOwner(text); isTyped && s.hasBridge() && owner == s.directory.Bridge.Address {
+		return to, keyless(owner, "bridge")
 	}
 	return to, checkCanSpend(text)
+}
+
+func keyless(contract unit.Address, whose string) error {
+	return fmt.Errorf("%w: %v is the %s's own contract, which has no key here, so the money would be lost", usage.Err, contract, whose)
+}
+
+// checkNotToken refuses an account whose owner is the contract of the bridge's token. Only a node of the bridge's chain
+// can name that. A transfer does not depend on that chain, so it passes if no such node is known, or none answers within a tenth of the --timeout.
+func (s *session) checkNotToken(ctx context.Context, account string) error {
+	chain := s.directory.Bridge
+	chain.Node = evm.Node(cmp.Or(os.Getenv("HALYARD_EVM"), string(chain.Node)))
+	owner, isTyped := typedOwner(account)
+	if !isTyped || !s.hasBridge() || chain.Node == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.timeout/10)
+	defer cancel()
+	if view, err := chain.View(ctx, evm.Latest); err == nil && view.Token == owner {
+		return keyless(owner, "token")
+	}
+	return nil
 }
 
 // checkCanSpend refuses an account whose owner is one of the user's keys that stay in an SSH agent.

@@ -72,7 +72,11 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 	if limit > maxOrders {
 		return nil, refusal.Errorf(refusal.BadRequest, "a page of %d orders; ask for at most %d", limit, maxOrders)
 	}
-	return queryBook(ctx, x, func(ctx context.Context) (*pb.GetOpenOrdersResponse, error) {
+	answer := queryBook[pb.GetOpenOrdersResponse]
+	if request.Msg.Unconfirmed {
+		answer = query[pb.GetOpenOrdersResponse]
+	}
+	return answer(ctx, x, func(ctx context.Context) (*pb.GetOpenOrdersResponse, error) {
 		orders, height, err := x.node.OpenOrders(account)
 		if err := Reserve(ctx, min(len(orders), int(limit))); err != nil {
 			return nil, err

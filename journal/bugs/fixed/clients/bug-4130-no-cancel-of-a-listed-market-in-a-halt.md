@@ -15,7 +15,7 @@ A market that a decree has listed is known only from the charters, and a node ga
 A market's number and steps never change, so any proved charters will do. `GetCharters` has a field `unconfirmed`. The command and Go's `Market` ask with it first, and ask for current charters only before they say that there is no such market.
 TypeScript's `updateTerms` falls back on it. A node of an earlier release ignores the field, and answers as it did.
 
-`shrink` waits 3 s for its check, and otherwise sends and checks afterwards. It exits with 4 if the order then turns out to be in another market.
+`shrink` waits 3 s for its check, and otherwise sends and checks afterwards. It exits with 4 if the order then turns out to be in another market. That caused [bug 4287](bug-4287-a-shrink-in-a-halt-names-the-wrong-market.md), and has been replaced.
 
 ## Tests
 
