@@ -23,3 +23,4 @@ In a halt the command refuses to shrink an order that no block has taken, or any
 ## Tests
 
 `TestWhatACancelOrAShrinkNeedsIsKnownInAHalt` used to require that the check gave up in a halt. It now requires that the right market passes, and that a wrong market and an unknown order are refused.
+That test fails if the node ignores the field. On four real validators, with two of them stopped, the tester's shrink is now refused, and one that names the right market still takes effect.
