@@ -74,6 +74,7 @@ type program struct {
 	scan          scan
 	hasOwnNumbers bool
 	reckoner      reckoner
+	tries         returnTries
 	finalQueue    contract.Bookmark
 	unfinalQueue  contract.Bookmark
 	audit         audit

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -90,17 +91,39 @@ func (p *program) mayClaim(ctx context.Context, payment contract.Payment, s *cha
 		return p.judge(payment) == borneOut
 	}
 	if payment.To == (unit.Address{}) {
-		if !p.presentReckoning().isDue(payment.Number) {
-			return false
-		}
-		// The ledger has refused this return once. Another is of use only when the account can take it.
-		account, err := p.ledger.Holdings(ctx, payment.Account)
-		if err != nil {
-			return false
-		}
-		if equity, err := unit.ParseMicros(account.Equity); err != nil || equity == 0 {
+		if r := p.presentReckoning(); !r.isDue(payment.Number) || !p.isOpen(ctx, payment.Account) && !p.tries.isFirst(r.timeline, payment) {
 			return false
 		}
 	}
 	return p.predatesRun(payment, s) || p.judge(payment) == borneOut
+}
+
+// isOpen reports whether an account can surely take a return that the ledger has refused once.
+func (p *program) isOpen(ctx context.Context, address unit.Address) bool {
+	account, err := p.ledger.Holdings(ctx, address)
+	if err != nil {
+		return false
+	}
+	equity, err := unit.ParseMicros(account.Equity)
+	return err == nil && equity != 0
+}
+
+// returnTries has the queued returns to empty accounts that may be claimed all the same. After a rollback such a return may be
+// an orphan that has become due, which the ledger has never refused. One try tells: a refused one comes back under a new number.
+type returnTries struct {
+	timeline timeline.ID
+	first    map[returnKind]uint64
+}
+
+// isFirst reports whether a return is the first of its kind to be asked about since the last rollback.
+func (t *returnTries) isFirst(present timeline.ID, payment contract.Payment) bool {
+	if present == (timeline.ID{}) {
+		return false
+	}
+	if t.timeline != present {
+		*t = returnTries{present, map[returnKind]uint64{}}
+	}
+	kind := returnKind{payment.Account, payment.Amount}
+	t.first[kind] = cmp.Or(t.first[kind], payment.Number)
+	return t.first[kind] == payment.Number
 }

@@ -72,6 +72,12 @@ func CheckOrder(ctx context.Context, ledger *Ledger, v *contract.View, o *contra
 			return fmt.Errorf("%w: anyone could claim withdrawal %d, which the ledger does not have. A new draft voids it", errHarmfulOrder, s.Number)
 		}
 	}
+	// Until the ledger has taken or refused those again, no draft can know which refunds the batches lack.
+	if waiting, err := r.givenUpCredits(ctx, ledger, v); err != nil {
+		return err
+	} else if len(waiting) > 0 {
+		return fmt.Errorf("%w: %s %d waits for %s. Let them run, and then make a new draft", errHarmfulOrder, waiting[0].Kind, waiting[0].Number, waiting[0].Waits)
+	}
 	if len(r.Losses) == 0 {
 		return nil
 	}

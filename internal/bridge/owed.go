@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/timeline"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,6 +26,7 @@ const (
 	kindDeposit, kindReturn, kindRefund, kindWithdrawal = "deposit", "return", "refund", "withdrawal"
 
 	waitsForCredit, waitsForBatch = "finality and the ledger's credit", "a batch"
+	waitsForNewCredit             = "the programs to credit it again, since a rollback gave up its credit"
 	waitsForVoid                  = "an order that voids the given-up withdrawal of its number"
 	waitsForGiveBack              = "its return to the account, since the contract closed its number before a rollback"
 )
@@ -41,8 +43,12 @@ func Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error)
 
 // Owed is the function of that name, for the view that r is of.
 func (r *Reckoning) Owed(ctx context.Context, ledger *Ledger, v *contract.View) ([]Debt, error) {
-	debts, err := onItsWay(ctx, ledger, v, false)
-	debts = r.withoutGivenUp(debts)
+	debts, err := r.givenUpCredits(ctx, ledger, v)
+	if err != nil {
+		return nil, err
+	}
+	others, err := onItsWay(ctx, ledger, v, false)
+	debts = append(debts, r.withoutGivenUp(others)...)
 	for _, s := range r.strays {
 		if w := s.successor; w != nil && s.State == contract.Queued {
 			debts = append(debts, Debt{kindWithdrawal, s.Number, w.Account, w.Amount, waitsForVoid})
@@ -52,6 +58,46 @@ func (r *Reckoning) Owed(ctx context.Context, ledger *Ledger, v *contract.View) 
 		debts = append(debts, Debt{kindWithdrawal, s.Number, s.successor.Account, s.successor.Amount, waitsForGiveBack})
 	}
 	return debts, err
+}
+
+// keptRun is how many settled deposits in a row must be credited for all before them to count as kept.
+// It bounds the time that an unlock takes. The programs' audit has no such bound.
+const keptRun = 8192
+
+// givenUpCredits lists the deposits that batches have settled with no refund, and that the ledger no longer has.
+// It looks only while there is a rollback to settle.
+func (r *Reckoning) givenUpCredits(ctx context.Context, ledger *Ledger, v *contract.View) (debts []Debt, _ error) {
+	if r.timeline == (timeline.ID{}) || !v.Locked && len(r.Losses) == 0 {
+		return nil, nil
+	}
+	for last, lowest := v.LastSettled, v.LastSettled; last > v.DepositBase && lowest-last < keptRun; {
+		after := last - min(numbersPerQuestion, last-v.DepositBase)
+		list, err := v.Deposits(ctx, after, last)
+		if err != nil {
+			return nil, err
+		}
+		isCredited, err := ledger.HasCredited(ctx, numbersOf(list)...)
+		if err != nil {
+			return nil, err
+		}
+		list = slices.DeleteFunc(list, func(d contract.Deposit) bool { return isCredited[d.Number] })
+		refunds, err := v.Payments(ctx, numbersOf(list))
+		if err != nil {
+			return nil, err
+		}
+		for i, d := range list {
+			debt := Debt{kindDeposit, d.Number, d.Account, d.Amount, waitsForNewCredit}
+			if d.IsReturn() {
+				debt.Kind = kindReturn
+			}
+			if lowest = after; refunds[i].State == contract.None {
+				debts = append(debts, debt)
+			}
+		}
+		last = after
+	}
+	slices.SortFunc(debts, func(a, b Debt) int { return cmp.Compare(a.Number, b.Number) })
+	return r.withoutGivenUp(debts), nil
 }
 
 // withoutGivenUp drops the queued withdrawals that were given up, and the returns that are not known to be owed. r may be nil.

@@ -52,11 +52,17 @@ func (p *program) followTimeline(ctx context.Context) error {
 		_, _ = p.ledger.LastBlock(ctx) // A liar may so far have shown only given-up blocks. A halt stops no payment.
 	}
 	present, saved := verifier.Place(), *p.place.Load()
-	if err := cmp.Or(verifier.RolledBack(), checkPlace(present, saved)); err != nil || present.Timelines.Newest() == saved.Timelines.Newest() {
+	if err := cmp.Or(verifier.RolledBack(), checkPlace(present, saved)); err != nil {
 		return err
 	}
+	// Release 0.3.0 saved no block. The first fresh one marks the upgrade, at which paying by hand ends.
+	isUpgrade := saved.Height == 0 && saved.Timelines.Count > 0 && time.Since(present.Time.Clock()) <= freshHead
+	if present.Timelines.Newest() != saved.Timelines.Newest() {
+		p.Log.Warn("the ledger has been restarted", "timeline", present.Timelines.Newest(), "blocks_kept", present.Timelines.Last().Kept)
+	} else if !isUpgrade {
+		return nil
+	}
 	p.place.Store(&present)
-	p.Log.Warn("the ledger has been restarted", "timeline", present.Timelines.Newest(), "blocks_kept", present.Timelines.Last().Kept)
 	if p.Folder != "" {
 		text, _ := json.Marshal(present) // numbers and bytes always marshal
 		if err := durable.WriteFile(filepath.Join(p.Folder, placeFile), text, 0o644); err != nil {
@@ -133,7 +139,13 @@ func (p *program) reckon(ctx context.Context) error {
 	if s.final == nil {
 		return nil
 	}
-	return p.takeUpGiveBacks(ctx, s.final, r.displaced, p.byHandBelow(present.Timelines))
+	from := p.byHandBelow(present.Timelines)
+	for _, d := range r.displaced {
+		if w := d.successor; w.Height < from && !slices.ContainsFunc(last.displaced, func(known stray) bool { return known.Number == d.Number }) {
+			p.Log.Warn("a displaced withdrawal is left to the custodians to pay by hand, because of timeline.json or the setting timeline", "number", w.Number, "usd", w.Amount)
+		}
+	}
+	return p.takeUpGiveBacks(ctx, s.final, r.displaced, from)
 }
 
 // takeUpGiveBacks makes a deposit of each displaced withdrawal from some height on, once the contract has closed its number for good.
@@ -164,7 +176,8 @@ func (p *program) takeUpGiveBacks(ctx context.Context, final *contract.View, dis
 	return nil
 }
 
-// byHandBelow is the height below which the custodians pay displaced withdrawals themselves.
+// byHandBelow is the height below which the custodians pay displaced withdrawals themselves. Release 0.3.0 accepted a timeline
+// without being told to, so its file speaks only for the withdrawals from before the upgrade.
 func (p *program) byHandBelow(timelines timeline.List) (height unit.Height) {
 	for i, restart := range timelines.Starts {
 		if restart.ID != p.Timeline && !slices.Contains(p.byHand.Starts, restart) {
@@ -172,6 +185,8 @@ func (p *program) byHandBelow(timelines timeline.List) (height unit.Height) {
 		}
 		if height = math.MaxUint64; i+1 < len(timelines.Starts) {
 			height = timelines.Starts[i+1].Kept
+		} else if saved := p.place.Load(); restart.ID != p.Timeline && saved.Height > 0 && saved.Timelines.Newest() == restart.ID {
+			height = saved.Height + 1
 		}
 	}
 	return height

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -172,6 +173,23 @@ func TestTheBridgeKnowsTheTimelineThatRelease030Accepted(t *testing.T) {
 	require.Zero(t, p.byHandBelow(next))
 	p.Timeline = restartedAt15.Newest()
 	require.EqualValues(t, 40, p.byHandBelow(next))
+}
+
+// Bug 4284.
+func TestWhatIsDisplacedAfterTheUpgradeFrom030IsNotLeftToBePaidByHand(t *testing.T) {
+	// Its blocks are dated ahead, so that they are fresh however slowly the test runs.
+	accepted := timeline.List{Count: 1, Starts: []timeline.Start{{Kept: 15, ID: timeline.ID{7}, Began: unit.TimeOf(time.Now().Add(time.Hour))}}}
+	p := &program{Custodian: Custodian{Folder: t.TempDir()}}
+	saved, err := json.Marshal(accepted)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(p.Folder, "timeline.json"), saved, 0o644))
+	for _, withdrawals := range []int{2, 4} { // A later start does not move the mark.
+		require.True(t, wouldPay(t, p.Custodian, 1, newTimelineNode(withdrawals, accepted)))
+		p.loadTimelines()
+		require.EqualValues(t, 21, p.byHandBelow(accepted))
+	}
+	p.Timeline = accepted.Newest()
+	require.Greater(t, p.byHandBelow(accepted), unit.Height(1<<60), "the setting speaks for the whole timeline")
 }
 
 // A statusNode gives its height, and first does whatever is to happen meanwhile.

@@ -41,6 +41,7 @@
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
 - [Bug 4244: two of four clocks that drift ahead stop trading](open/bug-4244-clocks-that-drift-ahead.md)
+- [Bug 4282: a give-back can be credited after its withdrawal is undone](open/bug-4282-a-give-back-outlives-its-withdrawal.md)
 
 ## fixed/api
 
@@ -236,6 +237,10 @@
 - [Bug 4126: a refund above a lowered cap was never paid](fixed/bridge/bug-4126-a-refund-above-a-lowered-cap.md)
 - [Bug 4160: a deposit that was credited already got `unknown_outcome`](fixed/bridge/bug-4160-a-credited-deposit-was-not-called-replayed.md)
 - [Bug 4161: a deposit to a wallet of the payer's own subaccount was held for a day](fixed/bridge/bug-4161-a-subaccounts-wallet-is-held.md)
+- [Bug 4281: after a rollback, `bridge owed` left out the deposits that were given up](fixed/bridge/bug-4281-owed-leaves-out-given-up-deposits.md)
+- [Bug 4283: a withdrawal of everything, made again after a rollback, was neither paid nor returned](fixed/bridge/bug-4283-a-repeated-withdrawal-of-everything.md)
+- [Bug 4284: programs that were upgraded after a rollback gave no displaced withdrawal back](fixed/bridge/bug-4284-upgraded-programs-never-give-back.md)
+- [Bug 4285: `bridge follow` spoke of the give-back in the wrong message](fixed/bridge/bug-4285-follow-hides-the-give-back.md)
 
 ## fixed/clients
 

@@ -196,6 +196,7 @@ func TestAfterARollbackWhatWasPaidIsListedAndEveryNumberEndsOnce(t *testing.T) {
 	r.halyard(0, "Withdrawal number 1", "withdraw 300 %v", next)
 	r.halyard(0, "Withdrawal number 2", "withdraw 50 %v", next)
 	r.await("the first to go back", func() bool { return r.equity(alice) == 950*unit.USD })
+	r.halyard(4, "it goes back to its account", "bridge follow 1") // bug 4285
 	r.programs[0].kill()
 	r.makeGood(lost)
 	r.sendDraft(0, "not locked")

@@ -147,8 +147,7 @@ func (c *crossing) lookAtDeposit(ctx context.Context, v *contract.View, number u
 		case err != nil:
 			return arrival{}, err
 		case credit != nil && (!credit.IsOf(list[0]) || credit.Height <= c.sentAbove):
-			return arrival{}, fmt.Errorf("%w: deposit %d is NOT credited: at height %d the ledger gave its number to another, of %v USD for %v. "+
-				"After a rollback it goes back to its account. If it does not, tell the custodians",
+			return arrival{}, fmt.Errorf("%w: deposit %d is NOT credited: at height %d the ledger gave its number to another, of %v USD for %v. Tell the custodians",
 				errBridge, number, credit.Height, credit.Amount, credit.Account)
 		case credit != nil && credit.Account == bridge.RefundAccount:
 			return c.lookAtPayment(ctx, v, number)
@@ -221,7 +220,8 @@ func (c *crossing) confirm(ctx context.Context, p contract.Payment) error {
 	}
 	w, err := c.ledger.Withdrawal(ctx, p.Number)
 	if err == nil && !bridge.Pays(p, w) {
-		err = fmt.Errorf("%w: withdrawal %d is NOT paid: the contract gave its number to another, of %v USD for %v. Tell the custodians",
+		err = fmt.Errorf("%w: withdrawal %d is NOT paid: the contract gave its number to another, of %v USD for %v. "+
+			"After a rollback it goes back to its account. If it does not, tell the custodians",
 			errBridge, p.Number, p.Amount, p.To)
 	}
 	return err

@@ -23,7 +23,7 @@ The options below were weighed by reasoning. Only the chosen ones were built.
 | **Give it back to its account** | Chosen. It is a deposit, so the ledger credits it once, and it is undone with its withdrawal in a later rollback. Its number is a hash of the withdrawal, so that an old attestation cannot use up another's |
 
 If the new withdrawal has the very account, payee and amount of the closed one, it counts as paid, and the loss is gone.
-The last release told custodians to pay such withdrawals by hand. So nothing is given back on a timeline that its `timeline.json` or the setting `timeline` names.
+The last release told custodians to pay such withdrawals by hand. So nothing is given back on a timeline that its `timeline.json` or the setting `timeline` names. Since bug 4284, the file covers only withdrawals from before the upgrade.
 
 ## The return of a given-up withdrawal
 
