@@ -160,14 +160,14 @@ sharing("a vault's page shows what its leader has set, and how the vault ended",
 sharing("a withdrawal that a vault pays only in part says so", async ({ page, devnet }) => {
   await devnet.pinIndex("ETH", "3000");
   devnet.newAccount("bold-leader", 10_000);
-  devnet.newAccount("seller", 100_000);
+  devnet.newAccount("counterparty", 100_000);
   const vault = openVault(devnet, "bold-leader", "Bold");
   await fund(page, devnet.url());
   await openVaultNamed(page, "Bold");
   await request(page, "Deposit", "9000");
   await expect.poll(() => devnet.halyard("markets ETH")).toContain(" 3000 ");
   await expect(() => devnet.halyard(`order buy 30 ETH --price 3000 --key bold-leader --account ${vault}`)).toPass();
-  devnet.halyard("order sell 30 ETH --price 3000 --key seller");
+  devnet.halyard("order sell 30 ETH --price 3000 --key counterparty");
   await request(page, "Withdraw", "Max"); // Nobody bids, so only the spare margin is paid.
   const news = payments(page).filter({ hasText: "Withdraw" });
   await expect(news).toContainText(/It paid \$[\d,.]+\. That is not all of the \$8,9[\d.]+, and you keep shares worth/, {
