@@ -73,17 +73,21 @@ export const test = base.extend<{ bots: boolean; devnet: Devnet; complaints: str
   },
 });
 
-/** Its tests have one devnet between them, with no bots. So each makes its own accounts, and leaves the validators running. */
-export const sharing = base.extend<object, { devnet: Devnet }>({
-  devnet: [
-    async ({}, use) => {
-      const devnet = await Devnet.start(["--decree-notice", "16", "--no-bots"]);
-      await use(devnet);
-      await devnet.stop();
-    },
-    { scope: "worker", timeout: 180_000 },
-  ],
-});
+/**
+ * Gives the tests of one file one devnet between them, with no bots. So each makes its own accounts, and leaves the validators
+ * running. No two files share one, since which would do so depends on the workers' timing.
+ */
+export const sharing = () =>
+  base.extend<object, { devnet: Devnet }>({
+    devnet: [
+      async ({}, use) => {
+        const devnet = await Devnet.start(["--decree-notice", "16", "--no-bots"]);
+        await use(devnet);
+        await devnet.stop();
+      },
+      { scope: "worker", timeout: 180_000 },
+    ],
+  });
 
 export async function fund(page: Page, url: string) {
   await page.goto(url);

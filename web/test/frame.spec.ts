@@ -1,7 +1,9 @@
 // Getting about, at the narrowest and a middling width.
 
 import { expect, type Locator } from "@playwright/test";
-import { draft, fund, sharing as test } from "./devnet";
+import { draft, fund, sharing } from "./devnet";
+
+const test = sharing();
 
 /** How much of an element's content is out of sight to its right. */
 const hidden = (element: Locator) => element.evaluate(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth);

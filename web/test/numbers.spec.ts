@@ -2,7 +2,9 @@ import { readFileSync } from "node:fs";
 import { formatMicros, type Market, parseMicros } from "@halyard-exchange/client";
 import { expect, type Locator } from "@playwright/test";
 import { attempt, dollars, readPrice, sizeInCoins, writeDollars } from "../src/parts/typed";
-import { dialogButton, fund, place, rows, sharing as test, showTable } from "./devnet";
+import { dialogButton, fund, place, rows, sharing, showTable } from "./devnet";
+
+const test = sharing();
 
 type Kind = "amount" | "price" | "size";
 

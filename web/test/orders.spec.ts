@@ -15,10 +15,12 @@ import {
   newest,
   place,
   rows,
-  sharing as test,
+  sharing,
   showTable,
 } from "./devnet";
 import { draftWithStop, edit, formField, loseTheRace, maker, restWithStop } from "./editing";
+
+const test = sharing();
 
 const entries = (page: Page) => page.getByRole("list", { name: "Activity" }).getByRole("listitem");
 

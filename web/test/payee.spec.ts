@@ -1,7 +1,9 @@
 import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { button, field } from "./bridged";
-import { fund, sharing as test } from "./devnet";
+import { fund, sharing } from "./devnet";
+
+const test = sharing();
 
 test("Withdraw refuses the owner, its subaccounts, and the trading keys of each", async ({ page, devnet }) => {
   const address = (name: string) => devnet.halyard(`keys show ${name}`).trim();

@@ -15,11 +15,13 @@ import {
   payments,
   place,
   rows,
-  sharing as test,
+  sharing,
   showTable,
   test as alone,
 } from "./devnet";
 import { TestWallet } from "./wallet";
+
+const test = sharing();
 
 const open = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
 const tick = (page: Page) => page.getByRole("checkbox", { name: "I have checked" }).check();

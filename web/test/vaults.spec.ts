@@ -3,6 +3,8 @@ import { expect, type Page } from "@playwright/test";
 import { actAs, browserKey, type Devnet, dialogButton, fact, fund, payments, rows, sharing, showTable, test } from "./devnet";
 import { TestWallet } from "./wallet";
 
+const shared = sharing();
+
 const holding = (page: Page) => page.getByRole("region", { name: "Your holding" });
 
 async function request(page: Page, kind: "Deposit" | "Withdraw", amount: string) {
@@ -36,7 +38,7 @@ test("a devnet has a vault that quotes", async ({ page, devnet, complaints }) =>
   expect(complaints).toEqual([]);
 });
 
-sharing(
+shared(
   "a depositor sees the vault trade, and withdraws its share of the profit less the commission",
   async ({ page, devnet }) => {
     await devnet.pinIndex("BTC", "65000");
@@ -72,7 +74,7 @@ sharing(
   },
 );
 
-sharing("a wallet sees what it signs for a vault and for a builder", async ({ page, devnet }) => {
+shared("a wallet sees what it signs for a vault and for a builder", async ({ page, devnet }) => {
   devnet.newAccount("other-leader", 10_000);
   const vault = openVault(devnet, "other-leader", "Other");
   const wallet = await TestWallet.install(page);
@@ -111,7 +113,7 @@ sharing("a wallet sees what it signs for a vault and for a builder", async ({ pa
   await expect(page.getByText("You have approved no builder's fee.")).toBeVisible();
 });
 
-sharing("the portfolio shows the fees that the account has approved, and revokes them", async ({ page, devnet }) => {
+shared("the portfolio shows the fees that the account has approved, and revokes them", async ({ page, devnet }) => {
   await fund(page, devnet.url());
   const key = await browserKey(page);
   await actAs(devnet, key, [{ kind: "approve_builder", builder: Key.generate().address, rate: 250, key: key.address }]);
@@ -122,7 +124,7 @@ sharing("the portfolio shows the fees that the account has approved, and revokes
   await expect(page.getByText("You have approved no builder's fee.")).toBeVisible();
 });
 
-sharing("a vault's page shows what its leader has set, and how the vault ended", async ({ page, devnet }) => {
+shared("a vault's page shows what its leader has set, and how the vault ended", async ({ page, devnet }) => {
   devnet.newAccount("third-leader", 10_000);
   const led = (command: string) => devnet.halyard(`vault ${command} --key third-leader`);
   const vault = /0x\w{40}/.exec(led(`open \u00a0\u00a0\u00a0 100 --lock 0s --description ${"W".repeat(200)}`))![0];
@@ -157,7 +159,7 @@ sharing("a vault's page shows what its leader has set, and how the vault ended",
   await expect(page.getByText("This one paid you $300.00")).toBeVisible();
 });
 
-sharing("a withdrawal that a vault pays only in part says so", async ({ page, devnet }) => {
+shared("a withdrawal that a vault pays only in part says so", async ({ page, devnet }) => {
   await devnet.pinIndex("ETH", "3000");
   devnet.newAccount("bold-leader", 10_000);
   devnet.newAccount("counterparty", 100_000);

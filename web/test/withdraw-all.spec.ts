@@ -1,5 +1,7 @@
 import { expect } from "@playwright/test";
-import { fund, sharing as test } from "./devnet";
+import { fund, sharing } from "./devnet";
+
+const test = sharing();
 
 // An exact amount would leave a gift of one micro behind, and be refused for that.
 test("a withdrawal of all takes the whole balance", async ({ page, devnet }) => {

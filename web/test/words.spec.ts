@@ -4,8 +4,10 @@ import { create, fromBinary } from "@bufbuild/protobuf";
 import { api, Refusal, TREASURY_ADDRESS } from "@halyard-exchange/client";
 import { expect } from "@playwright/test";
 import { problemOf } from "../src/data/problem";
-import { dialogButton, fund, payments, rows, sharing as test, showTable } from "./devnet";
+import { dialogButton, fund, payments, rows, sharing, showTable } from "./devnet";
 import { falsify } from "./falsify";
+
+const test = sharing();
 
 test.afterEach(({ page }) => page.unrouteAll({ behavior: "ignoreErrors" }));
 
