@@ -3,6 +3,7 @@
 `go run ./lab/journal` writes this index.
 
 - [A gap in two parts](a-gap-in-two-parts.md)
+- [A vote that had arrived, and was not kept](a-vote-that-arrived-and-was-not-kept.md)
 - [Tests that changed around the match](around-the-match.md)
 - [Tests that changed with backups and the log of batches](backups-and-disks.md)
 - [Tests that changed with the bridge's gas, prices and founding](bridge-prices-and-founding.md)

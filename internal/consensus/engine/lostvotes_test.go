@@ -387,6 +387,10 @@ func TestAWipedValidatorDoesNotContradictAVoteThatOnlyADownPeerSaw(t *testing.T)
 			}
 			close(release)
 			await(t, "the forgetter's prevote", func() bool { return log.at(position{height, 0}) == 1 })
+			// A vote that has arrived may still be queued, and a stop drops the queue. One that is counted is in the log.
+			await(t, "the proposer to count that prevote", func() bool {
+				return w.engines[proposer].seen.isCounted(forgetter, votingStep{position{height, 0}, cmtproto.PrevoteType})
+			})
 			w.engines[proposer].Stop()
 			w.engines[forgetter].Stop()
 
