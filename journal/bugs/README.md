@@ -797,6 +797,7 @@
 - [Bug 4236: in a halt, a validator that returned after a rollback was given wrong advice](fixed/recovery/bug-4236-wrong-advice-to-a-returning-validator.md)
 - [Bug 4237: forgetting removed the link to the engine's log](fixed/recovery/bug-4237-forgetting-removed-the-link-to-the-log.md)
 - [Bug 4241: an observer stopped sending orders to a validator once its retirement was announced](fixed/recovery/bug-4241-an-observer-retires-its-upstream-early.md)
+- [Bug 4290: with a small `keep_blocks`, a newcomer never got a book](fixed/recovery/bug-4290-a-spare-proved-no-step.md)
 
 ## fixed/screen
 

@@ -165,8 +165,16 @@ func (a *Archive) Digest(part Part, h unit.Height) (digest unit.Hash, isCommitte
 
 func (a *Archive) digests(h unit.Height) (*ledger.Digests, error) {
 	proven, err := a.provenNotes(h)
-	if proven == nil {
+	if err != nil {
 		return nil, err
+	}
+	return digestsIn(h, proven)
+}
+
+// digestsIn returns nil if a block has no notes.
+func digestsIn(h unit.Height, proven []byte) (*ledger.Digests, error) {
+	if proven == nil {
+		return nil, nil
 	}
 	decoded := decodeNotes(h, proven)
 	if decoded.err != nil {

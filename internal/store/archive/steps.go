@@ -97,16 +97,19 @@ func FindStep(h unit.Height, saved func(unit.Height) (*Step, error), txsOf func(
 	return &Step{Header: b.Header, Cut: b.Body.Cut, Usage: b.Body.Usage}, nil
 }
 
-// FillSteps stores, in one write, a peer's steps of blocks whose records are here. It fails unless those prove them all.
+// FillSteps stores, in one write, a peer's steps of blocks whose records or spares are here. It fails unless those prove them all.
 func (a *Archive) FillSteps(steps []*Step) error {
 	var proven []Step
 	for _, step := range steps {
 		h := step.Header.Height
-		record, err := a.Block(h)
+		record, err := a.blockOrSpare(h)
 		if err != nil {
 			return err
 		}
 		digests, err := a.digests(h)
+		if digests == nil && err == nil { // A spare has its notes with it.
+			digests, err = digestsIn(h, record.notes)
+		}
 		if err != nil {
 			return err
 		}
