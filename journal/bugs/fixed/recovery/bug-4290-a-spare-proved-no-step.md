@@ -28,6 +28,9 @@ It costs one more read for each such step.
 
 - `TestASpareProvesAPeersStep` failed, and passes. It also requires that a spare refuses a false step.
 - The seed runs in CI as before, with no change to the scenario or its limits.
+- With the fix, the seed takes another course from 21 s on, for a reason that was not traced. So its passing proves little. A trial build therefore kept the old rule
+  until 50.5 s, and followed the failing course. It printed the refusal of block 32 for each answer. With the new rule, v8 had its book at 51.9 s,
+  and the same four seconds brought 16 blocks that could trade. They had only 7 fills; the promise requires some, and not the usual number.
 
 ## A lead
 
