@@ -19,6 +19,7 @@
 - [The new design on separate machines](measurements/final-runs-on-separate-machines.md)
 - [Large networks and venues, measured](measurements/large-networks.md)
 - [What each lie gained, as measured](measurements/lies-as-measured.md)
+- [The old protocols, and the match's speed, after the first fixes since 0.3.0](measurements/old-protocols-after-the-first-fixes.md)
 - [One machine, at release 0.3.0](measurements/one-machine-at-the-release.md)
 - [Performance up to db3998e8](measurements/performance-before-the-rota.md)
 - [Performance on fast disks, before protocol 3](measurements/performance-on-fast-disks.md)
