@@ -26,6 +26,7 @@
 - [Release 0.3.0 on separate machines](measurements/release-0.3.0.md)
 - [A large venue and a large network, on separate machines](measurements/size-on-separate-machines.md)
 - [The release on separate machines](measurements/the-release-on-separate-machines.md)
+- [Trouble on separate machines](measurements/trouble-on-separate-machines.md)
 - [Twice the peak, and what still misses](measurements/twice-the-peak.md)
 - [What a validator costs at the peak](measurements/validator-cost.md)
 - [What the peak takes: upload, memory and cores](measurements/what-the-peak-takes.md)
