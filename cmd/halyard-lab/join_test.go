@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/testkit/localmarks"
 	"github.com/halyard-exchange/halyard/lab/judge/report"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -23,12 +25,13 @@ const machinesFile = "testdata/machines.toml"
 
 // A fleet imitates four hosts and two clients, on loopback addresses of its own.
 type fleet struct {
+	file  string // the workload
 	dir   string
 	names []string
 }
 
 func newFleet(t *testing.T) fleet {
-	f, network := fleet{dir: t.TempDir()}, fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+	f, network := fleet{file: machinesFile, dir: t.TempDir()}, fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
 	for i := range 6 {
 		f.names = append(f.names, fmt.Sprint(network, i+1))
 	}
@@ -42,17 +45,18 @@ func newFleet(t *testing.T) fleet {
 
 func (f fleet) args(name string, more ...string) []string {
 	return append([]string{
-		"join", machinesFile, "--hosts", strings.Join(f.names[:4], ","), "--clients", strings.Join(f.names[4:], ","),
+		"join", f.file, "--hosts", strings.Join(f.names[:4], ","), "--clients", strings.Join(f.names[4:], ","),
 		"--outside", "power_loss", "--halyard", must(os.Executable()), "--as", name, "--out", filepath.Join(f.dir, name),
 	}, more...)
 }
 
 // losePower runs a host until its power is due to fail, and then kills it with its validator.
-func (f fleet) losePower(t *testing.T, name string) {
-	host := exec.CommandContext(t.Context(), must(os.Executable()), f.args(name)...)
+func (f fleet) losePower(t *testing.T, name string, more ...string) {
+	host := exec.CommandContext(t.Context(), must(os.Executable()), f.args(name, more...)...)
 	progress := bufio.NewScanner(must(host.StderrPipe()))
 	if err := host.Start(); err != nil {
-		t.Fatal(err)
+		t.Error(err)
+		return
 	}
 	for progress.Scan() && !strings.Contains(progress.Text(), "power_loss begins") {
 		t.Log(progress.Text())
@@ -118,6 +122,49 @@ func TestMachinesMakeOneRecordThroughALossOfPower(t *testing.T) {
 	page := string(must(os.ReadFile(filepath.Join(dir, report.PageFile))))
 	if !strings.Contains(page, "power_loss × 1") || strings.Contains(page, "NaN") || strings.Contains(page, "ZgotmplZ") {
 		t.Errorf("a bad page:\n%s", page)
+	}
+}
+
+func TestAllMachinesResumeByThemselvesAfterLosingPower(t *testing.T) {
+	f := newFleet(t)
+	f.file = "testdata/blackout.toml"
+	disks, err := os.MkdirTemp("/dev/shm", "halyard-lab-")
+	if err != nil {
+		t.Skipf("this system has no second file system: %v", err)
+	}
+	defer os.RemoveAll(disks)
+	if err := signrecord.CheckSecondDevice(f.dir, disks); err != nil {
+		t.Skip(err)
+	}
+	var machines sync.WaitGroup
+	for i, name := range f.names {
+		machines.Go(func() {
+			var more []string
+			if i < 4 {
+				disk := filepath.Join(disks, name)
+				f.losePower(t, name, "--disk", disk)
+				ageMemoryMarks(t, disk)
+				more = []string{"--disk", disk, "--resume"}
+			}
+			if err := lab(t, f.args(name, more...)...); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+	machines.Wait()
+}
+
+// ageMemoryMarks has the marks on a disk name another version, as a loss of unsynced writes does.
+func ageMemoryMarks(t *testing.T, disk string) {
+	marks := must(filepath.Glob(filepath.Join(disk, "homes", "*", localmarks.Folder, "*")))
+	if len(marks) == 0 {
+		t.Errorf("%s has no marks", disk)
+	}
+	for _, mark := range marks {
+		boot, _, _ := strings.Cut(string(must(os.ReadFile(mark))), " ")
+		if err := os.WriteFile(mark, []byte(boot+" "+strings.Repeat("0", 64)), 0o600); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -42,7 +43,7 @@ func (n *Network) writeHome(v *validator, founding *upgrade.File) error {
 	if err := config.Write(v.home.Dir, c, n.Genesis, founding, keyring.Validator(n.Workload.Seed, v.seat)); err != nil {
 		return err
 	}
-	if err := liar.Foretell(v.home.Dir, n.seats); err != nil {
+	if err := errors.Join(liar.Foretell(v.home.Dir, n.seats), makeSecondMark(c.SecondMark, v)); err != nil {
 		return err
 	}
 	if v.heir != nil {
@@ -54,24 +55,25 @@ func (n *Network) writeHome(v *validator, founding *upgrade.File) error {
 	return nil
 }
 
-func (n *Network) writeConfig(v *validator) error {
+// reviveHome readies a home whose machine has lost power. The index has a new port.
+func (n *Network) reviveHome(v *validator) error {
 	c, err := n.configOf(v)
 	if err != nil {
 		return err
 	}
-	return config.WriteConfig(v.home.Dir, c)
+	return errors.Join(config.WriteConfig(v.home.Dir, c), v.forgetMemoryMarks())
 }
 
 // configOf is an operator's default settings, but for where things are and for n.Settings.
-func (n *Network) configOf(v *validator) (config.Config, error) {
-	var c config.Config
+func (n *Network) configOf(v *validator) (c config.Config, err error) {
 	if n.Workload.Network.IsObserver(v.index) {
 		c = n.observerConfig(v.index)
 	} else {
 		c = n.validatorConfig(v)
+		c.SecondMark, err = n.secondMarkOf(v)
 	}
 	c.KeepOutcomes.Duration += n.Workload.Duration() // Collect reads them all
-	err := overrule(&c, n.Settings)
+	err = errors.Join(err, overrule(&c, n.Settings))
 	return c, err
 }
 

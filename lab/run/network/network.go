@@ -164,7 +164,7 @@ func (n *Network) build() (err error) {
 		n.validators[node].heir = n.newValidator(node, len(n.Genesis.Validators)+i)
 	}
 	if n.resumes() {
-		return n.each(n.writeConfig) // the index has a new port
+		return n.each(n.reviveHome)
 	}
 	return n.writeHomes()
 }
@@ -174,7 +174,7 @@ func (n *Network) clear() error {
 	if n.resumes() {
 		return errors.Join(record.ClearNetwork(n.Dir), os.MkdirAll(filepath.Join(n.Dir, record.LogsDir), 0o755))
 	}
-	return errors.Join(ClearRecord(n.Dir), RemoveHomes(n.disk()))
+	return errors.Join(ClearRecord(n.Dir), RemoveHomes(n.disk()), removeOurs(filepath.Join(n.Dir, secondMarksDir)))
 }
 
 // ClearRecord makes room in dir for the validators' side of a run and their logs.
