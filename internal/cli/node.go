@@ -51,7 +51,7 @@ func nodeCommand() *cobra.Command {
 				logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", took)
 			}
 			go collector.Pace(ctx, collector.Given(uint64(home.Config.MemoryMiB)<<20), logger)
-			return runNode(ctx, home, logger)
+			return runNode(ctx, home, logger, began)
 		},
 	}
 	homeFlag(cmd, &dir)
@@ -75,14 +75,14 @@ func configOf(home *config.Home, logger *slog.Logger) (node.Config, error) {
 	}, nil
 }
 
-func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error {
+func runNode(ctx context.Context, home *config.Home, logger *slog.Logger, began time.Time) error {
 	cfg, err := configOf(home, logger)
 	if err != nil {
 		return err
 	}
 	slog.SetDefault(logger) // so that no library writes in another format
 	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
-	cfg.Service = service.Connect(ctx, logger)
+	cfg.Service, cfg.Began = service.Connect(ctx, logger), began
 	err = node.Run(ctx, cfg)
 	if missing, ok := errors.AsType[*genesis.MissingProtocolError](err); ok {
 		err = missing // It does not matter which part found that out.

@@ -79,6 +79,7 @@ type Config struct {
 	Logger     *slog.Logger
 	Taps       Taps
 	Service    *service.Manager // nil unless systemd has started it
+	Began      time.Time        // when the process did, for the log; it may be zero
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
 	CPU func() cputime.Reading
 	// Lull, if set, is called when a match has been saved, and the cores are likely to stand idle until the next cut.
@@ -102,6 +103,7 @@ type node struct {
 	Config
 	self    unit.Validator
 	started time.Time
+	steps   startSteps
 	signer  *remotesigner.Link // nil if the consensus key is here
 
 	running     *watch.Value[*served] // nil unless every part has started
@@ -186,6 +188,9 @@ func runLives(ctx context.Context, cfg Config) (ended error) {
 	}
 	for last := (*node)(nil); ctx.Err() == nil; {
 		n := &node{Config: cfg, started: time.Now(), signer: signer, running: watch.New[*served](nil), hasJumped: errors.Is(ended, errJump)}
+		n.steps.begin(cfg.Began)
+		cfg.Began = time.Time{}
+		n.steps.done("home")
 		ended = n.prepareAndLive(ctx, last, ended)
 		switch last = n; {
 		case ctx.Err() != nil && errors.Is(ended, ctx.Err()), errors.Is(ended, errJump), errors.Is(ended, engine.ErrLogSetAside), errors.Is(ended, engine.ErrMisled):
@@ -236,6 +241,7 @@ func (n *node) live(ctx context.Context) error {
 		return err
 	}
 	n.serveAdmin()
+	n.steps.done("folder")
 	if err := n.assemble(); err != nil {
 		return err
 	}
@@ -244,6 +250,7 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.openHistory(); err != nil {
 		return err
 	}
+	n.steps.done("history")
 	ended := n.run(ctx)
 	if ctx.Err() != nil && errors.Is(ended, ctx.Err()) {
 		return cmp.Or(n.leaveBookForEarlierRelease(), ended)
@@ -312,6 +319,8 @@ func (n *node) run(ctx context.Context) error {
 	if err := mailbox.Empty(n.Dir); err != nil {
 		return err
 	}
+	n.steps.done("engine")
+	n.Logger.Info("the steps of the start", n.steps.summary()...)
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	running := &served{shared: shared{n}, consensus: consensus}

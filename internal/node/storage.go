@@ -7,8 +7,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/catchup/backfill"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
@@ -134,10 +132,7 @@ func (n *node) describeVolumes() health.Storage {
 // describeStorage needs a node that has started.
 func (n *node) describeStorage() health.Storage {
 	s := n.describeVolumes()
-	if self, err := procfs.Self(); err == nil {
-		counts, _ := self.IO() // They are zero where the kernel keeps none.
-		s.ProcessWritten = counts.WriteBytes
-	}
+	s.ProcessWritten = processIO().WriteBytes
 	if n.coldStore == nil {
 		return s
 	}

@@ -69,6 +69,7 @@ type saving struct {
 
 	label   *savedbook.Label // of the checkpoint to restore; Replica.mu guards it
 	readAt  time.Time        // when it was read, until the book has reached replaysTo; Replica.mu guards it
+	matched time.Duration    // the time of the matches since then; Replica.mu guards it
 	genesis *genesis.Genesis
 }
 
@@ -193,9 +194,9 @@ func (r *Replica) restore(height unit.Height) error {
 		r.Position.Store(Position{Height: height})
 		return nil
 	}
-	r.saving.replaysTo, r.saving.readAt = r.backlog.newest.Load(), time.Now()
+	r.saving.replaysTo, r.saving.readAt, r.saving.matched = r.backlog.newest.Load(), time.Now(), 0
 	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
-		"blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
+		"bases", len(label.Bases), "blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
 	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 	r.matcher = matcher
 	r.saving.bases.Store(&basesOf{r.cfg.Disk.Store.FilesOf(label.Bases), weak.Make(matcher)})
@@ -207,7 +208,7 @@ func (r *Replica) restore(height unit.Height) error {
 // noteReplayed logs the end of the replay. Its caller holds the lock.
 func (r *Replica) noteReplayed(height unit.Height) {
 	if !r.saving.readAt.IsZero() && height >= r.saving.replaysTo {
-		r.cfg.Logger.Info("replayed the blocks since the saved book", "height", height, "took", time.Since(r.saving.readAt))
+		r.cfg.Logger.Info("replayed the blocks since the saved book", "height", height, "took", time.Since(r.saving.readAt), "matching", r.saving.matched)
 		r.endReplay()
 	}
 }

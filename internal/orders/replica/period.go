@@ -60,6 +60,7 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 	if r.cfg.Disk == nil {
 		return
 	}
+	r.saving.matched += took
 	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
 	rules := &r.saving.genesis.Rules
 	mostBlocks := rules.Blocks(mostPeriodBlocks)
