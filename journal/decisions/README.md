@@ -117,6 +117,7 @@
 - [Stops in a book that is reopening](matching/reopening.md)
 - [Sharing a block's room by equity](matching/sharing-a-block.md)
 - [TWAP orders](matching/twap.md)
+- [Warm memory before a crash](matching/warm-before-a-crash.md)
 - [Winning back what the new rules cost the matcher](matching/winning-back-the-peak.md)
 
 ## operations

@@ -7,6 +7,8 @@
 // Within the memory given, collections come sooner as room runs out, but never so often as to take the cores from
 // trading. A node that needs more than it was given goes beyond it and says so, since collecting could not help.
 //
+// Memory that is plainly spare is warmed ahead of a crash, and makes collections rarer until then; see reserve.go.
+//
 // journal/decisions/operations/collector-by-memory.md has the measurements.
 package collector
 
@@ -31,6 +33,8 @@ const (
 	usualHeadroom = 320 << 20
 	// Beyond that load, it is usualPeriod of garbage, so that collecting takes no more CPU just when there is none to spare.
 	usualPeriod = 6 * time.Second
+	// Beyond largeHeadroom it is half of the live heap at most, since new pages cost more than the collections that they spare.
+	largeHeadroom = 1536 << 20
 	// However short memory is, there is room for leastHeadroom of garbage, and for half as much as must be scanned.
 	leastHeadroom = 128 << 20
 	// One part in slackParts of the memory is kept for what grows between two reviews, and for the kernel's buffers.
@@ -75,8 +79,9 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 	review := time.NewTicker(reviewInterval)
 	defer review.Stop()
 	var m meter
+	var room reserve
 	goHuge := sync.OnceFunc(func() {
-		askForHugePages(given)
+		room = newReserve(given)
 		m.skip() // what that allocated is no sign of load
 	})
 	warning := rate.Sometimes{Interval: time.Minute}
@@ -91,6 +96,7 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 		if u.live >= hugeFrom {
 			goHuge()
 		}
+		u.warm = room.warmHeap()
 		// Each change stops the world, so a small drift is ignored.
 		if next := u.percent(); setsPercent && distance(next, currentPercent) > currentPercent/driftParts {
 			debug.SetGCPercent(int(next))
@@ -109,6 +115,9 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 				logger.Warn("this node is short of memory", "given_mib", given>>20, "needed_mib", (next+u.outside)>>20)
 			})
 		}
+		if setsPercent {
+			room.approach(u.wantedHeap(), func() uint64 { return spareMemory(given) }, reviewInterval/2)
+		}
 	}
 }
 
@@ -121,6 +130,7 @@ type usage struct {
 	garbage uint64 // made in a second, lately
 	runtime uint64 // Go's stacks and tables, and the gaps between objects
 	outside uint64 // resident, and unknown to Go: the book's orders, the databases' tables and the program
+	warm    uint64 // what the heap can grow to without touching a new page
 }
 
 // percent is the GOGC that suits the load, if memory allows.
@@ -129,7 +139,9 @@ func (u usage) percent() uint64 {
 	if u.live == 0 {
 		return defaultPercent
 	}
-	headroom = min(headroom, u.live)
+	// A part is kept back, since GOGC is not corrected for a small drift.
+	warmRoom := (max(u.warm, u.live) - u.live) / driftParts * (driftParts - 1)
+	headroom = max(min(headroom, u.live, max(largeHeadroom, u.live/2)), warmRoom)
 	return (headroom*100 + u.live - 1) / u.live
 }
 

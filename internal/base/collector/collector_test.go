@@ -59,3 +59,55 @@ func TestTheMemoryGivenIsWhatIsStatedOrElseTheSystems(t *testing.T) {
 		t.Errorf("%d MiB are given, and %d are in use", got/mib, resident()/mib)
 	}
 }
+
+func TestTheHeapMayGrowThroughWarmMemory(t *testing.T) {
+	for warm, want := range map[uint64]uint64{0: 96, 1500: 96, 4000: 270} {
+		u := usage{live: 1000 * mib, scanned: 100 * mib, garbage: 160 * mib, warm: warm * mib}
+		if got := u.percent(); got != want {
+			t.Errorf("with %d MiB warm: GOGC is %d, want %d", warm, got, want)
+		}
+	}
+	for garbage, want := range map[uint64]uint64{0: 1000, 100: 3000, 5000: 5000} {
+		if got := (usage{live: 1000 * mib, garbage: garbage * mib}).wantedHeap(); got != want*mib {
+			t.Errorf("at %d MiB a second: %d MiB are to be warmed, want %d", garbage, got/mib, want)
+		}
+	}
+}
+
+func TestALightlyLoadedNodeWarmsNoMemory(t *testing.T) {
+	if got := (usage{live: 200 * mib, garbage: 30 * mib}).wantedHeap(); got != 0 {
+		t.Errorf("it wants %d MiB warm", got/mib)
+	}
+}
+
+func TestALargeHeapGetsHalfItsSizeForGarbage(t *testing.T) {
+	for live, want := range map[uint64]uint64{1536: 100, 2048: 75, 4096: 50} {
+		if got := (usage{live: live * mib, scanned: live * mib, garbage: 5000 * mib}).percent(); got != want {
+			t.Errorf("with %d MiB live: GOGC is %d, want %d", live, got, want)
+		}
+	}
+}
+
+func TestALiveHeapThatDoublesStaysWithinWarmMemory(t *testing.T) {
+	const warm = 6500 * mib
+	for live := uint64(1800 * mib); live <= 4000*mib; live += 200 * mib {
+		u := usage{live: live, scanned: live / 2, garbage: 700 * mib, warm: warm}
+		if goal := live + live*u.percent()/100; goal > warm || goal < warm*9/10 {
+			t.Errorf("with %d MiB live, the heap grows to %d", live/mib, goal/mib)
+		}
+	}
+}
+
+func TestWarmingKeepsToAQuarterOfWhatIsGivenAndHalfOfTheMachine(t *testing.T) {
+	for name, c := range map[string]struct{ given, resident, available, want uint64 }{
+		"a host of its own":      {32000, 3000, 28000, 5000},
+		"it has its quarter":     {32000, 9000, 22000, 0},
+		"it is given little":     {4096, 2000, 28000, 0},
+		"neighbours take nearly": {32000, 3000, 17000, 1000},
+		"or over half":           {32000, 3000, 9000, 0},
+	} {
+		if got := spareOf(c.given, c.resident, c.available, 32000); got != c.want {
+			t.Errorf("%s: %d are spare, want %d", name, got, c.want)
+		}
+	}
+}

@@ -103,7 +103,7 @@ One sync for the outcomes would need a start to search the end of a volume, and 
 
 On 13 machines it was 3,424 to 3,510 MiB, and 4,189 while they wrote checkpoints for peers. A gigabyte of that is the collector's headroom, which `memory_mib` takes away.
 
-**Warm memory is gone,** and [lies here as a patch](write-less-warm-memory.patch). It took 3 GiB, and 0.19 cores for the first minute on virtual machines. A collection now comes each 5 s, and takes about 0.2 s of one core.
+**Warm memory was taken out,** and [later came back with a lower bound](../matching/warm-before-a-crash.md). It took 3 GiB, and 0.19 cores for the first minute on virtual machines. A collection now comes each 5 s, and takes about 0.2 s of one core.
 It has a price. In the falls of `big-crash.toml` on 60 machines, copying and clearing memory took about 0.5 cores, where it had taken 0.2 with warm memory and an older matcher. Some of that is the first touch of new pages. The calm tail was not compared.
 
 ## The processor, and a limit of 2.5 GiB
