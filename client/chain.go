@@ -3,8 +3,11 @@ package client
 // The book drops a replacement that comes a block before the order that it names. This file keeps a chain's links in order.
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -37,6 +40,19 @@ func (o *outbox) withEarlierLinks(due []*parcel, validator int, now time.Time) (
 		offers = append(offers, p)
 	}
 	return offers
+}
+
+// copyUnsettled gives the envelopes that may be on their way to a block and are not stale, in the order of their IDs.
+func (o *outbox) copyUnsettled(now time.Time) (copies []*envelope.Envelope) {
+	for _, p := range o.parcels {
+		lacksOutcome := p.has(func(t *Ticket) bool { return !t.first.given() })
+		if lacksOutcome && (p.inFlight || p.mayHaveArrived) && now.Before(p.deadline) {
+			p.copied = true
+			copies = append(copies, p.envelope)
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b *envelope.Envelope) int { return cmp.Compare(a.Nonce, b.Nonce) })
+	return copies
 }
 
 // parcelsByID has the parcels that are not stale, under the ID of each of their tickets.

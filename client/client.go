@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -83,6 +84,9 @@ type Client struct {
 	provedAt  atomic.Pointer[time.Time]       // when that last rose, or lookForRollback last began; or nil
 	charters  atomic.Pointer[charter.History] // the longest proved so far, or nil
 
+	moving sync.Mutex // guards route. It may be taken under the tracker's lock.
+	route  homing.Route
+
 	life     context.Context // ends with ErrClosed or ErrFork
 	end      context.CancelCauseFunc
 	starting sync.Mutex // guards tracking, and orders work.Go before work.Wait
@@ -111,7 +115,7 @@ func New(config Config) (*Client, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Trace = config.Trace.withDefaults()
 
-	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules)}
+	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules), route: homing.Route{Patience: config.Patience}}
 	for index, endpoint := range config.Endpoints {
 		conn, err := NewConn(endpoint, config.Verifier)
 		if err != nil {

@@ -200,6 +200,8 @@ type validator struct {
 	// keptFrom is the first height whose header it gives.
 	keptFrom uint64
 	isSlow   bool
+	// status, if set, answers calls for it.
+	status func() *pb.GetStatusResponse
 
 	ancestry       ancestry
 	beforeAncestry func() error
@@ -410,6 +412,13 @@ func (v *validator) GetBlock(ctx context.Context, r *connect.Request[pb.GetBlock
 		return nil, err
 	}
 	return connect.NewResponse(&pb.GetBlockResponse{Block: &pb.Block{Proof: b.proof}}), nil
+}
+
+func (v *validator) GetStatus(ctx context.Context, r *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	if v.status == nil {
+		return v.UnimplementedExchangeHandler.GetStatus(ctx, r)
+	}
+	return connect.NewResponse(v.status()), nil
 }
 
 // GetWithdrawal gives the newest block's first, whichever is asked for.

@@ -172,8 +172,10 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 			missing = absence{}
 		}
 		missing.note(r.index, err, f.sub.From.Height, proved)
-		hasMoved := f.leads && f.client.demote(r.index, err)
-		if r.next(err); hasMoved {
+		if f.leads {
+			f.client.demote(r.index, err)
+		}
+		if r.next(err); f.leads {
 			r.index = int(f.client.preferred.Load())
 		}
 

@@ -12,11 +12,12 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
-// LeftFor is how long a Client prefers any other validator to one that it has left.
-const LeftFor = 10 * time.Minute
+// LeftFor is how long a Client that must move prefers any other validator to one that it has left.
+const LeftFor = homing.LeftFor
 
 // NearestFirst returns endpoints in the order of their round trips from here, for Config.Endpoints.
 // It takes at most DefaultPatience. Those that have not answered by then come last, in the order given.
@@ -56,20 +57,4 @@ func roundTrip(ctx context.Context, endpoint string) time.Duration {
 		}
 	}
 	return quickest
-}
-
-// successor is the validator to move to: the first other one that has not been left lately, or else the one that was left
-// longest ago. So moves in quick succession go round them all, and those that come now and then do not drift down the list.
-func (c *Client) successor(index int, now time.Time) int {
-	oldest, oldestLeft := index, now
-	for i, conn := range c.conns {
-		switch left := conn.left.Load(); {
-		case i == index:
-		case left == nil || now.Sub(*left) >= LeftFor:
-			return i
-		case oldest == index || left.Before(oldestLeft):
-			oldest, oldestLeft = i, *left
-		}
-	}
-	return oldest
 }

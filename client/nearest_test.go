@@ -14,23 +14,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 )
 
-func TestMovesGoRoundAllValidatorsButDoNotDriftDownTheList(t *testing.T) {
-	c := &Client{conns: []*Conn{{}, {}, {}, {}}}
-	at, now := 0, time.Now()
-	moves := func(count int, apart time.Duration) (visited []int) {
-		for range count {
-			now = now.Add(apart)
-			left := now
-			c.conns[at].left.Store(&left)
-			at = c.successor(at, now)
-			visited = append(visited, at)
-		}
-		return visited
-	}
-	require.Equal(t, []int{1, 2, 3, 0, 1, 2}, moves(6, time.Second))
-	require.Equal(t, []int{0, 1, 0, 1}, moves(4, LeftFor))
-}
-
 // A farNode answers calls for its status late.
 type farNode struct {
 	halyardv1connect.UnimplementedExchangeHandler

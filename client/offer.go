@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -162,6 +163,7 @@ func (c *Client) answered(o offer, receipts Receipts, err error) {
 	blamesValidator := func(err error) bool { return err != nil && !blamesRequest(err) }
 	c.updateOutbox(func(now time.Time) {
 		if i := slices.IndexFunc(receipts.Refusals, blamesValidator); i >= 0 && c.preferred.Load() == int64(o.to) {
+			c.onRoute(func(r *homing.Route) { r.Trouble(o.to, now) })
 			if reason := receipts.Refusals[i]; !saysBusy(refusal.CodeOf(reason)) || c.outbox.mayLeaveBusy(now) {
 				c.demote(o.to, reason)
 			}

@@ -54,7 +54,7 @@ type parcel struct {
 	// turnedAway is set once an offer was refused with any other word. A liar may have passed it on all
 	// the same, so "replayed" is good news after that too.
 	turnedAway bool
-	copied     bool // it has gone ahead of a later link of its chain, which is a third cause of that
+	copied     bool // it has gone ahead of a later envelope, which is a third cause of that
 
 	goesAsBackup bool // in its newest offer
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -32,11 +33,13 @@ var socketClient = &http.Client{Transport: &http.Transport{DisableCompression: t
 // A session is a Client's one connection: a WebSocket to one validator, which takes the account's
 // envelopes and gives back their receipts, and the account's proved fills and outcomes.
 type session struct {
-	conn   *Conn
-	leave  context.CancelFunc // ends it, even while it opens
-	opened chan struct{}      // is closed once socket is set, or will never be
-	ended  chan struct{}
-	socket *websocket.Conn
+	conn    *Conn
+	life    context.Context
+	end     context.CancelCauseFunc // works even while it opens
+	isTaken bool                    // by its reader; guarded by the tracker's lock
+	opened  chan struct{}           // is closed once socket is set, or will never be
+	ended   chan struct{}
+	socket  *websocket.Conn
 
 	largeBlock atomic.Uint64 // the height that it has refused to bring, if any
 
@@ -46,6 +49,32 @@ type session struct {
 	unsent    []*request // the last of those
 	isWriting bool
 }
+
+func (c *Client) newSession(conn *Conn) *session {
+	s := &session{conn: conn, opened: make(chan struct{}), ended: make(chan struct{})}
+	s.life, s.end = context.WithCancelCause(c.life)
+	return s
+}
+
+// takeSession gives the reader its session with a validator. That is a new one, unless goBack has prepared it.
+func (c *Client) takeSession(conn *Conn) *session {
+	c.tickets.mu.Lock()
+	defer c.tickets.mu.Unlock()
+	s := c.session.Load()
+	if s != nil && !s.isTaken && s.conn != conn { // The Client has moved on already.
+		s.leave()
+		close(s.opened)
+		close(s.ended)
+	}
+	if s == nil || s.isTaken || s.conn != conn {
+		s = c.newSession(conn)
+		c.session.Store(s)
+	}
+	s.isTaken = true
+	return s
+}
+
+func (s *session) leave() { s.end(nil) }
 
 // followSession yields the account's outcomes at one validator from sub.From on, until it yields an error.
 // Meanwhile its session carries the Client's envelopes, and brings its fills.
@@ -101,15 +130,15 @@ func firstOf[B any](blocks iter.Seq2[*B, error]) (*B, error) {
 // readSession opens a session, and yields its outcomes. It ends with no error before a block that is too large for it.
 func (c *Client) readSession(conn *Conn, ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
 	return func(yield func(*Outcomes, error) bool) {
-		ctx, leave := context.WithCancel(ctx)
-		defer leave()
-		s := &session{conn: conn, leave: leave, opened: make(chan struct{}), ended: make(chan struct{})}
+		s := c.takeSession(conn)
 		defer close(s.ended)
-		c.session.Store(s)
+		defer s.leave()
+		defer context.AfterFunc(ctx, s.leave)()
+		ctx := s.life
 		url := fmt.Sprintf("%s/session?account=%v&from=%d&quiet_ms=%d&max_fills=%d",
 			strings.TrimRight(conn.endpoint, "/"), c.Account(), sub.From.Height, c.config.Quiet.Milliseconds(), maxSessionFills)
 		if err := s.open(ctx, url); err != nil {
-			yield(nil, err)
+			yield(nil, s.reasonFor(err))
 			return
 		}
 		defer s.close()
@@ -127,11 +156,19 @@ func (c *Client) readSession(conn *Conn, ctx context.Context, sub Subscription) 
 				return
 			}
 			if err != nil {
-				yield(nil, err)
+				yield(nil, s.reasonFor(err))
 				return
 			}
 		}
 	}
+}
+
+// reasonFor does not blame a validator for the end of a session that goBack has replaced.
+func (s *session) reasonFor(err error) error {
+	if errors.Is(context.Cause(s.life), errPassedOver) && !errors.Is(err, ErrFork) {
+		return errPassedOver
+	}
+	return err
 }
 
 // readUpdate takes the session's next message. It passes on the receipts and fills, and returns the outcomes.

@@ -38,7 +38,11 @@ func (s *session) enqueue(envelopes []*envelope.Envelope, isBackup bool) *reques
 
 // writeRequests returns once no request is in line.
 func (s *session) writeRequests() {
-	<-s.opened
+	select {
+	case <-s.opened:
+	case <-s.life.Done():
+		return
+	}
 	for r := s.takeUnsent(); r != nil; r = s.takeUnsent() {
 		if s.socket == nil {
 			continue

@@ -284,11 +284,12 @@ const (
 	Refused       // its validator had no room for a request; only shipped clients move for that
 	NoOutcome     // its validator received a request that no block took; likewise
 	Slow          // its validator's receipt said that it was slow
+	Returned      // a nearer validator was ready again
 )
 
 func (c Cause) String() string {
 	return [...]string{
-		"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured", "refused", "no_outcome", "slow",
+		"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured", "refused", "no_outcome", "slow", "returned",
 	}[c]
 }
 
@@ -312,7 +313,7 @@ func (f *Failover) Append(b []byte) []byte {
 func (f *Failover) Read(r *wire.Reader) {
 	f.At, f.Account = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 	f.From, f.To = wire.Uint[unit.Validator](r), wire.Uint[unit.Validator](r)
-	f.Cause, f.Resent, f.Detail = wire.UpTo(r, Slow), wire.Uint[uint32](r), string(r.Bytes(anyLength))
+	f.Cause, f.Resent, f.Detail = wire.UpTo(r, Returned), wire.Uint[uint32](r), string(r.Bytes(anyLength))
 }
 
 // Forgery is something that a validator told its clients and could not prove. They

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,18 +54,6 @@ func (p *Player) newBot(a *account) *bot {
 	}
 	b.client = must(client.New(config))
 	return b
-}
-
-// serversOf lists a bot's servers: the one that the workload gave it, and then the others, nearest first.
-func (p *Player) serversOf(a *account) []int {
-	first := a.Validators[0]
-	random := rand.New(rand.NewPCG(uint64(p.Workload.Seed), uint64(a.Number)))
-	others := slices.DeleteFunc(p.Workload.Network.Servers(), func(v int) bool { return v == first })
-	random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	net := &p.Workload.Network
-	trip := func(server int) time.Duration { return net.RTT[a.region][net.RegionOf[server]] }
-	slices.SortStableFunc(others, func(x, y int) int { return cmp.Compare(trip(x), trip(y)) })
-	return append([]int{first}, others...)
 }
 
 // startBots takes the bots' accounts off their lines, and connects their clients.
@@ -253,7 +239,9 @@ func (b *bot) moved(from, to int, reason error) {
 		At: now(), Account: uint32(b.account.Number), From: b.servers[from], To: b.servers[to],
 		Cause: causeOf(reason), Detail: reason.Error(),
 	})
-	p.locked(func() { p.progress.Failovers++ })
+	if causeOf(reason) != record.Returned {
+		p.locked(func() { p.progress.Failovers++ })
+	}
 }
 
 func causeOf(reason error) record.Cause {
@@ -264,6 +252,8 @@ func causeOf(reason error) record.Cause {
 		return record.NoOutcome
 	case errors.Is(reason, client.ErrSlow):
 		return record.Slow
+	case errors.Is(reason, client.ErrNearerIsReady):
+		return record.Returned
 	case code == refusal.NotKept:
 		return record.HeightNotKept
 	case code == refusal.CatchingUp:

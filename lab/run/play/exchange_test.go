@@ -178,6 +178,12 @@ func (v *toyValidator) SubmitStream(_ context.Context, s *connect.BidiStream[hal
 	}
 }
 
+func (v *toyValidator) GetStatus(context.Context, *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error) {
+	v.chain.mu.Lock()
+	defer v.chain.mu.Unlock()
+	return connect.NewResponse(&halyardv1.GetStatusResponse{HasBook: !v.silent.Load(), BookHeight: uint64(len(v.chain.blocks))}), nil
+}
+
 func (v *toyValidator) receive(raw []byte) *halyardv1.Receipt {
 	refuse := func(code string) *halyardv1.Receipt {
 		return &halyardv1.Receipt{Refusal: &halyardv1.Refusal{Code: code}}

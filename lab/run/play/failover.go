@@ -2,11 +2,13 @@ package play
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -41,6 +43,7 @@ func (p *Player) watch() {
 			p.subscribe(outcomeFeed)
 			if tick%visitorTicks == 0 {
 				p.dismissVisitors()
+				p.seekHomes(now)
 				p.subscribeVisitors(fillFeed)
 				p.subscribeVisitors(outcomeFeed)
 			}
@@ -68,14 +71,14 @@ func (p *Player) tend(a *account, now time.Time) {
 	}
 	switch limit := p.Workload.Clients.Failover; {
 	case down:
-		p.failOver(a, record.ConnectionFailed, now, now)
+		p.failOver(a, record.ConnectionFailed, a.faultOfLine(), now, now)
 	case now.Before(a.excusedUntil), p.isLate():
 	case len(a.takers) > 0 && now.Sub(a.takers[0].since) >= limit:
 		p.tendTakers(a, now)
 	case p.reads(a) && now.Sub(a.heard) >= limit:
 		height, _ := p.prover.head()
 		if chainIsSlow := height < a.places[fillFeed].next; !chainIsSlow || !p.excuse(a, now) {
-			p.failOver(a, record.NoBlocks, a.heard.Add(limit), now)
+			p.failOver(a, record.NoBlocks, homing.Failed, a.heard.Add(limit), now)
 		}
 	}
 }
@@ -89,10 +92,14 @@ func (p *Player) tendTakers(a *account, now time.Time) {
 		return now.Sub(t.since) >= limit && !t.request.refused && t.request.receivedOn == nil
 	}
 	wasLeftOut := !oldest.request.refused && a.places[outcomeFeed].readTo.Clock().Sub(oldest.since) > limit/2
+	fault := homing.Failed
+	if !oldest.request.refused && oldest.request.receivedOn != nil {
+		fault = homing.Mishandled
+	}
 	switch {
 	case !cut.Clock().After(oldest.since) && p.excuse(a, now):
 	case p.Workload.Clients.Restless, wasLeftOut, slices.ContainsFunc(a.takers, isUnanswered), a.mayLeaveBusy(now):
-		p.failOver(a, record.TakerUnanswered, oldest.since.Add(limit), now)
+		p.failOver(a, record.TakerUnanswered, fault, oldest.since.Add(limit), now)
 	default:
 		p.offerTakersElsewhere(a, now)
 	}
@@ -145,12 +152,20 @@ func (a *account) failure() string {
 	return fmt.Sprintf("validator %d: %v", l.validator, context.Cause(l.ctx))
 }
 
-func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
+// faultOfLine is that of a's validator, when some line of a is down.
+func (a *account) faultOfLine() homing.Fault {
+	if errors.Is(context.Cause(a.lines[0].ctx), errUnproved) {
+		return homing.Lied
+	}
+	return homing.Failed
+}
+
+func (p *Player) failOver(a *account, cause record.Cause, fault homing.Fault, due, now time.Time) {
 	move := &record.Failover{At: unit.TimeOf(now), Account: uint32(a.Number), From: a.lines[0].validator, Cause: cause}
 	if i := slices.IndexFunc(a.lines, (*line).down); i >= 0 {
 		move.Detail = context.Cause(a.lines[i].ctx).Error()
 	}
-	move.Resent = uint32(p.reconnect(a, p.leave(a, now), due, now) + p.carryDoubts(a, now))
+	move.Resent = uint32(p.reconnect(a, p.leave(a, fault, now), due, now) + p.carryDoubts(a, now))
 	move.To = a.lines[0].validator
 	p.Record.Add(move)
 	p.progress.Failovers++

@@ -268,6 +268,9 @@ func (p *Player) takeReceipts(l *line, answer *halyardv1.SubmitResponse) error {
 		for i, item := range entry.Items {
 			if isRefusal(item) {
 				p.refuse(batch[i], item.Refusal)
+				if a := batch[i].account; item.Refusal.Retryable() && a.lines[0] == l && a.hasMoved() {
+					a.route.Trouble(p.placeOf(a), entry.At.Clock())
+				}
 			} else {
 				batch[i].receivedOn = l
 			}

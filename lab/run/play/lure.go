@@ -10,7 +10,7 @@ import (
 )
 
 // Some lies can be told only to a liar's own clients, and a liar may have none: accounts leave a
-// validator that crashes or lies, and do not come back. So if no request has gone to the liars
+// validator that crashes or lies, and may not come back in time. So if no request has gone to the liars
 // lureAfter into such a lie, the lab moves one account to them.
 const lureAfter = time.Second
 
@@ -50,6 +50,7 @@ func (p *Player) lure(a *account, now time.Time) {
 			}
 			move.Resent = uint32(p.reconnect(a, []int{liar}, now, now))
 			p.Record.Add(move)
+			a.luredUntil = l.until
 		}
 		p.lures = slices.Delete(p.lures, i, i+1)
 		return

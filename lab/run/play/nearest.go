@@ -2,24 +2,62 @@ package play
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// leave draws the validators that an account moves to.
-func (p *Player) leave(a *account, now time.Time) []int {
-	if a.left == nil {
-		a.left = map[unit.Validator]time.Time{}
+// serversOf is an account's list: the server that the workload gave it, and then the others, nearest first.
+func (p *Player) serversOf(a *account) []int {
+	if a.servers != nil {
+		return a.servers
 	}
-	a.left[a.lines[0].validator] = now
-	return p.drawValidators(a, now)
+	first := a.Validators[0]
+	random := rand.New(rand.NewPCG(uint64(p.Workload.Seed), uint64(a.Number)))
+	others := slices.DeleteFunc(p.Workload.Network.Servers(), func(v int) bool { return v == first })
+	random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	net := &p.Workload.Network
+	trip := func(server int) time.Duration { return net.RTT[a.region][net.RegionOf[server]] }
+	slices.SortStableFunc(others, func(x, y int) int { return cmp.Compare(trip(x), trip(y)) })
+	a.servers = append([]int{first}, others...)
+	return a.servers
 }
 
-// drawValidators draws others than the account's own, if there are enough. As in the shipped clients, they are the
-// nearest that it has not left lately, and failing that those that it left longest ago. Restless accounts take any.
+// placeOf is the place of an account's validator in its list. One that is not listed, as a liar may be, comes after all.
+func (p *Player) placeOf(a *account) int {
+	if place := slices.Index(p.serversOf(a), int(a.lines[0].validator)); place >= 0 {
+		return place
+	}
+	return len(a.servers)
+}
+
+// hasMoved reports whether the account is away from the first of its list.
+func (a *account) hasMoved() bool { return int(a.lines[0].validator) != a.Validators[0] }
+
+// validators lists those that the account is connected to.
+func (a *account) validators() (all []int) {
+	for _, l := range a.lines {
+		all = append(all, int(l.validator))
+	}
+	return all
+}
+
+// leave gives the validators that an account moves to. The first is the shipped clients' choice, unless it is restless.
+func (p *Player) leave(a *account, fault homing.Fault, now time.Time) []int {
+	chosen, place := p.drawValidators(a, now), p.placeOf(a)
+	if p.Workload.Clients.Restless {
+		return chosen
+	}
+	next := a.route.Successor(place, len(a.servers), now)
+	a.route.Leave(place, fault, now)
+	return putFirst(a.servers[next], chosen)
+}
+
+// drawValidators draws others than the account's own, if there are enough. They are the nearest that it has not left
+// lately, and failing that those that it left longest ago. Restless accounts take any.
 func (p *Player) drawValidators(a *account, now time.Time) []int {
 	type candidate struct {
 		server int
@@ -28,11 +66,11 @@ func (p *Player) drawValidators(a *account, now time.Time) []int {
 	}
 	net := &p.Workload.Network
 	candidates := make([]candidate, 0, net.Nodes())
-	for _, server := range net.Servers() {
+	for place, server := range p.serversOf(a) {
 		c := candidate{server: server}
 		if !p.Workload.Clients.Restless {
 			c.trip = net.RTT[a.region][net.RegionOf[server]]
-			if left, hasLeft := a.left[unit.Validator(server)]; hasLeft && now.Sub(left) < client.LeftFor {
+			if left := a.route.Left(place); now.Sub(left) < homing.LeftFor {
 				c.left = left
 			}
 		}

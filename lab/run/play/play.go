@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -140,7 +141,10 @@ type account struct {
 	places [feeds]place
 	visit  *visit // nil unless it is a visitor, and connected
 
-	left          map[unit.Validator]time.Time // for any reason
+	servers       []int        // see serversOf
+	route         homing.Route // by places in servers
+	answeredUpTo  unit.ID      // the highest that has had an outcome
+	luredUntil    time.Time    // it does not go back before that
 	leftAsSlow    map[unit.Validator]time.Time
 	excusedUntil  time.Time // see excuse
 	movesEarnedAt time.Time // see mayLeaveBusy
@@ -159,7 +163,7 @@ func New(c Config) *Player {
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	for i, address := range keyring.Addresses(w) {
-		a := &account{Account: &w.Population[i]}
+		a := &account{Account: &w.Population[i], route: homing.Route{Patience: w.Clients.Failover}}
 		if a.Wallet {
 			a.wallet = keyring.Wallet(w.Seed, i+1)
 		}

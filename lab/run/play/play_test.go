@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/run/network"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -349,7 +350,7 @@ func TestSeekingClientsLeaveAValidatorWithNoBook(t *testing.T) {
 }
 
 func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
-	a := &account{Account: &workload.Account{Number: 1}}
+	a := &account{Account: &workload.Account{Number: 1, Validators: []int{0}}}
 	r := newRig(t, hastyClients)
 	sent := time.Now()
 	old, taker := &request{sent: sent.Add(-time.Millisecond)}, &request{sent: sent}
@@ -389,7 +390,7 @@ func TestAnOldCancelInDoubtIsSentAgainWhenItsValidatorGoes(t *testing.T) {
 	r.locked(func() {
 		a, now := r.accounts[0], time.Now()
 		tooOld, old := r.doubt(a, 10, now.Add(-doubtLife-time.Second)), r.doubt(a, 20, now.Add(-6*time.Second))
-		r.failOver(a, record.ConnectionFailed, time.Now(), time.Now())
+		r.failOver(a, record.ConnectionFailed, homing.Failed, time.Now(), time.Now())
 		if len(tooOld.queuedOn) != 0 || !slices.Equal(old.queuedOn, a.lines) {
 			t.Errorf("the cancels wait on %d and %d lines", len(tooOld.queuedOn), len(old.queuedOn))
 		}
@@ -474,10 +475,10 @@ func TestACancelInDoubtGoesToAnotherValidatorUntilItHasAnOutcome(t *testing.T) {
 func TestAnAccountMovesToTheNearestValidatorThatItHasNotLeft(t *testing.T) {
 	w := must(workload.Parse([]byte("network.validators = 10\naccounts.count = 24\nphase = [{duration_s = 1}]"), workload.Overrides{}))
 	p := &Player{Config: Config{Workload: w}, random: rand.New(rand.NewPCG(1, 2))}
-	a, now := &account{lines: []*line{{}}}, time.Now()
+	a, now := &account{Account: &workload.Account{Validators: []int{0}}, lines: []*line{{}}}, time.Now()
 	var regions []int
 	for i := range 10 {
-		next := p.leave(a, now.Add(time.Duration(i)))[0]
+		next := p.leave(a, homing.Failed, now.Add(time.Duration(i)))[0]
 		a.lines[0].validator = unit.Validator(next)
 		regions = append(regions, w.Network.RegionOf[next])
 	}
@@ -528,7 +529,7 @@ func TestACancelThatAStalledValidatorNeverAnsweredIsNotForgotten(t *testing.T) {
 		lost := &request{account: a, endsOrders: true, cancel: cancel{11, 10}, sent: now.Add(-4 * time.Second)}
 		a.recent, r.progress.Running = []*request{lost}, true
 		r.noteSent(lost, 11, nil)
-		r.failOver(a, record.ConnectionFailed, now, now)
+		r.failOver(a, record.ConnectionFailed, homing.Failed, now, now)
 		if !slices.Equal(lost.queuedOn, a.lines) {
 			t.Errorf("after the move it waits on %v", lost.queuedOn)
 		}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -197,6 +198,7 @@ func (p *Player) noteOutcomes(a *account, outcomes []block.Outcome) {
 	}
 	for i := range outcomes {
 		a.answer(outcomes[i].ID)
+		a.answeredUpTo = max(a.answeredUpTo, outcomes[i].ID)
 		a.doubts.noteOutcome(&outcomes[i])
 	}
 }
@@ -219,7 +221,7 @@ func (r *reader) bookBehind() {
 		}
 		place := &a.places[r.feed]
 		if place.behind++; place.behind <= eagerMoves || place.behind%patientAsks == 0 {
-			r.failOver(a, record.BookBehind, clock, clock)
+			r.failOver(a, record.BookBehind, homing.Failed, clock, clock)
 		}
 	}
 }
@@ -244,7 +246,7 @@ func (r *reader) notKept(keptFrom unit.Height) bool {
 			continue
 		}
 		if place.notKept++; place.notKept < maxNotKept && r.mayMove(a) && r.Workload.Clients.SeekOutcomes {
-			r.failOver(a, record.HeightNotKept, clock, clock)
+			r.failOver(a, record.HeightNotKept, homing.Failed, clock, clock)
 			continue
 		}
 		r.Record.Add(&record.Gap{

@@ -31,6 +31,7 @@ const (
 // A request is a signed envelope on its way. It is immutable once sent, but for the last fields.
 type request struct {
 	number          uint64
+	firstID         unit.ID
 	account         *account
 	source          workload.Source
 	messages        int
@@ -181,7 +182,7 @@ func (a *account) ownKey(seed int64) ed25519.PrivateKey {
 
 func (p *Player) send(d *draft) {
 	r, a := new(d.request), d.account
-	r.sent, r.cancel = time.Now(), d.firstCancel()
+	r.sent, r.firstID, r.cancel = time.Now(), d.nonce, d.firstCancel()
 	var away *record.Gap
 	if p.isVisitor(a) {
 		away = p.welcome(a, r)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/client/homing"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,7 +26,7 @@ func (p *Player) leaveSlow(l *line, batch []*request, receipts []record.Receipt)
 			a.leftAsSlow = map[unit.Validator]time.Time{}
 		}
 		a.leftAsSlow[l.validator] = now
-		p.connect(a, p.leave(a, now), now)
+		p.connect(a, p.leave(a, homing.Failed, now), now)
 		resends := a.notReceived(batch, receipts)
 		for _, resend := range resends {
 			p.resend(a, resend)

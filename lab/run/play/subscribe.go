@@ -156,10 +156,11 @@ func (s *subscription) advance(height unit.Height, cut unit.Time, now time.Time)
 		place := &a.places[s.feed]
 		if place.next == height {
 			place.next, place.toldBy, place.notKept, place.behind = height+1, s, 0, 0
-			place.readTo = max(place.readTo, cut)
 			if s.feed == fillFeed {
 				a.heard = now
+				a.route.Cuts(place.readTo, cut, now)
 			}
+			place.readTo = max(place.readTo, cut)
 		}
 		if place.next == height+1 {
 			place.subscription = s

@@ -37,10 +37,7 @@ func (p *Player) welcome(a *account, r *request) (gap *record.Gap) {
 	if a.visit == nil {
 		validators := a.Validators
 		if len(a.lines) > 0 { // It may have failed over.
-			validators = nil
-			for _, l := range a.lines {
-				validators = append(validators, int(l.validator))
-			}
+			validators = a.validators()
 		}
 		p.connect(a, validators, r.sent)
 		head, _ := p.prover.head()
