@@ -30,6 +30,8 @@ const (
 	// accountReaders is how many accounts are asked for at once. Each answer waits for a round trip to a quorum,
 	// which the questions that arrive together share. It is below what a validator allows one address.
 	accountReaders = 256
+	// fillsPerPage is the most that a validator gives in a page of a block.
+	fillsPerPage = 5000
 )
 
 // Collect waits for every validator to catch up, and saves in the record what
@@ -226,9 +228,7 @@ func (v *validator) collectLies(ctx context.Context, served *record.Served) erro
 }
 
 func (v *validator) block(ctx context.Context, dir string, height unit.Height, withTxs bool) (record.ServedBlock, error) {
-	answer, err := askUntilCurrent(ctx, v.api.GetBlock, &halyardv1.GetBlockRequest{
-		Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, WithTxs: withTxs,
-	})
+	answer, err := v.wholeBlock(ctx, height, withTxs)
 	if err != nil {
 		return record.ServedBlock{}, err
 	}
@@ -243,6 +243,22 @@ func (v *validator) block(ctx context.Context, dir string, height unit.Height, w
 	b.Fills, errs[1] = record.WriteList(dir, items(answer.FillLeaves))
 	b.Withdrawals, errs[2] = record.WriteList(dir, items(answer.WithdrawalLeaves))
 	return b, errors.Join(errs[:]...)
+}
+
+// wholeBlock puts a block together from pages, if it has too many fills for one answer.
+func (v *validator) wholeBlock(ctx context.Context, height unit.Height, withTxs bool) (*halyardv1.GetBlockResponse, error) {
+	question := &halyardv1.GetBlockRequest{Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, WithTxs: withTxs}
+	whole, err := askUntilCurrent(ctx, v.api.GetBlock, question)
+	if tooLarge(err) {
+		question.Limit = fillsPerPage
+		whole, err = askUntilCurrent(ctx, v.api.GetBlock, question)
+	}
+	for page := whole; err == nil && page.NextSequence > question.FromSequence; {
+		question.FromSequence, question.WithTxs = page.NextSequence, false
+		page, err = askUntilCurrent(ctx, v.api.GetBlock, question)
+		whole.FillLeaves = append(whole.FillLeaves, page.GetFillLeaves()...)
+	}
+	return whole, err
 }
 
 // statements fills in those of blocks, starting at from, for as long as one stream
@@ -290,6 +306,8 @@ func skipNotKept(at unit.Height, err error) (unit.Height, error) {
 }
 
 func notKept(err error) bool { return refusalIn(err).GetCode() == refusal.NotKept.String() }
+
+func tooLarge(err error) bool { return refusalIn(err).GetCode() == refusal.TooLarge.String() }
 
 func catchingUp(err error) bool { return refusalIn(err).GetCode() == refusal.CatchingUp.String() }
 

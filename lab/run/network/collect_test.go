@@ -142,6 +142,39 @@ func TestAccountsAreSampledAsOftenThoughEachAnswerWaitsForAQuorum(t *testing.T) 
 	}
 }
 
+// A crowdedExchange has blocks with more fills than it gives in one answer.
+type crowdedExchange struct {
+	halyardv1connect.UnimplementedExchangeHandler
+	fills uint32
+}
+
+func (x crowdedExchange) GetBlock(_ context.Context, q *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error) {
+	if q.Msg.Limit == 0 {
+		refused := connect.NewError(connect.CodeResourceExhausted, errors.New("too many fills"))
+		detail, err := connect.NewErrorDetail(&halyardv1.Refusal{Code: refusal.TooLarge.String()})
+		refused.AddDetail(detail)
+		return nil, errors.Join(refused, err)
+	}
+	page, end := new(halyardv1.GetBlockResponse), min(q.Msg.FromSequence+q.Msg.Limit, x.fills)
+	for i := q.Msg.FromSequence; i < end; i++ {
+		page.FillLeaves = append(page.FillLeaves, &halyardv1.Leaf{Index: i})
+	}
+	page.NextSequence = end % x.fills
+	return connect.NewResponse(page), nil
+}
+
+func TestABlockWithVeryManyFillsIsCollectedWhole(t *testing.T) {
+	const fills = 2*fillsPerPage + 1
+	_, handler := halyardv1connect.NewExchangeHandler(crowdedExchange{fills: fills})
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	v := &validator{api: halyardv1connect.NewExchangeClient(http.DefaultClient, server.URL)}
+	b, err := v.wholeBlock(t.Context(), 1, true)
+	if err != nil || len(b.FillLeaves) != fills || b.FillLeaves[fills-1].Index != fills-1 {
+		t.Errorf("%d fills of %d, with %v", len(b.GetFillLeaves()), fills, err)
+	}
+}
+
 func TestADiskWithNoDataCanBeDamaged(t *testing.T) {
 	var v validator
 	v.home.Dir = filepath.Join(t.TempDir(), "home")

@@ -125,7 +125,7 @@ func ask[Q, A any](ctx context.Context, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := call(ctx, connect.NewRequest(question))
-	for connect.CodeOf(err) == connect.CodeResourceExhausted && watch.Sleep(ctx, 10*time.Millisecond) == nil {
+	for connect.CodeOf(err) == connect.CodeResourceExhausted && !tooLarge(err) && watch.Sleep(ctx, 10*time.Millisecond) == nil {
 		answer, err = call(ctx, connect.NewRequest(question))
 	}
 	if err != nil {
