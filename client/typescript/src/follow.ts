@@ -3,7 +3,7 @@
 import type { Block } from "./block.js";
 import { type Conn, reasonFor } from "./conn.js";
 import { blamesRequest, isFork, Refusal } from "./errors.js";
-import { type Pool, Rota } from "./pool.js";
+import { faultOf, type Pool, Rota } from "./pool.js";
 import { checkedFills } from "./stream.js";
 import { type Time, wholeNumber } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
@@ -22,7 +22,7 @@ const SLOWEST_FILL_MS = 1;
 /** The longest that one validator gets for one block. */
 const MAX_GRACE_MS = 600_000;
 /** Ends the reading of a validator that has done nothing wrong. */
-const PASSED_OVER = new Error("another validator is now preferred");
+export const PASSED_OVER = new Error("another validator is now preferred");
 
 /**
  * On HTTP/1.1 a browser has six connections to a host, and a stream holds one. With all six held, an order would wait
@@ -148,9 +148,9 @@ class Follower<B extends { height: number; time?: Time }> {
       }
       if (this.source.mayBeRefused && blamesRequest(failure) && ++this.#refusals > 1) throw failure;
       if (!this.source.unproved) this.#absence.note(this.#rota.conn, failure, this.next, proved);
-      const hasMoved = this.source.leads && this.pool.demote(this.#rota.conn);
+      if (this.source.leads) this.pool.demote(this.#rota.conn, faultOf(failure));
       this.#rota.next(failure);
-      if (hasMoved) this.#rota.conn = this.pool.preferred;
+      if (this.source.leads) this.#rota.conn = this.pool.preferred;
       await this.#rota.pace(this.signal);
       if (this.#absence.isCertain) yield* this.#passOver();
       // The newest block proves that the next one exists, if it does.

@@ -70,7 +70,7 @@ export interface Parcel {
   mayHaveActed: boolean;
   /** An offer was refused with any other word. A liar may have passed it on, so "replayed" is good news after that too. */
   turnedAway: boolean;
-  /** It has gone ahead of a later link of its chain, which is a third cause of that. */
+  /** It has gone ahead of a later envelope, which is a third cause of that. */
   copied?: boolean;
 }
 
@@ -348,6 +348,20 @@ export class Outbox {
         return [...linksOf(link), { ...link, entries: [], tried: [validator], blamers: new Set(), failures: p.failures }];
       });
     return due.flatMap((p) => [...linksOf(p), p]);
+  }
+
+  /** The envelopes that may be on their way to a block and are not stale, in the order of their IDs. */
+  copyUnsettled(now: Time): Envelope[] {
+    const unsettled = this.#parcels.filter(
+      (p) => (p.inFlight || p.mayHaveArrived) && now < p.deadline && p.entries.some((entry) => !entry.first.given),
+    );
+    for (const p of unsettled) p.copied = true;
+    return unsettled.map((p) => p.envelope).sort((a, b) => a.nonce - b.nonce);
+  }
+
+  /** The time of the newest cut. */
+  get lastCut(): Time {
+    return this.#lastCut;
   }
 
   /** Takes what a validator said to an offer: nothing if it was received, or a Refusal, or any other error. */

@@ -5,6 +5,7 @@ import { ChainClock } from "./clock.js";
 import { type Conn, reasonFor } from "./conn.js";
 import { Behind, blamesRequest, HalyardError, isFork, messageOf, Refusal } from "./errors.js";
 import type { HandoverHistory } from "./handover.js";
+import { type Fault, isReady, Route } from "./homing.js";
 import { type Time, timeOf } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
 
@@ -33,8 +34,8 @@ export interface PoolOptions {
 /** How long a client that has left a slow validator takes no notice if that one says so again. */
 export const SLOW_PAUSE_MS = 10_000;
 
-/** How long a client prefers any other validator to one that it has left. */
-export const LEFT_FOR_MS = 600_000;
+export const faultOf = (error: unknown): Fault =>
+  error instanceof HalyardError && !(error instanceof Refusal) && error.code === "bad_proof" ? "lied" : "failed";
 
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {
@@ -48,8 +49,7 @@ export class Pool {
   readonly #chainClock = new ChainClock();
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();
-  /** When each validator was last left, oldest first. */
-  readonly #left = new Map<Conn, Time>();
+  readonly route: Route;
   readonly #leftAsSlow = new Map<Conn, number>();
 
   constructor(
@@ -57,6 +57,7 @@ export class Pool {
     readonly options: PoolOptions,
   ) {
     this.#preferred = conns[0]!;
+    this.route = new Route(conns.length, 1000 * options.patienceMs);
     for (const conn of conns) {
       conn.life = this.#life.signal;
       conn.onProved = (block) => this.#noteProved(block);
@@ -82,14 +83,24 @@ export class Pool {
   }
 
   /** Stops preferring a validator, if it still is preferred, and reports whether it was. */
-  demote(conn: Conn): boolean {
+  demote(conn: Conn, fault: Fault = "failed"): boolean {
     if (this.#preferred !== conn) return false;
-    this.#left.delete(conn);
-    this.#left.set(conn, this.now());
-    // Moves in quick succession go round all the validators, and those that come now and then do not drift down the list.
-    const isFresh = (other: Conn) => this.now() - (this.#left.get(other) ?? -Infinity) >= 1000 * LEFT_FOR_MS;
-    this.#preferred = this.conns.find(isFresh) ?? this.#left.keys().next().value!;
+    this.#preferred = this.conns[this.route.leave(this.conns.indexOf(conn), fault, this.now())]!;
     return true;
+  }
+
+  /** Until signal ends, goes back to each nearer validator that is ready, unless `moveSession` reports that it cannot. */
+  async seekHome(moveSession: (to: Conn) => boolean, signal: AbortSignal): Promise<void> {
+    const { patienceMs } = this.options;
+    while (!signal.aborted) {
+      await sleep(patienceMs / 2, signal);
+      const [from, looked, proved] = [this.#preferred, this.now(), this.height];
+      const to = this.conns[this.route.look(this.conns.indexOf(from), looked) ?? -1];
+      if (!to) continue;
+      const status = await this.attempt((signal) => to.api.getStatus({}, { signal }), patienceMs, signal).catch(() => undefined);
+      const mayGo = status && isReady(status, proved) && this.#preferred === from && this.route.isCalm(looked);
+      if (mayGo && moveSession(to)) this.#preferred = to;
+    }
   }
 
   /** Demotes the preferred validator if it says that it is slow, and reports whether it did. If all are, that soon stops. */
@@ -170,7 +181,7 @@ export class Pool {
         signal?.throwIfAborted();
         if (blamesRequest(error) && blamesRequest(refused)) throw error;
         const lacksThePast = error instanceof Refusal && error.code === "not_kept"; // it can still serve the present
-        if (!blamesRequest(error) && !lacksThePast) this.demote(conn);
+        if (!blamesRequest(error) && !lacksThePast) this.demote(conn, faultOf(error));
         if (error instanceof Refusal) refused = error.retryable ? (refused ?? error) : error;
         else
           failed = new HalyardError("unreachable", `no validator answered well; ${conn.endpoint}: ${messageOf(error)}`, {

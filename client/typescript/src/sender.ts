@@ -6,11 +6,11 @@ import { Calls } from "./calls.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError, malformed } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
-import { follow, type Source } from "./follow.js";
+import { follow, PASSED_OVER, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
 import { endsOrders, Outbox, type Parcel, saysBusy } from "./outbox.js";
 import { checkPayeeOf } from "./payee.js";
-import type { Pool } from "./pool.js";
+import { faultOf, type Pool } from "./pool.js";
 import { twapLifetimeMs } from "./twap.js";
 import { Session, type Settled } from "./session.js";
 import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
@@ -283,11 +283,12 @@ export class Sender {
     const { due, next } = this.#outbox.take(now);
     if (next < Infinity) this.#timer = setTimeout(() => this.#dispatch(), Math.ceil((next - now) / 1000));
 
-    for (const index of this.#outbox.takeDoubted(pool.conns.indexOf(pool.preferred), now)) pool.demote(pool.conns[index]!);
+    for (const index of this.#outbox.takeDoubted(pool.conns.indexOf(pool.preferred), now))
+      pool.demote(pool.conns[index]!, "mishandled");
     const byValidator = new Map<Conn, Parcel[]>();
     for (const parcel of due) {
       const last = pool.conns[parcel.tried.at(-1) ?? -1];
-      if (last === pool.preferred && this.#outbox.mayLeaveSilent(parcel, now)) pool.demote(last); // its receipt led to nothing
+      if (last === pool.preferred && this.#outbox.mayLeaveSilent(parcel, now)) pool.demote(last, "mishandled");
       const conn = pool.conns[this.#outbox.choose(parcel, pool.conns.indexOf(pool.preferred))]!;
       if (!byValidator.has(conn)) byValidator.set(conn, []);
       byValidator.get(conn)!.push(parcel);
@@ -315,8 +316,10 @@ export class Sender {
 
     if (pool.demoteIfSlow(conn) && this.#session?.conn === conn) this.#session.leave(new Error("it says that it is slow"));
     const fault = answers.find((answer) => answer !== undefined && !blamesRequest(answer));
-    if (fault !== undefined && conn === pool.preferred && (!saysBusy(fault) || this.#outbox.mayLeaveBusy(pool.now())))
-      pool.demote(conn);
+    if (fault !== undefined && conn === pool.preferred) {
+      pool.route.trouble(pool.conns.indexOf(conn), pool.now());
+      if (!saysBusy(fault) || this.#outbox.mayLeaveBusy(pool.now())) pool.demote(conn, faultOf(fault));
+    }
     const reason = answers.find((answer) => answer !== undefined);
     const rounds = Math.floor((failures + 1) / pool.conns.length);
     if (reason !== undefined) pool.options.onFailover?.({ endpoint: conn.endpoint, reason, rounds });
@@ -364,16 +367,39 @@ export class Sender {
     }
   }
 
-  #readSession(conn: Conn, from: number, signal: AbortSignal): AsyncGenerator<Settled> {
+  #newSession(conn: Conn): Session {
     const { quietMs, openSocket } = this.options;
-    this.#session = new Session(conn, {
+    return new Session(conn, {
       account: this.signer.account,
       quietMs,
       openSocket,
       onFills: (block) => this.#hearFills(block),
       largeBlock: this.#session?.largeBlock,
     });
+  }
+
+  /** Reads a new session, or the one that `#goBack` has prepared. */
+  #readSession(conn: Conn, from: number, signal: AbortSignal): AsyncGenerator<Settled> {
+    if (this.#session?.conn !== conn || !this.#session.isUnread) {
+      this.#session?.dropIfUnread();
+      this.#session = this.#newSession(conn);
+    }
     return this.#session.read(from, signal);
+  }
+
+  /**
+   * Moves the session to a nearer validator, and reports whether it did. That one could bring a later envelope to a block before
+   * a far one brings an earlier. So the new session begins with copies of all that is still on its way.
+   */
+  #goBack(to: Conn): boolean {
+    const { pool } = this;
+    const old = this.#session;
+    if (old?.conn !== pool.preferred || !old.isOpen || pool.sessionIsBusy) return false;
+    this.#session = this.#newSession(to);
+    const copies = this.#outbox.copyUnsettled(pool.now());
+    while (copies.length > 0) this.#session.sendAhead(copies.splice(0, MAX_ENVELOPES));
+    old.leave(PASSED_OVER);
+    return true;
   }
 
   #hearFills(block: Fills): void {
@@ -385,8 +411,12 @@ export class Sender {
 
   async #settle(from: number, idleBlocks = IDLE_BLOCKS): Promise<void> {
     const source = sessionSource((conn, from, signal) => this.#readSession(conn, from, signal));
+    const following = this.pool.scope();
+    // A carrier's brief session must not move the client's own.
+    if (idleBlocks === IDLE_BLOCKS) void this.pool.seekHome((to) => this.#goBack(to), following.signal);
     try {
       for await (const { fills, ...block } of follow(this.pool, source, from)) {
+        this.pool.route.cuts(this.#outbox.lastCut, block.header?.time ?? 0, this.pool.now());
         this.#outbox.settle(block, fills, this.pool.now());
         this.#dispatch();
         // A listener that throws must not end the tickets.
@@ -400,6 +430,9 @@ export class Sender {
       this.pool.end(error);
       this.#tickets.abandon(error);
       clearTimeout(this.#timer);
+    } finally {
+      following.end();
+      this.#session?.dropIfUnread();
     }
   }
 }

@@ -55,6 +55,8 @@ export class Session {
   readonly #unsettled: Fills[] = [];
   #life?: Scope;
   #ended = false;
+  /** Until `read` is called, it has no socket. */
+  isUnread = true;
   /** The last height that a validator has refused to bring on a socket. */
   largeBlock?: number;
 
@@ -67,6 +69,7 @@ export class Session {
 
   /** Yields the account's outcomes from a height on. Call it once. */
   async *read(from: number, signal: AbortSignal): AsyncGenerator<Settled> {
+    this.isUnread = false;
     if (from !== this.largeBlock) yield* this.#readSocket(from, signal);
     else this.#close();
     for (let height = from; this.largeBlock !== undefined && this.largeBlock >= height;) {
@@ -127,6 +130,18 @@ export class Session {
     this.#awaited.clear();
   }
 
+  /** Ends a session that nobody will read, so that its requests go by calls. */
+  dropIfUnread(): void {
+    if (!this.isUnread) return;
+    this.isUnread = false;
+    this.#close();
+  }
+
+  /** Puts copies in line ahead of any later request. Nothing depends on their answer. */
+  sendAhead(envelopes: Envelope[]): void {
+    void this.#socket.promise.then((socket) => socket && !this.#ended && this.#send(socket, envelopes, false)).catch(() => {});
+  }
+
   /** Whether a request would leave at once. */
   get isOpen(): boolean {
     return this.#socket.given && !this.#ended;
@@ -154,12 +169,16 @@ export class Session {
   async #submit(envelopes: Envelope[], signal: AbortSignal, backup: boolean): Promise<(Refusal | undefined)[]> {
     const socket = await unlessAborted(this.#socket.promise, signal);
     if (!socket || this.#ended) return this.conn.submit(envelopes, signal, backup);
+    return this.conn.refusalsIn(await unlessAborted(this.#send(socket, envelopes, backup).promise, signal), envelopes);
+  }
+
+  #send(socket: SessionSocket, envelopes: Envelope[], backup: boolean): Verdict<SubmitResponse> {
     const answer = new Verdict<SubmitResponse>();
     const tag = ++this.#lastTag;
     const raws = envelopes.map((e) => e.bytes);
     socket.send(raws, { tag, backup });
     this.#awaited.set(tag, answer);
-    return this.conn.refusalsIn(await unlessAborted(answer.promise, signal), envelopes);
+    return answer;
   }
 
   /** Hands each response to the request with its tag. A node that gives no tags answers the oldest. */

@@ -4,8 +4,9 @@ import { setTimeout } from "node:timers/promises";
 import { createRouterTransport } from "@connectrpc/connect";
 import type { Conn } from "../src/conn.js";
 import { Exchange } from "../src/gen/halyard/v1/exchange_pb.js";
+import { LEFT_FOR_MS } from "../src/homing.js";
 import { nearestFirst } from "../src/nearest.js";
-import { LEFT_FOR_MS, Pool } from "../src/pool.js";
+import { Pool } from "../src/pool.js";
 
 test("calls with short deadlines leave a silent validator", async () => {
   let ms = 0;
