@@ -16,6 +16,8 @@ type Origin struct {
 	Settings   []string    `json:"settings"`
 	Machines   []Machine   `json:"machines"`
 	RoundTrips []RoundTrip `json:"round_trips"`
+	// LiarsPardoned says that no proposer rested, whatever it did with its turns.
+	LiarsPardoned bool `json:"liars_pardoned,omitempty"`
 }
 
 // Machine says how large and how fast one machine is.
@@ -38,6 +40,7 @@ type RoundTrip struct {
 func (o *Origin) Add(other Origin) {
 	o.Commits = union(o.Commits, other.Commits)
 	o.Settings = union(o.Settings, other.Settings)
+	o.LiarsPardoned = o.LiarsPardoned || other.LiarsPardoned
 	o.Machines = append(o.Machines, other.Machines...)
 	o.RoundTrips = append(o.RoundTrips, other.RoundTrips...)
 }
@@ -63,6 +66,9 @@ func (o Origin) String() string {
 	fmt.Fprintf(&b, "  settings: %s\n", cmp.Or(strings.Join(o.Settings, ", "), "all default"))
 	fmt.Fprintf(&b, "  machines: %d; cores %s; fixed work %s ms\n", len(o.Machines), spread(cores), spread(work))
 	fmt.Fprintf(&b, "  round trips: %s ms\n", spread(trips))
+	if o.LiarsPardoned {
+		b.WriteString("  LIARS PARDONED: no proposer rested, which is harsher than a real network; --rest-liars measures what lies really cost\n")
+	}
 	return b.String()
 }
 

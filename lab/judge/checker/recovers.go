@@ -92,12 +92,7 @@ func (c *checker) checkPaceAfterFaults(cuts, trading []sighting) {
 	if f := (c.validators() - 1) / 3; c.liarCount() > f || usual.length() < minPaceWindow {
 		return
 	}
-	var calm unit.Time
-	for _, f := range c.network.Faults {
-		if f.Began != 0 {
-			calm = max(calm, cmp.Or(f.Ended, c.loadEnd()))
-		}
-	}
+	calm := c.afterFaults()
 	if calm == 0 {
 		return
 	}
@@ -136,6 +131,16 @@ func (c *checker) beforeFaults() period {
 		}
 	}
 	return p
+}
+
+// afterFaults is when the last fault ended, or 0 if there was none.
+func (c *checker) afterFaults() (calm unit.Time) {
+	for _, f := range c.network.Faults {
+		if f.Began != 0 {
+			calm = max(calm, cmp.Or(f.Ended, c.loadEnd()))
+		}
+	}
+	return calm
 }
 
 // quietAfter is the period in which to measure the pace after a lie. Any other fault ends it, except

@@ -28,9 +28,11 @@ type trades struct {
 	crossing  []unit.Time               // when each request with a crossing order was sent
 	firstFill map[unit.Height]unit.Time // when a client first held a trade of each block
 	cancels   int                       // how many were sent
+	times     fillTimes
 }
 
 func (t *trades) noteSent(s *record.Sent) {
+	t.times.noteSent(s)
 	if len(s.Crossing) > 0 {
 		t.crossing = append(t.crossing, s.At)
 	}
@@ -42,6 +44,7 @@ func (t *trades) noteSent(s *record.Sent) {
 }
 
 func (t *trades) noteDelivery(d *record.Delivery) {
+	t.times.noteDelivery(d)
 	isTrade := func(f record.HeldFill) bool { return f.Kind == block.Trade }
 	if !slices.ContainsFunc(d.Fills, isTrade) {
 		return

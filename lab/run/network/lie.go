@@ -29,9 +29,9 @@ func mayLie(w *workload.Workload, v int) bool {
 }
 
 // pardonsLiars reports whether the liars keep their turns to propose whatever they do with them.
-func (n *Network) pardonsLiars() bool {
-	w := n.Workload
-	return !n.RestLiars && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
+func (c *Config) pardonsLiars() bool {
+	w := c.Workload
+	return !c.RestLiars && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
 		return f.Kind == workload.Lie && liar.NeedMoreTurns(len(f.Slice(w.FaultOrder(nil))), f.Behaviours)
 	})
 }

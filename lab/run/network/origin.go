@@ -24,9 +24,10 @@ var runtimeVariables = []string{"GOMAXPROCS", "GOGC", "GOMEMLIMIT", "GODEBUG"}
 // before anything is started, since it times a piece of work.
 func (c *Config) Describe(machine string) record.Origin {
 	o := record.Origin{
-		Commits:  []string{commitOf(c.Node)},
-		Settings: slices.Clone(c.Settings),
-		Machines: []record.Machine{{Name: machine, Cores: runtime.NumCPU(), WorkMS: milliseconds(timeFixedWork())}},
+		Commits:       []string{commitOf(c.Node)},
+		Settings:      slices.Clone(c.Settings),
+		LiarsPardoned: c.pardonsLiars(),
+		Machines:      []record.Machine{{Name: machine, Cores: runtime.NumCPU(), WorkMS: milliseconds(timeFixedWork())}},
 	}
 	for _, name := range runtimeVariables {
 		if value := os.Getenv(name); value != "" {
