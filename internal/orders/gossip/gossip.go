@@ -192,6 +192,7 @@ func (g *Gossip) Run(ctx context.Context) {
 	running.Go(func() { g.sendLoop(ctx) })
 	running.Go(func() { g.verifyLoop(ctx) })
 	running.Go(func() { g.followBook(ctx) })
+	running.Go(func() { g.followPeers(ctx) })
 	running.Go(func() { g.checkDueLoop(ctx) })
 	running.Go(func() { g.reloadLoop(ctx) })
 	running.Go(func() { g.saveFloorsLoop(ctx) })

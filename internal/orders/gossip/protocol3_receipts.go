@@ -58,6 +58,9 @@ func (p *Publisher) sealedInProtocol3(b lane.Checked) {
 
 // heldBy follows a peer's advert. It replaces the peer's last, since a peer that restarts loses what it held.
 func (p *Publisher) heldBy(peer unit.Validator, head place) {
+	if p.charters.Load().floorsBind() {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.savedHeads[peer] = head

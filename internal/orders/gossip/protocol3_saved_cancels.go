@@ -55,6 +55,9 @@ type unsettledBatch struct {
 
 // holds is given the sound batches that have come from peers.
 func (p *Publisher) holds(batches []*lane.Checked) {
+	if p.charters.Load().floorsBind() {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, b := range batches {

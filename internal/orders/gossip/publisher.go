@@ -35,10 +35,12 @@ type Publisher struct {
 	isSpent      atomic.Bool                     // likewise
 	runIsReached atomic.Bool                     // see protocol3_restarts.go
 
-	sealWake signal
-	dueWake  signal        // admission has signatures to be checked
-	bookNews chan func()   // for followBook to carry out, in order
-	stopped  chan struct{} // closed when followBook has ended
+	sealWake   signal
+	floorsWake signal
+	unheard    chan laneNews
+	dueWake    signal        // admission has signatures to be checked
+	bookNews   chan func()   // for followBook to carry out, in order
+	stopped    chan struct{} // closed when followBook has ended
 
 	shortLog     *rate.Limiter // of the lines that say that the lane is short of room
 	directUpload *rate.Limiter // in bytes
@@ -67,6 +69,8 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 		assurance:    assurance{news: watch.New(struct{}{})},
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
+		floorsWake:   newSignal(),
+		unheard:      make(chan laneNews, maxUnheard),
 		protocol3:    newProtocol3(),
 		bookNews:     make(chan func(), maxBookNews),
 		stopped:      make(chan struct{}),
@@ -234,25 +238,6 @@ func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
 		p.carryRecalled(now)
 		p.saveWake.raise()
 		p.assurance.news.Store(struct{}{}) // A cancel may have been shelved, or have committed in another lane.
-	})
-}
-
-// heard tells admission of other lanes' sound batches, and of how much work counts as the network's load.
-func (p *Publisher) heard(batches []*lane.Checked, carried lane.Work) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.queue.Carried(carried)
-	now := unit.TimeOf(time.Now())
-	for _, b := range batches {
-		p.queue.Heard(b.Origin, b.Stamp, b.Contents.Envelopes, now)
-	}
-}
-
-// overheard is heard for a batch that has not been verified.
-func (p *Publisher) overheard(b *lane.Batch, envelopes []*envelope.Envelope) {
-	p.write(func(now unit.Time) {
-		p.queue.Heard(b.Origin, b.Stamp, envelopes, now)
-		p.queue.Carried(b.Work())
 	})
 }
 

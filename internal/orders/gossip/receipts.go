@@ -5,6 +5,7 @@ package gossip
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -19,9 +20,9 @@ import (
 
 // assurance is guarded by the Publisher's lock.
 type assurance struct {
-	awaited   []awaitedBatch         // oldest first
-	flooredTo block.Tip              // the newest batch of this lane that enough floors have reached
-	news      *watch.Value[struct{}] // is replaced when a Standing may have changed
+	awaited   []awaitedBatch            // oldest first
+	flooredTo atomic.Pointer[block.Tip] // the newest batch of this lane that enough floors have reached; it needs no lock
+	news      *watch.Value[struct{}]    // is replaced when a Standing may have changed
 }
 
 // An awaitedBatch has cancels that are not yet assured.
@@ -47,14 +48,6 @@ func (p *Publisher) LaneIsLate() bool {
 func (p *Publisher) receiptsAreLate() bool {
 	awaited := p.assurance.awaited
 	return len(awaited) > 0 && time.Since(awaited[0].sealed) > admission.AssuranceWait
-}
-
-// floorsReached says that enough floors have reached a batch of this lane.
-func (p *Publisher) floorsReached(tip block.Tip) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.assurance.flooredTo = tip
-	p.reviewAwaited()
 }
 
 // reviewAwaited must follow every batch and block, and all news of who holds this lane. It needs the lock.
@@ -94,7 +87,7 @@ func (p *Publisher) notTooSoon(b awaitedBatch) []*envelope.Envelope {
 // safeTo is the number of the last batch of this run whose cancels need not wait for a block. It needs the lock.
 func (p *Publisher) safeTo() uint64 {
 	var floored uint64
-	if tip := p.assurance.flooredTo; tip.Incarnation == p.writer.Incarnation() {
+	if tip := p.assurance.flooredTo.Load(); tip != nil && tip.Incarnation == p.writer.Incarnation() {
 		floored = tip.Number
 	}
 	switch known := p.charters.Load(); {

@@ -206,7 +206,7 @@ func (g *intake) verifyRound(cores int, each lane.Work) (more bool) {
 	g.holds(sound) // under the lock, or an advert could name a batch before it is known to be unsaved
 	g.mu.Unlock()
 
-	g.heard(news, carried)
+	g.hear(laneNews{news, carried})
 	return more
 }
 
@@ -227,14 +227,14 @@ func (g *intake) markDuplicates(deliveries []*delivery) {
 
 // soundBatches lists what other lanes carry, and the part of that which is news to admission. A batch that the store has
 // refused will reach no block, and costs its sender no credit, so admission must keep nothing of it either.
-func soundBatches(deliveries []*delivery) (sound, news []*lane.Checked) {
+func soundBatches(deliveries []*delivery) (sound []*lane.Checked, news []heardBatch) {
 	for _, d := range deliveries {
 		if !d.kept || d.checked.Verdict != lane.Sound || d.checked.Contents == nil {
 			continue
 		}
 		sound = append(sound, &d.checked)
 		if !d.overheard {
-			news = append(news, &d.checked)
+			news = append(news, heardBatch{d.checked.Batch, d.checked.Contents})
 		}
 	}
 	return sound, news

@@ -36,7 +36,7 @@ func (g *intake) overhear(d *delivery, b *lane.Batch) {
 		d.checked.Contents = contents
 	}
 	g.mu.Unlock()
-	g.overheard(b, contents.Envelopes)
+	g.hear(laneNews{[]heardBatch{{b, contents}}, b.Work()})
 }
 
 // reviewParked must follow every move of the ledger or the book. It starts and stops the parking,
