@@ -126,6 +126,7 @@ type node struct {
 	saver     *archive.Saver
 	history   *history.Index
 	saved     *savedbook.Store
+	earlyBook *replica.Reading // or nil; the replica takes it
 	voter     *voter.Voter
 	gossip    *gossip.Gossip
 	replica   *replica.Replica
@@ -242,11 +243,10 @@ func (n *node) live(ctx context.Context) error {
 	}
 	n.serveAdmin()
 	n.steps.done("folder")
+	n.beginReadingBook()
 	if err := n.assemble(); err != nil {
 		return err
 	}
-	awaitRead := n.replica.ReadSavedBook()
-	defer func() { _ = awaitRead() }() // Follow reports its error.
 	if err := n.openHistory(); err != nil {
 		return err
 	}

@@ -122,9 +122,14 @@ func (p *Publisher) Fetched(cutTime unit.Time, statements []block.Statement) {
 
 // Summarise reads a book that is about to replace this validator's. It is given a function that
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
-//
-// The orders are counted on another goroutine, beside the restoring of the book that lists them.
 func (p *Publisher) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(cutTime unit.Time)) {
+	summary := SummaryOf(list)
+	return func(cutTime unit.Time) { p.Adopt(summary, cutTime) }
+}
+
+// SummaryOf is the first half of Summarise, which needs no Publisher.
+// The orders are counted on another goroutine, beside the restoring of the book that lists them.
+func SummaryOf(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) *admission.Book {
 	const ordersAhead = 12
 	summary := admission.NewBook()
 	parts := make(chan []listedOrder, partsAhead)
@@ -149,9 +154,12 @@ func (p *Publisher) Summarise(list func(add func(unit.Address, unit.ID, unit.Cli
 	parts <- part
 	close(parts)
 	counting.Wait()
-	return func(cutTime unit.Time) {
-		p.postBookNews(func() {
-			p.write(func(now unit.Time) { p.queue.Adopt(summary, cutTime, now) })
-		})
-	}
+	return summary
+}
+
+// Adopt is the second half of Summarise.
+func (p *Publisher) Adopt(summary *admission.Book, cutTime unit.Time) {
+	p.postBookNews(func() {
+		p.write(func(now unit.Time) { p.queue.Adopt(summary, cutTime, now) })
+	})
 }

@@ -15,12 +15,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 	"time"
 	"weak"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/book"
@@ -36,6 +33,8 @@ import (
 // Disk is what a book needs in order to outlive the process.
 type Disk struct {
 	Store *savedbook.Store
+	// Early, if set, is a reading that began before the store was opened. New takes it away, so that its book can be freed.
+	Early *Reading
 	// Since is the blocks that were not empty, from the store's checkpoint to the ledger that New is given.
 	// The caller has had the store disregard a checkpoint from which they do not lead there.
 	Since []archive.Step
@@ -65,7 +64,7 @@ type saving struct {
 
 	// isReplaying is true from when a checkpoint is to be read until the book has reached replaysTo, or is given up.
 	isReplaying *watch.Value[bool]
-	earlyRead   func() error // waits for ReadSavedBook, if that has begun a read
+	early       *Reading // Disk.Early, until the replay ends; Replica.mu guards it
 
 	label   *savedbook.Label // of the checkpoint to restore; Replica.mu guards it
 	readAt  time.Time        // when it was read, until the book has reached replaysTo; Replica.mu guards it
@@ -88,9 +87,12 @@ func (r *Replica) findSavedBook(height unit.Height, state *ledger.State) {
 	if r.cfg.Disk == nil {
 		return
 	}
+	early := r.cfg.Disk.Early
+	r.cfg.Disk.Early = nil
 	switch label := r.cfg.Disk.Store.Label(); {
 	case label == nil:
 	case label.Height <= height:
+		r.saving.early = early
 		r.backlog.recall(label.Height, r.cfg.Disk.Since)
 		r.beginRestoring(label)
 	default:
@@ -136,29 +138,6 @@ func (r *Replica) distrustSavedBook(why error) {
 	r.saving.progress.Store(1)
 }
 
-// ReadSavedBook begins to read the checkpoint, which takes seconds, while the rest of the node starts. It may be called
-// once, before Follow. The caller must call wait before it closes the disk.
-func (r *Replica) ReadSavedBook() (wait func() error) {
-	var reading errgroup.Group
-	if at := r.Position.Load(); at.Restoring {
-		reading.Go(func() error { return r.restore(at.Height) })
-		r.saving.earlyRead = reading.Wait
-	}
-	return reading.Wait
-}
-
-// awaitEarlyRead counts the blocks that the engine has replayed since ReadSavedBook as part of the book's replay.
-func (r *Replica) awaitEarlyRead() error {
-	if r.saving.earlyRead == nil {
-		return nil
-	}
-	err := r.saving.earlyRead()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.saving.replaysTo = r.backlog.newest.Load()
-	return err
-}
-
 // AwaitReplay returns once the saved book has been read and has followed the blocks since, or there is none to read.
 func (r *Replica) AwaitReplay(ctx context.Context) error {
 	_, err := r.saving.isReplaying.Await(ctx, func(is bool) bool { return !is })
@@ -169,15 +148,13 @@ func (r *Replica) AwaitReplay(ctx context.Context) error {
 // It fails only for a checkpoint of another release, which must not be replaced.
 func (r *Replica) restore(height unit.Height) error {
 	r.mu.RLock()
-	label := r.saving.label
+	label, reading := r.saving.label, r.saving.early
 	r.mu.RUnlock()
-	began := time.Now()
-	var matcher *match.Matcher
-	var adopted func(unit.Time)
-	state, err := r.cfg.Disk.Store.Read(r.saving.genesis, label.Ledger, func(bases []io.Reader, book io.Reader) (err error) {
-		matcher, adopted, err = r.readBook(r.saving.genesis, bases, book)
-		return err
-	})
+	if !reading.isOf(label) {
+		reading = BeginReading(r.cfg.Disk.Store.Folder, r.saving.genesis, label, r.cfg.Lanes.Summarise)
+	}
+	<-reading.Done
+	matcher, state, err := reading.matcher, reading.state, reading.err
 	if errors.Is(err, book.ErrUnknownVersion) {
 		return fmt.Errorf("%w: the saved book: %w; run the release that wrote it", savedbook.ErrOtherVersion, err)
 	}
@@ -196,11 +173,11 @@ func (r *Replica) restore(height unit.Height) error {
 	}
 	r.saving.replaysTo, r.saving.readAt, r.saving.matched = r.backlog.newest.Load(), time.Now(), 0
 	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
-		"bases", len(label.Bases), "blocks_behind", max(r.saving.replaysTo, height)-height, "took", time.Since(began))
+		"bases", len(label.Bases), "blocks_behind", max(r.saving.replaysTo, height)-height, "took", reading.took)
 	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 	r.matcher = matcher
 	r.saving.bases.Store(&basesOf{r.cfg.Disk.Store.FilesOf(label.Bases), weak.Make(matcher)})
-	adopted(state.Time())
+	reading.adopted(state.Time())
 	r.arrive(height, state)
 	return nil
 }
@@ -215,7 +192,7 @@ func (r *Replica) noteReplayed(height unit.Height) {
 
 // endReplay needs the lock.
 func (r *Replica) endReplay() {
-	r.saving.readAt = time.Time{}
+	r.saving.readAt, r.saving.early = time.Time{}, nil
 	r.saving.isReplaying.Store(false)
 }
 

@@ -87,7 +87,7 @@ type validator struct {
 	told  unit.Height // the ledger's height
 	stop  func()
 
-	readsEarly bool
+	early *Reading // for the next restart
 
 	cutsSync, outcomesSync chan struct{} // a sync waits until its channel is closed
 	published              unit.Height
@@ -122,7 +122,7 @@ func (v *validator) restart(height unit.Height) {
 		}
 	}
 	disk := &Disk{
-		Store: v.store, Phase: v.phase,
+		Store: v.store, Phase: v.phase, Early: v.early,
 		SaveCut:      func(unit.Height, block.Cut, block.Cut) func() error { return func() error { return await(v.cutsSync) } },
 		SyncOutcomes: func() error { return await(v.outcomesSync) },
 	}
@@ -141,13 +141,8 @@ func (v *validator) restart(height unit.Height) {
 			v.lastChange = depth[len(depth)-1]
 		}
 	}
-	v.told = height
+	v.told, v.early = height, nil
 	v.Replica = New(Config{Lanes: v.history, Publish: publish, Disk: disk, Logger: slog.New(slog.DiscardHandler)}, height, v.states[height])
-	if v.readsEarly {
-		if err := v.ReadSavedBook()(); err != nil {
-			v.t.Fatal(err)
-		}
-	}
 	var following sync.WaitGroup
 	following.Go(func() {
 		if err := v.Follow(ctx); !errors.Is(err, context.Canceled) {
@@ -212,7 +207,8 @@ func TestABookMayBeReadBeforeItFollowsAndSaysWhenItsReplayHasEnded(t *testing.T)
 	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0.98)
 		v.trade(30)
-		v.readsEarly, v.cutsSync = true, make(chan struct{})
+		v.readEarly()
+		v.cutsSync = make(chan struct{})
 		v.restart(30)
 		awhile, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -225,6 +221,29 @@ func TestABookMayBeReadBeforeItFollowsAndSaysWhenItsReplayHasEnded(t *testing.T)
 		}
 		synctest.Wait()
 		v.requireBook()
+	})
+}
+
+func (v *validator) readEarly() {
+	v.early = BeginReading(v.store.Folder, v.states[0].Genesis(), v.store.Label(), v.history.Summarise)
+	<-v.early.Done
+}
+
+func TestAnEarlyReadingIsUsedOnlyIfItIsOfTheCheckpointInTheStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0.98)
+		for _, c := range []struct {
+			blocksSince int
+			isUsed      bool
+		}{{0, true}, {periodBlocks, false}} {
+			v.trade(10)
+			v.readEarly()
+			read := v.early.matcher
+			v.trade(c.blocksSince)
+			v.restart(v.height())
+			v.requireBook()
+			require.Equal(t, c.isUsed, v.Replica.matcher == read)
+		}
 	})
 }
 

@@ -102,9 +102,6 @@ func (r *Replica) Follow(ctx context.Context) error {
 }
 
 func (r *Replica) followBlocks(ctx context.Context) error {
-	if err := r.awaitEarlyRead(); err != nil {
-		return err
-	}
 	for {
 		if err := r.awaitSlowDisk(ctx); err != nil {
 			return err

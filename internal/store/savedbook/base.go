@@ -34,9 +34,9 @@ type BaseFile struct {
 func (b Base) name() string { return fmt.Sprintf("%s%d-%08x", basePrefix, b.Arrivals, b.Checksum) }
 
 // FilesOf is where bases are while the checkpoint has them.
-func (s *Store) FilesOf(bases []Base) (files []BaseFile) {
+func (f Folder) FilesOf(bases []Base) (files []BaseFile) {
 	for _, b := range bases {
-		files = append(files, BaseFile{b, s.path(b.name())})
+		files = append(files, BaseFile{b, f.path(b.name())})
 	}
 	return files
 }
@@ -45,7 +45,7 @@ func (s *Store) FilesOf(bases []Base) (files []BaseFile) {
 func (d *Draft) link(bases []BaseFile) {
 	for _, base := range bases {
 		name := durable.DraftName(d.store.path(checkpointName))
-		if base.Arrivals == 0 || d.store.disk.Link(base.Path, name) != nil {
+		if base.Arrivals == 0 || d.store.Disk.Link(base.Path, name) != nil {
 			return
 		}
 		d.label.Bases, d.baseLinks = append(d.label.Bases, base.Base), append(d.baseLinks, name)
@@ -63,11 +63,11 @@ func (d *Draft) BaseArrivals() (arrivals []uint64) {
 // commitBases must come before the checkpoint takes its place.
 func (d *Draft) commitBases() error {
 	for i, file := range d.store.FilesOf(d.label.Bases) {
-		if err := d.store.disk.Rename(d.baseLinks[i], file.Path); err != nil {
+		if err := d.store.Disk.Rename(d.baseLinks[i], file.Path); err != nil {
 			return err
 		}
 	}
-	return durable.SyncDirOn(d.store.disk, d.store.dir)
+	return durable.SyncDirOn(d.store.Disk, d.store.Dir)
 }
 
 // NextBases is for the checkpoint after a draft that has been committed, whose book had so many arrivals.
@@ -78,7 +78,7 @@ func (d *Draft) NextBases(arrivals uint64) []BaseFile {
 	defer s.replacing.Unlock()
 	files := s.FilesOf(d.label.Bases)
 	isOfUse := s.Label() == d.label && len(files) > 0 && len(files) < book.MaxBases && arrivals > files[len(files)-1].Arrivals
-	if isOfUse && s.disk.Link(s.path(checkpointName), s.path(own.name())) == nil {
+	if isOfUse && s.Disk.Link(s.path(checkpointName), s.path(own.name())) == nil {
 		return append(files, BaseFile{own, s.path(own.name())})
 	}
 	return files
@@ -92,15 +92,15 @@ func (s *Store) removeBasesBut(kept []Base) {
 }
 
 // readBases lends use the books of some bases. Damage to them overrides any error of use.
-func (s *Store) readBases(bases []Base, use func([]io.Reader) error) error {
+func (f Folder) readBases(bases []Base, use func([]io.Reader) error) error {
 	var readers []*reader
 	var books []io.Reader
-	for i, base := range s.FilesOf(bases) {
-		r, err := s.openFile(base.Path, i > 0)
+	for i, base := range f.FilesOf(bases) {
+		r, err := f.openFile(base.Path, i > 0)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		defer r.file.Close()
+		defer r.close()
 		if i > 0 {
 			r.skipToBook()
 		}
@@ -108,7 +108,7 @@ func (s *Store) readBases(bases []Base, use func([]io.Reader) error) error {
 	}
 	useErr := use(books)
 	for i, r := range readers {
-		if _, err := io.Copy(io.Discard, r); err != nil || r.checksum.Sum32() != bases[i].Checksum {
+		if sum, err := r.sum(); err != nil || sum != bases[i].Checksum {
 			return errors.Join(fmt.Errorf("%w: the checksum of its base %d is wrong", ErrDamaged, i), err)
 		}
 	}

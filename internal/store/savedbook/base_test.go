@@ -33,13 +33,13 @@ func saveWithBase(t *testing.T, s *Store, height unit.Height) {
 	checksum := NewChecksum()
 	checksum.Write(bookOf(height))
 	anchor := BaseFile{Base{uint64(height), checksum.Sum32()}, fmt.Sprint("/anchor", height)}
-	writeFile(t, s.disk, anchor.Path, bookOf(height))
+	writeFile(t, s.Disk, anchor.Path, bookOf(height))
 	draft, err := s.BeginInBackground(t.Context(), height, state, []BaseFile{anchor}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer draft.Close()
-	if err := errors.Join(s.disk.Remove(anchor.Path), draft.Commit()); err != nil {
+	if err := errors.Join(s.Disk.Remove(anchor.Path), draft.Commit()); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -115,14 +115,14 @@ func TestDamageToAnEarlierCheckpointIsNoticed(t *testing.T) {
 	saveWithBase(t, s, 1)
 	saveChain(t, s, 2, 3)
 	path := s.FilesOf(s.Label().Bases)[1].Path
-	file, err := s.disk.Open(path)
+	file, err := s.Disk.Open(path)
 	require.NoError(t, err)
 	sound, err := io.ReadAll(file)
 	require.NoError(t, errors.Join(err, file.Close()))
 	for _, at := range []int{0, 1, len(sound) / 2, len(sound) - 5} {
 		wrong := slices.Clone(sound)
 		wrong[at]++
-		writeFile(t, s.disk, path, wrong)
+		writeFile(t, s.Disk, path, wrong)
 		_, err := baseOf(s)
 		require.ErrorIs(t, err, ErrDamaged, "at byte %d", at)
 	}
@@ -133,12 +133,12 @@ func TestDamageToTheBaseIsNoticed(t *testing.T) {
 	saveWithBase(t, s, 7)
 	path := s.FilesOf(s.Label().Bases)[0].Path
 	for _, wrong := range [][]byte{bookOf(6), bookOf(7)[1:], append(bookOf(7), 7)} {
-		writeFile(t, s.disk, path, wrong)
+		writeFile(t, s.Disk, path, wrong)
 		if _, err := baseOf(s); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with the base %x: %v", wrong, err)
 		}
 	}
-	if err := s.disk.Remove(path); err != nil {
+	if err := s.Disk.Remove(path); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := baseOf(s); !errors.Is(err, ErrDamaged) {

@@ -5,19 +5,12 @@ package savedbook
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
 	"hash/crc32"
 	"io"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/background"
 	"github.com/halyard-exchange/halyard/internal/base/durable"
@@ -113,7 +106,7 @@ func (s *Store) BeginInBackground(ctx context.Context, height unit.Height, state
 }
 
 func (s *Store) begin(ctx context.Context, height unit.Height, state *ledger.State, bases []BaseFile, paced func(io.Writer) io.Writer) (*Draft, error) {
-	file, err := durable.NewDraftOn(s.disk, s.path(checkpointName))
+	file, err := durable.NewDraftOn(s.Disk, s.path(checkpointName))
 	if err != nil {
 		return nil, err
 	}
@@ -172,148 +165,6 @@ func (d *Draft) Commit() error {
 func (d *Draft) Close() {
 	d.out.file.Close()
 	for _, name := range d.baseLinks {
-		_ = d.store.disk.Remove(name)
+		_ = d.store.Disk.Remove(name)
 	}
-}
-
-// A reader goes through the file of a checkpoint or a base, up to any checksum at its end.
-type reader struct {
-	*bufio.Reader
-	file     vfs.File
-	size     int64 // without the checksum
-	checksum hash.Hash32
-	err      error // the first that frame met
-}
-
-func (s *Store) openFile(path string, endsInChecksum bool) (*reader, error) {
-	file, err := s.disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	r := &reader{file: file, size: info.Size(), checksum: NewChecksum()}
-	if endsInChecksum {
-		r.size = max(r.size-crc32.Size, 0)
-	}
-	r.Reader = bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, r.size), r.checksum), bufferBytes)
-	return r, nil
-}
-
-// frame returns the next frame, or nil once there has been an error.
-func (r *reader) frame() []byte {
-	if r.err != nil {
-		return nil
-	}
-	length, err := binary.ReadUvarint(r)
-	if err != nil || length > uint64(r.size) {
-		r.err = errors.Join(fmt.Errorf("%w: a frame has no length that fits", ErrDamaged), err)
-		return nil
-	}
-	frame := make([]byte, length)
-	if _, err := io.ReadFull(r, frame); err != nil {
-		r.err = fmt.Errorf("%w: %w", ErrDamaged, err)
-		return nil
-	}
-	return frame
-}
-
-func (r *reader) label() (*Label, error) {
-	encoded := r.frame()
-	want := r.frame()
-	if got := unit.Sum(encoded); r.err != nil || !bytes.Equal(got[:], want) {
-		return nil, errors.Join(fmt.Errorf("%w: its label does not have its hash", ErrDamaged), r.err)
-	}
-	return decodeLabel(encoded)
-}
-
-// records yields the ledger's keys and values.
-func (r *reader) records(yield func(key, value []byte) bool) {
-	for key := r.frame(); len(key) > 0; key = r.frame() {
-		if !yield(key, r.frame()) {
-			return
-		}
-	}
-}
-
-// verify checks the checksum, once all has been read.
-func (r *reader) verify() error {
-	want := make([]byte, crc32.Size)
-	if n, err := r.file.ReadAt(want, r.size); n < len(want) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	if !bytes.Equal(r.checksum.Sum(nil), want) {
-		return fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
-	}
-	return nil
-}
-
-func (s *Store) readLabel() (*Label, error) {
-	r, err := s.openFile(s.path(checkpointName), true)
-	if err != nil {
-		return nil, err
-	}
-	defer r.file.Close()
-	return r.label()
-}
-
-// Read returns the ledger of the checkpoint, which must have that root. It gives restore the book's bytes, which it
-// must read whole, and those of its bases. Nothing that restore makes of them may be used unless Read returns no error.
-func (s *Store) Read(g *genesis.Genesis, root unit.Hash, restore func(bases []io.Reader, book io.Reader) error) (*ledger.State, error) {
-	r, err := s.openFile(s.path(checkpointName), true)
-	if err != nil {
-		return nil, err
-	}
-	defer r.file.Close()
-	label, err := r.label()
-	if err != nil {
-		return nil, err
-	}
-	// With a million accounts the ledger takes seconds to build, so that runs beside the reading of the book.
-	var records [][2][]byte
-	for key, value := range r.records {
-		records = append(records, [2][]byte{key, value})
-	}
-	if r.err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, r.err)
-	}
-	var state *ledger.State
-	var loading errgroup.Group
-	loading.Go(func() (err error) {
-		state, err = loadLedger(g, root, records)
-		return err
-	})
-	restoreErr := s.readBases(label.Bases, func(bases []io.Reader) error { return restore(bases, r) })
-	if err := loading.Wait(); err != nil {
-		return nil, err
-	}
-	if restoreErr != nil {
-		// The checksum tells damage from what restore cannot read for another reason, such as a later version.
-		_, _ = io.Copy(io.Discard, r) // If this fails, so does the checksum.
-		return nil, cmp.Or(r.verify(), restoreErr)
-	}
-	if err := r.verify(); err != nil {
-		return nil, err
-	}
-	return state, nil
-}
-
-// loadLedger builds the ledger of some keys and values, which must have that root.
-func loadLedger(g *genesis.Genesis, root unit.Hash, records [][2][]byte) (*ledger.State, error) {
-	state, err := ledger.Load(g, func(yield func(key, value []byte) bool) {
-		for _, record := range records {
-			if !yield(record[0], record[1]) {
-				return
-			}
-		}
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	if state.Root() != root {
-		return nil, fmt.Errorf("%w: its ledger has the root %v, and not %v", ErrDamaged, state.Root(), root)
-	}
-	return state, nil
 }

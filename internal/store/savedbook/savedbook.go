@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
 	"sync"
 
@@ -42,15 +41,19 @@ type Label struct {
 	Bases  []Base // of its book, if that is a delta
 }
 
-// A Store is the folder of a saved book. It is safe for concurrent use.
+// A Folder is where a saved book is. It can read the checkpoint, and need not be opened for that.
+type Folder struct {
+	Disk vfs.FS
+	Dir  string
+}
+
+// A Store is the open folder of a saved book. It is safe for concurrent use.
 type Store struct {
+	Folder
 	Cuts *cutlog.Log
 	// AwaitBlock, if it is set before any draft is begun, returns once the block after which the ledger is state is on disk.
 	// No checkpoint replaces the last before that. A copy of the disk could not use one that is ahead of its blocks.
 	AwaitBlock func(ctx context.Context, height unit.Height, state *ledger.State) error
-
-	disk vfs.FS
-	dir  string
 
 	replacing sync.Mutex // held while the checkpoint is replaced
 
@@ -60,7 +63,7 @@ type Store struct {
 
 // Open opens or creates a saved book. It passes over a checkpoint whose label is damaged.
 func Open(disk vfs.FS, dir string) (*Store, error) {
-	s := &Store{disk: disk, dir: dir}
+	s := &Store{Folder: Folder{disk, dir}}
 	var err error
 	if s.Cuts, err = cutlog.Open(disk, s.path(CutsName)); err != nil {
 		return nil, err
@@ -68,8 +71,8 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 	if err := errors.Join(s.removeDrafts(), durable.SyncDirOn(disk, disk.PathDir(dir))); err != nil {
 		return nil, fmt.Errorf("opening the saved book: %w", err)
 	}
-	label, err := s.readLabel()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+	label, err := s.ReadLabel()
+	if err != nil {
 		return nil, fmt.Errorf("opening the saved book: %w", err)
 	}
 	s.setCurrent(label)
@@ -78,10 +81,10 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 
 // Cancels returns the log of the cancels that have yet to reach the book of that chain.
 func (s *Store) Cancels(chainID string) *cancellog.Log {
-	return cancellog.New(s.disk, s.path("cancels"), chainID)
+	return cancellog.New(s.Disk, s.path("cancels"), chainID)
 }
 
-func (s *Store) path(name string) string { return s.disk.PathJoin(s.dir, name) }
+func (f Folder) path(name string) string { return f.Disk.PathJoin(f.Dir, name) }
 
 // removeDrafts deletes the checkpoints that a crash left unfinished.
 func (s *Store) removeDrafts() error {
@@ -89,10 +92,10 @@ func (s *Store) removeDrafts() error {
 }
 
 func (s *Store) remove(isUnneeded func(name string) bool) error {
-	names, err := s.disk.List(s.dir)
+	names, err := s.Disk.List(s.Dir)
 	for _, name := range names {
 		if isUnneeded(name) {
-			err = errors.Join(err, s.disk.Remove(s.path(name)))
+			err = errors.Join(err, s.Disk.Remove(s.path(name)))
 		}
 	}
 	return err
