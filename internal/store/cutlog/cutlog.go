@@ -60,6 +60,7 @@ type Log struct {
 	out        vfs.File // the file of the current segment, or nil
 	written    int      // records in it
 	isUnsynced bool     // the last of those
+	summary    []byte   // of those; see summary.go
 	lastNumber int
 
 	mu         sync.Mutex

@@ -62,13 +62,14 @@ func makeDir(disk vfs.FS, dir string) error {
 
 // append writes a record, and syncs it. It needs the lock of writing.
 func (l *Log) append(d draft) error {
-	if l.current == nil || l.current.end >= l.segmentSize || l.written == segmentRecords {
+	if l.current == nil || l.isSegmentFull() {
 		if err := l.beginSegment(); err != nil {
 			return err
 		}
 	}
 	in, firstCarried := l.current, len(l.current.places)
-	l.buffer.Reset(io.NewOffsetWriter(l.out, int64(in.end)))
+	offset := in.end
+	l.buffer.Reset(io.NewOffsetWriter(l.out, int64(offset)))
 	r, head, carried := l.lay(d)
 	length := len(head) + len(carried)
 	padding := make([]byte, nextPage(length)-length) // The kernel would read a page that is written in part.
@@ -77,6 +78,11 @@ func (l *Log) append(d draft) error {
 	}
 	err := l.buffer.Flush()
 	l.written, l.isUnsynced = l.written+1, d.isUnsynced
+	l.summary = appendToSummary(l.summary, offset, head)
+	size := max(in.size, in.end)
+	if err == nil && l.isSegmentFull() && l.written > summaryReads {
+		size, err = l.writeSummary()
+	}
 	if err == nil && !d.isUnsynced {
 		err = l.out.SyncData()
 	}
@@ -86,7 +92,7 @@ func (l *Log) append(d draft) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	in.size = max(in.size, in.end)
+	in.size = size
 	if err != nil {
 		for _, e := range r.entries {
 			e.drop()
@@ -100,6 +106,10 @@ func (l *Log) append(d draft) error {
 	return nil
 }
 
+func (l *Log) isSegmentFull() bool {
+	return l.current.end >= l.segmentSize || l.written == segmentRecords
+}
+
 // endSegment needs the lock of writing. Every segment but the newest is thus on disk whole.
 func (l *Log) endSegment() (err error) {
 	if l.out == nil {
@@ -109,7 +119,7 @@ func (l *Log) endSegment() (err error) {
 		err = l.out.SyncData()
 	}
 	err = errors.Join(err, l.out.Close())
-	l.written, l.isUnsynced = 0, false
+	l.written, l.isUnsynced, l.summary = 0, false, l.summary[:0]
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.out, l.current = nil, nil
@@ -242,6 +252,9 @@ func (l *Log) readHeads(s *segment) (heads []head, err error) {
 		return nil, err
 	}
 	s.size = int(info.Size())
+	if heads := s.readSummary(in); heads != nil {
+		return heads, nil
+	}
 	for offset := 0; offset < min(s.size, segmentBytes); {
 		next := offset + pageBytes
 		if t, end := s.readHead(in, offset); t != nil {
