@@ -78,6 +78,14 @@ type basesOf struct {
 	book  weak.Pointer[match.Matcher]
 }
 
+// filesFor is nil if b is nil, or is of another book.
+func (b *basesOf) filesFor(book weak.Pointer[match.Matcher]) []savedbook.BaseFile {
+	if b == nil || b.book != book {
+		return nil
+	}
+	return b.files
+}
+
 // findSavedBook is the part of New that looks at the disk.
 func (r *Replica) findSavedBook(height unit.Height, state *ledger.State) {
 	r.saving.progress = watch.New(0.0)
@@ -257,11 +265,8 @@ func (r *Replica) commitDraft(draft *savedbook.Draft) error {
 // saveCheckpoint writes and releases what has been captured.
 func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *captured) error {
 	defer c.Release()
-	var bases []savedbook.BaseFile
 	newest := r.saving.bases.Load()
-	if newest != nil && newest.book == c.of {
-		bases = newest.files
-	}
+	bases := newest.filesFor(c.of)
 	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, bases, r.isCheckpointOverdue)
 	if err == nil {
 		defer draft.Close()
@@ -274,7 +279,7 @@ func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *cap
 		return fmt.Errorf("saving the book of height %d: %w", height, err)
 	}
 	if len(bases) > 0 { // A snapshot that has been written meanwhile is a better base.
-		r.saving.bases.CompareAndSwap(newest, &basesOf{draft.NextBases(c.Arrivals()), c.of})
+		r.saving.bases.CompareAndSwap(newest, &basesOf{draft.NextBases(c.Arrivals(), r.Position.Load().Book.Orders), c.of})
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -37,6 +38,8 @@ type history struct {
 	results []*ledger.Result
 	// blockTakes stands for the work of a large block, since a match takes no simulated time.
 	blockTakes time.Duration
+	// life, if set, takes the place of orderLife.
+	life unit.Height
 
 	mu    sync.Mutex
 	spans map[uint64]gossip.Span // by the number of the cut's tip
@@ -52,7 +55,7 @@ func (h *history) height() unit.Height { return unit.Height(len(h.states) - 1) }
 func (h *history) addOrder(price unit.Ticks) {
 	parent, height := h.states[h.height()], h.height()+1
 	now := parent.Time() + unit.Second
-	order := testkit.Place(envelope.Order{Side: unit.Sell, Price: price, Size: 1, Expiry: height + orderLife})
+	order := testkit.Place(envelope.Order{Side: unit.Sell, Price: price, Size: 1, Expiry: height + cmp.Or(h.life, orderLife)})
 	span := gossip.Span{
 		Reports:   testkit.Reports(parent.Genesis(), now),
 		Envelopes: []*envelope.Envelope{testkit.Sign(testkit.Key("ana"), unit.ID(now), order)},
@@ -307,9 +310,26 @@ func TestABookThatIsFarBehindIsSavedOnceItHasNearlyCaughtUp(t *testing.T) {
 	})
 }
 
+func TestACheckpointBecomesABaseOnlyOnceTheBookHasTurnedOver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.life = 2*periodBlocks + 20
+		v.trade(3*periodBlocks + 2)
+		v.anchor()
+		for _, bases := range []int{1, 1, 1, 2, 2, 2, 3} {
+			v.trade(periodBlocks)
+			require.Len(t, v.store.Label().Bases, bases)
+			require.Greater(t, v.store.Label().Height+periodBlocks, v.height())
+		}
+		v.restart(v.height())
+		v.requireBook()
+	})
+}
+
 func TestEachCheckpointIsABaseOfTheNextUntilThereIsASnapshot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)
+		v.life = periodBlocks - 10
 		v.trade(10)
 		v.anchor()
 		for _, bases := range []int{1, 2, 3} {

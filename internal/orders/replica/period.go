@@ -3,11 +3,12 @@ package replica
 // This file says when a checkpoint is due. The period between two bounds the time of a replay, and the batches on disk.
 //
 // A replay repeats the matches since the checkpoint. So the period ends when those have taken replayBudget on this
-// machine, and a faster machine or a faster matcher writes less. journal/decisions/storage/write-less.md has the figures.
+// machine, and a faster machine or a faster matcher writes less. journal/decisions/recovery/a-quick-start.md has the figures.
 
 import (
 	"context"
 	"time"
+	"weak"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// replayBudget is for a whole period, whose replay takes up to twice as long. Validators differ in phase, and
 	// trading needs only a third of the books, so after a crash of all it waits for under half of a period's.
-	replayBudget = 5 * time.Second
+	replayBudget = 2 * time.Second
 
 	// However quick the matches are, a period has at most one block that is not empty for every itemsPerBlock orders
 	// and records, but from periodBlocks to mostPeriodBlocks. A small book takes little to write.
@@ -29,22 +30,38 @@ const (
 
 	// Slow matches make a period at most mostHaste times shorter than that. Checkpoints would only slow a starved host further.
 	mostHaste = 3
+	// A delta takes little to write, so its period may always shrink to one block for every deltaItemsPerBlock, or to
+	// periodBlocks. At the design peak that is 16 s.
+	deltaItemsPerBlock = 50_000
 
 	// The checkpoint on disk is a period old when the next begins, and ages until that is written. So a checkpoint gives way
 	// to other work for only overduePeriods. If it takes maxPeriods, the book waits for it.
+	// That only bounds the batches on disk, so slow matches do not shorten a period beyond the first.
 	maxPeriods, overduePeriods = 2, 0.25
 
 	// While a book is over farBehind blocks behind, a period may be catchUpStretch times as long. Its cores are full,
 	// so a checkpoint takes 20 s at the design peak, and the book would wait for one after another.
+	// So may a period of cancel-only blocks, since trading waits for every book to get through those.
 	farBehind, catchUpStretch = 32, 4
 )
 
-// shareOfPeriod is how much of a period one block takes up, in a book and ledger of so many items.
-func shareOfPeriod(work unit.Work, took time.Duration, items float64, mostBlocks unit.Height) float64 {
-	byWork := float64(work) / max(workPerItem*items, leastPeriodWork)
-	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), float64(mostBlocks))
+// A period is what the length of one depends on, besides its blocks.
+type period struct {
+	items      float64 // in the book and the ledger
+	mostBlocks unit.Height
+	isDelta    bool // as its checkpoint will be
+}
+
+// shareOf is how much of the period one block takes up.
+func (p period) shareOf(work unit.Work, took time.Duration) float64 {
+	byWork := float64(work) / max(workPerItem*p.items, leastPeriodWork)
+	byBlocks := 1 / min(max(p.items/itemsPerBlock, periodBlocks), float64(p.mostBlocks))
 	least := max(byWork, byBlocks)
-	return min(max(took.Seconds()/replayBudget.Seconds(), least), mostHaste*least)
+	most := mostHaste * least
+	if p.isDelta {
+		most = max(most, 1/max(p.items/deltaItemsPerBlock, periodBlocks))
+	}
+	return min(max(took.Seconds()/replayBudget.Seconds(), least), most)
 }
 
 // beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
@@ -61,16 +78,25 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 		return
 	}
 	r.saving.matched += took
-	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
 	rules := &r.saving.genesis.Rules
-	mostBlocks := rules.Blocks(mostPeriodBlocks)
-	share := shareOfPeriod(t.work(), took, items, mostBlocks)
-	counted := share + r.saving.putOff
-	if t.Header.Height+rules.Blocks(farBehind) < r.backlog.newest.Load() {
-		counted = max(share/catchUpStretch, 1/float64(mostBlocks))
+	progress := r.saving.progress.Load()
+	if progress >= 1 {
+		took = 0
 	}
-	r.saving.putOff += share - counted
-	r.saving.progress.Store(r.saving.progress.Load() + counted)
+	p := period{items: float64(r.matcher.Summary().Orders) + float64(t.State.Records()), mostBlocks: rules.Blocks(mostPeriodBlocks)}
+	stretched := max(p.shareOf(t.work(), took)/catchUpStretch, 1/float64(p.mostBlocks))
+	p.isDelta = len(r.saving.bases.Load().filesFor(weak.Make(r.matcher))) > 0
+	switch share := p.shareOf(t.work(), took); {
+	case t.Header.Height+rules.Blocks(farBehind) < r.backlog.newest.Load():
+		r.saving.putOff += share - stretched
+		progress += stretched
+	case t.Header.CancelOnly: // The rest is never counted, or many validators would begin a checkpoint just as trading resumes.
+		progress += stretched
+	default: // What was put off may make a checkpoint due, but must not make the book wait for one.
+		progress = max(progress+share, min(progress+share+r.saving.putOff, 1))
+		r.saving.putOff = 0
+	}
+	r.saving.progress.Store(progress)
 }
 
 func (r *Replica) isCheckpointOverdue() bool { return r.saving.progress.Load() >= overduePeriods }

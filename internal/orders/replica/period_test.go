@@ -6,20 +6,59 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
+	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
 func TestAPeriodIsAsLongAsAReplayAllows(t *testing.T) {
 	const peakWork, peakItems = 40_000, 3_000_000
-	blocks := func(took time.Duration) float64 {
-		return 1 / shareOfPeriod(peakWork, took, peakItems, mostPeriodBlocks)
-	}
+	p := period{items: peakItems, mostBlocks: mostPeriodBlocks}
+	blocks := func(took time.Duration) float64 { return 1 / p.shareOf(peakWork, took) }
 	require.InDelta(t, 200, blocks(replayBudget/200), 0.01)
 	require.InDelta(t, 400, blocks(replayBudget/400), 0.01)
 	require.InDelta(t, 450, blocks(0), 0.01, "the batches on disk are bounded however fast the machine is")
 	require.InDelta(t, 150, blocks(time.Second), 0.01, "a starved host must not write ever more")
 	require.Less(t, maxPeriods*mostPeriodBlocks, archive.KeptSteps, "a restart needs the step of every block since its checkpoint")
+
+	p.isDelta = true
+	require.InDelta(t, 100, blocks(replayBudget/100), 0.01)
+	require.InDelta(t, 64, blocks(time.Second), 0.01, "a delta may come sooner")
+	require.InDelta(t, 30, 1/p.shareOf(5*peakWork, time.Second), 0.01, "but no sooner than before in an overload")
+	p.items *= 4
+	require.InDelta(t, 240, blocks(time.Second), 0.01, "or if it is large")
+}
+
+// count has the book count a block that took so long, and returns how many quick blocks that came to.
+func (v *validator) count(from float64, header block.Header, took time.Duration) float64 {
+	v.Replica.mu.Lock()
+	defer v.Replica.mu.Unlock()
+	header.Height = v.height()
+	v.saving.progress.Store(from)
+	v.noteProgress(trial{Result: &match.Result{Result: &ledger.Result{Header: header, State: v.states[v.height()]}}}, took)
+	return (v.saving.progress.Load() - from) * periodBlocks
+}
+
+func TestCancelOnlyBlocksBringACheckpointLittleNearer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.stop()
+		require.InDelta(t, 1.0/catchUpStretch, v.count(0, block.Header{CancelOnly: true}, 0), 0.01)
+		require.InDelta(t, 1, v.count(0, block.Header{}, 0), 0.01, "nor do they count once trading has resumed")
+	})
+}
+
+func TestNeitherSlowMatchesNorALongReplayMakeTheBookWaitForItsDiskSooner(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.stop()
+		require.InDelta(t, mostHaste, v.count(0, block.Header{}, time.Second), 0.01)
+		require.InDelta(t, 1, v.count(1, block.Header{}, time.Second), 0.01)
+		v.saving.putOff = maxPeriods
+		require.InDelta(t, periodBlocks/2, v.count(0.5, block.Header{}, 0), 0.01)
+	})
 }
 
 func TestACheckpointStopsGivingWayBeforeTheOneOnDiskIsMuchOverAPeriodOld(t *testing.T) {

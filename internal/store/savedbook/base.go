@@ -1,7 +1,7 @@
 package savedbook
 
 // This file keeps the bases of a checkpoint whose book is a delta. The first is a whole book, which a validator writes
-// every few minutes anyway, as its snapshot. The others are its checkpoints since. Each is a hard link to that file, so
+// every few minutes anyway, as its snapshot. The others are some of its checkpoints since. Each is a hard link to that file, so
 // it costs no write, and outlives the file's own name.
 
 import (
@@ -70,14 +70,18 @@ func (d *Draft) commitBases() error {
 	return durable.SyncDirOn(d.store.Disk, d.store.Dir)
 }
 
-// NextBases is for the checkpoint after a draft that has been committed, whose book had so many arrivals.
-// They are the draft's own, and the draft too if it can be one.
-func (d *Draft) NextBases(arrivals uint64) []BaseFile {
+// NextBases is for the checkpoint after a draft that has been committed, whose book had so many arrivals and orders.
+// They are the draft's own, and the draft too once as many orders have arrived since the last base as the book holds.
+//
+// A start reads each base whole, though the next checkpoint needs only the few orders in it that have lasted.
+// So it is cheaper to write those again a few times.
+func (d *Draft) NextBases(arrivals, orders uint64) []BaseFile {
 	s, own := d.store, Base{arrivals, d.out.checksum.Sum32()}
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	files := s.FilesOf(d.label.Bases)
-	isOfUse := s.Label() == d.label && len(files) > 0 && len(files) < book.MaxBases && arrivals > files[len(files)-1].Arrivals
+	hasRoom := len(files) > 0 && len(files) < book.MaxBases
+	isOfUse := s.Label() == d.label && hasRoom && arrivals > files[len(files)-1].Arrivals+orders
 	if isOfUse && s.Disk.Link(s.path(checkpointName), s.path(own.name())) == nil {
 		return append(files, BaseFile{own, s.path(own.name())})
 	}

@@ -84,7 +84,7 @@ func saveChain(t *testing.T, s *Store, heights ...unit.Height) {
 		require.NoError(t, err)
 		_, _ = draft.Write(bookOf(height))
 		require.NoError(t, draft.Commit())
-		bases = draft.NextBases(uint64(height))
+		bases = draft.NextBases(uint64(height), 0)
 		draft.Close()
 	}
 }
