@@ -1,15 +1,18 @@
 package play
 
 // A cancel is in doubt until a block gives it an outcome. As in the shipped clients, it goes to one more validator after each
-// failover_ms, and follows its account to each new one unless it has been received.
+// failover_ms, and follows its account to each new one unless it has been received. That time runs from the answer to its last offer,
+// if there is one. In an overload answers are slow too, and to count from the offer would send most cancels twice.
 
 import (
 	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -27,7 +30,7 @@ func (d *draft) firstCancel() cancel {
 
 // doubts are an account's requests whose cancels have had no outcome.
 type doubts struct {
-	queue []doubt              // soonest first
+	queue []doubt              // soonest first; one that has been put off is there twice
 	byID  map[unit.ID]*request // under both IDs of the first cancel, until one has its outcome
 
 	unseen map[unit.ID]struct{} // the orders that may rest, and have had no outcome
@@ -38,7 +41,7 @@ type doubts struct {
 
 type doubt struct {
 	*request
-	resendAt time.Time
+	at time.Time // its resendAt, unless that has been put off since
 }
 
 func (d *doubts) add(r *request, resendAt time.Time) {
@@ -49,7 +52,20 @@ func (d *doubts) add(r *request, resendAt time.Time) {
 		d.byID = map[unit.ID]*request{}
 	}
 	d.byID[r.cancel.id], d.byID[r.cancel.target] = r, r
-	d.queue = append(d.queue, doubt{r, resendAt})
+	d.schedule(r, resendAt)
+}
+
+func (d *doubts) schedule(r *request, at time.Time) {
+	r.resendAt = at
+	d.queue = append(d.queue, doubt{r, at})
+}
+
+// noteAnswer puts off the next offer of a request in doubt, if a validator has or may well have its cancels.
+func (p *Player) noteAnswer(r *request, answer record.Receipt, now time.Time) {
+	hasCancels := !isRefusal(answer) || answer.Refusal == refusal.UnknownOutcome || answer.Refusal == refusal.PlacementsShed
+	if at := now.Add(p.Workload.Clients.Failover); hasCancels && !r.resendAt.IsZero() && !r.isSettled && at.After(r.resendAt) {
+		r.account.doubts.schedule(r, at)
+	}
 }
 
 func (d *doubts) noteOutcome(o *block.Outcome) {
@@ -61,17 +77,18 @@ func (d *doubts) noteOutcome(o *block.Outcome) {
 
 // takeDue returns the requests that are still in doubt and whose time has come, and makes them due again at next.
 func (d *doubts) takeDue(dueBy, next time.Time) (due []*request) {
-	for len(d.queue) > 0 && !d.queue[0].resendAt.After(dueBy) {
-		r := d.queue[0].request
-		d.queue = d.queue[1:]
-		if r.isSettled {
+	for len(d.queue) > 0 && !d.queue[0].at.After(dueBy) {
+		r, at := d.queue[0].request, d.queue[0].at
+		switch d.queue = d.queue[1:]; {
+		case !at.Equal(r.resendAt):
+		case r.isSettled:
 			d.forget(r)
-			continue
+		default:
+			due = append(due, r)
 		}
-		due = append(due, r)
 	}
 	for _, r := range due {
-		d.queue = append(d.queue, doubt{r, next})
+		d.schedule(r, next)
 	}
 	return due
 }

@@ -66,7 +66,7 @@ func (p *Player) tend(a *account, now time.Time) {
 		}
 		return
 	}
-	if !down {
+	if !down && !p.isLate() {
 		p.offerDoubtsElsewhere(a, now)
 	}
 	switch limit := p.Workload.Clients.Failover; {
@@ -130,7 +130,7 @@ func (p *Player) offerTakersElsewhere(a *account, now time.Time) {
 	}
 }
 
-// isLate reports whether the player itself is so far behind that a silence may be its own. A move would then only add
+// isLate reports whether the player itself is so far behind that a silence may be its own. A move or a copy would then only add
 // to its work, and a player that was short of cores would never catch up.
 func (p *Player) isLate() bool { return time.Duration(p.lateness.Load()) > maxLateness }
 

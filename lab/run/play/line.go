@@ -265,11 +265,13 @@ func (p *Player) takeReceipts(l *line, answer *halyardv1.SubmitResponse) error {
 		}
 	}
 	p.locked(func() {
+		clock := time.Now()
 		for i, item := range entry.Items {
+			p.noteAnswer(batch[i], item, clock)
 			if isRefusal(item) {
 				p.refuse(batch[i], item.Refusal)
 				if a := batch[i].account; item.Refusal.Retryable() && a.lines[0] == l && a.hasMoved() {
-					a.route.Trouble(p.placeOf(a), entry.At.Clock())
+					a.route.Trouble(p.placeOf(a), clock)
 				}
 			} else {
 				batch[i].receivedOn = l

@@ -435,7 +435,8 @@ func TestACancelOfAnOrderThatNoBlockCanTakeIsSentNoMore(t *testing.T) {
 			id := unit.ID(i)
 			cancels[i] = &request{account: a, sent: time.Now().Add(time.Hour), cancel: cancel{old + 2 + id, old + id}}
 			r.noteSent(cancels[i], old+2+id, []envelope.Action{{Kind: envelope.Cancel, Target: old + id}})
-			a.doubts.queue[i].resendAt = time.Now()
+			cancels[i].resendAt = time.Now()
+			a.doubts.queue[i].at = cancels[i].resendAt
 		}
 		r.offerDoubtsElsewhere(a, time.Now())
 		if shed, resting := cancels[0], cancels[1]; !shed.isSettled || len(shed.queuedOn) != 0 || len(resting.queuedOn) != 1 {
@@ -468,6 +469,41 @@ func TestACancelInDoubtGoesToAnotherValidatorUntilItHasAnOutcome(t *testing.T) {
 		}
 		if len(cancelled.queuedOn)+len(refused.queuedOn) > 0 {
 			t.Error("a cancel that had its outcome was sent again")
+		}
+	})
+}
+
+func TestACancelsTimeRunsFromItsAnswerAsInTheShippedClients(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		a, sent, limit := r.accounts[0], time.Now(), r.Workload.Clients.Failover
+		answers := []refusal.Code{refusal.None, refusal.UnknownOutcome, refusal.PlacementsShed, refusal.Overloaded}
+		var cancels []*request
+		for i := range answers {
+			cancels = append(cancels, r.doubt(a, unit.ID(10*(1+i)), sent))
+		}
+		for i, code := range answers {
+			r.noteAnswer(cancels[i], record.Receipt{Refusal: code}, sent.Add(limit/2))
+		}
+		if due := a.doubts.takeDue(sent.Add(limit+time.Minute), sent.Add(2*limit)); !slices.Equal(due, cancels[3:]) {
+			t.Errorf("%d are due, and not only the one that nobody has", len(due))
+		}
+		if due := a.doubts.takeDue(sent.Add(limit*3/2), sent.Add(3*limit)); !slices.Equal(due, cancels[:3]) {
+			t.Errorf("%d are due a failover after their answers", len(due))
+		}
+	})
+}
+
+func TestALatePlayerSendsNoCopies(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.must(r.Preload(r.Context()))
+	r.locked(func() {
+		r.progress.Running = true
+		waiting := r.doubt(r.accounts[0], 10, time.Now())
+		r.lateness.Store(int64(2 * maxLateness))
+		if r.tend(r.accounts[0], time.Now().Add(time.Hour)); len(waiting.queuedOn) > 0 {
+			t.Error("it sent a cancel again whose outcome it may only have yet to read")
 		}
 	})
 }

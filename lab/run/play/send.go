@@ -43,6 +43,7 @@ type request struct {
 
 	// Guarded by Player.mu.
 	targets    []unit.ID // of its cancels, while it is in doubt
+	resendAt   time.Time // of its next offer, if it is in doubt
 	refused    bool
 	isSettled  bool    // its cancels are sent no more
 	receivedOn *line   // the last on which it was
