@@ -4,7 +4,6 @@ package cutlog
 
 import (
 	"encoding/binary"
-	"io"
 	"iter"
 	"slices"
 
@@ -51,14 +50,15 @@ func unpack(packed []byte) []byte {
 	return raw
 }
 
-// read returns nil if the batch is damaged.
-func (p *place) read(in io.ReaderAt) *lane.Batch {
-	raw := make([]byte, p.length)
-	if n, _ := in.ReadAt(raw, int64(p.offset)); n < len(raw) {
-		return nil
-	}
-	if !p.in.isLoneCut() {
-		raw = unpack(raw)
+func (p *place) end() int { return int(p.offset) + int(p.length) }
+
+// parse is given what the segment has there, which it does not keep. It returns nil if the batch is damaged.
+func (p *place) parse(stored []byte) *lane.Batch {
+	var raw []byte
+	if p.in.isLoneCut() {
+		raw = slices.Clone(stored)
+	} else {
+		raw = unpack(stored)
 	}
 	if b, err := lane.Parse(raw); err == nil && b.Hash == p.hash {
 		return b

@@ -20,8 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/base/durable"
-	"github.com/halyard-exchange/halyard/internal/core/lane"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
@@ -286,29 +284,4 @@ func (l *Log) syncInherited() error {
 		})
 	}
 	return syncing.Wait()
-}
-
-// read returns the batches that are at those places, each once. It leaves out any that are damaged or unreadable, or
-// whose segment has been written over meanwhile.
-func (l *Log) read(places []*place) (batches []*lane.Batch) {
-	files := map[*segment]vfs.File{}
-	found := map[unit.Hash]bool{}
-	for _, p := range places {
-		if files[p.in] == nil {
-			in, err := l.disk.Open(l.path(p.in))
-			if err != nil {
-				continue
-			}
-			defer in.Close()
-			files[p.in] = in
-		}
-		b := p.read(files[p.in])
-		l.mu.Lock()
-		p.intact = b != nil
-		l.mu.Unlock()
-		if b != nil && !found[p.hash] {
-			found[p.hash], batches = true, append(batches, b)
-		}
-	}
-	return batches
 }
