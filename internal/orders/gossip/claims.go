@@ -7,13 +7,16 @@ package gossip
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -126,6 +129,7 @@ func (g *claimer) commitClaims(state Ledger) {
 
 // restoreFloors reads back what the last run saved beyond a cut.
 func (g *claimer) restoreFloors(committed block.Cut) {
+	const restoredAtOnce = 64
 	g.cfg.Cuts.Release(func(origin unit.Validator, tip block.Tip) bool { return !tipOf(committed, origin).Before(tip) })
 	held, note := g.cfg.Cuts.Held()
 	floors := wire.List[block.Tip](wire.NewReader(note), genesis.MaxValidators) // There is no note before the first floor.
@@ -133,7 +137,9 @@ func (g *claimer) restoreFloors(committed block.Cut) {
 	for i, b := range held {
 		batches[i] = &lane.Checked{Batch: b}
 	}
-	lane.Verify(g.charters.Load().History, g.cfg.Known, batches)
+	// They are seconds of all lanes, since the ledger on disk trails the chain, and the whole start waits for them.
+	parts, charters := slices.Collect(slices.Chunk(batches, restoredAtOnce)), g.charters.Load().History
+	shard.Crew(cores.Count()).Each(len(parts), func(i int) { lane.Verify(charters, g.cfg.Known, parts[i]) })
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
