@@ -116,23 +116,20 @@ func (p *pipeline) read(ctx context.Context) error {
 // makes the next lot, so small messages batch as well as large ones. What has been read is admitted even if the reader fails.
 func (p *pipeline) admitLots(ctx context.Context) error {
 	defer p.admitted.close()
-	var graceUntil time.Time // A wait for the node to be current is no backlog of this stream's.
+	grace := grace{maxBacklog: p.maxBacklog}
 	for range p.unadmitted.news {
 		for waiting := p.unadmitted.takeAll(); len(waiting) > 0; {
 			wasCurrent := !p.gate.Closed()
 			isCurrent := p.awaitCurrent(ctx)
 			if isCurrent && !wasCurrent {
-				graceUntil = time.Now().Add(p.maxBacklog)
-			}
-			for i := 0; i < len(waiting) && waiting[i].givesWayAt.Before(graceUntil); i++ {
-				waiting[i].givesWayAt = graceUntil
+				grace.begin(time.Now())
 			}
 			mayHaveBacklog := p.patience.mayHaveBacklog(time.Now())
 			if !isCurrent && !mayHaveBacklog || p.isLeaving() {
 				p.turnAway(ctx, waiting)
 				return nil
 			}
-			count := countLot(waiting)
+			count := grace.nextLot(waiting, time.Now())
 			p.admitted.put(p.admit(ctx, waiting[:count]...))
 			waiting = waiting[count:]
 			// A pause would hold up the cancels of a validator that has just started, whose orders are all refused.
@@ -142,17 +139,6 @@ func (p *pipeline) admitLots(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// countLot returns how many of the first submissions make a lot.
-func countLot(waiting []submission) (count int) {
-	now := time.Now()
-	for envelopes := 0; count < len(waiting) && envelopes < lotEnvelopes; count++ {
-		if now.Before(waiting[count].givesWayAt) {
-			envelopes += len(waiting[count].envelopes)
-		}
-	}
-	return count
 }
 
 // turnAway ends the stream, so that the client moves and sends all that is unanswered again. The cancels are taken all the same.

@@ -29,9 +29,10 @@ type pipeRig struct {
 	nonce    unit.ID
 	requests chan *pb.SubmitRequest
 
-	perEnvelope time.Duration // what it takes to publish an order
-	refusal     error         // of every order
-	replyWait   time.Duration // for the client to read
+	perEnvelope time.Duration      // what it takes to publish an order
+	stalls      chan time.Duration // what the next one takes besides
+	refusal     error              // of every order
+	replyWait   time.Duration      // for the client to read
 
 	mu        sync.Mutex
 	published []time.Duration // the cancels
@@ -46,6 +47,7 @@ func withPipe(t *testing.T, test func(*testing.T, *pipeRig)) {
 	})
 	bubble.Test(t, func(t *testing.T) {
 		r := &pipeRig{Node: x.node, t: t, x: x, began: time.Now(), requests: make(chan *pb.SubmitRequest, 1<<12)}
+		r.stalls = make(chan time.Duration, 1)
 		r.nonce = unit.ID(unit.TimeOf(r.began))
 		x.gate, x.maxBacklog = gate.New(r), gate.MaxBacklog
 		test(t, r)
@@ -61,6 +63,9 @@ func (r *pipeRig) Admits(e *envelope.Envelope) error {
 
 func (r *pipeRig) Publish(e *envelope.Envelope) error {
 	if !e.HasCancel() {
+		if len(r.stalls) > 0 {
+			time.Sleep(<-r.stalls)
+		}
 		time.Sleep(r.perEnvelope)
 		return nil
 	}
@@ -155,6 +160,30 @@ func TestACancelDoesNotWaitLongBehindItsSendersOrders(t *testing.T) {
 		equal(t, "the last are shed, and the cancel is not", strings.HasSuffix(got, "0:overloaded 0:received"), true)
 		r.requireCancelWithin(gate.MaxBacklog + lotEnvelopes*r.perEnvelope)
 	})
+}
+
+// Bug 4312. The node stalls over one order, while more come. They take no time once it goes on.
+func TestOnlyALongStallOrARepeatedOneShedsOrders(t *testing.T) {
+	for _, c := range []struct {
+		stalls []time.Duration
+		want   string
+	}{
+		{[]time.Duration{700 * time.Millisecond}, "0:received 0:received"},
+		{[]time.Duration{longestStall + time.Millisecond}, "0:received 0:overloaded"},
+		{[]time.Duration{2 * longestStall, 700 * time.Millisecond}, "0:received 0:overloaded 0:received 0:overloaded"},
+	} {
+		withPipe(t, func(t *testing.T, r *pipeRig) {
+			equal(t, fmt.Sprint("the responses after stalls of ", c.stalls), r.serve(func() {
+				for _, stall := range c.stalls {
+					r.stalls <- stall
+					r.send(0, r.order())
+					time.Sleep(10 * time.Millisecond)
+					r.send(0, r.order())
+					time.Sleep(stall + 10*time.Millisecond)
+				}
+			}), c.want)
+		})
+	}
 }
 
 func TestACancelDoesNotWaitForTheClientToReadItsReceipts(t *testing.T) {
