@@ -21,7 +21,7 @@ func (o *openOrders) survivesSplit(e *envelope.Envelope) bool {
 	if !e.HasReplacement() {
 		return true
 	}
-	account := o.accountKey(e.Account)
+	account := accountKey(e.Account)
 	for i := range e.Actions {
 		if !e.Replaces(i) {
 			continue

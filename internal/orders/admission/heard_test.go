@@ -40,7 +40,7 @@ func TestWhatIsHeardIsForgottenThoughTheClockIsAhead(t *testing.T) {
 	order := r.envelope(1, place)
 	r.Heard(1, r.now, []*envelope.Envelope{order}, r.now+hour)
 	r.healthyFor(60*unit.Second, hour)
-	if r.orders.keys.has(orderKey(r.orders.accountKey(order.Account), order.Nonce)) {
+	if r.orders.keys.has(orderKey(accountKey(order.Account), order.Nonce)) {
 		t.Error("an order that no block has taken is still remembered a minute later")
 	}
 }

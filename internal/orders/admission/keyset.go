@@ -40,6 +40,8 @@ type table struct {
 	memory  offheap.Pool // of the buckets
 }
 
+func (t *table) fetch(k key) { prefetch.Line(&t.buckets[k>>t.shift]) }
+
 func newTable(shift int) table {
 	t := table{shift: shift}
 	t.buckets = offheap.MakeTable[bucket](&t.memory, 1<<(64-shift))

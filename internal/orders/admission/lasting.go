@@ -44,7 +44,7 @@ func (o *openOrders) actsInAnyBlock(e *envelope.Envelope, a *envelope.Action) bo
 	case envelope.Place:
 		return e.Request == nil // A noop can void a request's modification.
 	case envelope.Shrink:
-		order := orderKey(o.accountKey(e.Account), a.Target)
+		order := orderKey(accountKey(e.Account), a.Target)
 		return o.keys.has(order) && !o.guards.has(order)
 	}
 	return false

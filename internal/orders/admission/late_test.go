@@ -103,7 +103,7 @@ func TestOrdersThatEndBehindOneThatStaysAreForgotten(t *testing.T) {
 		report(id, block.Cancelled)
 	}
 	o := r.orders
-	owner := o.accountKey(account(1))
+	owner := accountKey(account(1))
 	inMarket, named := len(o.accounts[owner].filed()[0].ids), len(*o.namesakes[o.nameKey(owner, unit.ClientID{1})])
 	if max(inMarket, named) > 2*spareIDs {
 		t.Errorf("for one open order, %d IDs are kept by market and %d by client ID", inMarket, named)

@@ -112,7 +112,7 @@ func newOpenOrders(nonceBehind unit.Time) *openOrders {
 	}
 }
 
-func (o *openOrders) accountKey(account unit.Address) key {
+func accountKey(account unit.Address) key {
 	return key(maphash.Bytes(seed, account[:]))
 }
 
@@ -131,7 +131,7 @@ func (o *openOrders) nameKey(account key, name unit.ClientID) key {
 // targetsOf yields what each cancel in e names, the cancels in replacements included.
 func (o *openOrders) targetsOf(e *envelope.Envelope) iter.Seq[target] {
 	return func(yield func(target) bool) {
-		account := o.accountKey(e.Account)
+		account := accountKey(e.Account)
 		for i := range e.Actions {
 			if e.Cancels(i) && !yield(o.targetOf(account, e, i)) {
 				return
@@ -264,7 +264,7 @@ func (o *openOrders) fetchPending() {
 
 // appendKeys appends every key under which a cancel could name the orders of e. It lists the orders, and notes the guards.
 func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope, until lease) []key {
-	account := o.accountKey(e.Account)
+	account := accountKey(e.Account)
 	var listed *heardList
 	for i := range e.Actions {
 		a := &e.Actions[i]
@@ -394,7 +394,7 @@ func (q *Queue) Followed(statements []block.Statement, terms []match.Terms) {
 	o := q.orders
 	o.pending = o.pending[:0]
 	for i := range statements {
-		account := o.accountKey(statements[i].Account)
+		account := accountKey(statements[i].Account)
 		o.pending = append(o.pending, account)
 		for j := range statements[i].Outcomes {
 			o.pending = append(o.pending, orderKey(account, statements[i].Outcomes[j].ID))
@@ -464,12 +464,12 @@ func NewBook() *Book {
 
 // Expect has the memory fetched that a later Add of that order will need.
 func (b *Book) Expect(address unit.Address, id unit.ID) {
-	b.orders.keys.fetch(orderKey(b.orders.accountKey(address), id))
+	b.orders.keys.fetch(orderKey(accountKey(address), id))
 }
 
 // Add notes one open order.
 func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market unit.Market, isGuard bool) {
-	o, account := b.orders, b.orders.accountKey(address)
+	o, account := b.orders, accountKey(address)
 	a := o.accounts[account]
 	if a == nil {
 		a = &accountOrders{key: account}

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"sync/atomic"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -103,6 +105,7 @@ type Queue struct {
 	demand     demand
 	orders     *openOrders
 	copies     *copies
+	keysAtTick atomic.Pointer[table] // that of the orders, for Expect
 
 	urgent   turns
 	ordinary inOrder
@@ -327,6 +330,7 @@ func (q *Queue) reviewOrdinary(now unit.Time) {
 func (q *Queue) Tick(now unit.Time) {
 	q.followClock(now)
 	q.orders.expire(q.terms.CutTime, now)
+	q.keysAtTick.Store(new(q.orders.keys.table))
 	q.pace.update(q.terms, now)
 	q.earn(now)
 	q.reviewPatience(now)

@@ -93,7 +93,7 @@ func (q *Queue) Committed(envelopes []*envelope.Envelope) {
 		if e.CancelsOnly {
 			q.assure(e)
 		} else {
-			q.orders.blockSigners.note(q.orders.accountKey(e.Account), e)
+			q.orders.blockSigners.note(accountKey(e.Account), e)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Assurance struct {
 	until    time.Time
 
 	awaitsStanding bool
+	hasStanding    bool // AwaitStandings has found it
+	standing       admission.Standing
 	fate           error // of its orders, unless they were in a lane when the verdict was given
 
 	account, signer unit.Address // if it has a cancel
@@ -49,8 +51,11 @@ func (a Assurance) IsNeeded() bool { return a.from != nil }
 // Qualify returns the verdict to give the trader: the gate's own once the envelope is assured and in a lane, and otherwise a doubt
 // or the news of its drop. It waits until admission.AssuranceWait after the envelope was taken, or until ctx ends.
 func (a Assurance) Qualify(ctx context.Context, verdict error) error {
+	if a.lacksStanding() {
+		a.await(ctx)
+	}
 	if a.awaitsStanding {
-		verdict = a.qualifyBy(awaitStanding(ctx, a.from.assurer, a.envelope, a.until), verdict)
+		verdict = a.qualifyBy(a.standing, verdict)
 	}
 	if a.fate == nil || !nodeHasCancels(verdict) {
 		return verdict
@@ -58,6 +63,41 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 	ctx, cancel := context.WithDeadline(ctx, a.until)
 	defer cancel()
 	return a.qualifyByFate(a.from.awaitEntry(ctx, a.envelope), verdict)
+}
+
+func (a *Assurance) lacksStanding() bool { return a.awaitsStanding && !a.hasStanding }
+
+func (a *Assurance) await(ctx context.Context) {
+	a.standing, a.hasStanding = awaitStanding(ctx, a.from.assurer, a.envelope, a.until), true
+}
+
+// AwaitStandings does that part of Qualify for many assurances of one gate, oldest first. A batch assures
+// hundreds at a time, and they then share one wait for the lane's lock.
+func AwaitStandings(ctx context.Context, all []*Assurance) {
+	all = slices.DeleteFunc(all, func(a *Assurance) bool { return !a.lacksStanding() })
+	for len(all) > 0 {
+		first := all[0]
+		first.await(ctx)
+		all = all[1+first.from.takeStandings(ctx, all[1:min(len(all), 1+heldAtOnce)]):]
+	}
+}
+
+// takeStandings gives the assurances their standings, up to the first that must wait for its own. It returns how many have one.
+func (g *Gate) takeStandings(ctx context.Context, all []*Assurance) int {
+	if g.lane == nil || len(all) == 0 {
+		return 0
+	}
+	g.lane.Lock()
+	defer g.lane.Unlock()
+	now, hasEnded := time.Now(), ctx.Err() != nil
+	for i, a := range all {
+		standing, _ := g.lane.Standing(a.envelope)
+		if standing == admission.Pending && now.Before(a.until) && !hasEnded {
+			return i
+		}
+		a.standing, a.hasStanding = standing, true
+	}
+	return len(all)
 }
 
 // qualifyForObserver does not wait, so it lets the verdict stand for an order that only waits for its turn.

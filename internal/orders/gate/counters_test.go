@@ -31,7 +31,7 @@ func withWalletRig(t *testing.T, test func(*walletRig)) {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Wallet("bot").Address(), Collateral: 1000 * unit.USD})
 		r := &walletRig{validator: &validator{state: ledger.New(g)}, t: t}
 		r.gate = New(r)
-		r.gate.limiter.latecomers.cancels, r.gate.limiter.latecomers.others = rate.NewLimiter(0, 0), rate.NewLimiter(0, 0)
+		r.gate.limiter.latecomers.cancels, r.gate.limiter.latecomers.others = *rate.NewLimiter(0, 0), *rate.NewLimiter(0, 0)
 		test(r)
 	})
 }

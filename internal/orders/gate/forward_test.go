@@ -84,6 +84,6 @@ func TestAnObserverForwardsACancelOfAnOpenOrderThoughTheAccountsRateIsSpent(t *t
 	g, from, order := New(o), trusted(t), o.sign("poor", buy)
 	equal(t, "the order", admit(from, g, order.Raw), "received")
 	spent, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
-	spent.cancels = rate.NewLimiter(0, 0)
+	spent.cancels = *rate.NewLimiter(0, 0)
 	equal(t, "its cancel", admit(from, g, o.sign("poor", cancelOf(order.Nonce)).Raw), "received")
 }

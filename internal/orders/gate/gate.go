@@ -124,6 +124,9 @@ type candidate struct {
 	verdict     *error
 	index       int // among the arrivals of its call
 
+	allowance *allowance // its account's, if the gate had one when it came
+	isRecent  bool       // the gate had taken it by then
+
 	cancelsPaid, othersPaid bool // by an earlier copy
 	isCountersNext          bool // it may be late, and its wallet has sent no much higher nonce here: see counters.go
 	isNewDeposit            bool // it has nothing but one deposit, which no earlier envelope has brought
@@ -238,11 +241,12 @@ func keptCancels(verdict error) bool {
 
 // checkRoom refuses what publish would, were the signature good, and so spares
 // an overloaded validator the check. It changes nothing.
-func (g *Gate) checkRoom(c candidate, state *ledger.State, now unit.Time) error {
+func (g *Gate) checkRoom(c candidate, state *ledger.State, clock time.Time) error {
+	now := unit.TimeOf(clock)
 	c = g.counters.date(c, state, now)
-	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
+	if c.allowance != nil && !c.late {
 		var err error
-		if c, _, err = g.fit(g.credit(c), allowance, time.Now()); err != nil {
+		if c, _, err = g.fit(g.credit(c), c.allowance, clock); err != nil {
 			return err
 		}
 	}

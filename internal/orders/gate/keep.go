@@ -27,28 +27,17 @@ type Keeper interface {
 	Keep(e *envelope.Envelope, isBacklog bool) (kept bool, verdict error)
 }
 
-// keep offers the node the candidates from a trusted connection, and returns those that it did not keep.
-// The kept ones are not remembered or charged to their accounts, since they may be forged.
-func (g *Gate) keep(from *caller, candidates []candidate) []candidate {
-	if g.keeper == nil || !from.isTrusted() {
-		return candidates
+// keep offers the node a candidate from a trusted connection, and reports whether it was kept. It needs both locks.
+// A kept one is not remembered or charged to its account, since it may be forged.
+func (g *Gate) keep(c *candidate, now time.Time) (kept bool) {
+	if g.keeper == nil || rand.N(spotCheck) == 0 || !g.mayBeKept(*c, now) {
+		return false
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := time.Now()
-	rest := candidates[:0]
-	g.atLane(candidates, func(c *candidate) {
-		kept := false
-		if rand.N(spotCheck) != 0 && g.mayBeKept(*c, now) {
-			kept, *c.verdict = g.keeper.Keep(c.Envelope, c.isBacklog)
-		}
-		if !kept {
-			rest = append(rest, *c)
-		} else if c.CancelsOnly {
-			*c.verdict = cmp.Or(*c.verdict, error(admission.ErrPlacementsShed))
-		}
-	})
-	return rest
+	kept, *c.verdict = g.keeper.Keep(c.Envelope, c.isBacklog)
+	if kept && c.CancelsOnly {
+		*c.verdict = cmp.Or(*c.verdict, error(admission.ErrPlacementsShed))
+	}
+	return kept
 }
 
 // mayBeKept reports whether nothing but the signature stands between a candidate and the lane.
@@ -56,6 +45,5 @@ func (g *Gate) mayBeKept(c candidate, now time.Time) bool {
 	if !c.HasCancel() || c.late || c.isAttested() || c.Request != nil {
 		return false
 	}
-	allowance, known := g.limiter.accounts.Peek(c.Account)
-	return known && allowance.check(c, now) == nil
+	return c.allowance != nil && c.allowance.check(c, now) == nil
 }

@@ -58,11 +58,3 @@ func (g *Gate) partAtLane(candidates []candidate, use func(*candidate)) {
 		use(&candidates[i])
 	}
 }
-
-// siftLocked is sift with the gate's lock and the lane's.
-func (g *Gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.atLane(candidates, func(c *candidate) { *c.verdict = check(*c) })
-	return slices.DeleteFunc(candidates, candidate.refused)
-}

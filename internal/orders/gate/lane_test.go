@@ -77,7 +77,7 @@ func TestManyEnvelopesWaitForTheLanesLockTogether(t *testing.T) {
 		verdicts := g.Admit(from, arrivals(cancels...))()
 		equal(t, "envelopes in the lane", len(v.lane), 101)
 		equal(t, "the last verdict", codesOf(verdicts.Errors[99:]), "unknown_outcome")
-		equal(t, "waits for the lock", v.waits, 5)
+		equal(t, "waits for the lock", v.waits, 3)
 
 		g.AdmitRecovered(from, func() (*envelope.Envelope, error) { return v.sign("ana", buy), nil })
 		equal(t, "envelopes in the lane after a wallet's", len(v.lane), 102)
@@ -119,7 +119,7 @@ func TestAnOpenOrderPaysForOneCancelWhenTheAccountsRateIsSpent(t *testing.T) {
 		v.queue.Followed([]block.Statement{{Account: testkit.Address("poor"), Outcomes: resting}}, []match.Terms{{}})
 		admit(from, g, v.sign("poor", cancelOf(8)).Raw)
 		spent, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
-		spent.cancels = rate.NewLimiter(0, 0)
+		spent.cancels = *rate.NewLimiter(0, 0)
 
 		send := func(a envelope.Action) string { return admit(from, g, v.sign("poor", a).Raw) }
 		equal(t, "a cancel of no order", send(cancelOf(8)), "rate_limited")

@@ -42,6 +42,9 @@ type lateAllowances struct {
 // allowanceFor returns the allowance that a candidate is charged to. It also says whether that is an account's allowance
 // which replays can spend. It needs the lock.
 func (g *Gate) allowanceFor(c candidate, state *ledger.State, now time.Time) (_ *allowance, replaysSpendIt bool) {
+	if !c.late && c.allowance != nil && c.allowance.ledger == state.Root() {
+		return c.allowance, false
+	}
 	if !c.late {
 		return g.limiter.allowance(state, c.Account, now), false
 	}
@@ -81,7 +84,7 @@ func (l *limiter) lateAllowances(state *ledger.State, c candidate, now time.Time
 			useful: newAllowance(openOrders, perSecond), unseen: newAllowance(openOrders, perSecond), unsure: newAllowance(0, 0),
 			counted: newAllowance(openOrders, perSecond),
 		}
-		a.late.unsure.cancels = rate.NewLimiter(rate.Every(unsureInterval), unsureBurst)
+		a.late.unsure.cancels = *rate.NewLimiter(rate.Every(unsureInterval), unsureBurst)
 	}
 	a.late.useful.earn(openOrders, perSecond, now)
 	a.late.unseen.earn(openOrders, perSecond, now)

@@ -36,7 +36,7 @@ func withLateRig(t *testing.T, test func(*testing.T, *lateRig)) {
 		now := unit.TimeOf(time.Now())
 		r.Adopt(admission.NewBook(), now, now-unit.Second*60)
 		r.gate = New(r)
-		r.gate.limiter.latecomers.cancels = rate.NewLimiter(0, 0)
+		r.gate.limiter.latecomers.cancels = *rate.NewLimiter(0, 0)
 		test(t, r)
 	})
 }

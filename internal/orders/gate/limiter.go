@@ -51,8 +51,8 @@ type limiter struct {
 }
 
 type allowance struct {
-	ledger                        unit.Hash // the state that the rates are from
-	cancels, others, keys, closes *rate.Limiter
+	ledger                        unit.Hash       // the state that the rates are from
+	cancels, others, keys, closes rate.Limiter    // by value, so that one fetch brings them
 	late                          *lateAllowances // nil until the account needs them
 }
 
@@ -64,10 +64,10 @@ func newLimiter() *limiter {
 func newAllowance(openOrders, perSecond int) *allowance {
 	others, cancels := bursts(openOrders, perSecond)
 	return &allowance{
-		others:  rate.NewLimiter(rate.Limit(perSecond), others),
-		cancels: rate.NewLimiter(rate.Limit(cancelFactor*perSecond), cancels),
-		keys:    rate.NewLimiter(keysRate, keysBurst),
-		closes:  rate.NewLimiter(closesRate, closesBurst),
+		others:  *rate.NewLimiter(rate.Limit(perSecond), others),
+		cancels: *rate.NewLimiter(rate.Limit(cancelFactor*perSecond), cancels),
+		keys:    *rate.NewLimiter(keysRate, keysBurst),
+		closes:  *rate.NewLimiter(closesRate, closesBurst),
 	}
 }
 

@@ -26,7 +26,7 @@ func TestAnAccountOverItsRateCanCloseAPositionButNotFlood(t *testing.T) {
 	}
 	equal(t, "within the rate", send(unit.Sell, envelope.IOC, true), "received")
 	allowance, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
-	allowance.others = rate.NewLimiter(0, 0)
+	allowance.others = *rate.NewLimiter(0, 0)
 	allowance.closes.SetLimit(0) // so that the test's own time earns nothing
 
 	equal(t, "not reduce-only", send(unit.Sell, envelope.IOC, false), "rate_limited")
@@ -50,7 +50,7 @@ func TestAShelvedCancelIsChargedOnceAndNeverCalledAReplay(t *testing.T) {
 	first := v.sign("poor", cancelAll).Raw
 	equal(t, "a cancel", admit(from, g, first), "unknown_outcome")
 	allowance, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
-	allowance.cancels = rate.NewLimiter(0, 1)
+	allowance.cancels = *rate.NewLimiter(0, 1)
 	equal(t, "its copy", admit(from, g, first), "unknown_outcome")
 	equal(t, "the last within the rate", admit(from, g, v.sign("poor", cancelAll).Raw), "unknown_outcome")
 	equal(t, "one more", admit(from, g, v.sign("poor", cancelAll).Raw), "rate_limited")
@@ -67,7 +67,7 @@ func TestOnlyADepositsFirstCopyBringsItsAttestationsForNothing(t *testing.T) {
 		return admit(trusted(t), g, testkit.Sign(testkit.Key(name), v.nonce, actions...).Raw)
 	}
 	const tooFewForAttestations = 4
-	g.limiter.strangers.others = rate.NewLimiter(0, tooFewForAttestations)
+	g.limiter.strangers.others = *rate.NewLimiter(0, tooFewForAttestations)
 	equal(t, "a deposit", send("courier", deposit(1)), "received")
 	equal(t, "the same from a new key", send("flooder", deposit(1)), "rate_limited")
 	equal(t, "the next deposit", send("courier", deposit(2)), "received")
@@ -75,6 +75,6 @@ func TestOnlyADepositsFirstCopyBringsItsAttestationsForNothing(t *testing.T) {
 	v.commit()
 	equal(t, "a cancel", send("poor", cancelAll), "received")
 	allowance, _ := g.limiter.accounts.Peek(testkit.Address("poor"))
-	allowance.others = rate.NewLimiter(0, tooFewForAttestations)
+	allowance.others = *rate.NewLimiter(0, tooFewForAttestations)
 	equal(t, "a credited deposit behind a cancel", send("poor", cancelAll, deposit(2)), refusal.PlacementsShed.String())
 }

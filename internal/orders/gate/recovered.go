@@ -67,9 +67,9 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 		return Ruling{Own: err, Await: func() error { return err }}
 	}
 	now := unit.TimeOf(time.Now())
-	passed := g.siftLocked([]candidate{c}, g.checkNew)
+	passed := g.siftReplays([]candidate{c})
 	passed = sift(passed, func(c candidate) error { return v.check(c, now) })
-	g.siftLocked(passed, func(c candidate) error { return g.publish(ctx, c, v) })
+	g.publishAll(ctx, passed, v)
 	if keptCancels(verdict) {
 		g.settle(callerOf(ctx), c, recoveryDoubt)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -83,6 +85,9 @@ func (g *Gate) fetchAhead(candidates []candidate) {
 		c := &candidates[i]
 		g.recent.fetch(c.fingerprint)
 		g.charged.fetch(c.fingerprint)
+		if c.allowance != nil {
+			prefetch.Of(c.allowance)
+		}
 		if g.expecter != nil {
 			g.expecter.Expect(c.Envelope)
 		}
@@ -91,26 +96,80 @@ func (g *Gate) fetchAhead(candidates []candidate) {
 
 // screen makes the cheap checks, and returns the candidates whose signatures are worth checking.
 func (g *Gate) screen(ctx context.Context, candidates []candidate, v view) []candidate {
-	g.fetchAhead(candidates)
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
-	candidates = g.siftLocked(candidates, g.checkNew)
+	candidates = g.siftReplays(candidates)
 	candidates = shedBacklog(candidates)
 	candidates = v.siftByLedger(candidates, false)
-	candidates = g.keep(callerOf(ctx), candidates)
-	now := unit.TimeOf(time.Now())
-	return g.siftLocked(candidates, func(c candidate) error { return g.checkRoom(c, v.state, now) })
+	return g.siftByRoom(callerOf(ctx), candidates, v.state)
+}
+
+// siftReplays also finds the candidates' allowances. It takes the lane's lock only if there is a replay among them.
+func (g *Gate) siftReplays(candidates []candidate) []candidate {
+	for i := range candidates {
+		g.recent.fetch(candidates[i].fingerprint)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	hasReplay := false
+	for i := range candidates {
+		c := &candidates[i]
+		c.allowance, _ = g.limiter.accounts.Peek(c.Account)
+		c.isRecent = g.recent.has(c.fingerprint)
+		hasReplay = hasReplay || c.isRecent
+	}
+	if !hasReplay {
+		return candidates
+	}
+	g.atLane(candidates, func(c *candidate) {
+		if c.isRecent {
+			*c.verdict = g.checkNew(*c)
+		}
+	})
+	return slices.DeleteFunc(candidates, candidate.refused)
+}
+
+// siftByRoom leaves out the candidates that the lane would refuse, and those that it keeps unchecked.
+func (g *Gate) siftByRoom(from *caller, candidates []candidate, state *ledger.State) []candidate {
+	g.fetchAhead(candidates)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, isTrusted := time.Now(), from.isTrusted()
+	rest := candidates[:0]
+	g.atLane(candidates, func(c *candidate) {
+		if isTrusted && g.keep(c, now) {
+			return
+		}
+		if *c.verdict = g.checkRoom(*c, state, now); !c.refused() {
+			rest = append(rest, *c)
+		}
+	})
+	return rest
 }
 
 // checkAndPublish checks the signatures of one turn, and for a deposit or a decree its custodians' or operators' too.
 func (g *Gate) checkAndPublish(ctx context.Context, staked []candidate, v view) (awaitUpstreams func()) {
 	candidates := g.verifier.sift(slices.Clone(staked))
 	candidates = v.siftByLedger(candidates, true)
-	g.siftLocked(candidates, func(c candidate) error { return g.publish(ctx, c, v) })
+	g.publishAll(ctx, candidates, v)
 	for _, c := range staked {
 		g.settle(callerOf(ctx), c, 1)
 	}
 	return g.forward(staked)
+}
+
+// publishAll gives the lane candidates whose signatures are good. It does all that it can before it takes the lane's lock.
+func (g *Gate) publishAll(ctx context.Context, candidates []candidate, v view) {
+	g.fetchAhead(candidates) // again, since the check has taken long
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	for i := range candidates {
+		if c := &candidates[i]; !c.late {
+			c.allowance, _ = g.allowanceFor(*c, v.state, now)
+		}
+	}
+	g.atLane(candidates, func(c *candidate) { *c.verdict = g.publish(ctx, *c, v) })
 }
 
 // siftByLedger gives the ledger's verdict to the candidates that are attested, or else to those that are not.

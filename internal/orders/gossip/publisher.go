@@ -170,7 +170,7 @@ func (p *Publisher) updateTerms() {
 	p.terms.TotalBacklog = p.window.Counted(p.backlog, p.terms.Window, span(time.Since(p.cutCame)))
 	p.terms.InHiccup = p.terms.TotalBacklog < p.backlog
 	p.terms.Backlog = p.writer.Backlog()
-	p.terms.ReceiptsAreLate = p.receiptsAreLate()
+	p.terms.ReceiptsAreLate = p.LaneIsLate()
 	p.terms.Room = p.writer.Room()
 	p.terms.Pending = p.writer.Pending()
 	p.queue.SetTerms(p.terms)

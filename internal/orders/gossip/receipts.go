@@ -18,11 +18,20 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// assurance is guarded by the Publisher's lock.
+// assurance is guarded by the Publisher's lock, but for its atomic parts.
 type assurance struct {
 	awaited   []awaitedBatch            // oldest first
-	flooredTo atomic.Pointer[block.Tip] // the newest batch of this lane that enough floors have reached; it needs no lock
+	flooredTo atomic.Pointer[block.Tip] // the newest batch of this lane that enough floors have reached
+	oldest    atomic.Pointer[time.Time] // when the first of the awaited was sealed
 	news      *watch.Value[struct{}]    // is replaced when a Standing may have changed
+}
+
+func (a *assurance) noteOldest() {
+	if len(a.awaited) == 0 {
+		a.oldest.Store(nil)
+	} else {
+		a.oldest.Store(new(a.awaited[0].sealed))
+	}
 }
 
 // An awaitedBatch has cancels that are not yet assured.
@@ -38,21 +47,16 @@ func (p *Publisher) Standing(f unit.Fingerprint) (admission.Standing, <-chan str
 	return p.Lane().Standing(f)
 }
 
-// LaneIsLate reports whether an earlier cancel has waited in vain to be assured, and still waits.
+// LaneIsLate reports whether an earlier cancel has waited in vain to be assured, and still waits. It takes no lock.
 func (p *Publisher) LaneIsLate() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.receiptsAreLate()
-}
-
-func (p *Publisher) receiptsAreLate() bool {
-	awaited := p.assurance.awaited
-	return len(awaited) > 0 && time.Since(awaited[0].sealed) > admission.AssuranceWait
+	oldest := p.assurance.oldest.Load()
+	return oldest != nil && time.Since(*oldest) > admission.AssuranceWait
 }
 
 // reviewAwaited must follow every batch and block, and all news of who holds this lane. It needs the lock.
 func (p *Publisher) reviewAwaited() {
 	a := &p.assurance
+	defer a.noteOldest()
 	if len(a.awaited) > 0 && a.awaited[0].Incarnation != p.writer.Incarnation() {
 		a.awaited = nil // They cannot commit, and the Writer seals their cancels again.
 	}

@@ -29,7 +29,7 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	if r.isProvisional() {
 		x.review(&r, x.confirmRefusals(ctx))
 	}
-	r.assure(ctx)
+	assure(ctx, r)
 	return connect.NewResponse(r.response()), nil
 }
 

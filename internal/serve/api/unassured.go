@@ -16,10 +16,19 @@ func (r ruling) needsAssurance() bool {
 	return slices.ContainsFunc(r.assurances, gate.Assurance.IsNeeded)
 }
 
-// assure waits for the ruling's cancels, and puts a doubt for each verdict whose cancels are not assured in time.
-func (r ruling) assure(ctx context.Context) {
-	for i, assurance := range r.assurances {
-		r.verdicts[i] = assurance.Qualify(ctx, r.verdicts[i])
+// assure waits for the rulings' cancels, and puts a doubt for each verdict whose cancels are not assured in time.
+func assure(ctx context.Context, rulings ...ruling) {
+	var all []*gate.Assurance
+	for _, r := range rulings {
+		for i := range r.assurances {
+			all = append(all, &r.assurances[i])
+		}
+	}
+	gate.AwaitStandings(ctx, all)
+	for _, r := range rulings {
+		for i, assurance := range r.assurances {
+			r.verdicts[i] = assurance.Qualify(ctx, r.verdicts[i])
+		}
 	}
 }
 
@@ -72,9 +81,7 @@ func (u *unassuredReceipts) awaitFirst(ctx context.Context) {
 	u.ready = ready
 	go func() {
 		defer close(ready)
-		for _, r := range lot {
-			r.assure(ctx)
-		}
+		assure(ctx, lot...)
 	}()
 }
 
