@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"flag"
 	"math/rand/v2"
 	"slices"
@@ -77,14 +79,23 @@ func BenchmarkBlock(b *testing.B) {
 // A timedApp notes when it is called. Like a witness, it has its blocks' body ready and spends no time on that.
 type timedApp struct {
 	chainApp
-	body []byte
-	seen sighting
+	body     []byte
+	bodyHash [32]byte
+	seen     sighting
 }
 
 func newTimedApp(s spec) *timedApp {
 	a := &timedApp{chainApp: chainApp{pace: s.Pace}, body: make([]byte, s.BlockBytes)}
 	rand.NewChaCha8([32]byte{}).Read(a.body)
+	a.bodyHash = sha256.Sum256(a.body)
 	return a
+}
+
+func (a *timedApp) hashOf(tx []byte) [32]byte {
+	if bytes.Equal(tx, a.body) {
+		return a.bodyHash
+	}
+	return sha256.Sum256(tx)
 }
 
 func (a *timedApp) Propose(ctx context.Context, height uint64, round int32) [][]byte {

@@ -50,11 +50,6 @@ func (e *Engine) onIdle() {
 	round := comet.RoundState(e.state)
 	e.seen.open(round.Height, round.Votes)
 
-	// A proposer usually sends its block as it prevotes. If it has lost the polka that its proposal cites, CometBFT
-	// prevotes only at the timeout, which would be too late for the others.
-	if round.Step == cstypes.RoundStepPropose {
-		e.sendOwnBlock()
-	}
 	if round.Step == cstypes.RoundStepPrevote {
 		e.leavePrevoteStep(position{round.Height, round.Round})
 	}
@@ -121,8 +116,14 @@ func (e *Engine) proposed() (*cmtproto.Proposal, *cmtproto.Block) {
 	return round.Proposal.ToProto(), block
 }
 
-// sendOwnBlock sends this validator's proposal, if it has just made one. It is only for the consensus goroutine.
-func (e *Engine) sendOwnBlock() {
+// sendOwnBlock sends the proposal that this validator has just signed. It is only for the consensus goroutine.
+func (e *Engine) sendOwnBlock(proposal *cmtproto.Proposal) {
+	round := comet.RoundState(e.state)
+	e.direct.sendBlock(proposal, round.ValidBlock, round.ValidBlockParts)
+}
+
+// resendOwnBlock sends the round's proposal if this validator signed it before a restart. It is for the same goroutine.
+func (e *Engine) resendOwnBlock() {
 	round := comet.RoundState(e.state)
 	if round.Proposal == nil || round.ProposalBlock == nil {
 		return
@@ -130,7 +131,7 @@ func (e *Engine) sendOwnBlock() {
 	parts := round.ProposalBlockParts
 	whole := parts.HasHeader(round.Proposal.BlockID.PartSetHeader) && parts.IsComplete()
 	if whole && e.schedule.proposer(position{round.Proposal.Height, round.Proposal.Round}) == e.self {
-		e.direct.sendBlock(round.Proposal, round.ProposalBlock.Txs, parts)
+		e.direct.sendBlock(round.Proposal.ToProto(), round.ProposalBlock, parts)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -144,6 +145,8 @@ type Config struct {
 	// Recall, if set, returns the transaction with that SHA-256 hash if the app has
 	// it or comes to have it before ctx ends, and else nil. See sketch.
 	Recall func(ctx context.Context, hash [32]byte) []byte
+	// HashOf, if set, returns the SHA-256 hash of a transaction, which the app may know already. Any goroutine may call it.
+	HashOf func(tx []byte) [32]byte
 	// sketchPatience, if set by a test, stands in for the constant of that name.
 	sketchPatience time.Duration
 	// Backs, if set, reports whether the app needs no other validator's word for a block, or comes to need none
@@ -188,6 +191,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Monitor == nil {
 		c.Monitor = trusting{}
+	}
+	if c.HashOf == nil {
+		c.HashOf = sha256.Sum256
 	}
 	if c.Backs == nil {
 		c.Backs = func(context.Context, [][]byte) bool { return true }

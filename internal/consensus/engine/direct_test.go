@@ -120,11 +120,11 @@ func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]me
 	return mesh, received
 }
 
-func fakeBlock(parts int) (*types.Proposal, types.Txs, *types.PartSet) {
+func fakeBlock(parts int) (*cmtproto.Proposal, *types.Block, *types.PartSet) {
 	set := types.NewPartSetFromData(make([]byte, parts*int(types.BlockPartSizeBytes)), types.BlockPartSizeBytes)
 	proposal := types.NewProposal(1, 0, -1, types.BlockID{Hash: set.Hash(), PartSetHeader: set.Header()})
 	proposal.Signature = []byte{1}
-	return proposal, nil, set
+	return proposal.ToProto(), new(types.Block), set
 }
 
 func TestRelaysBringEachLiveValidatorEachPartOnce(t *testing.T) {
@@ -194,11 +194,11 @@ func TestAProposerWhoseBlockFailsSendsTheNextTheOtherWay(t *testing.T) {
 	for i, turn := range []struct{ wantsDirect, fails bool }{
 		{true, false}, {true, true}, {false, false}, {false, true}, {true, false},
 	} {
-		proposal, txs, set := fakeBlock(parts)
+		proposal, block, set := fakeBlock(parts)
 		proposal.Round = int32(i)
 		received[peer] = nil
 		d.noteFailure(time.Now())
-		d.sendBlock(proposal, txs, set)
+		d.sendBlock(proposal, block, set)
 		direct := slices.DeleteFunc(received[peer], func(m message) bool { return m.ChannelID == relayChannel })
 		if got := len(direct) > parts; got != turn.wantsDirect {
 			t.Errorf("in turn %d, the block went directly: %v", i, got)

@@ -311,7 +311,7 @@ func (e *Engine) prove(sent *sentBlock) (*proved, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := types.NewPartSetFromData(sent.Block, types.BlockPartSizeBytes)
+	parts := comet.Split(sent.Block)
 	if !parts.HasHeader(commit.BlockID.PartSetHeader) {
 		return nil, errors.New("its commit is for other bytes")
 	}

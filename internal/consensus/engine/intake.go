@@ -24,7 +24,7 @@ func (e *Engine) rules() intake.Rules {
 }
 
 func (e *Engine) rulesOf(b *bench) intake.Rules {
-	rules := intake.Rules{ChainID: e.cfg.ChainID, Validators: b.validators, MaxBlockBytes: e.cfg.wireBlockBytes()}
+	rules := intake.Rules{ChainID: e.cfg.ChainID, Validators: b.validators, MaxBlockBytes: e.cfg.wireBlockBytes(), HashOf: e.cfg.HashOf}
 	if b.from > 1 {
 		rules.From, rules.Predecessors = b.from, e.commits.at(b.from-1).validators
 		rules.RetiredSeats = len(e.cfg.Charters().TermsAt(unit.Height(b.from)).Validators) - b.validators.Size()
@@ -39,9 +39,7 @@ func (e *Engine) newBlockIntake() *intake.Blocks {
 			e.offered.Store(&position{proposal.Height, proposal.Round})
 			e.offer(proposal, txs, evidence)
 		},
-		Part: func(height int64, part *types.Part) {
-			comet.QueuePart(e.state, height, part)
-		},
+		Block: e.wholeBlocks.Queue,
 		Refused: func(proposal *types.Proposal, encoded []byte, why error) {
 			e.cfg.Logger.Warn("refusing a proposed block", "height", proposal.Height, "round", proposal.Round, "err", why)
 			e.blame(proposal.ToProto(), encoded, why)

@@ -53,7 +53,7 @@ func (l *locks) forwardShownPolka(shown *cmtproto.Commit) {
 
 // takeCandidate keeps a block that a peer has sent, if it is the one that was sought.
 func (l *locks) takeCandidate(height int64, id types.BlockID, encoded []byte) error {
-	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
+	parts := comet.Split(encoded)
 	if !parts.HasHeader(id.PartSetHeader) {
 		return errors.New("it is not the block that was asked for")
 	}

@@ -94,18 +94,27 @@ func (e *Engine) openLog() error {
 	}
 	roundHasFailed := func() bool { return comet.RoundState(e.state).Round > 0 }
 	e.logWriter = wal.NewWriter(files.(*consensus.BaseWAL), roundHasFailed, e.fail)
-	comet.UseLog(e.state, e.logWriter)
+	e.wholeBlocks.UseLog(e.logWriter)
 	return nil
 }
 
-// syncLogFor is called from the consensus goroutine before a vote is signed. A prevote does not wait for the disk,
-// but its block goes there while the votes travel.
+// syncLogFor is called from the consensus goroutine before a vote is signed. A prevote does not wait for the disk.
 func (e *Engine) syncLogFor(vote *cmtproto.Vote) error {
 	if vote.Type == cmtproto.PrecommitType {
 		return e.logWriter.Sync()
 	}
-	e.logWriter.SyncSoon()
 	return nil
+}
+
+// writeBehind is called from the consensus goroutine once a vote has been sent or withheld. While the votes travel,
+// their block goes to where the next step needs it: the log for a precommit, and the store for the app.
+func (e *Engine) writeBehind(vote *cmtproto.Vote) {
+	round := comet.RoundState(e.state)
+	if vote.Type == cmtproto.PrevoteType {
+		e.logWriter.SyncSoon()
+	} else if round.LockedBlock.HashesTo(vote.BlockID.Hash) {
+		e.stores.WriteAhead(vote.Height, round.LockedBlockParts)
+	}
 }
 
 // afterFailedReplay sets the log aside if it may be the cause, and returns the error to report.

@@ -48,6 +48,8 @@ type signerNeeds struct {
 	// beforeVote is called whenever CometBFT asks for a vote, and afterVote if that vote was signed.
 	beforeVote func(*cmtproto.Vote) error
 	afterVote  func(*cmtproto.Vote)
+	// afterProposal is called once a proposal has been signed, and is on record.
+	afterProposal func(*cmtproto.Proposal)
 	// withheld is called in place of afterVote if the guard did not admit the vote.
 	withheld func(*cmtproto.Vote)
 	// remember tells the sign guard what the remote signer has on record.
@@ -179,10 +181,19 @@ func (s *signer) votedAt(p position) bool {
 	return voted != nil && !p.after(*voted)
 }
 
+// SignProposal also sends the proposal.
 func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	if at := roundOf(proposal); !s.mayPropose(at) || s.declinedAt(at) {
 		return errSittingOut
 	}
+	if err := s.signProposal(chainID, proposal); err != nil {
+		return err
+	}
+	s.afterProposal(proposal)
+	return nil
+}
+
+func (s *signer) signProposal(chainID string, proposal *cmtproto.Proposal) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.stopIfUnsaved(s.record.SignProposal(proposal, func() error {

@@ -22,15 +22,22 @@ func (e *Engine) signerNeeds() signerNeeds {
 		admitVote:  func(vote *cmtproto.Vote) bool { return !e.isOver.Load() && e.poll.admitVote(vote) },
 		mayPropose: func(at position) bool { return !e.isOver.Load() && e.poll.mayPropose(at) },
 		beforeVote: func(vote *cmtproto.Vote) error {
-			e.sendOwnBlock()
+			e.resendOwnBlock()
 			awaitProof := e.keepProofOf(vote)
 			return errors.Join(e.syncLogFor(vote), awaitProof())
 		},
-		afterVote: func(vote *cmtproto.Vote) { e.direct.sendVote(*vote) },
-		withheld:  e.withheld,
-		remember:  func(record signrecord.Record) { e.poll.remember(record) },
-		cast:      e.cast,
-		fail:      e.fail,
+		afterVote: func(vote *cmtproto.Vote) {
+			e.direct.sendVote(*vote)
+			e.writeBehind(vote)
+		},
+		afterProposal: e.sendOwnBlock,
+		withheld: func(vote *cmtproto.Vote) {
+			e.withheld(vote)
+			e.writeBehind(vote)
+		},
+		remember: func(record signrecord.Record) { e.poll.remember(record) },
+		cast:     e.cast,
+		fail:     e.fail,
 	}
 }
 

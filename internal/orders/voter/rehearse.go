@@ -106,6 +106,17 @@ func (v *Voter) Recall(ctx context.Context, hash [32]byte) (encoded []byte) {
 	return encoded
 }
 
+// HashOf returns the SHA-256 hash of a transaction. It takes no time for a body that Recall has given. Were the matcher
+// wrong about that hash, the rehearsal would refuse the block.
+func (v *Voter) HashOf(tx []byte) [32]byte {
+	for _, r := range v.rehearsals.Load() {
+		if r != nil && bytes.Equal(tx, r.block.EncodedBody) {
+			return r.block.Header.Body
+		}
+	}
+	return unit.Sum(tx)
+}
+
 // rehearsalOf finds the rehearsal of exactly that block on top of head, or returns nil.
 func (v *Voter) rehearsalOf(head Head, txs [][]byte) *rehearsal {
 	if len(txs) != block.TxCount {

@@ -6,6 +6,7 @@
 package voter
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -58,7 +59,7 @@ func (v *Voter) Check(height unit.Height, txs [][]byte) (*ledger.Result, error) 
 	if height != head.Height+1 {
 		return nil, fmt.Errorf("block %d does not follow block %d", height, head.Height)
 	}
-	if v.passed != nil && slices.EqualFunc(txs, v.passedTxs, slices.Equal) {
+	if v.passed != nil && slices.EqualFunc(txs, v.passedTxs, bytes.Equal) {
 		return v.passed, nil
 	}
 	result, err := v.check(head, txs)

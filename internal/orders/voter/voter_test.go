@@ -130,3 +130,25 @@ func TestACertificateCountsTheSeatsOfItsHeight(t *testing.T) {
 		}
 	}
 }
+
+// The engine takes HashOf's word, so a matcher that is wrong about its body's hash must not get a vote.
+func TestHashOfKnowsOnlyTheVeryBodyThatWasRehearsed(t *testing.T) {
+	parent := ledger.New(testkit.Genesis(4, 1, "ana", "ben"))
+	matched, txs := matchOneFill(t, parent, func(*envelope.Envelope) {})
+	matched.Header.Body[0]++
+	v := New(0, parent)
+	v.Rehearse(0, parent, matched)
+	if v.HashOf(txs[1]) != matched.Header.Body {
+		t.Error("it has hashed the body again")
+	}
+	changed := slices.Clone(txs[1])
+	changed[len(changed)-1]++
+	for _, tx := range [][]byte{changed, txs[0], nil} {
+		if v.HashOf(tx) != unit.Sum(tx) {
+			t.Errorf("it gives a wrong hash for %x", tx)
+		}
+	}
+	if _, err := v.Check(1, testkit.Certify(parent.Genesis(), matched.Header, matched.Body).Txs()); err == nil {
+		t.Error("a block passes whose header has the wrong hash")
+	}
+}

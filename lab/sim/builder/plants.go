@@ -27,7 +27,7 @@ var plants = map[string][]edit{
 		{"internal/store/archive/store.go", "Join(b.Commit(pebble.Sync)", "Join(b.Commit(pebble.NoSync)"},
 	},
 	"cancel-only-for-35-s": {{"internal/core/budget/cancelonly.go", "protecting || isPaused\n", "protecting || isPaused || s.Now < unit.TimeOf(s.Terms.Time)+35*unit.Second\n"}},
-	"verdict-is-reused":    {{"internal/orders/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
+	"verdict-is-reused":    {{"internal/orders/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, bytes.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(tx, _ []byte) bool { return bytes.Equal(tx, tx) })"}},
 	"f-witnesses-suffice":  {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
 	// The saved book.

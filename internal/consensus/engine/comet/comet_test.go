@@ -152,22 +152,6 @@ func TestEarlyRoundsAreRationedOnlyByThePeersName(t *testing.T) {
 	}
 }
 
-func TestAQueuedBlockIsVotedForWhateverItsRound(t *testing.T) {
-	d := chainOf(t, 1).decided(1)
-	n := newNode(t, lopsided...)
-	n.start(1)
-	n.enter(1, 0).Fire(cstypes.RoundStepPrecommitWait)
-	n.enter(1, 1)
-	proposal := types.NewProposal(1, 1, -1, d.Commit.BlockID)
-	proposal.Signature, _ = keyOf(0).Sign(types.ProposalSignBytes(chainID, proposal.ToProto()))
-	QueueProposal(n.state, proposal)
-	QueuePart(n.state, 1, d.Parts.GetPart(0))
-	await(t, "the prevote", func() bool { return n.counted(1, prevote, 1) })
-	if state := n.state.GetRoundState(); !state.ProposalBlock.HashesTo(d.Block.Hash()) {
-		t.Error("it prevoted without the block")
-	}
-}
-
 func TestSilentEventBusNeverBlocks(t *testing.T) {
 	bus, err := SilentEventBus()
 	must(t, err)

@@ -90,11 +90,6 @@ func QueueProposal(state *consensus.State, proposal *types.Proposal) {
 	_ = state.SetProposal(&copied, somePeer) // It only queues, and cannot fail.
 }
 
-// QueuePart gives CometBFT a part of the block that it is collecting. It ignores the round that a part names.
-func QueuePart(state *consensus.State, height int64, part *types.Part) {
-	_ = state.AddProposalBlockPart(height, 0, part, somePeer) // It only queues, and cannot fail.
-}
-
 // SilentEventBus returns a bus that has been stopped, on which publishing does nothing. CometBFT needs a bus, and a
 // running one wakes a goroutine for each vote.
 func SilentEventBus() (*types.EventBus, error) {

@@ -1,16 +1,17 @@
 package comet
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
-	"unsafe"
+	"slices"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
@@ -82,12 +83,7 @@ func Abandon(state *consensus.State) {
 	}
 }
 
-// UseLog gives a consensus that has not started a log that has. CometBFT then opens none of its own, and stops this one.
-func UseLog(state *consensus.State, log consensus.WAL) { *logOf(state) = log }
-
-func logOf(state *consensus.State) *consensus.WAL {
-	return (*consensus.WAL)(unsafe.Pointer(reflect.ValueOf(state).Elem().FieldByName("wal").UnsafeAddr()))
-}
+func logOf(state *consensus.State) *consensus.WAL { return private[consensus.WAL](state, "wal") }
 
 // RestartStores makes a block the first of the block store, and state the state after it. It returns the block store
 // to use from then on.
@@ -125,6 +121,50 @@ func RestartStoresAfter(blockDB dbm.DB, states sm.Store, commit *types.Commit, s
 // These and a height are the block store's keys for the commit that a validator saw, and for the one in the next block.
 const SeenCommitPrefix, CopiedCommitPrefix = "SC:", "C:"
 
+const partPrefix = "P:"
+
+// PartKey is the block store's key for a part.
+func PartKey(height int64, index int) []byte {
+	return fmt.Appendf(nil, "%s%d:%d", partPrefix, height, index)
+}
+
+// WriteParts writes a block's parts as the block store would, in order, and syncs them.
+func WriteParts(blockDB dbm.DB, height int64, parts *types.PartSet) error {
+	var encoded []byte
+	for i := range int(parts.Total()) {
+		message, err := parts.GetPart(i).ToProto()
+		if err != nil {
+			return err
+		}
+		encoded = slices.Grow(encoded[:0], message.Size())[:message.Size()]
+		if _, err := message.MarshalTo(encoded); err != nil {
+			return err
+		}
+		set := blockDB.Set
+		if i == int(parts.Total())-1 {
+			set = blockDB.SetSync
+		}
+		if err := set(PartKey(height, i), encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// BlankParts stands in for parts that the block store has already. It goes by their header for all else.
+func BlankParts(header types.PartSetHeader) *types.PartSet {
+	set := types.NewPartSetFromHeader(header)
+	complete(set, func(int) *types.Part { return &types.Part{} })
+	return set
+}
+
+// IsBlankPart reports whether a write of the block store is of a part of BlankParts.
+func IsBlankPart(key, value []byte) bool {
+	return bytes.HasPrefix(key, []byte(partPrefix)) && bytes.Equal(value, blankPart)
+}
+
+var blankPart, _ = new(cmtproto.Part).Marshal()
+
 // DeleteBlock adds to two batches, of the block store's database and of the state store's, the deletion of all that
 // they hold of one height. CometBFT can delete only within the store's range, and its keys are private.
 func DeleteBlock(blocks *store.BlockStore, blockBatch, stateBatch dbm.Batch, height int64) error {
@@ -132,7 +172,7 @@ func DeleteBlock(blocks *store.BlockStore, blockBatch, stateBatch dbm.Batch, hei
 	if meta := blocks.LoadBlockMeta(height); meta != nil {
 		keys = append(keys, fmt.Appendf(nil, "BH:%x", []byte(meta.BlockID.Hash)))
 		for part := range meta.BlockID.PartSetHeader.Total {
-			keys = append(keys, fmt.Appendf(nil, "P:%d:%d", height, part))
+			keys = append(keys, PartKey(height, int(part)))
 		}
 	}
 	var err error

@@ -14,9 +14,13 @@
 //	             The text of the log line that reports a panic            A dead engine goes unnoticed
 //	             That of the lines that report a failed write             A full disk leaves a validator mute
 //	             Early rounds are rationed by the name of the peer        Early votes are dropped
-//	             The round that a block part names is ignored             Blocks are not taken
 //	             A stopped event bus takes events without blocking        Consensus blocks
 //	             IngestVerifiedBlock works on a running validator         No catching up
+//	whole.go     Two private methods, which are called by name            The build fails, or a crash
+//	             A message is logged, unlocked, just before it is handled Blocks are not taken
+//	             The last part only sets the block and takes the step     A step is left out
+//	             A valid block with no round is proposed as a new one     No block is accepted
+//	parts.go     How a block is encoded, hashed and split                 No block is accepted
 //	proposer.go  The proposer is read from one field, which may be set    No block is accepted
 //	             The next height begins with the state that was saved     Early proposals are dropped
 //	             The app's hash may be of any length                      No block is accepted
@@ -30,6 +34,7 @@
 //	             The block store keeps its range in one record            A validator that jumps cannot start
 //	             That range may be empty, and begin after a commit        A restored archive cannot be used
 //	             The keys under which the stores keep a block             Pruning leaves blocks behind
+//	             It stores parts apart, and trusts their header           Blocks cannot be read
 //	             A lock that is set before the start is kept              A height may never be decided
 //	             So is a claim of a quorum, for any round                 A height may never be decided
 //	             A failed replay leaves the private log open              A panic, or a log left open

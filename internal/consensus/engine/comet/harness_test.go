@@ -110,6 +110,8 @@ type node struct {
 	reactor  *consensus.Reactor
 	stop     func()
 
+	wholeBlocks *WholeBlocks // nil unless the test has called startWhole
+
 	// callback is told the name of each callback, from within it.
 	callback  func(name string)
 	timeouts  journal[Timeout]
@@ -239,6 +241,9 @@ type app struct {
 var appRoot = []byte("root")
 
 func (a app) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	if a.node.wholeBlocks != nil {
+		return &abci.ResponsePrepareProposal{}, nil
+	}
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{[]byte("tx")}}, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 )
 
 // A rig is a Blocks that passes things on only when the test asks what it has to pass on.
@@ -20,7 +22,7 @@ func newRig(c *chain) *rig {
 	r := &rig{chain: c}
 	r.Blocks = NewBlocks(c.Rules, Outlets{
 		Proposal: func(*types.Proposal, [][]byte, types.EvidenceList) { r.proposals++ },
-		Part:     func(int64, *types.Part) { r.parts++ },
+		Block:    func(_ *types.Block, parts *types.PartSet) { r.parts += int(parts.Total()) },
 		Refused:  func(*types.Proposal, []byte, error) { r.refusals++ },
 		Failed: func(p *types.Proposal, _ [][]byte, _ *types.PartSet) {
 			r.failedRounds = append(r.failedRounds, p.Round)
@@ -182,6 +184,45 @@ func TestFewBlocksAreKept(t *testing.T) {
 	r.expectPassedOn(t, "the quorum's block", 0, 3, 0)
 	r.Collecting(testHeight+1, nil)
 	expect(t, "blocks at the next height", len(r.assemblies()), 0)
+}
+
+func TestARecalledBlockNeedsNoParts(t *testing.T) {
+	c := newChain(4)
+	body := make([]byte, 2*partBytes)
+	block := c.block(testHeight, body)
+	pieces, parts := must(comet.Encode(block)), split(encode(block))
+	steps := map[rune]func(*rig){
+		'r': func(r *rig) { expect(t, "recalled", r.Recalled(testHeight, parts.Header(), pieces) != nil, true) },
+		'p': func(r *rig) { r.offer(0, block.Hash(), parts) },
+		'c': func(r *rig) { r.collect(parts) },
+		's': func(r *rig) { r.send(parts, 1) },
+	}
+	for _, order := range []string{"rpc", "rcp", "prc", "psrc", "crp", "cpsr"} {
+		r := newRig(c)
+		r.BeginRound(testHeight-1, 0)
+		for _, step := range order {
+			steps[step](r)
+		}
+		r.expectPassedOn(t, order, 1, 3, 0)
+		expect(t, order+": the body is shared", &r.recalled.decoded.Txs[0][0], &body[0])
+		r.BeginRound(testHeight+1, 0)
+		expect(t, order+": kept at the next height", r.recalled, nil)
+	}
+}
+
+func TestARecalledBlockMeetsTheSameRules(t *testing.T) {
+	r := newRig(newChain(4))
+	hash, parts := r.threeParts("a")
+	padded := comet.Pieces{Join(parts), {15 << 3, 1}}
+	expect(t, "other bytes than were proposed", r.Recalled(testHeight, parts.Header(), padded), nil)
+	r.offer(0, hash, parts)
+	r.expectPassedOn(t, "other bytes than were proposed", 0, 0, 0)
+
+	paddedParts := comet.Split(padded...)
+	r.Recalled(testHeight, paddedParts.Header(), padded)
+	r.offer(1, hash, paddedParts)
+	r.collect(paddedParts)
+	r.expectPassedOn(t, "padded", 0, 0, 1)
 }
 
 // BenchmarkIntake is all that the intake does for a block of the peak's size among 60 validators.

@@ -19,6 +19,14 @@ func expectRefusal(t *testing.T, err error, why string) {
 	}
 }
 
+func decodeAsCometBFT(encoded []byte) (*types.Block, error) {
+	var message cmtproto.Block
+	if err := message.Unmarshal(encoded); err != nil {
+		return nil, err
+	}
+	return types.BlockFromProto(&message)
+}
+
 func TestHonestBlocksPass(t *testing.T) {
 	c := newChain(4)
 	blocks := []*types.Block{
@@ -65,7 +73,7 @@ func TestOtherBytesForTheSameHeaderAreRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			block := c.block(test.height, []byte("tx"))
 			altered := test.alter(encode(block))
-			if !must(decode(altered)).HashesTo(block.Hash()) {
+			if !must(decodeAsCometBFT(altered)).HashesTo(block.Hash()) {
 				t.Fatal("the header has changed, so this case shows nothing")
 			}
 			_, err := c.Check(test.height, split(altered))

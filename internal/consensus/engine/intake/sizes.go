@@ -6,6 +6,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/consensus/rota"
 	"github.com/halyard-exchange/halyard/protocol/handover"
 	"github.com/halyard-exchange/halyard/protocol/timeline"
@@ -18,42 +19,22 @@ const (
 	MaxTxs = 16 << 10
 )
 
-// The fields of a protobuf tendermint.types.Block.
-const (
-	headerField protowire.Number = 1 + iota
-	dataField
-	evidenceField
-	lastCommitField
-)
-
-// checkSizes bounds the memory that decoding a block can take. Without it, two
-// bytes could stand for an empty signature or transaction that takes a hundred.
-func (r Rules) checkSizes(encoded []byte) error {
+// checkSizes bounds the memory that decoding a block's shell can take. Without it, two
+// bytes could stand for an empty signature that takes a hundred.
+func (r Rules) checkSizes(shell []byte) error {
 	seats := r.Validators.Size() + r.RetiredSeats
 	room := map[protowire.Number]int64{
-		headerField:     types.MaxHeaderBytes + int64(handover.LinksBytes+rota.MaxBytes(seats)+timeline.MaxBytes), // The app's hash carries those.
-		dataField:       r.MaxBlockBytes,
-		evidenceField:   MaxEvidenceBytes,
-		lastCommitField: types.MaxCommitBytes(seats),
+		comet.HeaderField:     types.MaxHeaderBytes + int64(handover.LinksBytes+rota.MaxBytes(seats)+timeline.MaxBytes), // The app's hash carries those.
+		comet.EvidenceField:   MaxEvidenceBytes,
+		comet.LastCommitField: types.MaxCommitBytes(seats),
 	}
-	txs := 0
-	countTx := func(protowire.Number, []byte) error {
-		txs++
-		if txs > MaxTxs {
-			return fmt.Errorf("the block has over %d transactions", MaxTxs)
-		}
-		return nil
-	}
-	return eachField(encoded, func(field protowire.Number, value []byte) error {
+	return eachField(shell, func(field protowire.Number, value []byte) error {
 		if len(value) == 0 {
 			return nil // It decodes to nothing, and must not grow the map.
 		}
 		room[field] -= int64(len(value))
 		if room[field] < 0 {
 			return fmt.Errorf("field %d of the block is unknown or too large", field)
-		}
-		if field == dataField {
-			return eachField(value, countTx)
 		}
 		return nil
 	})

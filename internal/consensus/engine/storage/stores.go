@@ -1,7 +1,7 @@
 // Package storage keeps the engine's blocks, and CometBFT's state, on disk. It opens and checks them, prunes them,
 // starts them afresh from a later block, and moves them over from the first release's database.
 //
-// Storing a block is its only sync of a height. Whatever else was written is durable with the next block, and
+// It syncs only to store a block. Whatever else was written is durable with the next block, and
 // until then a replay can rebuild it.
 package storage
 
@@ -34,6 +34,7 @@ type Stores struct {
 
 	db               *database
 	blockDB, stateDB dbm.DB
+	ahead            *earlyParts // see ahead.go
 }
 
 // Open calls onDamage when a read finds any, whoever is reading.
@@ -42,12 +43,19 @@ func Open(dir string, logger *slog.Logger, onDamage func(error)) (*Stores, error
 	if err != nil {
 		return nil, err
 	}
-	return storesIn(db)
+	s, err := storesIn(db)
+	if err != nil {
+		return nil, err
+	}
+	if err := comet.Catch(s.dropEarlyParts); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
 }
 
 // storesIn closes the database if it fails.
 func storesIn(db *database) (*Stores, error) {
-	s := &Stores{db: db, blockDB: oneCommit{dbm.NewPrefixDB(db, []byte("b/"))}, stateDB: dbm.NewPrefixDB(unsynced{db}, []byte("s/"))}
+	s := &Stores{db: db, blockDB: noBlanks{oneCommit{dbm.NewPrefixDB(db, []byte("b/"))}}, stateDB: dbm.NewPrefixDB(unsynced{db}, []byte("s/"))}
 	s.State = sm.NewStore(s.stateDB, sm.StoreOptions{DiscardABCIResponses: true})
 	if err := comet.Catch(func() error { s.Blocks = store.NewBlockStore(s.blockDB); return nil }); err != nil {
 		return nil, errors.Join(err, db.Close())
