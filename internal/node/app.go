@@ -55,6 +55,9 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	}
 	began := time.Now()
 	txs, err := a.witness.Propose(ctx)
+	if m := (monitor{a.node}); time.Since(began) > m.turn().Timeout {
+		m.noteSlowTurn()
+	}
 	if err != nil && !errors.Is(errors.Join(err, ctx.Err()), context.Canceled) {
 		a.Logger.Warn("proposing an empty block", "height", height, "round", round, "why", err)
 		// Empty blocks carry no time, so only their proposers keep them to the pace.

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -87,5 +88,37 @@ func TestGossipHurriesOnlyBeforeACarefulCut(t *testing.T) {
 			t.Errorf("at height %d, that gossip hurries is %v", height, m.wary())
 		}
 		r = r.After(rota.Block{Height: unit.Height(height), Maker: r.Opener(0)})
+	}
+}
+
+// afterOwnStrike has the monitor's validator fail its next turn.
+func afterOwnStrike(m monitor) {
+	r, height := m.turn().Rota, unit.Height(1)
+	for ; r.Opener(0) != int(m.self); height++ {
+		r = r.After(rota.Block{Height: height, Maker: r.Opener(0)})
+	}
+	m.Expect(engine.Turn{Rota: r.After(rota.Block{Height: height, Maker: r.Proposer(1)}), Height: uint64(height + 1)})
+}
+
+// Bug 4323.
+func TestAStrikeAloneCallsForNoCarefulCut(t *testing.T) {
+	m := hostedMonitor(t, 4)
+	afterOwnStrike(m)
+	if turn := m.turn(); !turn.Rota.MustBeCareful(int(m.self)) || m.outlook(unit.Height(turn.Height)).MustBeCareful {
+		t.Error("it takes care, though no cut of its own has been lost")
+	}
+}
+
+// Bug 4321.
+func TestAValidatorOwnsUpOnlyToAStrikeForItsOwnSlowness(t *testing.T) {
+	m := hostedMonitor(t, 4)
+	if m.noteSlowTurn(); m.ownsUp() {
+		t.Error("it owns up to a turn that did not fail")
+	}
+	if afterOwnStrike(m); !m.ownsUp() || !m.reportsUnready() {
+		t.Error("it does not own up")
+	}
+	if m.slowTurn.Store(new(time.Now().Add(-slowTurnMemory))); m.ownsUp() {
+		t.Error("it owns up to a turn in which it was prompt")
 	}
 }

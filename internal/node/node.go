@@ -147,9 +147,10 @@ type node struct {
 
 	inherited []admission.Outstanding // the last life's cancels, until gossip has them
 
-	awaited atomic.Pointer[engine.Turn] // the turn whose block is awaited
-	census  *census.Census
-	prices  atomic.Pointer[feed.Summary]
+	awaited  atomic.Pointer[engine.Turn] // the turn whose block is awaited
+	slowTurn atomic.Pointer[time.Time]   // see noteSlowTurn
+	census   *census.Census
+	prices   atomic.Pointer[feed.Summary]
 
 	readIndex *readindex.Poller
 

@@ -40,7 +40,6 @@
 - [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
-- [Bug 4244: two of four clocks that drift ahead stop trading](open/bug-4244-clocks-that-drift-ahead.md)
 - [Bug 4282: a give-back can be credited after its withdrawal is undone](open/bug-4282-a-give-back-outlives-its-withdrawal.md)
 
 ## fixed/api
@@ -376,6 +375,11 @@
 - [Bug 3033: after a power cut of all, no block came for 17 s](fixed/consensus/bug-3033-declined-rounds-after-a-power-cut.md)
 - [Bug 3936: a seat could be paid for forged or very late votes](fixed/consensus/bug-3936-a-seat-was-paid-for-worthless-votes.md)
 - [Bug 4242: a clock that was 10 to 15 s ahead still stopped trading](fixed/consensus/bug-4242-a-fast-clock-loses-its-prices.md)
+- [Bug 4244: two of four clocks that drift ahead stop trading](fixed/consensus/bug-4244-clocks-that-drift-ahead.md)
+- [Bug 4320: a proposer's next request made its own block seem to miss the floors](fixed/consensus/bug-4320-the-next-request-hides-a-cuts-age.md)
+- [Bug 4321: one honest strike gave every resting liar another turn](fixed/consensus/bug-4321-an-honest-strike-brings-liars-back.md)
+- [Bug 4322: in an overload, liars' rests ended by accident](fixed/consensus/bug-4322-a-moment-of-lag-ends-a-rest.md)
+- [Bug 4323: careful cuts went on for minutes or hours with no cause](fixed/consensus/bug-4323-careful-cuts-with-no-cause.md)
 
 ## fixed/ledger
 

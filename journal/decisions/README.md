@@ -65,6 +65,7 @@
 - [Voting by floors](consensus/voting-by-floors.md)
 - [Voting on one's own match](consensus/voting-on-ones-own-match.md)
 - [Turns that are wasted, and rounds that fail in a row](consensus/wasted-turns.md)
+- [What a failed turn costs](consensus/what-a-failed-turn-costs.md)
 - [What a validator in doubt may conclude from the validators that it knows](consensus/who-sits.md)
 - [Whose word counts about a height](consensus/whose-word-counts.md)
 

@@ -17,6 +17,8 @@ func simulations() (jobs []job) {
 		"adversary -extra=halts -seeds 3",
 		"adversary -extra=wiped -validators 4 -first 3 -seeds 4",
 		"adversary -extra=fastclock -validators 4 -seeds 1",
+		"adversary -extra=drift -validators 4 -seeds 5",
+		"adversary -extra=drift -validators 7 -seeds 2",
 		"adversary -extra=replay -validators 13 -seeds 1",
 		"adversary -extra=onset -validators 13 -seeds 3",
 		"adversary -extra=stretch -validators 13 -uneven -seeds 2",

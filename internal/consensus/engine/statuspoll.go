@@ -542,6 +542,12 @@ func (p *statusPoll) standing() (current, voting bool) {
 	return p.status.Current(now), p.status.InTouch(now) && !p.guard.SittingOut()
 }
 
+func (p *statusPoll) keepsUp() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.status.KeepsUp(time.Now()) && !p.guard.SittingOut()
+}
+
 func (p *statusPoll) sittingOut() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

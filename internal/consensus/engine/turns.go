@@ -283,6 +283,9 @@ func noBlockCanWin(validators *types.ValidatorSet, votes *types.VoteSet) bool {
 	return 3*against >= validators.TotalVotingPower()
 }
 
+// TakesTurns is Voting, but for a validator whose clock is behind the others' votes, which may be the right one.
+func (e *Engine) TakesTurns() bool { return e.poll.keepsUp() && e.sits() && e.signer.ready() }
+
 // errTurnLost ends the making of a block that would be of no use.
 var errTurnLost = errors.New("the turn is lost")
 

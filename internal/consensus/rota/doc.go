@@ -19,7 +19,8 @@
 //
 //  1. A validator is ready if its last committed price report says that it can witness and vote, and is at most 3 s older than
 //     the reports of the freshest third. So validators that are down or lag lose their turns without failing one. If under a
-//     third is ready, all count as ready.
+//     third is ready, all count as ready. From protocol 5 it is unready too while over half of the power reports 5 s without
+//     its vote, and after an empty block the age of a report does not count, since the others' clocks may be ahead.
 //  2. Round 0 goes to the next ready validator that is not resting, in the order of the genesis's draw and in proportion to
 //     voting power. From protocol 5 the turns of small validators are spread over the laps of the draw. Round 0 is fixed two
 //     heights ahead, so that the proposer can take its cut early.
@@ -27,8 +28,9 @@
 //     turn, and last the unready. Rests do not count here while most validators rest for a failed turn.
 //  4. A failed turn earns a strike. A turn has failed if it gave an empty block, or if a later proposer made the height's
 //     block. The first strike earns a rest of 4 minutes, the second 16 and the third 64. Every two hours each validator loses
-//     one strike. The first rest ends early if the validator turns out to have been down, and the strike goes too if a third of
-//     the network had just restarted.
+//     one strike. The first rest is cut to 30 s if the validator is unready within 5 s, as one is that has crashed, and as
+//     one says it is that declined or was slow. Before protocol 5 that rest ends after any absence. The strike goes too if a
+//     third of the network had just restarted.
 //  5. A slow turn earns a shorter rest. A turn's cost is the time from its parent's commit to its own, plus the age of its cut
 //     by then. Par is the median cost among the ready, and at least 700 ms (for rests, divided by the pace). Each millisecond
 //     over 1.25 times par earns a second of rest, up to two minutes. So does each millisecond by which the reports that a cut

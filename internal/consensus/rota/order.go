@@ -90,7 +90,7 @@ func (r *Rota) drawOpener(staggers bool) {
 // replaceRetired draws others for the turns that were fixed for validators who have retired since.
 func (r *Rota) replaceRetired() {
 	if r.powerOf(r.isReady) == 0 {
-		r.noteReadiness(nil)
+		r.noteReadiness(Ledger{})
 	}
 	openers := r.openers
 	for i, v := range openers {

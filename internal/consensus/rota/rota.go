@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// A validator is ready only if its last report is at most readyFor older than the others'.
-	readyFor = 3 * unit.Second
 	// A cut is stale if the reports that it has read are over staleAfter older than its own time.
 	staleAfter = 1500 * unit.Millisecond
 
@@ -94,14 +92,15 @@ type Ledger struct {
 	CutTime  unit.Time       // of the last block that had a cut
 	Earliest unit.Time       // the least time that the next cut may have
 	Reports  []*block.Report // each validator's latest, or nil
-	// Staggers is set from protocol 5 on. It spreads the turns of small validators over the laps of the draw.
-	Staggers bool
+	// Silent lists the validators whose votes over half of the power says that it is not getting.
+	Silent   []int
+	Protocol genesis.Protocol
 }
 
 // First returns the rota of the first height that has one. Everyone is ready, and nobody rests.
 func First(network Network, height unit.Height) *Rota {
 	r := &Rota{network: network, seats: make([]seat, len(network.Validators)), last: turn{maker: nobody}}
-	r.noteReadiness(nil)
+	r.noteReadiness(Ledger{})
 	for range Lookahead {
 		r.drawOpener(false)
 	}
@@ -126,10 +125,12 @@ func (r *Rota) After(b Block) *Rota {
 		next.strike(v, r.par())
 	}
 	next.last = turn{maker: nobody}
-	if !b.IsEmpty {
+	if b.IsEmpty {
+		next.forgetAges(b.Ledger)
+	} else {
 		next.noteCut(b, round, due)
 	}
-	next.drawOpener(b.Staggers)
+	next.drawOpener(b.Protocol >= genesis.Protocol5)
 	next.order = next.drawRounds(b.Height + 1)
 	return &next
 }
@@ -198,7 +199,7 @@ func (r *Rota) noteCut(b Block, round int, due unit.Time) {
 	if round == 0 {
 		r.last.began = due
 	}
-	r.noteReadiness(b.Reports)
+	r.noteReadiness(b.Ledger)
 	r.restForStrain(b.Reports)
 
 	readTo, isKnown := r.reportedTo(b.Reports)
@@ -225,46 +226,6 @@ func (r *Rota) forgiveStall() {
 			s.strikes, s.rest = 0, 0
 		}
 	}
-}
-
-// reportedTo is the latest time that reports with a third of the power have reached. An honest report has reached it,
-// and f validators that are down or lie cannot hold it back.
-func (r *Rota) reportedTo(reports []*block.Report) (reached unit.Time, isKnown bool) {
-	newestFirst := slices.DeleteFunc(slices.Clone(reports), func(p *block.Report) bool { return p == nil })
-	slices.SortFunc(newestFirst, func(a, b *block.Report) int { return cmp.Compare(b.Time, a.Time) })
-	var power int64
-	for _, p := range newestFirst {
-		if power += r.power(int(p.Validator)); power >= r.network.Validators.OneHonest() {
-			return p.Time, true
-		}
-	}
-	return 0, false
-}
-
-// noteReadiness compares each report with the others and not with a clock, so that a stall makes nobody unready.
-// If so few are ready that all of them may be liars, everyone counts as ready.
-func (r *Rota) noteReadiness(reports []*block.Report) {
-	reached, _ := r.reportedTo(reports)
-	saysReady := func(v int) bool {
-		if v >= len(reports) || reports[v] == nil {
-			return slices.Contains(r.network.Pardoned, v)
-		}
-		return !reports[v].Load.IsUnready() && reports[v].Time >= reached-readyFor
-	}
-	areTooFew := r.powerOf(saysReady) < r.network.Validators.OneHonest()
-	for v := range r.seats {
-		r.seats[v].setReady(areTooFew || saysReady(v))
-	}
-}
-
-// setReady also ends the rest of a validator that is back from an absence, if that cost it only its first strike.
-// A crash fails a turn before any report can show it. The strike stays, so a liar gains one turn by pretending.
-func (s *seat) setReady(isReady bool) {
-	isBack := isReady && !s.isReady
-	if isBack && s.strikes == 1 && s.restsForStrike() && s.rest <= firstStrikeRest {
-		s.rest = 0
-	}
-	s.isReady = isReady
 }
 
 // par is the usual cost of a turn.

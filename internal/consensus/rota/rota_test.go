@@ -162,7 +162,7 @@ func TestSmallValidatorsDoNotAllHaveTheirTurnsInOneLap(t *testing.T) {
 	for _, v := range c.network.Draw[:large] {
 		c.network.Validators[v].Power = 10
 	}
-	c.ledger.Staggers = true
+	c.ledger.Protocol = genesis.Protocol5
 	c.Rota = First(c.network, 1)
 	made, inARow := make([]int64, len(c.seats)), 0
 	for range rounds * c.network.Validators.Power() {

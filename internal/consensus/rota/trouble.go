@@ -64,7 +64,7 @@ func (r *Rota) IsUntroubled(round int32) bool {
 }
 
 // MustBeCareful reports whether a validator has failed a turn in the last two minutes, or has more than one strike.
-// Liars may have spoiled its cuts, and it must give them no further chance.
+// Liars may have spoiled its cuts. If its blocks do fail, it must give them no further chance.
 func (r *Rota) MustBeCareful(v int) bool {
 	return r.power(v) > 0 && (r.seats[v].restsForStrike() || r.seats[v].strikes > 1)
 }

@@ -26,6 +26,7 @@ type SyncStatus struct {
 	applied int64 // the highest block that the app has
 	current lease
 	inTouch lease        // it lasts at least as long
+	outrun  lease        // from the last block whose votes were dated far ahead of this clock
 	peers   []PeerStatus // by validator
 	own     Disk
 
@@ -107,6 +108,9 @@ func (s *SyncStatus) Apply(height int64, voted, now time.Time) {
 	}
 	renew(&s.current, wasCurrent)
 	renew(&s.inTouch, wasInTouch)
+	if !clockIsRight {
+		s.outrun.extend(now, now)
+	}
 }
 
 // Review draws on the peers' answers. To become current takes a quorum that is no further on than this validator, and
@@ -150,6 +154,12 @@ func (s *SyncStatus) Current(now time.Time) bool {
 // Liars can bring that about, so it decides only what is safe on any ledger, such as whether to take cancels.
 func (s *SyncStatus) InTouch(now time.Time) bool {
 	return s.inTouch.holds(now) && s.proven <= s.applied+farLag*s.pace && s.own != Outdated
+}
+
+// KeepsUp is InTouch, or else reports that only the dates of the last votes tell against that. The others' clocks may be
+// the wrong ones, and then this validator is needed to propose. A wrong answer costs only its turn.
+func (s *SyncStatus) KeepsUp(now time.Time) bool {
+	return s.InTouch(now) || s.outrun.holds(now) && s.near()
 }
 
 // NeedsEvidence reports whether it is time to poll the peers, because the validator is not current or soon will not be.

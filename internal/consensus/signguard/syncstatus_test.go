@@ -83,3 +83,17 @@ func TestARetiredPeerNeedNotSayThatABlockIsGone(t *testing.T) {
 		t.Error("it is gone, though the retired peer holds it")
 	}
 }
+
+// Bug 4244.
+func TestVotesFromTheFutureCostAValidatorNoTurn(t *testing.T) {
+	s, now := NewSyncStatus(equalPowers(4), 9), epoch
+	if s.Apply(10, now.Add(-time.Minute), now); s.KeepsUp(now) {
+		t.Error("it keeps up by an old block")
+	}
+	if s.Apply(11, now.Add(7*time.Second), now); !s.KeepsUp(now) || s.InTouch(now) || s.KeepsUp(now.Add(currentFor)) {
+		t.Error("votes from the future count for its answers, not for its turns, or for ever")
+	}
+	if s.Prove(20); s.KeepsUp(now) {
+		t.Error("it keeps up though later blocks are proven")
+	}
+}

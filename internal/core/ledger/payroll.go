@@ -82,6 +82,16 @@ func (h *head) attendance(reports iter.Seq2[[]byte, *report]) []Attendance {
 	return all
 }
 
+// Silent lists the seats whose Attendance lacks Votes.
+func (s *State) Silent() (seats []int) {
+	for seat, attendance := range s.attendance(s.reports.Range(nil)) {
+		if !attendance.Votes {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
 // creditValidators shares out a block's pay.
 func (d *Draft) creditValidators(pay wide.Int) {
 	validators, seats := d.genesis.Validators, wagesIn(d.registry)

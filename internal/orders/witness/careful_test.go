@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -65,3 +66,43 @@ func TestInARowACutGetsNoVoteBeforeItsTime(t *testing.T) {
 type allHasSpread struct{ Lanes }
 
 func (allHasSpread) OnlySpread(_ block.Cut, credits lane.Credits) lane.Credits { return credits }
+
+func TestAProposerLosesCutsOnceTwoOfItsBlocksHaveFailed(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	v := n.validators[0]
+	// The service follows the head by itself, and must not miss a height here.
+	decide := func(txs [][]byte) {
+		n.decide(0, txs)
+		meshtest.Eventually(t, "the height is reviewed", func() bool {
+			v.ownCuts.mu.Lock()
+			defer v.ownCuts.mu.Unlock()
+			return v.ownCuts.height == 0
+		})
+		n.awaitBooks(0)
+	}
+	decide(nil) // It offered nothing, as when it declines.
+	decide(n.propose(0))
+	for lost := range 2 {
+		if v.LosesCuts() {
+			t.Fatalf("it loses cuts after %d have failed", lost)
+		}
+		n.propose(0)
+		decide(nil)
+	}
+	if !v.LosesCuts() {
+		t.Error("two lost cuts go unnoticed")
+	}
+}
+
+// Bug 4244.
+func TestACutFromAClockFarAheadExplainsItsRound(t *testing.T) {
+	n := newNetwork(t)
+	v := n.validators[1]
+	for ahead, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		v.desks[0].hear(&Request{slot: n.first(), Time: unit.TimeOf(time.Now().Add(ahead))})
+		if v.NamedPrematureCut(0, 1) != want || v.NamedPrematureCut(0, 3) || v.NamedPrematureCut(2, 1) {
+			t.Errorf("a cut that is %v ahead is misjudged", ahead)
+		}
+	}
+}

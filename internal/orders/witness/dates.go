@@ -21,6 +21,13 @@ func IsPremature(cut unit.Time) bool {
 	return cut > unit.TimeOf(time.Now())+maxPostdating
 }
 
+// NamedPrematureCut reports whether a proposer's last cut for that height was premature when it came. Its clock then
+// explains the failure of its round, and no other cut need fail.
+func (s *Service) NamedPrematureCut(proposer unit.Validator, height unit.Height) bool {
+	heard := s.desks[proposer].hearingFor(height).Load()
+	return heard != nil && heard.height == height && heard.isPremature
+}
+
 // HasExpired reports whether a cut of that time is too old for any prevote that a quorum has not given before. Over a third may
 // have prevoted for it just as a halt began, and its orders would otherwise fill when that ends, long after their deadlines.
 //

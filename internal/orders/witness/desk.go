@@ -47,7 +47,7 @@ type desk struct {
 	proposer   unit.Validator
 	inbox      *watch.Value[*question]    // the newest
 	firstMatch atomic.Pointer[timedMatch] // of the proposer's latest turn
-	heard      atomic.Pointer[hearing]
+	heard      [2]atomic.Pointer[hearing] // see hearingFor
 
 	turn      turn // only serve uses these
 	questions int

@@ -44,7 +44,7 @@
 // leaves the last half second or so to the next block. A proposer takes one:
 //
 //   - after a failed turn, until the next fresh cut, unless more validators have failed or are unready than there can be liars;
-//   - for two minutes after it has failed a turn itself, and while it has two strikes or more.
+//   - if two blocks of its own have failed within four hours: for two minutes after a strike, and while it has two or more.
 //
 // It takes none while two thirds of its peers' answers take over 400 ms (gossip/probe.go). Hosts or links are then overloaded,
 // and adverts say little.

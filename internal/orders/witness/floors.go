@@ -10,6 +10,7 @@ package witness
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -24,16 +25,21 @@ import (
 // hasFloors reports whether floors bind the block after head.
 func hasFloors(head voter.Head) bool { return floor.Binds(head.State.ProtocolAt(head.Height + 1)) }
 
-// A hearing is when a proposer's newest request came. It is immutable.
+// A hearing is when a proposer's newest request for a height came. It is immutable.
 type hearing struct {
-	name unit.Hash
-	at   floor.Instant
+	name        unit.Hash
+	at          floor.Instant
+	height      unit.Height
+	isPremature bool // its cut was then
 }
 
 // nameOf stands for a proposer's request, as heard in one round.
 func nameOf(q *Request, proposer unit.Validator, round int32) unit.Hash {
 	return unit.Sum(wire.AppendInt(wire.AppendUint(q.Append(nil), proposer), int64(round)))
 }
+
+// hearingFor keeps two heights apart. A proposer that also opens the next height asks for that while its block is on the way.
+func (d *desk) hearingFor(height unit.Height) *atomic.Pointer[hearing] { return &d.heard[height%2] }
 
 // hear starts the stopwatch for a request, and returns its name. A request for a height that is not open counts for round 0.
 func (d *desk) hear(q *Request) unit.Hash {
@@ -43,8 +49,8 @@ func (d *desk) hear(q *Request) unit.Hash {
 			round = open
 		}
 	}
-	heard := &hearing{nameOf(q, d.proposer, round), d.Lanes.Now()}
-	d.heard.Store(heard)
+	heard := &hearing{nameOf(q, d.proposer, round), d.Lanes.Now(), q.Height, IsPremature(q.Time)}
+	d.hearingFor(q.Height).Store(heard)
 	return heard.name
 }
 
@@ -56,7 +62,7 @@ func (d *desk) heardAt(q *Request, round int32) floor.Instant {
 	at := now
 	for r := max(round-1, 0); r <= round; r++ {
 		name := nameOf(q, d.proposer, r)
-		if own := d.heard.Load(); own != nil && own.name == name {
+		if own := d.hearingFor(q.Height).Load(); own != nil && own.name == name {
 			at = min(at, own.at)
 		}
 		if named, ok := d.Lanes.Named(name); ok {

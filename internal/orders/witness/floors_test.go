@@ -63,6 +63,10 @@ func TestWhichBlocksMeetAVotersFloors(t *testing.T) {
 	}
 	same := func(*Request) {}
 	namedSoon := func(_ *desk, l *oneFloor, q Request) { l.named[nameOf(&q, proposer, 0)] = soon }
+	andTheNext := func(d *desk, l *oneFloor, q Request) { // Bug 4320.
+		announced(soon, 0, same)(d, l, q)
+		announced(late, 0, func(q *Request) { q.Height++ })(d, l, q)
+	}
 	reaches, short, nextRun := block.Tip{Number: 5}, block.Tip{Number: 4}, block.Tip{Incarnation: 1, Number: 9}
 	for name, c := range map[string]struct {
 		tip          block.Tip
@@ -76,6 +80,7 @@ func TestWhichBlocksMeetAVotersFloors(t *testing.T) {
 		"it is short, and came unannounced":  {tip: short, age: time.Hour},
 		"it was announced within the grace":  {tip: short, age: time.Hour, hear: announced(soon, 0, same), isFair: true},
 		"it was announced after the grace":   {tip: short, age: time.Hour, hear: announced(late, 0, same)},
+		"the next cut was announced too":     {tip: short, age: time.Hour, hear: andTheNext, isFair: true},
 		"the others' claims named it":        {tip: short, age: time.Hour, hear: namedSoon, isFair: true},
 		"it was announced a round before":    {tip: short, age: time.Hour, round: 3, hear: announced(soon, 2, same), isFair: true},
 		"it was kept for two rounds":         {tip: short, age: time.Hour, round: 3, hear: announced(soon, 1, same)},

@@ -91,11 +91,15 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 		<-e.done
 		// A fresher cut would have every book undo this match and make a larger one, while no block commits.
 		if e.txs != nil && turnBegan.Sub(e.cutTime.Clock()) < cutLife {
+			s.ownCuts.proposed(e.Height, e.cutTime)
 			return e.txs, nil
 		}
 	}
 	s.abandon()
-	txs, _, err := s.makeBlock(ctx, head)
+	txs, cutTime, err := s.makeBlock(ctx, head)
+	if err == nil {
+		s.ownCuts.proposed(head.Height+1, cutTime)
+	}
 	return txs, err
 }
 

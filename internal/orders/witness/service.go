@@ -55,7 +55,7 @@ type Turns interface {
 type Outlook struct {
 	// FailedRounds counts the height's rounds so far, but for those whose proposers were down or declined.
 	FailedRounds int
-	// Unexplained is FailedRounds without those of proposers that have been caught lying.
+	// Unexplained is FailedRounds without those of proposers that have been caught lying, or whose clocks are far ahead.
 	Unexplained int
 	// MayBeUnderAttack says that turns have just been wasted, and that liars may be all that is wrong.
 	MayBeUnderAttack bool
@@ -94,6 +94,7 @@ type Service struct {
 	timing  timing
 	restart restart
 	savings chan saving
+	ownCuts ownCuts
 
 	firstHeight atomic.Uint64 // of the head when Serve began
 
@@ -153,6 +154,7 @@ func (s *Service) followHead(ctx context.Context) error {
 		if head.Idle == 0 {
 			s.timing.committed(head.State.Time(), time.Now())
 		}
+		s.ownCuts.review(head.Height, head.State.Time(), time.Now())
 		s.previews.review(head.Height, head.State.Root())
 	}
 }

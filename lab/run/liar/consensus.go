@@ -33,6 +33,8 @@ type consensus struct {
 	backed  map[round][]string // the blocks that it has voted for outside its engine
 	schism  *schism
 	silence step // the last in which it withheld a vote
+	shown   step // see showsUp
+	shownAt time.Time
 }
 
 type round struct {
@@ -118,7 +120,7 @@ func (c *consensus) swallows(e p2p.Envelope) bool {
 // prove nothing but that it voted twice.
 func (c *consensus) swallowsOwn(vote *cmtproto.Vote) bool {
 	at := step{round{vote.Height, vote.Round}, vote.Type}
-	if lie, isWithheld := c.withheldAs(vote.Type); isWithheld {
+	if lie, isWithheld := c.withheldAs(vote.Type); isWithheld && !c.showsUp(at, vote) {
 		if at != c.silence {
 			c.silence = at
 			c.count(lie, 1)
@@ -126,6 +128,16 @@ func (c *consensus) swallowsOwn(vote *cmtproto.Vote) bool {
 		return true
 	}
 	return len(c.backed[at.round]) > 0 || c.does(workload.VoteAll) && len(vote.BlockID.Hash) == 0
+}
+
+// showsUp reports whether a vote is sent after all. A validator that never votes soon gets no turns, so a liar that still
+// needs one votes just often enough to be given it.
+func (c *consensus) showsUp(at step, vote *cmtproto.Vote) bool {
+	const every = 3 * time.Second
+	if len(vote.BlockID.Hash) > 0 && time.Since(c.shownAt) >= every && c.needsATurn() {
+		c.shown, c.shownAt = at, time.Now()
+	}
+	return at == c.shown
 }
 
 // see votes for a proposal at once, unread, if the liar votes for all. A false witness that does so too takes every other height.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -186,5 +188,27 @@ func TestEveryBehaviourIsInAWorkload(t *testing.T) {
 		if !used[b] {
 			t.Errorf("no file in workloads/lies has %s", b)
 		}
+	}
+}
+
+func TestALiarThatNeverVotesShowsUpOnlyForATurnThatItStillNeeds(t *testing.T) {
+	l := new(liar)
+	c := &consensus{liar: l}
+	lieSince := func(ago time.Duration) {
+		lies := []workload.Behaviour{workload.VoteNone, workload.StallBeyond}
+		l.plot.Store(&Plot{Spells: []Spell{{From: time.Now().Add(-ago), Until: time.Now().Add(time.Hour), Liars: []int{0}, Behaviours: lies}}})
+	}
+	showsUp := func(height int64) bool {
+		return c.showsUp(step{round{height, 0}, cmtproto.PrevoteType}, &cmtproto.Vote{BlockID: cmtproto.BlockID{Hash: []byte{1}}})
+	}
+	if lieSince(0); showsUp(1) {
+		t.Error("it votes as its spell begins")
+	}
+	if lieSince(time.Minute); !showsUp(2) || !showsUp(2) || showsUp(3) {
+		t.Error("it does not send every peer just one vote")
+	}
+	c.shownAt = time.Time{}
+	if l.told.Store(workload.StallBeyond, true); showsUp(4) {
+		t.Error("it votes though every lie has been told")
 	}
 }

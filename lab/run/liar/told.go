@@ -5,6 +5,8 @@ package liar
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -41,4 +43,13 @@ func (l *liar) hearBoast(kind mesh.Kind, msg []byte) bool {
 func (l *liar) wasTold(b workload.Behaviour) bool {
 	_, told := l.told.Load(b)
 	return told
+}
+
+// needsATurn reports whether a lie that takes a turn to propose is still untold, well into its spell.
+func (l *liar) needsATurn() bool {
+	const firstTurns = 10 * time.Second
+	return slices.ContainsFunc(l.spells(), func(s Spell) bool {
+		isUntold := func(m move) bool { return slices.Contains(s.Behaviours, m.behaviour) && !l.wasTold(m.behaviour) }
+		return time.Since(s.From) > firstTurns && slices.ContainsFunc(moves, isUntold)
+	})
 }

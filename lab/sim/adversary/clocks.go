@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 )
 
@@ -89,7 +91,12 @@ func (w *world) runDrift() {
 		for _, m := range fast {
 			m.ahead = ahead
 		}
-		time.Sleep(settlesWithin)
+		end := time.Now().Add(settlesWithin)
+		stall := w.longestStall(func() bool { return time.Now().After(end) })
+		if stall > checker.LongestStall {
+			w.fail("trading: no cut committed for %v after half the clocks had drifted ahead", checker.LongestStall)
+		}
+		w.counts[fmt.Sprintf("milliseconds of stall, with half the clocks %v ahead", ahead)] = int(stall.Milliseconds())
 	}
 	if _, fills := w.judge.watch(watchFor); fills == 0 {
 		w.fail("trading: nothing filled for %v after half the clocks had drifted ahead", watchFor)

@@ -30,14 +30,7 @@ func TestLiarsInARowCauseNoHalt(t *testing.T) {
 	run(t, build(t), "-row=28", "-first=23", "-seeds=1", "-no-halts")
 }
 
-// This bug and the next need only four validators.
-func TestClocksThatDriftAheadDoNotStopFills(t *testing.T) {
-	if knownbug.Open(t, 4244, "trading: nothing filled for 15s") {
-		return
-	}
-	run(t, build(t), "-extra=drift", "-validators=4", "-seeds=1")
-}
-
+// This bug needs only four validators.
 func TestAValidatorThatWasAwayAtThePeakSoonHasItsBook(t *testing.T) {
 	if knownbug.Open(t, 3944, "has no current book 16s after a restart") {
 		return

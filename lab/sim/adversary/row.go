@@ -15,7 +15,6 @@ import (
 	"github.com/halyard-exchange/halyard/lab/sim/checker"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -131,7 +130,7 @@ func (w *world) honestTips() (tips []block.Tip) {
 // Liars could not arrange that, since the rounds go by lots, but the promise of trading holds for the worst draw.
 func (w *world) turnsFrom(height int, waste waste) (proposers []int) {
 	r := rota.First(rota.Network{Validators: w.genesis.Validators, Draw: w.genesis.Turns()}, 1)
-	ledger := rota.Ledger{Staggers: w.genesis.Upgrade.Protocol() >= genesis.Protocol5}
+	ledger := rota.Ledger{Protocol: w.genesis.Upgrade.Protocol()}
 	mostLiars := w.genesis.Validators.MostFaulty()
 	for h := 1; len(proposers) < mostLiars; h++ {
 		rounds := 1
