@@ -98,12 +98,14 @@ func (p *progress) clear() {
 // A readMeter counts the bytes of a book as it is read into memory. A starved host may be as slow at that as a link.
 type readMeter struct {
 	progress *progress
+	paces    *paces
 	try      *transfer.Try
 	bytes    time.Duration
 }
 
 func (m *readMeter) Write(p []byte) (int, error) {
 	m.try.Moved()
+	m.paces.forgetBook() // It has yet to begin its replay.
 	m.bytes += time.Duration(len(p))
 	m.progress.reach(reading, m.bytes*(chunkTime/transfer.ChunkBytes)/4)
 	return len(p), nil

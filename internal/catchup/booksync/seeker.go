@@ -26,10 +26,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A book that is leapAfter behind is replaced by a snapshot that is half a period ahead of it, since to replay that much
-// takes longer. Once it has been so far behind for as long again, any snapshot ahead of it will do.
-const leapAfter = 20 * time.Second
-
 type seeker struct {
 	Config
 	fetcher    *transfer.Fetcher
@@ -37,6 +33,7 @@ type seeker struct {
 	signatures *signatures
 	copies     *copySeeker
 	progress   *progress
+	paces      paces
 
 	// Each of these is full while a try has the thing in memory.
 	checkingLedger, makingBook chan struct{}
@@ -68,23 +65,19 @@ func newSeeker(cfg Config, steps *stepSource, signatures *signatures) *seeker {
 
 func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 	defer s.rest()
-	var trailing, seeking time.Time // since when, or zero
+	var seeking time.Time // since when, or zero
 	for watch.Sleep(ctx, peering.AskEvery/2) == nil {
 		at := s.Replica.Position.Load()
-		if !at.HasBook || s.Replica.Backlog() <= leapAfter {
-			trailing = time.Time{}
-		} else if trailing.IsZero() {
-			trailing = time.Now()
-		}
-		if at.Restoring || at.HasBook && trailing.IsZero() {
+		if at.Restoring || at.HasBook && !s.isFarBehind() {
 			if !seeking.IsZero() {
 				s.rest()
 			}
 			seeking = time.Time{}
+			s.paces.forgetBook()
 			continue
 		}
-		least := s.leastOfUse(at, trailing)
-		if syncing() || at.HasBook && least > s.Head.Load().Height {
+		s.watchBook()
+		if syncing() || at.HasBook && s.leastOfUse(0) > s.Head.Load().Height {
 			continue // The ledger goes first, since votes need it.
 		}
 		if seeking.IsZero() {
@@ -95,27 +88,9 @@ func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 			s.ask()
 		}
 		// Until all have had time to answer, the first offers may be of a lone liar, or this node's own old one.
-		s.look(ctx, least, time.Since(seeking) >= peering.AskEvery)
+		s.look(ctx, time.Since(seeking) >= peering.AskEvery)
 	}
 	return ctx.Err()
-}
-
-// leastOfUse is the oldest height of which a snapshot is worth a try. It ends the tries that the book has passed.
-func (s *seeker) leastOfUse(at replica.Position, trailing time.Time) unit.Height {
-	var kept *transfer.Try
-	s.mu.Lock()
-	if m := s.making; m != nil {
-		at, trailing, kept = replica.Position{HasBook: true, Height: m.height}, m.began, m.try
-	}
-	s.mu.Unlock()
-	if !at.HasBook {
-		return 0
-	}
-	s.fetcher.Cancel(func(try *transfer.Try) bool { return try != kept && try.Height <= at.Height })
-	if time.Since(trailing) >= leapAfter {
-		return at.Height + 1
-	}
-	return at.Height + periodOf(at.Book.Orders, s.Genesis.Rules.Pace())/2
 }
 
 // rest ends a search.
@@ -144,17 +119,18 @@ func (s *seeker) ask() {
 }
 
 // look begins the tries that are due.
-func (s *seeker) look(ctx context.Context, least unit.Height, mayRace bool) {
+func (s *seeker) look(ctx context.Context, mayRace bool) {
 	head := s.Head.Load()
 	s.fetcher.OnOffer(s.Self, s.offer())
 	usable := s.fetcher.Survey().Only(func(_ unit.Validator, l transfer.Listing) bool {
 		hasLedger := l.Ledger.Count > 0 && l.Ledger.Count <= statesync.MaxLedgerChunks || s.Replica.LedgerAt(l.Height) != nil
 		isProven := l.Chunks == block.List{} || l.Chunks.Count > 0 && s.needsSigners(l.Height) || head.State.HasSnapshot(l.Height, l.Chunks)
-		return least <= l.Height && l.Height <= head.Height && hasLedger && isProven && !s.isRefuted(l)
+		isOfUse := l.Height >= s.leastOfUse(l.Chunks.Count)
+		return isOfUse && l.Height <= head.Height && hasLedger && isProven && !s.isRefuted(l)
 	})
 	usable = s.signatures.onlySigned(usable)
 	donors := usable.Donors()
-	oldest := s.copies.look(ctx, least, mayRace)
+	oldest := s.copies.look(ctx, s.leastOfUse(0), mayRace)
 	if len(donors) > 0 || oldest != math.MaxUint64 {
 		s.mu.Lock()
 		s.offered = time.Now()
@@ -260,17 +236,22 @@ func (s *seeker) tryWith(ctx context.Context, try *transfer.Try, p proof, fetch 
 			return err
 		}
 		defer book.Close()
+		began := time.Now()
 		came := func(chunks uint32) {
 			s.progress.reach(fetchingBook, chunkTime*time.Duration(min(chunks, p.Chunks.Count)))
 		}
 		if err := fetch(transfer.Part{To: p.Chunks.Count, Came: came}, book); err != nil {
 			return err
 		}
+		s.paces.noteDownload(p.Chunks.Count, time.Since(began))
 		fetched.Book = transfer.ReaderOf(book)
 	} else if !replica.StartsEmpty(state) {
 		return fmt.Errorf("%w: the book was not empty there", errRefuted)
 	}
 	fetched.Keep = func() (string, error) { return s.Snapshots.keepFetched(p.certificate, state, book) }
+	if err := s.awaitUse(ctx, p.Height); err != nil {
+		return err
+	}
 	if fetched.Since, _, err = s.awaitSteps(ctx, try, p.Height); err != nil {
 		return err
 	}
@@ -367,8 +348,9 @@ func (s *seeker) makeBook(ctx context.Context, try *transfer.Try, fetched replic
 	}
 	defer func() { <-s.makingBook }()
 
+	s.paces.forgetBook()
 	if fetched.Book != nil {
-		fetched.Book = io.TeeReader(transfer.UntilDone(ctx, fetched.Book), &readMeter{progress: s.progress, try: try})
+		fetched.Book = io.TeeReader(transfer.UntilDone(ctx, fetched.Book), &readMeter{progress: s.progress, paces: &s.paces, try: try})
 	}
 	var earned time.Duration
 	fetched.Replayed = func(height unit.Height, work unit.Work) {

@@ -13,7 +13,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/catchup/statesync"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
-	"github.com/halyard-exchange/halyard/internal/orders/replica"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
@@ -225,17 +224,6 @@ func TestLiarsCannotHaveTheWholeChainRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, since, lane.MaxReplay)
 	require.LessOrEqual(t, read, lane.MaxReplay+11)
-}
-
-func TestATrailingBookIsReplacedOnlyByASnapshotThatSavesTime(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := newSiege(t, plan{})
-		at, trailing := replica.Position{HasBook: true, Height: 100, Book: block.BookSummary{Orders: 3_000_000}}, time.Now()
-		require.EqualValues(t, 100+512, s.seeker.leastOfUse(at, trailing))
-		time.Sleep(leapAfter)
-		require.EqualValues(t, 101, s.seeker.leastOfUse(at, trailing))
-		require.Zero(t, s.seeker.leastOfUse(replica.Position{Height: 100}, trailing))
-	})
 }
 
 // A plain copy of a running node has read the batches before the last block was made, and the blocks after that.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"time"
 	"weak"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
@@ -19,16 +20,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-// LedgerAt is the ledger after a recent block that the book has not passed, or after the
-// newest whose height is a multiple of LedgerPeriod. It may be nil for any other.
-func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
-	s, _ := r.backlog.get(height)
-	return s.after
-}
-
-// OldestLedger is the height from which LedgerAt has the ledger of each multiple of LedgerPeriod.
-func (r *Replica) OldestLedger() unit.Height { return r.backlog.oldestState() }
 
 // A Snapshot is a whole book, for which the caller of Adopt vouches.
 type Snapshot struct {
@@ -151,7 +142,8 @@ func (r *Replica) rebuild(ctx context.Context, b *rebuilt, s Snapshot) error {
 		}
 		return given[height], true
 	}
-	for b.height < r.backlog.newest.Load() {
+	newest, committed := r.backlog.head()
+	for ; b.height < newest; newest, committed = r.backlog.head() {
 		next, isKept := stepAt(b.height + 1)
 		if !isKept {
 			return errors.New("it trails the ledger too far")
@@ -170,7 +162,7 @@ func (r *Replica) rebuild(ctx context.Context, b *rebuilt, s Snapshot) error {
 		}
 	}
 	// The steps may have come with another node's archive, of which only the newest ledger was checked against a commit.
-	if committed := r.LedgerAt(b.height); committed == nil || committed.Root() != b.state.Root() {
+	if committed.Root() != b.state.Root() {
 		return fmt.Errorf("%w: its blocks do not lead to this chain's ledger", ErrDrift)
 	}
 	return nil
@@ -209,6 +201,7 @@ func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load(
 
 // readBook makes a matcher from a checkpoint, or from nil an empty one. The caller calls adopted, for the sake of admission.
 func (r *Replica) readBook(g *genesis.Genesis, bases []io.Reader, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
+	began := time.Now()
 	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {
 		if checkpoint == nil {
 			matcher = match.New(g)
@@ -216,5 +209,22 @@ func (r *Replica) readBook(g *genesis.Genesis, bases []io.Reader, checkpoint io.
 			matcher, err = match.RestoreListing(g, bases, checkpoint, add)
 		}
 	})
+	if err == nil {
+		r.noteReading(matcher, time.Since(began))
+	}
 	return matcher, adopted, err
+}
+
+// Until a book of timedOrders has been read here, an order is expected to take what it does on a small cloud host.
+const usualOrderTime, timedOrders = 1500 * time.Nanosecond, 100_000
+
+func (r *Replica) noteReading(read *match.Matcher, took time.Duration) {
+	if orders := read.Summary().Orders; orders >= timedOrders {
+		r.orderTakes.Store(int64(took) / int64(orders))
+	}
+}
+
+// ReadingTime is about how long this node would take to read the book of the newest block.
+func (r *Replica) ReadingTime() time.Duration {
+	return cmp.Or(time.Duration(r.orderTakes.Load()), usualOrderTime) * time.Duration(r.backlog.newestOrders())
 }

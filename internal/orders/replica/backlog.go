@@ -14,17 +14,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Bounds on the backlog, in blocks of the usual interval.
-const (
-	// A book that trails by more than maxBacklog blocks is lost. Empty ones do not count,
-	// since they are all that is committed while every book waits.
-	maxBacklog = archive.KeptSteps
-	// keptStates is how far back the ledger of a snapshot need not be fetched. Those of other heights are kept for
-	// recentStates blocks, since each pins all that its block changed: 30 MB or more in a crash of prices.
-	keptStates, recentStates = 64, 8
-	// LedgerPeriod is the distance between the heights whose ledgers are offered to peers.
-	LedgerPeriod = 16
-)
+// A book that trails by more than maxBacklog blocks of the usual interval is lost. Empty ones do not count,
+// since they are all that is committed while every book waits.
+const maxBacklog = archive.KeptSteps
 
 // step is what the book needs of one committed block.
 type step struct {
@@ -32,7 +24,7 @@ type step struct {
 	proposer  unit.Validator
 	header    *block.Header // nil for an empty block
 	cut       block.Cut
-	after     *ledger.State // nil once it is old, or older than the book
+	after     *ledger.State // nil unless it is needed; see ledgers.go
 }
 
 // input is that of a block that is not empty.
@@ -55,9 +47,13 @@ type backlog struct {
 	mu    sync.Mutex
 	steps map[unit.Height]step
 	// Every block above floor is known. One that is not in steps was empty.
-	floor  unit.Height
-	full   []unit.Height // of the steps that are not empty, in order
-	passed unit.Height   // by the book, so that the ledgers before it are not kept
+	floor unit.Height
+	full  []unit.Height // of the steps that are not empty, in order
+
+	// See ledgers.go.
+	withLedger []unit.Height // of the steps that still have theirs
+	passed     unit.Height   // by the book
+	hasBook    bool
 }
 
 // newBacklog begins after the block of that height, of which it knows only the ledger.
@@ -65,6 +61,7 @@ func newBacklog(height unit.Height, after *ledger.State) *backlog {
 	return &backlog{
 		pace:  after.Genesis().Rules.Pace(),
 		first: height, began: time.Now(), newest: watch.New(height), steps: map[unit.Height]step{height: {after: after}}, floor: height,
+		withLedger: []unit.Height{height},
 	}
 }
 
@@ -100,40 +97,9 @@ func (b *backlog) add(height unit.Height, s step) {
 		b.full = b.full[1:]
 		delete(b.steps, b.floor)
 	}
-	b.dropLedger(height - b.keptStates())
-	if old := height - recentStates; old%LedgerPeriod != 0 {
-		b.dropLedger(old)
-	}
+	b.withLedger = append(b.withLedger, height)
+	b.dropLedgers(height)
 	b.newest.Store(height)
-}
-
-// dropLedger needs the lock.
-func (b *backlog) dropLedger(height unit.Height) {
-	if s := b.steps[height]; s.after != nil {
-		s.after = nil
-		b.steps[height] = s
-	}
-}
-
-// pass forgets the ledgers before the book's height, other than the one that peers may be offered.
-// No older book can be adopted while this one lasts.
-func (b *backlog) pass(height unit.Height) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.passed = height
-	offered := height - height%LedgerPeriod
-	for old := height - min(height, b.keptStates()); old < height; old++ {
-		if old != offered {
-			b.dropLedger(old)
-		}
-	}
-}
-
-// oldestState is the first height from which the ledgers of snapshots are still kept.
-func (b *backlog) oldestState() unit.Height {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return max(max(b.newest.Load()+1, b.first+b.keptStates())-b.keptStates(), b.passed)
 }
 
 func (b *backlog) get(height unit.Height) (step, bool) {
@@ -159,5 +125,14 @@ func (b *backlog) lastOldEmpty(height unit.Height) unit.Height {
 	return max(last, height)
 }
 
-func (b *backlog) maxBlocks() unit.Height  { return maxBacklog * unit.Height(b.pace) }
-func (b *backlog) keptStates() unit.Height { return keptStates * unit.Height(b.pace) }
+func (b *backlog) maxBlocks() unit.Height { return maxBacklog * unit.Height(b.pace) }
+
+// newestOrders is how many rest after the newest block that is known.
+func (b *backlog) newestOrders() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.full) == 0 {
+		return 0
+	}
+	return b.steps[b.full[len(b.full)-1]].header.Book.Orders
+}

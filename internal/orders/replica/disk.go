@@ -182,6 +182,7 @@ func (r *Replica) restore(height unit.Height) error {
 	r.saving.replaysTo, r.saving.readAt, r.saving.matched = r.backlog.newest.Load(), time.Now(), 0
 	r.cfg.Logger.Info("read the saved book", "height", height, "orders", matcher.Summary().Orders,
 		"bases", len(label.Bases), "blocks_behind", max(r.saving.replaysTo, height)-height, "took", reading.took)
+	r.noteReading(matcher, reading.took)
 	matcher.PassEmpty(height) // The checkpoint may be of an empty block.
 	r.matcher = matcher
 	r.saving.bases.Store(&basesOf{r.cfg.Disk.Store.FilesOf(label.Bases), weak.Make(matcher)})

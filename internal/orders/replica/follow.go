@@ -63,11 +63,11 @@ func (r *Replica) IsAdvancing() bool {
 // and of the newest. That is the longer after a restart, when the blocks of a minute have been committed here in seconds.
 func (r *Replica) Backlog() time.Duration {
 	next, _ := r.backlog.get(r.Position.Load().Height + 1)
-	newest, _ := r.backlog.get(r.backlog.newest.Load())
-	if next.header == nil || newest.after == nil {
+	if next.header == nil {
 		return r.Lag()
 	}
-	return max(r.Lag(), (newest.after.Time() - next.header.Time).Duration())
+	_, newest := r.backlog.head()
+	return max(r.Lag(), (newest.Time() - next.header.Time).Duration())
 }
 
 // MatchingLag is Lag without a block that the book has matched already. Following that takes no work, but
@@ -116,6 +116,7 @@ func (r *Replica) followBlocks(ctx context.Context) error {
 			}
 			continue
 		}
+		r.spent.review(r.cfg.Logger, at.Height, r.backlog.newest.Load(), farBehind*unit.Height(r.backlog.pace))
 		if _, err := r.backlog.newest.Await(ctx, func(h unit.Height) bool { return h > at.Height }); err != nil {
 			return err
 		}
@@ -147,7 +148,9 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	next, _ := r.backlog.get(height + 1)
+	began := time.Now()
 	span, err := r.ahead.read(attempt, r.cfg.Lanes, from, s, next)
+	count(&r.spent.reading, began)
 	switch {
 	case err == nil:
 		return r.followWith(s, from, s.input(span))
@@ -188,7 +191,9 @@ func (r *Replica) prepare(s step) (from block.Cut, tried, ok bool) {
 func (r *Replica) followWith(s step, from block.Cut, in match.Input) error {
 	awaitSaved := r.saveCut(s, from)
 	driftErr := r.repeatMatch(s, in)
+	began := time.Now()
 	saveErr := awaitSaved()
+	count(&r.spent.saving, began)
 	switch {
 	case driftErr != nil && in.Height <= r.saving.replaysTo:
 		r.distrustSavedBook(driftErr)
@@ -207,6 +212,7 @@ func (r *Replica) followWith(s step, from block.Cut, in match.Input) error {
 
 // repeatMatch leaves the matcher holding the match of s, unless the book has moved or drifted.
 func (r *Replica) repeatMatch(s step, in match.Input) error {
+	defer count(&r.spent.matching, time.Now())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.Position.Load().At(in.Height-1) || r.tried(s) {
@@ -221,6 +227,7 @@ func (r *Replica) repeatMatch(s step, in match.Input) error {
 
 // commitIfTried does nothing if the book has moved, or has tried another block, while the cut was being saved.
 func (r *Replica) commitIfTried(s step) {
+	defer count(&r.spent.publishing, time.Now())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.Position.Load().At(s.header.Height-1) && r.tried(s) {
@@ -272,6 +279,7 @@ func (r *Replica) drop(why string) {
 	r.cfg.Logger.Warn("giving up the book: "+why, "height", height+1)
 	r.Mirrors.Interrupt()
 	r.matcher, r.state, r.trials = nil, nil, nil
+	r.backlog.loseBook()
 	r.endReplay()
 	r.Position.Store(Position{Height: height})
 }

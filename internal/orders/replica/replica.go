@@ -81,13 +81,15 @@ type Replica struct {
 	Position *watch.Value[Position]
 	Mirrors  *mirror.Set
 
-	cfg       Config
-	backlog   *backlog
-	adoptedAt atomic.Uint64             // see AdoptedAt
-	movedAt   atomic.Pointer[time.Time] // when the book last reached a height, or nil
-	saving    saving
-	ahead     readAhead
-	matching  busyGauge
+	cfg        Config
+	backlog    *backlog
+	adoptedAt  atomic.Uint64             // see AdoptedAt
+	movedAt    atomic.Pointer[time.Time] // when the book last reached a height, or nil
+	orderTakes atomic.Int64              // the time.Duration that it took to read each order of the last large book, or 0
+	saving     saving
+	ahead      readAhead
+	spent      timesheet
+	matching   busyGauge
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book

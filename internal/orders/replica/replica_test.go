@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,21 +103,6 @@ func TestABookThatHasMatchedTheCommittedBlockIsNotBehindInMatching(t *testing.T)
 	bubble.Test(t, func(t *testing.T) {
 		if lag := stalled(3).MatchingLag(); lag != 3*time.Second {
 			t.Errorf("a book that has matched nothing for 3 s lags by %v", lag)
-		}
-	})
-}
-
-func TestABookThatTrailsPinsFewLedgers(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		r := stalled(100)
-		var kept []unit.Height
-		for height := range unit.Height(101) {
-			if r.LedgerAt(height) != nil {
-				kept = append(kept, height)
-			}
-		}
-		if want := []unit.Height{48, 64, 80, 93, 94, 95, 96, 97, 98, 99, 100}; !slices.Equal(kept, want) {
-			t.Errorf("it keeps the ledgers of %v", kept)
 		}
 	})
 }
