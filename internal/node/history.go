@@ -29,6 +29,7 @@ func (n *node) openHistory() (err error) {
 	options.AwaitLedger = n.awaitLedger
 	options.IsFetching = func() bool { return n.backfill.Status().IsGaining(0) }
 	options.AreOutcomesGone = func(h unit.Height) bool { return n.backfill.Status().AreOutcomesGone(h) }
+	options.OrdersCanWait = n.ordersCanWait
 	options.AskPeers = n.askValidators
 	if n.observer != nil {
 		options.SaveArchive = n.saver.SaveThrough // It has no engine to replay the rest.
@@ -37,6 +38,18 @@ func (n *node) openHistory() (err error) {
 		n.opened = append(n.opened, n.history.Close)
 	}
 	return err
+}
+
+// ordersCanWait leaves the cores to a book that is far behind. Until that has caught up, a search for an order trails anyway.
+// The index never waits for so long that the block or its outcomes might be pruned.
+func (n *node) ordersCanWait(height unit.Height) bool {
+	const usualBlocks, partOfKept = 1024, 8
+	rules := &n.Genesis.Rules
+	most := min(rules.Blocks(usualBlocks), unit.Height(n.Settings.KeepOutcomes.Duration/rules.BlockInterval.Duration()/partOfKept))
+	if kept := n.Settings.KeepBlocks; kept > 0 {
+		most = min(most, unit.Height(kept/partOfKept))
+	}
+	return n.replica.IsCatchingUp() && height+most > n.archive.Height()
 }
 
 // runHistory lets the book's replay go first, for a while. After a crash the index has up to a minute to read again,

@@ -125,6 +125,7 @@ func (b *backlog) lastOldEmpty(height unit.Height) unit.Height {
 	return max(last, height)
 }
 
+func (b *backlog) farBehind() unit.Height { return farBehind * unit.Height(b.pace) }
 func (b *backlog) maxBlocks() unit.Height { return maxBacklog * unit.Height(b.pace) }
 
 // newestOrders is how many rest after the newest block that is known.

@@ -59,6 +59,11 @@ func (r *Replica) IsAdvancing() bool {
 	return at.Restoring || at.HasBook && movedAt != nil && time.Since(*movedAt) < patience
 }
 
+// IsCatchingUp reports whether the book is far behind, and on its way.
+func (r *Replica) IsCatchingUp() bool {
+	return r.IsAdvancing() && r.Position.Load().Height+r.backlog.farBehind() < r.backlog.newest.Load()
+}
+
 // Backlog is how much trading the book has yet to follow: Lag, or the time between the cuts of the oldest such block
 // and of the newest. That is the longer after a restart, when the blocks of a minute have been committed here in seconds.
 func (r *Replica) Backlog() time.Duration {
@@ -116,7 +121,7 @@ func (r *Replica) followBlocks(ctx context.Context) error {
 			}
 			continue
 		}
-		r.spent.review(r.cfg.Logger, at.Height, r.backlog.newest.Load(), farBehind*unit.Height(r.backlog.pace))
+		r.spent.review(r.cfg.Logger, at.Height, r.backlog.newest.Load(), r.backlog.farBehind())
 		if _, err := r.backlog.newest.Await(ctx, func(h unit.Height) bool { return h > at.Height }); err != nil {
 			return err
 		}

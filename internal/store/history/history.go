@@ -46,6 +46,8 @@ type Options struct {
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
 	// IsFetching reports whether the archive may yet get blocks that it lacks. It may be nil.
 	IsFetching func() bool
+	// OrdersCanWait reports whether the orders of a block are better indexed later, since the book needs the cores. It may be nil.
+	OrdersCanWait func(unit.Height) bool
 	// AreOutcomesGone reports whether no peer has those of a block, if the archive lacks them. It may be nil.
 	AreOutcomesGone func(unit.Height) bool
 	// SaveArchive, if set, returns once the archive has a block on disk. The index then stores nothing of later ones.
@@ -136,7 +138,7 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 	x := &Index{dir: dir, genesis: g, archive: a, openedAt: a.Height(), options: options, damage: watch.New[error](nil), referrals: newReferrals()}
 	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles, borrowedEdges)
 	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
-	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders, filledNames, unfilledNames)
+	x.orders = newStream(x, "orders", x.awaitOrders, x.readOrders, filledOrders, unfilledOrders, twapOrders, filledNames, unfilledNames)
 	x.values = &sampler{index: x, reached: watch.New[unit.Height](0)}
 	return x
 }

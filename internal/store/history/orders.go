@@ -6,7 +6,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/store/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -30,6 +32,16 @@ type Order struct {
 	Cut unit.Lots // of an open order, as in match.OpenOrder
 	// OpenAt is the height of the book in which Order found it, if it is open.
 	OpenAt unit.Height
+}
+
+// awaitOrders returns once the orders of a block are to be indexed.
+func (x *Index) awaitOrders(ctx context.Context, h unit.Height) error {
+	const lookEvery = 250 * time.Millisecond
+	err := x.archive.AwaitBook(ctx, h)
+	for err == nil && x.options.OrdersCanWait != nil && x.options.OrdersCanWait(h) {
+		err = watch.Sleep(ctx, lookEvery)
+	}
+	return err
 }
 
 // Orders lists an account's finished orders, by when they ended.
