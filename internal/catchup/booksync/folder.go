@@ -136,12 +136,17 @@ func (f *Folder) openFile(height unit.Height, suffix string) (*transfer.File, er
 		if hashes, err = transfer.HashChunks(file); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		for _, hash := range hashes {
-			saved = append(saved, hash[:]...)
-		}
-		_ = durable.WriteFile(file.Name()+hashesSuffix, saved, 0o600) // It only saves time.
+		f.saveHashes(height, suffix, hashes)
 	}
 	return transfer.NewFile(height, file, hashes), nil
+}
+
+func (f *Folder) saveHashes(height unit.Height, suffix string, hashes []unit.Hash) {
+	var joined []byte
+	for _, hash := range hashes {
+		joined = append(joined, hash[:]...)
+	}
+	_ = durable.WriteFile(f.path(height, suffix+hashesSuffix), joined, 0o600) // It only saves time.
 }
 
 // draft begins one file of a snapshot whose height is reserved.

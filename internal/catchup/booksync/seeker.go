@@ -248,13 +248,15 @@ func (s *seeker) tryWith(ctx context.Context, try *transfer.Try, p proof, fetch 
 	} else if !replica.StartsEmpty(state) {
 		return fmt.Errorf("%w: the book was not empty there", errRefuted)
 	}
-	fetched.Keep = func() (string, error) { return s.Snapshots.keepFetched(p.certificate, state, book) }
 	if err := s.awaitUse(ctx, p.Height); err != nil {
 		return err
 	}
 	if fetched.Since, _, err = s.awaitSteps(ctx, try, p.Height); err != nil {
 		return err
 	}
+	files := s.Snapshots.prepare(ctx, p.certificate, state, book)
+	defer files.close()
+	fetched.Keep = files.keep
 	return s.makeBook(ctx, try, fetched)
 }
 
@@ -370,26 +372,4 @@ func (s *seeker) makeBook(ctx context.Context, try *transfer.Try, fetched replic
 		return nil
 	}
 	return err
-}
-
-// keepFetched makes a snapshot that has given the book the folder's only one. It returns the path of its book, if it has one.
-func (f *Folder) keepFetched(c certificate, state *ledger.State, book *durable.Draft) (path string, err error) {
-	if book != nil {
-		path, err = f.path(c.Height, bookSuffix), f.commit(book, c.Height, bookSuffix)
-	}
-	if err := errors.Join(err, f.writeLedger(c.Height, state)); err != nil {
-		return "", err
-	}
-	s, err := f.open(c.Height, book != nil)
-	if err != nil {
-		return "", err
-	}
-	s.certificate = c
-	return path, f.keep(func(kept []*snapshot) []*snapshot {
-		if len(kept) > 0 && kept[0].book == nil && kept[0].Height > c.Height { // A reset has come meanwhile.
-			s.close()
-			return kept
-		}
-		return []*snapshot{s} // A later one did not give this book, and may be of blocks that were given up.
-	})
 }

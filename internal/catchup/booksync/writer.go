@@ -129,10 +129,12 @@ func (w *writer) write(ctx context.Context, height unit.Height) (*snapshot, erro
 }
 
 func (f *Folder) writeLedger(height unit.Height, state *ledger.State) error {
-	return f.write(height, ledgerSuffix, func(file io.Writer) error {
-		buffered := bufio.NewWriter(background.FileWriter(file, nil))
-		return errors.Join(statesync.WriteLedger(buffered, state), buffered.Flush())
-	})
+	return f.write(height, ledgerSuffix, func(file io.Writer) error { return encodeLedger(file, state) })
+}
+
+func encodeLedger(file io.Writer, state *ledger.State) error {
+	buffered := bufio.NewWriter(background.FileWriter(file, nil))
+	return errors.Join(statesync.WriteLedger(buffered, state), buffered.Flush())
 }
 
 // prove votes for a snapshot until the ledger records it, and then keeps it.
