@@ -28,12 +28,13 @@ const (
 //
 // The zero Pool is ready for use. A copy serves only to keep the memory.
 type Pool struct {
-	// Warmers is how many goroutines have each new region backed ahead of its use. It is for a Pool that is being filled
-	// at full speed: in a virtual machine, the first touch of a page takes far longer than filling it.
+	// Warmers is how many goroutines have each region backed ahead of its use, if one is too few. It is for a Pool that
+	// is being filled at full speed.
 	Warmers int
 
 	onHeap  int
 	regions []*region
+	next    *region // or nil: see take
 }
 
 type region struct {
@@ -56,35 +57,49 @@ func Make[T any](p *Pool, n int) []T {
 // MakeTable is Make for one large table, which gets a region of its own.
 func MakeTable[T any](p *Pool, n int) []T {
 	if size := n * int(unsafe.Sizeof(*new(T))); size >= heapBytes {
-		if r := p.addRegion(size); r != nil {
-			r.used = size
+		if r := newRegion(size); r != nil {
+			r.used, p.regions = size, append(p.regions, r)
 			return unsafe.Slice((*T)(unsafe.Pointer(&r.memory[0])), n)
 		}
 	}
 	return make([]T, n)
 }
 
-// addRegion returns nil if there is no memory to be mapped.
-func (p *Pool) addRegion(size int) *region {
+// newRegion returns nil if there is no memory to be mapped.
+func newRegion(size int) *region {
 	memory, err := mapMemory(size)
 	if err != nil {
 		return nil
 	}
 	r := &region{memory: memory}
 	runtime.AddCleanup(r, unmapMemory, memory)
-	p.regions = append(p.regions, r)
+	return r
+}
+
+// warmRegion is newRegion for one that so many goroutines begin to have backed.
+func warmRegion(warmers int) *region {
+	r := newRegion(regionBytes)
+	for first := 0; r != nil && first < warmers; first++ {
+		go r.warm(first, warmers)
+	}
 	return r
 }
 
 // take returns mapped memory, or nil if there is none to be had.
+//
+// In a virtual machine the first touch of a page takes far longer than filling it, and a match would wait for that.
+// So a Pool that has outgrown its first region always has its next one backed already.
 func (p *Pool) take(size int) []byte {
 	if n := len(p.regions); n == 0 || p.regions[n-1].used+size > len(p.regions[n-1].memory) {
-		r := p.addRegion(regionBytes)
+		r := p.next
+		if r == nil {
+			r = warmRegion(p.Warmers)
+		}
 		if r == nil {
 			return nil
 		}
-		for first := range p.Warmers {
-			go r.warm(first, p.Warmers)
+		if p.regions = append(p.regions, r); n > 0 {
+			p.next = warmRegion(max(p.Warmers, 1))
 		}
 	}
 	r := p.regions[len(p.regions)-1]
@@ -101,7 +116,7 @@ func (r *region) warm(first, step int) {
 	runtime.KeepAlive(r)
 }
 
-// Mapped is how many bytes the Pool occupies outside the heap.
+// Mapped is how many bytes the Pool has handed out from outside the heap.
 func (p *Pool) Mapped() (bytes int) {
 	for _, r := range p.regions {
 		bytes += roundUp(r.used, hugePageBytes)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestPagesAreZeroAndApartAndOutliveCollections(t *testing.T) {
@@ -67,4 +69,35 @@ func TestADroppedPoolIsUnmapped(t *testing.T) {
 			t.Fatal("the memory is still mapped")
 		}
 	}
+}
+
+func TestOnlyALargePoolHasItsNextRegionBackedAhead(t *testing.T) {
+	p := Pool{onHeap: heapBytes}
+	if Make[byte](&p, regionBytes); p.next != nil {
+		t.Fatal("a pool of one region has a second")
+	}
+	Make[byte](&p, regionBytes)
+	next := p.next
+	if next == nil {
+		t.Fatal("a pool of two regions has no third")
+	}
+	if err := unix.Madvise(next.memory[:1], unix.MADV_POPULATE_WRITE); err != nil {
+		t.Skip("this kernel cannot back pages ahead:", err)
+	}
+	for start := time.Now(); !isBacked(t, next.memory); time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the third region is not backed")
+		}
+	}
+	if third := Make[byte](&p, 1); &third[0] != &next.memory[0] || p.next == next {
+		t.Error("the pool did not go on to the region that was ready, and ready another")
+	}
+}
+
+func isBacked(t *testing.T, memory []byte) bool {
+	pages := make([]byte, len(memory)/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	return !slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 })
 }
