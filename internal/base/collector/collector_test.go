@@ -98,10 +98,10 @@ func TestALiveHeapThatDoublesStaysWithinWarmMemory(t *testing.T) {
 	}
 }
 
-func TestWarmingKeepsToAQuarterOfWhatIsGivenAndHalfOfTheMachine(t *testing.T) {
+func TestWarmingKeepsToAPartOfWhatIsGivenAndHalfOfTheMachine(t *testing.T) {
 	for name, c := range map[string]struct{ given, resident, available, want uint64 }{
-		"a host of its own":      {32000, 3000, 28000, 5000},
-		"it has its quarter":     {32000, 9000, 22000, 0},
+		"a host of its own":      {32000, 3000, 28000, 4040},
+		"it has its part":        {32000, 9000, 22000, 0},
 		"it is given little":     {4096, 2000, 28000, 0},
 		"neighbours take nearly": {32000, 3000, 17000, 1000},
 		"or over half":           {32000, 3000, 9000, 0},

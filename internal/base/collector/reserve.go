@@ -23,8 +23,9 @@ const (
 	mostGarbagePerLive = 4
 	// A live heap under warmFrom grows too little in a crash to hold up a block.
 	warmFrom = 512 << 20
-	// Warming stops once the process holds one part in warmParts of the memory that it is given.
-	warmParts = 4
+	// Warming stops once the process holds warmPercent of the memory that it is given. With what an overload adds
+	// to the book, outside the heap, that comes to about a quarter.
+	warmPercent = 22
 
 	// mostReserved is about the heap that a crash among a million accounts needs.
 	mostReserved = 8 << 30
@@ -94,5 +95,5 @@ func spareMemory(given uint64) uint64 {
 
 // spareOf leaves half of the machine's memory available, since nodes that share a machine are each given all of it by default.
 func spareOf(given, resident, available, machine uint64) uint64 {
-	return min(max(given/warmParts, resident)-resident, max(available, machine/2)-machine/2)
+	return min(max(given/100*warmPercent, resident)-resident, max(available, machine/2)-machine/2)
 }
