@@ -12,7 +12,11 @@ const (
 	// lookahead is how many blocks beyond the book are fetched, and decodedAhead
 	// how many of those are kept decoded, however large they are.
 	lookahead    = 16
-	decodedAhead = 4
+	decodedAhead = 2
+	// maxDecodedAhead bounds all that is kept decoded for a book that trails, which takes about 400 bytes for each unit of work.
+	maxDecodedAhead = HardBlockWork
+	// sparedBlocks is how many of the newest blocks keep their batches, however short memory is.
+	sparedBlocks = 4
 
 	// MaxReplay bounds how many blocks of the usual interval a book may have before it.
 	MaxReplay = 16384
@@ -108,7 +112,7 @@ func (s *Store) settle(e *entry, w *Walk) {
 func (s *Store) isNeededSoon(height unit.Height) bool {
 	var work Work
 	for i, w := range s.ahead() {
-		if work += w.work; i >= decodedAhead && work > MaxDecodedWork {
+		if work += w.work; i >= decodedAhead && work > maxDecodedAhead {
 			break
 		}
 		if w.height == height {
@@ -116,6 +120,14 @@ func (s *Store) isNeededSoon(height unit.Height) bool {
 		}
 	}
 	return false
+}
+
+// IsWorthDecoding reports whether so much work, which the book will need after all committed blocks, is worth keeping decoded until then.
+func (s *Store) IsWorthDecoding(work Work) bool {
+	for _, w := range s.ahead() {
+		work += w.work
+	}
+	return work <= maxDecodedAhead
 }
 
 // above is the index of the first block kept that is higher than height.
@@ -211,7 +223,7 @@ func (s *Store) Prune(keep Retention, quorumPast unit.Height, now unit.Time) {
 // emptyLaterBlocks frees the batches that the book will need last, which are fetched again when it gets there.
 // It spares the newest blocks, for the sake of peers.
 func (s *Store) emptyLaterBlocks(mostBytes int) {
-	for i := len(s.blocks) - 1 - decodedAhead; i >= lookahead && s.bytes > mostBytes; i-- {
+	for i := len(s.blocks) - 1 - sparedBlocks; i >= lookahead && s.bytes > mostBytes; i-- {
 		w := s.blocks[i]
 		if w.bytes == 0 {
 			continue

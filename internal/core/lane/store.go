@@ -18,10 +18,10 @@ const (
 	Saved                // read back from this validator's disk
 )
 
-// MaxDecodedWork is the loose work beyond which batches are held only as they
+// maxDecodedWork is the loose work beyond which batches are held only as they
 // came, which is several times smaller. Merge decodes them again. Each lane has
 // its quota besides, so that liars cannot bring that cost on the others' usual load.
-const MaxDecodedWork = 2 * HardBlockWork
+const maxDecodedWork = 2 * HardBlockWork
 
 // A Store holds the batches of every lane that have been verified, or that a committed block vouches for.
 //
@@ -100,7 +100,7 @@ func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 
 func (s *Store) add(c Checked, route Route, now unit.Time) {
 	l := s.lanes[c.Origin]
-	if l.looseWork > s.limits.quota && s.LooseWork() > MaxDecodedWork {
+	if l.looseWork > s.limits.quota && s.LooseWork() > maxDecodedWork {
 		c.Contents = nil
 	}
 	s.clock = now

@@ -375,6 +375,44 @@ func TestTrailingBookFetchesOldestFirstAndStillReads(t *testing.T) {
 	}
 }
 
+func TestWhatIsKeptDecodedForATrailingBookHasOneBound(t *testing.T) {
+	const blocks, blockWork = 12, lane.HardBlockWork / 5
+	w := newWorld(t, 1)
+	if !w.store.IsWorthDecoding(lane.HardBlockWork) {
+		t.Error("a book that is current is to decode a block's batches twice")
+	}
+	cuts := []block.Cut{w.cut}
+	for range blocks {
+		for _, b := range fullBatches(&w.origins[0], 0, blockWork) {
+			w.store.Add(lane.Checked{Batch: b, Verdict: lane.Sound, Contents: new(lane.Contents)}, lane.Direct, 0)
+		}
+		w.commit(w.tips(), 0)
+		cuts = append(cuts, w.cut)
+	}
+	var decoded lane.Work
+	for height := range blocks {
+		w.cut = cuts[height]
+		batches, err := w.walk(cuts[height+1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range batches {
+			if c.Contents != nil {
+				decoded += c.Work()
+			}
+		}
+	}
+	if decoded < 2*blockWork || decoded > lane.HardBlockWork+blockWork/10 {
+		t.Errorf("%d of work is kept decoded, in blocks of %d", decoded, blockWork)
+	}
+	if w.store.IsWorthDecoding(1) {
+		t.Error("a batch is to be kept decoded behind blocks that are not")
+	}
+	if w.store.Follow(blocks-1, cuts[blocks-1]); !w.store.IsWorthDecoding(blockWork) {
+		t.Error("a book that has nearly caught up is to decode a batch twice")
+	}
+}
+
 func TestRetention(t *testing.T) {
 	w := newWorld(t, 1)
 	for range 40 {

@@ -25,14 +25,14 @@ func (g *intake) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
 // overhear tells admission of a parked batch. Without that, a validator that trails would take no cancel
 // of a new order for urgent, and would carry every copy of an envelope that it was holding for another lane.
 //
-// What it decodes is kept for the book, unless very much is parked.
+// What it decodes is kept for the book, unless that has very much to read first.
 func (g *intake) overhear(d *delivery, b *lane.Batch) {
 	contents := b.Decode()
 	if contents == nil {
 		return
 	}
 	g.mu.Lock()
-	if d.parked && g.inbox.parkedWork() <= lane.MaxDecodedWork {
+	if d.parked && g.store.IsWorthDecoding(g.inbox.parkedWork()) {
 		d.checked.Contents = contents
 	}
 	g.mu.Unlock()
