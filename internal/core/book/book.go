@@ -239,9 +239,9 @@ func (b *Book) Arrive(s *Staged) {
 }
 
 // Unstage removes a staged order that has not arrived. Its ID stays used.
-func (b *Book) Unstage(s *Staged) {
-	rec := b.orders.at(ref(s.Handle))
-	b.discard(b.owner(rec.account), ref(s.Handle), rec)
+func (b *Book) Unstage(h Handle) {
+	rec := b.orders.at(ref(h))
+	b.discard(b.owner(rec.account), ref(h), rec)
 }
 
 // Reduce takes lots that have filled off an order, which keeps its place. Some must be left.

@@ -200,13 +200,6 @@ func (l *list) prefetchRun(i int) {
 
 func (b *Book) prefetchRecord(r ref) { prefetch.Line(b.orders.at(r)) }
 
-// PrefetchCrossing prepares for reading a staged bid or ask, and for calling First on the other side.
-func (b *Book) PrefetchCrossing(s *Staged) {
-	b.prefetchRecord(ref(s.Handle))
-	d := b.findLadder(s.Market, LadderOf(unit.Side(s.Ladder).Opposite()))
-	prefetch.Line(d.levels.first(d.lowest.key()))
-}
-
 // readingAhead yields the entries of a list of orders. It first fetches a few dozen of the orders, and then has more fetched
 // for each of them, so that their cache misses overlap.
 func (s *store) readingAhead(orders *list, fetchMore func(ref)) iter.Seq[entry] {

@@ -74,8 +74,8 @@ func (b *Book) Busiest(place int) int { return b.busiestFirst[place] }
 // had been called in turn.
 //
 // Each call may find the accounts of its shard, read their orders, shrink, mark and remove them, use their
-// IDs, read and set their marks, deadlines and deferred work, and Keep evidence and Stage orders for them. It may
-// also call BestPrice. It may do nothing else: the ladders, which shards have in common, stay as they were
+// IDs, read and set their marks, deadlines and deferred work, and Keep evidence, Stage and Unstage orders for them.
+// It may also call BestPrice. It may do nothing else: the ladders, which shards have in common, stay as they were
 // until ByShard returns.
 func (b *Book) ByShard(work func(shard int)) { b.byShard(b.Crew, work) }
 

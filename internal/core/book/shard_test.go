@@ -68,7 +68,7 @@ func (d *driver) stage(b *Book, others ...*Book) {
 			b.Arrive(&staged[i])
 			d.list = append(d.list, o)
 		} else {
-			b.Unstage(&staged[i])
+			b.Unstage(staged[i].Handle)
 		}
 		for _, other := range others {
 			a := other.Account(o.account)

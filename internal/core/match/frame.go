@@ -30,6 +30,8 @@ type frame struct {
 
 	inheritedDueTimes map[uint64]unit.Time // by arrival, of the triggers that have replaced due ones in this block
 
+	crossings crossings
+
 	crew      shard.Crew
 	crewFor   func(envelopes int) shard.Crew
 	envelopes []*envelope.Envelope // the block's
@@ -86,6 +88,7 @@ type desk struct {
 	clearance              clearance             // the last that isClear has worked out
 	passedOver             marketSets            // where the present pass has left an order of each trader
 	rested                 []restedOrder         // the approved placements that have had their turns, in that order
+	crossed                []book.Handle         // those of them that were dropped, and are still staged
 	demands                []sidedDemand         // of its takers
 	takers                 []*trader             // those with a placement that is likely to trade, by address
 	lateMakers             map[book.Handle]maker // see fetchLateMakers
@@ -179,7 +182,7 @@ func (d *desk) empty() {
 		lastNamed: map[naming]unit.ID{}, closing: map[holding]bool{}, ranOnce: map[signedAction]bool{},
 		bySender: grow.Reuse(d.bySender), cancelHints: grow.Reuse(d.cancelHints), postOnly: grow.Reuse(d.postOnly), queue: grow.Reuse(d.queue), queued: grow.Reuse(d.queued),
 		placements: grow.Reuse(d.placements), turns: grow.Reuse(d.turns),
-		passedOver: d.passedOver, rested: grow.Reuse(d.rested), nonces: grow.Reuse(d.nonces),
+		passedOver: d.passedOver, rested: grow.Reuse(d.rested), crossed: grow.Reuse(d.crossed), nonces: grow.Reuse(d.nonces),
 		reports: grow.Reuse(d.reports), ended: grow.Reuse(d.ended),
 		demands: grow.Reuse(d.demands), lateMakers: d.lateMakers, foreseen: grow.Reuse(d.foreseen), scratch: d.scratch,
 		traderRoom: d.traderRoom, excerptRoom: d.excerptRoom, pathRoom: d.pathRoom,

@@ -51,6 +51,7 @@ func (r *placer) place() {
 	if !r.isProtocol1() {
 		r.placePostOnly()
 		r.placeLimits()
+		r.unstageCrossed()
 		r.book.BeginTakers()
 	}
 	r.forecaster.fetchTakers()

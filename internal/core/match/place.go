@@ -81,24 +81,6 @@ func (p *placement) excerpt() *envelope.Excerpt {
 	return x
 }
 
-// takeMakersTurn is takeTurn before the block's first trade. An approved order would pass its checks again,
-// so a post-only one that meets a live order is dropped without them.
-func (r *placer) takeMakersTurn(t *turn) {
-	wouldCross := t.approved() && t.firstPass == postOnlyPass && r.needsItsPlacement(t)
-	if !wouldCross || r.protector.hasPulled || r.walker.isOver(r.frontFor(&t.staged)) {
-		r.takeTurn(t)
-		return
-	}
-	r.book.Unstage(&t.staged)
-	d := &r.desks[t.desk]
-	d.rested = append(d.rested, restedOrder{t.placement, t.trader, true})
-}
-
-// frontFor is the first order that a staged one crosses.
-func (r *frame) frontFor(o *book.Staged) book.Handle {
-	return r.book.First(o.Market, book.LadderOf(unit.Side(o.Ladder).Opposite()))
-}
-
 // takeTurn lets one placement meet the book.
 func (r *placer) takeTurn(t *turn) {
 	d, staged := &r.desks[t.desk], &t.staged
@@ -110,7 +92,7 @@ func (r *placer) takeTurn(t *turn) {
 		return
 	}
 	if t.approved() { // it was approved only to rest, so it starts again like any other
-		r.book.Unstage(staged)
+		r.book.Unstage(staged.Handle)
 		p.trader.discountOutcome()
 		*staged = book.Staged{}
 	}
@@ -119,6 +101,7 @@ func (r *placer) takeTurn(t *turn) {
 		return
 	}
 	if p.isEdit {
+		r.catchUp()
 		r.placeEdit(p)
 	} else {
 		r.settle(p, r.enter(p))

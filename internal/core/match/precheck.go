@@ -31,6 +31,7 @@ type turn struct {
 	market    unit.Market
 	firstPass pass
 	desk      uint8
+	mayWait   bool // see crossing.go
 }
 
 func (t *turn) approved() bool { return t.staged.Handle != 0 }
@@ -76,12 +77,14 @@ func (r *prechecker) precheckAll(d *desk, its span, areInCache bool) {
 		}
 	}
 	t.roomForAll = r.placesOf(t)+weight <= t.funds.MaxOpenOrders()
+	earlierTurns := len(d.turns)
 	for i := its.first; i < its.end; i++ {
 		if !areInCache {
 			prefetchPlacements(d.placements[i:])
 		}
 		r.precheck(&d.placements[i], uint32(i))
 	}
+	letDropsWait(d.turns[earlierTurns:])
 }
 
 func (r *prechecker) precheck(p *placement, index uint32) {

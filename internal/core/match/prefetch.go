@@ -297,34 +297,26 @@ func prefetchKeys(traders []*trader) {
 
 // prefetchPass looks over some turns that a makers' pass is about to take. Few do more than arrive, but those would take most of the pass.
 func (r *frame) prefetchPass(turns []turn) {
-	unapproved, crossing := make([]*placement, 0, placementsAhead), make([]*book.Staged, 0, placementsAhead)
+	unapproved, crossing := make([]*placement, 0, placementsAhead), make([]book.Handle, 0, placementsAhead)
 	for i := range turns {
 		switch t := &turns[i]; {
 		case !t.approved() && t.firstPass != takersPass:
 			unapproved = append(unapproved, r.placementOf(t))
 			prefetch.Of(r.placementOf(t))
-		case t.firstPass == postOnlyPass && r.needsItsPlacement(t):
-			crossing = append(crossing, &t.staged)
-			r.book.PrefetchCrossing(&t.staged)
+		case t.firstPass == postOnlyPass && !t.mayWait && r.needsItsPlacement(t):
+			crossing = append(crossing, t.staged.Handle)
 		}
 	}
 	r.prefetchCrossing(crossing)
 	r.prefetchUnapproved(unapproved)
 }
 
-// prefetchCrossing looks over post-only orders that are about to be dropped, and those that they cross.
-func (r *frame) prefetchCrossing(crossing []*book.Staged) {
-	orders := make([]book.Handle, 0, 2*placementsAhead)
-	for _, o := range crossing {
-		orders = append(orders, o.Handle, r.frontFor(o))
-	}
+// prefetchCrossing looks over post-only orders that are about to be dropped.
+func (r *frame) prefetchCrossing(orders []book.Handle) {
 	r.book.PrefetchOwners(orders)
-	for i, h := range orders {
-		if o, owner := r.book.Order(h); i%2 == 0 {
-			owner.PrefetchTotal(o.Market)
-		} else {
-			prefetch.Line(r.likelyTrader(owner))
-		}
+	for _, h := range orders {
+		o, owner := r.book.Order(h)
+		owner.PrefetchTotal(o.Market)
 	}
 }
 

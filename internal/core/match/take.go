@@ -334,6 +334,7 @@ func (r *walker) clearDeadInFront(o *envelope.Order) {
 	if !r.crosses(o.Market, o.Side, o.Price) || !r.isOver(r.book.First(o.Market, book.LadderOf(o.Side.Opposite()))) {
 		return
 	}
+	r.catchUp()
 	r.steps = r.steps[:0]
 	for h := range r.book.Orders(o.Market, book.LadderOf(o.Side.Opposite())) {
 		resting, owner := r.book.Order(h)
