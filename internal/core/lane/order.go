@@ -158,10 +158,10 @@ func (d draw) fillSlot(span *Span, batches []Checked) {
 
 // entrants returns the entrant of each envelope of one slot's batches, and a list of them all.
 func (d draw) entrants(batches []Checked) (entrantOf, all []*entrant) {
-	senders := sendersOf(batches)
+	senders, shards := sendersOf(batches)
 	entrantOf = make([]*entrant, len(senders))
 	var accounts [shard.Count][]*entrant
-	crewFor(len(senders)).Each(shard.Count, func(i int) { accounts[i] = d.enterAccounts(senders, i, entrantOf) })
+	crewFor(len(senders)).Each(shard.Count, func(i int) { accounts[i] = d.enterAccounts(senders, placesOf(shards, byte(i)), entrantOf) })
 	all = slices.Concat(accounts[:]...)
 
 	lanes, rest := map[unit.Validator]*entrant{}, entrantOf
@@ -187,51 +187,61 @@ type sender struct {
 	origin  unit.Validator
 }
 
-// sendersOf lists those of some batches. A match waits for this, and the envelopes have left the cache since they came.
-func sendersOf(batches []Checked) []sender {
+// sendersOf lists those of some batches, and the shard of each. A match waits for this, and the envelopes have left the cache since they came.
+func sendersOf(batches []Checked) (senders []sender, shards []byte) {
 	firsts := make([]int, len(batches)+1)
 	for i := range batches {
 		firsts[i+1] = firsts[i] + len(batches[i].Contents.Envelopes)
 	}
-	senders := make([]sender, firsts[len(batches)])
+	senders, shards = make([]sender, firsts[len(batches)]), make([]byte, firsts[len(batches)])
 	crewFor(len(senders)).Each(len(batches), func(i int) {
 		for _, e := range batches[i].Contents.Envelopes {
 			prefetch.Line(&e.Account)
 			prefetch.Line(&e.Nonce)
 		}
 		for j, e := range batches[i].Contents.Envelopes {
-			senders[firsts[i]+j] = sender{e.Account, batches[i].Origin}
+			senders[firsts[i]+j], shards[firsts[i]+j] = sender{e.Account, batches[i].Origin}, byte(shard.Of(e.Account))
 		}
 	})
-	return senders
+	return senders, shards
 }
 
-// enterAccounts draws the lots of one shard's accounts that are in several lanes, and sets the entrants of their envelopes.
-func (d draw) enterAccounts(senders []sender, ofShard int, entrantOf []*entrant) (entered []*entrant) {
-	expected := len(senders) / shard.Count / 3 // Busy accounts send most of them.
-	firstLane, inSeveral := make(map[unit.Address]unit.Validator, expected), map[unit.Address]*entrant{}
-	own := make([]int32, 0, 4*expected)
-	for i := range senders {
-		if shard.Of(senders[i].account) == ofShard {
-			own = append(own, int32(i))
-		}
+// placesOf lists where some bytes have one value.
+func placesOf(all []byte, value byte) []int32 {
+	places := make([]int32, bytes.Count(all, []byte{value}))
+	at := 0
+	for i := range places {
+		at += bytes.IndexByte(all[at:], value)
+		places[i], at = int32(at), at+1
 	}
-	for _, i := range own {
+	return places
+}
+
+// enterAccounts takes the places of one shard's senders. It draws the lots of the accounts that are in several lanes, and sets the entrants of their envelopes.
+func (d draw) enterAccounts(senders []sender, own []int32, entrantOf []*entrant) (entered []*entrant) {
+	firstOf := make(map[unit.Address]int32, len(own)/3) // Busy accounts send most of them.
+	firsts := make([]int32, len(own))                   // the place of the first envelope of each one's account
+	for n, i := range own {
+		prefetch.Line(&senders[own[min(n+sendersAhead, len(own)-1)]])
 		s := &senders[i]
-		if origin, isSeen := firstLane[s.account]; !isSeen {
-			firstLane[s.account] = s.origin
-		} else if origin != s.origin && inSeveral[s.account] == nil {
-			entered = append(entered, d.enter(s.account[:]))
-			inSeveral[s.account] = entered[len(entered)-1]
+		first, isSeen := firstOf[s.account]
+		if !isSeen {
+			first, firstOf[s.account] = i, i
+		}
+		if firsts[n] = first; senders[first].origin != s.origin && entrantOf[first] == nil {
+			entrantOf[first] = d.enter(s.account[:])
+			entered = append(entered, entrantOf[first])
 		}
 	}
-	for _, i := range own {
-		if e := inSeveral[senders[i].account]; e != nil {
+	for n, i := range own {
+		if e := entrantOf[firsts[n]]; e != nil {
 			entrantOf[i] = e
 		}
 	}
 	return entered
 }
+
+const sendersAhead = 8
 
 // crewFor is the crew that orders so many envelopes.
 func crewFor(envelopes int) shard.Crew {
