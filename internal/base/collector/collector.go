@@ -25,6 +25,9 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/base/cores"
+	"github.com/halyard-exchange/halyard/internal/base/cputime"
 )
 
 const (
@@ -80,6 +83,7 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 	defer review.Stop()
 	var m meter
 	var room reserve
+	var load loadMeter
 	goHuge := sync.OnceFunc(func() {
 		room = newReserve(given)
 		m.skip() // what that allocated is no sign of load
@@ -116,7 +120,7 @@ func Pace(ctx context.Context, given uint64, logger *slog.Logger) {
 			})
 		}
 		if setsPercent {
-			room.approach(u.wantedHeap(), func() uint64 { return spareMemory(given) }, reviewInterval/2)
+			room.approach(u.wantedHeap(), func() uint64 { return spareMemory(given) }, load.timeToWarm(time.Now(), cputime.Used(), cores.Count()))
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package collector
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 const mib = 1 << 20
 
@@ -108,6 +111,21 @@ func TestWarmingKeepsToAPartOfWhatIsGivenAndHalfOfTheMachine(t *testing.T) {
 	} {
 		if got := spareOf(c.given, c.resident, c.available, 32000); got != c.want {
 			t.Errorf("%s: %d are spare, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestNothingIsWarmedWhileTheCoresAreBusy(t *testing.T) {
+	var m loadMeter
+	now, used := time.Unix(1, 0), time.Duration(0)
+	m.timeToWarm(now, used, 4)
+	for _, c := range []struct {
+		cores float64
+		warms bool
+	}{{2, true}, {3.5, false}, {4, false}, {0.5, true}} {
+		now, used = now.Add(time.Second), used+time.Duration(c.cores*float64(time.Second))
+		if allowed := m.timeToWarm(now, used, 4); allowed > 0 != c.warms {
+			t.Errorf("with %v of 4 cores in use, it warms for %v", c.cores, allowed)
 		}
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// Warming stops once the process holds warmPercent of the memory that it is given. With what an overload adds
 	// to the book, outside the heap, that comes to about a quarter.
 	warmPercent = 22
+	// It also stops while the process uses over busyPercent of its cores.
+	busyPercent = 70
 
 	// mostReserved is about the heap that a crash among a million accounts needs.
 	mostReserved = 8 << 30
@@ -78,6 +80,22 @@ func (r *reserve) approach(wantedHeap uint64, spare func() uint64, allowed time.
 		r.warm += warmingStep
 		r.warmest = max(r.warmest, r.warm)
 	}
+}
+
+// A loadMeter follows the process's use of the cores from one review to the next.
+type loadMeter struct {
+	at   time.Time
+	used time.Duration
+}
+
+// timeToWarm is how long a review may spend on that. It is nothing while the cores are busy, as in a replay, which needs them more.
+func (m *loadMeter) timeToWarm(now time.Time, used time.Duration, cores int) time.Duration {
+	last := *m
+	*m = loadMeter{now, used}
+	if last.at.IsZero() || used-last.used > now.Sub(last.at)*time.Duration(cores)*busyPercent/100 {
+		return 0
+	}
+	return reviewInterval / 2
 }
 
 // spareMemory is how much more a node may warm now.
