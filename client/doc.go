@@ -65,6 +65,9 @@
 // asks another for its height only when a block arrives over 2 s old, and otherwise about once a minute. If validators have a
 // block and one after another fails to bring it in time, as on a slow link, each next one gets longer for it, up to 10 minutes.
 //
+// Once trouble has passed it goes back to a validator that is listed earlier, by the rule of package homing. Its new session
+// begins with copies of all that has had no outcome, so nothing is overtaken. Streams with connections of their own stay put.
+//
 // Calls that you give up count together: once they have waited 2 s in all for a validator, with no answer between, later calls
 // go to the next. In Go, a connection that had been silent for a second when a call on it was given up is not used again.
 //

@@ -5,7 +5,7 @@ For [bug 3024](../bugs/fixed/clients/bug-3024-cancels-lost-in-two-halts.md), the
 | | Before | Now, as in the SDKs |
 |---|---|---|
 | A cancel is in doubt | After `unknown_outcome`, or a move with no answer | From its sending, until it has an outcome |
-| A received cancel with no outcome | Was sent again only if its validator was a liar, which a client cannot know | Goes to another validator after each `failover_ms` |
+| A received cancel with no outcome | Was sent again only if its validator was a liar, which a client cannot know | Goes to another validator `failover_ms` after each answer. At first that ran from the send: [bug 4332](../bugs/fixed/testing/bug-4332-the-lab-kept-an-overload-going.md) |
 | A cancel that is refused as `overloaded`, `rate_limited` or `catching_up` | Was given up | Is sent again |
 | After 15 s | Was given up | Is signed again |
 | Its envelope's orders | Were sent again with it for 15 s | Are left out after 5 s |

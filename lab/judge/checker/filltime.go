@@ -72,7 +72,8 @@ func (f *fillTimes) typicalIn(p period) (unit.Time, bool) {
 }
 
 // checkFillTimeAfterFaults goes by the best period, since it looks for a loss that lasts. Restless clients go where they like.
-func (c *checker) checkFillTimeAfterFaults() {
+// A period with slow blocks is left to the checks of the pace, which allow for a disk or a network that others are using.
+func (c *checker) checkFillTimeAfterFaults(cuts []sighting) {
 	before, calm := c.beforeFaults(), c.afterFaults()
 	usual, isKnown := c.trades.times.typicalIn(before)
 	if !isKnown || calm == 0 || c.Workload.Clients.Restless || c.liarCount() > (c.validators()-1)/3 {
@@ -82,7 +83,8 @@ func (c *checker) checkFillTimeAfterFaults() {
 	for from := calm + fillSettlingTime; from+paceWindow <= c.loadEnd(); from += paceWindow {
 		after := period{from, from + paceWindow}
 		took, isKnown := c.trades.times.typicalIn(after)
-		if !c.excused(PaceNotJudged, !isKnown || c.isBusier(after, before) || c.hostsAreFull(after)) {
+		blocksAreSlow := after.pace(cuts) < lastingTolerance*before.pace(cuts)
+		if !c.excused(PaceNotJudged, !isKnown || blocksAreSlow || c.isBusier(after, before) || c.hostsAreFull(after)) {
 			typical = append(typical, took)
 		}
 	}

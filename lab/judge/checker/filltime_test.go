@@ -13,6 +13,7 @@ import (
 // An aftermath is what follows a crash from 10 to 20 s, in a run of 80 s whose fills take 500 ms before it.
 type aftermath struct {
 	fillMS, lateMS, idle, stolen int64
+	hasSlowBlocks                bool
 	until                        unit.Time // in seconds of the run, when fills take 500 ms again
 }
 
@@ -33,6 +34,10 @@ func (a aftermath) judge() *Verdict {
 		c.trades.noteSent(&record.Sent{At: at, Scheduled: at - unit.Time(now.lateMS)*unit.Millisecond, Nonce: order, Crossing: []byte{0}})
 		fill := record.HeldFill{Fill: block.Fill{Kind: block.Trade, Taker: block.Party{Order: order}}, ByTaker: true}
 		c.trades.noteDelivery(&record.Delivery{At: at + unit.Time(now.fillMS)*unit.Millisecond, Fills: []record.HeldFill{fill}})
+		if !now.hasSlowBlocks || t%(unit.Second/5) == 0 {
+			c.chain.height++
+			c.chain.blocks[c.chain.height] = []*committed{{height: c.chain.height, header: new(block.Header), seen: at}}
+		}
 		host.Idle, host.Stolen, host.User = host.Idle+now.idle, host.Stolen+now.stolen, host.User+100-now.idle-now.stolen
 		c.samples = append(c.samples, record.Sample{At: at, Host: host})
 	}
@@ -49,6 +54,7 @@ func TestALastingSlowdownOfFillsIsCaught(t *testing.T) {
 		"a fifth slower for good":        {aftermath{fillMS: 600, idle: 50, until: 80}, true},
 		"slow, but for the last 10 s":    {aftermath{fillMS: 2000, idle: 50, until: 70}, true},
 		"slow on a full machine":         {aftermath{fillMS: 2000, idle: 10, until: 80}, true},
+		"slow, as blocks are":            {aftermath{fillMS: 2000, idle: 50, hasSlowBlocks: true, until: 80}, true},
 		"slow on robbed hosts":           {aftermath{fillMS: 2000, idle: 50, stolen: 20, until: 80}, true},
 		"slow while the lab is late too": {aftermath{fillMS: 2000, idle: 50, lateMS: 100, until: 80}, true},
 	} {

@@ -42,7 +42,7 @@ func (c *checker) checkProgress() {
 	c.checkFills(canCommit)
 	c.checkPaceAfterLies(cuts, trading)
 	c.checkPaceAfterFaults(cuts, trading)
-	c.checkFillTimeAfterFaults()
+	c.checkFillTimeAfterFaults(cuts)
 	c.checkRestarts()
 }
 

@@ -500,7 +500,7 @@ func TestALatePlayerSendsNoCopies(t *testing.T) {
 	r.must(r.Preload(r.Context()))
 	r.locked(func() {
 		r.progress.Running = true
-		waiting := r.doubt(r.accounts[0], 10, time.Now())
+		waiting := r.doubt(r.accounts[0], 10, time.Now().Add(time.Hour)) // so that it is not stale by then
 		r.lateness.Store(int64(2 * maxLateness))
 		if r.tend(r.accounts[0], time.Now().Add(time.Hour)); len(waiting.queuedOn) > 0 {
 			t.Error("it sent a cancel again whose outcome it may only have yet to read")
