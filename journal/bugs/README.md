@@ -326,6 +326,7 @@
 - [Bug 4265: three silent endpoints failed a new client's first order](fixed/clients/bug-4265-silent-endpoints-fail-a-first-order.md)
 - [Bug 4286: the command transferred to the token's contract, and to a subaccount of the bridge's](fixed/clients/bug-4286-a-transfer-to-the-tokens-contract.md)
 - [Bug 4287: in a halt, a shrink that named the wrong market took effect](fixed/clients/bug-4287-a-shrink-in-a-halt-names-the-wrong-market.md)
+- [Bug 4330: after any stall, clients stayed at far validators](fixed/clients/bug-4330-clients-never-went-back.md)
 
 ## fixed/consensus
 
@@ -907,3 +908,6 @@
 - [Bug 1410: the storm never ran its rule that healthy nodes call cancels received](fixed/testing/bug-1410-a-rule-that-never-ran.md)
 - [Bug 2140: The lab's preload waited for requests that a failed connection had lost](fixed/testing/bug-2140-the-preload-waits-for-lost-requests.md)
 - [Bug 4181: the screen's test of forgeries could fail on a busy machine](fixed/testing/bug-4181-forged-was-shown-for-a-second.md)
+- [Bug 4331: the lab could not finish `power-loss.toml`](fixed/testing/bug-4331-the-lab-could-not-resume-after-a-power-cut.md)
+- [Bug 4332: the lab's clients sent cancels again sooner than the SDKs do](fixed/testing/bug-4332-the-lab-kept-an-overload-going.md)
+- [Bug 4333: the lab could not collect a block of over 65,536 fills](fixed/testing/bug-4333-the-lab-could-not-collect-a-large-block.md)

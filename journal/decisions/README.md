@@ -31,6 +31,7 @@
 ## clients
 
 - [A client that trusts no validator](clients/client-trust.md)
+- [Clients go back to their nearest validator](clients/coming-home.md)
 - [Resending cancels, and backing off from orders](clients/resending.md)
 - [Telling a slow network from a bad validator](clients/slow-network-or-bad-validator.md)
 - [Checking commits in a browser](clients/typescript-client.md)
