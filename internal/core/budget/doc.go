@@ -40,9 +40,11 @@
 //
 // When:
 //
-//   - Usually. The speed is: The budget, as far as that would keep the book matching for at most 70% of its time. While the
-//     book matches for under 25%, it is the budget less what its fills will cost, where a fill counts as 20 units. But it is
-//     never less than 95% of what blocks have really carried. The window on 4 cores: 870,000 at the peak, which lasts 5 s.
+//   - Usually. The speed is: The budget, as far as that would keep the book matching for at most 70% of its time. A book with
+//     speed to spare gets more, up to 4 s of what blocks carry. Its speed is the work of its last matches over their time.
+//     While the book matches for under 25%, it is the budget less what its fills will cost, where a fill counts as 20 units.
+//     But it is never less than 95% of what blocks have really carried. The window on 4 cores: 870,000 at the peak, which lasts
+//     5 s.
 //   - This validator's cores have been 95% full for a second, or the last two cuts were over halt_gap_us apart. The speed is:
 //     95% of what blocks have really carried. The window on 4 cores: 320,000 at the peak.
 //
@@ -50,8 +52,9 @@
 // compactions do not count towards full cores.
 //
 // A hiccup is a gap between cuts of 1 to 5 s that is over twice the recent ones. The window learns nothing from it, and does
-// not count what comes meanwhile, up to 1.5 times the earlier flow, if it had room before. The next cuts are larger by a third
-// of that. So a pause of 4 s sheds nothing, and blocks that slow down under their load still close the window.
+// not count what comes meanwhile, up to 1.5 times the earlier flow, if it had room before and the book could match all that
+// waits in 3 s. The next cuts are larger by a third of that. So a pause of 4 s sheds nothing, and blocks that slow down under
+// their load still close the window.
 //
 // While blocks are cancel-only, a cut may hold 1.25 s of the whole budget, since cancels make no fills. With full cores it may
 // hold 2 s of what blocks have lately carried, so it grows with each block that is prompt.

@@ -13,6 +13,8 @@ const (
 
 	// What comes in a hiccup is excused up to excusedPercent of what blocks carried before, since traders send some again.
 	excusedPercent = 150
+	// But the book must be able to match all that waits within longestBacklog, or one slow block would breed a slower.
+	longestBacklog = 3 * unit.Second
 	// Afterwards the excuse runs out at drainPercent of what blocks carry.
 	drainPercent = 50
 	// The window has room if a block leaves at most one part in roomyParts of it in use.
@@ -48,6 +50,9 @@ func (w *Window) Counted(backlog, size unit.Work, waited unit.Time) unit.Work {
 	}
 	if w.hadRoom && w.isHiccup(waited) {
 		w.excused = max(w.excused, w.work.During(waited)*excusedPercent/100)
+	}
+	if w.speedTells() {
+		w.excused = min(w.excused, max(w.matchSpeed.During(longestBacklog)-size, 0))
 	}
 	w.excused = min(w.excused, backlog)
 	return backlog - w.excused

@@ -1,9 +1,15 @@
 package budget
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // A stated capacity is a guess, and a match can be the limit while cores are idle: it has serial parts, and a shared
-// host gives less than it shows. So the Window also goes by how much of its time this validator's book spends matching.
+// host gives less than it shows. So the Window also goes by how fast this validator's book has lately matched.
+// That is the work of its matches over their time, so lost rounds and matches that are thrown away do not lower it.
 
 const (
 	// Blocks are expected to carry what would keep the book busy for busiestPercent of the time.
@@ -12,15 +18,45 @@ const (
 	longestMatch = 700 * unit.Millisecond
 	// Below tellingPercent much of the time is the fixed cost of a block, and says little of what larger ones would take.
 	tellingPercent = 25
+
+	// What the book could match beyond its present load counts spareTimes more, until the window lasts longestWindow.
+	spareTimes    = 6
+	longestWindow = 4 * unit.Second
+
+	// The speed is that of the last recentMatches, but for the slowest. A collection or a wave of liquidations makes
+	// one match slow, and says nothing of the next.
+	recentMatches = 4
 )
 
-// NoteMatching follows each cut, with the percentage of recent time that the book has spent matching.
-func (w *Window) NoteMatching(percent int) {
-	w.matchingPercent = (w.matchingPercent + unit.Work(percent) + 1) / 2
+type timedMatch struct {
+	work unit.Work
+	took unit.Time
 }
 
-// matchSpeed is the work that the book matches in a second of doing so, and whether it is busy enough to tell.
-// Otherwise it is too low, if anything.
-func (w *Window) matchSpeed() (_ unit.Work, isTelling bool) {
-	return max(w.work*100/max(w.matchingPercent, 1), minShared), w.matchingPercent >= tellingPercent
+func (m timedMatch) speed() unit.Work { return m.work.PerSecond(max(m.took, 1)) }
+
+// NoteMatch follows the matching of so much work in blocks that may trade, whether or not they commit.
+func (w *Window) NoteMatch(work unit.Work, took unit.Time) {
+	copy(w.matches[1:], w.matches[:])
+	w.matches[0] = timedMatch{work, took}
+
+	slowest := slices.MinFunc(w.matches[:], func(a, b timedMatch) int { return cmp.Compare(a.speed(), b.speed()) })
+	rest := timedMatch{-slowest.work, -slowest.took}
+	for _, m := range w.matches {
+		rest.work, rest.took = rest.work+m.work, rest.took+m.took
+	}
+	w.matchSpeed = max(rest.speed(), minShared)
+}
+
+// speedTells reports whether the book is busy enough to show what it can do. Otherwise its speed is too low, if anything.
+func (w *Window) speedTells() bool {
+	return w.matchSpeed > 0 && 100*w.work >= tellingPercent*w.matchSpeed
+}
+
+// expectedOfBook is more than the book should carry for long, if it has speed to spare. It then drains a backlog by itself
+// within a few blocks. To refuse orders would make those no sooner, and their senders would only try other validators.
+func (w *Window) expectedOfBook() unit.Work {
+	busiest := w.matchSpeed * busiestPercent / 100
+	spare := max(busiest-w.work, 0)
+	return max(busiest, min(busiest+spareTimes*spare, w.work.During(longestWindow).PerSecond(windowTime)))
 }

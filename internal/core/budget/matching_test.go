@@ -24,7 +24,7 @@ func (f *flow) overload(matchSpeed unit.Work, each func(backlog unit.Work)) (lon
 		backlog -= read
 		f.now += gap
 		f.Committed(f.now, read, 0, false)
-		f.NoteMatching(int(100 * match / gap))
+		f.NoteMatch(read, match)
 	}
 	return longestMatch, longestWait
 }
@@ -41,14 +41,14 @@ func TestOnlyAFastMatchIsGivenMoreThanHalfABlock(t *testing.T) {
 	f.budget.Total = bounded(2_400_000, validators)
 	for range 20 {
 		f.commit(promptly, 1_400_000, 65_000)
-		f.NoteMatching(60)
+		f.NoteMatch(unit.Work(1_400_000).During(promptly), promptly*60/100)
 	}
 	if got := f.CutWork(f.budget, false); got <= lane.MaxBlockWork || got > lane.HardBlockWork {
 		t.Errorf("at a million messages a second, a cut may read %d", got)
 	}
 	for range 20 {
 		f.commit(promptly, 1_000, 0)
-		f.NoteMatching(1)
+		f.NoteMatch(unit.Work(1_000).During(promptly), promptly/100)
 	}
 	if got := f.CutWork(f.budget, false); got > lane.MaxBlockWork {
 		t.Errorf("after a lull, a cut may read %d", got)
@@ -72,7 +72,7 @@ func TestManyFillsThatTheBookMatchesEasilyLeaveRoomForASlowBlock(t *testing.T) {
 	f.budget.Total = bounded(Capacity(0, 4, promptly), validators)
 	for range 20 {
 		f.commit(interval, work, fills)
-		f.NoteMatching(45)
+		f.NoteMatch(unit.Work(work).During(interval), interval*45/100)
 	}
 	if waiting := unit.Work(work).During(cutToCommit + 1500*unit.Millisecond); 8*waiting > 7*f.size() {
 		t.Errorf("the window is %d, and %d waits at the end of a block of 1.5 s", f.size(), waiting)
@@ -82,7 +82,7 @@ func TestManyFillsThatTheBookMatchesEasilyLeaveRoomForASlowBlock(t *testing.T) {
 func TestDearWorkIsHeldToShortBlocksByTheTimeOfItsMatches(t *testing.T) {
 	f := newFlow()
 	f.crash(func(block int, took unit.Time, rate unit.Work) {
-		f.NoteMatching(int(100 * (took - fixedTime) / took))
+		f.NoteMatch(dearSpeed.During(took-fixedTime), took-fixedTime)
 		if took > 1200*unit.Millisecond || block >= 10 && took > unit.Second || rate < dearSpeed*2/3 {
 			t.Errorf("block %d took %v, and held %d a second", block, took.Duration(), rate)
 		}

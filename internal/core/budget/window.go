@@ -44,7 +44,9 @@ type Window struct {
 	isFresh  bool // a cut has committed since the last call of Counted
 	hadRoom  bool // then
 
-	matchingPercent unit.Work // see matching.go
+	// See matching.go.
+	matches    [recentMatches]timedMatch // newest first
+	matchSpeed unit.Work                 // a second of matching, or 0 before the first
 }
 
 // Committed notes a block with a cut of that time.
@@ -91,9 +93,8 @@ func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
 		return min(speed(b, max(w.work, w.drained), b.Total, coresAreFull).During(windowTime), b.BlockWork(), lane.MaxBlockWork)
 	}
 	work := min(speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)+w.excused/backlogParts, b.BlockWork())
-	matchSpeed, isTelling := w.matchSpeed()
-	most := matchSpeed.During(longestMatch)
-	if !isTelling {
+	most := w.matchSpeed.During(longestMatch)
+	if !w.speedTells() {
 		most = max(most, lane.MaxBlockWork)
 	}
 	return min(work, most, lane.HardBlockWork)
@@ -115,8 +116,8 @@ func LeastCutWork(b Budget, backlog unit.Work) unit.Work {
 // expected is the work a second that the budget promises, as far as the book keeps up. While the book is too idle
 // to show what it can do, that is guessed from the fills.
 func (w *Window) expected(b Budget) unit.Work {
-	if matchSpeed, isTelling := w.matchSpeed(); isTelling {
-		return min(b.Total, matchSpeed*busiestPercent/100)
+	if w.speedTells() {
+		return min(b.Total, w.expectedOfBook())
 	}
 	if w.fills > 0 {
 		return max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)

@@ -202,7 +202,7 @@ func (p *peak) commit(b *peakBlock) {
 	p.sealed = p.sealed[b.ticks:]
 	p.budget = p.budget.Next(slices.Repeat(genesis.Validators{{Power: 1}}, peakLanes), loads, usage, b.cutTime-p.cutTime)
 	p.window.Committed(b.cutTime, all, int(all/70), false)
-	p.window.NoteMatching(int(100 * b.match / max(p.now-p.cameAt, 1)))
+	p.window.NoteMatch(all, b.match)
 	p.cutTime, p.cameAt = b.cutTime, p.now
 	p.Reached(b.cutTime)
 }

@@ -86,8 +86,8 @@ type Config struct {
 	Silent func() []unit.Validator
 	// Strain, if set, is what its reports say of the time that its book spends matching; see block.Load.Strain.
 	Strain func() int
-	// Matching, if set, is that time as a percentage. It must not wait for a match.
-	Matching func() int
+	// Matched, if set, is the work that its book has matched since the last call, and how long that took. It must not wait for a match.
+	Matched func() (unit.Work, time.Duration)
 	// Proposers, if set, lists the validators that are about to propose; see adverts.go.
 	Proposers func() []unit.Validator
 	// Capacity is the work a second that the operator says this validator can do. With 0 it goes by the number of cores.

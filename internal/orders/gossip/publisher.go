@@ -205,9 +205,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		p.terms.Rate, p.terms.Total = share.Rate, state.Budget().Total
 		if state.Time() != p.terms.CutTime {
 			p.cutCame = time.Now()
-			if p.cfg.Matching != nil {
-				p.window.NoteMatching(p.cfg.Matching())
-			}
+			p.noteMatches()
 		}
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.reviewAwaited()

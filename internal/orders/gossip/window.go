@@ -37,3 +37,13 @@ func (g *Gossip) tickQueue() {
 	g.mu.Unlock()
 	g.tick(backlog, heard)
 }
+
+// noteMatches follows each cut. It needs the lock.
+func (p *Publisher) noteMatches() {
+	if p.cfg.Matched == nil {
+		return
+	}
+	if work, took := p.cfg.Matched(); took > 0 {
+		p.window.NoteMatch(work, span(took))
+	}
+}

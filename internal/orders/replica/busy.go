@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // busyMemory is the time over which a busyGauge averages. A shared host's slow spells last for a few seconds.
@@ -44,8 +45,31 @@ func (g *busyGauge) shareAt(now time.Time) float64 {
 // Every book matches the same blocks, so this compares the validators' hosts. It waits for no match.
 func (r *Replica) Strain() int { return strainOf(r.matching.read(time.Now())) }
 
-// MatchingPercent is the same share as a percentage.
-func (r *Replica) MatchingPercent() int { return int(100 * r.matching.read(time.Now())) }
+// A tally adds up the matches of blocks that may trade. It is safe for concurrent use.
+type tally struct {
+	mu   sync.Mutex
+	work unit.Work
+	took time.Duration
+}
+
+func (all *tally) add(t trial) {
+	if t.State.CancelOnly() {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.work, all.took = all.work+t.work(), all.took+t.took
+}
+
+// TakeMatched is the work and the time of those since it was last called. It waits for no match.
+func (r *Replica) TakeMatched() (work unit.Work, took time.Duration) {
+	all := &r.matched
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	work, took = all.work, all.took
+	all.work, all.took = 0, 0
+	return work, took
+}
 
 func strainOf(share float64) int {
 	const stepsPerDoubling = 4

@@ -90,6 +90,7 @@ type Replica struct {
 	ahead      readAhead
 	spent      timesheet
 	matching   busyGauge
+	matched    tally
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book

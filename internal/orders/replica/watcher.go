@@ -65,7 +65,9 @@ func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent
 	r.matching.set(true, began)
 	result := run(parent, in)
 	r.matching.set(false, time.Now())
-	return trial{result, in.Envelopes, time.Since(began), in.Committed != nil}
+	t := trial{result, in.Envelopes, time.Since(began), in.Committed != nil}
+	r.matched.add(t)
+	return t
 }
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.
