@@ -194,6 +194,24 @@ func TestEverythingSurvivesARestart(t *testing.T) {
 	checkAll()
 }
 
+func TestABookThatIsReadOnceDoesNotStayDecoded(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	c := newChain(t, options)
+	c.trade(3, true)
+	c.reopen(options)
+	record, err := c.Block(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	book, err := c.BookOnce(record)
+	if err != nil || !slices.Equal(book.Terms, c.results[2].Terms) || len(book.Terms) == 0 {
+		t.Fatalf("it reads %+v, %v", book, err)
+	}
+	if kept := c.books.older.Len(); kept != 0 {
+		t.Errorf("%d books are kept", kept)
+	}
+}
+
 func TestPowerLossKeepsExactlyWhatWasSaved(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	c := newChain(t, Options{FS: disk})

@@ -104,6 +104,18 @@ func (a *Archive) Book(r *Record) (*Book, error) {
 	return a.books.get(r.Height)
 }
 
+// BookOnce is Book for a reader that goes through them all. What it reads from the disk is not kept decoded for others:
+// the history trails in an overload, when that would be hundreds of megabytes.
+func (a *Archive) BookOnce(r *Record) (*Book, error) {
+	if r.NeedsNoBook() {
+		return a.Book(r)
+	}
+	if book, isHere, err := a.books.atHand(r.Height); isHere || err != nil {
+		return book, err
+	}
+	return a.readBook(r.Height)
+}
+
 // Lapses returns the changes of depth in an empty block, which Book leaves out. They are those of orders that have
 // reached their expiry, and only a book that has followed the block knows them. It reports false if this one has not.
 func (a *Archive) Lapses(h unit.Height) (depth []block.Level, known bool, err error) {

@@ -101,19 +101,24 @@ func (s *shelf[R]) top() (unit.Height, <-chan struct{}) {
 	return s.head, s.raised
 }
 
-func (s *shelf[R]) get(h unit.Height) (R, error) {
+// atHand returns a record if it is in memory, or ErrNotYet.
+func (s *shelf[R]) atHand(h unit.Height) (record R, isHere bool, err error) {
 	s.mu.RLock()
-	record, ok := s.recent[h]
+	record, isHere = s.recent[h]
 	head := s.head
 	s.mu.RUnlock()
 	if h > head {
-		return record, ErrNotYet
+		return record, false, ErrNotYet
 	}
-	if !ok {
-		record, ok = s.older.Get(h)
+	if !isHere {
+		record, isHere = s.older.Get(h)
 	}
-	if ok {
-		return record, nil
+	return record, isHere, nil
+}
+
+func (s *shelf[R]) get(h unit.Height) (R, error) {
+	if record, isHere, err := s.atHand(h); isHere || err != nil {
+		return record, err
 	}
 	shared, err, _ := s.reads.Do(strconv.FormatUint(uint64(h), 10), func() (any, error) {
 		record, err := s.read(h)

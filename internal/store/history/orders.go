@@ -244,7 +244,7 @@ func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {
 		endings, err := x.archive.Endings(r)
 		return func(g *segment) { g.addEndings(r, endings) }, err
 	}
-	book, err := x.archive.Book(r)
+	book, err := x.archive.BookOnce(r)
 	// The endings are all that is needed of a block with no outcomes, or one whose unfilled orders have been pruned.
 	if notKept(err) && (r.Header.Statements.Count == 0 || r.Time < x.floors.Load().fleeting) {
 		if endings, endingsErr := x.archive.Endings(r); !notKept(endingsErr) {
