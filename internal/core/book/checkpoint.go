@@ -21,7 +21,7 @@ import (
 // only on the committed changes that led there, not on undos or restores.
 //
 // Taking one copies no order. It shares the book's storage, and until it is
-// released the book reuses no record, copies an account's IDs before changing
+// released the book reuses no record of its orders, copies an account's IDs before changing
 // them, and tells it the old size of any order that it reduces.
 type Checkpoint struct {
 	head     head
@@ -29,6 +29,8 @@ type Checkpoint struct {
 	orders   store
 	evidence arena
 	released atomic.Bool
+
+	heldBefore [shard.Count]int // the end of each section's holdQueue when it was taken
 
 	mu      sync.Mutex   // guards these two, and Size, Left and Visibility in every record
 	isSaved []uint64     // a bit for each order that has been reduced or marked since
@@ -57,7 +59,7 @@ func (b *Book) Checkpoint() *Checkpoint {
 	c := b.view()
 	const accountsPerHelper = 256 // of one section
 	b.crewOf(b.sections[0].slots/accountsPerHelper).Each(shard.Count, func(i int) {
-		c.accounts[i] = b.sections[i].capture(true)
+		c.accounts[i], c.heldBefore[i] = b.sections[i].capture(true), b.sections[i].end()
 	})
 	b.captures = append(b.captures, c)
 	return c

@@ -18,8 +18,6 @@ type journal struct {
 	ended       []garbage // the orders that the changes have removed
 	formerMarks []formerMark
 	inBrackets  []ref // the changes' orders that are in brackets
-
-	held []garbage // of committed changes, and yet to be freed
 }
 
 // A change is what an account has to undo.
@@ -142,7 +140,7 @@ func (b *Book) Commit() {
 	const cheaper = 4 // than making the changes
 	b.crewFor(b.outstanding()/cheaper).Each(shard.Count+rackCount, func(i int) {
 		if i < shard.Count {
-			b.commitSection(&b.sections[i], end.sections[i])
+			b.commitSection(i, end.sections[i])
 			return
 		}
 		for _, d := range b.racks[i-shard.Count].ladders {
@@ -151,19 +149,11 @@ func (b *Book) Commit() {
 	})
 }
 
-// maxFreedAtOnce is how many orders a commit frees in a section beyond those that it has removed itself.
-// So no one block pays for all that were held while a checkpoint was written.
-const maxFreedAtOnce = 1 << 13
-
-// commitSection frees what committed changes have removed, unless a checkpoint may be reading it.
-func (b *Book) commitSection(s *section, end sectionLengths) {
+// commitSection drops a section's journal up to a boundary, and frees what those changes have removed.
+func (b *Book) commitSection(i int, end sectionLengths) {
+	s := &b.sections[i]
 	b.closeEntries(s)
-	if ended := s.ended[:end.ended]; len(b.captures) > 0 {
-		s.held = append(s.held, ended...)
-	} else {
-		b.free(s, ended)
-		b.freeSomeHeld(s)
-	}
+	b.freeEnded(i, s.ended[:end.ended])
 	b.giveBack(s)
 	s.changes = dropFront(s.changes, end.changes)
 	s.uses = dropFront(s.uses, end.uses)
@@ -174,29 +164,12 @@ func (b *Book) commitSection(s *section, end sectionLengths) {
 	b.tidy(s)
 }
 
-func (b *Book) freeSomeHeld(s *section) {
-	kept := max(len(s.held)-maxFreedAtOnce, 0)
-	b.free(s, s.held[kept:])
-	if s.held = s.held[:kept]; kept == 0 {
-		s.held = nil
-	}
-}
-
 // dropFront keeps the slice's memory for reuse, unless it is long and now empty.
 func dropFront[T any](s []T, n int) []T {
 	if n == len(s) {
 		return grow.Reuse(s)
 	}
 	return s[:copy(s, s[n:])]
-}
-
-// free puts some of a section's garbage back in its stocks.
-func (b *Book) free(s *section, freed []garbage) {
-	for i := range freed {
-		s.prefetchUsers(freed[min(i+editsAhead, len(freed)-1)].Evidence)
-		s.spareOrders.refs = append(s.spareOrders.refs, freed[i].order)
-		s.release(freed[i].Evidence)
-	}
 }
 
 // giveBack returns to the storage that all sections share what one does not need in stock.

@@ -17,6 +17,7 @@ type section struct {
 	accounts
 	locker
 	journal
+	holdQueue
 	spareOrders stock
 	unlisted    []ref // see unlist
 
