@@ -49,17 +49,17 @@ type program struct {
 	byHand     timeline.List // the restarts whose displaced withdrawals the custodians pay themselves
 	deposits   deposits
 	receipts   receipts
-	startedAt  time.Time                       // by the EVM chain's clock
-	chain      atomic.Pointer[chainState]      // nil until the contract has been read
-	final      atomic.Pointer[finalState]      // nil until it has been read at a finalized block
-	inForce    atomic.Pointer[genesis.Genesis] // the ledger's custodians and rules, as last read
-	place      atomic.Pointer[timeline.Place]  // the first that was proved of the newest timeline
-	reckoning  atomic.Pointer[Reckoning]       // nil until the two chains have been compared
-	denial     atomic.Pointer[denial]          // nil unless the validators have just denied a queued withdrawal
-	backing    atomic.Pointer[shortage]        // a copy of shortage, for the guard
-	isBlind    atomic.Bool                     // the last reading of the backing ended in errBlind. No batch is signed then.
-	lacksProof atomic.Bool                     // something in a batch has gone unproved for a turn
-	quickest   atomic.Int64                    // the place among validators of the last to prove a payment first
+	startedAt  time.Time                      // by the EVM chain's clock
+	chain      atomic.Pointer[chainState]     // nil until the contract has been read
+	final      atomic.Pointer[finalState]     // nil until it has been read at a finalized block
+	inForce    atomic.Pointer[regime]         // as last read
+	place      atomic.Pointer[timeline.Place] // the first that was proved of the newest timeline
+	reckoning  atomic.Pointer[Reckoning]      // nil until the two chains have been compared
+	denial     atomic.Pointer[denial]         // nil unless the validators have just denied a queued withdrawal
+	backing    atomic.Pointer[shortage]       // a copy of shortage, for the guard
+	isBlind    atomic.Bool                    // the last reading of the backing ended in errBlind. No batch is signed then.
+	lacksProof atomic.Bool                    // something in a batch has gone unproved for a turn
+	quickest   atomic.Int64                   // the place among validators of the last to prove a payment first
 	// alarmed is set while the contract holds what the ledger does not bear out. Only a lock is sent then.
 	alarmed atomic.Bool
 	// guarding is the pulse of the guard, and guardPatience the longest that one of its steps can rightly take.
@@ -100,7 +100,7 @@ func runUntilRollback(ctx context.Context, c Custodian) error {
 		p.sender.Memo = filepath.Join(c.Folder, "last-sent.json")
 	}
 	p.loadTimelines()
-	p.inForce.Store(c.Genesis)
+	p.inForce.Store(&regime{terms: c.Genesis})
 	p.backing.Store(new(shortage))
 	verifier, err := trust.Resume(c.Genesis, c.Folder, func(err error) { c.Log.Warn(err.Error()) })
 	if err != nil {

@@ -39,21 +39,21 @@ func (p *program) creditDeposits(ctx context.Context) error {
 		return nil
 	}
 	failure := errors.Join(p.findCredits(ctx), p.findLateCredits(ctx)) // one validator's bad history must stop nothing else
-	inForce, protocol, err := p.ledger.charterInForce(ctx)
+	present, err := p.ledger.presentRegime(ctx)
 	if err != nil {
 		return err
 	}
-	p.inForce.Store(inForce)
-	custodians := inForce.Custodians
-	failure = errors.Join(failure, p.vet(ctx, protocol))
-	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool { return d.clearance != cleared && !d.refused })
+	p.inForce.Store(&present)
+	custodians := present.terms.Custodians
+	failure = errors.Join(failure, p.vet(ctx, present))
+	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool { return d.clearance != cleared && !d.refused || d.epoch != present.epoch })
 	if p.hasTurn(slices.Index(custodians.Keys, keyfile.KeyOf(p.Key)), len(custodians.Keys)) {
 		due = slices.DeleteFunc(due, func(d deposit) bool { return time.Since(d.tried) < p.Turn.Duration })
 	} else {
 		// A custodian attests a refund only once it has met the refusal itself, so each must try.
 		due = slices.DeleteFunc(due[:min(len(due), lateDeposits)], func(d deposit) bool { return !p.isLate(d.seen) || !p.isLate(d.tried) })
 	}
-	most := min(depositsPerRound, attestationsPerRound/max(1, custodians.Threshold))
+	most := min(depositsPerRound, attestationsPerRound/(custodians.Threshold+1))
 	if len(due) == 0 {
 		return failure
 	}
@@ -166,7 +166,7 @@ func (p *program) send(ctx context.Context, custodians genesis.Custodians, list 
 	var tooSmall bool
 	for _, d := range list {
 		numbers = append(numbers, d.Number)
-		tooSmall = tooSmall || d.refused && d.Amount < p.inForce.Load().Rules.MinDeposit
+		tooSmall = tooSmall || d.refused && d.Amount < p.inForce.Load().terms.Rules.MinDeposit
 		p.deposits.edit(d.Number, func(d *deposit) { d.tried = time.Now() })
 	}
 	if tooSmall {
@@ -190,8 +190,9 @@ func (p *program) send(ctx context.Context, custodians genesis.Custodians, list 
 // opening is a deposit that only opens the refund account, which can then take amounts below the ledger's
 // minimum. It has the one number that the contract leaves out. No tokens back it, and nobody can spend it.
 func (p *program) opening() (d deposit) {
-	d.Number, d.Account, d.Amount = p.terms.DepositBase, RefundAccount, p.inForce.Load().Rules.MinDeposit
-	d.clearance = cleared
+	present := p.inForce.Load()
+	d.Number, d.Account, d.Amount = p.terms.DepositBase, RefundAccount, present.terms.Rules.MinDeposit
+	d.clearance, d.epoch = cleared, present.epoch
 	return d
 }
 
@@ -289,11 +290,14 @@ func (p *program) gatherAttestations(ctx context.Context, custodians genesis.Cus
 		for _, custodian := range slices.Sorted(maps.Keys(set)) {
 			attestations = append(attestations, envelope.Attestation{Custodian: uint8(custodian), Signature: set[custodian]})
 		}
+		if d.epoch != 0 {
+			attestations = append(attestations, envelope.EpochMark(d.epoch))
+		}
 		actions = append(actions, client.Deposit(d.Number, to, d.Amount, attestations...))
 	}
 	return actions
 }
 
 func (p *program) depositMessage(d *deposit, to unit.Address) []byte {
-	return envelope.DepositMessage(p.inForce.Load().AttestedChain(), d.Number, to, d.Amount)
+	return envelope.DepositMessageIn(d.epoch, p.inForce.Load().terms.AttestedChain(), d.Number, to, d.Amount)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // maxDeposits bounds the deposits in memory. The rest wait in the contract.
@@ -22,7 +23,8 @@ type deposit struct {
 	credit     *Credit // nil until it is proved
 	refused    bool    // the ledger would not credit its account, or it has been turned back, so this custodian attests its refund
 	clearance  clearance
-	alerted    bool // it is miscredited, and the contract has been locked since
+	epoch      unit.Time // the ledger's when the clearance was given. It is attested for that alone.
+	alerted    bool      // it is miscredited, and the contract has been locked since
 	seen       time.Time
 	vettedAt   time.Time
 	heldUntil  time.Time // by the EVM chain's clock, or zero if it has never been held

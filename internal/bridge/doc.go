@@ -41,7 +41,8 @@
 //
 // The ledger can go back and the contract cannot, so the program asks the contract before it attests. A deposit that has a refund
 // goes only to the refund account. For each restart that a header lists, it compares the payments that were queued until an hour
-// after it with the ledger's receipts: see Reckoning.
+// after it with the ledger's receipts: see Reckoning. From protocol 5 it attests for one epoch of the ledger, so nothing that it
+// signed before a rollback is credited after it.
 //
 //   - A given-up withdrawal that is still queued has no proof, so the guard locks. It does not wait for the restart, if most
 //     validators answer and none has that block.

@@ -19,7 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// RefundAccount takes the number of a deposit that its own account cannot. Attestations never expire, so
+// RefundAccount takes the number of a deposit that its own account cannot. An attestation may outlast a refusal, so
 // only this makes sure that a refunded deposit is never credited too. It is a hash, so no key can spend from it.
 var RefundAccount = func() unit.Address {
 	hash := signature.Keccak([]byte("halyard/bridge/refunds"))
@@ -47,13 +47,24 @@ func NewLedger(config client.Config) (*Ledger, error) {
 	return &Ledger{c, config}, err
 }
 
-// charterInForce has the proved custodians and rules. Unlike Terms it asks nothing about margins, so its markets may have old ones.
-func (l *Ledger) charterInForce(ctx context.Context) (*genesis.Genesis, genesis.Protocol, error) {
-	charters, asOf, err := l.Charters(ctx)
+// A regime is what the ledger's next block will ask of a deposit.
+type regime struct {
+	terms    *genesis.Genesis // Nothing is asked about margins, so its markets may have old ones.
+	protocol genesis.Protocol
+	epoch    unit.Time // 0 if deposits cannot name one
+}
+
+// presentRegime is proved.
+func (l *Ledger) presentRegime(ctx context.Context) (regime, error) {
+	charters, epoch, asOf, err := l.ChartersAndEpoch(ctx)
 	if err != nil {
-		return nil, 0, err
+		return regime{}, err
 	}
-	return charters.TermsAt(asOf.Height + 1), charters.ProtocolAt(asOf.Height + 1), nil
+	terms := charters.TermsAt(asOf.Height + 1)
+	if terms.Custodians.Threshold == envelope.MaxAttestations { // That leaves no room for the epoch's mark.
+		epoch = 0
+	}
+	return regime{terms, charters.ProtocolAt(asOf.Height + 1), epoch}, nil
 }
 
 // through is a Ledger that asks another validator first, for when one may be hiding something.

@@ -33,7 +33,7 @@ func TestASlowKeySignsEachAttestationOnceAndEveryAnswerIsInTime(t *testing.T) {
 		key := &token{Signer: testkit.CustodianKey(0)}
 		p := &program{Custodian: Custodian{Key: key}, notary: newNotary(key)}
 		p.chain.Store(new(chainState))
-		p.inForce.Store(testkit.Genesis(1, 1))
+		p.inForce.Store(&regime{terms: testkit.Genesis(1, 1)})
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go p.notary.work(ctx, func(err error) { t.Error(err) })

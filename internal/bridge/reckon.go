@@ -39,14 +39,15 @@ type Reckoning struct {
 	strays      []stray
 	// displaced are the strays that are closed, and whose successors have yet to be given back to their accounts.
 	displaced []stray
+	giveBacks map[uint64]bool // their numbers as deposits
 	// orphans are the returns of given-up withdrawals, by their numbers as deposits. Each of those withdrawals is back in its
 	// account already, so its return goes to the refund account, and nobody is owed it.
 	orphans map[uint64]bool
 }
 
-// isDue reports whether a deposit that is a return is known to be owed to its account. r may be nil.
+// isDue reports whether a deposit that is a return or a give-back is known to be owed to its account. r may be nil.
 func (r *Reckoning) isDue(number uint64) bool {
-	return r != nil && number <= r.lastDeposit && !r.orphans[number]
+	return r != nil && (r.giveBacks[number] || number <= r.lastDeposit && !r.orphans[number])
 }
 
 // giveBackBase is above the numbers of any contract that halyard bridge deploy makes.
@@ -102,7 +103,7 @@ type reckoner struct {
 
 // reckon takes the latest view, and one that no reorganisation can undo.
 func (r *reckoner) reckon(ctx context.Context, ledger *Ledger, present timeline.Place, v, final *contract.View) (_ *Reckoning, err error) {
-	result := &Reckoning{timeline: present.Timelines.Newest(), lastDeposit: v.LastDeposit, orphans: map[uint64]bool{}}
+	result := &Reckoning{timeline: present.Timelines.Newest(), lastDeposit: v.LastDeposit, giveBacks: map[uint64]bool{}, orphans: map[uint64]bool{}}
 	if present.Timelines.Count == 0 {
 		return result, nil
 	}
@@ -143,11 +144,14 @@ func (r *reckoner) findDisplaced(ctx context.Context, ledger *Ledger, result *Re
 	isCredited, err := ledger.hasCreditedEach(ctx, numbers)
 	maps.Copy(r.isGivenBack, isCredited)
 	result.displaced = slices.DeleteFunc(waiting, func(s stray) bool { return isCredited[giveBackOf(s.successor).Number] })
+	for _, s := range result.displaced {
+		result.giveBacks[giveBackOf(s.successor).Number] = true
+	}
 	return err
 }
 
-// findCreditedRefunds finds the deposits that were credited after their refunds. Honest programs attest no such credit, but one
-// that they attested before the restart stays good, and anyone may bring it.
+// findCreditedRefunds finds the deposits that were credited after their refunds. Honest programs attest no such credit. But an
+// attestation from before the restart stays good if it names no epoch, and anyone may bring it.
 func (r *reckoner) findCreditedRefunds(ctx context.Context, ledger *Ledger, present timeline.Place, v *contract.View, result *Reckoning) error {
 	numbers, err := r.refundsInDoubt(ctx, ledger, present, v)
 	if err != nil {

@@ -18,7 +18,7 @@ func (p *program) refuses(err error, amount unit.Micros) bool {
 	if refused, ok := errors.AsType[*client.RefusedDeposit](err); ok {
 		return refused.Reason == refusal.KeyNotAllowed || refused.Reason == refusal.BadAmount
 	}
-	return lastRefusal(err) == refusal.BadAmount && amount < p.inForce.Load().Rules.MinDeposit
+	return lastRefusal(err) == refusal.BadAmount && amount < p.inForce.Load().terms.Rules.MinDeposit
 }
 
 func lastRefusal(err error) refusal.Code {

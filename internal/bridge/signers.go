@@ -16,10 +16,11 @@ func (p *program) watchSigners(ctx context.Context) error {
 	if s == nil {
 		return nil
 	}
-	terms, _, err := p.ledger.charterInForce(ctx)
+	charters, asOf, err := p.ledger.Charters(ctx)
 	if err != nil {
 		return err
 	}
+	terms := charters.TermsAt(asOf.Height + 1)
 	p.metrics.withdrawalFee.WithLabelValues().Set(dollars(terms.WithdrawalFee))
 	custodians := terms.Custodians.Keys
 	onLedger, inContract := slices.Index(custodians, keyfile.KeyOf(p.Key)), s.committee.Seat(contract.Signer.HotKey, p.HotKey.Address())

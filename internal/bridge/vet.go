@@ -41,13 +41,17 @@ const (
 )
 
 // vet gives a clearance to new deposits, and to those that linger. Custodians that have looked at different times so come to agree.
-func (p *program) vet(ctx context.Context, protocol genesis.Protocol) error {
+// In a new epoch all are new, since a rollback may lie between. So the regime must have been read first.
+func (p *program) vet(ctx context.Context, present regime) error {
 	s := p.chain.Load()
 	if s == nil {
 		return nil
 	}
 	var lingering int
 	due := slices.DeleteFunc(p.deposits.uncredited(), func(d deposit) bool {
+		if d.epoch != present.epoch {
+			return false
+		}
 		if d.clearance == cleared {
 			lingering++
 		}
@@ -74,10 +78,13 @@ func (p *program) vet(ctx context.Context, protocol genesis.Protocol) error {
 		asking.Go(func() (err error) {
 			c, isDecided := clearanceByContract(d.Deposit, refunds[i], reckoning)
 			if !isDecided {
-				c, err = p.ledger.clearanceOf(ctx, &d, protocol)
+				c, err = p.ledger.clearanceOf(ctx, &d, present.protocol)
 			}
 			if err == nil && c != unvetted {
-				p.deposits.edit(d.Number, func(d *deposit) { d.takeClearance(c, s.latest.Time(), d.Number < lastRefund) })
+				p.deposits.edit(d.Number, func(d *deposit) {
+					d.epoch = present.epoch
+					d.takeClearance(c, s.latest.Time(), d.Number < lastRefund)
+				})
 			}
 			return err
 		})
@@ -92,7 +99,7 @@ func clearanceByContract(d contract.Deposit, refund contract.Payment, r *Reckoni
 		return turnedBack, true
 	case !d.IsReturn():
 		return unvetted, false
-	case isGiveBack(d.Number), r.isDue(d.Number):
+	case r.isDue(d.Number):
 		return cleared, true
 	case r != nil && r.orphans[d.Number]:
 		return turnedBack, true

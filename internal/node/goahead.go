@@ -15,7 +15,9 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/consensus/signrecord"
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/restart"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -41,6 +43,7 @@ func (n *node) answerOperator(request restart.Request) (any, error) {
 }
 
 func (n *node) takeGoAhead(given restart.GoAhead) error {
+	time.Sleep(untilEpochEnds(n.voter.Head.Load().State, time.Now()))
 	if head := n.voter.Head.Load(); given.Height != head.Height || given.Root != head.State.Root().String() {
 		return fmt.Errorf("this validator's newest block is %d, with the root %s", head.Height, head.State.Root())
 	}
@@ -52,6 +55,15 @@ func (n *node) takeGoAhead(given restart.GoAhead) error {
 	}
 	n.Logger.Warn("the operator has given a go-ahead", "height", given.Height, "root", given.Root, "given_up_to", given.GivenUpTo, "gives_up_store", given.GivesUpStore)
 	return nil
+}
+
+// untilEpochEnds is how long a restart must still wait, if its first block is to begin a new epoch. Only a drill is so quick.
+func untilEpochEnds(state *ledger.State, now time.Time) time.Duration {
+	if state.Protocol() < genesis.Protocol5 {
+		return 0
+	}
+	wait := (genesis.EpochGap + unit.Second).Duration() // A cut may be dated a little before it is made.
+	return min(state.Time().Clock().Add(wait).Sub(now), wait)
 }
 
 // wouldHeed reports whether this is a validator that would heed a commit.

@@ -78,10 +78,18 @@ func SignFor(key ed25519.PrivateKey, account unit.Address, nonce unit.ID, action
 
 // Deposit is the action that credits a deposit, vouched for by custodians 0 and 1.
 func Deposit(number uint64, to unit.Address, amount unit.Micros) envelope.Action {
+	return DepositIn(0, number, to, amount)
+}
+
+// DepositIn is a Deposit that names an epoch, unless that is 0.
+func DepositIn(epoch unit.Time, number uint64, to unit.Address, amount unit.Micros) envelope.Action {
 	a := &envelope.AccountAction{Number: number, Address: to, Amount: amount}
 	for i := range 2 {
-		signed := signature.Sign(CustodianKey(i), envelope.DepositMessage(ChainID, number, to, amount))
+		signed := signature.Sign(CustodianKey(i), envelope.DepositMessageIn(epoch, ChainID, number, to, amount))
 		a.Attestations = append(a.Attestations, envelope.Attestation{Custodian: uint8(i), Signature: signed})
+	}
+	if epoch != 0 {
+		a.Attestations = append(a.Attestations, envelope.EpochMark(epoch))
 	}
 	return envelope.Action{Kind: envelope.Deposit, Account: a}
 }

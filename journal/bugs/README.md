@@ -40,7 +40,6 @@
 - [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
-- [Bug 4282: a give-back can be credited after its withdrawal is undone](open/bug-4282-a-give-back-outlives-its-withdrawal.md)
 
 ## fixed/api
 
@@ -237,9 +236,11 @@
 - [Bug 4160: a deposit that was credited already got `unknown_outcome`](fixed/bridge/bug-4160-a-credited-deposit-was-not-called-replayed.md)
 - [Bug 4161: a deposit to a wallet of the payer's own subaccount was held for a day](fixed/bridge/bug-4161-a-subaccounts-wallet-is-held.md)
 - [Bug 4281: after a rollback, `bridge owed` left out the deposits that were given up](fixed/bridge/bug-4281-owed-leaves-out-given-up-deposits.md)
+- [Bug 4282: a give-back could be credited after its withdrawal was undone](fixed/bridge/bug-4282-a-give-back-outlives-its-withdrawal.md)
 - [Bug 4283: a withdrawal of everything, made again after a rollback, was neither paid nor returned](fixed/bridge/bug-4283-a-repeated-withdrawal-of-everything.md)
 - [Bug 4284: programs that were upgraded after a rollback gave no displaced withdrawal back](fixed/bridge/bug-4284-upgraded-programs-never-give-back.md)
 - [Bug 4285: `bridge follow` spoke of the give-back in the wrong message](fixed/bridge/bug-4285-follow-hides-the-give-back.md)
+- [Bug 4370: after a rollback, an old attestation could credit a refunded deposit](fixed/bridge/bug-4370-an-old-word-credits-a-refunded-deposit.md)
 
 ## fixed/clients
 

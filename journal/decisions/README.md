@@ -26,6 +26,7 @@
 
 - [After a rollback, compare the two chains](bridge/after-a-rollback.md)
 - [A bridge to an EVM chain](bridge/bridge.md)
+- [An attestation is good for one epoch](bridge/epochs.md)
 - [The guard fails closed](bridge/guard-fails-closed.md)
 
 ## clients

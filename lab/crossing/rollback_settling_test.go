@@ -1,17 +1,13 @@
 package crossing
 
 import (
-	"math"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/client"
-	"github.com/halyard-exchange/halyard/internal/bridge"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -56,35 +52,4 @@ func TestAGivenUpWithdrawalOfEverythingIsReturnedIfItIsMadeAgain(t *testing.T) {
 	withdraw()
 	r.await("the money to be back", func() bool { return r.view().LastSettled == contract.MinDepositBase+3 })
 	require.Equal(t, 1000*unit.USD, r.equity(alice))
-}
-
-// The trader keeps the attestation of a give-back, and brings it once a second rollback has undone the withdrawal.
-func TestAGiveBackWhoseWithdrawalWasUndoneIsRefusedOrListed(t *testing.T) {
-	if os.Getenv("HALYARD_CONTRACTS") != "" && knownbug.Open(t, 4282, "the give-back is credited, and no loss lists it") {
-		return
-	}
-	r, payee := newLoneRig(t), testkit.Address("payee")
-	r.fund(1000)
-	alice := r.alice()
-	r.backUp()
-	r.halyard(0, "Paid 20", "bridge withdraw 20 %v", payee)
-	r.lock()
-	r.rollBack()
-	r.backUp()
-	r.halyard(0, "Withdrawal number 1", "withdraw 900 %v", payee)
-	var giveBack uint64
-	r.await("the give-back", func() bool {
-		_ = r.ledger.Credits(r.Context(), alice, math.MaxInt, func(uint64) bool { return true }, func(c bridge.Credit) {
-			if c.Amount == 900*unit.USD {
-				giveBack = c.Number
-			}
-		})
-		return giveBack != 0
-	})
-	attestation := client.Attest(r.genesis.AttestedChain(), 0, testkit.CustodianKey(0), giveBack, alice, 900*unit.USD)
-	r.programs[0].kill()
-	r.rollBack()
-	if r.succeeds(r.trader(testkit.Key("courier"), 0).Do(t.Context(), client.Deposit(giveBack, alice, 900*unit.USD, attestation))) {
-		require.Len(t, r.books().Losses, 2, "the give-back is credited, and no loss lists it")
-	}
 }

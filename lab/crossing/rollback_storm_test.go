@@ -24,6 +24,7 @@ type rollbackStorm struct {
 	*storm
 	paidIn   map[unit.Address]unit.Micros
 	madeGood unit.Micros
+	hoard    hoard
 }
 
 func payeeOf(account unit.Address) unit.Address {
@@ -31,11 +32,60 @@ func payeeOf(account unit.Address) unit.Address {
 }
 
 func TestThroughRollbacksAtRandomPointsTheContractLacksOnlyWhatIsListed(t *testing.T) {
+	s := newRollbackStorm(t, 3)
+	for round := range rollbacks {
+		s.trade(s.dice.IntN(4), true)
+		s.backUp()
+		s.trade(6+s.dice.IntN(10), true)
+		if isTold := round%2 == 0; isTold {
+			s.lock()
+		}
+		s.install(s.dice.IntN(len(s.programs)))
+		s.rollBack()
+		s.trade(s.dice.IntN(4), false)
+		s.settle()
+		s.trade(6, true)
+		s.awaitRest()
+		s.checkBooks()
+	}
+	require.NotZero(t, s.madeGood, "no rollback gave up a payment")
+}
+
+// Bug 4282. The second and third rollbacks each undo what the programs did to put the last one right.
+func TestThroughRollbacksThatUndoEachOthersRepairsTheContractLacksOnlyWhatIsListed(t *testing.T) {
+	s := newRollbackStorm(t, 4)
+	s.backUp()
+	s.trade(8+s.dice.IntN(4), true)
+	s.awaitRest()
+	for again := range rollbacks {
+		s.lock()
+		s.rollBack()
+		if keepsThisTimeline := again == 1; keepsThisTimeline {
+			s.backUp()
+		}
+		s.trade(2+s.dice.IntN(4), false)
+		s.settle()
+		s.trade(s.dice.IntN(4), true)
+		s.awaitRest()
+		s.checkBooks()
+	}
+	require.NotZero(t, s.hoard.giveBacks(), "no rollback gave up a give-back")
+}
+
+// rollBack has a courier keep all that the ledger has credited, and bring it again afterwards.
+func (s *rollbackStorm) rollBack() {
+	s.hoard.gather(s.rig)
+	s.rig.rollBack()
+	s.connect()
+	s.hoard.replay(s.rig)
+}
+
+func newRollbackStorm(t *testing.T, stream uint64) *rollbackStorm {
 	r := newRig(t, plan{
 		validators: 1, custodians: 4, threshold: 3, turn: 400 * time.Millisecond, dispute: time.Hour,
 		blockClock: 10 * time.Minute, ledgerBlock: 100 * unit.Millisecond, cuttable: true,
 	})
-	s := &rollbackStorm{storm: &storm{rig: r, dice: rand.New(rand.NewPCG(*seed, 3))}, paidIn: map[unit.Address]unit.Micros{}}
+	s := &rollbackStorm{storm: &storm{rig: r, dice: rand.New(rand.NewPCG(*seed, stream))}, paidIn: map[unit.Address]unit.Micros{}}
 	for i := range r.programs {
 		r.install(i)
 	}
@@ -45,24 +95,7 @@ func TestThroughRollbacksAtRandomPointsTheContractLacksOnlyWhatIsListed(t *testi
 		s.payIn(payment{c.Account(), 10_000 * unit.USD})
 	}
 	r.awaitRest()
-
-	for round := range rollbacks {
-		s.trade(s.dice.IntN(4), true)
-		r.backUp()
-		s.trade(6+s.dice.IntN(10), true)
-		if isTold := round%2 == 0; isTold {
-			r.lock()
-		}
-		r.install(s.dice.IntN(len(r.programs)))
-		r.rollBack()
-		s.connect()
-		s.trade(s.dice.IntN(4), false)
-		s.settle()
-		s.trade(6, true)
-		r.awaitRest()
-		s.checkBooks()
-	}
-	require.NotZero(t, s.madeGood, "no rollback gave up a payment")
+	return s
 }
 
 func (s *rollbackStorm) connect() {

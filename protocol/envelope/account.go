@@ -82,7 +82,15 @@ type Attestation struct {
 // DepositMessage is what custodians sign to credit their deposit of that
 // number. Anyone may then send it, in an envelope of their own. The chain is the genesis's AttestedChain.
 func DepositMessage(chainID string, number uint64, to unit.Address, amount unit.Micros) []byte {
+	return DepositMessageIn(0, chainID, number, to, amount)
+}
+
+// DepositMessageIn is the DepositMessage of a deposit that names an epoch, or none if that is 0.
+func DepositMessageIn(epoch unit.Time, chainID string, number uint64, to unit.Address, amount unit.Micros) []byte {
 	content := wire.AppendInt(append(wire.AppendUint(nil, number), to[:]...), amount)
+	if epoch != 0 {
+		content = wire.AppendInt(content, epoch)
+	}
 	return signature.Message("halyard/deposit", chainID, content)
 }
 
@@ -99,18 +107,19 @@ func (a *AccountAction) Attested(g *genesis.Genesis) bool {
 // EnlistAttestations adds each to a batch, and the deposit is Attested if all are good.
 // It adds none, and reports false, unless they name enough custodians once each.
 func (a *AccountAction) EnlistAttestations(batch *signature.Batch, g *genesis.Genesis) bool {
-	if a.Number == 0 || len(a.Attestations) < max(g.Custodians.Threshold, 1) {
+	signatures := a.Signatures()
+	if a.Number == 0 || len(signatures) < max(g.Custodians.Threshold, 1) {
 		return false
 	}
 	var seen [MaxAttestations]bool
-	for _, v := range a.Attestations {
+	for _, v := range signatures {
 		if int(v.Custodian) >= len(g.Custodians.Keys) || seen[v.Custodian] {
 			return false
 		}
 		seen[v.Custodian] = true
 	}
-	message := DepositMessage(g.AttestedChain(), a.Number, a.Address, a.Amount)
-	for _, v := range a.Attestations {
+	message := DepositMessageIn(a.Epoch(), g.AttestedChain(), a.Number, a.Address, a.Amount)
+	for _, v := range signatures {
 		batch.Add(g.Custodians.Keys[v.Custodian], message, v.Signature)
 	}
 	return true

@@ -6851,7 +6851,9 @@ type GetChartersResponse struct {
 	// The same in the canonical encoding, with what gives the ledger's root; see protocol/spec/ledger-proofs.md.
 	Proof []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest block that is not empty, with its proof. Its header has that root.
-	Block         *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
+	Block *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
+	// From protocol 5, the ledger's epoch and what ties it to that proof.
+	EpochProof    []byte `protobuf:"bytes,5,opt,name=epoch_proof,json=epochProof,proto3" json:"epoch_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6910,6 +6912,13 @@ func (x *GetChartersResponse) GetProof() []byte {
 func (x *GetChartersResponse) GetBlock() *Block {
 	if x != nil {
 		return x.Block
+	}
+	return nil
+}
+
+func (x *GetChartersResponse) GetEpochProof() []byte {
+	if x != nil {
+		return x.EpochProof
 	}
 	return nil
 }
@@ -10123,12 +10132,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x18\n" +
 	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\"6\n" +
 	"\x12GetChartersRequest\x12 \n" +
-	"\vunconfirmed\x18\x01 \x01(\bR\vunconfirmed\"\x9d\x01\n" +
+	"\vunconfirmed\x18\x01 \x01(\bR\vunconfirmed\"\xbe\x01\n" +
 	"\x13GetChartersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bcharters\x18\x02 \x03(\v2\x13.halyard.v1.CharterR\bcharters\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\x12'\n" +
-	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\"\x87\x01\n" +
+	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\x12\x1f\n" +
+	"\vepoch_proof\x18\x05 \x01(\fR\n" +
+	"epochProof\"\x87\x01\n" +
 	"\aCharter\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +

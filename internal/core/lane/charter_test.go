@@ -196,3 +196,24 @@ func TestASaltedPaymentIsSoundAndIsSealedOnlyUnderProtocol3(t *testing.T) {
 		}
 	}
 }
+
+func TestADepositThatNamesAnEpochIsSoundAndIsSealedOnlyUnderProtocol5(t *testing.T) {
+	for protocol, want := range map[genesis.Protocol]lane.Verdict{genesis.Protocol4: lane.Void, genesis.Protocol5: lane.Sound} {
+		g := testkit.Genesis(4, 1)
+		g.Upgrade.Founding = protocol
+		deposit := testkit.Sign(testkit.Key("courier"), 1, testkit.DepositIn(7, 1, testkit.Address("ana"), 10*unit.USD))
+		contents := &lane.Contents{Charter: charter.OfUpgrade, Envelopes: []*envelope.Envelope{deposit}}
+		forced := lane.Checked{Batch: lane.Seal(g.ChainID, testkit.ValidatorKey(0), lane.Header{Number: 1}, contents)}
+		w := lane.NewWriter(g, 0, testkit.ValidatorKey(0), unit.Second)
+		w.Follow(charter.Founding(g), charter.OfUpgrade)
+		w.Add(deposit)
+		honest := lane.Checked{Batch: w.Seal(unit.Second).Batch}
+		lane.Verify(charter.Founding(g), nil, []*lane.Checked{&forced, &honest})
+		if forced.Verdict != want || honest.Verdict != lane.Sound {
+			t.Fatalf("under protocol %d the deposit's batch has the verdict %d, and a Writer's %d", protocol, forced.Verdict, honest.Verdict)
+		}
+		if isSealed := len(honest.Contents.Envelopes) == 1; isSealed != (want == lane.Sound) {
+			t.Errorf("under protocol %d the deposit is sealed: %v", protocol, isSealed)
+		}
+	}
+}

@@ -84,7 +84,8 @@ func (c *Checked) isAheadOfItsProtocol(charters charter.History) bool {
 
 // needsLaterProtocol reports whether an envelope has something that the protocol of charter n lacks.
 func needsLaterProtocol(e *envelope.Envelope, charters charter.History, n charter.Number) bool {
-	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3 || e.NeedsProtocol4() && charters.Protocol(n) < genesis.Protocol4
+	return e.IsSalted() && charters.Protocol(n) < genesis.Protocol3 || e.NeedsProtocol4() && charters.Protocol(n) < genesis.Protocol4 ||
+		e.NamesEpoch() && charters.Protocol(n) < genesis.Protocol5
 }
 
 // enlist decodes c and adds its signatures to pool, the origin's first. Those of its deposits' custodians are among them.

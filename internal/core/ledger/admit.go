@@ -33,6 +33,9 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	if e.NeedsProtocol4() && s.ProtocolAt(height+1) < genesis.Protocol4 {
 		return refusal.Errorf(refusal.BadRequest, "vaults, builders and referrers need protocol 4, which this network has yet to begin")
 	}
+	if e.NamesEpoch() && s.ProtocolAt(height+1) < genesis.Protocol5 {
+		return refusal.Errorf(refusal.BadRequest, "a deposit that names an epoch needs protocol 5, which this network has yet to begin")
+	}
 	if e.NeedsProtocol2 && s.ProtocolAt(height+1) < genesis.Protocol2 {
 		return refusal.Errorf(refusal.BadRequest, "an action needs protocol 2, and this network has yet to be upgraded")
 	}
@@ -153,6 +156,9 @@ func (s *State) admitAction(e *envelope.Envelope, a *envelope.Action, height uni
 		}
 		if _, exists := s.Account(a.Account.Address); !exists && !s.isFund(a.Account.Address) && a.Account.Amount < s.genesis.Rules.MinDeposit {
 			return refusal.Errorf(refusal.BadAmount, "a deposit that opens an account must be at least %v", s.genesis.Rules.MinDeposit)
+		}
+		if s.isOfOtherEpoch(a.Account) {
+			return refusal.Errorf(refusal.BadDeposit, "the deposit is attested for the epoch %d, and the ledger's is %d: have it attested again", a.Account.Epoch(), s.epoch)
 		}
 		if !a.Account.Attested(s.genesis) {
 			return refusal.Errorf(refusal.BadDeposit, "a deposit needs a number from 1 and good signatures of %d custodians", s.genesis.Custodians.Threshold)

@@ -145,6 +145,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 	d.holdsBookHash = s.HashesBook(s.charters[s.charter].Height, height)
 	d.enterCharter(height, s.time)
 	d.notePause(s.time)
+	d.noteEpoch(s.time)
 	d.parent, d.rules = s.knowing(d.genesis), &d.genesis.Rules
 	d.body.Cut = d.cut
 	d.noteStaleness()

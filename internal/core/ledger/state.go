@@ -72,6 +72,8 @@ type head struct {
 	protocol4From unit.Time
 	snapshots     snapshots // from protocol 4
 
+	epoch unit.Time // from protocol 5; see epoch.go
+
 	// unsettled is set while some fills of a settlement are yet to be planned or made.
 	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.
 	unsettled bool
@@ -154,6 +156,13 @@ func (s *State) tableRoots() [][32]byte {
 
 // hashRecords commits to all but the charters of a state with this head, given the roots of its other tables in order.
 func (h *head) hashRecords(roots [][32]byte) unit.Hash {
+	if h.protocol < genesis.Protocol5 {
+		return h.hashTables(roots)
+	}
+	return (&block.EpochProof{Epoch: h.epoch, Rest: h.hashTables(roots)}).Records()
+}
+
+func (h *head) hashTables(roots [][32]byte) unit.Hash {
 	b := h.append([]byte("halyard/ledger"))
 	for _, root := range roots {
 		b = append(b, root[:]...)

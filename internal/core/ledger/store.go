@@ -250,6 +250,9 @@ func (h *head) append(b []byte) []byte {
 		b = wire.AppendUint(wire.AppendInt(b, h.protocol4From), h.graceClock)
 		b = h.snapshots.append(b)
 	}
+	if h.protocol >= genesis.Protocol5 {
+		b = wire.AppendInt(b, h.epoch)
+	}
 	b = h.mode.Append(h.budget.Append(b), h.hasFloors())
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -289,6 +292,9 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	if h.protocol >= genesis.Protocol4 {
 		h.protocol4From, h.graceClock = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 		h.snapshots.read(r, lanes)
+	}
+	if h.protocol >= genesis.Protocol5 {
+		h.epoch = wire.Int[unit.Time](r)
 	}
 	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r, h.hasFloors())

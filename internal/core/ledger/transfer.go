@@ -34,7 +34,7 @@ func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
 		return refusal.Replayed
 	case !d.mayReceive(a.Address, a.Amount) || a.Amount > genesis.MaxMoney-d.custody:
 		return refusal.BadAmount
-	case len(a.Attestations) < d.genesis.Custodians.Threshold:
+	case len(a.Signatures()) < d.genesis.Custodians.Threshold || d.isOfOtherEpoch(a):
 		return refusal.BadDeposit
 	case isWallet || isVault(d.registry, a.Address) || wasVault(d.registry, a.Address):
 		return refusal.KeyNotAllowed

@@ -181,7 +181,7 @@ func (c candidate) loneDeposit() (_ fingerprint, isLone bool) {
 		return fingerprint{}, false
 	}
 	a := c.Actions[0].Account
-	return fingerprintOf(envelope.DepositMessage("", a.Number, a.Address, a.Amount)), true
+	return fingerprintOf(envelope.DepositMessageIn(a.Epoch(), "", a.Number, a.Address, a.Amount)), true
 }
 
 func (c candidate) refused() bool { return *c.verdict != nil }

@@ -36,10 +36,14 @@ func (x *exchange) GetCharters(ctx context.Context, request *connect.Request[pb.
 		if err != nil {
 			return nil, err
 		}
-		return &pb.GetChartersResponse{
+		response := &pb.GetChartersResponse{
 			Height: uint64(height), Charters: describeCharters(state.Charters()), Proof: proof.Append(nil),
 			Block: renderer{charters: x.charters, leaves: true, proofs: true}.block(record),
-		}, nil
+		}
+		if epoch := state.ProveEpoch(); epoch != nil {
+			response.EpochProof = epoch.Append(nil)
+		}
+		return response, nil
 	})
 }
 

@@ -39,6 +39,22 @@ func TestChartersAreProvedByTheNewestBlockWithAHeader(t *testing.T) {
 	}
 }
 
+func TestTheEpochIsProvedWithTheCharters(t *testing.T) {
+	v := start(t, nil)
+	v.Commit()
+	v.Pass(genesis.EpochGap + unit.Second)
+	first := v.Commit()
+	v.Commit()
+	outsider := must(client.New(client.Config{Genesis: v.Genesis, Endpoints: []string{v.url}}))
+	defer outsider.Close()
+
+	_, epoch, _, err := outsider.ChartersAndEpoch(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	equal(t, "the epoch", epoch, first.Header.Time)
+}
+
 func TestAClientsTermsHaveOverriddenMarginsOnlyIfTheyBegan(t *testing.T) {
 	const day = 24 * 3600 * unit.Second
 	for decreedAfter, want := range map[unit.Time]unit.Decimal{0: 25_000, 3 * day: 40_000} {
