@@ -42,7 +42,11 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-var _ gate.Forwarder = (*observer)(nil) // the gate finds that out by a type assertion
+// The gate finds these out by type assertions.
+var (
+	_ gate.Forwarder  = (*observer)(nil)
+	_ gate.Bookkeeper = (*observer)(nil)
+)
 
 // observer is a node with no vote, and is that node as the API sees it.
 type observer struct {
@@ -54,6 +58,7 @@ type observer struct {
 	follower  *follow.Follower
 	readIndex *follow.IndexAsker
 	lanes     *follow.Lanes
+	orders    *admission.Summary
 	forwarder *follow.Forwarder // until assemble, that of the observer's last life, if any
 	previews  *watch.Value[*follow.Preview]
 }
@@ -101,8 +106,9 @@ func (o *observer) assemble() error {
 	if err != nil {
 		return err
 	}
+	o.orders = admission.NewSummary()
 	lanes := follow.LanesConfig{
-		Genesis: o.Genesis, Charters: o.seats.Charters, Upstreams: o.upstreams, Cuts: saved.Cuts,
+		Genesis: o.Genesis, Charters: o.seats.Charters, Upstreams: o.upstreams, Cuts: saved.Cuts, Orders: o.orders,
 		Took: o.forwarder.Took, Skipped: o.forwarder.Skipped, Unheeded: o.forwarder.Unheeded,
 	}
 	if o.followPort != nil { // or else nobody can ask for them
@@ -269,11 +275,22 @@ func (o *observer) Confirm(ctx context.Context) (unit.Height, error) { return o.
 func (o *observer) KeepsUp() bool { return o.upstreams.LevelWith(o.voter.Head.Load().Height) }
 
 // Admits and Publish refuse nothing: it is for an upstream to say whether its lane has room.
-func (o *observer) Admits(*envelope.Envelope) error  { return nil }
-func (o *observer) Publish(*envelope.Envelope) error { return nil }
+func (o *observer) Admits(*envelope.Envelope) error { return nil }
+
+func (o *observer) Publish(e *envelope.Envelope) error {
+	o.orders.Hear(e)
+	return nil
+}
+
+func (o *observer) OrdersWouldPay(e *envelope.Envelope) bool { return o.orders.OrdersWouldPay(e) }
+func (o *observer) ChargeOrders(e *envelope.Envelope)        { o.orders.ChargeOrders(e) }
 
 func (o *observer) Forward(envelopes []*envelope.Envelope) (await func() []error) {
 	return o.forwarder.Forward(envelopes)
+}
+
+func (o *observer) Entry(f unit.Fingerprint) (admission.Standing, <-chan struct{}) {
+	return o.forwarder.Entry(f)
 }
 
 var _ gate.Assurer = (*observer)(nil)
@@ -368,6 +385,10 @@ func (s observerSource) Admit(ctx context.Context, envelopes []gate.Arrival) []e
 
 func (s observerSource) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
 	return s.port.Standings(ctx, envelopes, wait)
+}
+
+func (s observerSource) Entries(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	return s.port.Entries(ctx, envelopes, wait)
 }
 
 func (s observerSource) Status() follow.Status {

@@ -7,11 +7,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/orders/feed"
 	"github.com/halyard-exchange/halyard/internal/orders/gate"
@@ -61,6 +63,7 @@ func newVerdictRig(t *testing.T) *verdictRig {
 	t.Cleanup(n.pool.Release)
 	r := &verdictRig{genesis: n.genesis}
 	r.genesis.Accounts = append(r.genesis.Accounts, genesis.Account{Address: testkit.Wallet("bot").Address(), Collateral: 100_000 * unit.USD})
+	r.genesis.Accounts = append(r.genesis.Accounts, genesis.Account{Address: testkit.Address("poor"), Collateral: 500 * unit.USD})
 	prices := httptest.NewServer(feed.StartingPrices(r.genesis))
 	t.Cleanup(prices.Close)
 	configs[0].Taps.Follow = func(s follow.Source) follow.Source { return distant{s} }
@@ -163,4 +166,29 @@ func TestAnObserverDoesNotCallAnOrderRefusedOnALiarsWord(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 4021. The order goes to a validator, so only its book tells the observer of it.
+func TestAnObserverTakesTheCancelsOfOpenOrdersBeyondTheAccountsRate(t *testing.T) {
+	r, poor := newVerdictRig(t), testkit.Address("poor")
+	var nonce unit.ID
+	submit := func(api halyardv1connect.ExchangeClient, actions ...envelope.Action) (refused string) {
+		nonce = max(nonce+envelope.MaxActions, unit.ID(unit.TimeOf(time.Now())))
+		e := testkit.Sign(testkit.Key("poor"), nonce, actions...)
+		response, err := api.Submit(t.Context(), connect.NewRequest(&pb.SubmitRequest{Envelopes: [][]byte{e.Raw}}))
+		require.NoError(t, err)
+		return response.Msg.Receipts[0].GetRefusal().GetCode()
+	}
+	for deadline := time.Now().Add(time.Minute); r.openOrders(t, poor) == 0 && time.Now().Before(deadline); time.Sleep(2 * time.Second) {
+		submit(r.honest, testkit.Place(envelope.Order{Side: unit.Buy, Size: 10, Price: 99_000, Expiry: 10_000}))
+	}
+	open := await(t, "the order", r.observer.GetOpenOrders, &pb.GetOpenOrdersRequest{Account: poor.String()}, func(o *pb.GetOpenOrdersResponse) bool { return len(o.Orders) > 0 })
+
+	cancels := slices.Repeat([]envelope.Action{{Kind: envelope.Cancel, Target: 1}}, envelope.MaxActions)
+	for tries := 0; submit(r.observer, cancels...) != "rate_limited"; tries++ {
+		require.Less(t, tries, 100, "idle cancels are never refused")
+	}
+	cancels[0].Target = unit.ID(open.Orders[0].Id)
+	require.NotEqual(t, "rate_limited", submit(r.observer, cancels...))
+	await(t, "the cancel", r.honest.GetOpenOrders, &pb.GetOpenOrdersRequest{Account: poor.String()}, func(o *pb.GetOpenOrdersResponse) bool { return len(o.Orders) < len(open.Orders) })
 }

@@ -109,6 +109,10 @@ func (s validatorSource) Standings(ctx context.Context, envelopes []unit.Fingerp
 	return s.port.Standings(ctx, envelopes, wait)
 }
 
+func (s validatorSource) Entries(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	return s.port.Entries(ctx, envelopes, wait)
+}
+
 func (s validatorSource) Status() follow.Status {
 	status := s.statusForObservers(s.KeepsUp())
 	status.TakesNoOrders = s.IsLeaving()

@@ -35,8 +35,6 @@
 - [Bug 3946: cancels get no early receipt while over f books trail](open/bug-3946-no-receipts-while-books-trail.md)
 - [Bug 3949: hangs that nobody had traced, and no watchdog for an observer](open/bug-3949-no-watchdog-for-an-observer.md)
 - [Bug 3960: a counting wallet's nonce says that its request is older than it is](open/bug-3960-a-counters-nonce-says-it-is-old.md)
-- [Bug 4020: an observer can call an order received that its upstream then drops](open/bug-4020-an-upstream-drops-an-order.md)
-- [Bug 4021: an observer refuses a cancel of an open order when the account is over its rate](open/bug-4021-an-observer-limits-useful-cancels.md)
 - [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
@@ -170,6 +168,8 @@
 - [Bug 3074: One list with no bound held up everybody's queries](fixed/api/bug-3074-one-list-holds-every-query.md)
 - [Bug 3075: Slow readers of `l4Book` at one address held up all others](fixed/api/bug-3075-slow-readers-hold-every-snapshot.md)
 - [Bug 3930: A stranger could block enquiries at a control port](fixed/api/bug-3930-a-stranger-blocks-enquiries.md)
+- [Bug 4020: an observer could call an order received that its upstream then dropped](fixed/api/bug-4020-an-upstream-drops-an-order.md)
+- [Bug 4021: an observer refused a cancel of an open order when the account was over its rate](fixed/api/bug-4021-an-observer-limits-useful-cancels.md)
 - [Bug 4080: A node that was behind denied a receipt](fixed/api/bug-4080-a-node-that-is-behind-denies-a-receipt.md)
 - [Bug 4122: A node that was stopped cut off its held answers](fixed/api/bug-4122-a-stop-cuts-held-answers.md)
 - [Bug 4125: an observer brought back an order from a halt](fixed/api/bug-4125-an-observer-brings-back-an-order.md)

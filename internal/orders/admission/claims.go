@@ -200,9 +200,11 @@ func (t target) forRate() target {
 
 // OrdersWouldPay reports whether e cancels an open order that has not lately paid for a cancel.
 // Such a cancel need not be charged to its account's rate, since the order was.
-func (q *Queue) OrdersWouldPay(e *envelope.Envelope) bool {
-	for t := range q.orders.targetsOf(e) {
-		if !t.isSafeguard() && q.orders.reachesKnownOrder(t.forRate()) {
+func (q *Queue) OrdersWouldPay(e *envelope.Envelope) bool { return q.orders.wouldPay(e) }
+
+func (o *openOrders) wouldPay(e *envelope.Envelope) bool {
+	for t := range o.targetsOf(e) {
+		if !t.isSafeguard() && o.reachesKnownOrder(t.forRate()) {
 			return true
 		}
 	}
@@ -210,8 +212,10 @@ func (q *Queue) OrdersWouldPay(e *envelope.Envelope) bool {
 }
 
 // ChargeOrders notes that the orders which e cancels have paid for it.
-func (q *Queue) ChargeOrders(e *envelope.Envelope, now unit.Time) {
-	for t := range q.orders.targetsOf(e) {
-		q.orders.claim(t.forRate(), now)
+func (q *Queue) ChargeOrders(e *envelope.Envelope, now unit.Time) { q.orders.charge(e, now) }
+
+func (o *openOrders) charge(e *envelope.Envelope, now unit.Time) {
+	for t := range o.targetsOf(e) {
+		o.claim(t.forRate(), now)
 	}
 }

@@ -391,7 +391,10 @@ func (q *Queue) Fetched(cutTime unit.Time, statements []block.Statement, now uni
 // Followed tells the Queue of outcomes in a block that the book has followed. Terms has
 // those of each of the block's outcomes, by its sequence, or is nil if they are not known.
 func (q *Queue) Followed(statements []block.Statement, terms []match.Terms) {
-	o := q.orders
+	q.orders.followAll(statements, terms)
+}
+
+func (o *openOrders) followAll(statements []block.Statement, terms []match.Terms) {
 	o.pending = o.pending[:0]
 	for i := range statements {
 		account := accountKey(statements[i].Account)
@@ -482,20 +485,25 @@ func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID, market 
 
 // Adopt gives the Queue the summary of a new book, which has followed a block with that time.
 func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
-	old, o := q.orders, b.orders
-	old.forgetReplaced()
-	o.nonceBehind = old.nonceBehind
-	o.bookTime = cutTime
-	o.fetchedTime = old.fetchedTime
-	o.replaced = old.keys
-	o.replacedAt = now
-	o.forgottenUntil = old.forgottenUntil
-	if old.knowsNothing() {
-		o.forgottenUntil = now
-	}
-	o.heard, o.appeared = old.heard, old.appeared
-	o.expire(q.terms.CutTime, now)
-	q.orders = o
+	q.orders = q.orders.replaceBy(b, cutTime, now)
+	q.orders.expire(q.terms.CutTime, now)
 	q.early.wakeAll()
 	q.forgetSkipped(cutTime)
+}
+
+// replaceBy returns the summary of a new book, with what o knows besides its own book.
+func (o *openOrders) replaceBy(b *Book, cutTime, now unit.Time) *openOrders {
+	next := b.orders
+	o.forgetReplaced()
+	next.nonceBehind = o.nonceBehind
+	next.bookTime = cutTime
+	next.fetchedTime = o.fetchedTime
+	next.replaced = o.keys
+	next.replacedAt = now
+	next.forgottenUntil = o.forgottenUntil
+	if o.knowsNothing() {
+		next.forgottenUntil = now
+	}
+	next.heard, next.appeared = o.heard, o.appeared
+	return next
 }

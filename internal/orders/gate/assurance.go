@@ -60,6 +60,12 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 	if a.fate == nil || !nodeHasCancels(verdict) {
 		return verdict
 	}
+	if a.from.forwarder != nil { // An upstream that says that it has dropped an order may be lying.
+		if awaitStanding(ctx, a.from.forwarder.Entry, a.envelope, a.until) == admission.Assured {
+			return verdict
+		}
+		return a.qualifyByFate(ErrInDoubt, verdict)
+	}
 	ctx, cancel := context.WithDeadline(ctx, a.until)
 	defer cancel()
 	return a.qualifyByFate(a.from.awaitEntry(ctx, a.envelope), verdict)
@@ -68,7 +74,7 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 func (a *Assurance) lacksStanding() bool { return a.awaitsStanding && !a.hasStanding }
 
 func (a *Assurance) await(ctx context.Context) {
-	a.standing, a.hasStanding = awaitStanding(ctx, a.from.assurer, a.envelope, a.until), true
+	a.standing, a.hasStanding = awaitStanding(ctx, a.from.assurer.Standing, a.envelope, a.until), true
 }
 
 // AwaitStandings does that part of Qualify for many assurances of one gate, oldest first. A batch assures
@@ -100,10 +106,13 @@ func (g *Gate) takeStandings(ctx context.Context, all []*Assurance) int {
 	return len(all)
 }
 
-// qualifyForObserver does not wait, so it lets the verdict stand for an order that only waits for its turn.
+// qualifyForObserver does not wait, and leaves it to the observer to ask again about an order that only waits for its turn.
 func (a Assurance) qualifyForObserver(verdict error) error {
-	if a.fate == error(admission.ErrWaiting) || !nodeHasCancels(verdict) {
+	if !nodeHasCancels(verdict) {
 		return verdict
+	}
+	if a.fate == error(admission.ErrWaiting) {
+		return a.fate
 	}
 	return a.qualifyByFate(a.fate, verdict)
 }
@@ -146,7 +155,7 @@ func (g *Gate) noteWaitingOrders(candidates []candidate, assurances []Assurance)
 	isWhole := func(c candidate) bool {
 		return !c.OnlyCancels() && (*c.verdict == nil || refusal.CodeOf(*c.verdict) == refusal.Replayed)
 	}
-	if g.lane == nil || !slices.ContainsFunc(candidates, isWhole) {
+	if !slices.ContainsFunc(candidates, isWhole) {
 		return
 	}
 	until := time.Now().Add(admission.AssuranceWait)
@@ -154,11 +163,23 @@ func (g *Gate) noteWaitingOrders(candidates []candidate, assurances []Assurance)
 		if !isWhole(*c) || c.HasAccountAction() { // That is never dropped.
 			return
 		}
-		if _, fate := g.lane.Fate(c.Fingerprint); fate != nil {
+		if fate := g.fateOf(c.Fingerprint); fate != nil {
 			a := &assurances[c.index]
 			a.from, a.envelope, a.until, a.fate = g, c.Fingerprint, until, fate
 		}
 	})
+}
+
+// fateOf is the lane's Fate of an envelope, or as much of that as an upstream has told. It needs the lane's lock.
+func (g *Gate) fateOf(envelope unit.Fingerprint) error {
+	if g.lane != nil {
+		_, fate := g.lane.Fate(envelope)
+		return fate
+	}
+	if g.waitsUpstream(envelope) {
+		return admission.ErrWaiting
+	}
+	return nil
 }
 
 func (a Assurance) qualifyBy(standing admission.Standing, verdict error) error {
@@ -180,10 +201,13 @@ func (a Assurance) keyIsEnding() bool {
 	return !state.MayTrade(a.account, a.signer, unit.TimeOf(time.Now().Add(admission.AssuranceWait)))
 }
 
+// A standingFunc gives an envelope's standing, and a channel that is closed when that may have changed.
+type standingFunc func(unit.Fingerprint) (admission.Standing, <-chan struct{})
+
 // awaitStanding returns an envelope's standing once that is not Pending, or the time is up.
-func awaitStanding(ctx context.Context, from Assurer, envelope unit.Fingerprint, until time.Time) admission.Standing {
+func awaitStanding(ctx context.Context, standingOf standingFunc, envelope unit.Fingerprint, until time.Time) admission.Standing {
 	for {
-		standing, changed := from.Standing(envelope)
+		standing, changed := standingOf(envelope)
 		left := time.Until(until)
 		if standing != admission.Pending || left <= 0 || ctx.Err() != nil {
 			return standing
@@ -236,13 +260,51 @@ func (g *Gate) qualifyAtOnce(candidates []candidate, assurances []Assurance) {
 
 // Standings tells an observer of the cancels that it has forwarded. It waits up to that long while the first is Pending.
 func (g *Gate) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
-	standings := make([]admission.Standing, len(envelopes))
-	if g.assurer == nil || len(envelopes) == 0 {
-		return standings
+	if g.assurer == nil {
+		return make([]admission.Standing, len(envelopes))
 	}
-	awaitStanding(ctx, g.assurer, envelopes[0], time.Now().Add(wait))
+	return awaitFirst(ctx, g.assurer.Standing, envelopes, wait)
+}
+
+// Entries is Standings for the orders that had to wait. One is Assured once it is in a lane, and Doubtful once it has been dropped.
+func (g *Gate) Entries(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	if g.forwarder != nil {
+		return awaitFirst(ctx, g.forwarder.Entry, envelopes, wait)
+	}
+	if len(envelopes) > 0 {
+		waiting, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		_ = g.awaitEntry(waiting, envelopes[0]) // It is read again below.
+	}
+	entries := make([]admission.Standing, 0, len(envelopes))
+	for part := range slices.Chunk(envelopes, heldAtOnce) {
+		g.lane.Lock()
+		for _, envelope := range part {
+			entries = append(entries, entryOf(g.fateOf(envelope)))
+		}
+		g.lane.Unlock()
+	}
+	return entries
+}
+
+func entryOf(fate error) admission.Standing {
+	switch {
+	case fate == nil:
+		return admission.Assured
+	case errors.Is(fate, admission.ErrWaiting):
+		return admission.Pending
+	default:
+		return admission.Doubtful
+	}
+}
+
+func awaitFirst(ctx context.Context, standingOf standingFunc, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	standings := make([]admission.Standing, len(envelopes))
+	if len(envelopes) > 0 {
+		awaitStanding(ctx, standingOf, envelopes[0], time.Now().Add(wait))
+	}
 	for i, envelope := range envelopes {
-		standings[i], _ = g.assurer.Standing(envelope)
+		standings[i], _ = standingOf(envelope)
 	}
 	return standings
 }

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // ErrInDoubt is a Forwarder's verdict on an envelope that may or may not reach a lane. The trader learns the rest from blocks.
@@ -28,6 +30,17 @@ type Forwarder interface {
 	// For each, await returns nil if an upstream says that it has it, ErrInDoubt if it may have reached one,
 	// and otherwise why it was sent to none.
 	Forward([]*envelope.Envelope) (await func() []error)
+	// Entry is Pending while an upstream that has an envelope has yet to say that its orders are in a lane, and then Assured.
+	// It is Doubtful for one that has not had to wait. The channel is closed when it may have changed.
+	Entry(unit.Fingerprint) (admission.Standing, <-chan struct{})
+}
+
+func (g *Gate) waitsUpstream(envelope unit.Fingerprint) bool {
+	if g.forwarder == nil {
+		return false
+	}
+	entry, _ := g.forwarder.Entry(envelope)
+	return entry == admission.Pending
 }
 
 // forward gives the Forwarder the candidates that passed this gate, and await replaces their verdicts by its own.
@@ -65,7 +78,7 @@ func (g *Gate) forward(candidates []candidate) (await func()) {
 				*c.verdict = verdict
 			}
 			// An envelope is remembered only once a lane has all of it, so that any other can be sent again.
-			if !c.refused() && !c.IsBackup {
+			if !c.refused() && !c.IsBackup && !g.waitsUpstream(c.Fingerprint) {
 				g.recent.add(c.fingerprint)
 			}
 		}

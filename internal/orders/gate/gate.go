@@ -67,6 +67,7 @@ type Gate struct {
 	appraiser  Appraiser // nil on an observer
 	expecter   Expecter  // nil on an observer
 	assurer    Assurer
+	bookkeeper Bookkeeper // or nil. If there is a lane, its lock covers this too.
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -87,18 +88,20 @@ func New(node Node) *Gate {
 	appraiser, _ := node.(Appraiser)
 	expecter, _ := node.(Expecter)
 	assurer, _ := node.(Assurer)
+	bookkeeper, _ := node.(Bookkeeper)
 	verifier := newVerifier()
 	if rememberer, remembers := node.(Rememberer); remembers {
 		verifier.known = rememberer.GoodSignatures()
 	}
 	g := &Gate{
-		publisher: node,
-		counters:  newCounters(),
-		forwarder: forwarder,
-		keeper:    keeper,
-		appraiser: appraiser,
-		expecter:  expecter,
-		assurer:   assurer,
+		publisher:  node,
+		counters:   newCounters(),
+		forwarder:  forwarder,
+		keeper:     keeper,
+		appraiser:  appraiser,
+		expecter:   expecter,
+		assurer:    assurer,
+		bookkeeper: bookkeeper,
 
 		node: node, verifier: verifier, doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
@@ -106,7 +109,7 @@ func New(node Node) *Gate {
 	}
 	if owner, hasLane := node.(LaneOwner); hasLane {
 		g.lane = owner.Lane()
-		g.publisher, g.keeper, g.appraiser = g.lane, g.lane, g.lane
+		g.publisher, g.keeper, g.appraiser, g.bookkeeper = g.lane, g.lane, g.lane, g.lane
 	}
 	return g
 }
@@ -215,8 +218,8 @@ func (g *Gate) AdmitCancels(ctx context.Context, arrivals []Arrival) {
 }
 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
-// The observer's next envelopes wait for these verdicts, so it asks for the Standings of the cancels apart,
-// and is told at once of an order that is held back.
+// The observer's next envelopes wait for these verdicts, so it asks apart for the Standings of the cancels, and for the
+// Entries of the envelopes whose verdict is admission.ErrWaiting. Those have been taken.
 func (g *Gate) AdmitForwarded(ctx context.Context, arrivals []Arrival) []error {
 	givesWayAt := time.Now().Add(MaxBacklog)
 	for i := range arrivals {
@@ -260,7 +263,7 @@ func (g *Gate) checkRoom(c candidate, state *ledger.State, clock time.Time) erro
 // so that a trader who has spent its rate can still withdraw. It needs both locks.
 func (g *Gate) fit(c candidate, a *allowance, now time.Time) (_ candidate, ordersPay bool, _ error) {
 	covered, err := a.fit(c, now)
-	if err == nil || g.lane == nil || !g.lane.OrdersWouldPay(c.Envelope) {
+	if err == nil || g.bookkeeper == nil || !g.bookkeeper.OrdersWouldPay(c.Envelope) {
 		return covered, false, err
 	}
 	c.cancelsPaid = true
@@ -329,7 +332,7 @@ func (g *Gate) publish(ctx context.Context, c candidate, v view) error {
 		return err
 	}
 	if ordersPay {
-		g.lane.ChargeOrders(c.Envelope)
+		g.bookkeeper.ChargeOrders(c.Envelope)
 	}
 	if err != nil || c.CancelsOnly {
 		// The envelope is not remembered, so that it can be sent again for the sake of the rest.

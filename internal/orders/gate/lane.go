@@ -25,6 +25,11 @@ type HeldLane interface {
 	Standing(unit.Fingerprint) (admission.Standing, <-chan struct{})
 	// Fate is nil once an envelope that Publish took whole is in a lane, and otherwise what to tell its sender.
 	Fate(unit.Fingerprint) (changed <-chan struct{}, fate error)
+	Bookkeeper
+}
+
+// A Bookkeeper is a Node that knows which orders are open.
+type Bookkeeper interface {
 	// OrdersWouldPay reports whether an envelope cancels an open order that has not lately paid for a cancel.
 	OrdersWouldPay(*envelope.Envelope) bool
 	// ChargeOrders notes that the orders which an envelope cancels have paid for it.

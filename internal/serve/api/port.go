@@ -135,3 +135,8 @@ func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Arrival) []e
 func (p *Port) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
 	return p.exchange.gate.Standings(ctx, envelopes, wait)
 }
+
+// Entries is that of the gate.
+func (p *Port) Entries(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
+	return p.exchange.gate.Entries(ctx, envelopes, wait)
+}

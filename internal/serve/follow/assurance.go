@@ -29,8 +29,10 @@ const (
 	rememberedCancels = 2 * maxTracked
 )
 
-// assurances is the standings of the cancels that upstreams have taken. It is safe for concurrent use.
+// assurances is the standings of the cancels that upstreams have taken, or else the entries of orders: see entries.go.
+// It is safe for concurrent use.
 type assurances struct {
+	path string                 // of the question
 	news *watch.Value[struct{}] // is replaced when a cancel is no longer pending
 
 	mu        sync.Mutex
@@ -49,9 +51,9 @@ type awaitedCancel struct {
 	until    time.Time // when its trader has been answered anyway
 }
 
-func newAssurances(upstreams int) *assurances {
+func newAssurances(path string, upstreams int) *assurances {
 	standings, _ := simplelru.NewLRU[unit.Fingerprint, admission.Standing](rememberedCancels, nil) // fails only for a size below 1
-	a := &assurances{news: watch.New(struct{}{}), standings: standings, inquiries: make([]inquiry, upstreams)}
+	a := &assurances{path: path, news: watch.New(struct{}{}), standings: standings, inquiries: make([]inquiry, upstreams)}
 	for i := range a.inquiries {
 		a.inquiries[i].wake = make(chan struct{}, 1)
 	}
@@ -60,7 +62,10 @@ func newAssurances(upstreams int) *assurances {
 
 // Standing is that of gate.Assurer.
 func (f *Forwarder) Standing(envelope unit.Fingerprint) (admission.Standing, <-chan struct{}) {
-	a := f.assurances
+	return f.assurances.standing(envelope)
+}
+
+func (a *assurances) standing(envelope unit.Fingerprint) (admission.Standing, <-chan struct{}) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	_, changed := a.news.Watch()
@@ -70,18 +75,26 @@ func (f *Forwarder) Standing(envelope unit.Fingerprint) (admission.Standing, <-c
 
 // sent notes an upstream's verdicts on a lot.
 func (a *assurances) sent(u *upstream, lot []*parcel, all verdicts) {
+	var cancels fingerprints
+	for i, p := range lot {
+		if admission.MustBeAssured(p.Envelope) && hasIt(all[i]) {
+			cancels = append(cancels, p.Fingerprint)
+		}
+	}
+	a.await(u, cancels)
+}
+
+// await has an upstream asked about some envelopes, which are pending unless more is known of them.
+func (a *assurances) await(u *upstream, envelopes fingerprints) {
 	until := time.Now().Add(admission.AssuranceWait)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	q := &a.inquiries[u.index]
-	for i, p := range lot {
-		if !admission.MustBeAssured(p.Envelope) || !hasIt(all[i]) {
-			continue
+	for _, e := range envelopes {
+		if !a.standings.Contains(e) {
+			a.standings.Add(e, admission.Pending)
 		}
-		if !a.standings.Contains(p.Fingerprint) {
-			a.standings.Add(p.Fingerprint, admission.Pending)
-		}
-		q.cancels = append(q.cancels, awaitedCancel{p.Fingerprint, until})
+		q.cancels = append(q.cancels, awaitedCancel{e, until})
 	}
 	select {
 	case q.wake <- struct{}{}:
@@ -145,7 +158,7 @@ func (a *assurances) inquire(ctx context.Context, u *upstream) {
 			continue
 		}
 		next := time.Now().Add(standingsGap)
-		answer, err := askStandings(ctx, u, asked)
+		answer, err := a.ask(ctx, u, asked)
 		if err == nil {
 			a.answered(u, asked, answer)
 		} else {
@@ -184,8 +197,8 @@ func (a *assurances) answered(u *upstream, asked fingerprints, answer cancelStan
 	a.decide(assured, admission.Assured)
 }
 
-func askStandings(ctx context.Context, u *upstream, asked fingerprints) (cancelStandings, error) {
-	raw, err := u.call(ctx, ordersWait, "/standings", asked.Append(nil), maxStandingsBytes)
+func (a *assurances) ask(ctx context.Context, u *upstream, asked fingerprints) (cancelStandings, error) {
+	raw, err := u.call(ctx, ordersWait, a.path, asked.Append(nil), maxStandingsBytes)
 	if err != nil {
 		return nil, err
 	}

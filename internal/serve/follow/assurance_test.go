@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // inMemory serves requests with no socket, so that a test can run on the fake clock.
@@ -36,6 +37,10 @@ func forwardAction(t *testing.T, action envelope.Action, standings http.HandlerF
 	mux := http.NewServeMux()
 	mux.Handle("/orders", answerWith(nil))
 	mux.Handle("/standings", standings)
+	return forwardTo(t, mux, action)
+}
+
+func forwardTo(t *testing.T, mux *http.ServeMux, action envelope.Action) (*Forwarder, *envelope.Envelope) {
 	addresses := []Address{{HostPort: "upstream.invalid:1"}}
 	ups, err := NewUpstreams(testkit.Genesis(1, 1), testkit.Key("observer"), addresses, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
@@ -123,4 +128,40 @@ func TestAnObserverAsksAboutAPaymentAsAboutACancel(t *testing.T) {
 		standing, _ := f.Standing(e.Fingerprint)
 		require.Equal(t, admission.Assured, standing)
 	})
+}
+
+// Bug 4020.
+func TestAnObserverAsksAboutAnOrderThatWaitsAtItsUpstream(t *testing.T) {
+	for said, want := range map[admission.Standing]admission.Standing{admission.Assured: admission.Assured, admission.Doubtful: admission.Pending} {
+		bubble.Test(t, func(t *testing.T) {
+			mux := http.NewServeMux()
+			mux.Handle("/orders", answerWith(admission.ErrWaiting))
+			mux.HandleFunc("/entries", func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(standingsWait)
+				w.Write((&cancelStandings{said}).Append(nil))
+			})
+			f, order := forwardTo(t, mux, testkit.Place(envelope.Order{}))
+			entry, _ := f.Entry(order.Fingerprint)
+			require.Equal(t, admission.Pending, entry)
+			time.Sleep(2 * standingsWait)
+			entry, _ = f.Entry(order.Fingerprint)
+			require.Equal(t, want, entry)
+		})
+	}
+}
+
+func TestAnEarlierObserverTakesAWaitingOrderForReceived(t *testing.T) {
+	all := make(verdicts, maxFlaggedOrders+1)
+	for i := range all {
+		all[i] = admission.ErrWaiting
+	}
+	encoded := all.Append(nil)
+	read, err := wire.DecodeMessage[verdicts](encoded)
+	require.NoError(t, err)
+	require.True(t, isWaiting((*read)[maxFlaggedOrders-1]))
+	require.False(t, hasIt((*read)[maxFlaggedOrders]), "there is no flag for it")
+
+	earlier, err := wire.DecodeMessage[verdicts](encoded[:len(encoded)-wire.MaxGrowth])
+	require.NoError(t, err)
+	require.NoError(t, (*earlier)[0])
 }

@@ -97,7 +97,8 @@
 //
 // A cancel or an account action must also be assured. The observer asks the upstream that took it, in calls of their own so
 // that no envelope waits for them (follow/assurance.go). It says received once the upstream says so, or it has seen a block
-// take the envelope. After 1.25 s it says unknown_outcome, and goes on sending it as above.
+// take the envelope. After 1.25 s it says unknown_outcome, and goes on sending it as above. It asks likewise about an order
+// that waits for its turn at the upstream, which may yet drop it (follow/entries.go).
 //
 // # Answers about the present
 //

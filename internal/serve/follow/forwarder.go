@@ -49,7 +49,7 @@ type Forwarder struct {
 	queues  []*queue // by upstream
 	tracker *tracker
 
-	assurances *assurances
+	assurances, entries *assurances
 
 	// mu is held while parcels are put in line behind their accounts' earlier ones, or moved to another upstream.
 	mu     sync.Mutex
@@ -104,13 +104,13 @@ func (p *parcel) answer(verdict error) {
 
 // hasIt reports whether an upstream's verdict says that it has the whole envelope.
 func hasIt(verdict error) bool {
-	return verdict == nil || refusal.CodeOf(verdict) == refusal.Replayed
+	return verdict == nil || isWaiting(verdict) || refusal.CodeOf(verdict) == refusal.Replayed
 }
 
 // NewForwarder sends nothing until Run.
 func NewForwarder(ups *Upstreams) *Forwarder {
 	f := &Forwarder{ups: ups, seed: maphash.MakeSeed(), tracker: newTracker(ups), newest: map[unit.Address]*parcel{}}
-	f.assurances = newAssurances(len(ups.all))
+	f.assurances, f.entries = newAssurances("/standings", len(ups.all)), newAssurances("/entries", len(ups.all))
 	for range ups.all {
 		f.queues = append(f.queues, &queue{wake: make(chan struct{}, 1)})
 	}
@@ -274,6 +274,7 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	for _, u := range f.ups.all {
 		sending.Go(func() { f.sendTo(ctx, u) })
 		sending.Go(func() { f.assurances.inquire(ctx, u) })
+		sending.Go(func() { f.entries.inquire(ctx, u) })
 	}
 	for watch.Sleep(ctx, sweepEvery) == nil {
 		f.route(f.tracker.sweep(time.Now()))
@@ -331,6 +332,7 @@ func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error 
 	}
 	f.tracker.sent(u, lot, all, time.Now())
 	f.assurances.sent(u, lot, all)
+	f.noteEntries(u, lot, all)
 	for i, p := range lot {
 		p.settle(all[i])
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/core/lane"
 	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/store/cutlog"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
@@ -47,6 +48,8 @@ type LanesConfig struct {
 	Skipped func()
 	// Unheeded is told, before Took, of those whose cancels the block may have left undone.
 	Unheeded func([]*envelope.Envelope)
+	// Orders is kept in step with the book.
+	Orders *admission.Summary
 }
 
 // Lanes is an observer's stand-in for gossip: it gives the replica the batches below each committed cut.
@@ -383,14 +386,19 @@ func (l *Lanes) Forgotten(height unit.Height, _ bool) bool {
 func (l *Lanes) Unheeded(envelopes []*envelope.Envelope) { l.cfg.Unheeded(envelopes) }
 
 // Took passes on what a block took.
-func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, _ []block.Statement, _ []match.Terms) {
+func (l *Lanes) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms) {
 	l.cfg.Took(cutTime, envelopes)
+	l.cfg.Orders.Followed(cutTime, statements, terms)
 }
 
-// Summarise has a new book read. An observer keeps no summary of it.
+// Summarise has a new book read.
 func (l *Lanes) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool))) (adopted func(unit.Time)) {
-	list(func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool) {})
-	return func(unit.Time) { l.cfg.Skipped() }
+	book := admission.NewBook()
+	list(book.Add)
+	return func(cutTime unit.Time) {
+		l.cfg.Orders.Adopt(book, cutTime)
+		l.cfg.Skipped()
+	}
 }
 
 // RetainedBytes estimates the memory that batches hold.

@@ -200,12 +200,18 @@ func (m *orders) Read(r *wire.Reader) {
 	}
 }
 
-// verdicts answers orders, with nil or a refusal for each envelope.
+// verdicts answers orders, with nil or a refusal for each envelope. admission.ErrWaiting travels as nil and a flag, since
+// an observer of 0.3.0 would take it for a refusal. Those flags are laid out like the backups', and beyond them it is a refusal.
 type verdicts []error
 
 func (m *verdicts) Append(b []byte) []byte {
 	b = wire.AppendUint(b, uint64(len(*m)))
-	for _, verdict := range *m {
+	var waiting big.Int
+	for i, verdict := range *m {
+		if isWaiting(verdict) && i < maxFlaggedOrders {
+			waiting.SetBit(&waiting, i, 1)
+			verdict = nil
+		}
 		if verdict == nil {
 			b = wire.AppendUint(b, refusal.None)
 			continue
@@ -214,7 +220,7 @@ func (m *verdicts) Append(b []byte) []byte {
 		b = wire.AppendUint(b, refused.Code)
 		b = wire.AppendBytes(b, refused.Detail[:min(len(refused.Detail), maxDetailBytes)])
 	}
-	return b
+	return wire.AppendBytes(b, waiting.Bytes())
 }
 
 func (m *verdicts) Read(r *wire.Reader) {
@@ -229,6 +235,15 @@ func (m *verdicts) Read(r *wire.Reader) {
 		}
 		detail := bytes.ToValidUTF8(r.Bytes(maxDetailBytes), nil) // it goes on into a protobuf string
 		(*m)[i] = &refusal.Error{Code: code, Detail: string(detail)}
+	}
+	if len(r.Rest()) == 0 {
+		return
+	}
+	waiting := new(big.Int).SetBytes(r.Bytes(maxFlaggedOrders / 8))
+	for i, verdict := range *m {
+		if verdict == nil && waiting.Bit(i) == 1 {
+			(*m)[i] = admission.ErrWaiting
+		}
 	}
 }
 

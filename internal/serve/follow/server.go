@@ -59,8 +59,9 @@ type Source interface {
 	AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte
 	// Admit passes envelopes through the node's gate.
 	Admit(context.Context, []gate.Arrival) []error
-	// Standings is that of the node's gate.
+	// Standings and Entries are those of the node's gate.
 	Standings(context.Context, []unit.Fingerprint, time.Duration) []admission.Standing
+	Entries(context.Context, []unit.Fingerprint, time.Duration) []admission.Standing
 	// Confirm returns a read index that was taken after the call began.
 	Confirm(context.Context) (unit.Height, error)
 	Status() Status
@@ -155,6 +156,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /seated-commit", s.takeShown(s.heedSeatedCommit))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /standings", s.handle(maxStandingsBytes, s.serveStandings))
+	mux.Handle("POST /entries", s.handle(maxStandingsBytes, s.serveEntries))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
 	mux.Handle("POST /lend", s.handle(backfill.MaxAnswerBytes, s.borrow))
 	mux.Handle("POST /index", s.handle(0, s.serveIndex))

@@ -8,6 +8,6 @@
 
 **The fix.** When the allowance is spent, the gate asks the lane. A cancel that reaches an open order is paid for by that order, once in about 4 s for each kind of cancel. So repeats buy nothing.
 
-**Cost.** None while an account keeps to its rate. An observer has no summary of the book, and still refuses: see [bug 4021](../../open/bug-4021-an-observer-limits-useful-cancels.md).
+**Cost.** None while an account keeps to its rate. An observer went on refusing until [bug 4021](bug-4021-an-observer-limits-useful-cancels.md).
 
 **Tests.** `TestAnOpenOrderPaysForOneCancelWhenTheAccountsRateIsSpent`, which cannot be built without the fix. The script that found it now passes, and so does its control.
