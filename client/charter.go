@@ -26,19 +26,13 @@ func (c *Client) Charters(ctx context.Context) (charters charter.History, asOf B
 	return c.fetchCharters(ctx, &halyardv1.GetChartersRequest{}, nil)
 }
 
-// ChartersAndEpoch is Charters, and also proves the epoch for which a custodian may attest deposits. Before protocol 5 that is 0.
-func (c *Client) ChartersAndEpoch(ctx context.Context) (charters charter.History, epoch unit.Time, asOf Block, err error) {
-	charters, asOf, err = c.fetchCharters(ctx, &halyardv1.GetChartersRequest{}, &epoch)
-	return charters, epoch, asOf, err
-}
-
 // LastCharters is Charters from a node that need not be up to date, so it works in a halt. Newer charters may be missing.
 func (c *Client) LastCharters(ctx context.Context) (charters charter.History, asOf Block, err error) {
 	return c.fetchCharters(ctx, &halyardv1.GetChartersRequest{Unconfirmed: true}, nil)
 }
 
-// fetchCharters also sets epoch, unless that is nil.
-func (c *Client) fetchCharters(ctx context.Context, request *halyardv1.GetChartersRequest, epoch *unit.Time) (charters charter.History, asOf Block, err error) {
+// fetchCharters also sets bridge, unless that is nil.
+func (c *Client) fetchCharters(ctx context.Context, request *halyardv1.GetChartersRequest, bridge *block.BridgeProof) (charters charter.History, asOf Block, err error) {
 	err = c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
 		response, err := conn.API().GetCharters(ctx, connect.NewRequest(request))
 		if err != nil {
@@ -60,33 +54,14 @@ func (c *Client) fetchCharters(ctx context.Context, request *halyardv1.GetCharte
 		if charters, err = charters.Bind(c.config.Genesis); err != nil {
 			return err
 		}
-		if epoch != nil {
-			if newest := c.config.Verifier.Place(); newest.Time-asOf.Time > genesis.EpochGap { // An old block proves an old epoch.
-				return behind(asOf.Height, newest.Height)
-			}
-			if *epoch, err = provenEpoch(response.Msg, charters.ProtocolAt(asOf.Height)); err != nil {
+		if bridge != nil {
+			if *bridge, err = c.bridgeProofIn(response.Msg, asOf, charters.ProtocolAt(asOf.Height)); err != nil {
 				return err
 			}
 		}
 		return c.remember(charters)
 	})
 	return charters, asOf, err
-}
-
-// provenEpoch reads the epoch in a response whose charters have been proved, for a block of that protocol.
-func provenEpoch(response *halyardv1.GetChartersResponse, protocol genesis.Protocol) (unit.Time, error) {
-	if protocol < genesis.Protocol5 {
-		return 0, nil
-	}
-	ledger, err := wire.Decode[block.CharterProof](response.Proof)
-	if err != nil {
-		return 0, err
-	}
-	proof, err := wire.Decode[block.EpochProof](response.EpochProof)
-	if err != nil || proof.Records() != ledger.Records {
-		return 0, badProof("block %d has another epoch", response.Block.GetHeight())
-	}
-	return proof.Epoch, nil
 }
 
 // remember keeps the longest history that has been proved. It refuses a shorter one, since an old block proves old charters.

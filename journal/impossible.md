@@ -15,7 +15,7 @@ The third column is an attempt to break each proof, by a model that had written 
 | [Liars cannot put off a reset](bugs/open/bug-130-liars-put-off-a-reset.md) | Until its last chunk, a liar that has kept the book is the last honest holder on a slow link | Asking for chunks at random, or proving each. A liar with the true book passes both, and withholds one. The 2 s that are also allowed for each block [are a choice](runs/reviews/floats-timelines-and-the-wait-for-a-reset.md#the-wait-for-a-reset) | `TestLiarsPutOffAResetForNoLongerThanOneDownload` |
 | [A validator with a lost record never waits for a silent peer](bugs/fixed/consensus/bug-136-second-height-in-doubt.md) | Its forgotten vote may have reached only that peer | Signing again just what it signed before. A prevote depends on which proposal had come in time, so that cannot be worked out. It also takes over f faults | `TestAValidatorThatCameBackToALockWaitsOnlyForTheSilentPeer` |
 | [Liars cannot keep a block that has its prevotes](bugs/open/bug-67-kept-cut.md) | Agreement without chance takes f+1 steps | Nothing new. The proof gives a least time, and Halyard's is longer, so the bug stays open | See the entry |
-| A forged batch is always [stopped](bugs/fixed/bridge/bug-1611-batch-before-a-reading.md), and [its missing refund made](bugs/fixed/bridge/bug-1613-one-history-hides-a-refund.md) | A program that cannot read the ledger sees the same chain in a theft as in a halt. If it locked in both, every restart in a halt would lock the bridge | For the refund this is no proof: the ledger could list refunds for ever. But thieves with a threshold of keys can take everything while no honest program runs, so that would guard nothing | `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof`, `TestARefundThatAFinalBatchLeftOutIsMade` |
+| A forged batch is always [stopped](bugs/fixed/bridge/bug-1611-batch-before-a-reading.md), and [its missing refund made](bugs/fixed/bridge/bug-1613-one-history-hides-a-refund.md) | A program that cannot read the ledger sees the same chain in a theft as in a halt. If it locked in both, every restart in a halt would lock the bridge | For the refund this was no proof, and from protocol 5 [the ledger lists refunds for ever](bugs/fixed/bridge/bug-3928-a-refund-left-out-beyond-history.md) | `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof`, `TestARefundThatAFinalBatchLeftOutIsMade` |
 | [Order holds across a failover](bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) | A validator cannot know of an envelope in a lane that is cut off | It holds for today's envelopes only. One that named its predecessor would escape it | See the entry |
 | [One lane's backlog is always waited for](bugs/fixed/ordering/bug-134-one-lanes-backlog.md); [a stop always fires](bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md); [a laggard is never waited for](bugs/fixed/ordering/bug-118-laggards-are-waited-for.md) | See the entries | Only by the earlier review | See that review |
 | [No client ever believes a given-up block](decisions/recovery/timelines.md#what-is-left) | A client that has seen nothing from after a restart reads the same bytes as one whose chain halted at that block, where the proof must count | Asking for a recent block first, as `receipt verify` does when it is given a node. That fails in a halt and with no network, where a proof must still verify | `TestAVerifierJudgesEachBlockByTheTimelines` |

@@ -79,23 +79,35 @@ func (p *program) neverCredited(ctx context.Context, numbers []uint64) (uncredit
 	return uncredited, nil
 }
 
-// auditRefunds checks that each deposit in the refund account's history has its refund.
+// auditRefunds checks that each deposit which went to the refund account has its refund. The ledger lists those of protocol 5,
+// and only history the earlier ones.
 func (p *program) auditRefunds(ctx context.Context, final *contract.View) error {
 	if p.audit.hasSeenRefunds {
 		return nil
 	}
-	refused, unlisted := p.listRefused(ctx, func(number uint64) bool { return final.IsRefund(number) && number <= final.LastSettled })
-	refunds, err := final.Payments(ctx, refused)
+	isSettled := func(number uint64) bool { return final.IsRefund(number) && number <= final.LastSettled }
+	listed, unread := p.ledger.Refunds(ctx)
+	credits := map[uint64]Credit{}
+	for _, refund := range listed {
+		if isSettled(refund.Number) {
+			credits[refund.Number] = Credit{Number: refund.Number, Account: RefundAccount, Amount: refund.Amount}
+		}
+	}
+	earlier, unlisted := p.listRefused(ctx, func(number uint64) bool { return isSettled(number) && credits[number] == Credit{} })
+	refunds, err := final.Payments(ctx, slices.AppendSeq(earlier, maps.Keys(credits)))
 	if err != nil {
 		return err
 	}
-	isSuspect := map[uint64]bool{}
+	needsProof := map[uint64]bool{}
 	for _, refund := range refunds {
-		if refund.State == contract.None {
-			isSuspect[refund.Number] = true
+		if refund.State != contract.None {
+			delete(credits, refund.Number)
+		} else if credits[refund.Number] == (Credit{}) {
+			needsProof[refund.Number] = true
 		}
 	}
-	credits, unproved := p.proveRefused(ctx, isSuspect)
+	proved, unproved := p.proveRefused(ctx, needsProof)
+	maps.Copy(credits, proved)
 	for _, c := range credits {
 		one, err := final.Deposits(ctx, c.Number-1, c.Number)
 		if err != nil {
@@ -106,7 +118,7 @@ func (p *program) auditRefunds(ctx context.Context, final *contract.View) error 
 			p.deposits.credited(c)
 		}
 	}
-	err = cmp.Or(unlisted, unproved)
+	err = cmp.Or(unread, unlisted, unproved)
 	p.audit.hasSeenRefunds = err == nil
 	return err
 }

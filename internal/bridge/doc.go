@@ -32,7 +32,7 @@
 //     waits only for the cap holds back later ones. One whose payee the token refuses does not. It claims a payment only if it
 //     has seen the contract hold all that is owed since that was queued. It cannot see that in a halt, but anyone can claim.
 //   - After a start it goes back through every settled deposit, 128 in a turn, in case a forged batch passed over one while no
-//     program ran. That needs the word of half its validators, and it reads the refund account's history at all of them. It
+//     program ran. That needs the word of half its validators, and it reads the refund account's history at all of them, and the ledger's own list of refunds. It
 //     credits such a deposit, and locks if a refund was left out.
 //   - It replaces a waiting transaction of its hot key only if the node shows that to be a batch or a claim. Otherwise it sends
 //     nothing but a lock, which replaces anything.

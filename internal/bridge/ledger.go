@@ -11,20 +11,16 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// RefundAccount takes the number of a deposit that its own account cannot. An attestation may outlast a refusal, so
-// only this makes sure that a refunded deposit is never credited too. It is a hash, so no key can spend from it.
-var RefundAccount = func() unit.Address {
-	hash := signature.Keccak([]byte("halyard/bridge/refunds"))
-	return unit.Address(hash[:])
-}()
+// RefundAccount takes the number of a deposit that its own account cannot.
+var RefundAccount = block.RefundAccount
 
 const (
 	historyPage     = 1000
@@ -80,7 +76,7 @@ type Credit struct {
 	Number  uint64
 	Account unit.Address
 	Amount  unit.Micros
-	Height  unit.Height
+	Height  unit.Height // 0 if only the ledger's list of refunds has proved it
 }
 
 // IsOf reports whether c gave a deposit's amount to its account, or to the refund account.

@@ -29,7 +29,6 @@
 - [Bug 3918: a new client proves a given-up block from one stale node](open/bug-3918-a-new-client-proves-a-given-up-block.md)
 - [Bug 3924: an account's actions commit out of order across a failover](open/bug-3924-order-across-a-failover.md)
 - [Bug 3925: a frozen source of prices can hold the index](open/bug-3925-a-frozen-price-service.md)
-- [Bug 3928: a refund that a forged batch left out is found only while history lasts](open/bug-3928-a-refund-left-out-beyond-history.md)
 - [Bug 3932: a quorum of retired keys can fool a new client or node](open/bug-3932-retired-keys-fool-a-newcomer.md)
 - [Bug 3944: a restart at the peak can take longer than is promised](open/bug-3944-a-restart-at-the-peak-is-slow.md)
 - [Bug 3946: cancels get no early receipt while over f books trail](open/bug-3946-no-receipts-while-books-trail.md)
@@ -231,6 +230,7 @@
 - [Bug 3012: with keys in tokens, a backlog of deposits was never credited](fixed/bridge/bug-3012-a-token-never-attests-a-backlog.md)
 - [Bug 3013: a program that was late for a restart never signed again](fixed/bridge/bug-3013-a-late-program-never-signs.md)
 - [Bug 3904: a rollback paid a withdrawal twice, and a later one never](fixed/bridge/bug-3904-a-rollback-pays-twice-or-never.md)
+- [Bug 3928: a refund that a forged batch left out was found only while history lasted](fixed/bridge/bug-3928-a-refund-left-out-beyond-history.md)
 - [Bug 3952: a start just before many payments fell due could lock the bridge](fixed/bridge/bug-3952-a-start-just-before-payments-are-due.md)
 - [Bug 4126: a refund above a lowered cap was never paid](fixed/bridge/bug-4126-a-refund-above-a-lowered-cap.md)
 - [Bug 4160: a deposit that was credited already got `unknown_outcome`](fixed/bridge/bug-4160-a-credited-deposit-was-not-called-replayed.md)

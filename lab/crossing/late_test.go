@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/bridge/contract"
 	"github.com/halyard-exchange/halyard/internal/bridge/evm"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -93,19 +91,13 @@ func (r *rig) leaveOutARefund() {
 	r.awaitFinal("the forged batch", func(v *contract.View) bool { return v.Era > 0 && v.LastSettled > v.DepositBase })
 }
 
+// Bug 3928.
 func TestARefundThatWasLeftOutIsFoundThoughNoHistoryHasIt(t *testing.T) {
-	if os.Getenv("HALYARD_CONTRACTS") != "" && knownbug.Open(t, 3928, "the refund that was left out has not been found") {
-		return
-	}
 	r := newLoneRig(t)
 	r.leaveOutARefund()
 	r.settings[0].Validators = []string{r.withHistory()}
 	r.install(0)
-	r.awaitSteps()
-	r.awaitSteps()
-	if !r.view().Locked {
-		t.Error("the refund that was left out has not been found")
-	}
+	r.awaitLock()
 }
 
 func TestAValidatorThatHidesARefusedDepositDoesNotHideItsMissingRefund(t *testing.T) {

@@ -6852,8 +6852,8 @@ type GetChartersResponse struct {
 	Proof []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest block that is not empty, with its proof. Its header has that root.
 	Block *Block `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
-	// From protocol 5, the ledger's epoch and what ties it to that proof.
-	EpochProof    []byte `protobuf:"bytes,5,opt,name=epoch_proof,json=epochProof,proto3" json:"epoch_proof,omitempty"`
+	// From protocol 5, the ledger's epoch, the hash of its refunds, and what ties those to that proof.
+	BridgeProof   []byte `protobuf:"bytes,5,opt,name=bridge_proof,json=bridgeProof,proto3" json:"bridge_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6916,9 +6916,9 @@ func (x *GetChartersResponse) GetBlock() *Block {
 	return nil
 }
 
-func (x *GetChartersResponse) GetEpochProof() []byte {
+func (x *GetChartersResponse) GetBridgeProof() []byte {
 	if x != nil {
-		return x.EpochProof
+		return x.BridgeProof
 	}
 	return nil
 }
@@ -7631,6 +7631,149 @@ func (x *GetWithdrawalResponse) GetBlock() *Block {
 	return nil
 }
 
+type ListRefundsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the oldest to leave out.
+	Skip          uint64 `protobuf:"varint,1,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRefundsRequest) Reset() {
+	*x = ListRefundsRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRefundsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRefundsRequest) ProtoMessage() {}
+
+func (x *ListRefundsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRefundsRequest.ProtoReflect.Descriptor instead.
+func (*ListRefundsRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+}
+
+func (x *ListRefundsRequest) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+type ListRefundsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their credits. Only the page after the last is empty.
+	Refunds       []*Refund `protobuf:"bytes,1,rep,name=refunds,proto3" json:"refunds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRefundsResponse) Reset() {
+	*x = ListRefundsResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRefundsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRefundsResponse) ProtoMessage() {}
+
+func (x *ListRefundsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRefundsResponse.ProtoReflect.Descriptor instead.
+func (*ListRefundsResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *ListRefundsResponse) GetRefunds() []*Refund {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+type Refund struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The deposit's.
+	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Amount        string `protobuf:"bytes,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refund) Reset() {
+	*x = Refund{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refund) ProtoMessage() {}
+
+func (x *Refund) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refund.ProtoReflect.Descriptor instead.
+func (*Refund) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
+}
+
+func (x *Refund) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Refund) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
 // Range chooses a page of history. Without one: the newest 100.
 type Range struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7648,7 +7791,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7660,7 +7803,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[95]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7673,7 +7816,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{95}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -7727,7 +7870,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7739,7 +7882,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[96]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7752,7 +7895,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{96}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -7791,7 +7934,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7803,7 +7946,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[97]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7816,7 +7959,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{97}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -7850,7 +7993,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7862,7 +8005,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[98]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7875,7 +8018,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{98}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -7902,7 +8045,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7914,7 +8057,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[99]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7927,7 +8070,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{99}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -7954,7 +8097,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7966,7 +8109,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[100]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7979,7 +8122,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{100}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -8034,7 +8177,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8046,7 +8189,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[101]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8059,7 +8202,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{101}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -8198,7 +8341,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8210,7 +8353,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[102]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8223,7 +8366,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{102}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -8260,7 +8403,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8272,7 +8415,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[103]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8285,7 +8428,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{103}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -8368,7 +8511,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8380,7 +8523,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[104]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8393,7 +8536,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{104}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -8443,7 +8586,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8455,7 +8598,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[105]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8468,7 +8611,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{105}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Order) GetId() uint64 {
@@ -8616,7 +8759,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8628,7 +8771,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[106]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8641,7 +8784,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{106}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -8677,7 +8820,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8689,7 +8832,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[107]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8702,7 +8845,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{107}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -8731,7 +8874,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[108]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8743,7 +8886,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[108]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8756,7 +8899,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{108}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -8791,7 +8934,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[109]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8803,7 +8946,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[109]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8816,7 +8959,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{109}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -8852,7 +8995,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[110]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8864,7 +9007,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[110]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8877,7 +9020,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{110}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -8944,7 +9087,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[111]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8956,7 +9099,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[111]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8969,7 +9112,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{111}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{114}
 }
 
 type GetDayResponse struct {
@@ -8983,7 +9126,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[112]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8995,7 +9138,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[112]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9008,7 +9151,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{112}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -9037,7 +9180,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[113]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9049,7 +9192,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[113]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9062,7 +9205,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{113}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -9096,7 +9239,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[114]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9108,7 +9251,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[114]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9121,7 +9264,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{114}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -9159,7 +9302,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[115]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9171,7 +9314,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[115]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9184,7 +9327,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{115}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -9260,7 +9403,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[116]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9272,7 +9415,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[116]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9285,7 +9428,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{116}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -9331,7 +9474,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[117]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9343,7 +9486,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[117]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9356,7 +9499,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{117}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -9446,7 +9589,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[118]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9458,7 +9601,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[118]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9471,7 +9614,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{118}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -9492,7 +9635,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[119]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9504,7 +9647,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[119]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9517,7 +9660,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{119}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -10132,14 +10275,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x18\n" +
 	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\"6\n" +
 	"\x12GetChartersRequest\x12 \n" +
-	"\vunconfirmed\x18\x01 \x01(\bR\vunconfirmed\"\xbe\x01\n" +
+	"\vunconfirmed\x18\x01 \x01(\bR\vunconfirmed\"\xc0\x01\n" +
 	"\x13GetChartersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bcharters\x18\x02 \x03(\v2\x13.halyard.v1.CharterR\bcharters\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\x12'\n" +
-	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\x12\x1f\n" +
-	"\vepoch_proof\x18\x05 \x01(\fR\n" +
-	"epochProof\"\x87\x01\n" +
+	"\x05block\x18\x04 \x01(\v2\x11.halyard.v1.BlockR\x05block\x12!\n" +
+	"\fbridge_proof\x18\x05 \x01(\fR\vbridgeProof\"\x87\x01\n" +
 	"\aCharter\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
@@ -10190,7 +10332,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"withdrawal\x18\x01 \x01(\v2\x16.halyard.v1.WithdrawalR\n" +
 	"withdrawal\x12$\n" +
 	"\x04leaf\x18\x02 \x01(\v2\x10.halyard.v1.LeafR\x04leaf\x12'\n" +
-	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"z\n" +
+	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"(\n" +
+	"\x12ListRefundsRequest\x12\x12\n" +
+	"\x04skip\x18\x01 \x01(\x04R\x04skip\"C\n" +
+	"\x13ListRefundsResponse\x12,\n" +
+	"\arefunds\x18\x01 \x03(\v2\x12.halyard.v1.RefundR\arefunds\"8\n" +
+	"\x06Refund\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\tR\x06amount\"z\n" +
 	"\x05Range\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
@@ -10350,7 +10499,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xc7\x19\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\x9c\x1a\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -10379,7 +10528,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\vGetCharters\x12\x1e.halyard.v1.GetChartersRequest\x1a\x1f.halyard.v1.GetChartersResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rListHandovers\x12 .halyard.v1.ListHandoversRequest\x1a!.halyard.v1.ListHandoversResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetAncestry\x12\x1e.halyard.v1.GetAncestryRequest\x1a\x1f.halyard.v1.GetAncestryResponse\"\x03\x90\x02\x01\x12Y\n" +
-	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vListRefunds\x12\x1e.halyard.v1.ListRefundsRequest\x1a\x1f.halyard.v1.ListRefundsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\fStreamBlocks\x12\x1f.halyard.v1.StreamBlocksRequest\x1a\x11.halyard.v1.Block0\x01\x12@\n" +
@@ -10417,7 +10567,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -10515,31 +10665,34 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*IndexPrice)(nil),               // 93: halyard.v1.IndexPrice
 	(*GetWithdrawalRequest)(nil),     // 94: halyard.v1.GetWithdrawalRequest
 	(*GetWithdrawalResponse)(nil),    // 95: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 96: halyard.v1.Range
-	(*Coverage)(nil),                 // 97: halyard.v1.Coverage
-	(*Gap)(nil),                      // 98: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 99: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 100: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 101: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 102: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 103: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 104: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 105: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 106: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 107: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 108: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 109: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 110: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 111: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 112: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 113: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 114: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 115: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 116: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 117: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 118: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 119: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 120: halyard.v1.AuditBookResponse
+	(*ListRefundsRequest)(nil),       // 96: halyard.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),      // 97: halyard.v1.ListRefundsResponse
+	(*Refund)(nil),                   // 98: halyard.v1.Refund
+	(*Range)(nil),                    // 99: halyard.v1.Range
+	(*Coverage)(nil),                 // 100: halyard.v1.Coverage
+	(*Gap)(nil),                      // 101: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 102: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 103: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 104: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 105: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 106: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 107: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 108: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 109: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 110: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 111: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 112: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 113: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 114: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 115: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 116: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 117: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 118: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 119: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 120: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 121: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 122: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 123: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -10624,116 +10777,119 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	15,  // 79: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
 	11,  // 80: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
 	9,   // 81: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	98,  // 82: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	96,  // 83: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	96,  // 84: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	102, // 85: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	97,  // 86: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	104, // 87: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	97,  // 88: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	106, // 89: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	97,  // 90: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	76,  // 91: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
-	106, // 92: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	96,  // 93: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	111, // 94: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	97,  // 95: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	111, // 96: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	97,  // 97: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	96,  // 98: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	116, // 99: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	97,  // 100: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	118, // 101: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	97,  // 102: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 103: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 104: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	32,  // 105: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	39,  // 106: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	43,  // 107: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	46,  // 108: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	52,  // 109: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	55,  // 110: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	55,  // 111: halyard.v1.Exchange.GetApproval:input_type -> halyard.v1.GetAccountRequest
-	57,  // 112: halyard.v1.Exchange.ListVaults:input_type -> halyard.v1.ListVaultsRequest
-	59,  // 113: halyard.v1.Exchange.GetVault:input_type -> halyard.v1.GetVaultRequest
-	55,  // 114: halyard.v1.Exchange.GetRewards:input_type -> halyard.v1.GetAccountRequest
-	66,  // 115: halyard.v1.Exchange.GetPay:input_type -> halyard.v1.GetPayRequest
-	55,  // 116: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
-	73,  // 117: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	77,  // 118: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	79,  // 119: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	91,  // 120: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	82,  // 121: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
-	85,  // 122: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
-	87,  // 123: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
-	94,  // 124: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	34,  // 125: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	37,  // 126: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 127: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 128: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	27,  // 129: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
-	19,  // 130: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 131: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	24,  // 132: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
-	55,  // 133: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
-	17,  // 134: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 135: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	99,  // 136: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	100, // 137: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	99,  // 138: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	107, // 139: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	109, // 140: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	112, // 141: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	114, // 142: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	99,  // 143: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	119, // 144: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 145: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 146: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	33,  // 147: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	40,  // 148: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	44,  // 149: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	47,  // 150: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	53,  // 151: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	56,  // 152: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	69,  // 153: halyard.v1.Exchange.GetApproval:output_type -> halyard.v1.GetApprovalResponse
-	58,  // 154: halyard.v1.Exchange.ListVaults:output_type -> halyard.v1.ListVaultsResponse
-	60,  // 155: halyard.v1.Exchange.GetVault:output_type -> halyard.v1.GetVaultResponse
-	64,  // 156: halyard.v1.Exchange.GetRewards:output_type -> halyard.v1.GetRewardsResponse
-	67,  // 157: halyard.v1.Exchange.GetPay:output_type -> halyard.v1.GetPayResponse
-	29,  // 158: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
-	74,  // 159: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	78,  // 160: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	80,  // 161: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	92,  // 162: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	83,  // 163: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
-	86,  // 164: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
-	88,  // 165: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
-	95,  // 166: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	35,  // 167: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	38,  // 168: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 169: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 170: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	92,  // 171: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
-	20,  // 172: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 173: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	25,  // 174: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
-	28,  // 175: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
-	30,  // 176: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	31,  // 177: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	101, // 178: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	103, // 179: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	105, // 180: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	108, // 181: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	110, // 182: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	113, // 183: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	115, // 184: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	117, // 185: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	120, // 186: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	145, // [145:187] is the sub-list for method output_type
-	103, // [103:145] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	98,  // 82: halyard.v1.ListRefundsResponse.refunds:type_name -> halyard.v1.Refund
+	101, // 83: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	99,  // 84: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	99,  // 85: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	105, // 86: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	100, // 87: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	107, // 88: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	100, // 89: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	109, // 90: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	100, // 91: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	76,  // 92: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	109, // 93: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	99,  // 94: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	114, // 95: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	100, // 96: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	114, // 97: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	100, // 98: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	99,  // 99: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	119, // 100: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	100, // 101: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	121, // 102: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	100, // 103: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 104: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 105: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	32,  // 106: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	39,  // 107: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	43,  // 108: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	46,  // 109: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	52,  // 110: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	55,  // 111: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	55,  // 112: halyard.v1.Exchange.GetApproval:input_type -> halyard.v1.GetAccountRequest
+	57,  // 113: halyard.v1.Exchange.ListVaults:input_type -> halyard.v1.ListVaultsRequest
+	59,  // 114: halyard.v1.Exchange.GetVault:input_type -> halyard.v1.GetVaultRequest
+	55,  // 115: halyard.v1.Exchange.GetRewards:input_type -> halyard.v1.GetAccountRequest
+	66,  // 116: halyard.v1.Exchange.GetPay:input_type -> halyard.v1.GetPayRequest
+	55,  // 117: halyard.v1.Exchange.GetRate:input_type -> halyard.v1.GetAccountRequest
+	73,  // 118: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	77,  // 119: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	79,  // 120: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	91,  // 121: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	82,  // 122: halyard.v1.Exchange.GetCharters:input_type -> halyard.v1.GetChartersRequest
+	85,  // 123: halyard.v1.Exchange.ListHandovers:input_type -> halyard.v1.ListHandoversRequest
+	87,  // 124: halyard.v1.Exchange.GetAncestry:input_type -> halyard.v1.GetAncestryRequest
+	94,  // 125: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	96,  // 126: halyard.v1.Exchange.ListRefunds:input_type -> halyard.v1.ListRefundsRequest
+	34,  // 127: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	37,  // 128: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 129: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 130: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	27,  // 131: halyard.v1.Exchange.StreamIndex:input_type -> halyard.v1.StreamIndexRequest
+	19,  // 132: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 133: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	24,  // 134: halyard.v1.Exchange.StreamBookOrders:input_type -> halyard.v1.BookOrdersRequest
+	55,  // 135: halyard.v1.Exchange.StreamAccount:input_type -> halyard.v1.GetAccountRequest
+	17,  // 136: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 137: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	102, // 138: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	103, // 139: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	102, // 140: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	110, // 141: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	112, // 142: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	115, // 143: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	117, // 144: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	102, // 145: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	122, // 146: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 147: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 148: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	33,  // 149: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	40,  // 150: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	44,  // 151: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	47,  // 152: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	53,  // 153: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	56,  // 154: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	69,  // 155: halyard.v1.Exchange.GetApproval:output_type -> halyard.v1.GetApprovalResponse
+	58,  // 156: halyard.v1.Exchange.ListVaults:output_type -> halyard.v1.ListVaultsResponse
+	60,  // 157: halyard.v1.Exchange.GetVault:output_type -> halyard.v1.GetVaultResponse
+	64,  // 158: halyard.v1.Exchange.GetRewards:output_type -> halyard.v1.GetRewardsResponse
+	67,  // 159: halyard.v1.Exchange.GetPay:output_type -> halyard.v1.GetPayResponse
+	29,  // 160: halyard.v1.Exchange.GetRate:output_type -> halyard.v1.Rate
+	74,  // 161: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	78,  // 162: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	80,  // 163: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	92,  // 164: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	83,  // 165: halyard.v1.Exchange.GetCharters:output_type -> halyard.v1.GetChartersResponse
+	86,  // 166: halyard.v1.Exchange.ListHandovers:output_type -> halyard.v1.ListHandoversResponse
+	88,  // 167: halyard.v1.Exchange.GetAncestry:output_type -> halyard.v1.GetAncestryResponse
+	95,  // 168: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	97,  // 169: halyard.v1.Exchange.ListRefunds:output_type -> halyard.v1.ListRefundsResponse
+	35,  // 170: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	38,  // 171: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 172: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 173: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	92,  // 174: halyard.v1.Exchange.StreamIndex:output_type -> halyard.v1.GetIndexResponse
+	20,  // 175: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 176: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	25,  // 177: halyard.v1.Exchange.StreamBookOrders:output_type -> halyard.v1.BookOrdersPage
+	28,  // 178: halyard.v1.Exchange.StreamAccount:output_type -> halyard.v1.AccountUpdate
+	30,  // 179: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	31,  // 180: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	104, // 181: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	106, // 182: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	108, // 183: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	111, // 184: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	113, // 185: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	116, // 186: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	118, // 187: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	120, // 188: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	123, // 189: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	147, // [147:190] is the sub-list for method output_type
+	104, // [104:147] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -10747,7 +10903,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   120,
+			NumMessages:   123,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -32,6 +32,7 @@ const (
 	endedPlaceSection                // a number below endedVaultsKept
 	endedCountSection                // nothing
 	payingSection                    // vault, while its payout has begun
+	refundSection                    // its place among the refunds
 )
 
 // registryKeyLength is that of the longest key. The others are padded with zeros.

@@ -72,7 +72,9 @@ type head struct {
 	protocol4From unit.Time
 	snapshots     snapshots // from protocol 4
 
-	epoch unit.Time // from protocol 5; see epoch.go
+	// From protocol 5; see bridge.go.
+	epoch   unit.Time
+	refunds block.Refunds
 
 	// unsettled is set while some fills of a settlement are yet to be planned or made.
 	// Only then can there be advances, of which advanced is the sum. See bankruptcy.go.
@@ -159,7 +161,7 @@ func (h *head) hashRecords(roots [][32]byte) unit.Hash {
 	if h.protocol < genesis.Protocol5 {
 		return h.hashTables(roots)
 	}
-	return (&block.EpochProof{Epoch: h.epoch, Rest: h.hashTables(roots)}).Records()
+	return h.bridgeProofWith(roots).Records()
 }
 
 func (h *head) hashTables(roots [][32]byte) unit.Hash {

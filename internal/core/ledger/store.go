@@ -251,7 +251,7 @@ func (h *head) append(b []byte) []byte {
 		b = h.snapshots.append(b)
 	}
 	if h.protocol >= genesis.Protocol5 {
-		b = wire.AppendInt(b, h.epoch)
+		b = h.refunds.Append(wire.AppendInt(b, h.epoch))
 	}
 	b = h.mode.Append(h.budget.Append(b), h.hasFloors())
 	for i := range h.markets {
@@ -295,6 +295,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	}
 	if h.protocol >= genesis.Protocol5 {
 		h.epoch = wire.Int[unit.Time](r)
+		h.refunds.Read(r)
 	}
 	h.budget = budget.Read(r, lanes)
 	h.mode = budget.ReadMode(r, h.hasFloors())

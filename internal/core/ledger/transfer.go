@@ -19,6 +19,7 @@ func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
 		return refusal.BadDeposit
 	}
 	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))
+	d.noteRefund(a)
 	d.changeCustody(a.Amount)
 	if t := d.pay(a.Address, a.Amount); t != nil && a.Amount >= d.rules.MinDeposit {
 		t.topUpAllowance()

@@ -40,8 +40,8 @@ func (x *exchange) GetCharters(ctx context.Context, request *connect.Request[pb.
 			Height: uint64(height), Charters: describeCharters(state.Charters()), Proof: proof.Append(nil),
 			Block: renderer{charters: x.charters, leaves: true, proofs: true}.block(record),
 		}
-		if epoch := state.ProveEpoch(); epoch != nil {
-			response.EpochProof = epoch.Append(nil)
+		if bridge := state.ProveToBridge(); bridge != nil {
+			response.BridgeProof = bridge.Append(nil)
 		}
 		return response, nil
 	})

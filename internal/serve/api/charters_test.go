@@ -1,8 +1,13 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +15,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/charter"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -96,4 +102,33 @@ func serveWithoutOldBlocks(t *testing.T, v *validator) (url string) {
 		}
 		whole.ServeHTTP(w, r)
 	})))
+}
+
+// Bug 3928.
+func TestAClientProvesTheRefundsPastALiar(t *testing.T) {
+	v := start(t, nil)
+	var want []block.Refund
+	for number := range uint64(3) {
+		want = append(want, block.Refund{Number: 9 - number, Amount: 10*unit.USD + 1})
+		v.Commit(testkit.Sign(testkit.Key("courier"), unit.ID(unit.TimeOf(time.Now())), testkit.Deposit(9-number, block.RefundAccount, 10*unit.USD+1)))
+	}
+	honest := call(t, v.client().ListRefunds, &pb.ListRefundsRequest{}).Refunds
+	for name, lie := range map[string][]*pb.Refund{"none": nil, "one twice": {honest[0], honest[0], honest[2]}} {
+		mux := http.NewServeMux()
+		mux.Handle("/", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(must(url.Parse(v.url))) }})
+		mux.Handle(halyardv1connect.ExchangeListRefundsProcedure, connect.NewUnaryHandler(halyardv1connect.ExchangeListRefundsProcedure,
+			func(context.Context, *connect.Request[pb.ListRefundsRequest]) (*connect.Response[pb.ListRefundsResponse], error) {
+				return connect.NewResponse(&pb.ListRefundsResponse{Refunds: lie}), nil
+			}))
+		liar := httptest.NewUnstartedServer(mux)
+		liar.Config.Protocols = new(http.Protocols)
+		liar.Config.Protocols.SetUnencryptedHTTP2(true)
+		liar.Start()
+		outsider := must(client.New(client.Config{Genesis: v.Genesis, Endpoints: []string{liar.URL, v.url}}))
+		if got, err := outsider.Refunds(t.Context()); !slices.Equal(got, want) {
+			t.Errorf("beside a liar that lists %s, the refunds are %v: %v", name, got, err)
+		}
+		outsider.Close()
+		liar.Close()
+	}
 }

@@ -43,7 +43,7 @@ var nativeQuestions = map[string][]string{
 	"GetCharters": {`{}`}, "ListHandovers": {`{}`}, "ListLies": {`{}`}, "GetEvidence": {`{}`}, "GetAncestry": {`{"height":1}`},
 	"ListVaults": {`{"limit":1000}`}, "GetVault": {`{"vault":WHALE,"withReturns":true}`}, "GetWithdrawal": {`{"number":1}`},
 	"GetAccount": {`{"account":WHALE}`}, "GetApproval": {`{"account":WHALE}`}, "GetRewards": {`{"account":WHALE}`},
-	"GetRate": {`{"account":WHALE}`}, "StreamAccount": {`{"account":WHALE}`},
+	"ListRefunds": {`{}`}, "GetRate": {`{"account":WHALE}`}, "StreamAccount": {`{"account":WHALE}`},
 	"GetDepth":         {`{"market":"M2","levels":10000}`},
 	"GetOpenOrders":    {`{"account":WHALE,"limit":10000}`},
 	"StreamBookOrders": {`{"market":"M2"}`},

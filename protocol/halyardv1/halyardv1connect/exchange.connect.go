@@ -89,6 +89,8 @@ const (
 	ExchangeGetAncestryProcedure = "/halyard.v1.Exchange/GetAncestry"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
+	// ExchangeListRefundsProcedure is the fully-qualified name of the Exchange's ListRefunds RPC.
+	ExchangeListRefundsProcedure = "/halyard.v1.Exchange/ListRefunds"
 	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
 	ExchangeListLiesProcedure = "/halyard.v1.Exchange/ListLies"
 	// ExchangeGetEvidenceProcedure is the fully-qualified name of the Exchange's GetEvidence RPC.
@@ -175,6 +177,8 @@ type ExchangeClient interface {
 	GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
+	// ListRefunds gives a page of the deposits that went to the bridge's refund account under protocol 5. GetCharters proves them.
+	ListRefunds(context.Context, *connect.Request[halyardv1.ListRefundsRequest]) (*connect.Response[halyardv1.ListRefundsResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
 	// gives the signed proof of the first lie of each kind.
 	ListLies(context.Context, *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error)
@@ -380,6 +384,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listRefunds: connect.NewClient[halyardv1.ListRefundsRequest, halyardv1.ListRefundsResponse](
+			httpClient,
+			baseURL+ExchangeListRefundsProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListRefunds")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listLies: connect.NewClient[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse](
 			httpClient,
 			baseURL+ExchangeListLiesProcedure,
@@ -533,6 +544,7 @@ type exchangeClient struct {
 	listHandovers    *connect.Client[halyardv1.ListHandoversRequest, halyardv1.ListHandoversResponse]
 	getAncestry      *connect.Client[halyardv1.GetAncestryRequest, halyardv1.GetAncestryResponse]
 	getWithdrawal    *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
+	listRefunds      *connect.Client[halyardv1.ListRefundsRequest, halyardv1.ListRefundsResponse]
 	listLies         *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
 	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
 	streamBlocks     *connect.Client[halyardv1.StreamBlocksRequest, halyardv1.Block]
@@ -662,6 +674,11 @@ func (c *exchangeClient) GetAncestry(ctx context.Context, req *connect.Request[h
 // GetWithdrawal calls halyard.v1.Exchange.GetWithdrawal.
 func (c *exchangeClient) GetWithdrawal(ctx context.Context, req *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {
 	return c.getWithdrawal.CallUnary(ctx, req)
+}
+
+// ListRefunds calls halyard.v1.Exchange.ListRefunds.
+func (c *exchangeClient) ListRefunds(ctx context.Context, req *connect.Request[halyardv1.ListRefundsRequest]) (*connect.Response[halyardv1.ListRefundsResponse], error) {
+	return c.listRefunds.CallUnary(ctx, req)
 }
 
 // ListLies calls halyard.v1.Exchange.ListLies.
@@ -801,6 +818,8 @@ type ExchangeHandler interface {
 	GetAncestry(context.Context, *connect.Request[halyardv1.GetAncestryRequest]) (*connect.Response[halyardv1.GetAncestryResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
+	// ListRefunds gives a page of the deposits that went to the bridge's refund account under protocol 5. GetCharters proves them.
+	ListRefunds(context.Context, *connect.Request[halyardv1.ListRefundsRequest]) (*connect.Response[halyardv1.ListRefundsResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
 	// gives the signed proof of the first lie of each kind.
 	ListLies(context.Context, *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error)
@@ -1002,6 +1021,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeListRefundsHandler := connect.NewUnaryHandler(
+		ExchangeListRefundsProcedure,
+		svc.ListRefunds,
+		connect.WithSchema(exchangeMethods.ByName("ListRefunds")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	exchangeListLiesHandler := connect.NewUnaryHandler(
 		ExchangeListLiesProcedure,
 		svc.ListLies,
@@ -1174,6 +1200,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetAncestryHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
+		case ExchangeListRefundsProcedure:
+			exchangeListRefundsHandler.ServeHTTP(w, r)
 		case ExchangeListLiesProcedure:
 			exchangeListLiesHandler.ServeHTTP(w, r)
 		case ExchangeGetEvidenceProcedure:
@@ -1307,6 +1335,10 @@ func (UnimplementedExchangeHandler) GetAncestry(context.Context, *connect.Reques
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetWithdrawal is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListRefunds(context.Context, *connect.Request[halyardv1.ListRefundsRequest]) (*connect.Response[halyardv1.ListRefundsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListRefunds is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) ListLies(context.Context, *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error) {
