@@ -69,6 +69,7 @@ type Client struct {
 
 	subaccounts subaccountSet // of the account's owner
 	surveys     surveyLine
+	firstLook   firstLook
 	clock       chainClock
 
 	outbox        *outbox
@@ -125,6 +126,7 @@ func New(config Config) (*Client, error) {
 			c.saw(&blocks[len(blocks)-1])
 			config.Trace.Proved(index, blocks, proofs)
 		}
+		conn.beforeCheck = c.lookBeforeBelieving
 		c.conns = append(c.conns, conn)
 	}
 	if config.Key != nil {

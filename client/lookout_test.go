@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -31,6 +30,10 @@ func (n *restartedNode) account() *pb.GetAccountResponse {
 func (n *restartedNode) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
 	signed := n.line.Load().signed
 	return connect.NewResponse(&pb.GetBlockResponse{Block: &pb.Block{Proof: &pb.BlockProof{SignedHeader: signed[len(signed)-1]}}}), nil
+}
+
+func (n *restartedNode) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	return connect.NewResponse(&pb.GetStatusResponse{Height: n.account().Height}), nil
 }
 
 func (n *restartedNode) GetAccount(context.Context, *connect.Request[pb.GetAccountRequest]) (*connect.Response[pb.GetAccountResponse], error) {
@@ -82,11 +85,8 @@ func TestAClientThatOnlyAsksOrWatchesIsToldOfARollback(t *testing.T) {
 	}
 }
 
-// The first endpoint that is asked has been cut off since before the rollback. The other four have the new timeline.
+// Bug 3918. The first endpoint that is asked has been cut off since before the rollback. The other four have the new timeline.
 func TestANewClientRefusesAGivenUpBlockFromOneStaleNode(t *testing.T) {
-	if knownbug.Open(t, 3918, "it proves a given-up block") {
-		return
-	}
 	givenUp := line{clock: new(int64)}.grow(10)
 	present := givenUp.restartFrom(3).grow(4)
 	var chooseStale sync.Once

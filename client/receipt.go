@@ -44,9 +44,12 @@ func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 	return b.Withdrawal(&halyardv1.Leaf{Index: r.Index, Item: r.Item, Path: r.Path})
 }
 
-// VerifyReceipt is Verifier.Withdrawal for a receipt of any age. It asks the nodes only if the receipt is outlived,
-// or if its handovers do not lead from those that the Client holds to its signers.
+// VerifyReceipt is Verifier.Withdrawal for a receipt of any age. It needs the nodes only if the receipt is outlived,
+// or if its handovers do not lead from those that the Client holds to its signers. A new Client also asks them whether it was given up.
 func (c *Client) VerifyReceipt(ctx context.Context, r *WithdrawalReceipt) (Withdrawal, error) {
+	if err := c.lookBeforeBelieving(ctx, nil, r.SignedHeader); err != nil {
+		return Withdrawal{}, err
+	}
 	v := c.config.Verifier
 	w, err := v.Withdrawal(r)
 	if isOfOtherValidators(err) {

@@ -1,4 +1,4 @@
-import { base64Encode } from "@bufbuild/protobuf/wire";
+import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import type { Transport } from "@connectrpc/connect";
 import { type AccountState, readAccount } from "./account.js";
 import type { Action } from "./action.js";
@@ -8,6 +8,7 @@ import { packPayment, type Payment, type SignedPayment, unpackPayment } from "./
 import { type Charters, termsUnder } from "./charter.js";
 import { Conn, fetchTransport, sound } from "./conn.js";
 import { badProof, Behind, HalyardError, Refusal } from "./errors.js";
+import { FirstLook } from "./firstlook.js";
 import { follow, type Source } from "./follow.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import { type HandoverHistory, type HandoverStore, OtherValidators } from "./handover.js";
@@ -113,6 +114,7 @@ export class Client {
   readonly account?: Address;
   readonly query: Queries;
   readonly #pool: Pool;
+  readonly #firstLook: FirstLook;
   readonly #verifier: Verifier;
   readonly #sender?: Sender;
   readonly #ownPayees?: OwnPayees;
@@ -142,6 +144,8 @@ export class Client {
     this.genesis = genesis.founding ?? genesis;
     this.#terms = genesis;
     this.#pool = new Pool(conns, { patienceMs, clock, onFailover, handovers: verifier.handovers });
+    this.#firstLook = new FirstLook(this.#pool, genesis.chainId);
+    for (const conn of conns) conn.beforeCheck = (signedHeader) => this.#firstLook.before(signedHeader, conn);
     this.query = queriesOf(this.#pool);
     if (key) {
       const signer = new Signer(genesis.chainId, key, config.account, genesis.rules.nonceAhead);
@@ -542,10 +546,12 @@ export class Client {
   }
 
   /**
-   * Checks a receipt of any age. It asks the nodes only if the receipt's height `isOutlived`, or if its handovers do not
-   * lead from those that the client holds to its signers.
+   * Checks a receipt of any age. It needs the nodes only if the receipt's height `isOutlived`, or if its handovers do not
+   * lead from those that the client holds to its signers. A new client also asks them whether it was given up.
    */
   async verifyReceipt(receipt: WithdrawalReceipt, { signal }: Abortable = {}): Promise<Withdrawal> {
+    const decoded = Promise.resolve().then(() => base64Decode(receipt.signed_header));
+    await this.#firstLook.before(await decoded.catch(() => undefined)); // The check says what is malformed.
     const checked = this.#verifier.withdrawal(receipt).catch(async (error) => {
       if (!(error instanceof OtherValidators)) throw error;
       await this.#pool.ask((conn) => conn.explain(error), signal).catch(() => {}); // The verdict stands if no node can change it.

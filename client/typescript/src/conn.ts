@@ -51,6 +51,8 @@ export class Conn {
   height = 0;
   /** Hears of the newest of each run of blocks that it proves, before its height rises. */
   onProved?: (block: Block) => void;
+  /** Hears of the newest header of each run that is about to be checked. */
+  beforeCheck?: (signedHeader: Uint8Array | undefined) => Promise<void>;
   /** Ends with its pool, if it has one. */
   life?: AbortSignal;
   /** Whether its newest receipts said that it commits blocks later than the others. */
@@ -100,6 +102,12 @@ export class Conn {
 
   /** Checks consecutive blocks, of which the first must be at the given height, unless that is 0. */
   async verifyRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
+    await this.beforeCheck?.(proofs.at(-1)?.signedHeader);
+    return this.checkRun(proofs, first);
+  }
+
+  /** Is `verifyRun` with no look at other nodes. */
+  async checkRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
     const blocks = await this.#withHandovers(() => this.#verifier.run(proofs)).catch(async (error) => {
       if (!(error instanceof Outlived)) throw error;
       await this.traceFor(error);

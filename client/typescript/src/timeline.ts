@@ -68,7 +68,7 @@ function rulesOut(chain: Place, block: Place): boolean {
 const reaches = (chain: Place, height: number) => unlisted(chain) === 0 || height >= chain.starts[0]!.kept;
 
 /** Both the timeline and the block must be the later, so that no replay of a given-up header passes. */
-const follows = (a: Place, b: Place) => (a.starts.at(-1)?.began ?? 0) > (b.starts.at(-1)?.began ?? 0) && a.time > b.time;
+export const follows = (a: Place, b: Place) => (a.starts.at(-1)?.began ?? 0) > (b.starts.at(-1)?.began ?? 0) && a.time > b.time;
 
 /** Whether one block shows that a restart has given another up. */
 export const givesUp = (shown: Place, own: Place) => follows(shown, own) && rulesOut(shown, own);

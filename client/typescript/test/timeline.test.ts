@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { createRouterTransport } from "@connectrpc/connect";
+import { parseHeader } from "../src/commit.js";
 import { Exchange } from "../src/gen/halyard/v1/exchange_pb.js";
 import { Client, type HalyardError, parseGenesis, RolledBack, Verifier } from "../src/index.js";
 import { inRepository, vectors } from "./support.js";
@@ -73,4 +74,27 @@ test("a client that only asks is told of a rollback, whether the new chain is lo
     nowMs += 2000;
     await assert.rejects(client.query.getAccount({}), { code: "rolled_back" });
   }
+});
+
+// Bug 3918.
+test("a new client refuses a given-up block from the one node that has missed the rollback", async (t) => {
+  const nodeAt = (step: any) => {
+    const signedHeader = new Uint8Array(Buffer.from(step.signed_header, "base64"));
+    return createRouterTransport(({ service }) =>
+      service(Exchange, { getStatus: () => ({ height: 1n }), getBlock: () => ({ block: { proof: { signedHeader } } }) }),
+    );
+  };
+  const [givenUp, present] = cases["a rollback that is seen much later"];
+  const validators = [{ name: "only", region: "", key: validator.key, power: BigInt(validator.power) }];
+  const genesis = { ...parseGenesis(vectors("verdicts").networks.four.genesis), chainId: chain_id, validators };
+  const endpoints = ["http://127.0.0.1:1", "http://127.0.0.1:2"];
+  const client = new Client({
+    genesis,
+    endpoints,
+    transport: (endpoint) => nodeAt(endpoint === endpoints[0] ? givenUp : present),
+  });
+  t.after(() => client.close());
+  const heightOf = (step: any) => parseHeader(chain_id, Buffer.from(step.signed_header, "base64")).height;
+  await assert.rejects(client.block(heightOf(givenUp)));
+  assert.equal((await client.block(heightOf(present))).height, heightOf(present));
 });
