@@ -22,6 +22,9 @@ const (
 	maxLostAtOnce    = 256 // blocks passed over before asking again
 	// pruningMargin is how far above the oldest block that is kept a session starts again, since pruning goes on meanwhile.
 	pruningMargin = 16
+	// longGone is a little less than the time for which nodes keep outcomes by default. One node's word that it has pruned
+	// so old a block will do if the others are down, since they would have pruned it too.
+	longGone = 50 * time.Minute
 
 	// spansPerOpinion is how many spans of patience go by between second opinions on a stream that looks well.
 	spansPerOpinion = 30
@@ -179,17 +182,17 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 			r.index = int(f.client.preferred.Load())
 		}
 
-		if missing.isCertain(len(f.client.conns)) {
+		if missing.isUncontested(len(f.client.conns)) {
 			stuckAt := f.sub.From
-			wantsMore, err := f.passOver(ctx, missing.end(), yield)
+			wantsMore, err := f.passOver(ctx, &missing, yield)
 			if !wantsMore || err != nil {
 				return err
 			}
-			missing = absence{}
 			if f.sub.From != stuckAt {
-				r.failures = 0
+				missing, r.failures = absence{}, 0
 				continue
 			}
+			missing.attempts, missing.proved = 0, 0
 		}
 		if missing.isClaimed() && proved < f.sub.From.Height {
 			_, _ = f.client.Head(ctx) // it proves that the block exists, if it does
@@ -251,9 +254,14 @@ func (a *absence) isClaimed() bool { return len(a.keptFrom) > 0 }
 // isVouchedFor reports whether over a third of the validators claim it, and so an honest one.
 func (a *absence) isVouchedFor(validators int) bool { return 3*len(a.keptFrom) > validators }
 
-// isCertain reports whether, besides, every validator has had its chances to give the block.
-func (a *absence) isCertain(validators int) bool {
-	return a.isVouchedFor(validators) && a.attempts >= roundsBeforeLost*validators
+// isUncontested reports whether it is claimed, and every validator has had its chances to give the block.
+func (a *absence) isUncontested(validators int) bool {
+	return a.isClaimed() && a.attempts >= roundsBeforeLost*validators
+}
+
+// covers reports whether the claims are enough to pass over a block, and all before it.
+func (a *absence) covers(b Block, validators int) bool {
+	return a.isVouchedFor(validators) || a.isClaimed() && time.Since(b.Time.Clock()) > longGone
 }
 
 // end is the first height that some validator says it has, or that did not exist when they were asked.
@@ -398,14 +406,14 @@ func (w *watchdog) askOpinion(ctx context.Context, other int) (answered bool, er
 // passOver yields stand-ins up to a height. Their headers are still fetched and checked, so that a reset
 // of the book is never missed. It reports whether yield wants more. If it makes no progress and gives
 // no error, the stream is asked for the same height again.
-func (f *follower[B]) passOver(ctx context.Context, end unit.Height, yield func(B) bool) (wantsMore bool, err error) {
-	end = min(end, f.sub.From.Height+maxLostAtOnce)
+func (f *follower[B]) passOver(ctx context.Context, missing *absence, yield func(B) bool) (wantsMore bool, err error) {
+	end := min(missing.end(), f.sub.From.Height+maxLostAtOnce)
 	for f.sub.From.Height < end {
-		b, keptFrom, err := f.client.keptBlock(ctx, f.sub.From.Height)
-		if keptFrom != 0 {
-			return f.skipTo(ctx, keptFrom, yield)
+		b, pruned, err := f.client.keptBlock(ctx, f.sub.From.Height)
+		if err != nil && pruned.isClaimed() {
+			return f.skipPast(ctx, pruned, yield)
 		}
-		if err != nil || f.lost == nil {
+		if err != nil || f.lost == nil || !missing.covers(b, len(f.client.conns)) {
 			break
 		}
 		f.sub.From = Cursor{Height: b.Height + 1}
@@ -416,8 +424,12 @@ func (f *follower[B]) passOver(ctx context.Context, end unit.Height, yield func(
 	return true, nil
 }
 
-// skipTo goes on past blocks that validators have pruned, if the stream may have a gap.
-func (f *follower[B]) skipTo(ctx context.Context, keptFrom unit.Height, yield func(B) bool) (wantsMore bool, err error) {
+// skipPast goes on past blocks that validators have pruned, if the stream may have a gap.
+func (f *follower[B]) skipPast(ctx context.Context, pruned *absence, yield func(B) bool) (wantsMore bool, err error) {
+	keptFrom, validators := max(pruned.end(), f.sub.From.Height+1), len(f.client.conns)
+	if f.skip == nil && !pruned.isVouchedFor(validators) {
+		return true, nil
+	}
 	if f.skip == nil {
 		gone := refusal.Errorf(refusal.NotKept, "the validators no longer keep block %d; they have those from %d on", f.sub.From.Height, keptFrom)
 		return true, &NotKeptError{gone, keptFrom}
@@ -427,23 +439,20 @@ func (f *follower[B]) skipTo(ctx context.Context, keptFrom unit.Height, yield fu
 		height += pruningMargin
 	}
 	b, err := f.client.Block(ctx, height)
-	if err != nil {
+	if err != nil || !pruned.covers(b, validators) {
 		return true, nil
 	}
 	f.sub.From = Cursor{Height: b.Height + 1}
 	return yield(f.skip(b)), nil
 }
 
-// keptBlock is Block. If none has the block and over a third say that they have pruned it, it gives the least height that they offer.
-func (c *Client) keptBlock(ctx context.Context, height unit.Height) (b Block, keptFrom unit.Height, err error) {
-	var missing absence
+// keptBlock is Block, and also says which validators claim to have pruned it.
+func (c *Client) keptBlock(ctx context.Context, height unit.Height) (b Block, pruned *absence, err error) {
+	pruned = new(absence)
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) (err error) {
 		b, err = conn.Block(ctx, height)
-		missing.note(slices.Index(c.conns, conn), err, height, unit.Height(c.head.Load()))
+		pruned.note(slices.Index(c.conns, conn), err, height, unit.Height(c.head.Load()))
 		return err
 	})
-	if err != nil && missing.isVouchedFor(len(c.conns)) {
-		keptFrom = max(missing.end(), height+1)
-	}
-	return b, keptFrom, err
+	return b, pruned, err
 }

@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -118,28 +117,30 @@ func TestTwoLiarsAtTheHeadOfTheListDoNotLockAClientOut(t *testing.T) {
 	}
 }
 
-// The only node that is up has pruned the block that the session waits for.
+// Bug 4131. The only node that is up has pruned the outcomes that the session waits for, or their blocks too, after the usual hour.
 func TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksOldBlocks(t *testing.T) {
-	if knownbug.Open(t, 4131, "has no outcome") {
-		return
-	}
-	chain := ordinaryChain()
-	down := func(context.Context, *showing) error { return errors.New("down") }
-	healthy := pruned(chain, 4)
-	c := connectTo(t, patient, healthy, &validator{chain: chain, tamper: down}, &validator{chain: chain, tamper: down})
-	if err := c.Connect(deadline(t)); err != nil {
-		t.Fatal(err)
-	}
-	for range 3 {
-		chain.commit(contents{})
-	}
-	payment := send(t, c, Transfer(low, 1))
-	chain.commit(contents{statements: among(payment.opening(block.Outcome{Status: block.Done}))})
-	for ctx := deadline(t); healthy.sessions.Load() <= 2*roundsBeforeLost && !payment.final.given() && ctx.Err() == nil; {
-		time.Sleep(time.Millisecond)
-	}
-	if !payment.final.given() {
-		t.Error("a payment that was sent after the pruned blocks has no outcome")
+	for name, prune := range map[string]func(*chain) *validator{
+		"blocks":   func(chain *chain) *validator { return pruned(chain, 4) },
+		"outcomes": func(chain *chain) *validator { return &validator{chain: chain, tamper: forgetting(2, 5)} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := ordinaryChain()
+			down := func(context.Context, *showing) error { return errors.New("down") }
+			others := []*validator{{chain: chain, tamper: down}, {chain: chain, tamper: down}}
+			c := connectTo(t, patient, prune(chain), others[0], others[1])
+			if err := c.Connect(deadline(t)); err != nil {
+				t.Fatal(err)
+			}
+			for _, other := range others {
+				other.server.Close()
+			}
+			for range 3 {
+				chain.commit(contents{ahead: -time.Hour})
+			}
+			payment := send(t, c, Transfer(low, 1))
+			chain.commit(contents{ahead: time.Minute, statements: among(payment.opening(block.Outcome{Status: block.Done}))})
+			expect(t, payment.Wait, ending{height: 5, status: block.Done})
+		})
 	}
 }
 

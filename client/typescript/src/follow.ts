@@ -12,6 +12,11 @@ const ROUNDS_BEFORE_LOST = 2; // of asking every validator for a block that is k
 const MAX_LOST_AT_ONCE = 256; // blocks passed over before asking again
 /** How far above the oldest block that is kept a session starts again, since pruning goes on meanwhile. */
 const PRUNING_MARGIN = 16;
+/**
+ * A little less than the time for which nodes keep outcomes by default, in microseconds. One node's word that it has pruned
+ * so old a block will do if the others are down, since they would have pruned it too.
+ */
+const LONG_GONE = 50 * 60_000_000;
 
 /** How many spans of patience go by between second opinions on a stream that looks well. */
 const SPANS_PER_OPINION = 30;
@@ -94,9 +99,20 @@ class Absence {
     return 3 * this.#keptFrom.size > this.validators;
   }
 
-  /** Besides, every validator has had its chances to give the block. */
-  get isCertain(): boolean {
-    return this.isVouchedFor && this.#attempts >= ROUNDS_BEFORE_LOST * this.validators;
+  /** It is claimed, and every validator has had its chances to give the block. */
+  get isUncontested(): boolean {
+    return this.isClaimed && this.#attempts >= ROUNDS_BEFORE_LOST * this.validators;
+  }
+
+  /** Whether the claims are enough to pass over a block, and all before it. */
+  covers(block: Block, now: Time): boolean {
+    return this.isVouchedFor || (this.isClaimed && now - block.time > LONG_GONE);
+  }
+
+  /** Gives every validator its chances again. */
+  renew(): void {
+    this.#attempts = 0;
+    this.#proved = 0;
   }
 
   /** The first height that some validator says it has, or that did not exist when they were asked. */
@@ -152,7 +168,7 @@ class Follower<B extends { height: number; time?: Time }> {
       this.#rota.next(failure);
       if (this.source.leads) this.#rota.conn = this.pool.preferred;
       await this.#rota.pace(this.signal);
-      if (this.#absence.isCertain) yield* this.#passOver();
+      if (this.#absence.isUncontested) yield* this.#passOver();
       // The newest block proves that the next one exists, if it does.
       else if (this.#absence.isClaimed && proved < this.next) await this.pool.head(this.signal).catch(() => {});
     }
@@ -273,26 +289,30 @@ class Follower<B extends { height: number; time?: Time }> {
 
   /** Yields stand-ins. Their headers are still fetched and checked, so that a reset of the book is never missed. */
   async *#passOver(): AsyncGenerator<B> {
-    const end = Math.min(this.#absence.end, this.next + MAX_LOST_AT_ONCE);
-    this.#absence = new Absence(this.pool.conns.length);
+    const missing = this.#absence;
+    const end = Math.min(missing.end, this.next + MAX_LOST_AT_ONCE);
+    missing.renew();
     while (this.next < end) {
       const headers = new Absence(this.pool.conns.length);
       const block = await this.#fetch(this.next, headers);
-      if (!block && headers.isVouchedFor) return yield* this.#skipTo(Math.max(headers.end, this.next + 1));
-      if (!block || !this.source.lost) return; // the stream is asked for this height again
+      if (!block && headers.isClaimed) return yield* this.#skipPast(headers);
+      // The stream is then asked for this height again.
+      if (!block || !this.source.lost || !missing.covers(block, this.pool.now())) return;
       this.#advance(block.height);
       yield this.source.lost(block);
     }
   }
 
   /** Goes on past blocks that validators have pruned, if the stream may have a gap. */
-  async *#skipTo(keptFrom: number): AsyncGenerator<B> {
+  async *#skipPast(pruned: Absence): AsyncGenerator<B> {
+    const keptFrom = Math.max(pruned.end, this.next + 1);
     if (!this.source.skip) {
+      if (!pruned.isVouchedFor) return;
       const detail = `the validators no longer keep block ${this.next}; they have those from ${keptFrom} on`;
       throw new Refusal({ code: "not_kept", detail, keptFrom: BigInt(keptFrom) });
     }
     const block = await this.#fetch(keptFrom + PRUNING_MARGIN < this.pool.height ? keptFrom + PRUNING_MARGIN : keptFrom);
-    if (!block) return;
+    if (!block || !pruned.covers(block, this.pool.now())) return;
     this.#advance(block.height);
     yield this.source.skip(block);
   }

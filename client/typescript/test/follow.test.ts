@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Conn } from "../src/conn.js";
+import { Refusal } from "../src/errors.js";
 import { follow, type Source } from "../src/follow.js";
 import { Pool } from "../src/pool.js";
 import { checkedFills } from "../src/stream.js";
@@ -70,4 +71,30 @@ test("a validator is not left while a large block's fills come at a fair pace", 
 test("a block that takes far longer than the patience arrives", async (t) => {
   for (const endpoints of [["only"], ["first", "second"]])
     assert.deepEqual((await following(t, taking(25 * PATIENCE_MS), 5, endpoints).next()).value, { height: 5 });
+});
+
+// Bug 4131.
+test("one node's word passes over a block only if that is so old that the others would have pruned it", async (t) => {
+  for (const [ageMs, want] of [
+    [3_600_000, { height: 5, lost: true }],
+    [60_000, { height: 5 }],
+  ] as const) {
+    const block = async (height: number) => ({ height: height || HEAD, time: (Date.now() - (height ? ageMs : 0)) * 1000 });
+    const conns = ["up", "down", "down too"].map(
+      (endpoint) => ({ endpoint, height: HEAD, streams: 0, block }) as unknown as Conn,
+    );
+    const pool = new Pool(conns, { patienceMs: PATIENCE_MS, clock: Date.now });
+    t.after(() => pool.end(new Error("the test is over")));
+    let attempts = 0;
+    const source: Source<{ height: number; lost?: boolean }> = {
+      lost: ({ height }) => ({ height, lost: true }),
+      async *read(conn, height) {
+        const othersAreBack = ++attempts > 4 * conns.length;
+        if (conn.endpoint === "up") throw new Refusal({ code: "not_kept", detail: "", keptFrom: 8n });
+        if (!othersAreBack) throw new Error("down");
+        yield { height };
+      },
+    };
+    assert.deepEqual((await follow(pool, source, 5).next()).value, want);
+  }
 });
