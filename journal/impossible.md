@@ -17,8 +17,9 @@ The third column is an attempt to break each proof, by a model that had written 
 | [Liars cannot keep a block that has its prevotes](bugs/open/bug-67-kept-cut.md) | Agreement without chance takes f+1 steps | Nothing new. The proof gives a least time, and Halyard's is longer, so the bug stays open | See the entry |
 | A forged batch is always [stopped](bugs/fixed/bridge/bug-1611-batch-before-a-reading.md), and [its missing refund made](bugs/fixed/bridge/bug-1613-one-history-hides-a-refund.md) | A program that cannot read the ledger sees the same chain in a theft as in a halt. If it locked in both, every restart in a halt would lock the bridge | For the refund this was no proof, and from protocol 5 [the ledger lists refunds for ever](bugs/fixed/bridge/bug-3928-a-refund-left-out-beyond-history.md) | `TestNoWithdrawalIsBatchedUntilTheBackingHasBeenReadSinceItsProof`, `TestARefundThatAFinalBatchLeftOutIsMade` |
 | [Order holds across a failover](bugs/fixed/ordering/bug-253-held-envelope-is-overtaken.md) | A validator cannot know of an envelope in a lane that is cut off | It holds for today's envelopes only. One that named its predecessor would escape it | See the entry |
+| [Nobody bears a leaver's part of a stale short](bugs/open/bug-3911-gains-at-a-vaults-cost.md); [a counter's later order outlives a cancel of all](bugs/open/bug-3960-a-counters-nonce-says-it-is-old.md); [any plain copy keeps the book](bugs/open/bug-3906-a-plain-copy-loses-the-book.md); [a ledger of protocol 3 tells of its rollback](bugs/open/bug-4143-a-rollback-to-protocol-3-is-silent.md) | See the entries | Nothing yet: no other model has read these arguments | The expected failures |
 | [One lane's backlog is always waited for](bugs/fixed/ordering/bug-134-one-lanes-backlog.md); [a stop always fires](bugs/fixed/matching/bug-119-stop-waits-in-a-stale-pool.md); [a laggard is never waited for](bugs/fixed/ordering/bug-118-laggards-are-waited-for.md) | See the entries | Only by the earlier review | See that review |
-| [No client ever believes a given-up block](decisions/recovery/timelines.md#what-is-left) | A client that has seen nothing from after a restart reads the same bytes as one whose chain halted at that block, where the proof must count | Asking for a recent block first, as `receipt verify` does when it is given a node. That fails in a halt and with no network, where a proof must still verify | `TestAVerifierJudgesEachBlockByTheTimelines` |
+| [No client ever believes a given-up block](decisions/recovery/timelines.md#what-is-left) | A client that has seen nothing from after a restart reads the same bytes as one whose chain halted at that block, where the proof must count | Asking for a recent block first, as [a new client does](bugs/fixed/clients/bug-3918-a-new-client-proves-a-given-up-block.md), and `receipt verify` when it is given a node. That fails in a halt and with no network, where a proof must still verify | `TestAVerifierJudgesEachBlockByTheTimelines` |
 
 **One argument does not stand as a proof.** [Bug 127](bugs/open/bug-127-starved-hosts.md) says that no protocol protects a cancel which is unread in a socket. That is true only of one socket for cancels and orders alike, which is a choice. So it stays open.
 

@@ -26,7 +26,6 @@
 - [Bug 3911: a vault's leader or a leaver can still gain a little at the others' cost](open/bug-3911-gains-at-a-vaults-cost.md)
 - [Bug 3912: a holder can be kept in a vault by a position for which nobody bids](open/bug-3912-a-position-with-no-bids.md)
 - [Bug 3916: a stop ends unfilled if no maker is back within 5 s](open/bug-3916-a-stop-ends-if-no-maker-is-back.md)
-- [Bug 3918: a new client proves a given-up block from one stale node](open/bug-3918-a-new-client-proves-a-given-up-block.md)
 - [Bug 3924: an account's actions commit out of order across a failover](open/bug-3924-order-across-a-failover.md)
 - [Bug 3925: a frozen source of prices can hold the index](open/bug-3925-a-frozen-price-service.md)
 - [Bug 3932: a quorum of retired keys can fool a new client or node](open/bug-3932-retired-keys-fool-a-newcomer.md)
@@ -34,7 +33,6 @@
 - [Bug 3946: cancels get no early receipt while over f books trail](open/bug-3946-no-receipts-while-books-trail.md)
 - [Bug 3949: hangs that nobody had traced, and no watchdog for an observer](open/bug-3949-no-watchdog-for-an-observer.md)
 - [Bug 3960: a counting wallet's nonce says that its request is older than it is](open/bug-3960-a-counters-nonce-says-it-is-old.md)
-- [Bug 4131: with one healthy endpoint, a client that was long away hears no more outcomes](open/bug-4131-one-healthy-endpoint.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
 
@@ -316,12 +314,14 @@
 - [Bug 3063: the Go client was blind for 25 s after an outage of 1 s](fixed/clients/bug-3063-go-keeps-a-dead-connection.md)
 - [Bug 3065: two statements left out an hour between them](fixed/clients/bug-3065-an-hour-between-two-statements.md)
 - [Bug 3076: The TypeScript client called a large true block a forgery](fixed/clients/bug-3076-a-large-block-is-called-a-forgery.md)
+- [Bug 3918: a new client proved a given-up block from one stale node](fixed/clients/bug-3918-a-new-client-proves-a-given-up-block.md)
 - [Bug 4121: two liars at the head of its list locked a client out](fixed/clients/bug-4121-two-liars-lock-a-client-out.md)
 - [Bug 4123: the Go client and the command failed behind a proxy with only HTTP/1.1](fixed/clients/bug-4123-no-go-client-behind-a-plain-proxy.md)
 - [Bug 4124: the quoting example in the TypeScript README bid at old prices](fixed/clients/bug-4124-the-readmes-bot-quotes-old-prices.md)
 - [Bug 4128: from a slow clock, a cancel of all spared orders and said that it was done](fixed/clients/bug-4128-a-slow-clock-spares-orders.md)
 - [Bug 4129: 5,000 separate cancels froze the TypeScript client](fixed/clients/bug-4129-five-thousand-cancels-stall-typescript.md)
 - [Bug 4130: in a halt the command could not cancel in a listed market, nor shrink](fixed/clients/bug-4130-no-cancel-of-a-listed-market-in-a-halt.md)
+- [Bug 4131: with one healthy endpoint, a client that was long away heard no more outcomes](fixed/clients/bug-4131-one-healthy-endpoint.md)
 - [Bug 4262: both SDKs held back a cancel that no validator had, and its order filled](fixed/clients/bug-4262-a-resting-cancel-lets-its-order-fill.md)
 - [Bug 4263: with a very long `staleAfterMs`, the TypeScript client failed its first order](fixed/clients/bug-4263-a-long-stale-after.md)
 - [Bug 4265: three silent endpoints failed a new client's first order](fixed/clients/bug-4265-silent-endpoints-fail-a-first-order.md)
