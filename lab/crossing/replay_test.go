@@ -22,11 +22,13 @@ import (
 // A hoard has deposits with their attestations, as anyone can copy them from the blocks.
 type hoard []envelope.Action
 
-// gather adds those of the whole chain.
+// gather adds those of the present timeline.
 func (h *hoard) gather(r *rig) {
 	head, err := r.ledger.Head(r.Context())
 	must(r.T, err)
-	for height := range head.Height {
+	status, err := r.ledger.Status(r.Context())
+	must(r.T, err)
+	for height := unit.Height(status.TimelineKept); height < head.Height; height++ {
 		actions, err := r.ledger.AccountActions(r.Context(), height+1)
 		must(r.T, err)
 		for _, done := range actions {
@@ -40,9 +42,13 @@ func (h *hoard) gather(r *rig) {
 	}
 }
 
-// replay sends each again, and counts those that are credited.
+// replay sends again each that the ledger lacks, and counts those that are credited.
 func (h hoard) replay(r *rig) (credited int) {
 	for i, deposit := range h {
+		isCredited, err := r.ledger.HasCredited(r.Context(), deposit.Account.Number)
+		if must(r.T, err); isCredited[deposit.Account.Number] {
+			continue
+		}
 		courier := r.trader(testkit.Key(fmt.Sprint("courier ", i)), 0)
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		if result, err := courier.Do(ctx, deposit); err == nil && result.Status == block.Done {
