@@ -36,6 +36,10 @@ func (n *pastNode) GetCharters(context.Context, *connect.Request[pb.GetChartersR
 	return connect.NewResponse(&pb.GetChartersResponse{Block: &pb.Block{Proof: n.receipt.proof()}, Proof: n.charters, Height: 1000}), nil
 }
 
+func (n *pastNode) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	return nil, connect.NewError(connect.CodeUnavailable, nil)
+}
+
 func (n *pastNode) GetBlock(context.Context, *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
 	return connect.NewResponse(&pb.GetBlockResponse{Block: &pb.Block{Proof: n.receipt.proof()}}), nil
 }
