@@ -203,7 +203,7 @@ func (q *Queue) reviewEarly(now unit.Time) {
 	for _, c := range due {
 		switch {
 		case c.isGone:
-		case q.orders.isUrgent(c.target), c.isSafeguard() && q.coversSafeguard(c.in.Envelope, now):
+		case q.goesFirst(c.target), c.isSafeguard() && q.coversSafeguard(c.in.Envelope, now):
 			q.takeUp(q.release(c.in), now)
 		default:
 			q.file(c)

@@ -27,6 +27,8 @@ func (s *shelf) countFor(w waiting) *int {
 
 func (s *shelf) hasRoom(w waiting) bool { return *s.countFor(w) < maxShelfBytes }
 
+func (s *shelf) isFull() bool { return max(s.checked, s.unchecked) >= maxShelfBytes }
+
 func (s *shelf) add(w waiting) { *s.countFor(w) += len(w.Raw) }
 
 func (s *shelf) remove(w waiting) { *s.countFor(w) -= len(w.Raw) }
@@ -77,6 +79,12 @@ func (q *Queue) takeUp(w waiting, now unit.Time) {
 	if w.unchecked && way.entersTheLane() {
 		q.due = append(q.due, Due{w})
 		return
+	}
+	// Its sender has tried several validators meanwhile, and each would carry its copy as soon as it saw the order.
+	retry := w
+	retry.since = now
+	if way.entersTheLane() && !w.letDown && q.isEarlyRetry(retry, q.copies.marksOf(w.Envelope), now) {
+		w, way = retry, heldRetry
 	}
 	q.enter(w, way, now)
 }

@@ -94,6 +94,7 @@ type Queue struct {
 	haltGap  unit.Time
 	terms    Terms
 	trouble  trouble
+	outage   outage
 	lastTick unit.Time
 
 	pace       pace
@@ -347,6 +348,7 @@ func (q *Queue) SetTerms(terms Terms) {
 	if terms.CutTime != q.terms.CutTime {
 		q.trouble.lastBlock = q.lastTick
 		q.retries.earlierCut = q.terms.CutTime
+		q.outage.noteCut(terms.CutTime, q.trouble.firstTick)
 	}
 	q.terms = terms
 }

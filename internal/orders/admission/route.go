@@ -115,7 +115,7 @@ func (q *Queue) whyNotWhole(w waiting, isUrgent bool, now unit.Time) error {
 	if w.HasAccountAction() && mayTakeQuotes(w.Envelope) && q.holdsOrders(now) {
 		return errNoQuorum // Its orders could not be dropped, however long the silence lasted.
 	}
-	if w.isBacklog || !q.admits(w.Envelope, q.debtLimit(w, isUrgent)) {
+	if w.isBacklog || q.waitsOutOutage(w.Envelope) || !q.admits(w.Envelope, q.debtLimit(w, isUrgent)) {
 		return ErrNoRoom
 	}
 	return nil
@@ -176,7 +176,7 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 		return redundant, errHasIt
 	case hasTheCancels:
 		return redundant, ErrPlacementsShed
-	case isNeeded && q.hasSpareRoomFor(w):
+	case isNeeded && q.hasSpareRoomFor(w) && q.isWorthCarrying(w.Envelope):
 		return ordinaryCancelsOnly, shedVerdict(w)
 	case !q.early.hasRoom(w):
 		return refused, reason
@@ -272,7 +272,7 @@ func mayTakeQuotes(e *envelope.Envelope) bool {
 // isUrgent reports whether e cancels an open order that no earlier urgent envelope has.
 func (q *Queue) isUrgent(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
-		if q.orders.isUrgent(t) {
+		if q.goesFirst(t) {
 			return true
 		}
 	}

@@ -42,7 +42,7 @@ func (q *Queue) goesAsSafeguard(e *envelope.Envelope, now unit.Time) bool {
 		return false
 	}
 	for t := range q.orders.targetsOf(e) {
-		if !t.isSafeguard() && q.orders.isUrgent(t) {
+		if !t.isSafeguard() && q.goesFirst(t) {
 			return false
 		}
 	}
